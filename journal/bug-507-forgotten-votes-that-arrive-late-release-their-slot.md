@@ -1,14 +1,19 @@
 # Bug 507: forgotten votes that arrive late release their slot
 
-**This bug is open.** It is what the fix of [bug 546](bug-546-a-forgotten-majority-releases-its-slot.md) leaves. An independent review reproduced it in the simulator.
+**How it showed.** It is what the fix of [bug 546](bug-546-a-forgotten-majority-releases-its-slot.md) left, and an independent review reproduced it in the simulator. A majority voted in one slot that was out of reach,
+as one flipped bit at the leader would make it do. The group forgot those votes, and later used the slot again. Three of the old votes were held up on their way to one replica until it had come within 8,192 slots of theirs.
+It then counted a majority, and applied another entry than the rest.
 
-**How it shows.** A majority votes in one slot that is out of reach. That takes a corrupt request, but one bit that flips at the leader is enough. The group forgets those votes, and later uses the slot again.
-Three of the old votes are held up on their way to one replica, in sessions that stay open, until that replica has come within 8,192 slots of theirs. It then counts a majority, and applies another entry than the rest.
-By reasoning, the same follows if a replica has counted them early, and gets that far without hearing of any higher ballot.
+**What caused it.** A campaign forgets only slots in which [nothing can have been chosen](../docs/protocol.md#slots-out-of-reach-groupreachrs) unless somebody proposed out of reach. Nobody but the leader could tell whether it had.
+To the replica, the votes looked like the late votes of a leader that has just been replaced, which do release their slot.
 
-Sound nodes cannot cause it. A campaign forgets only slots in which [nothing can have been chosen](../docs/protocol.md#slots-out-of-reach-groupreachrs) unless somebody proposed out of reach.
+**How it was fixed.** A request now says how far its leader knows the log to be decided, and a vote repeats that figure. An acceptor ignores a request whose slot is out of reach of it, and a learner does not count such a vote.
+Neither compares the slot with its own log, so a replica that is far behind still votes at once. This replaces the rule of bug 546.
 
-**Why it stays.** To the replica these look like the late votes of a leader that has just been replaced, which do release their slot. To tell the two apart it would have to remember how far the log was when each ballot was overtaken.
-The fix of [bug 484](bug-484-a-group-never-reaches-a-distant-vote.md) is kept, because without it one very distant vote at any replica stops its group for good.
+A checksum over the request would not have covered a slot that was already wrong when the request was made.
 
-**The test** is `known_issue_507_forgotten_votes_that_arrive_late_release_nothing`, in `crates/sim/tests/far_votes.rs`.
+**Which tests show it.** `forgotten_votes_that_arrive_late_release_nothing`, in `crates/sim/tests/far_votes.rs`, needs the learner's check, because the simulator's `misvote` flips the bit after the acceptor's.
+The script `basics/a_request_out_of_reach_gets_no_vote` needs the acceptor's.
+
+**What the fix cost.** Every vote carries one more slot number, so the protocol between nodes has changed. A leader that restarts while it is over 8,192 slots behind its own proposals gets no votes for them until it has caught up or been replaced.
+A flipped bit that moves a request to another slot within reach is not noticed by these checks.

@@ -205,10 +205,12 @@ pub enum GroupMessage {
     /// Answers `AskEntry`, on the bulk lane if the entry is large.
     Entry(Vote),
     /// A vote, which goes to every replica. Each of them counts votes, so there is no commit message. The
-    /// leader's vote carries the entry, and so asks for the listener's vote.
-    Vote { slot: Slot, ballot: Ballot, grants: Grants, entry: Option<Entry> },
-    /// Asks for a vote on an entry too large for the stream.
-    Accept { slot: Slot, ballot: Ballot, entry: Entry },
+    /// leader's vote carries the entry, and so asks for the listener's vote. `decided` is copied from the
+    /// request that the vote answers.
+    Vote { slot: Slot, ballot: Ballot, decided: Slot, grants: Grants, entry: Option<Entry> },
+    /// Asks for a vote on an entry too large for the stream. When the leader asked, it knew the log to be
+    /// decided up to `decided`.
+    Accept { slot: Slot, ballot: Ballot, decided: Slot, entry: Entry },
     /// Declines a Prepare or a request for a vote, because the sender has promised this higher ballot.
     Refuse { promise: Ballot },
     /// The sender has every slot up to this one, and votes there no more.

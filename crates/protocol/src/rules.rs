@@ -28,6 +28,8 @@ rules! {
     PromiseWaitsForEntries,
     /// A campaign forgets only the votes that are further beyond an empty slot than anybody may propose.
     KeepVotesWithinReach,
+    /// A request gets no vote if its slot is out of reach of what it says to be decided.
+    RequestsWithinReach,
     /// A transaction gets its slot before its deadline or not at all, wherever it has waited.
     SlotBeforeDeadline,
     /// An entry is executed only after the very entries that its first leader had before it.
@@ -152,6 +154,14 @@ thread_local! {
 #[cfg(feature = "sabotage")]
 pub fn switch_off(rule: Option<Rule>) {
     OFF.set(rule);
+}
+
+/// Does something with just that rule broken.
+#[cfg(feature = "sabotage")]
+pub fn without(rule: Rule, act: impl FnOnce()) {
+    let before = OFF.replace(Some(rule));
+    act();
+    OFF.set(before);
 }
 
 impl Rule {

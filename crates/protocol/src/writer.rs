@@ -22,6 +22,8 @@ pub(crate) struct OwnVote {
     pub group: GroupId,
     pub slot: Slot,
     pub ballot: Ballot,
+    /// How far the leader knew the log to be decided, when it asked for this vote.
+    pub decided: Slot,
     pub cast: Instant,
     /// If this replica leads: the entry, and the replicas whose votes it asks for.
     pub request: Option<(Entry, RegionSet)>,

@@ -53,8 +53,7 @@ read e x
 /// The same majority, but its votes are held up on their way to one replica, which has the entry and follows the log by
 /// fetching. They arrive when their slot is within its reach.
 #[test]
-#[should_panic(expected = "known issue 507:")]
-fn known_issue_507_forgotten_votes_that_arrive_late_release_nothing() {
+fn forgotten_votes_that_arrive_late_release_nothing() {
     let script = format!(
         "cluster readers=none pipeline=1 reach=8
 write a x=1
@@ -82,8 +81,5 @@ run 5000
 ",
         String::from_iter((0..24).map(|round| format!("write a y={round}\n")))
     );
-    if let Err(why) = Script::play(&script) {
-        assert!(why.contains("Slot(40)"), "{why}");
-        panic!("known issue 507: {why}");
-    }
+    Script::play(&script).unwrap();
 }

@@ -24,6 +24,8 @@ fn witness(rule: Rule) -> (&'static str, Option<&'static str>) {
         }
         // The script shows only that a vote is forgotten. Random runs find the disagreement that can follow.
         KeepVotesWithinReach => ("basics/a_vote_far_beyond_the_log_is_reached_in_steps", None),
+        // Without it the votes are cast, but nobody counts them.
+        RequestsWithinReach => ("basics/a_request_out_of_reach_gets_no_vote", None),
         SlotBeforeDeadline => ("late/a_forward_that_waited_in_a_link_is_dropped", LATE),
         SameLogBefore => ("late/an_old_vote_does_not_undo_a_later_write", LATE),
         SummaryCoversApplied | NewStreamFromTheStart => {

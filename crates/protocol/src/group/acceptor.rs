@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use super::Group;
+use super::reach::is_within_reach;
 use crate::context::Cx;
 use crate::report::Event;
 use crate::rules::Rule;
 use crate::writer::{AfterSync, OwnVote};
 use crate::{
-    Ballot, Entry, GroupMessage, Lane, Message, NodeId, PromisedVote, Record, RegionSet, Slot, Stored, Vote,
+    Ballot, GroupMessage, Lane, Message, NodeId, PromisedVote, Record, RegionSet, Slot, Stored, Vote,
 };
 
 /// A disk this far behind is given no more votes, which would only pile up in memory.
@@ -55,7 +56,13 @@ impl Group {
         }
     }
 
-    pub(super) fn on_accept(&mut self, cx: &mut Cx, peer: NodeId, slot: Slot, ballot: Ballot, entry: Entry) {
+    /// Answers a request for a vote, whose leader knew the log to be decided up to `decided`.
+    pub(super) fn on_accept(&mut self, cx: &mut Cx, peer: NodeId, request: Vote, decided: Slot) {
+        let Vote { slot, ballot, entry } = request;
+        // Script: basics/a_request_out_of_reach_gets_no_vote
+        if !is_within_reach(cx.env, slot, decided) && !Rule::RequestsWithinReach.is_off() {
+            return;
+        }
         self.hear_ballot(cx, ballot);
         if slot <= self.learner.released.applied {
             return cx.tell(peer, self.id, GroupMessage::Decided { slot: self.learner.released.applied });
@@ -67,36 +74,37 @@ impl Group {
         self.queue.seen_in_log(slot, ballot, &entry);
         if self.fetches_before_voting(cx, slot) {
             self.confirmations.note_wanted(cx.now());
-            if has_room && self.withheld.last() < Some(&(slot, ballot)) {
-                self.withheld.push((slot, ballot));
+            if has_room && self.withheld.last().is_none_or(|last| (last.0, last.1) < (slot, ballot)) {
+                self.withheld.push((slot, ballot, decided));
             }
         } else if has_room && cx.env.writer.delay(cx.now()) < STALLED_DISK {
-            self.vote(cx, Vote { slot, ballot, entry }, None);
+            self.vote(cx, Vote { slot, ballot, entry }, decided, None);
         }
     }
 
     /// Casts the votes that have waited for a fetch, as if their requests had only just arrived.
     pub(super) fn cast_withheld(&mut self, cx: &mut Cx) {
-        if self.withheld.last().is_none_or(|&(slot, _)| self.fetches_before_voting(cx, slot)) {
+        if self.withheld.last().is_none_or(|&(slot, ..)| self.fetches_before_voting(cx, slot)) {
             return;
         }
-        for (slot, ballot) in std::mem::take(&mut self.withheld) {
+        for (slot, ballot, decided) in std::mem::take(&mut self.withheld) {
             let is_open = slot > self.learner.released.applied && ballot >= self.state.acceptor.promise;
             if let Some(entry) = self.learner.entry(slot, ballot).filter(|_| is_open).cloned()
                 && cx.env.writer.delay(cx.now()) < STALLED_DISK
             {
-                self.vote(cx, Vote { slot, ballot, entry }, None);
+                self.vote(cx, Vote { slot, ballot, entry }, decided, None);
             }
         }
     }
 
     /// Casts a vote, or repeats one. A leader's vote asks the replicas in `asking` for theirs.
-    pub(super) fn vote(&mut self, cx: &mut Cx, vote: Vote, asking: Option<RegionSet>) {
+    pub(super) fn vote(&mut self, cx: &mut Cx, vote: Vote, decided: Slot, asking: Option<RegionSet>) {
         assert!(vote.ballot >= self.state.acceptor.promise, "a vote must keep the promise");
         let own = OwnVote {
             group: self.id,
             slot: vote.slot,
             ballot: vote.ballot,
+            decided,
             cast: cx.now(),
             request: asking.map(|regions| (vote.entry.clone(), regions)),
         };

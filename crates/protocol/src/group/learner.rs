@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use super::Group;
 use super::give_way::Wanted;
+use super::reach::is_within_reach;
 use super::tally::{Instance, Instances, Tally};
 use crate::context::{Cx, Env};
 use crate::job::{Change, Work};
@@ -143,11 +144,21 @@ impl Learner {
         self.is_writing && !self.ready.is_empty()
     }
 
-    pub fn count(&mut self, env: &Env, voter: RegionId, slot: Slot, ballot: Ballot, grants: Grants) {
-        let is_out_of_reach = slot.since(self.released.applied) > env.settings.reach;
-        if let Some(tally) = self.instance(slot).map(|instance| instance.tally(ballot)) {
+    /// Counts a vote, unless its slot is out of reach of what its request said to be decided. A campaign may have
+    /// forgotten such a vote, and the group may have used its slot again.
+    pub fn count(
+        &mut self,
+        env: &Env,
+        voter: RegionId,
+        slot: Slot,
+        ballot: Ballot,
+        decided: Slot,
+        grants: Grants,
+    ) {
+        // The tally is begun in any case, so that reads wait for the slot.
+        let tally = self.instance(slot).map(|instance| instance.tally(ballot));
+        if let Some(tally) = tally.filter(|_| is_within_reach(env, slot, decided)) {
             tally.count(env.now, voter, grants);
-            tally.was_out_of_reach |= is_out_of_reach;
         }
     }
 
@@ -325,7 +336,7 @@ impl Group {
     fn try_release(&mut self, cx: &mut Cx) -> Option<(Ballot, Entry)> {
         let Head { applied, lease_regions, .. } = self.learner.released;
         let tallies = &mut self.learner.slots.get_mut(applied.next())?.tallies;
-        tallies.iter_mut().filter(|tally| tally.is_chosen(self.state.leader)).find_map(|tally| {
+        tallies.iter_mut().filter(|tally| tally.voters.count() >= MAJORITY).find_map(|tally| {
             let entry = tally.entry.as_ref()?;
             let lease_regions = entry
                 .lease_regions

@@ -59,7 +59,12 @@ pub(crate) enum Input {
     /// A message from a peer that was in good standing when the message arrived.
     Message(NodeId, GroupMessage),
     /// This replica's own vote has entered its stream.
-    Voted(Slot, Ballot, Grants),
+    Voted {
+        slot: Slot,
+        ballot: Ballot,
+        decided: Slot,
+        grants: Grants,
+    },
     /// A summary says that the group has reached this slot.
     Mark(Slot),
     /// What a peer holds of the group, for recovery.
@@ -144,8 +149,8 @@ pub(crate) struct Group {
     reads: Reads,
     confirmations: Confirmations,
     catch_up: CatchUp,
-    /// The votes that wait for the answer to a fetch, in order.
-    withheld: Vec<(Slot, Ballot)>,
+    /// The votes that wait for the answer to a fetch, in order, each with what its request said to be decided.
+    withheld: Vec<(Slot, Ballot, Slot)>,
     /// Set while the repair of this replica's copy is put off, because the group needs its vote.
     given_way: Option<GivenWay>,
     /// When a slot was last released, or there was last nothing to wait for.
@@ -284,8 +289,8 @@ impl Group {
             Input::Examined(slot, provenance) => self.on_examined(cx, slot, provenance),
             Input::Conflict => self.state.turns.note_loss(),
             Input::Message(peer, message) if is_good => self.on_message(cx, peer, message),
-            Input::Voted(slot, ballot, grants) => {
-                self.learner.count(cx.env, cx.region(), slot, ballot, grants)
+            Input::Voted { slot, ballot, decided, grants } => {
+                self.learner.count(cx.env, cx.region(), slot, ballot, decided, grants)
             }
             Input::Mark(slot) => self.learner.learn_of(slot),
             Input::Copy(stored) if !is_good => self.merge_copy(cx, stored),
@@ -304,14 +309,16 @@ impl Group {
             }
             GroupMessage::AskEntry { slot, ballot } => self.on_ask_entry(cx, peer, slot, ballot),
             GroupMessage::Entry(vote) => self.proposer.on_entry(&vote),
-            GroupMessage::Vote { slot, ballot, grants, entry } => {
+            GroupMessage::Vote { slot, ballot, decided, grants, entry } => {
                 self.hear_ballot(cx, ballot);
-                self.learner.count(cx.env, peer.region, slot, ballot, grants);
+                self.learner.count(cx.env, peer.region, slot, ballot, decided, grants);
                 if let Some(entry) = entry {
-                    self.on_accept(cx, peer, slot, ballot, entry);
+                    self.on_accept(cx, peer, Vote { slot, ballot, entry }, decided);
                 }
             }
-            GroupMessage::Accept { slot, ballot, entry } => self.on_accept(cx, peer, slot, ballot, entry),
+            GroupMessage::Accept { slot, ballot, decided, entry } => {
+                self.on_accept(cx, peer, Vote { slot, ballot, entry }, decided)
+            }
             GroupMessage::Refuse { promise } => self.hear_ballot(cx, promise),
             GroupMessage::Decided { slot } => self.hear_decided(peer, slot),
             GroupMessage::Forward { txn, leader, serial, deadline } => {
@@ -350,7 +357,7 @@ impl Group {
 
     /// Whether the input is a vote under the leader that the group knows already.
     pub fn is_ordinary_vote(&self, input: &Input) -> bool {
-        matches!(*input, Input::Voted(_, ballot, _) | Input::Message(_, GroupMessage::Vote { ballot, .. }) if ballot == self.state.leader)
+        matches!(*input, Input::Voted { ballot, .. } | Input::Message(_, GroupMessage::Vote { ballot, .. }) if ballot == self.state.leader)
     }
 
     /// Whether an ordinary vote has left nothing for [`Group::advance`] to do, as most of a slot's votes do.

@@ -375,7 +375,12 @@ impl Group {
             self.proposer.last_lease_regions = (slot, lease_regions);
         }
         self.queue.seen_in_log(slot, ballot, &entry);
-        self.vote(cx, Vote { slot, ballot, entry }, Some(RegionSet::ALL));
+        self.vote(cx, Vote { slot, ballot, entry }, self.known_decided(), Some(RegionSet::ALL));
+    }
+
+    /// The last slot that this leader knows to be decided. Each of its requests says so.
+    fn known_decided(&self) -> Slot {
+        self.learner.released.applied.max(self.decided().applied).max(self.proposer.inherited.applied)
     }
 
     /// Asks again for the votes that unreleased slots lack.
@@ -389,7 +394,8 @@ impl Group {
             if vote.ballot == self.state.leader && vote.slot > self.learner.released.applied {
                 cx.env.count(Event::Reproposed);
                 let voters = self.learner.voters(vote.slot, vote.ballot);
-                self.vote(cx, vote, Some(due.iter().filter(|&region| !voters.contains(region)).collect()));
+                let asking = due.iter().filter(|&region| !voters.contains(region)).collect();
+                self.vote(cx, vote, self.known_decided(), Some(asking));
             }
         }
     }

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Group;
-use crate::context::Cx;
+use crate::context::{Cx, Env};
 use crate::report::Event;
 use crate::rules::Rule;
 use crate::{Entry, Slot};
@@ -17,9 +17,14 @@ use crate::{Entry, Slot};
 /// Each region waits this much longer than the one before it to test its doubt, so that the campaigns do not collide.
 const STAGGER: Duration = Duration::from_millis(300);
 
+/// Whether a leader that knows the log to be decided up to `decided` may propose in that slot.
+pub(super) fn is_within_reach(env: &Env, slot: Slot, decided: Slot) -> bool {
+    slot.since(decided) <= env.settings.reach
+}
+
 impl Group {
     fn is_out_of_reach(&self, cx: &Cx, slot: Slot) -> bool {
-        slot.since(self.learner.released.applied) > cx.env.settings.reach
+        !is_within_reach(cx.env, slot, self.learner.released.applied)
     }
 
     /// Asks for every slot up to that one to get a value. If it is out of reach, the next slot is enough to show whether

@@ -27,8 +27,6 @@ pub(super) struct Tally {
     heard: [Instant; REGIONS],
     /// Since when the ballot has had a majority, and has been waiting for a lease region.
     pub waiting_since: Option<Instant>,
-    /// Whether a vote came while the slot was out of reach, so that a campaign may have forgotten it.
-    pub was_out_of_reach: bool,
 }
 
 /// Instances in the order of their slots. They nearly always come at the back and leave at the front.
@@ -77,7 +75,6 @@ impl Instance {
                 grants,
                 heard,
                 waiting_since: None,
-                was_out_of_reach: false,
             });
             self.tallies.len() - 1
         });
@@ -96,12 +93,6 @@ impl Tally {
             self.voters = self.voters.with(voter);
             (self.grants[voter.index()], self.heard[voter.index()]) = (grants, now);
         }
-    }
-
-    /// Whether these votes have chosen their entry. If a campaign at a higher ballot may have forgotten them, it may also
-    /// have used their slot again, so only a peer or a new leader can tell.
-    pub fn is_chosen(&self, leader: Ballot) -> bool {
-        self.voters.count() >= MAJORITY && !(self.was_out_of_reach && self.ballot < leader)
     }
 
     /// Keeps the entry unless it is there already, and returns how many bytes that adds.

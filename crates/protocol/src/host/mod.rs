@@ -501,7 +501,7 @@ impl Host {
     /// Puts a durable vote in the stream. It reports the grants as they are now, because a pong may have left
     /// since the vote was cast.
     fn send_vote(&mut self, vote: OwnVote) {
-        let OwnVote { group, slot, ballot, cast, request } = vote;
+        let OwnVote { group, slot, ballot, decided, cast, request } = vote;
         let env = &mut self.env;
         let Some(replica) =
             self.replicas.get(group.shard(env.settings.shards)).filter(|replica| replica.is_good())
@@ -522,13 +522,16 @@ impl Host {
                 env.send_on(
                     Lane::Bulk,
                     peer,
-                    Message::Group(group, GroupMessage::Accept { slot, ballot, entry }),
+                    Message::Group(group, GroupMessage::Accept { slot, ballot, decided, entry }),
                 );
             }
-            env.send(peer, Message::Group(group, GroupMessage::Vote { slot, ballot, grants, entry }));
+            env.send(
+                peer,
+                Message::Group(group, GroupMessage::Vote { slot, ballot, decided, grants, entry }),
+            );
         }
         if self.groups.is_busy(group) {
-            self.enter(group, Input::Voted(slot, ballot, grants));
+            self.enter(group, Input::Voted { slot, ballot, decided, grants });
         }
     }
 }

@@ -1,5 +1,6 @@
 //! What can go wrong, and be put right. Each variant is also a command of the scripts.
 
+use quorate_protocol::rules::{self, Rule};
 use quorate_protocol::{Entry, GroupMessage, Handover, Host, Mandate, Message, NodeId, Shard, Slot};
 
 use super::machine::Machine;
@@ -77,6 +78,8 @@ pub enum Fault {
     Mend(Nodes, u8),
     /// A flipped bit makes this node vote for a no-op in that slot of the first group, at the ballot that it has promised.
     Misvote(Node, u64),
+    /// The same, but the bit flips before the node has checked the request, as one at the leader does.
+    Misask(Node, u64),
     /// An operator chooses this node's copy of the group with that number.
     Overrule(Node, u8),
     /// An operator has this node compare its copy of that group with the others.
@@ -140,7 +143,7 @@ impl World {
                 self.is_awake(node) && !self.disk(node).is_damaged(names::group(group))
             }
             Fault::Compare(node, _) => self.is_awake(node),
-            Fault::Misvote(node, _) => {
+            Fault::Misvote(node, _) | Fault::Misask(node, _) => {
                 self.is_awake(node) && self.disk(node).groups.contains_key(&names::group(0))
             }
             _ => true,
@@ -277,16 +280,23 @@ impl World {
             Fault::Compare(node, group) => {
                 self.call(node, |host, now| host.compare(now, names::group(group)))
             }
+            Fault::Misask(node, slot) => self.misask(node, Slot(slot)),
             Fault::Misvote(node, slot) => {
-                let group = names::group(0);
-                let ballot = self.disk(node).groups[&group].acceptor.promise;
-                let leader = self.node_for(self.shard_of(group), ballot.region).id();
-                self.oracle.misvoted.insert((group, Slot(slot)));
-                let accept = GroupMessage::Accept { slot: Slot(slot), ballot, entry: Entry::default() };
-                self.call(node, |host, now| host.receive(now, leader, Message::Group(group, accept)));
+                rules::without(Rule::RequestsWithinReach, || self.misask(node, Slot(slot)))
             }
             Fault::Move(shard, to) => self.reassign(Shard(shard), to, Mandate::Move),
         }
+    }
+
+    /// Gives the node a request for a no-op, in which only the slot is wrong.
+    fn misask(&mut self, node: Node, slot: Slot) {
+        let group = names::group(0);
+        let copy = &self.disk(node).groups[&group];
+        let (ballot, decided) = (copy.acceptor.promise, copy.head.applied);
+        let leader = self.node_for(self.shard_of(group), ballot.region).id();
+        self.oracle.misvoted.insert((group, slot));
+        let accept = GroupMessage::Accept { slot, ballot, decided, entry: Entry::default() };
+        self.call(node, |host, now| host.receive(now, leader, Message::Group(group, accept)));
     }
 
     fn reassign_all(&mut self, old: Node, new: Node, mandate: fn(NodeId) -> Mandate) {
