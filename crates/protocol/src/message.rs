@@ -106,6 +106,8 @@ pub struct Claim {
     pub handover: Option<Handover>,
     /// As in [`ReplicaRecord::displaced`](crate::ReplicaRecord::displaced).
     pub displaced: Vec<Holder>,
+    /// The nodes that other replicas are moving away from, if the sender is recovering. It may need a word from each.
+    pub awaited: Vec<NodeId>,
     /// As in [`ReplicaRecord::has_lost_writes`](crate::ReplicaRecord::has_lost_writes).
     pub has_lost_writes: bool,
     /// As in [`ReplicaState::has_damage`](crate::ReplicaState::has_damage), up to a second ago.

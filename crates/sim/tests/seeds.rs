@@ -34,9 +34,8 @@ fn a_seed_replays_its_run() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 650: no recovery: a4 does not have Shard(0)")]
-fn known_issue_650_a_shard_recovers_although_an_abandoned_target_has_lost_its_disk() {
-    Plan::draw(71_068_984).run(false).failure.inspect(|why| panic!("known issue 650: {why}"));
+fn a_shard_recovers_although_an_abandoned_target_has_lost_its_disk() {
+    assert_eq!(Plan::draw(71_068_984).run(false).failure, None);
 }
 
 #[test]

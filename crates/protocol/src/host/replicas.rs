@@ -64,16 +64,18 @@ impl Host {
     }
 
     pub(super) fn note_summons(&mut self, shard: Shard, claim: &Claim) {
-        let is_named = claim.table[self.env.me.region.index()].is_some_and(|it| it.node == self.env.me);
+        // Script: recovery/an_emptied_predecessor_counts_as_a_lost_disk
+        let is_named = claim.table[self.env.me.region.index()].is_some_and(|it| it.node == self.env.me)
+            || claim.awaited.contains(&self.env.me);
         let is_waiting = matches!(claim.status, ReplicaStatus::Recovering { .. });
         if is_named && is_waiting && shard.0 < self.env.settings.shards && !Rule::NamedNodeAnswers.is_off() {
             self.summoned.insert(shard);
         }
     }
 
-    /// The shards that this node has nothing of, although a recovering peer takes it for their holder. The peer
-    /// may be unable to recover until this node answers, so the caller should [resume](Mandate::Resume) them,
-    /// whatever the shard map says.
+    /// The shards that this node has nothing of, although a recovering peer takes it for their holder or for a
+    /// predecessor. The peer may be unable to recover until this node answers, so the caller should
+    /// [resume](Mandate::Resume) them, whatever the shard map says.
     pub fn take_summons(&mut self) -> BTreeSet<Shard> {
         std::mem::take(&mut self.summoned)
     }

@@ -107,15 +107,19 @@ impl Replica {
         self.inheritance().is_some() && !Rule::AskThePredecessor.is_off()
     }
 
-    /// The nodes that other replicas are moving away from, while this one recovers, and the leftovers of a salvage.
-    pub(super) fn predecessors(&self) -> impl Iterator<Item = NodeId> + '_ {
-        let consents = self.recovery.iter().flat_map(|recovery| &recovery.accepted);
+    /// The nodes that other replicas are moving away from, while this one recovers.
+    pub(super) fn displaced_nodes(&self) -> impl Iterator<Item = NodeId> + '_ {
         self.claims
             .values()
             .filter(|_| !self.is_good())
             .flat_map(Claim::predecessors)
             .map(|holder| holder.node)
-            .chain(consents.flat_map(|consent| consent.leftovers.iter().copied()))
+    }
+
+    /// Those nodes, and the leftovers of a salvage.
+    pub(super) fn predecessors(&self) -> impl Iterator<Item = NodeId> + '_ {
+        let consents = self.recovery.iter().flat_map(|recovery| &recovery.accepted);
+        self.displaced_nodes().chain(consents.flat_map(|consent| consent.leftovers.iter().copied()))
     }
 
     pub(super) fn is_predecessor(&self, node: NodeId, claim: &Claim) -> bool {

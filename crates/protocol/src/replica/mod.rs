@@ -421,6 +421,7 @@ impl Replica {
             status,
             handover,
             displaced,
+            awaited: self.displaced_nodes().collect(),
             has_lost_writes,
             table,
             served,
