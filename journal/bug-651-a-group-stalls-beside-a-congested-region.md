@@ -1,12 +1,14 @@
 # Bug 651: a group stalls beside a congested region and a slow one
 
-**This bug is open.** The run that showed it lost no write and gave no wrong answer.
+**How it showed.** The simulator's seed 71134874 failed at `1496fd8`. After stalled disks and trimmed logs, one region's links become slow and another's bulk lanes congested.
+One of the three healthy regions then got no commit through to one group in about 38 s, which breaks the promise that any three healthy regions write. No write was lost.
 
-**How it showed.** The simulator's seed 71134874 failed at `1496fd8`, and fails at `10093f9` too. After stalled disks and trimmed logs, one region's links become slow and another's bulk lanes congested.
-One of the three healthy regions then gets no commit through to one group in about 38 s, which breaks the promise that any three healthy regions write.
+**The cause.** Our first guess was that region's many campaigns, but they were only a symptom. It was copying the group from the slow region, and sent its clients elsewhere meanwhile. After ten seconds it left that source, and asked a healthy one.
+A client arrived before the answer, so it asked a third peer too. The healthy source's first page began a transfer. Then the third peer answered that it had nothing, and that ended the transfer, although it was another peer's.
+The replica went on through its peers, and so came back to the slow one, with which it now had twice the patience.
 
-**The cause** is not established. In the trace that region campaigns again and again, and each time fetches the entries of dozens of open slots from the congested replica.
+**The fix.** Once a transfer has begun, the replica no longer waits for any other peer's answer, and so cannot take it for a failure of the transfer.
 
-**The fix to try.** None has been tried.
+**The tests.** The script `catch_up/a_transfer_outlasts_another_peers_empty_answer`, and the seed, in `crates/sim/tests/seeds.rs`.
 
-**The test** is `known_issue_651_three_regions_commit_beside_a_slow_one_and_a_congested_one`, in `crates/sim/tests/seeds.rs`.
+**The cost.** None is known.

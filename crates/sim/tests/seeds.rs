@@ -39,9 +39,8 @@ fn a_shard_recovers_although_an_abandoned_target_has_lost_its_disk() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 651: no progress: Commit")]
-fn known_issue_651_three_regions_commit_beside_a_slow_one_and_a_congested_one() {
-    Plan::draw(71_134_874).run(false).failure.inspect(|why| panic!("known issue 651: {why}"));
+fn three_regions_commit_beside_a_slow_one_and_a_congested_one() {
+    assert_eq!(Plan::draw(71_134_874).run(false).failure, None);
 }
 
 #[test]

@@ -445,6 +445,9 @@ impl Group {
                 upto: page.head.applied,
                 silent_since: None,
             });
+            // What another peer answers, or fails to, must not end this transfer.
+            // Script: catch_up/a_transfer_outlasts_another_peers_empty_answer
+            self.catch_up.asked.take_if(|_| page.next.is_some());
             // A peer that sends the first pages and never the last must not be the next one asked again.
             let (failures, is_last) = ((self.catch_up.misses, self.catch_up.mute), page.next.is_none());
             self.catch_up.page = Some(page);
