@@ -36,7 +36,7 @@ Each item was held against `ea5301d`, and they are ordered by the worst harm tha
 | Stop | Rounds of questions pile up, and a repair never begins | Run in the simulator, and real. Fixed: [563](bug-563-slow-histories-keep-a-repair-from-beginning.md) |
 | Stop | Writing the record of recent changes takes quadratic time | Run, and real. Fixed: [565](bug-565-a-commit-of-many-long-keys-takes-seconds.md) |
 | Stop | A move's target loses its disk, and its shard waits | Fixed earlier: [324](bug-324-a-lost-target-of-a-move-stops-its-shard.md) |
-| Stop | Two reboots during a rebuild or a move make a shard wait for the absent node | Not examined. It is the wait of known issue [130](bug-130-two-reboots-beside-a-dark-region-stop-four-regions.md), with an absent node in place of a dark region |
+| Stop | Two reboots during a rebuild or a move make a shard wait for the absent node | Run for a rebuild, and real. It is the wait of known issue [130](bug-130-two-reboots-beside-a-dark-region-stop-four-regions.md), with an absent node in place of a dark region: had both disks been rolled back, that node could have the only copy of a write. The script `two_reboots_during_a_rebuild_wait_for_the_absent_node` shows that the wait ends when the node returns or is replaced |
 | Stop | A recovery waits for a slot that nobody can decide | Fixed earlier: [191](bug-191-recovery-waits-for-a-slot-that-nobody-can-decide.md) |
 | Stop | Wrong clocks close the counter of ids | Fixed earlier: [333](bug-333-clocks-that-were-fast-close-the-counter-of-ids.md) |
 | Stop | A node whose clock says 1970 does not start | Fixed earlier: [336](bug-336-a-node-whose-clock-says-1970-does-not-start.md) |
