@@ -375,3 +375,4 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [650](bug-650-a-shard-waits-for-an-emptied-node-that-it-has-left.md) | A shard waits for an emptied node that it has left |
 | [651](bug-651-a-group-stalls-beside-a-congested-region.md) | A group stalls beside a congested region and a slow one |
 | [660](bug-660-some-answers-come-late-on-a-busy-machine.md) | Some answers come late on a busy machine |
+| [690](bug-690-an-outvoted-copy-keeps-a-right-one-from-the-end-of-the-log.md) | An outvoted copy keeps a right one from the end of the log |

@@ -81,6 +81,8 @@ pub(crate) enum Work {
     FetchReply {
         peer: NodeId,
         items: Vec<FetchItem>,
+        /// The groups among those whose state is known to be wrong, and is not to be sent.
+        withheld: Vec<GroupId>,
         background: bool,
     },
     ListGroups {
@@ -422,9 +424,14 @@ impl Job {
                 disk.install(group, &page)?;
                 Finished::Written(Written::installed(disk, group, &page)?)
             }
-            Work::FetchReply { peer, items, background } => {
+            Work::FetchReply { peer, items, withheld, background } => {
                 let needs = items.iter().map(|item| (item.need, item.after)).collect();
-                Finished::FetchAnswered { peer, needs, fetched: answer_fetch(disk, items)?, background }
+                Finished::FetchAnswered {
+                    peer,
+                    needs,
+                    fetched: answer_fetch(disk, items, &withheld)?,
+                    background,
+                }
             }
             Work::ListGroups { peer, shard, request, last } => Finished::GroupsListed {
                 peer,
@@ -462,10 +469,15 @@ fn compare<D: Disk>(disk: &D, digests: Vec<SlotDigest>) -> Result<Vec<GroupId>, 
     Ok(different)
 }
 
-fn answer_fetch<D: Disk>(disk: &D, items: Vec<FetchItem>) -> Result<Vec<(GroupId, Fetched)>, D::Error> {
+fn answer_fetch<D: Disk>(
+    disk: &D,
+    items: Vec<FetchItem>,
+    withheld: &[GroupId],
+) -> Result<Vec<(GroupId, Fetched)>, D::Error> {
     let mut bytes = 0;
     let answer = |item: FetchItem| {
-        let fetched = if bytes < REPLY_BYTES { fetch_one(disk, &item)? } else { Fetched::Later };
+        let is_withheld = withheld.contains(&item.group);
+        let fetched = if bytes < REPLY_BYTES { fetch_one(disk, &item, is_withheld)? } else { Fetched::Later };
         bytes += fetched.size();
         Ok((item.group, fetched))
     };
@@ -474,8 +486,8 @@ fn answer_fetch<D: Disk>(disk: &D, items: Vec<FetchItem>) -> Result<Vec<(GroupId
 
 /// Answers one item of a fetch: with entries if the log still has them, and otherwise with the state. A
 /// replica that has nothing of the group gets the state, which is smaller than its history, unless the state
-/// is damaged. Script: damage/a_damaged_replica_sends_its_log_to_one_that_has_nothing
-fn fetch_one<D: Disk>(disk: &D, item: &FetchItem) -> Result<Fetched, D::Error> {
+/// is damaged or withheld. Script: damage/a_damaged_replica_sends_its_log_to_one_that_has_nothing
+fn fetch_one<D: Disk>(disk: &D, item: &FetchItem, is_withheld: bool) -> Result<Fetched, D::Error> {
     let Stored { acceptor, head, provenance, .. } = load(disk, item.group)?;
     let confirmed = provenance.map_or(Slot(0), |_| acceptor.confirmed.slot);
     let testimony = provenance.map(|it| Testimony::new(head.applied, it, confirmed));
@@ -511,7 +523,8 @@ fn fetch_one<D: Disk>(disk: &D, item: &FetchItem) -> Result<Fetched, D::Error> {
     {
         return Ok(entries);
     }
-    match disk.export(item.group, item.page.as_ref())? {
+    let page = if is_withheld { None } else { disk.export(item.group, item.page.as_ref())? };
+    match page {
         Some(page) => Ok(Fetched::Page { promise, page: Box::new(page), disputed: None, testimony }),
         None => match entries()? {
             Some(entries) => Ok(entries),

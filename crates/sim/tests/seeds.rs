@@ -34,6 +34,11 @@ fn a_seed_replays_its_run() {
 }
 
 #[test]
+fn the_only_right_copy_catches_up_with_four_outvoted_ones() {
+    assert_eq!(Plan::draw(73_037_932).run(false).failure, None);
+}
+
+#[test]
 fn a_shard_recovers_although_an_abandoned_target_has_lost_its_disk() {
     assert_eq!(Plan::draw(71_068_984).run(false).failure, None);
 }

@@ -188,20 +188,21 @@ impl Host {
                 self.hear_dispute(peer, group, |env, replica| env.on_order(replica, group, peer, number))
             }
             Message::Overruled { group, number } => self.env.on_order_confirmed(group, peer, number),
-            Message::Fetch { mut items, background } => {
-                // A state that will be withheld must not be chosen in place of entries. An overruled replica is left out,
-                // or the chosen one could lose its copy, execute the log anew, and impose the result.
-                // Script: damage/a_condemned_replica_sends_its_log_to_one_that_has_nothing
-                for item in
-                    items.iter_mut().filter(|item| item.need == Need::CatchUp && item.after == Slot(0))
-                {
-                    if let Some(Stop::Outvoted(..) | Stop::Unrepeatable(_)) =
-                        self.env.disputes.ruling(item.group)
-                    {
-                        item.need = Need::MoreEntries;
-                    }
-                }
-                self.env.start(Work::FetchReply { peer, items, background })
+            Message::Fetch { items, background } => {
+                // A state that will be withheld must not be chosen in place of entries, or of the log's digest. An overruled
+                // replica is left out, or the chosen one could lose its copy, execute the log anew, and impose the result.
+                // Scripts: damage/a_condemned_replica_sends_its_log_to_one_that_has_nothing,
+                // damage/a_condemned_replica_sends_the_digest_of_its_log
+                let is_wrong = |group| {
+                    matches!(
+                        self.env.disputes.ruling(group),
+                        Some(Stop::Outvoted(..) | Stop::Unrepeatable(_))
+                    )
+                };
+                let withheld =
+                    items.iter().filter(|item| item.need != Need::LastResort && is_wrong(item.group));
+                let withheld = withheld.map(|item| item.group).collect();
+                self.env.start(Work::FetchReply { peer, items, withheld, background })
             }
             Message::FetchReply { fetched, background } => {
                 self.env.backlog.on_fetch_reply(now, peer, size_of_all(&fetched), background);
