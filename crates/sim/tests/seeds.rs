@@ -39,6 +39,11 @@ fn the_only_right_copy_catches_up_with_four_outvoted_ones() {
 }
 
 #[test]
+fn a_shard_recovers_while_a_replica_moves_back_to_a_rebooted_node() {
+    assert_eq!(Plan::draw(73_204_937).run(false).failure, None);
+}
+
+#[test]
 fn a_shard_recovers_although_an_abandoned_target_has_lost_its_disk() {
     assert_eq!(Plan::draw(71_068_984).run(false).failure, None);
 }

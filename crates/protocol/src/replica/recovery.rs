@@ -230,7 +230,13 @@ impl Replica {
 
     pub(super) fn advance_recovery(&mut self, env: &mut Env) {
         let Some(mut recovery) = self.recovery.take() else { return };
-        if self.holder(env.me.region).is_some_and(|holder| !recovery.may_replace(holder, env.me)) {
+        // A disk that has been displaced offers its votes as a predecessor only once it has stepped down. So it does that even
+        // if it is to move back in, and the next mandate revives it. Script: recovery/a_displaced_disk_steps_down_before_it_moves_back
+        let is_displaced = self.is_whole() && recovery.is_about_to_displace(self, env.me);
+        if self
+            .holder(env.me.region)
+            .is_some_and(|holder| is_displaced || !recovery.may_replace(holder, env.me))
+        {
             return self.step_down(env);
         }
         if !recovery.is_ending()
