@@ -377,3 +377,4 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [660](bug-660-some-answers-come-late-on-a-busy-machine.md) | Some answers come late on a busy machine |
 | [690](bug-690-an-outvoted-copy-keeps-a-right-one-from-the-end-of-the-log.md) | An outvoted copy keeps a right one from the end of the log |
 | [691](bug-691-a-node-that-moves-back-withholds-its-votes.md) | A node that moves back withholds its votes |
+| [770](bug-770-a-counter-hides-in-the-data-folder-behind-a-link.md) | A freshness counter hides in the data folder behind a link |

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 use std::time::Duration;
 
 use quorate_protocol::{LeasePolicy, NodeId, REGIONS, RegionId, Settings};
@@ -208,14 +208,15 @@ impl Config {
         for path in [&mut config.data, &mut config.counter_dir].into_iter().chain(optional).chain(tls) {
             *path = base.join(&*path);
         }
-        if config.counter_dir.starts_with(&config.data) {
+        let is_inside_data = |dir: &Path| resolved(dir).starts_with(resolved(&config.data));
+        if is_inside_data(&config.counter_dir) {
             return Err(
                 "`counter_dir` is inside `data`, so an old copy of the data folder would pass for the \
                         latest. Name a folder in memory, such as /dev/shm"
                     .into(),
             );
         }
-        if config.durable_counter_dir.as_ref().is_some_and(|dir| dir.starts_with(&config.data)) {
+        if config.durable_counter_dir.as_deref().is_some_and(is_inside_data) {
             return Err(
                 "`durable_counter_dir` is inside `data`, so an old copy of the data folder would pass for \
                         the latest. Name a folder on a disk that is never restored from a copy"
@@ -379,6 +380,19 @@ impl ClusterConfig {
             _ => Ok(()),
         }
     }
+}
+
+/// Where `path` leads, through links and `..`, also if its last folders have yet to be made.
+fn resolved(path: &Path) -> PathBuf {
+    let mut reached = PathBuf::new();
+    for step in std::path::absolute(path).as_deref().unwrap_or(path).components() {
+        match step {
+            Component::ParentDir => _ = reached.pop(),
+            step => reached.push(step),
+        }
+        reached = reached.canonicalize().unwrap_or(reached);
+    }
+    reached
 }
 
 #[cfg(test)]

@@ -1,10 +1,19 @@
 //! The rows of `docs/mistakes.md` that no other test shows.
 
+use std::collections::BTreeSet;
 use std::fs;
+use std::path::Path;
+use std::process::Command;
 
-use crate::machines::{Machine, SHARDS, all_become_ready, cluster, newcomer};
+use tempfile::TempDir;
+
+use crate::machines::{Machine, SHARDS, all_become_ready, cluster, founders, newcomer, said};
 use crate::recovery::run;
-use crate::rig::eventually;
+use crate::rig::{BINARY, eventually};
+
+fn files_in(folder: &Path) -> BTreeSet<std::ffi::OsString> {
+    fs::read_dir(folder).unwrap().map(|file| file.unwrap().file_name()).collect()
+}
 
 async fn is_refused(node: &mut Machine, words: &str) {
     let before = node.log().len();
@@ -33,6 +42,24 @@ async fn a_start_with_another_folder_or_shape_is_refused_and_changes_nothing() {
     nodes[0].shape = right;
     nodes[0].start();
     assert_eq!(nodes[0].count(1).await, 1);
+}
+
+/// Bug 770. In `docs/operations.md`, `data` is a link to the disk, so the two settings name one folder in two ways.
+#[tokio::test]
+async fn a_counter_inside_the_data_folder_is_refused_under_any_name() {
+    let (mut node, disk) = (founders().remove(0), TempDir::new().unwrap());
+    std::os::unix::fs::symlink(disk.path(), node.data()).unwrap();
+    for inside in
+        [disk.path().into(), disk.path().join("not/made/yet"), "memory/../data".into(), "new/../data".into()]
+    {
+        node.settings = format!("durable_counter_dir = {inside:?}");
+        is_refused(&mut node, "`durable_counter_dir` is inside `data`").await;
+    }
+    node.settings.clear();
+    fs::remove_dir(node.memory()).unwrap();
+    std::os::unix::fs::symlink(disk.path(), node.memory()).unwrap();
+    is_refused(&mut node, "`counter_dir` is inside `data`").await;
+    assert!(files_in(disk.path()).is_empty());
 }
 
 #[tokio::test]
