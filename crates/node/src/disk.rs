@@ -48,16 +48,21 @@ pub fn open_existing(config: &Config) -> Result<Store, Error> {
     Ok(Store::open(&config.data, &options(config))?.0)
 }
 
-/// If a node could not start because its disk is full, waits until there is room, and returns true.
+/// If a node could not start because its disk is full or failing, waits until that can be written, and returns true.
 /// The caller should then start a new process. `why` is the failure, in words.
-pub async fn outwait_full_disk(data: &Path, why: &str, waiting: &Waiting) -> bool {
-    let is_full = Error::Io(why.into()).is_full_disk();
-    if is_full {
+pub async fn outwait_disk(data: &Path, why: &str, waiting: &Waiting) -> bool {
+    let status = if Error::Io(why.into()).is_full_disk() {
         tracing::error!(why, "the disk is full; this node will start when there is room");
-        waiting.send_replace(Some("its disk is full, and it will start when there is room".into()));
-        wait_for_room(data).await;
-    }
-    is_full
+        "its disk is full, and it will start when there is room"
+    } else if why.contains("Input/output error") {
+        tracing::error!(why, "the disk fails; this node will start when it works again");
+        "its disk fails, and it will start when the disk works again"
+    } else {
+        return false;
+    };
+    waiting.send_replace(Some(status.into()));
+    wait_for_room(data).await;
+    true
 }
 
 /// Puts back all the stores that are set aside in the data folder, and the one in `kept` too. The node must not be

@@ -23,7 +23,7 @@ mod stalled;
 mod start;
 
 pub use config::{ClientSecurity, ClusterConfig, Config, ConfigError, Founder, default_partitions};
-pub use disk::{outwait_full_disk, restore_store};
+pub use disk::{outwait_disk, restore_store};
 pub use error::{Error, Refused, Standby, StartError, Waiting};
 pub use membership::{Created, Membership, Provenance, await_vacancy, create_cluster, prepare_move};
 pub use node::Node;

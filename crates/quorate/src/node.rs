@@ -100,9 +100,9 @@ async fn serve(config: Config, security: Security) -> Result<()> {
                 Err(error) => error,
             },
         };
-        let had_no_room = quorate_node::outwait_full_disk(&data, &error.to_string(), &waiting).await;
+        let has_waited = quorate_node::outwait_disk(&data, &error.to_string(), &waiting).await;
         let refused = displaced.map(|(standby, why)| Refused { why, standby: Some(standby) });
-        Err(if had_no_room { restart(refused).into() } else { error })
+        Err(if has_waited { restart(refused).into() } else { error })
     };
     let (started, listener) = (start.await, explaining.await);
     let (node, protection) = started.map_err(|error| match error.downcast::<Refused>() {

@@ -110,10 +110,18 @@ impl Machine {
 
     /// Starts the node with the flag that old service files have, which must make no difference.
     pub fn start(&mut self) {
+        self.start_with(&[]);
+    }
+
+    /// The same, with these variables in its environment.
+    pub fn start_with(&mut self, variables: &[(&str, &Path)]) {
         fs::create_dir_all(self.dir.path().join("memory")).unwrap();
         let log = File::options().create(true).append(true).open(self.dir.path().join("log")).unwrap();
         let mut command = Command::new(BINARY);
-        command.args(["node", "--create", "--config"]).arg(self.write_config());
+        command
+            .args(["node", "--create", "--config"])
+            .arg(self.write_config())
+            .envs(variables.iter().copied());
         self.process = Some(command.stdin(Stdio::null()).stderr(log).kill_on_drop(true).spawn().unwrap());
     }
 
@@ -159,6 +167,13 @@ impl Machine {
 
     pub fn signal(&self, signal: Signal) {
         kill(Pid::from_raw(self.process.as_ref().unwrap().id().unwrap() as i32), signal).unwrap();
+    }
+
+    /// Whether `SIGSTOP` has reached every thread.
+    pub fn is_stopped(&self) -> bool {
+        let threads = fs::read_dir(format!("/proc/{}/task", self.process.as_ref().unwrap().id().unwrap()));
+        let mut states = threads.unwrap().flatten().flat_map(|it| fs::read_to_string(it.path().join("stat")));
+        states.all(|state| state.contains(") T "))
     }
 
     /// Ends the process. The machine keeps its memory.

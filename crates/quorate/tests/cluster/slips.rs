@@ -62,6 +62,23 @@ async fn a_counter_inside_the_data_folder_is_refused_under_any_name() {
     assert!(files_in(disk.path()).is_empty());
 }
 
+/// Bug 771. No supervisor starts the process again here.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_outwaits_a_disk_whose_syncs_fail() {
+    let (mut nodes, dir) = (cluster().await, TempDir::new().unwrap());
+    let (library, switch) = (dir.path().join("failing_syncs.so"), dir.path().join("switch"));
+    let source = dir.path().join("failing_syncs.c");
+    fs::write(&source, include_str!("failing_syncs.c")).unwrap();
+    run("cc", "-shared -fPIC -o", &[&library, &source]);
+    nodes[0].kill().await;
+    fs::write(&switch, "").unwrap();
+    nodes[0].start_with(&[("LD_PRELOAD", &library), ("FAIL_SYNCS", &switch)]);
+    nodes[0].complains("it will start when the disk works").await;
+    assert_eq!(nodes[1].count(1).await, 1);
+    fs::remove_file(&switch).unwrap();
+    assert_eq!(nodes[0].count(1).await, 1);
+}
+
 #[tokio::test]
 async fn a_damaged_store_that_is_restored_without_need_or_deleted_early_does_no_harm() {
     let mut nodes = cluster().await;
