@@ -32,8 +32,8 @@ pub use quorate_cluster::{
     ClusterMap, Command, Damage, LostShard, Member, Place, Progress, Role, SYSTEM_GROUP, Share,
 };
 pub use quorate_transport::{
-    TlsFiles, check_certificate, create_authority, earliest_expiry, issue_certificate,
-    issue_certificate_for_clients,
+    TlsFiles, check_certificate, check_certificate_request, create_authority, earliest_expiry,
+    issue_certificate, issue_certificate_for_clients,
 };
 pub use router::{Router, WRITE_LIFE};
 pub use start::{control_runtime, listen};

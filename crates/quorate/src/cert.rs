@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use quorate_node::{issue_certificate, issue_certificate_for_clients};
+use quorate_node::{check_certificate_request, issue_certificate, issue_certificate_for_clients};
 
 use crate::output::say;
 
@@ -43,13 +43,17 @@ pub struct Args {
 pub fn run(args: &Args) -> Result<()> {
     let usual = || if Path::new("ca.key").exists() { "." } else { "certs" }.into();
     let dir = args.dir.clone().unwrap_or_else(usual);
+    let cannot = |node: &str| format!("cannot make a certificate for {node}");
+    for node in &args.nodes {
+        check_certificate_request(&dir, &args.cluster, node, &args.hosts, args.clients_only)
+            .with_context(|| cannot(node))?;
+    }
     if args.new_authority {
         quorate_node::create_authority(&dir, &args.cluster).context("cannot make an authority")?;
     }
     let issue = if args.clients_only { issue_certificate_for_clients } else { issue_certificate };
     for node in &args.nodes {
-        let files = issue(&dir, &args.cluster, node, &args.hosts, args.days)
-            .with_context(|| format!("cannot make a certificate for {node}"))?;
+        let files = issue(&dir, &args.cluster, node, &args.hosts, args.days).with_context(|| cannot(node))?;
         say!("{node}: ca = {:?}, cert = {:?}, key = {:?}", files.ca, files.cert, files.key)?;
     }
     Ok(())

@@ -43,6 +43,41 @@ pub fn issue_certificate_for_clients(
     issue(dir, cluster, name, hosts, days, Bearer::Endpoint)
 }
 
+/// Refuses the names for which no authority would issue a certificate into `dir`. It writes nothing, so a command
+/// can ask about all its certificates before it makes the first.
+pub fn check_certificate_request(
+    dir: &Path,
+    cluster: &str,
+    node: &str,
+    hosts: &[String],
+    is_for_clients: bool,
+) -> io::Result<()> {
+    check_name("the cluster's id", cluster)
+        .and(check_name("a node's name", node))
+        .map_err(io::Error::other)?;
+    if node.eq_ignore_ascii_case("ca") {
+        return Err(io::Error::other("a node named ca would overwrite the authority's files"));
+    }
+    if let Some(host) =
+        hosts.iter().find(|host| host.to_lowercase().trim_end_matches('.').ends_with(".quorate"))
+    {
+        return Err(io::Error::other(format!(
+            "the host {host} ends in .quorate, so the certificate could pass for another node's. Choose another"
+        )));
+    }
+    CertificateParams::new(hosts).map_err(io::Error::other)?;
+    let file = dir.join(format!("{node}.pem"));
+    let is_a_nodes = |earlier| check_owner(&earlier, cluster, node).is_ok();
+    if is_for_clients && CertificateDer::from_pem_file(&file).is_ok_and(is_a_nodes) {
+        return Err(io::Error::other(format!(
+            "{} is a node's certificate, which one for clients cannot replace. Nothing was written. Choose \
+             another name",
+            file.display()
+        )));
+    }
+    Ok(())
+}
+
 /// What a certificate lets its holder be.
 #[derive(Clone, Copy, PartialEq)]
 enum Bearer {
@@ -58,12 +93,7 @@ fn issue(
     days: u16,
     bearer: Bearer,
 ) -> io::Result<TlsFiles> {
-    check_name("the cluster's id", cluster)
-        .and(check_name("a node's name", node))
-        .map_err(io::Error::other)?;
-    if node.eq_ignore_ascii_case("ca") {
-        return Err(io::Error::other("a node named ca would overwrite the authority's files"));
-    }
+    check_certificate_request(dir, cluster, node, hosts, bearer == Bearer::Endpoint)?;
     let read = |name: &str| {
         fs::read_to_string(dir.join(name)).map_err(|error| {
             io::Error::other(format!(
@@ -76,13 +106,6 @@ fn issue(
     let (authority_key, authority) = (read("ca.key")?, read("ca.pem")?);
     let authority_key = KeyPair::from_pem(&authority_key).map_err(io::Error::other)?;
     let issuer = Issuer::new(authority_params(cluster), authority_key);
-    if let Some(host) =
-        hosts.iter().find(|host| host.to_lowercase().trim_end_matches('.').ends_with(".quorate"))
-    {
-        return Err(io::Error::other(format!(
-            "the host {host} ends in .quorate, so the certificate could pass for another node's. Choose another"
-        )));
-    }
     let subjects = [node_subject(cluster, node), cluster_subject(cluster)];
     let mut params = CertificateParams::new([&subjects, hosts].concat()).map_err(io::Error::other)?;
     params.distinguished_name.push(DnType::CommonName, node);
@@ -107,14 +130,6 @@ fn issue(
     let file = |kind| dir.join(format!("{node}.{kind}"));
     let files = TlsFiles { ca: dir.join("ca.pem"), cert: file("pem"), key: file("key") };
     if bearer == Bearer::Endpoint {
-        let earlier = CertificateDer::from_pem_file(&files.cert);
-        if earlier.is_ok_and(|earlier| check_owner(&earlier, cluster, node).is_ok()) {
-            return Err(io::Error::other(format!(
-                "{} is a node's certificate, which one for clients cannot replace. Nothing was written. Choose \
-                 another name",
-                files.cert.display()
-            )));
-        }
         params.subject_alt_names.drain(..subjects.len());
         params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
         certificate = params.signed_by(&key, &issuer).map_err(io::Error::other)?;

@@ -26,7 +26,10 @@ mod tripwire;
 mod uptime;
 
 pub use attempts::Attempts;
-pub use cert::{create_authority, earliest_expiry, issue_certificate, issue_certificate_for_clients};
+pub use cert::{
+    check_certificate_request, create_authority, earliest_expiry, issue_certificate,
+    issue_certificate_for_clients,
+};
 pub use options::{Congestion, Copies, Options, Shape, TlsFiles, check_address, check_name};
 pub use socket::read_path;
 pub use tls::check_certificate;

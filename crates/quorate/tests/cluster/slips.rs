@@ -79,6 +79,42 @@ async fn a_node_outwaits_a_disk_whose_syncs_fail() {
     assert_eq!(nodes[0].count(1).await, 1);
 }
 
+/// Bug 772.
+#[test]
+fn cert_writes_nothing_if_it_refuses_any_of_its_names() {
+    let dir = TempDir::new().unwrap();
+    let cert = |words: &str| {
+        let mut command = Command::new(BINARY);
+        said(
+            command
+                .args(["cert", "--cluster", "ours", "--dir"])
+                .arg(dir.path())
+                .args(words.split(' '))
+                .output()
+                .unwrap(),
+        )
+    };
+    let is_refused = |words: &str| {
+        let contents =
+            || Vec::from_iter(files_in(dir.path()).iter().map(|it| fs::read(dir.path().join(it)).unwrap()));
+        let before = contents();
+        cert(words).unwrap_err();
+        assert!(before == contents(), "`cert {words}` was refused, and has written files");
+    };
+    for words in [
+        "--new-authority a b_c",
+        "--new-authority ca",
+        "--new-authority a --host b.ours.quorate",
+        "--new-authority a --host é",
+    ] {
+        is_refused(words);
+    }
+    cert("--new-authority a").unwrap();
+    for words in ["a b_c", "b ca", "--clients-only --host db.example balancer a"] {
+        is_refused(words);
+    }
+}
+
 #[tokio::test]
 async fn a_damaged_store_that_is_restored_without_need_or_deleted_early_does_no_harm() {
     let mut nodes = cluster().await;
