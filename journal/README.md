@@ -380,3 +380,4 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [770](bug-770-a-counter-hides-in-the-data-folder-behind-a-link.md) | A freshness counter hides in the data folder behind a link |
 | [771](bug-771-a-failing-disk-ends-the-node.md) | A disk that goes on failing ends the node |
 | [772](bug-772-cert-writes-files-before-it-refuses.md) | `quorate cert` writes files before it refuses |
+| [773](bug-773-a-refused-start-rewrites-the-stores-files.md) | A refused start rewrites the store's files |

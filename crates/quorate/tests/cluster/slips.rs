@@ -44,6 +44,26 @@ async fn a_start_with_another_folder_or_shape_is_refused_and_changes_nothing() {
     assert_eq!(nodes[0].count(1).await, 1);
 }
 
+#[tokio::test]
+#[should_panic(expected = "known issue 773:")]
+async fn known_issue_773_a_start_with_another_nodes_folder_leaves_its_files_as_they_are() {
+    let mut nodes = cluster().await;
+    nodes[0].kill().await;
+    let (mut second, state) = (newcomer("us-east-2", &nodes), nodes[0].data().join("state"));
+    std::os::unix::fs::symlink(nodes[0].data(), second.data()).unwrap();
+    let segments = || {
+        let names = files_in(&state).into_iter();
+        Vec::from_iter(names.filter(|name| name.to_string_lossy().starts_with("votes-0")))
+    };
+    let before = segments();
+    is_refused(&mut second, "belongs to node us-east-1").await;
+    let after = segments();
+    nodes[0].start();
+    assert_eq!(nodes[0].count(1).await, 1);
+    drop((nodes, second));
+    assert_eq!(before, after, "known issue 773: the refused start has changed the store's files");
+}
+
 /// Bug 770. In `docs/operations.md`, `data` is a link to the disk, so the two settings name one folder in two ways.
 #[tokio::test]
 async fn a_counter_inside_the_data_folder_is_refused_under_any_name() {
