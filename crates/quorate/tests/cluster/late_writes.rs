@@ -3,15 +3,18 @@
 use std::process::Command;
 use std::time::Duration;
 
+use nix::sys::signal::Signal;
 use prost::Message;
 use quorate_lab::Region::{EuWest, UsEast};
 use quorate_lab::{Fault, Region};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::client::pb::read_options::{ConsistencyType, ReadConsistency};
 use crate::client::{Client, key, pb, put_noise, upsert};
+use crate::machines::{all_become_ready, cluster};
 use crate::rig::{Rig, eventually};
 
 /// The margin of the rule, in `docs/guarantees.md`.
@@ -75,6 +78,47 @@ async fn a_commit_that_waited_in_a_dark_link_does_not_undo_a_later_write() {
         insist(&home, upsert(key(&[("User", 1), ("Mark", mark)]))).await;
         assert_draft_is_gone(&home).await;
     }
+}
+
+/// A cache in front of the store, such as ndb's, keeps what a read finds once a commit has failed. Only the leader
+/// has voted for these commits, and it is away during the first reads.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue 774:")]
+async fn known_issue_774_a_failed_commit_that_a_later_read_has_missed_never_applies() {
+    const TALLIES: std::ops::Range<i64> = 2..18;
+    let mut nodes = cluster().await;
+    let (leader, others) = nodes.split_first_mut().unwrap();
+    for tally in TALLIES.chain(TALLIES) {
+        eventually("a write succeeds", async || leader.client().mark(tally, 1).await.is_ok()).await;
+    }
+    others.iter().for_each(|node| node.signal(Signal::SIGSTOP));
+    for node in &*others {
+        eventually("every thread has stopped", async || node.is_stopped()).await;
+    }
+    let commit = |tally| {
+        let client = leader.client();
+        async move { client.mark(tally, 2).await.unwrap_err() }
+    };
+    JoinSet::from_iter(TALLIES.map(commit)).join_all().await;
+    leader.signal(Signal::SIGSTOP);
+    for node in &mut *others {
+        node.kill().await;
+    }
+    others.iter_mut().for_each(|node| node.start());
+    sleep(MARGIN).await;
+    let (mut cached, mut present) = (Vec::new(), Vec::new());
+    for tally in TALLIES {
+        cached.push(others[0].count(tally).await);
+    }
+    leader.signal(Signal::SIGCONT);
+    all_become_ready(&nodes).await;
+    for tally in TALLIES {
+        nodes[0].count(tally).await;
+        insist(&nodes[0].client(), upsert(key(&[("Tally", tally), ("Other", 1)]))).await;
+        present.push(nodes[1].count(tally).await);
+    }
+    drop(nodes);
+    assert_eq!(cached, present, "known issue 774: failed commits applied after reads had missed them");
 }
 
 /// The client never tells the node that it has given up. One commit waits on a connection that the node has had for a
