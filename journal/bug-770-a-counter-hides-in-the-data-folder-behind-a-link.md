@@ -13,7 +13,7 @@ The mistake was easy to make. [operations.md](../docs/operations.md#deploying) m
 
 ## The fix
 
-Both paths are first followed through links and `..`, as far as they exist. A second mount of the same folder is still not noticed. Nor is another folder of a disk that is restored as a whole.
+They are now also compared after following links and `..`, as far as the paths exist. A second mount of the same folder is still not noticed. Nor is another folder of a disk that is restored as a whole.
 
 ## The test
 

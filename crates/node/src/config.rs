@@ -208,7 +208,8 @@ impl Config {
         for path in [&mut config.data, &mut config.counter_dir].into_iter().chain(optional).chain(tls) {
             *path = base.join(&*path);
         }
-        let is_inside_data = |dir: &Path| resolved(dir).starts_with(resolved(&config.data));
+        let is_inside_data =
+            |dir: &Path| dir.starts_with(&config.data) || resolved(dir).starts_with(resolved(&config.data));
         if is_inside_data(&config.counter_dir) {
             return Err(
                 "`counter_dir` is inside `data`, so an old copy of the data folder would pass for the \
