@@ -201,3 +201,17 @@ fn known_issue_630_a_peer_whose_load_hangs_does_not_hide_that_it_has_stopped_the
     assert_eq!(played.matches(": wrong at slot 3\n").count(), 3, "{played}");
     assert!(!played.contains("d reads x=2"), "known issue 630: the read has seen the wrong copy\n{played}");
 }
+
+/// Replica `e` takes a wrong state and is cut off. The replica that made the mistake is repaired, and so is a damaged one.
+#[test]
+#[should_panic(expected = "known issue 775:")]
+fn known_issue_775_four_equal_copies_serve_beside_a_copy_of_a_mistake_that_has_been_repaired() {
+    let played = play(
+        "cluster readers=none large_entry=0; write a x=1; run 1500; isolate e; time_out; misapply a; send a x=2; run 68; \
+         cut a bcd; trim a 0; join a e; run 2000; isolate e; join a bcd; time_out; run 8000; damage c 0; run 5000; \
+         copies abcde; join all all; run 30000; read b x; copies abcde",
+    );
+    let before = "a: right at slot 2, has kept a wrong copy aside\nb: right at slot 2\nc: right at slot 2\nd: right at slot 2\n";
+    assert!(played.contains(before) && played.contains("e: wrong at slot 2"), "{played}");
+    assert!(played.contains("b reads x=2"), "known issue 775: the group is stopped\n{played}");
+}
