@@ -26,7 +26,7 @@ Each item was held against `ea5301d`, and they are ordered by the worst harm tha
 | Wrong answer | A missing entity's version conflicts after another entity is deleted | Run, and real. Nothing wrong is written. Open: [567](bug-567-a-missing-entity-has-a-false-conflict.md) |
 | Wrong answer | ndb runs a transaction again although `Rollback` has failed | Fixed earlier: [304](bug-304-ndb-applies-a-transaction-twice.md) |
 | Wrong answer | ndb splits an `IN` into queries that see different states | No bug of the store, which gets unrelated queries. [compatibility.md](../docs/compatibility.md#reads-of-several-replies) says so |
-| Wrong answer | A write that applies late leaves ndb's shared cache stale | Not examined with that cache. The time in which a failed write can apply is now bounded ([121](bug-121-a-failed-write-undoes-a-later-one.md)), but it is not zero |
+| Wrong answer | A write that applies late leaves ndb's shared cache stale | Run with ndb, and real. A failed write is ordered before later writes ([121](bug-121-a-failed-write-undoes-a-later-one.md)), but not before later reads. Open: [774](bug-774-a-late-write-leaves-a-cache-stale.md) |
 | Wrong answer | `verify` reads past the cache of records, and would pass a wrong one there | Read. It still does, but a cached record has a checksum that every use checks: [128](bug-128-a-flipped-bit-in-a-row-spreads-to-all-replicas.md) |
 | Wrong answer | RocksDB's cache hides a bad block from `verify` | See [the suspicions about the store](suspicions-about-the-store.md) |
 | Crash | Rows that contradict each other stop the node that reads them | Real. Fixed: [535](bug-535-rows-that-make-no-sense-stop-the-node.md) |
@@ -46,11 +46,11 @@ Each item was held against `ea5301d`, and they are ordered by the worst harm tha
 | Stop | A group that is written faster than a link carries never catches up | Not examined again. See [48](bug-48-a-busy-large-group-never-catches-up.md) and [483](bug-483-a-group-waits-for-a-long-copy.md) |
 | Stop | A paused `AllocateIds` holds its worker's ids | Real. Fixed: [544](bug-544-a-paused-call-keeps-its-workers-ids.md) |
 | Stop | Without a majority, waiting calls crowd out snapshot reads | Read. After one second at most, the class `stalled` limits them to about a quarter of a worker's places. Filling the rest takes thousands of calls a second at one worker, which is an overload. Not run |
-| Stop | On full cores, calls get no answer for 15 s | Not examined. The client that saw it was starved too |
-| Stop | Two wiped nodes once took 36 s to recover, with syncs of 0.5 s | Not examined |
-| Stop | Checking queries and building indexes are charged to nobody, and a large commit delays votes | Not examined |
-| Stop | An overload outlasts its cause, a flood of handshakes delays newcomers, and a token can fill the disks | Not examined. The last two are stated in [security.md](../docs/security.md#not-covered) |
-| Stop | A kept store fills the disk during a refill, and a salvage needs a running node for every replica | Not examined |
+| Stop | On full cores, calls get no answer for 15 s | Run, and not reproduced. Five nodes on one core got commits from 3,000 connections for 30 s, twice. In the second flood 2,748 of 17,199 answers took over 10.5 s, and none took 15 s. Calls that were still waiting when a flood ended were not timed |
+| Stop | Two wiped nodes once took 36 s to recover, with syncs of 0.5 s | Run. With every sync half a second slower it took 38 s, against 1.3 s. About 33 s passed before the node served at all, which is the time of some 65 syncs in a row, and the recovery itself took 5 s. It is slow, but within the 90 s of promise G14 |
+| Stop | Checking queries and building indexes are charged to nobody, and a large commit delays votes | Run for the last two, and no harm was seen. While eight indexes of 300,000 entities were built, another project's slowest write and read took 0.03 s together, and beside commits of 9 MB 0.09 s. The checking of queries was not examined |
+| Stop | An overload outlasts its cause, a flood of handshakes delays newcomers, and a token can fill the disks | The first was run. After the floods above, a light load was never refused, and took under half a second again within 1.2 s. Those clients all left at once, and the README says what happens if they keep trying. The last two were not run, and are stated in [security.md](../docs/security.md#not-covered) |
+| Stop | A kept store fills the disk during a refill, and a salvage needs a running node for every replica | Run, and both are as [operations.md](../docs/operations.md#a-damaged-store) says. The full node stayed up, served reads, named the kept store in its log and left it unchanged. It recovered 2 s after it was given room, but it does wait for an operator to make that room. A salvage was refused while a node was off, named it, and worked once an empty node had that name |
 | Slight | A commit that is sent again after a partition of 20 minutes gets `UNKNOWN` | Fixed earlier, by keeping outcomes for 30 minutes: [124](bug-124-a-commit-is-forgotten-within-ten-minutes.md) |
 | Slight | Cancellations, and the outcomes of a silent group, stay until the group's next write | Read, and still so. No answer depends on it. Whoever can make cancellations can write rows anyway, and there are no quotas |
 | Slight | A cluster can make only 100,000 tokens | Read. It is a stated limit with a clear error, and keeps old lists from bringing revoked tokens back |
