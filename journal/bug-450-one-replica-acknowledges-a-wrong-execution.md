@@ -22,7 +22,7 @@ the slot themselves. [The protocol](../docs/protocol.md#no-answer-rests-on-one-e
 clients' retries kept the repairs from beginning again. Such repairs are no longer put off.
 
 **The tests** are the scripts in `confirm/`, `a_wrong_execution_is_not_acknowledged` and `a_wrong_execution_is_not_read`. In the simulator a wrong copy now gives wrong outcomes, and
-every answer from one fails the run, unless an operator has chosen that copy, or all five regions have taken it, or a majority has and no other execution was in reach ([501](bug-501-a-group-waits-for-a-second-execution.md)).
+every answer from one fails the run, unless an operator has chosen that copy.
 
 **The cost.** These are the simulator's times, to the nearest 10 ms, with the round trips of [the benchmarks](../docs/benchmarks.md).
 
@@ -47,4 +47,4 @@ These are from `quorate bench hot` and `quorate bench mail --writes 200`, with o
 
 Each slot takes twenty more small messages, and one more small record in each replica's log. Answers now wait for peers' applies too, so a group stalls if the applies of three regions do.
 
-Snapshot reads without a majority are [bug 500](bug-500-a-cut-off-node-serves-an-unconfirmed-snapshot.md). What remains is [505](bug-505-a-restarted-node-refuses-a-snapshot-read.md), [506](bug-506-the-only-execution-in-reach-is-wrong.md) and [502](bug-502-a-bit-flips-where-one-node-works-alone.md).
+Snapshot reads without a majority are [bug 500](bug-500-a-cut-off-node-serves-an-unconfirmed-snapshot.md). What remains is [505](bug-505-a-restarted-node-refuses-a-snapshot-read.md) and [502](bug-502-a-bit-flips-where-one-node-works-alone.md). A state that only one replica has executed is [bug 506](bug-506-the-only-execution-in-reach-is-wrong.md).

@@ -1,16 +1,34 @@
 # Bug 506: the only execution in reach is wrong
 
-**This bug is open.** It is what the fix for [bug 501](bug-501-a-group-waits-for-a-second-execution.md) leaves of [bug 450](bug-450-one-replica-acknowledges-a-wrong-execution.md).
+**How it showed.** A replica executed a slot wrongly. Before any other execution was heard of, each of the other four went dark, or took that replica's state because it was damaged, behind the trimmed logs,
+or in reach only of copies that had no entry to send. The wrong state was then served, and no repair took it back. If all five took it, nothing was even logged.
 
-**How it shows.** A replica executes a slot wrongly. Before any other execution is heard of, each of the other four goes dark, or takes that replica's state because it is damaged or behind the trimmed logs.
-The wrong state is then served. A majority holds it, so no repair takes it back. If a right copy returns, the group stops until an operator chooses one.
+**The cause.** A second execution needs the state before the slot, and its entry. A replica that had installed a state had neither. So the fix for [bug 501](bug-501-a-group-waits-for-a-second-execution.md)
+let one execution count as a last resort, and five equal copies counted too.
 
-A replica need not be dark for that. It is enough that its applies have stalled, or that it cannot reach the wrong replica. A sound replica that reaches only copies takes their state too, since they have no entry to send.
-So two damaged copies and two cut links can leave all five with the wrong state. No last resort is then needed, and nothing is logged.
-A difference that was heard only in testimony is also forgotten if the group leaves memory before a majority has the wrong state.
+**The fix.** Every state carries what is needed to execute its unconfirmed slots again. Each apply stores its entries, and the earlier values of the rows that it changes, in rows of the group itself
+(`storage/src/group/undo.rs`). So they are in every checkpoint and every transfer, and no trimming of a log takes them. They are deleted once their slots are confirmed.
 
-**Why it stays.** The replicas in reach see exactly what they would see if the execution were right. So they either serve both cases or stop in both, and to stop was bug 501.
-A store that kept each group's last confirmed state on its disk could send that, and the entries after it, for a second execution. That has not been built.
+When an answer waits, a replica that has only installed the state **rechecks** it (`protocol/src/group/recheck.rs`). It takes those slots back in memory and executes them itself. If it arrives at the same digests, it
+is a second execution. If not, it stops the group. The last resort and the rule of five equal copies are deleted, and so is all that guarded them. That also ends
+[bug 508](bug-508-a-replica-that-cannot-catch-up-blocks-the-last-resort.md) and [bug 630](bug-630-a-stop-goes-unheard-while-a-load-hangs.md).
 
-**The tests** are `known_issue_506_a_wrong_execution_is_served_when_no_other_is_in_reach` and `known_issue_506_a_wrong_execution_spreads_to_replicas_that_cannot_reach_it`.
-The simulator excuses a wrong answer if all five have taken a mistake, or if a majority has and a node has logged the last resort.
+| Option | Why not |
+|---|---|
+| Send only a confirmed state, and the entries after it | A damaged replica's head may be beyond that state, and no head may fall. The sender would have to keep the state through restarts anyway |
+| Keep the entries until they are confirmed | It helps a sound replica that is a little behind, but not a damaged one |
+| The one replica executes the slot twice | A fault of that machine repeats itself |
+| Store a slot's rows only once it is confirmed | It would end [bug 505](bug-505-a-restarted-node-refuses-a-snapshot-read.md) too, but changes every read and every apply |
+| Stop the group | That was bug 501 |
+
+**The tests** are `a_wrong_execution_is_not_served_when_no_other_is_in_reach`, `a_wrong_execution_is_not_served_by_replicas_that_cannot_reach_it` and `five_copies_of_one_wrong_execution_are_not_served` in the simulator,
+`rechecks.rs` among the store's tests, and `copies_of_an_execution_that_they_cannot_repeat_stop_their_group` with real nodes.
+The simulator now excuses a wrong answer only if an operator has chosen that copy. Its rechecks can go wrong like any other execution.
+
+**The cost.** The store has format 9, and the protocol has version 9. The cost in speed has not been measured.
+
+- Each apply reads the rows that it replaces once more, and writes them and its entries a second time. That is usually one more key for RocksDB.
+- A quiet group keeps the undo rows of its last writes until the next one, unless they have over 16 KiB. So a small group can take twice the space, and a deleted entity stays on the disk for that long.
+- A wrong execution that used to be served now stops its group, until three right executions are in reach or an operator chooses a copy. If all copies are wrong, the operator can choose only a wrong one.
+- A replica whose own recheck goes wrong stops the group for itself, until three executions or all five copies agree with it.
+- An apply that replaces over 32 MiB keeps no earlier rows, which is [known issue 670](bug-670-a-commit-that-replaces-very-much-cannot-be-rechecked.md).

@@ -1,16 +1,13 @@
 # Bug 508: a replica that cannot catch up blocks the last resort
 
-**This bug is open.** It is what the fix of [bug 501](bug-501-a-group-waits-for-a-second-execution.md) leaves of that wait. An independent review reproduced it in the simulator.
+**How it showed.** Three replicas had a state that only one of them had executed. A fourth was healthy by its pings, but did not get to execute the slot, because its bulk lanes carried nothing or its long applies never got a thread.
+The group answered `UNAVAILABLE` for as long as that lasted. An independent review reproduced it in the simulator.
+In seed 70283705 four replicas shared one wrong execution, and the congested fifth disputed it. The four served nothing, but did not stop the group either.
 
-**How it shows.** Three replicas have a state that only one of them has executed. A fourth is healthy by its pings, but does not get to execute the slot, because its bulk lanes carry nothing or its long applies never get a thread.
-The group answers `UNAVAILABLE` for as long as that lasts. It is served again once that replica has executed the slot, or two seconds after its node is stopped.
+**The cause.** The last resort of [bug 501](bug-501-a-group-waits-for-a-second-execution.md) waited for every healthy replica, since it could not tell one that was stuck from one that was about to give the second execution.
 
-One form of it is fixed, which a random run found. A replica whose load of the group hangs in the background now abstains (script `confirm/a_replica_whose_load_hangs_abstains`).
+**The fix** is that of [bug 506](bug-506-the-only-execution-in-reach-is-wrong.md). The copies give the second execution themselves, so nobody else is waited for. They serve a right state, and stop a wrong one.
 
-Since the fix of [bug 601](bug-601-three-copies-outvote-a-peer-that-has-stopped.md), the same wait follows if that replica has stopped the group. In seed 70283705 four replicas share one wrong execution, and the fifth, whose bulk lanes are
-congested, disputes it. The four serve nothing, which is right, but they do not stop the group either, so their clients time out. Before that fix the seed passed.
+**The test** is `three_regions_serve_beside_a_replica_that_cannot_fetch`, in `crates/sim/tests/confirm.rs`. That seed is in `crates/sim/tests/seeds.rs`.
 
-**Why it stays.** The others cannot tell a replica that is stuck from one that is about to give the second execution. A time limit would end the wait, but would serve a wrong execution whenever its check was merely slow,
-and so widen [bug 506](bug-506-the-only-execution-in-reach-is-wrong.md). We prefer the error.
-
-**The test** is `known_issue_508_three_regions_serve_beside_a_replica_that_cannot_fetch`, in `crates/sim/tests/confirm.rs`. That seed is in `crates/sim/tests/seeds.rs`.
+**The cost** is that of bug 506.

@@ -7,6 +7,8 @@ Both of its peers had stopped the group, and said so whenever it asked. It took 
 
 **The fix.** Unasked testimony tells of the stop too. A replica takes note of that when the testimony arrives, and not when it reaches that slot.
 
-**The test** is `a_replica_that_lags_behind_disputed_copies_takes_no_last_resort`, in `crates/sim/tests/confirm.rs`.
+**The test** is `a_replica_that_lags_behind_disputed_copies_confirms_nothing`, in `crates/sim/tests/confirm.rs`.
 
 **The cost.** Nothing beyond that of bug 509. No message has changed its form.
+
+**Since then** the fix of [bug 506](bug-506-the-only-execution-in-reach-is-wrong.md) has deleted the last resort, and copies execute the slot again instead. The tests remain.

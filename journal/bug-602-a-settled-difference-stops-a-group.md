@@ -10,3 +10,5 @@ The others confirmed that slot and a hundred more. Then a second region was lost
 **The test** is `a_difference_that_has_long_been_settled_stops_no_group`, in `crates/sim/tests/confirm.rs`.
 
 **The cost.** Nothing.
+
+**Since then** the fix of [bug 506](bug-506-the-only-execution-in-reach-is-wrong.md) has deleted the last resort, and copies execute the slot again instead. The tests remain.

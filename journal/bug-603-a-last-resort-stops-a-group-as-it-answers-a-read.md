@@ -7,6 +7,8 @@ every input, and so also after a read had been answered. [Bug 452](bug-452-a-rea
 
 **The fix.** Only a poll makes that ruling, and it does so before it answers anything.
 
-**The test** is `a_contradicted_last_resort_stops_no_group_in_the_step_that_answers_a_read`, in `crates/sim/tests/confirm.rs`. The seed passes too.
+**The test** is `no_group_is_stopped_in_the_step_that_answers_a_read`, in `crates/sim/tests/confirm.rs`. The seed passes too.
 
 **The cost.** The stop comes up to one poll later. The unconfirmed state is not served in that time.
+
+**Since then** the fix of [bug 506](bug-506-the-only-execution-in-reach-is-wrong.md) has deleted the last resort, and copies execute the slot again instead. The tests remain.

@@ -177,7 +177,7 @@ impl Disk for Heads {
         Ok(())
     }
 
-    fn advance(&self, Advance { group, entries, head }: &Advance, _: Effort) -> Result<Advanced, Infallible> {
+    fn advance(&self, Advance { group, entries, head, .. }: &Advance, _: Effort) -> Result<Advanced, Infallible> {
         self.set_head(*group, *head);
         let outcomes = entries.iter().flat_map(|entry| entry.txns.iter()).map(|_| Some(Bytes::new()));
         Ok(Advanced {

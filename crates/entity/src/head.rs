@@ -87,10 +87,18 @@ impl HeadSummary {
     }
 }
 
+/// The value of a row, as it would be in a group that has no indexes.
+pub fn without_indexes(key: &[u8], value: Bytes) -> Result<Bytes, Corrupt> {
+    match key {
+        layout::HEAD => Ok(Head { indexes: Vec::new(), ..Head::decode(&value)? }.encode()),
+        _ => Ok(value),
+    }
+}
+
 /// The part of a row that is the same on all replicas that have applied the same slots, if any.
 pub fn replicated_part<'a>(key: &[u8], value: &'a [u8]) -> Option<&'a [u8]> {
     match key {
-        [layout::INDEX, ..] => None,
+        _ if !layout::is_replicated(key) => None,
         layout::HEAD => {
             Some(postcard::take_from_bytes::<(u8, Vec<GroupIndex>)>(value).map_or(value, |(_, rest)| rest))
         }

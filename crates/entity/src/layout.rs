@@ -7,6 +7,7 @@
 //! | `i` number \[ancestor\] values path | an [index row](crate::index::Row), local to a replica |
 //! | `o` stamp id | an outcome that has no room in the head |
 //! | `r` number | a page of the [record of recent changes](crate::write::RecentChanges) |
+//! | `u` \[number\] | what the store keeps to undo the slots that are not confirmed, local to a replica |
 //!
 //! Entities are grouped by kind, so that listing messages never steps over their bodies.
 
@@ -25,6 +26,8 @@ pub const INDEX: u8 = b'i';
 pub const OUTCOME: u8 = b'o';
 /// The first byte of the key of a page of recent changes.
 pub const RECENT: u8 = b'r';
+/// The key of the first row with which the store can undo recent slots, and the beginning of the keys of the others.
+pub const UNDO: &[u8] = b"u";
 
 /// What the keys of the rows of one kind begin with. A path follows.
 pub fn kind_prefix(kind: impl AsRef<[u8]>) -> ShortBytes {
@@ -81,9 +84,14 @@ pub fn is_entity(row: &[u8]) -> bool {
     row.first() == Some(&ENTITY)
 }
 
-/// Whether `row` is the key of one of the two rows that most writes touch: the head, and the root entity.
+/// Whether `row` is the key of one of the rows that most writes touch: the head, the first undo row and the root entity.
 pub fn is_busy(row: &[u8]) -> bool {
-    row == HEAD || split_entity_row(row).is_ok_and(|(_, path)| path == [KEY, END])
+    row == HEAD || row == UNDO || split_entity_row(row).is_ok_and(|(_, path)| path == [KEY, END])
+}
+
+/// Whether the replicas of a group must agree on this row. Each has index rows and undo rows of its own.
+pub fn is_replicated(row: &[u8]) -> bool {
+    row.first() != Some(&INDEX) && !row.starts_with(UNDO)
 }
 
 /// What the keys of the rows of one index begin with.

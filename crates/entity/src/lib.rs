@@ -70,10 +70,10 @@ mod write;
 pub use cached_listing::CachedListing;
 pub use error::{Corrupt, Invalid, ParseError};
 pub use googleapis_tonic_google_datastore_v1::google::datastore::v1 as pb;
-pub use head::replicated_part;
+pub use head::{replicated_part, without_indexes};
 pub use index::{Catalog, Index, IndexRequest, drop_indexes, make_room, upkeep, wrong_indexes};
 pub use key::{Scope, describe, group_of, tenant_of};
-pub use layout::{HEAD as HEAD_ROW, is_busy, is_entity};
+pub use layout::{HEAD as HEAD_ROW, UNDO as UNDO_ROW, is_busy, is_entity, is_replicated};
 pub use meter::{Meter, Signal, Stopped};
 pub use query::{Continuation, CursorNote, Habits, are_the_same_batch};
 pub use read::{Read, Reply, Unanswered, read, read_metered};
@@ -83,5 +83,6 @@ pub use stored::root_of;
 pub use validate::validate_row;
 pub use value::timestamp;
 pub use write::{
-    Applied, Commit, Committed, Fingerprint, Mutation, Outcome, Window, apply, proposed_entities, seal,
+    Applied, Commit, Committed, Fingerprint, Mutation, Outcome, Overlay, Window, apply, proposed_entities,
+    seal,
 };

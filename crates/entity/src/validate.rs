@@ -21,6 +21,8 @@ pub fn validate_row(key: &[u8], value: &[u8]) -> Result<(), Corrupt> {
         },
         [layout::OUTCOME, ..] => layout::outcome_stamp(key).and_then(|_| Outcome::decode(value).map(drop)),
         [layout::RECENT, ..] => crate::write::decode_page(value).map(drop),
+        // Only the store reads these, and it checks them then.
+        _ if key.starts_with(layout::UNDO) => Ok(()),
         _ => Err(Corrupt("the key of a row")),
     }
 }

@@ -46,12 +46,6 @@ fn log(notices: Vec<Notice>, directory: &Directory) {
             Notice::Stop { group, stop: None } => {
                 tracing::warn!(%group, "this node serves a stopped group again")
             }
-            Notice::OneExecution { group } => {
-                tracing::warn!(
-                    %group,
-                    "only one replica in reach has executed a write to this group, so it is served without a second opinion"
-                );
-            }
             Notice::Health { peer, healthy } => {
                 tracing::info!(peer = directory.name(peer), healthy, "a peer's health changed");
             }

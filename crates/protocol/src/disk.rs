@@ -422,6 +422,22 @@ pub struct Advance {
     pub entries: Vec<Entry>,
     /// The group's head once all the entries have been applied.
     pub head: Head,
+    /// This copy is confirmed up to here. The disk keeps what a [`Recheck`] needs of all later slots.
+    pub confirmed: Slot,
+}
+
+/// What came of executing again all the slots of a copy that were not confirmed when it was last written, here or
+/// at the replica that it was taken from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Recheck {
+    /// The last slot that the copy had applied.
+    pub slot: Slot,
+    /// The copy's digest after that slot.
+    pub digest: Digest,
+    /// As in [`History::installed`].
+    pub installed: Slot,
+    /// Whether this execution has given the copy's digests.
+    pub agrees: bool,
 }
 
 /// How long one apply may take.
@@ -492,6 +508,13 @@ pub trait Disk {
 
     /// The group's recent digests, as of one moment.
     fn history(&self, group: GroupId) -> Result<History, Self::Error>;
+
+    /// Executes the group's unconfirmed slots again, from the state before them, and changes nothing. A state that is
+    /// exported carries all that this needs, whatever has been trimmed. It is `None` if the group is damaged, or if a
+    /// slot has replaced too much for the disk to keep (known issue 670).
+    fn recheck(&self, _group: GroupId) -> Result<Option<Recheck>, Self::Error> {
+        Ok(None)
+    }
 
     /// Saves the group's entities durably where an operator can read them, and nothing deletes them.
     fn keep_aside(&self, group: GroupId) -> Result<(), Self::Error>;

@@ -12,8 +12,8 @@ use crate::listing::{drop_known, list};
 use crate::rules::Rule;
 use crate::{
     Advance, Advanced, Digest, Disk, Effort, Entry, FetchItem, Fetched, GroupId, Head, History, Instant,
-    Items, Landmark, ListGroups, LogDigest, Need, NodeId, Page, Provenance, RegionSet, Shard, ShardMessage,
-    Slot, SlotDigest, Stored, Tenant, Testimony, TxnId,
+    Items, Landmark, ListGroups, LogDigest, Need, NodeId, Page, Provenance, Recheck, RegionSet, Shard,
+    ShardMessage, Slot, SlotDigest, Stored, Tenant, Testimony, TxnId,
 };
 
 /// A reply to a fetch, or a page of a list of groups, ends with the item that takes it past this many bytes.
@@ -66,6 +66,8 @@ pub(crate) enum Work {
     },
     /// Finds out how a copy that the disk has mended came to be.
     Examine(GroupId),
+    /// Executes the unconfirmed slots of a state that was installed.
+    Recheck(GroupId),
     /// Finds out whether these entries, in the slots that follow `after`, give the log that digest.
     Prove {
         group: GroupId,
@@ -116,6 +118,7 @@ pub(crate) enum Finished {
         history: History,
     },
     Examined(GroupId, Slot, Option<Provenance>),
+    Rechecked(GroupId, Option<Recheck>),
     /// Has the entries that have proved to be the chosen ones, which may be none.
     Proved {
         group: GroupId,
@@ -265,7 +268,8 @@ impl Job {
     /// If the job may take seconds, the tenant that it works for. It must then run where no other kind of job
     /// waits for it. Work that no client has asked for is the default tenant's.
     pub fn long_for(&self) -> Option<Tenant> {
-        matches!(self.0, Work::ApplyAtLength { .. } | Work::Replace { .. }).then(|| self.tenant())
+        matches!(self.0, Work::ApplyAtLength { .. } | Work::Replace { .. } | Work::Recheck(_))
+            .then(|| self.tenant())
     }
 
     /// The tenant whose recent commits the job applies. All other work, catch-up included, is the default
@@ -295,7 +299,7 @@ impl Job {
             | Work::Install { background, .. }
             | Work::ApplyAtLength { background, .. }
             | Work::FetchReply { background, .. } => background,
-            Work::Apply { .. } => false,
+            Work::Apply { .. } | Work::Recheck(_) => false,
             Work::Replace { .. } | Work::Compare(_) | Work::ReadHistory { .. } => true,
             Work::Prove { .. } | Work::Examine(_) => true,
             Work::ApplyInBulk(_) | Work::ListGroups { .. } | Work::DropKnown { .. } => true,
@@ -402,6 +406,7 @@ impl Job {
             Work::ReadHistory { group, purpose } => {
                 Finished::HistoryRead { group, purpose, history: disk.history(group)? }
             }
+            Work::Recheck(group) => Finished::Rechecked(group, disk.recheck(group)?),
             Work::Examine(group) => {
                 let Stored { head, provenance, .. } = disk.load(group)?;
                 Finished::Examined(group, head.applied, provenance)

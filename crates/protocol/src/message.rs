@@ -253,12 +253,10 @@ pub struct Testimony {
     pub slot: Slot,
     /// Its digest after that slot.
     pub digest: Digest,
-    /// It has executed the slots after this one itself.
+    /// It has executed the slots after this one itself, or a recheck has left only confirmed ones unexecuted.
     pub installed: Slot,
     /// It knows its copy to be confirmed up to this slot.
     pub confirmed: Slot,
-    /// It has stopped the group, because some copy differs. Testimony that comes with a fetch does not say so.
-    pub is_disputed: bool,
 }
 
 impl Testimony {
@@ -267,7 +265,7 @@ impl Testimony {
         Provenance { digest, installed }: Provenance,
         confirmed: Slot,
     ) -> Testimony {
-        Testimony { slot, digest, installed, confirmed, is_disputed: false }
+        Testimony { slot, digest, installed, confirmed }
     }
 }
 

@@ -64,8 +64,6 @@ pub enum Notice {
     Health { peer: NodeId, healthy: bool },
     /// A write had to wait this peer out, so it gets no grants for a time.
     GrantsSuspended { peer: NodeId, millis: u64 },
-    /// Some slots of the group now count as confirmed, although only one replica in reach has executed them.
-    OneExecution { group: GroupId },
     /// This replica has stopped serving a group whose replicas differ, or with `None` serves it again.
     Stop { group: GroupId, stop: Option<Stop> },
 }

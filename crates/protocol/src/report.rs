@@ -162,7 +162,7 @@ events! {
     ReadWaited "read_waited_for_slot",
     ReadAwaitedConfirmation "read_waited_for_confirmation",
     TestimonyAsked "confirmation_asked",
-    OneExecution "confirmed_by_one_execution",
+    Rechecked "state_rechecked",
     ReadLostLease "read_found_reader_dropped",
     Elsewhere "sent_elsewhere",
     StaleElsewhere "stale_group_sent_elsewhere",

@@ -10,7 +10,7 @@ use std::ops::ControlFlow;
 use bytes::{Buf, BufMut, Bytes};
 use quorate_protocol::{
     AcceptorState, Advance, Advanced, Batch, Digest, Disk, Effort, Entry, GroupId, Head, History, Page,
-    Provenance, Record, ReplicaRecord, Saved, Shard, Slot, Stamp, Stop, Stored, Trail, Vote,
+    Provenance, Recheck, Record, ReplicaRecord, Saved, Shard, Slot, Stamp, Stop, Stored, Trail, Vote,
 };
 
 use crate::rows::{Rows, decided, is_expensive};
@@ -27,6 +27,7 @@ pub struct Group {
     /// If a restart would not repeat that mistake: the slot in which it was made, and the mistake before it.
     passing: Option<(Slot, Mistake)>,
     pub installed: Slot,
+    undo: Undo,
     /// Whether the rows cannot be read. Here too they stay right for the oracle, but no job is given them.
     pub is_damaged: bool,
     /// The last slot that was executed before the rows were found damaged.
@@ -35,6 +36,15 @@ pub struct Group {
     log_digest: u64,
     /// The last entries up to the head, each with the digest and the log's digest before it.
     log: VecDeque<(Entry, Digest, u64)>,
+}
+
+/// What stands for the rows with which a real store executes slots again. It goes wherever the state goes.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Undo {
+    /// The slots after this one can be executed again.
+    after: Slot,
+    /// The last slot that was executed wrongly.
+    erred: Slot,
 }
 
 /// No two wrong executions are wrong in the same way.
@@ -94,9 +104,9 @@ fn chain(log_digest: u64, entry: &Entry) -> u64 {
 pub enum Change {
     Batch(Batch),
     /// With the mistake that it makes in its first entry, if any.
-    Apply(GroupId, Vec<Entry>, Head, Option<Mistake>),
+    Apply(Advance, Option<Mistake>),
     /// With the digest of the state's log.
-    Install(GroupId, Rows, Head, Mistake, u64),
+    Install(GroupId, Rows, Head, Mistake, u64, Undo),
     /// The disk finds that it cannot read some of the group's rows.
     Damage(GroupId),
     /// It can read them again, and has executed the entries that the group had passed over.
@@ -121,8 +131,14 @@ impl Image {
                 batch.records.iter().for_each(|record| self.record(record, shards));
                 self.stamp = batch.stamp;
             }
-            Change::Apply(group, entries, head, mistake) => {
+            Change::Apply(Advance { group, entries, head, confirmed }, mistake) => {
                 let group = self.groups.entry(*group).or_default();
+                if !group.is_damaged {
+                    group.undo.after = group.undo.after.max(*confirmed);
+                }
+                if mistake.is_some() {
+                    group.undo.erred = group.head.applied.next();
+                }
                 for entry in entries {
                     let slot = group.head.applied.next();
                     let decided = decided(group.head, entry);
@@ -140,7 +156,7 @@ impl Image {
                 }
                 group.head = *head;
             }
-            Change::Install(group, rows, head, mistake, log_digest) => {
+            Change::Install(group, rows, head, mistake, log_digest, undo) => {
                 let group = self.groups.entry(*group).or_default();
                 assert!(
                     head.applied >= group.head.applied,
@@ -149,7 +165,7 @@ impl Image {
                 (group.rows, group.head) = (rows.clone(), *head);
                 (group.mistake, group.installed) = (*mistake, head.applied);
                 (group.is_damaged, group.log_digest) = (false, *log_digest);
-                group.passing = None;
+                (group.passing, group.undo) = (None, *undo);
                 group.log.clear();
             }
             Change::Damage(group) => {
@@ -249,9 +265,11 @@ pub struct Drive {
     pub pages_installed: u64,
     /// The next entry with a transaction is executed wrongly, in this way.
     pub next_mistake: Option<Mistake>,
+    /// The group whose recheck has just made that mistake.
+    pub misrechecked: Option<GroupId>,
     /// The copies that were kept aside, by group.
     pub kept: Vec<(GroupId, Mistake)>,
-    exports: BTreeMap<u64, (GroupId, Head, Rows, Mistake, u64)>,
+    exports: BTreeMap<u64, (GroupId, Head, Rows, Mistake, u64, Undo)>,
     next_export: u64,
     /// The rows so far, and the `from` that the next page must have.
     staged: BTreeMap<GroupId, (Rows, Option<Bytes>)>,
@@ -295,6 +313,9 @@ impl Drive {
             let Some((slot, mistake)) = group.passing.take().filter(|_| !group.is_damaged) else { continue };
             self.kept.push((id, std::mem::replace(&mut group.mistake, mistake)));
             group.installed = group.head.applied;
+            if mistake == 0 {
+                group.undo.erred = Slot(0);
+            }
             if !matches!(self.durable.stopped.get(&id), Some(Stop::Overruled(..))) {
                 self.durable.stopped.insert(id, Stop::Unrepeatable(slot));
             }
@@ -333,12 +354,12 @@ impl Drive {
                 self.next_export += 1;
                 self.exports.insert(
                     self.next_export,
-                    (group, state.head, state.rows, state.mistake, state.log_digest),
+                    (group, state.head, state.rows, state.mistake, state.log_digest, state.undo),
                 );
                 (self.next_export, 0)
             }
         };
-        let (_, head, rows, mistake, log_digest) =
+        let (_, head, rows, mistake, log_digest, undo) =
             self.exports.get(&export).filter(|(exported, ..)| *exported == group)?;
         let end = rows.0.len().min(start + self.rows_per_page);
         let next = (end < rows.0.len()).then(|| {
@@ -347,10 +368,15 @@ impl Drive {
             next.put_u64(end as u64);
             next.into()
         });
-        let rows =
-            [&mistake.to_be_bytes()[..], &log_digest.to_be_bytes(), &Rows::encode(&rows.0[start..end])]
-                .concat()
-                .into();
+        let rows = [
+            &mistake.to_be_bytes()[..],
+            &log_digest.to_be_bytes(),
+            &undo.after.0.to_be_bytes(),
+            &undo.erred.0.to_be_bytes(),
+            &Rows::encode(&rows.0[start..end]),
+        ]
+        .concat()
+        .into();
         Some(Page { head: *head, from: from.cloned(), next, rows })
     }
 
@@ -360,12 +386,13 @@ impl Drive {
         assert_eq!(page.from, expected, "disk: a page does not follow the one before it");
         let mut content = &page.rows[..];
         let (mistake, log_digest) = (content.get_u32(), content.get_u64());
+        let undo = Undo { after: Slot(content.get_u64()), erred: Slot(content.get_u64()) };
         rows.extend_from(content);
         self.pages_installed += 1;
         if page.next.is_some() {
             self.staged.insert(group, (rows, page.next.clone()));
         } else {
-            self.change(Change::Install(group, rows, page.head, mistake, log_digest));
+            self.change(Change::Install(group, rows, page.head, mistake, log_digest, undo));
         }
     }
 }
@@ -394,7 +421,7 @@ impl Disk for Lent<'_> {
 
     fn advance(&self, advance: &Advance, effort: Effort) -> Result<Advanced, Infallible> {
         let mut drive = self.0.borrow_mut();
-        let Advance { group, entries, head } = advance;
+        let Advance { group, entries, head, confirmed } = advance;
         let quick = entries.iter().take_while(|entry| !entry.txns.iter().any(is_expensive)).count();
         let is_damaged = drive.visible.is_damaged(*group);
         let taken = match effort {
@@ -413,7 +440,8 @@ impl Disk for Lent<'_> {
         if let Some(first) = taken.first() {
             let mistake = drive.next_mistake.take_if(|_| !first.txns.is_empty() && !is_damaged);
             let head = taken.iter().fold(before, Head::after);
-            outcomes = drive.change(Change::Apply(*group, taken.to_vec(), head, mistake));
+            let taken = Advance { group: *group, entries: taken.to_vec(), head, confirmed: *confirmed };
+            outcomes = drive.change(Change::Apply(taken, mistake));
         }
         let (head, digest) = stored(&drive).unwrap_or_default();
         let log = drive.visible.groups.get(group).map(|it| it.log.range(it.log.len() - taken.len()..));
@@ -433,6 +461,16 @@ impl Disk for Lent<'_> {
 
     fn history(&self, group: GroupId) -> Result<History, Infallible> {
         Ok(self.0.borrow().visible.groups.get(&group).unwrap_or(&Group::default()).history())
+    }
+
+    fn recheck(&self, id: GroupId) -> Result<Option<Recheck>, Infallible> {
+        let drive = &mut **self.0.borrow_mut();
+        let Some(group) = drive.visible.groups.get(&id).filter(|it| !it.is_damaged) else { return Ok(None) };
+        let Group { head, installed, undo, .. } = *group;
+        // A recheck is an execution, and can go wrong like any other.
+        drive.misrechecked = drive.next_mistake.take_if(|_| undo.after < head.applied).map(|_| id);
+        let agrees = undo.erred <= undo.after && drive.misrechecked.is_none();
+        Ok(Some(Recheck { slot: head.applied, digest: group.digest(), installed, agrees }))
     }
 
     fn keep_aside(&self, group: GroupId) -> Result<(), Infallible> {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use quorate_protocol::{Ballot, Entry, GroupId, Head, MAJORITY, RegionSet, Slot, Vote};
+use quorate_protocol::{Ballot, Entry, GroupId, Head, RegionSet, Slot, Vote};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::disk::{Mistake, WRONG};
@@ -53,10 +53,8 @@ pub struct Oracle {
     pub misapplied: FxHashSet<GroupId>,
     /// Except these, in which an operator has chosen a copy. The copies that it overrules are compared anew if it is lost.
     pub overruled: FxHashSet<GroupId>,
-    /// The regions that have held a copy with each mistake.
-    spread: FxHashMap<(GroupId, Mistake), RegionSet>,
-    /// The groups in which a mistake has become the truth: an operator has chosen it, or all regions in reach have taken
-    /// it from the one that made it. No other group may ever give an answer from a wrong copy.
+    /// The groups in which a mistake has become the truth, because an operator has chosen it. No other group may ever give
+    /// an answer from a wrong copy.
     adopted: FxHashSet<GroupId>,
     /// The groups of which some copy has been damaged. No other group may ever be lost.
     pub damaged: FxHashSet<GroupId>,
@@ -143,23 +141,7 @@ impl Oracle {
         assert!(is_prefix, "snapshot: {node} shows a state that is not that of {:?}", head.applied);
     }
 
-    /// The node has a copy with that mistake, or a right one.
-    pub fn holds(&mut self, node: Node, group: GroupId, mistake: Mistake) {
-        let regions = self.spread.entry((group, mistake)).or_default();
-        *regions = regions.with(node.region());
-        if *regions == RegionSet::ALL {
-            self.adopt(group, mistake);
-        }
-    }
-
-    /// A replica has given up waiting for a second execution. That is known issue 506 if a majority has taken a mistake.
-    pub fn took_last_resort(&mut self, group: GroupId) {
-        let is_widespread = |(&(of, mistake), regions): (&(GroupId, Mistake), &RegionSet)| {
-            of == group && mistake != 0 && regions.count() >= MAJORITY
-        };
-        self.adopted.extend(self.spread.iter().any(is_widespread).then_some(group));
-    }
-
+    /// An operator has chosen a copy with that mistake, or a right one.
     pub fn adopt(&mut self, group: GroupId, mistake: Mistake) {
         self.adopted.extend((mistake != 0).then_some(group));
     }

@@ -69,34 +69,32 @@ fn a_write_in_flight_stops_no_group_when_two_regions_are_lost() {
     assert!(played.contains("c reads y=2"), "three sound replicas refuse a read\n{played}");
 }
 
-/// A replica executes a write wrongly. The two others that have voted go dark before they have executed it, and the last two take its state.
+/// Bug 506. A replica executes a write wrongly. The two others that have voted go dark before they have executed it, and the last two take its state.
 #[test]
-#[should_panic(expected = "known issue 506:")]
-fn known_issue_506_a_wrong_execution_is_served_when_no_other_is_in_reach() {
+fn a_wrong_execution_is_not_served_when_no_other_is_in_reach() {
     let played = play(
         "cluster readers=none; write a x=1; run 1500; isolate de; time_out; misapply a; pace bc; send_expensive a x=2; \
          run 168; crash bc; trim a 0; join all all; run 6000; copies d; read d x",
     );
-    assert!(played.contains("d: wrong at slot 2\n"), "{played}");
-    assert!(!played.contains("d reads x=2"), "known issue 506: the read has seen the wrong copy\n{played}");
+    assert!(played.contains("d: wrong at slot 2, stopped\n"), "{played}");
+    assert!(!played.contains("d reads x=2"), "the read has seen the wrong copy\n{played}");
 }
 
-/// No node is dark or behind the trimmed logs. The wrong leader cannot reach two regions, and the other two are damaged. They
+/// Bug 506. No node is dark or behind the trimmed logs. The wrong leader cannot reach two regions, and the other two are damaged. They
 /// take its state, and pass that on for want of the entry.
 #[test]
-#[should_panic(expected = "known issue 506:")]
-fn known_issue_506_a_wrong_execution_spreads_to_replicas_that_cannot_reach_it() {
+fn a_wrong_execution_is_not_served_by_replicas_that_cannot_reach_it() {
     let played = play(
         "cluster readers=none; write a x=1; run 1500; misapply a; cut a bc; run 1500; damage de 0; send a x=2; run 8000; \
          copies a; read b x",
     );
     assert!(played.contains("a: wrong at slot 2"), "{played}");
-    assert!(!played.contains("b reads x=2"), "known issue 506: the read has seen the wrong copy\n{played}");
+    assert!(!played.contains("b reads x=2"), "the read has seen the wrong copy\n{played}");
 }
 
 /// Bug 509. The wrong replica cannot hear the two right ones. But those that have taken its state can, and have stopped the group.
 #[test]
-fn copies_that_are_in_dispute_give_no_last_resort() {
+fn copies_that_are_in_dispute_confirm_nothing() {
     let played = play(
         "cluster readers=none; write a x=1; run 1500; misapply a; isolate de; time_out; pace bc; send_expensive a x=2; run 168; \
          cut a bc; disk_delay bc 0; run 5000; trim all 0; join ade ade; run 100; join bcde bcde; run 8000; copies ade; read a x",
@@ -106,46 +104,51 @@ fn copies_that_are_in_dispute_give_no_last_resort() {
     assert!(!played.contains("a reads x=2") && !played.contains("a writes x=2: slot"), "{played}");
 }
 
-/// Three replicas have a state that only one of them has executed. A fourth answers pings, but no entry gets through to it.
+/// Bug 508. Three replicas have a state that only one of them has executed. A fourth answers pings, but no entry gets through to it.
 #[test]
-#[should_panic(expected = "known issue 508:")]
-fn known_issue_508_three_regions_serve_beside_a_replica_that_cannot_fetch() {
+fn three_regions_serve_beside_a_replica_that_cannot_fetch() {
     let played = play(
         "cluster readers=none large_entry=0; write a x=1; run 1500; crash e; clog abc d; damage bc 0; send a x=2; \
          run 30000; copies abc; read b x",
     );
     assert_eq!(played.matches(": right at slot 2\n").count(), 3, "{played}");
-    assert!(played.contains("b reads x=2"), "known issue 508: three sound replicas refuse a read\n{played}");
+    assert!(played.contains("b reads x=2"), "three sound replicas refuse a read\n{played}");
 }
 
 /// Bug 600. As in bug 509, but clients go on writing, and the wrong replica's disk is slow, so that its peers are ahead of it.
 #[test]
-fn a_replica_that_lags_behind_disputed_copies_takes_no_last_resort() {
+fn a_replica_that_lags_behind_disputed_copies_confirms_nothing() {
     for delay in [300, 700, 2500] {
         let played = play(&format!(
             "cluster readers=none; write a x=1; run 1500; misapply a; isolate de; time_out; pace bc; send_expensive a x=2; run 168; \
              cut a bc; disk_delay bc 0; run 5000; trim all 0; join ade ade; run 100; join bcde bcde; run 1500; copies de; \
-             disk_delay a {delay}; load writers=a rounds=400 every=20; count confirmed_by_one_execution"
+             disk_delay a {delay}; load writers=a rounds=400 every=20; read a x"
         ));
         assert_eq!(played.matches(": wrong at slot 2, stopped\n").count(), 2, "{played}");
-        assert!(played.contains("confirmed_by_one_execution: 0"), "{played}");
+        assert!(!played.contains("a reads x=2"), "{played}");
     }
 }
 
-/// Bug 601. Only the wrong replica hears the right one, and stops the group. The other three have taken its state.
-#[test]
-fn one_peer_that_has_stopped_the_group_prevents_the_last_resort() {
-    let played = play(
-        "cluster readers=none; write a x=1; run 1500; misapply a; isolate de; time_out; pace bc; send_expensive a x=2; run 168; \
-         isolate b; isolate c; disk_delay b 0; run 3000; trim all 0; join ade ade; run 500; join a b; run 3000; \
-         damage c 0; disk_delay c 0; run 100; join cde cde; run 8000; copies acde; read d x",
-    );
+/// Only the wrong replica hears the right one, and stops the group. The other three take its state if they can.
+const ONE_HAS_STOPPED: &str = "cluster readers=none; write a x=1; run 1500; misapply a; isolate de; time_out; pace bc; \
+    send_expensive a x=2; run 168; isolate b; isolate c; disk_delay b 0; run 3000; trim all 0; join ade ade; run 500; \
+    join a b; run 3000; damage c 0; disk_delay c 0; run 100; join cde cde; run 8000";
+
+/// Goes on from there, and checks that a copy of the wrong state is not read.
+fn assert_copies_are_not_served(then: &str) {
+    let played = play(&format!("{ONE_HAS_STOPPED}; {then}; read d x; copies acde"));
+    assert!(!played.contains("d reads x=2"), "the read has seen the wrong copy\n{played}");
     assert!(played.contains("a: wrong at slot 2, stopped\n"), "{played}");
-    assert_eq!(played.matches(": wrong at slot 2\n").count(), 3, "{played}");
-    assert!(!played.contains("d reads x=2"), "{played}");
+    assert!(played.contains("d: wrong at slot") && played.contains("e: wrong at slot"), "{played}");
 }
 
-/// Bug 602. A replica executes a write wrongly and dies. The group stays busy, and a hundred slots later it needs the last resort.
+/// Bug 601.
+#[test]
+fn copies_do_not_outvote_a_peer_that_has_stopped_the_group() {
+    assert_copies_are_not_served("run 1");
+}
+
+/// Bug 602. A replica executes a write wrongly and dies. The group stays busy, and a hundred slots later only one replica executes.
 #[test]
 fn a_difference_that_has_long_been_settled_stops_no_group() {
     let writes =
@@ -161,45 +164,65 @@ fn a_difference_that_has_long_been_settled_stops_no_group() {
     assert!(played.contains("a reads x=1") && played.contains("group_stopped: 0"), "{played}");
 }
 
-/// Bug 603. This is the script `confirm/a_contradicted_last_resort_stops_the_group`, with leases and with a read of another
-/// key in every millisecond. So a read arrives when the stop is due, and before the next tick.
+/// Bug 603. This is the script `confirm/a_recheck_that_differs_stops_the_group`, with leases and with reads of another key
+/// in every millisecond. The simulator checks that no node answers one in the step in which it stops the group.
 #[test]
-fn a_contradicted_last_resort_stops_no_group_in_the_step_that_answers_a_read() {
+fn no_group_is_stopped_in_the_step_that_answers_a_read() {
     let played = play(&format!(
         "cluster; write a x=1; run 1500; misapply a; isolate de; time_out; run 2000; history_delay bc 60000; send a x=2; \
-         run 200; crash bc; trim all 0; join all all; run 1500; {}run 5000; copies a",
-        "ask a y; run 1; ".repeat(3000),
+         run 200; crash bc; trim all 0; join all all; {}run 5000; copies d",
+        "ask a y; ask d y; run 1; ".repeat(4500),
     ));
-    assert!(played.contains("a: wrong at slot 2, stopped"), "{played}");
+    assert!(played.contains("d: wrong at slot") && played.contains(", stopped"), "{played}");
 }
 
-/// Bug 621. As in bug 601, but the replica that has stopped the group then misses a write, and cannot fetch it.
+/// Bug 621. The replica that has stopped the group then misses a write, and cannot fetch it.
 #[test]
-fn a_peer_that_abstains_still_tells_that_it_has_stopped_the_group() {
-    let played = play(
-        "cluster readers=none; write a x=1; run 1500; misapply a; isolate de; time_out; pace bc; send_expensive a x=2; run 168; \
-         isolate b; isolate c; disk_delay b 0; run 3000; trim all 0; join ade ade; run 500; join a b; run 3000; \
-         damage c 0; disk_delay c 0; run 100; join cde cde; run 8000; cut a cde; time_out; send d y=3; run 700; trim all 0; \
-         join acde acde; clog cde a; run 8000; copies acde; read d x",
+fn copies_are_not_served_while_the_peer_that_has_stopped_abstains() {
+    assert_copies_are_not_served(
+        "cut a cde; time_out; send d y=3; run 700; trim all 0; join acde acde; clog cde a; run 8000",
     );
-    assert!(played.contains("a: wrong at slot 2, stopped\n"), "{played}");
-    assert_eq!(played.matches(": wrong at slot 3\n").count(), 3, "{played}");
-    assert!(!played.contains("d reads x=2"), "{played}");
 }
 
-/// As in bug 621, but the replica that has stopped the group is restarted, and its load of the group then hangs.
+/// Bug 630. It is restarted, and its load of the group then hangs.
 #[test]
-#[should_panic(expected = "known issue 630:")]
-fn known_issue_630_a_peer_whose_load_hangs_does_not_hide_that_it_has_stopped_the_group() {
-    let played = play(
-        "cluster readers=none; write a x=1; run 1500; misapply a; isolate de; time_out; pace bc; send_expensive a x=2; run 168; \
-         isolate b; isolate c; disk_delay b 0; run 3000; trim all 0; join ade ade; run 500; join a b; run 3000; \
-         damage c 0; disk_delay c 0; run 100; join cde cde; run 8000; crash a; send d y=3; run 300; join acde acde; \
-         start a; hang_loads a; run 400; ask d x; run 3000; read d x; copies acde",
+fn copies_are_not_served_while_the_load_of_the_peer_that_has_stopped_hangs() {
+    assert_copies_are_not_served(
+        "crash a; send d y=3; run 300; join acde acde; start a; hang_loads a; run 400; ask d x; run 3000",
     );
-    assert!(played.contains("a: wrong at slot 2, stopped\n"), "{played}");
-    assert_eq!(played.matches(": wrong at slot 3\n").count(), 3, "{played}");
-    assert!(!played.contains("d reads x=2"), "known issue 630: the read has seen the wrong copy\n{played}");
+}
+
+/// Bug 630. It loses its power, and has too few peers to recover.
+#[test]
+fn copies_are_not_served_while_the_peer_that_has_stopped_recovers() {
+    assert_copies_are_not_served("power_off a; run 2000; isolate a; join a de; start a; ask d x; run 3000");
+}
+
+/// Bug 630. One of the three cannot hear it.
+#[test]
+fn copies_are_not_served_by_one_that_is_cut_off_from_the_peer_that_has_stopped() {
+    assert_copies_are_not_served("join acde acde; cut a d; run 3000; ask d x; run 3000");
+}
+
+/// Bug 506. All five have the wrong state, and restart. Being alike does not make them right, so they wait for an operator.
+#[test]
+fn five_copies_of_one_wrong_execution_are_not_served() {
+    let played = play(
+        "cluster readers=none; write a x=1; run 1500; misapply a; clog a bcde; damage bcde 0; send a x=2; run 1000; \
+         join all all; run 5000; trim all 0; crash all; start abcde; run 5000; read a x; read b x; run 5000; copies abcde",
+    );
+    assert!(!played.contains("reads x=2") && !played.contains("a writes x=2: slot"), "{played}");
+    assert_eq!(played.matches(": wrong at slot 2").count(), 5, "{played}");
+}
+
+/// The only execution is right, and it is a recheck that goes wrong. The other recheck confirms the state.
+#[test]
+fn a_wrong_recheck_stops_only_its_own_replica() {
+    let played = play(
+        "cluster readers=none; write a x=1; run 1500; crash de; damage bc 0; misapply b; write a x=2; run 20000; read c x; \
+         count group_stopped",
+    );
+    assert!(played.contains("c reads x=2") && played.contains("group_stopped: 1"), "{played}");
 }
 
 /// Replica `e` takes a wrong state and is cut off. The replica that made the mistake is repaired, and so is a damaged one.

@@ -54,7 +54,6 @@ fn three_regions_commit_beside_a_slow_one_and_a_congested_one() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 508: no progress: Commit")]
-fn known_issue_508_a_group_is_served_or_stopped_while_a_congested_replica_disputes_it() {
-    Plan::draw(70_283_705).run(false).failure.inspect(|why| panic!("known issue 508: {why}"));
+fn a_group_is_served_or_stopped_while_a_congested_replica_disputes_it() {
+    Plan::draw(70_283_705).run(false).failure.inspect(|why| panic!("bug 508: {why}"));
 }

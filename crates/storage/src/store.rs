@@ -9,7 +9,7 @@ use bytes::Bytes;
 use quorate_entity::{Catalog, Index, IndexRequest, Read, Reply};
 use quorate_protocol::{
     AcceptorState, Advance, Advanced, Batch, Digest, Disk, Effort, Entry, GroupId, Head, History, Page,
-    Partition, Saved, Slot, Stamp, Stored,
+    Partition, Recheck, Saved, Slot, Stamp, Stored,
 };
 use rocksdb::Cache;
 
@@ -17,7 +17,7 @@ use crate::damage::{DamageReport, scrubber};
 use crate::engine::layout;
 use crate::engine::tuning::Tuning;
 use crate::folder::Folder;
-use crate::group::{apply, batch, load, scan};
+use crate::group::{apply, batch, load, scan, undo};
 use crate::maintenance::{Background, indexer};
 use crate::memory::listings;
 use crate::parts::Parts;
@@ -143,11 +143,13 @@ impl Store {
         }
     }
 
-    /// Applies all the entries, which lead to `head`, however long that takes. Returns their outcomes.
+    /// Applies all the entries, which lead to `head`, however long that takes. Returns their outcomes. They count
+    /// as confirmed, so this is for a store that is filled by hand.
     pub fn apply(&self, group: GroupId, mut entries: &[Entry], head: Head) -> Result<Vec<Option<Bytes>>> {
         let mut outcomes = Vec::new();
         while !entries.is_empty() {
-            let advanced = self.advance(&Advance { group, entries: entries.to_vec(), head }, Effort::Long)?;
+            let advance = Advance { group, entries: entries.to_vec(), head, confirmed: head.applied };
+            let advanced = self.advance(&advance, Effort::Long)?;
             entries = &entries[entries.len() - head.applied.since(advanced.head.applied) as usize..];
             outcomes.extend(advanced.outcomes);
         }
@@ -237,6 +239,13 @@ impl Disk for Store {
         let digests = self.parts.history(group, state).digests(state.head.applied);
         let digests = digests.take(History::MAX_DIGESTS).collect();
         Ok(History { applied: state.head.applied, installed: state.installed, digests })
+    }
+
+    fn recheck(&self, group: GroupId) -> Result<Option<Recheck>> {
+        match self.view(group, Reach::Sweep).and_then(|view| undo::recheck(&view)) {
+            Err(Error::GroupDamaged(_)) => Ok(None),
+            recheck => recheck,
+        }
     }
 
     fn keep_aside(&self, group: GroupId) -> Result<()> {

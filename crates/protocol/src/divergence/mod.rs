@@ -67,6 +67,8 @@ struct Dispute {
     /// The disk says that the copy is damaged. The disk also remembers that, and forgets it in the very write that
     /// installs another state, so the protocol saves no record of its own that a crash could leave behind.
     is_damaged: bool,
+    /// A recheck has differed from this copy. That all replicas have the same copy then proves nothing.
+    has_failed_recheck: bool,
     /// The batch that makes `stop` durable.
     saved_by: Seq,
     /// The replicas that this replica may take a state from, in place of its own.
@@ -153,6 +155,15 @@ impl Disputes {
         self.open.get(&group)?.stop
     }
 
+    pub fn has_failed_recheck(&self, group: GroupId) -> bool {
+        self.open.get(&group).is_some_and(|dispute| dispute.has_failed_recheck)
+    }
+
+    /// The copy has been replaced or confirmed.
+    pub fn forget_failed_recheck(&mut self, group: GroupId) {
+        self.open.entry(group).and_modify(|dispute| dispute.has_failed_recheck = false);
+    }
+
     /// The groups that are stopped because their replicas differ.
     pub fn differing(&self) -> impl Iterator<Item = (GroupId, Stop)> {
         self.open.iter().filter_map(|(&group, dispute)| Some((group, dispute.stop?)))
@@ -232,6 +243,15 @@ impl Env {
         {
             self.set_stop(group, Some(Stop::Unrepeatable(slot)));
         }
+    }
+
+    /// This replica has executed the slots of a state that it had installed, with another result.
+    /// Script: confirm/a_recheck_that_differs_stops_the_group
+    pub fn note_failed_recheck(&mut self, group: GroupId, fork: Fork) {
+        if self.disputes.ruling(group).is_none() {
+            self.set_stop(group, Some(Stop::Undecided(fork)));
+        }
+        self.disputes.open.entry(group).or_default().has_failed_recheck = true;
     }
 
     /// Stops a group whose rows the disk cannot read, and begins its repair.
@@ -381,7 +401,8 @@ impl Env {
             (_, Some(outvoted)) => Some(outvoted),
             _ if !is_over => return,
             (Some(Stop::Undecided(fork)), None) => {
-                let is_right = accounts.confirm(own, fork) || accounts.are_unanimous(own);
+                let is_right =
+                    accounts.confirm(own, fork) || accounts.are_unanimous(own) && !dispute.has_failed_recheck;
                 if !is_right || accounts.open_fork(own).is_some() {
                     return;
                 }

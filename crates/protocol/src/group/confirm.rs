@@ -7,10 +7,9 @@
 //! - A majority has that digest, and two of those replicas executed the slots themselves. The second execution shows
 //!   that it is no one's mistake, and the majority leaves too few witnesses for a repair to take it back.
 //! - Two executions agree, none is known to differ, and a third replica abstains, because it is being repaired or copied.
-//! - All five have that digest. Nobody is then left who could execute the slots again.
-//! - A majority has it, none is known to differ, and no healthy replica is left that could execute the slots again. This
-//!   last resort is taken only after some seconds of asking, and rests on one execution.
 //! - A peer with that digest knows it to be confirmed, or an operator has chosen this copy.
+//!
+//! A replica that has installed a state counts as having executed its slots once it has rechecked it (`recheck.rs`).
 //!
 //! The confirmed slot is saved lazily with the acceptor state, so a quiet group needs no message however long ago it was
 //! written. Whatever has been lost or forgotten is asked for again once an answer waits for it.
@@ -26,8 +25,8 @@ use crate::context::Cx;
 use crate::report::Event;
 use crate::rules::Rule;
 use crate::{
-    Answer, Confirmed, Digest, Fork, GroupMessage, History, IfAlone, Instant, MAJORITY, NodeId, Notice,
-    Provenance, REGIONS, Record, RegionId, ReplicaStatus, Slot, Stop, Testimony, Ticket, TxnId,
+    Answer, Confirmed, Digest, GroupMessage, History, IfAlone, Instant, MAJORITY, NodeId, Provenance,
+    REGIONS, Record, RegionId, ReplicaStatus, Slot, Stop, Testimony, Ticket, TxnId,
 };
 
 /// How many independent executions must agree.
@@ -36,8 +35,6 @@ pub(super) const EXECUTIONS: usize = 2;
 const ASK_AFTER: Duration = Duration::from_millis(200);
 /// A group for which no answer waits stays in memory this long for testimony. A peer's question or abstention holds as long.
 const PATIENCE: Duration = Duration::from_secs(1);
-/// How long a majority waits for a second execution that only unhealthy replicas could give.
-const LAST_RESORT_AFTER: Duration = Duration::from_secs(2);
 /// Testimony on slots that have yet to be applied here is dropped beyond this.
 const MAX_AHEAD: usize = 512;
 
@@ -52,12 +49,8 @@ pub(super) struct Confirmations {
     ahead: Vec<(RegionId, Testimony)>,
     /// The slot of each peer's last testimony, if that has not matched this copy, and the slot has not been confirmed since.
     contradicted: [Option<Slot>; REGIONS],
-    /// The slot of each peer's last testimony, if it had then stopped the group.
-    disputed: [Option<Slot>; REGIONS],
     /// Until when each peer's abstention holds.
     abstains_until: [Instant; REGIONS],
-    /// Since when an answer has waited for nothing but a second execution.
-    lacks_witness_since: Option<Instant>,
     outcomes: VecDeque<HeldOutcome>,
     reads: Vec<HeldRead>,
     ask_at: Instant,
@@ -129,10 +122,6 @@ impl IdleGroup {
     pub fn confirmation(&self) -> (Slot, bool) {
         (self.acceptor.confirmed.slot, self.acceptor.confirmed.slot >= self.head.applied)
     }
-
-    fn testimony(&self) -> Option<Testimony> {
-        Some(Testimony::new(self.head.applied, self.provenance?, self.acceptor.confirmed.slot))
-    }
 }
 
 impl Group {
@@ -140,11 +129,11 @@ impl Group {
         self.state.confirmation()
     }
 
-    fn confirmed(&self) -> Slot {
+    pub(super) fn confirmed(&self) -> Slot {
         self.state.acceptor.confirmed.slot
     }
 
-    fn digest_after(&self, slot: Slot) -> Option<Digest> {
+    pub(super) fn digest_after(&self, slot: Slot) -> Option<Digest> {
         match self.applied().0.checked_sub(slot.0)? {
             0 => Some(self.state.provenance?.digest),
             back => self.confirmations.digests_before.iter().nth_back(back as usize - 1).copied(),
@@ -192,8 +181,9 @@ impl Group {
             self.state.acceptor.confirmed = Confirmed::default();
         }
         let it = &mut self.confirmations;
-        (it.agreed, it.contradicted, it.lacks_witness_since, it.ask_at) = Default::default();
+        (it.agreed, it.contradicted, it.ask_at, self.rechecking.has_agreed) = Default::default();
         it.digests_before.clear();
+        cx.env.disputes.forget_failed_recheck(self.id);
         self.drop_held(cx);
     }
 
@@ -216,9 +206,23 @@ impl Group {
 
     /// A copy that is to be replaced gives none.
     fn testimony_for_peers(&self, cx: &Cx) -> Option<Testimony> {
-        let stop = cx.env.disputes.stop(self.id);
-        let own = self.state.testimony().filter(|_| !stop.is_some_and(Stop::is_condemned))?;
-        Some(Testimony { is_disputed: stop.is_some(), ..own })
+        self.testimony().filter(|_| !cx.env.disputes.stop(self.id).is_some_and(Stop::is_condemned))
+    }
+
+    fn testimony(&self) -> Option<Testimony> {
+        let mut copy = self.state.provenance?;
+        // The slots that the recheck has left out had been confirmed before.
+        if self.rechecking.has_agreed {
+            copy.installed = Slot(0);
+        }
+        Some(Testimony::new(self.applied(), copy, self.confirmed()))
+    }
+
+    /// This replica's testimony is worth more than when it last gave it.
+    pub(super) fn testify_anew(&mut self, cx: &mut Cx) {
+        self.confirmations.lingers_until = Some(cx.now() + PATIENCE);
+        self.weigh(cx);
+        self.testimony_for_peers(cx).into_iter().for_each(|testimony| self.tell_all(cx, testimony));
     }
 
     /// A peer has applied that slot, and an answer there waits for it.
@@ -229,19 +233,19 @@ impl Group {
         }
         // Script: confirm/two_executions_are_enough_while_a_third_copy_is_repaired
         let is_out = self.catch_up.is_transferring() || self.catch_up.is_stranded();
-        let own = self.testimony_for_peers(cx);
-        let abstains = own.is_none_or(|it| it.slot < slot && is_out);
-        // An abstention alone would hide that this replica has stopped the group.
-        if let Some(own) = own.filter(|it| !abstains || it.is_disputed) {
-            cx.tell(peer, self.id, GroupMessage::Testimony(own));
+        let own = self.testimony_for_peers(cx).filter(|it| it.slot >= slot || !is_out);
+        cx.tell(peer, self.id, own.map_or(GroupMessage::Abstain, GroupMessage::Testimony));
+        if own.is_some() {
+            self.recheck_if_useful(cx);
         }
-        if abstains {
-            cx.tell(peer, self.id, GroupMessage::Abstain);
+        // The group would forget its recheck if it came to rest.
+        if self.rechecking.has_agreed {
+            self.confirmations.lingers_until = Some(cx.now() + PATIENCE);
         }
     }
 
-    /// Each copy that is made may take the place of an execution. So a state whose confirmation was lost is confirmed again
-    /// while enough executions are left, although no answer waits. Script: confirm/a_state_that_is_copied_gets_confirmed
+    /// A state whose confirmation was lost is confirmed again when it is copied, although no answer waits. That spares
+    /// the copies a recheck. Script: confirm/a_state_that_is_copied_gets_confirmed
     pub(super) fn on_exported(&mut self, cx: &mut Cx) {
         if self.confirmed() < self.applied() {
             self.confirmations.is_to_be_shared = true;
@@ -272,8 +276,6 @@ impl Group {
     }
 
     pub(super) fn on_testimony(&mut self, cx: &mut Cx, peer: NodeId, testimony: Testimony) {
-        // This cannot wait until the testimony is compared, which may be seconds from now.
-        self.confirmations.disputed[peer.region.index()] = testimony.is_disputed.then_some(testimony.slot);
         if testimony.slot <= self.applied() {
             self.compare(cx, peer.region, testimony);
             return self.weigh(cx);
@@ -317,7 +319,7 @@ impl Group {
     fn weigh(&mut self, cx: &mut Cx) {
         let it = &self.confirmations;
         let mut agreed = it.agreed;
-        agreed[cx.region().index()] = self.state.testimony();
+        agreed[cx.region().index()] = self.testimony();
         let all = || agreed.iter().flatten();
         // The last slot on which so many of the replicas agree that executed all after `executed`, if that is given.
         let reached = |count: usize, executed: Option<Slot>| {
@@ -328,52 +330,12 @@ impl Group {
         };
         let has_abstention = it.abstains_until.iter().any(|&until| cx.now() < until) && !it.is_contradicted();
         let held = reached(MAJORITY - usize::from(has_abstention), None);
-        let mut slot = all().map(|it| it.confirmed).fold(reached(REGIONS, None), Slot::max);
+        let mut slot = all().map(|it| it.confirmed).fold(Slot(0), Slot::max);
         // Script: confirm/copies_confirm_nothing
         let witnessed = |slot| reached(EXECUTIONS, Some(slot).filter(|_| !Rule::CopiesDoNotConfirm.is_off()));
         while held.min(witnessed(slot)) > slot {
             slot = held.min(witnessed(slot));
         }
-        self.confirm(cx, slot);
-    }
-
-    /// Three healthy regions must serve a group whatever the other two do, even if two of them have only taken the third's
-    /// state. Script: confirm/one_execution_counts_when_no_second_is_in_reach
-    fn take_last_resort(&mut self, cx: &mut Cx, is_poll: bool) {
-        let (it, confirmed) = (&self.confirmations, self.confirmed());
-        let agreed =
-            |region: RegionId| it.agreed[region.index()].map(|it| it.slot).filter(|&slot| slot > confirmed);
-        let may_execute = |peer: NodeId| {
-            cx.env.is_healthy(peer)
-                && agreed(peer.region).is_none()
-                && it.abstains_until[peer.region.index()] <= cx.now()
-        };
-        // A peer may hear a second execution that is out of reach from here.
-        let is_disputed = it.disputed.iter().any(|&slot| slot > Some(confirmed));
-        let mut slots = RegionId::ALL.map(agreed);
-        slots.sort_unstable();
-        // This replica is one of the majority.
-        let held =
-            slots[REGIONS - (MAJORITY - 1)].filter(|_| !is_disputed && !cx.replica.peers().any(may_execute));
-        let it = &mut self.confirmations;
-        let Some(slot) = held else { return it.lacks_witness_since = None };
-        if cx.now().since(*it.lacks_witness_since.get_or_insert(cx.now())) < LAST_RESORT_AFTER {
-            return;
-        }
-        // The replica that differed has not sent its history, or that would have stopped the group. Its word must not be
-        // forgotten, and an operator must learn why clients wait. Script: confirm/a_contradicted_last_resort_stops_the_group
-        if it.is_contradicted() {
-            // Any other input may have been answered already, and a ruling comes before the answers of its step.
-            if !is_poll {
-                return;
-            }
-            it.lacks_witness_since = None;
-            let fork = Fork { agreed: confirmed, differed: self.applied() };
-            return cx.env.set_stop(self.id, Some(Stop::Undecided(fork)));
-        }
-        it.is_to_be_shared = true;
-        cx.env.count(Event::OneExecution);
-        cx.env.out.notices.push(Notice::OneExecution { group: self.id });
         self.confirm(cx, slot);
     }
 
@@ -391,7 +353,10 @@ impl Group {
         let digest = self.digest_after(slot).unwrap_or_default();
         self.state.acceptor.confirmed = Confirmed { slot, digest };
         (self.confirmations.ask_at, self.confirmations.has_asked) = (cx.now() + ASK_AFTER, false);
-        self.confirmations.lacks_witness_since = None;
+        // Two other executions have shown that it was the recheck which went wrong.
+        if self.state.provenance.is_some_and(|it| it.installed <= slot) {
+            cx.env.disputes.forget_failed_recheck(self.id);
+        }
         // A peer that has differed from what is now confirmed has said nothing about later slots.
         self.confirmations.contradicted.iter_mut().for_each(|it| _ = it.take_if(|it| *it <= slot));
         self.state.written = cx.env.writer.open();
@@ -429,16 +394,11 @@ impl Group {
     }
 
     /// Gives the answers that may now be given, and asks for the testimony that the others lack.
-    pub(super) fn advance_confirmations(&mut self, cx: &mut Cx, is_poll: bool) {
+    pub(super) fn advance_confirmations(&mut self, cx: &mut Cx) {
         let is_complete = self.confirmed() >= self.applied() && self.confirmations.ahead.is_empty();
         self.confirmations.lingers_until.take_if(|until| is_complete || *until <= cx.now());
         if !self.confirmations.has_clients() {
             return;
-        }
-        if self.confirmations.has_asked && !self.is_stopped(cx) {
-            // The wait for a last resort may outlast this client.
-            self.confirmations.lingers_until = Some(cx.now() + PATIENCE);
-            self.take_last_resort(cx, is_poll);
         }
         if self.is_stopped(cx) {
             return self.drop_held(cx);
@@ -467,6 +427,7 @@ impl Group {
         if it.has_clients() && it.ask_at <= now {
             (it.ask_at, it.has_asked) = (now + ASK_AFTER, true);
             self.ask_for_testimony(cx);
+            self.recheck_if_useful(cx);
         }
     }
 

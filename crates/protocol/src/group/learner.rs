@@ -419,7 +419,9 @@ impl Group {
         let is_long = self.learner.needs_long_apply;
         let offered = self.learner.ready.iter().take(if is_long { 1 } else { MAX_OFFERED });
         let head = offered.clone().fold(self.state.head, Head::after);
-        let advance = Advance { group: self.id, entries: offered.cloned().collect(), head };
+        // A damaged copy may be mended at any moment, and need not turn out to be the confirmed one.
+        let confirmed = self.state.provenance.map_or(Slot(0), |_| self.confirmed());
+        let advance = Advance { group: self.id, entries: offered.cloned().collect(), head, confirmed };
         if is_long {
             cx.env.count(Event::LongApply);
             cx.env.start(Work::ApplyAtLength { advance, background: self.is_background(cx) });

@@ -11,6 +11,7 @@ mod proposer;
 mod queue;
 mod reach;
 mod reads;
+mod recheck;
 mod route;
 mod tally;
 mod turns;
@@ -25,6 +26,7 @@ use placement::Usage;
 use proposer::Proposer;
 use queue::{Queue, Requester};
 use reads::Reads;
+use recheck::Rechecking;
 use route::Route;
 use turns::Turns;
 
@@ -34,8 +36,8 @@ use crate::report::Event;
 use crate::rules::Rule;
 use crate::{
     AcceptorState, Answer, Ballot, Entry, Fetched, Footprint, Freshness, Grants, GroupId, GroupMessage, Head,
-    HotGroup, IfAlone, Instant, NodeId, Provenance, RegionSet, ReplicaStatus, Seq, Slot, Stored, Ticket, Txn,
-    Vote,
+    HotGroup, IfAlone, Instant, NodeId, Provenance, Recheck, RegionSet, ReplicaStatus, Seq, Slot, Stored,
+    Ticket, Txn, Vote,
 };
 
 /// How often everything that waits in a group is checked for having waited too long.
@@ -52,6 +54,8 @@ pub(crate) enum Input {
     Exported,
     /// How the copy that has applied this slot came to be.
     Examined(Slot, Option<Provenance>),
+    /// The disk has executed the unconfirmed slots of an installed state, unless it could not.
+    Rechecked(Option<Recheck>),
     /// A transaction, and its deadline.
     Commit(Ticket, Txn, Instant),
     /// A transaction of one of this node's clients has been aborted by a conflict.
@@ -148,6 +152,7 @@ pub(crate) struct Group {
     queue: Queue,
     reads: Reads,
     confirmations: Confirmations,
+    rechecking: Rechecking,
     catch_up: CatchUp,
     /// The votes that wait for the answer to a fetch, in order, each with what its request said to be decided.
     withheld: Vec<(Slot, Ballot, Slot)>,
@@ -168,6 +173,7 @@ impl Group {
             queue: Queue::default(),
             reads: Reads::default(),
             confirmations: Confirmations::default(),
+            rechecking: Rechecking::default(),
             catch_up: CatchUp::default(),
             withheld: Vec::new(),
             given_way: None,
@@ -186,6 +192,7 @@ impl Group {
             queue,
             reads,
             confirmations,
+            rechecking,
             catch_up,
             withheld,
             given_way,
@@ -194,7 +201,8 @@ impl Group {
         } = self;
         (*own_id, *own_state, *progressed, *next_review) = (id, *state, now, now + REVIEW_EVERY);
         learner.reset(state.head);
-        (*proposer, *queue, *reads, *confirmations, *catch_up, *withheld, *given_way) = Default::default();
+        (*proposer, *queue, *reads, *confirmations, *rechecking, *catch_up, *withheld, *given_way) =
+            Default::default();
     }
 
     /// Takes up the undecided votes of a group that has just been read from the disk.
@@ -207,8 +215,8 @@ impl Group {
     pub fn rest(&self) -> Option<&IdleGroup> {
         let is_settled = self.learner.heard <= self.state.head.applied && !self.learner.is_writing;
         let is_idle = !self.has_clients() && !self.proposer.is_campaigning() && !self.catch_up.is_repairing();
-        (is_settled && is_idle && self.given_way.is_none() && !self.confirmations.is_lingering())
-            .then_some(&self.state)
+        let awaits_evidence = self.confirmations.is_lingering() || self.rechecking.is_running;
+        (is_settled && is_idle && self.given_way.is_none() && !awaits_evidence).then_some(&self.state)
     }
 
     /// Whether the group can be dropped from memory without a later load missing something.
@@ -287,6 +295,7 @@ impl Group {
             Input::Chosen => self.on_chosen(cx),
             Input::Exported if is_good => self.on_exported(cx),
             Input::Examined(slot, provenance) => self.on_examined(cx, slot, provenance),
+            Input::Rechecked(recheck) => self.on_rechecked(cx, recheck),
             Input::Conflict => self.state.turns.note_loss(),
             Input::Message(peer, message) if is_good => self.on_message(cx, peer, message),
             Input::Voted { slot, ballot, decided, grants } => {
@@ -381,7 +390,7 @@ impl Group {
             self.expire_txns(cx);
             self.expire_held(cx);
         }
-        self.advance_confirmations(cx, is_poll);
+        self.advance_confirmations(cx);
         let sources = self.repair_sources(cx);
         self.catch_up.repair_from(sources);
         self.release(cx);

@@ -333,7 +333,10 @@ impl Host {
     /// Hands back the result of a [`Job`](crate::Job).
     pub fn done(&mut self, now: Instant, done: Done) {
         self.begin(now);
-        if !matches!(done.0, Finished::WrittenAtLength(_) | Finished::HistoryRead { .. }) {
+        if !matches!(
+            done.0,
+            Finished::WrittenAtLength(_) | Finished::HistoryRead { .. } | Finished::Rechecked(..)
+        ) {
             self.env.jobs.finish(now, &done.0);
         }
         match done.0 {
@@ -346,6 +349,11 @@ impl Host {
             }
             Finished::Examined(group, slot, provenance) => {
                 self.enter(group, Input::Examined(slot, provenance))
+            }
+            Finished::Rechecked(group, recheck) => {
+                if self.groups.is_busy(group) {
+                    self.enter(group, Input::Rechecked(recheck));
+                }
             }
             Finished::Proved { group, after, entries } => {
                 if self.groups.is_busy(group) {

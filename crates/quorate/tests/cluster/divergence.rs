@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use quorate_lab::Region::{EuEast, EuWest, UsCentral, UsEast, UsWest};
 use quorate_lab::{Fault, Region};
-use quorate_protocol::{Disk, GroupId};
+use quorate_protocol::{Advance, Disk, Effort, Entry, GroupId};
 use quorate_storage::{Options, Store};
 use tokio::task::JoinSet;
 
@@ -34,8 +34,7 @@ async fn mark_once(rig: Rig) -> Rig {
     rig
 }
 
-/// Changes the count on one node's disk and nothing else, so that its next increment is executed wrongly.
-async fn plant(rig: &Rig, region: Region, count: u8) {
+async fn kill_and_open(rig: &Rig, region: Region) -> Store {
     rig.inject(Fault::Kill { node: rig.name(region) }).await;
     let config = quorate_node::Config::load(&rig.node(region).config).unwrap();
     let options = Options {
@@ -43,7 +42,12 @@ async fn plant(rig: &Rig, region: Region, count: u8) {
         partitions: config.cluster.partitions,
         cache_bytes: 16 << 20,
     };
-    let (store, _) = Store::open(&config.data, &options).unwrap();
+    Store::open(&config.data, &options).unwrap().0
+}
+
+/// Changes the count on one node's disk and nothing else, so that its next increment is executed wrongly.
+async fn plant(rig: &Rig, region: Region, count: u8) {
+    let store = kill_and_open(rig, region).await;
     let value = b"count\x12\x02\x10";
     let page = quorate_storage::rewrite_page(&store.export(group(), None).unwrap().unwrap(), |_, row| {
         if let Some(place) = row.windows(value.len()).position(|window| window == value) {
@@ -70,6 +74,51 @@ async fn all_count(rig: &Rig, count: i64) {
         .await;
         assert_eq!(rig.client(region).count(TALLY).await.unwrap(), count);
     }
+}
+
+/// Leaves three regions running, whose last slot only us-east has executed. All others have installed its state.
+async fn with_one_execution(is_repeatable: bool) -> Rig {
+    let (rig, mut stores) = (with_one_mark().await, Vec::new());
+    for region in [UsEast, UsCentral, UsWest, EuWest, EuEast] {
+        stores.push(kill_and_open(&rig, region).await);
+    }
+    let before = stores[0].load(group()).unwrap();
+    let (entry, digest) = (Entry::default(), before.provenance.unwrap().digest.0);
+    let (head, confirmed) = (before.head.after(&entry), before.head.applied);
+    stores[0]
+        .advance(&Advance { group: group(), entries: vec![entry], head, confirmed }, Effort::Long)
+        .unwrap();
+    // An execution that begins with another digest ends with another one.
+    let page = quorate_storage::rewrite_page(&stores[0].export(group(), None).unwrap().unwrap(), |_, row| {
+        if let Some(place) = row.windows(8).position(|window| window == digest).filter(|_| !is_repeatable) {
+            row[place] ^= 1;
+        }
+    });
+    stores[1..].iter().for_each(|store| store.install(group(), page.as_ref().unwrap()).unwrap());
+    stores.into_iter().for_each(|store| drop(store.sync().unwrap()));
+    for region in [UsEast, UsCentral, UsWest] {
+        rig.inject(Fault::Start { node: rig.name(region) }).await;
+    }
+    rig
+}
+
+/// Bug 501.
+#[tokio::test(flavor = "multi_thread")]
+async fn three_regions_serve_a_state_once_its_copies_have_executed_it_again() {
+    let rig = with_one_execution(true).await;
+    eventually("it is read", async || rig.client(UsWest).count(TALLY).await.is_ok_and(|it| it == 1)).await;
+}
+
+/// Bug 506.
+#[tokio::test(flavor = "multi_thread")]
+async fn copies_of_an_execution_that_they_cannot_repeat_stop_their_group() {
+    let rig = with_one_execution(false).await;
+    eventually("it is refused", async || {
+        rig.client(UsWest).count(TALLY).await.unwrap_err();
+        let metrics = quorate_lab::get(&rig.node(UsWest).endpoint, "/metrics").await.unwrap_or_default();
+        metrics.lines().any(|line| line == "quorate_groups_stopped 1")
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -3,9 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
-use quorate_protocol::{
-    GroupId, Host, IfAlone, Instant, Notice, Output, Report, Slot, Stamp, Stop, Ticket, Trail,
-};
+use quorate_protocol::{GroupId, Host, IfAlone, Instant, Output, Report, Slot, Stamp, Stop, Ticket, Trail};
 
 use super::clients::Pending;
 use super::storage::Stage;
@@ -218,10 +216,6 @@ impl World {
             let extra = if job.reads_a_history() { self.machine(node).history_delay } else { 0 };
             let usual = self.setup.pace.job + self.machine(node).disk_delay / 4 + extra;
             self.schedule(node, usual, Local::Run(Box::new(job), self.agenda.step));
-        }
-        // The answers of this very call may rest on it.
-        for notice in output.notices.extract_if(.., |it| matches!(it, Notice::OneExecution { .. })) {
-            self.noticed(node, notice);
         }
         for (ticket, answer) in output.answers.drain(..) {
             self.answered(node, ticket, answer);

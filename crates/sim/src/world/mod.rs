@@ -197,7 +197,6 @@ impl World {
             Notice::Stop { group, stop: Some(Stop::Overruled(..) | Stop::Undecided(_)) } => {
                 _ = self.process(node).stopped.insert(group)
             }
-            Notice::OneExecution { group } => self.oracle.took_last_resort(group),
             Notice::Stop { group, stop: None } => _ = self.process(node).stopped.remove(&group),
             _ => {}
         }

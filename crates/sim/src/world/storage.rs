@@ -3,8 +3,8 @@
 use std::cell::RefCell;
 
 use quorate_protocol::{
-    Ballot, Batch, GroupId, GroupMessage, Head, Host, Items, Job, Message, Record, ShardMessage, Slot, Stamp,
-    Vote,
+    Advance, Ballot, Batch, GroupId, GroupMessage, Head, Host, Items, Job, Message, Record, ShardMessage,
+    Slot, Stamp, Vote,
 };
 
 use super::{Cue, Local, World};
@@ -148,11 +148,14 @@ impl World {
         let drive = &mut self.machine(node).drive;
         let before = drive.unsynced.len();
         let Ok(done) = job.run(&Lent(RefCell::new(drive)));
-        for change in drive.unsynced.range(before..).cloned().collect::<Vec<_>>() {
+        let (changes, misrechecked) =
+            (Vec::from_iter(drive.unsynced.range(before..).cloned()), drive.misrechecked.take());
+        self.oracle.misapplied.extend(misrechecked);
+        for change in changes {
             match change {
-                Change::Apply(group, ..) | Change::Install(group, ..) if self.is_left_behind(node, group) => {
-                }
-                Change::Apply(group, entries, head, mistake) => {
+                Change::Apply(Advance { group, .. }, _) | Change::Install(group, ..)
+                    if self.is_left_behind(node, group) => {}
+                Change::Apply(Advance { group, entries, head, .. }, mistake) => {
                     self.oracle.misapplied.extend(mistake.map(|_| group));
                     let end = self.oracle.end(group);
                     self.oracle.applied(node, group, &entries, head);
@@ -199,7 +202,6 @@ impl World {
     fn changed(&mut self, node: Node, group: GroupId, asked: u64) {
         let state = &self.machines[node.index()].drive.visible.groups[&group];
         self.oracle.shows(node, group, &state.rows, state.head);
-        self.oracle.holds(node, group, state.mistake);
         let step = self.agenda.step;
         let last = self.process(node).changed.insert(group, step);
         assert!(

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use quorate_entity::{Catalog, Window};
 use quorate_protocol::{Advance, Advanced, Digest, Effort, Entry, GroupId, Head, Slot};
 
-use super::load;
 use super::lock::{GroupLock, GroupWrite};
+use super::{load, undo};
 use crate::damage::mark::{self, During};
 use crate::engine::layout::{self, State};
 use crate::engine::reader::Reach;
@@ -104,7 +104,12 @@ pub fn replay(parts: &Parts, record: Applied, at: Position, entry: Option<Entry>
     let missing =
         || Error::Damaged(format!("the vote log lacks the entry of slot {} of group {group}", slot.0));
     let entries = vec![entry.or_else(voted).ok_or_else(missing)?];
-    let advance = Advance { group, entries, head: Head { applied: slot, ..Head::default() } };
+    // What was confirmed of the first execution says nothing of a copy that has turned out otherwise.
+    let state = || load::state(parts, group, Reach::Disk);
+    let is_same_copy =
+        record.confirmed > Slot(0) && state().is_ok_and(|it| it.digest == record.digest_before);
+    let confirmed = if is_same_copy { record.confirmed } else { Slot(0) };
+    let advance = Advance { group, entries, head: Head { applied: slot, ..Head::default() }, confirmed };
     let decided =
         decide_or_mark(parts, &advance, Effort::Long, During::Replay).map_err(|error| match error {
             Error::Refused(why) => {
@@ -132,6 +137,7 @@ struct Decided<'a> {
     entries: &'a [Entry],
     digests_before: Vec<(Digest, u64)>,
     before: State,
+    confirmed: Slot,
     /// Its record has the new state, but for the pointers into the log.
     write: GroupWrite,
     outcomes: Vec<Option<Bytes>>,
@@ -167,7 +173,7 @@ fn decide<'a>(parts: &'a Parts, advance: &'a Advance, effort: Effort, reach: Rea
 /// Executes the next of the entries that a damaged group has passed over, on the `view` of what is beneath its mark.
 pub fn make_up_for(lock: GroupLock<'_>, view: &View, catalog: &Catalog, entry: Entry) -> Result<()> {
     let head = view.head().after(&entry);
-    let advance = Advance { group: lock.group, entries: vec![entry], head };
+    let advance = Advance { group: lock.group, entries: vec![entry], head, confirmed: Slot(0) };
     let Decided { lock, write, work, .. } =
         execute(lock, view, &advance, Effort::Long, catalog, Window::default())?;
     lock.commit(GroupWrite { is_beneath_mark: true, ..write }, (Class::Heavy, work), false, |_, record| {
@@ -185,7 +191,7 @@ fn execute<'a>(
     catalog: &Catalog,
     mut window: Window,
 ) -> Result<Decided<'a>> {
-    let &Advance { group, ref entries, head } = advance;
+    let &Advance { group, ref entries, head, confirmed } = advance;
     let before = view.record().state;
     if before.head.applied.0.checked_add(entries.len() as u64) != Some(head.applied.0) {
         return Err(Error::Refused(format!(
@@ -195,7 +201,7 @@ fn execute<'a>(
             head.applied.0
         )));
     }
-    let applied = if before.is_damaged {
+    let mut applied = if before.is_damaged {
         pass_over(entries)
     } else {
         execute_admitted(before.head, entries, |entries| {
@@ -205,22 +211,41 @@ fn execute<'a>(
 
     let entries = &entries[..applied.effects.len()];
     let (mut state, mut digests_before) = (before, Vec::with_capacity(entries.len()));
-    for (entry, effects) in entries.iter().zip(&applied.effects) {
+    for (entry, &effects) in entries.iter().zip(&applied.effects) {
         digests_before.push((state.digest, state.log_digest));
-        state.head = state.head.after(entry);
-        state.log_digest = layout::chain_entry(state.log_digest, entry);
-        let words = [state.digest.0, state.log_digest.to_le_bytes(), effects.to_le_bytes()];
-        state.digest = Digest(layout::chain(0, words.as_flattened()).to_le_bytes());
+        follow(&mut state, entry, effects);
+    }
+    if !before.is_damaged && !entries.is_empty() {
+        undo::record(view, entries, confirmed, &mut applied.changes)?;
     }
     let mut write = GroupWrite::revising(view.record(), applied.changes);
     write.record.iter_mut().for_each(|record| record.state = state);
     let (outcomes, needs_upkeep, work) = (applied.outcomes, applied.needs_upkeep, lock.held_for());
-    Ok(Decided { lock, entries, digests_before, before, write, outcomes, needs_upkeep, window, work })
+    Ok(Decided {
+        lock,
+        entries,
+        digests_before,
+        before,
+        confirmed,
+        write,
+        outcomes,
+        needs_upkeep,
+        window,
+        work,
+    })
+}
+
+/// Moves the head and the digests past an entry that has had these effects.
+pub(super) fn follow(state: &mut State, entry: &Entry, effects: u64) {
+    state.head = state.head.after(entry);
+    state.log_digest = layout::chain_entry(state.log_digest, entry);
+    let words = [state.digest.0, state.log_digest.to_le_bytes(), effects.to_le_bytes()];
+    state.digest = Digest(layout::chain(0, words.as_flattened()).to_le_bytes());
 }
 
 /// Executes the entries that follow `head`. One that is not [admitted](Head::admits) is executed as if it were empty,
 /// and its transactions are postponed.
-fn execute_admitted(
+pub(super) fn execute_admitted(
     mut head: Head,
     entries: &[Entry],
     execute: impl FnOnce(&[Entry]) -> Result<quorate_entity::Applied>,
@@ -258,6 +283,7 @@ pub fn log_passed_entries(parts: &Parts, group: GroupId, state: &mut State, entr
             digest_before: Digest::default(),
             digest: None,
             log_digest_before,
+            confirmed: Slot(0),
             earlier,
         };
         parts.log.append(partition, &mut [Logged::Applied(applied)], |_, at| {
@@ -277,7 +303,7 @@ impl Decided<'_> {
     fn commit(self, parts: &Parts, class: Class, is_in_use: bool) -> Result<(Advanced, bool)> {
         let (partition, group, entries) = (self.lock.partition, self.lock.group, self.entries);
         let (first, digests_before) = (self.before.head.applied.next(), self.digests_before.clone());
-        let mut records = Vec::with_capacity(2 * entries.len());
+        let (mut records, confirmed) = (Vec::with_capacity(2 * entries.len()), self.confirmed);
         let advanced = self.finish(parts, class, is_in_use, |memory, state| {
             for (index, (slot, entry)) in (first.0..).map(Slot).zip(entries).enumerate() {
                 let (digest_before, log_digest_before) = digests_before[index];
@@ -295,6 +321,7 @@ impl Decided<'_> {
                     digest_before,
                     digest: (!state.is_damaged).then_some(digest),
                     log_digest_before,
+                    confirmed,
                     earlier: state.pointers,
                 }));
             }

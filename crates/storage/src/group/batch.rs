@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use quorate_protocol::{Batch, GroupId, Partition, Record, Shard};
 
+use super::undo;
 use crate::memory::Memory;
 use crate::memory::change_set::{GroupChanges, ShardChanges};
 use crate::memory::metadata::LoggedVote;
@@ -15,11 +16,15 @@ use crate::vote_log::record::{Logged, Position};
 pub fn append(parts: &Parts, partition: Partition, batch: Batch) {
     let forgets = batch.records.iter().any(|record| matches!(record, Record::Forget(_)));
     let (mut records, mut groups) = (Vec::with_capacity(batch.records.len() + 1), 0);
-    let mut memory = parts.memory(partition);
+    let (mut memory, mut to_clear) = (parts.memory(partition), Vec::new());
     for record in batch.records {
         records.push(match record {
             Record::AcceptorState(group, state) => {
                 groups += 1;
+                if memory.with_record(group, |it| undo::is_worth_clearing(it, state.confirmed)) == Some(true)
+                {
+                    to_clear.push((group, state.confirmed));
+                }
                 Logged::AcceptorState(group, state)
             }
             Record::Vote(group, vote) => {
@@ -55,6 +60,8 @@ pub fn append(parts: &Parts, partition: Partition, batch: Batch) {
         parts.usage.request_checkpoint();
     }
     *parts.partitions[partition.index()].unsynced_stamp.lock() = Some(batch.stamp);
+    drop(memory);
+    to_clear.into_iter().for_each(|(group, confirmed)| parts.indexer.want_cleared(parts, group, confirmed));
 }
 
 impl Memory {

@@ -7,4 +7,5 @@ pub mod lock;
 pub mod record;
 pub mod scan;
 pub mod seal;
+pub mod undo;
 pub mod view;

@@ -3,6 +3,8 @@
 //! No answer depends on this work, so a request that does not fit in the queue is just dropped. For the same
 //! reason its changes are not logged: a crash sets each group's indexes back to the last checkpoint, and the entries
 //! that are replayed keep up whichever indexes they find.
+//!
+//! On the same terms, it deletes the large [undo rows](undo) of groups that have been confirmed.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::ControlFlow;
@@ -11,14 +13,14 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RwLock};
 use quorate_entity::{Catalog, Changes, Index};
-use quorate_protocol::GroupId;
+use quorate_protocol::{Confirmed, GroupId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::engine::layout;
 use crate::engine::reader::Reach;
 use crate::group::lock::{GroupLock, GroupWrite};
-use crate::group::scan;
+use crate::group::{scan, undo};
 use crate::memory::usage::Class;
 use crate::parts::Parts;
 use crate::{Error, Result, View, checkpoint};
@@ -45,6 +47,8 @@ pub struct Indexer {
     /// Groups with indexes that are half built or half deleted, and indexes that long scans have asked for.
     wanted: Mutex<VecDeque<(GroupId, Option<Index>)>>,
     crowded: Mutex<Vec<Crowded>>,
+    /// Groups whose undo rows are of no more use, as long as this is their state.
+    to_clear: Mutex<VecDeque<(GroupId, Confirmed)>>,
     sweep: Mutex<Sweep>,
 }
 
@@ -95,6 +99,23 @@ impl Indexer {
         }
     }
 
+    pub fn want_cleared(&self, parts: &Parts, group: GroupId, confirmed: Confirmed) {
+        let mut to_clear = self.to_clear.lock();
+        if to_clear.len() < MAX_WANTED && !to_clear.contains(&(group, confirmed)) {
+            to_clear.push_back((group, confirmed));
+            parts.maintenance.ring();
+        }
+    }
+
+    /// Returns whether a group had asked.
+    fn clear_undo(&self, parts: &Parts) -> Result<bool> {
+        let Some((group, confirmed)) = self.to_clear.lock().pop_front() else { return Ok(false) };
+        if revise(parts, group, |view| undo::clear(view, confirmed))? {
+            self.want_cleared(parts, group, confirmed);
+        }
+        Ok(true)
+    }
+
     /// Asks for the oldest of a group's automatic indexes to be dropped.
     pub fn want_room(&self, parts: &Parts, group: GroupId) {
         let mut crowded = self.crowded.lock();
@@ -129,9 +150,9 @@ impl Indexer {
 
     /// A bounded amount of work. Returns whether there was any.
     pub fn step(&self, parts: &Parts) -> Result<bool> {
-        let has_made_room = self.make_room(parts)?;
+        let has_worked = self.make_room(parts)? | self.clear_undo(parts)?;
         let request = self.wanted.lock().pop_front();
-        let Some((group, index)) = request else { return Ok(self.sweep_on(parts)? || has_made_room) };
+        let Some((group, index)) = request else { return Ok(self.sweep_on(parts)? || has_worked) };
         if upkeep(parts, &self.catalog(), group, index.as_ref())? {
             self.want(parts, group, index);
         }

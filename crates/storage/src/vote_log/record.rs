@@ -55,6 +55,8 @@ pub struct Applied {
     pub digest: Option<Digest>,
     /// The digest of the group's log before the entry. A peer can check its votes on earlier slots against it.
     pub log_digest_before: u64,
+    /// As in [`Advance::confirmed`](quorate_protocol::Advance::confirmed).
+    pub confirmed: Slot,
     /// Lead to the slots before this one.
     pub earlier: SkipPointers,
 }

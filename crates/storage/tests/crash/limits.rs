@@ -57,8 +57,12 @@ impl Mailboxes {
         let txn = masked_transaction(1, changes, mask, &mut self.random);
         let (entry, head) =
             (Entry { txns: [txn].into(), ..Entry::default() }, &mut self.heads[user as usize - 1]);
-        let advance =
-            Advance { group: group_of(user), head: head.after(&entry), entries: vec![entry.clone()] };
+        let advance = Advance {
+            group: group_of(user),
+            head: head.after(&entry),
+            entries: vec![entry.clone()],
+            confirmed: head.applied,
+        };
         // A store that is behind may block, or apply nothing.
         while *head != advance.head {
             *head = self.store.advance(&advance, Effort::Long).unwrap().head;

@@ -169,7 +169,12 @@ impl<'a> Replica<'a> {
         self.node.notes.say(Note::Changing(user, results.collect()));
         let moments = Vec::from_iter(slots.map(|slot| logs.moment(user, slot, is_wrong)));
         let entries = moments.iter().map(|moment| moment.entry.clone()).collect();
-        Advance { group: logs.group(user), entries, head: moments[moments.len() - 1].head }
+        Advance {
+            group: logs.group(user),
+            entries,
+            head: moments[moments.len() - 1].head,
+            confirmed: Slot(moments[0].head.applied.0.saturating_sub(2)),
+        }
     }
 
     fn end_apply(&mut self, user: User, advanced: Advanced, is_wrong: bool) -> Result<()> {
@@ -263,7 +268,12 @@ impl<'a> Replica<'a> {
         let group = logs.group(user);
         for slot in (peer.load(group).unwrap().head.applied.0 + 1..=slot.0).map(Slot) {
             let moment = logs.moment(user, slot, false);
-            let advance = Advance { group, entries: vec![moment.entry.clone()], head: moment.head };
+            let advance = Advance {
+                group,
+                entries: vec![moment.entry.clone()],
+                head: moment.head,
+                confirmed: moment.head.applied,
+            };
             assert!(moment.has_digest(peer.advance(&advance, Effort::Long).unwrap().digest));
         }
         let mut pages = vec![peer.export(group, None).unwrap().unwrap()];

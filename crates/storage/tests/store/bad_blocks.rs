@@ -159,7 +159,12 @@ fn a_damaged_group_gives_out_nothing_but_keeps_its_votes_and_follows_its_log() {
     // This entry needs the bad row, so the apply would find the damage by itself.
     let (entry, undecided) = (delivery(user, 1, 10), delivery(user, 2, 10));
     pair.own.write(1, vote_for(user, 3, &undecided));
-    let advance = Advance { group: group(user), entries: vec![entry.clone()], head: head(2) };
+    let advance = Advance {
+        group: group(user),
+        entries: vec![entry.clone()],
+        head: head(2),
+        confirmed: head(1).applied,
+    };
     let advanced = pair.own.store.advance(&advance, Effort::Quick).unwrap();
     assert!(advanced.is_damaged && advanced.outcomes == [None]);
     pair.peer.apply(user, entry.clone());

@@ -221,7 +221,7 @@ fn applying_in_bulk_does_the_same_as_one_by_one_or_nothing_at_all() {
     for slot in 1..=2 {
         let advance = |user| {
             let entries = vec![delivery(user, slot, 10 * user as usize)];
-            Advance { group: group(user), entries, head: head(slot as u64) }
+            Advance { group: group(user), entries, head: head(slot as u64), confirmed: Slot(0) }
         };
         let mut advances: Vec<_> = users.clone().map(advance).collect();
         let apply = |it: &Advance| one_by_one.store.apply(it.group, &it.entries, it.head).unwrap();
@@ -250,8 +250,12 @@ fn an_entry_is_not_executed_after_a_gap() {
     let lost = propose(Head::default(), 1, 1);
     let mut entries = vec![Entry::default(), propose(Head::default().after(&lost), 1, 2)];
     entries.push(propose(entries.iter().fold(Head::default(), Head::after), 2, 3));
-    let advance =
-        Advance { group: group(1), head: entries.iter().fold(Head::default(), Head::after), entries };
+    let advance = Advance {
+        group: group(1),
+        head: entries.iter().fold(Head::default(), Head::after),
+        entries,
+        confirmed: Slot(0),
+    };
 
     let disk = Fixture::new();
     let advanced = disk.store.advance(&advance, quorate_protocol::Effort::Long).unwrap();

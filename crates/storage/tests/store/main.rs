@@ -18,6 +18,7 @@ mod long_keys;
 mod model;
 mod moments;
 mod passing_errors;
+mod rechecks;
 mod restoring;
 mod small_tables;
 mod transfer;

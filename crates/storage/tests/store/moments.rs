@@ -29,7 +29,12 @@ fn a_view_is_one_moment_and_no_older_than_any_before_it() {
         for message in 1..=WRITES {
             let entry = delivery(1, message as i64, 10);
             if message % 3 == 0 {
-                let advance = Advance { group: group(1), entries: vec![entry], head: head(message) };
+                let advance = Advance {
+                    group: group(1),
+                    entries: vec![entry],
+                    head: head(message),
+                    confirmed: head(message - 1).applied,
+                };
                 disk.store.advance_in_bulk(&[advance], message % 2 == 0).unwrap();
             } else {
                 disk.apply(1, entry);

@@ -14,7 +14,12 @@ fn the_usual_write_never_leaves_memory() {
         let entry = delivery(1, slot as i64, 100);
         disk.write(slot, vote_for(1, slot, &entry));
         assert_eq!(memory.load(group(1)).unwrap().votes.len(), 1);
-        let advance = Advance { group: group(1), entries: vec![entry], head: head(slot) };
+        let advance = Advance {
+            group: group(1),
+            entries: vec![entry],
+            head: head(slot),
+            confirmed: head(slot - 1).applied,
+        };
         digests.push(Some(memory.advance(&advance, Effort::Quick).unwrap().digest));
         disk.store.checkpoint().unwrap();
     }
@@ -30,7 +35,12 @@ fn an_apply_that_would_block_changes_nothing() {
     let (before, disk) = (disk.checksum(1), disk.reopen().reopen());
     disk.store.load(group(1)).unwrap();
     // Replacing a message reads the old one, which is not cached.
-    let advance = Advance { group: group(1), entries: vec![delivery(1, 1, 10)], head: head(2) };
+    let advance = Advance {
+        group: group(1),
+        entries: vec![delivery(1, 1, 10)],
+        head: head(2),
+        confirmed: head(1).applied,
+    };
     assert_eq!(disk.store.cached().advance(&advance, Effort::Quick), Err(Error::WouldBlock));
     assert_eq!(disk.checksum(1), before);
     assert_eq!(disk.store.advance(&advance, Effort::Quick).unwrap().head, head(2));

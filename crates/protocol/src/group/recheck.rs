@@ -1,0 +1,54 @@
+//! A replica that has installed a state can still give a second execution of it.
+//!
+//! Every state carries the entries of its unconfirmed slots, and what is needed to take them back. A *recheck* executes them
+//! again on that earlier state. If it arrives at the same digests, the replica testifies as if it had executed those slots
+//! in the first place. If not, one of two executions was wrong, and the replica stops the group.
+//!
+//! So any three replicas with readable copies can confirm a right state, and no number of copies confirms a wrong one.
+
+use super::Group;
+use crate::context::Cx;
+use crate::job::Work;
+use crate::report::Event;
+use crate::{Fork, Recheck, Stop};
+
+/// Nothing of this is saved, because a recheck can be repeated.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Rechecking {
+    pub is_running: bool,
+    /// A recheck of this very copy has agreed with it.
+    pub has_agreed: bool,
+}
+
+impl Group {
+    /// An answer waits for a confirmation, here or at a peer.
+    /// Script: confirm/a_copy_is_executed_again_when_no_second_execution_is_in_reach
+    pub(super) fn recheck_if_useful(&mut self, cx: &mut Cx) {
+        let is_copy = self.state.provenance.is_some_and(|it| it.installed > self.confirmed());
+        let is_settled = self.rechecking.has_agreed
+            || cx.env.disputes.has_failed_recheck(self.id)
+            || cx.env.disputes.stop(self.id).is_some_and(Stop::is_condemned);
+        if is_copy && !is_settled && !self.rechecking.is_running {
+            self.rechecking.is_running = true;
+            cx.env.start(Work::Recheck(self.id));
+        }
+    }
+
+    pub(super) fn on_rechecked(&mut self, cx: &mut Cx, recheck: Option<Recheck>) {
+        self.rechecking.is_running = false;
+        // An apply or an install may have run beside the recheck, and either may have been reported first.
+        let is_of_this_copy = |recheck: &Recheck| {
+            self.state.provenance.is_some_and(|it| it.installed == recheck.installed)
+                && (recheck.slot > self.applied() || self.digest_after(recheck.slot) == Some(recheck.digest))
+        };
+        let Some(recheck) = recheck.filter(is_of_this_copy) else { return };
+        cx.env.count(Event::Rechecked);
+        if recheck.agrees {
+            self.rechecking.has_agreed = true;
+            self.testify_anew(cx);
+        } else if recheck.installed > self.confirmed() {
+            let fork = Fork { agreed: self.confirmed(), differed: recheck.slot };
+            cx.env.note_failed_recheck(self.id, fork);
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! A store that has only installed a state executes its unconfirmed slots again (bug 506).
+
+use std::ops::ControlFlow;
+
+use quorate_entity::pb::value::ValueType;
+use quorate_entity::{Commit, Mutation, ReadSet, Rows, UNDO_ROW, pb};
+use quorate_protocol::{
+    AcceptorState, Advance, Confirmed, Disk, Effort, Entry, Head, Page, Record, Slot, TxnId,
+};
+use quorate_storage::{rewrite_page, validate_page};
+
+use crate::fixture::{Fixture, deletion, delivery, entry_of, eventually, group, key, scope};
+
+/// Applies the entries as a replica does that knows its copy to be confirmed up to that slot.
+fn advance(disk: &Fixture, mut entries: &[Entry], confirmed: u64) {
+    while !entries.is_empty() {
+        let before = disk.store.load(group(1)).unwrap().head;
+        let head = entries.iter().fold(before, Head::after);
+        let advance =
+            Advance { group: group(1), entries: entries.to_vec(), head, confirmed: Slot(confirmed) };
+        let after = disk.store.advance(&advance, Effort::Long).unwrap().head;
+        entries = &entries[after.applied.since(before.applied) as usize..];
+    }
+}
+
+/// A new store, which has installed the state of `source` with each page as `change` leaves it.
+fn copy_of(source: &Fixture, change: impl Fn(Page) -> Page) -> Fixture {
+    let (copy, mut from) = (Fixture::new(), None);
+    loop {
+        let page = change(source.store.export(group(1), from.as_ref()).unwrap().unwrap());
+        assert_eq!(validate_page(&page), Ok(()));
+        copy.store.install(group(1), &page).unwrap();
+        from = page.next;
+        if from.is_none() {
+            return copy;
+        }
+    }
+}
+
+fn agrees(disk: &Fixture) -> bool {
+    disk.store.recheck(group(1)).unwrap().unwrap().agrees
+}
+
+fn undo_bytes(disk: &Fixture) -> usize {
+    let mut bytes = 0;
+    let mut add = |_: &[u8], value: &[u8]| {
+        bytes += value.len();
+        ControlFlow::Continue(())
+    };
+    disk.view(1).scan(UNDO_ROW..b"v", false, &mut add).unwrap();
+    bytes
+}
+
+fn text(name: &str, value: &str) -> pb::Entity {
+    let value = pb::Value { value_type: Some(ValueType::StringValue(value.into())), ..Default::default() };
+    pb::Entity { key: Some(key(1, Some(1))), properties: [(name.into(), value)].into() }
+}
+
+/// Replaces one word by another, in the rows that `selects`.
+fn replace(page: Page, selects: impl Fn(&[u8]) -> bool, old: &[u8], new: &[u8]) -> Page {
+    let change = |key: &[u8], row: &mut Vec<u8>| {
+        if let Some(at) = row.windows(old.len()).position(|it| it == old).filter(|_| selects(key)) {
+            row[at..at + old.len()].copy_from_slice(new);
+        }
+    };
+    rewrite_page(&page, change).unwrap()
+}
+
+#[test]
+fn a_recheck_finds_a_wrong_execution_in_a_copy_of_a_copy() {
+    let right = Fixture::new();
+    right.apply(1, entry_of(pb::mutation::Operation::Upsert(text("subject", "right"))));
+    // This write keeps the subject, so its result depends on what its execution reads.
+    let mutation = pb::Mutation {
+        operation: Some(pb::mutation::Operation::Update(text("folder", "inbox"))),
+        property_mask: Some(pb::PropertyMask { paths: vec!["folder".into()] }),
+        ..Default::default()
+    };
+    let mutations = vec![Mutation::new(scope(), mutation, || unreachable!()).unwrap()];
+    let txn = Commit::new(TxnId([7; 16]), 1, 1, ReadSet::default(), mutations).into_txn();
+    let entries = [Entry { txns: [txn].into(), ..Entry::default() }, delivery(1, 2, 10)];
+
+    // One execution misreads the subject, although the state before it is the right one.
+    let wrong = copy_of(&right, |page| replace(page, quorate_entity::is_entity, b"right", b"wrong"));
+    for disk in [&right, &wrong] {
+        advance(disk, &entries[..1], 1);
+        advance(disk, &entries[1..], 1);
+    }
+    let wrong = copy_of(&wrong, |page| replace(page, |key| key.starts_with(UNDO_ROW), b"wrong", b"right"));
+    assert!(agrees(&copy_of(&copy_of(&right, |page| page), |page| page).reopen()));
+    assert!(!agrees(&copy_of(&wrong, |page| page).reopen()));
+}
+
+#[test]
+fn rechecks_agree_with_right_executions_through_copies_checkpoints_and_restarts() {
+    let mut rng = fastrand::Rng::with_seed(506);
+    let (mut disk, plain, mut confirmed) = (Fixture::new(), Fixture::new(), 0);
+    for _ in 0..120 {
+        let applied = disk.view(1).head().applied.0;
+        let count = rng.usize(1..4);
+        let entry = |_| match rng.u8(..8) {
+            0 => Entry::default(),
+            1 | 2 => deletion(1, rng.i64(1..6)),
+            _ => delivery(1, rng.i64(1..6), rng.choice([10, 10, 2000, 400_000]).unwrap()),
+        };
+        let entries = Vec::from_iter((0..count).map(entry));
+        if rng.u8(..3) == 0 {
+            confirmed = rng.u64(confirmed..=applied);
+        }
+        advance(&disk, &entries, confirmed);
+        entries.into_iter().for_each(|entry| plain.apply(1, entry));
+        match rng.u8(..12) {
+            0 => disk = disk.reopen(),
+            1 => disk.store.checkpoint().unwrap(),
+            2 => disk = copy_of(&disk, |page| page),
+            _ => {}
+        }
+        assert!(undo_bytes(&disk) > 0 && agrees(&disk));
+        assert_eq!(disk.checksum(1), plain.checksum(1));
+    }
+}
+
+#[test]
+fn what_has_been_confirmed_is_not_kept() {
+    let disk = Fixture::new();
+    advance(&disk, &[delivery(1, 1, 100_000)], 0);
+    advance(&disk, &[delivery(1, 2, 10)], 0);
+    assert!(undo_bytes(&disk) > 100_000);
+    advance(&disk, &[delivery(1, 3, 10)], 1);
+    assert!(undo_bytes(&disk) < 4000);
+    let disk = disk.reopen();
+    assert!(undo_bytes(&disk) < 4000, "a replay has brought a confirmed step back");
+
+    // A large step does not wait for the next write.
+    advance(&disk, &[deletion(1, 1)], 3);
+    assert!(undo_bytes(&disk) > 100_000);
+    let confirmed =
+        Confirmed { slot: Slot(4), digest: disk.store.digest(group(1), Slot(4)).unwrap().unwrap() };
+    disk.write(1, vec![Record::AcceptorState(group(1), AcceptorState { confirmed, ..Default::default() })]);
+    eventually("the confirmed step is deleted", || undo_bytes(&disk) == 0);
+    assert!(agrees(&disk));
+}
+
+#[test]
+#[should_panic(expected = "known issue 670:")]
+fn known_issue_670_a_commit_that_deletes_very_much_can_be_rechecked() {
+    let disk = Fixture::new();
+    (1..=40).for_each(|message| disk.apply(1, delivery(1, message, 1_000_000)));
+    let delete = |message| {
+        let operation = Some(pb::mutation::Operation::Delete(key(1, Some(message))));
+        Mutation::new(scope(), pb::Mutation { operation, ..Default::default() }, || unreachable!()).unwrap()
+    };
+    let txn =
+        Commit::new(TxnId([7; 16]), 1, 1, ReadSet::default(), (1..=40).map(delete).collect()).into_txn();
+    advance(&disk, &[Entry { txns: [txn].into(), ..Entry::default() }], 40);
+    assert!(disk.store.recheck(group(1)).unwrap().is_some(), "known issue 670: the recheck has no opinion");
+}
