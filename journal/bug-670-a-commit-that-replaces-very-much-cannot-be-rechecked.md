@@ -4,6 +4,7 @@
 
 **How it shows.** One entry overwrites or deletes over 32 MiB of entities. Only one replica in reach executes it, and the others in reach take that replica's state before it is confirmed, because they are damaged or behind the trimmed logs.
 The group then answers `UNAVAILABLE` until a second replica executes the slot, or an operator chooses a copy with `quorate diverged keep`. It is not listed as stopped meanwhile.
+The same holds for an entry with a transaction that fails its checksum, since a recheck cannot tell whether the other replicas had the same bytes.
 
 **The cause.** A recheck needs the earlier values of the rows. A commit of a few kilobytes can delete 512 MiB, and an apply holds its changes in memory several times over. So it keeps none beyond that limit.
 

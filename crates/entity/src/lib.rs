@@ -84,5 +84,5 @@ pub use validate::validate_row;
 pub use value::timestamp;
 pub use write::{
     Applied, Commit, Committed, Fingerprint, Mutation, Outcome, Overlay, Window, apply, proposed_entities,
-    seal,
+    seal, unseal,
 };

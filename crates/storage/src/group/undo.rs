@@ -140,7 +140,7 @@ pub fn clear(view: &View, confirmed: Confirmed) -> Result<Option<Changes>> {
 }
 
 /// Takes the steps back, the newest first, and executes each again. Nothing is written. It is `None` if a step has not
-/// kept its rows.
+/// kept its rows, or has a spoiled transaction.
 pub fn recheck(view: &View) -> Result<Option<Recheck>> {
     let State { head, digest, installed, .. } = view.record().state;
     let Queue { first, mut end, .. } = Queue::decode(view.get(UNDO_ROW)?)?;
@@ -156,7 +156,11 @@ pub fn recheck(view: &View) -> Result<Option<Recheck>> {
         }
         chunks.reverse();
         let step: Step = postcard::from_bytes(&chunks.concat()).map_err(|_| BROKEN)?;
-        let Some(rows) = &step.rows else { return Ok(None) };
+        // A transaction that fails its checksum may have changed only at the replica that made this step, and any execution
+        // of these bytes would repeat that mistake.
+        let mut txns = step.entries.iter().flat_map(|entry| entry.txns.iter());
+        let is_sound = txns.all(|txn| quorate_entity::unseal(txn).is_some());
+        let Some(rows) = step.rows.as_ref().filter(|_| is_sound) else { return Ok(None) };
         for (key, value) in rows {
             // The group's indexes may have been built or dropped since, and their rows are not taken back.
             let value = value.clone().map(|value| quorate_entity::without_indexes(key, value)).transpose()?;

@@ -91,6 +91,17 @@ fn a_recheck_finds_a_wrong_execution_in_a_copy_of_a_copy() {
     assert!(!agrees(&copy_of(&wrong, |page| page).reopen()));
 }
 
+/// Other replicas may have executed the transaction as it was before the bit flipped.
+#[test]
+fn a_recheck_does_not_vouch_for_a_transaction_that_had_changed_in_memory() {
+    let (disk, mut txn) = (Fixture::new(), delivery(1, 1, 10).txns[0].clone());
+    let mut body = txn.body.to_vec();
+    body[0] ^= 1;
+    txn.body = body.into();
+    advance(&disk, &[Entry { txns: [txn].into(), ..Entry::default() }], 0);
+    assert_eq!(copy_of(&disk, |page| page).store.recheck(group(1)).unwrap(), None);
+}
+
 #[test]
 fn rechecks_agree_with_right_executions_through_copies_checkpoints_and_restarts() {
     let mut rng = fastrand::Rng::with_seed(506);
