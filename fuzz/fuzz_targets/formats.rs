@@ -139,6 +139,7 @@ fn read_damaged_log(damage: &[u8]) {
         for (&group, state) in &mut states {
             let (digest_before, earlier) = (Digest::default(), state.pointers);
             let applied = Applied {
+                confirmed: Default::default(),
                 group,
                 slot,
                 entry: state.last_entry,
