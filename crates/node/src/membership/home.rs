@@ -1,5 +1,6 @@
 //! What a data folder remembers of the place where it last served, so that a copy can notice that it is one.
 
+use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
@@ -46,6 +47,14 @@ impl Home {
     pub fn place(config: &Config) -> String {
         let Home { address, machine, .. } = Home::here(config, Arrival::default());
         format!("{address} {machine}")
+    }
+
+    /// What tells this very data folder on this machine from a copy of it, whatever addresses the node is given.
+    pub fn folder(config: &Config) -> std::io::Result<String> {
+        let (path, about) = (config.data.canonicalize()?, config.data.metadata()?);
+        let born = about.created().ok().and_then(|at| at.duration_since(SystemTime::UNIX_EPOCH).ok());
+        let machine = Home::here(config, Arrival::default()).machine;
+        Ok(format!("{} {} {} {machine}", path.display(), about.ino(), born.unwrap_or_default().as_nanos()))
     }
 
     /// Reads the record, or makes it at a folder's first start, and adds what the freshness counter shows. An empty

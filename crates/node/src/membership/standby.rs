@@ -25,7 +25,7 @@ use super::{Home, Membership, load_addresses, load_map};
 use crate::{Config, Refused, Standby, StartError, Waiting, disk};
 
 /// Marks a store whose node has gone on, or is about to go on, with another copy of it. The mark of a prepared move
-/// is the [place](Home::place) that the node is leaving.
+/// names the [place](Home::place) that the node is leaving, and the [folder](Home::folder) that stays there.
 const LEFT_BEHIND: &str = "left behind";
 const ASK_EVERY: Duration = Duration::from_millis(500);
 /// A process that has served must have been gone for this long, so that a restart does not cost it its place.
@@ -178,10 +178,16 @@ pub fn prepare_move(config: &Config, is_called_off: bool) -> Result<(), StartErr
     let store = disk::open_existing(config)?;
     load_map(&store, config.cluster.shards)?.ok_or("this data folder belongs to no cluster")?;
     match is_called_off {
-        false => Ok(store.set_local(LEFT_BEHIND, Home::place(config).as_bytes())?),
+        false => Ok(store.set_local(LEFT_BEHIND, whereabouts(config)?.join(&0).as_slice())?),
         true if departure(&store)?.is_some() => Ok(note_departure(&store)?),
         true => Ok(()),
     }
+}
+
+/// Two names for where a node is. An old machine keeps its folder, although its file may be given the new address.
+fn whereabouts(config: &Config) -> Result<[Vec<u8>; 2], StartError> {
+    let folder = Home::folder(config).map_err(|error| format!("cannot look at the data folder: {error}"))?;
+    Ok([Home::place(config).into_bytes(), folder.into_bytes()])
 }
 
 fn departure(store: &Store) -> quorate_storage::Result<Option<Vec<u8>>> {
@@ -194,11 +200,11 @@ fn departure(store: &Store) -> quorate_storage::Result<Option<Vec<u8>>> {
 /// Five such folders would still recover from each other, so it fails in the place that a prepared move has left.
 pub fn heed_departure(store: &Store, config: &Config, saved: &mut [Saved]) -> Result<(), StartError> {
     let Some(mark) = departure(store)? else { return Ok(()) };
-    if mark == Home::place(config).as_bytes() {
+    if mark.split(|&byte| byte == 0).zip(whereabouts(config)?).any(|(marked, here)| marked == here) {
         return Err(
             "this data folder was marked for a move, and is still in its old place. If the node has moved, \
                     delete the folder. If this is its new machine, correct its own address in its file. \
-                    If it is to stay at this address, run `quorate prepare-move --cancel` first"
+                    If it is to stay here, or this machine is an image of the old one, run `quorate prepare-move --cancel` first"
                 .into(),
         );
     }

@@ -555,6 +555,31 @@ async fn the_old_machines_of_all_nodes_start_only_if_their_move_is_called_off() 
     assert_eq!(old[0].client().mark(1, 2).await.unwrap(), 2);
 }
 
+/// Bug 750. One list of `founders` is given to all machines, and so also to the old ones.
+#[tokio::test]
+async fn a_marked_folder_does_not_start_although_its_file_names_the_new_address() {
+    let mut old = cluster().await;
+    kill(&mut old).await;
+    for machine in &old {
+        machine.prepare_move().await.unwrap();
+    }
+    let mut new = Vec::from_iter(old.iter().map(Machine::duplicate));
+    list_as_founders(&mut new);
+    new.iter_mut().for_each(Machine::start);
+    all_become_ready(&new).await;
+    assert_eq!(new[0].client().mark(1, 2).await.unwrap(), 2);
+    kill(&mut new).await;
+
+    for machine in &mut old {
+        machine.founders = new[0].founders.clone();
+        machine.start();
+    }
+    let is_refused = |machine: &Machine| machine.log().contains("was marked for a move");
+    let has_settled = async || old.iter().all(is_refused) || old[0].readiness().await.is_ok();
+    eventually("the old machines serve, or have given up", has_settled).await;
+    assert!(old.iter().all(is_refused), "the old machines serve");
+}
+
 /// Bug 463.
 #[tokio::test]
 async fn old_machines_that_were_refused_once_serve_nothing_after_a_restart() {
