@@ -7,7 +7,7 @@
 If the outage ended between the two, the table seemed to be the only thing that could not be read. The pause that was meant to confirm this had been spent during the outage, so one look decided.
 A read error that was 30 seconds old was believed without reading the table at all.
 
-**The fix.** A read error counts only if the disk answers both before and after the failed read (`Folder::fails_alone`), and only if that is seen twice, at least 0.9 s apart.
+**The fix.** A read error counts only if the disk answers both before and after the failed read (`Folder::lasting_read_error`, which [bug 751](bug-751-a-disk-that-fails-some-reads-condemns-its-store.md) made stricter), and only if that is seen twice, at least 0.9 s apart.
 Any other outcome starts the count again. The table must also still be in use, because a compaction that has got through meanwhile deletes it.
 
 **The test.** `an_outage_that_ends_while_it_is_looked_into_keeps_its_store` ends the outage at exactly that point, and fails without the fix.

@@ -22,6 +22,14 @@ pub(crate) const VERDICT: &str = "DAMAGED";
 const PRESERVED: &str = "PRESERVED";
 /// How long a disk is given to get over a failed read, before the read is tried again.
 const SECOND_CHANCE: Duration = Duration::from_millis(200);
+/// A sector is bad if this many reads of it fail in a row. A drive that takes seconds for each is asked less often.
+const ATTEMPTS: u32 = 128;
+const LONGEST_INSISTENCE: Duration = Duration::from_secs(2);
+/// After so many of them, the rest of the disk must answer again.
+const ATTEMPTS_PER_PROBE: u32 = 16;
+const SECTOR: usize = 4 << 10;
+/// The search for a bad sector reads this much at a time, until that fails.
+const SEARCHED_AT_ONCE: usize = 1 << 20;
 /// If this many tables cannot be read at all, the fault is not in the tables.
 const TABLES_PROBED: usize = 8;
 /// A process that has been killed may hold its lock for a moment longer.
@@ -123,30 +131,57 @@ impl Folder {
         }
     }
 
-    /// Turns a failure of the disk into damage, if it names one of the store's files and that file cannot
-    /// be read at a second attempt either, while others can. Restarting would not help then.
+    /// Turns a failure of the disk into damage, if it names one of the store's files and that file has
+    /// a bad sector. Restarting would not help then.
     pub fn diagnose(&self, error: Error) -> Error {
         let Error::Io(why) = &error else { return error };
         let files = fs::read_dir(self.state()).into_iter().flatten().flatten();
         let named = files.filter(|file| why.contains(&format!("/{}:", file.file_name().display())));
         for file in named.filter(|_| !error.is_full_disk()) {
             std::thread::sleep(SECOND_CHANCE);
-            let is_unreadable = || {
-                let read = File::open(file.path()).and_then(|mut file| read_through(&mut file));
-                read.is_err_and(|again| {
-                    Errno::from_io_error(&again).is_some_and(|it| UNREADABLE.contains(&it))
-                })
-            };
-            if self.fails_alone(is_unreadable) {
+            let errno = self.lasting_read_error(&file.path()).and_then(|again| Errno::from_io_error(&again));
+            if errno.is_some_and(|it| UNREADABLE.contains(&it)) {
                 return Error::Damaged(format!("a file could not be read, twice: {why}"));
             }
         }
         error
     }
 
-    /// Whether a read fails although the disk answers both before and after it. An outage may begin or end at any time.
-    pub fn fails_alone(&self, fails: impl FnOnce() -> bool) -> bool {
-        self.is_disk_answering() && fails() && self.is_disk_answering()
+    /// The error of a block of this file that fails at every attempt, while the disk answers before and after them.
+    ///
+    /// An outage may begin or end at any time. And a disk that fails only a share of its reads answers, but nearly always
+    /// fails some read of a whole file. So only one place that keeps failing is a bad sector.
+    pub fn lasting_read_error(&self, path: &Path) -> Option<io::Error> {
+        let file = File::open(path).ok()?;
+        let _ = fadvise(&file, 0, None, Advice::DontNeed);
+        let (mut at, mut suspect_until, mut buffer) = (0, 0, vec![0; SEARCHED_AT_ONCE]);
+        loop {
+            let read = match at < suspect_until {
+                true => self.insist(|| file.read_at(&mut buffer[..SECTOR], at))?,
+                false => file.read_at(&mut buffer, at),
+            };
+            match read {
+                Ok(0) => return None,
+                Ok(read) => at += read as u64,
+                Err(error) if at < suspect_until => return Some(error),
+                Err(_) => suspect_until = at + SEARCHED_AT_ONCE as u64,
+            }
+        }
+    }
+
+    /// Repeats a read until it succeeds, or has failed too often for chance. Returns `None` if the disk stops answering.
+    fn insist(&self, mut read: impl FnMut() -> io::Result<usize>) -> Option<io::Result<usize>> {
+        let (began, mut result) = (Instant::now(), read());
+        for attempt in 0..ATTEMPTS {
+            if result.is_ok() || (attempt > 1 && began.elapsed() > LONGEST_INSISTENCE) {
+                break;
+            }
+            if attempt % ATTEMPTS_PER_PROBE == 0 && !self.is_disk_answering() {
+                return None;
+            }
+            result = read();
+        }
+        (result.is_ok() || self.is_disk_answering()).then_some(result)
     }
 
     /// Whether any table can be read from the disk itself. If none can, the disk is away and may come back, which

@@ -29,7 +29,7 @@ use crate::memory::usage::Class;
 use crate::parts::Parts;
 use crate::{Error, Reach, Result, checkpoint};
 
-/// A read error counts only if it is seen twice, this far apart, and both times the rest of the disk answers.
+/// A read error counts only if its file is found to have a bad sector twice, this far apart.
 const CONFIRM_AFTER: Duration = Duration::from_millis(900);
 /// A gap of wrong bytes counts only after this long if its file is sound when it is read past the cache.
 const CONFIRM_IN_MEMORY_AFTER: Duration = Duration::from_secs(30);
@@ -78,7 +78,7 @@ impl BadTables {
             // This is taken before the file is read, so that one slow read cannot confirm itself.
             let (may_pass, age) = (found.gap.is_read_error, open.found.elapsed());
             if open.marked.is_none() {
-                if may_pass && !engine.folder.fails_alone(|| verify_table(&path).is_err()) {
+                if may_pass && engine.folder.lasting_read_error(&path).is_none() {
                     self.gaps.remove(found);
                     continue;
                 }

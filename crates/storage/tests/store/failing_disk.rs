@@ -9,11 +9,13 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, RwLock};
 
 use nix::errno::Errno;
-use nix::libc::{SYS_fsync, SYS_pread64, syscall};
+use nix::libc::{SYS_fsync, SYS_pread64, SYS_read, syscall};
 
 pub enum Call {
     /// Of these bytes.
     Read(Range<u64>),
+    /// Of whatever follows the last read.
+    ReadOn,
     Sync,
 }
 
@@ -69,6 +71,12 @@ unsafe extern "C" fn pread64(file: c_int, into: *mut c_void, size: usize, at: i6
 unsafe extern "C" fn pread(file: c_int, into: *mut c_void, size: usize, at: i64) -> isize {
     // SAFETY: as above.
     unsafe { pread64(file, into, size, at) }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn read(file: c_int, into: *mut c_void, size: usize) -> isize {
+    // SAFETY: as above.
+    if fails(file, Call::ReadOn) { -1 } else { unsafe { syscall(SYS_read, file, into, size) as isize } }
 }
 
 #[unsafe(no_mangle)]

@@ -202,7 +202,7 @@ fn an_outage_that_ends_while_it_is_looked_into_keeps_its_store() {
             Call::Read(_) => {
                 tables.iter().any(|table| table == path) && end.get().is_none_or(|end| end.elapsed() < lag)
             }
-            Call::Sync => false,
+            Call::ReadOn | Call::Sync => false,
         });
         pair.own.store.scrub_every(OFTEN);
         eventually("the promises have been written anew", || {
@@ -220,4 +220,37 @@ fn a_sector_among_the_promises_that_stays_unreadable_counts_as_a_lost_disk() {
     let _fault = Fault::bad_sector(&tables_of(pair.own.path(), "groups")[0], 100);
     pair.own.store.scrub_every(OFTEN);
     eventually("the store has stopped", || matches!(pair.own.store.sync(), Err(Error::Damaged(_))));
+}
+
+/// Bug 751. A bad cable fails most reads, but no place fails for good.
+#[test]
+fn a_disk_that_fails_some_of_its_reads_for_a_while_keeps_its_store() {
+    let pair = Pair::with_messages(1, SMALL);
+    let attempts = AtomicU32::new(1);
+    let fault = Fault::new(&tables_of(pair.own.path(), "groups")[0], move |_, call| {
+        matches!(call, Call::Read(bytes) if bytes.contains(&100))
+            && !attempts.fetch_add(1, SeqCst).is_multiple_of(40)
+    });
+    pair.own.store.scrub_every(OFTEN);
+    std::thread::sleep(Duration::from_secs(5));
+    let state = pair.own.store.check_writable();
+    assert!(!matches!(state, Err(Error::Damaged(_))), "{state:?}");
+    drop(fault);
+    await_mending(&pair.restart());
+}
+
+/// Bug 751. The same at a start, which still tells a bad sector from it.
+#[test]
+fn a_start_takes_only_a_place_that_always_fails_for_damage() {
+    let dir = Pair::with_messages(8, SMALL).restart().own.close();
+    let table = tables_of(dir.path(), "groups").remove(0);
+    let reads = AtomicU32::new(1);
+    let fault = Fault::new(&table, move |_, _| !reads.fetch_add(1, SeqCst).is_multiple_of(5));
+    for _ in 0..6 {
+        let failure = Store::open(dir.path(), &OPTIONS).err();
+        assert!(!matches!(failure, Some(Error::Damaged(_))), "{failure:?}");
+    }
+    drop(fault);
+    let _fault = Fault::bad_sector(&table, length(&table) - 1);
+    assert!(matches!(Store::open(dir.path(), &OPTIONS), Err(Error::Damaged(_))));
 }
