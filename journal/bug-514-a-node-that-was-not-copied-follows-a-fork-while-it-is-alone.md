@@ -11,7 +11,7 @@ It rejoined its cluster in the first, and so it joined the fork in the second.
 unknown moves in all five, unless it has dialed that peer at the member's known address or at one from its own `seeds` or `founders`. It reads those lists again while it searches.
 
 **What remains.** The node still follows a fork that its own file names, or whose copies have their originals' addresses. Both are just what it sees after a real move, when nothing else is left that an operator could correct.
-It also follows one while it is connected to uncopied members of two other regions and to none of the originals, which is [bug 576](bug-576-uncopied-nodes-of-three-regions-follow-a-fork.md).
+It also followed one while it was connected to uncopied members of two other regions and to none of the originals, which was [bug 576](bug-576-uncopied-nodes-of-three-regions-follow-a-fork.md).
 
 **The tests.** `a_node_that_was_not_copied_keeps_a_fork_out_while_it_is_alone` and `a_node_that_has_missed_moves_in_every_region_returns_once_its_file_has_a_new_address`. What remains is
 `known_issue_514_a_lone_node_keeps_out_a_fork_that_its_own_file_names`.

@@ -72,6 +72,7 @@ impl Node {
         let me = identity::MemberInfo { cluster: map.creation.cluster, id, arrival: home.arrival() };
         let (directory, reachability) = (Directory::new(map), Arc::<Reachability>::default());
         let peers = Peers::new(directory.clone(), known);
+        peers.see_moves(membership::load_moves(&store)?);
         let transport = Arc::new(Transport::new(config.transport_options(), Some((me, peers.clone())))?);
         let options = config.worker_options(id);
         let workers =

@@ -16,6 +16,25 @@ use crate::peers::Arrivals;
 /// So many of each region's latest moves are named, which keeps a greeting short in a cluster of any size.
 const MOVES_PER_REGION: usize = 3;
 
+/// The last few arrivals in each region, of members that have moved.
+pub(crate) fn latest_moves(known: &Arrivals) -> Arrivals {
+    let mut arrivals = Arrivals::new();
+    for region in RegionId::ALL {
+        let mut moved = Vec::from_iter(known.iter().filter(|(id, it)| id.region == region && it.has_moved()));
+        moved.sort_by_key(|(_, arrival)| std::cmp::Reverse(arrival.time));
+        arrivals.extend(moved.into_iter().take(MOVES_PER_REGION));
+    }
+    arrivals
+}
+
+/// What speaks for the moves that a peer tells of, besides its own word.
+pub(crate) enum Backing {
+    /// The peer was dialed at an address where this node expects its cluster.
+    Address,
+    /// These moves have been seen by this node, or by members that it has admitted.
+    Moves(Arrivals),
+}
+
 /// What a process knows of the other members.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Company {
@@ -27,14 +46,8 @@ pub struct Company {
 
 impl Company {
     pub(crate) fn new(map: &ClusterMap, known: &Arrivals, listener: Option<NodeId>) -> Company {
-        let mut arrivals: Arrivals =
-            listener.and_then(|id| Some((id, *known.get(&id)?))).into_iter().collect();
-        for region in RegionId::ALL {
-            let mut moved =
-                Vec::from_iter(known.iter().filter(|(id, it)| id.region == region && it.has_moved()));
-            moved.sort_by_key(|(_, arrival)| std::cmp::Reverse(arrival.time));
-            arrivals.extend(moved.into_iter().take(MOVES_PER_REGION));
-        }
+        let mut arrivals = latest_moves(known);
+        arrivals.extend(listener.and_then(|id| Some((id, *known.get(&id)?))));
         Company { members: RegionId::ALL.map(|region| map.region(region).len()), arrivals }
     }
 
@@ -43,37 +56,41 @@ impl Company {
     ///
     /// A peer that tells of unknown moves in a majority of the regions may only have moved with them while this node was away.
     /// But then it knows this node as it is, and the old places are silent. So they are if the originals are only out of reach.
-    /// Copies cannot recover without moves in every region, so news of that many `needs_backing` if nobody else bears it out.
+    /// Copies cannot recover without moves in every region, so news of that many needs `backing`.
     pub(crate) fn is_of_a_fork(
         &self,
         peer: MemberInfo,
         me: MemberInfo,
         known: &Arrivals,
         connected: &BTreeSet<NodeId>,
-        needs_backing: bool,
+        backing: &Backing,
     ) -> bool {
         let is_news = |id: NodeId, told: Arrival| {
             let known = if id == me.id { Some(&me.arrival) } else { known.get(&id) };
             known.is_some_and(|&known| told.is_news_after(known))
         };
-        let others = self.arrivals.iter().filter(|(id, _)| **id != peer.id);
-        let moved = Vec::from_iter(others.filter(|(id, told)| is_news(**id, **told)).map(|(&id, _)| id));
-        let has_moved = is_news(peer.id, peer.arrival);
-        let regions: RegionSet =
-            moved.iter().chain(has_moved.then_some(&peer.id)).map(|id| id.region).collect();
-        let is_contradicted = moved.iter().any(|id| connected.contains(id));
-        if known.contains_key(&peer.id) && !has_moved {
+        let mut news = self.arrivals.clone();
+        news.insert(peer.id, peer.arrival);
+        news.retain(|&id, told| is_news(id, *told));
+        let regions: RegionSet = news.keys().map(|id| id.region).collect();
+        let is_contradicted = news.keys().any(|id| *id != peer.id && connected.contains(id));
+        if known.contains_key(&peer.id) && !news.contains_key(&peer.id) {
             // The peer is no copy, and its word is what lets this node believe in moves. But it may have been misled,
             // and a fork's copy of the peer itself is not among the moves that it tells of.
             return regions.with(peer.id.region).count() == REGIONS && is_contradicted;
         }
         let is_left_out = usize::from(me.id.number) >= self.members[me.id.region.index()];
-        let is_left_behind = moved.contains(&me.id);
+        let is_left_behind = news.contains_key(&me.id);
+        let is_backed = |id: &NodeId| match backing {
+            Backing::Address => true,
+            Backing::Moves(seen) => seen.get(id).is_some_and(|&seen| !news[id].is_news_after(seen)),
+        };
+        let unbacked: RegionSet = news.keys().filter(|id| !is_backed(id)).map(|id| id.region).collect();
         // A peer that has been away may still know two nodes by clones that stood in for them, so a contradiction
         // takes one region more.
         (regions.count() >= MAJORITY && (is_left_out || is_left_behind))
             || (regions.count() > MAJORITY && is_contradicted)
-            || (regions.count() == REGIONS && needs_backing)
+            || (unbacked.count() == REGIONS && !(news.contains_key(&peer.id) && is_backed(&peer.id)))
     }
 }
 
@@ -124,7 +141,13 @@ mod tests {
             let info = |view: &View, id| MemberInfo { cluster: 0, id, arrival: view.known[&id] };
             let (company, connected) =
                 (Company::new(&other.map, &other.known, Some(me)), connected.iter().copied().collect());
-            company.is_of_a_fork(info(other, peer), info(self, me), &self.known, &connected, false)
+            company.is_of_a_fork(
+                info(other, peer),
+                info(self, me),
+                &self.known,
+                &connected,
+                &Backing::Address,
+            )
         }
     }
 

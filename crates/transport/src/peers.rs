@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use quorate_protocol::{MAJORITY, NodeId, REGIONS, RegionId, RegionSet};
 use tokio::sync::{Notify, watch};
 
-use super::company::Company;
+use super::company::{Backing, Company, latest_moves};
 use super::identity::{Arrival, Identity, MemberInfo, Refusal};
 use super::tripwire::Tripwire;
 use quorate_cluster::Directory;
@@ -59,6 +59,8 @@ struct Peer {
     arrived: Option<Arrival>,
     /// The same, as the nodes of each region last reported it.
     reported: BTreeMap<RegionId, Arrival>,
+    /// See [`Peers::seen_moves`].
+    seen: Option<Arrival>,
     /// The addresses that the process gave for itself.
     advertised: Vec<String>,
     /// The open connections to that process.
@@ -76,6 +78,12 @@ impl Peer {
             .zip(self.running)
             .is_some_and(|(known, it)| it.place == known.place && it.time <= known.time)
             && self.connections.iter().any(|wire| wire.strong_count() > 0)
+    }
+
+    fn see(&mut self, arrival: Arrival) {
+        if arrival.has_moved() && self.seen.is_none_or(|seen| seen.time < arrival.time) {
+            self.seen = Some(arrival);
+        }
     }
 
     fn disconnect(&mut self) {
@@ -115,6 +123,25 @@ impl Peers {
     /// Every arrival that this node has learnt of.
     pub fn arrivals(&self) -> Arrivals {
         self.peers.lock().iter().filter_map(|(&id, peer)| Some((id, peer.arrived?))).collect()
+    }
+
+    /// The latest move of each member that this node has admitted, or has heard of in the gossip of those that it has.
+    ///
+    /// A node dials only a few of the members, so [`Peers::arrivals`] falls behind. These moves bear out a caller that tells
+    /// of them. A fork's moves are not among them, however many nodes are connected that know no more than each other.
+    pub fn seen_moves(&self) -> Arrivals {
+        self.peers.lock().iter().filter_map(|(&id, peer)| Some((id, peer.seen?))).collect()
+    }
+
+    /// The few of [`Peers::seen_moves`] that the gossip passes on.
+    pub fn latest_moves(&self) -> Arrivals {
+        latest_moves(&self.seen_moves())
+    }
+
+    /// Adds to [`Peers::seen_moves`].
+    pub fn see_moves(&self, arrivals: impl IntoIterator<Item = (NodeId, Arrival)>) {
+        let mut peers = self.peers.lock();
+        arrivals.into_iter().for_each(|(id, arrival)| peers.entry(id).or_default().see(arrival));
     }
 
     /// Takes note of the arrivals that an admitted node of the region `witness` knows of.
@@ -158,15 +185,20 @@ impl Peers {
     /// Notes where a process is that this node has admitted. What is known already is replaced only if `is_mutual`.
     pub(super) fn note_arrival(&self, identity: &Identity, is_mutual: bool) {
         let (Some(member), mut peers) = (identity.membership, self.peers.lock()) else { return };
-        if let Some(peer) = peers.get_mut(&member.id).filter(|peer| peer.process == Some(identity.process))
-            && (is_mutual || peer.arrived.is_none())
-            && peer.arrived.replace(member.arrival) != Some(member.arrival)
-        {
+        let Some(peer) = peers.get_mut(&member.id).filter(|it| it.process == Some(identity.process)) else {
+            return;
+        };
+        let before = (peer.arrived, peer.seen);
+        peer.see(member.arrival);
+        if is_mutual || peer.arrived.is_none() {
+            peer.arrived = Some(member.arrival);
+        }
+        if (peer.arrived, peer.seen) != before {
             self.met.notify_one();
         }
     }
 
-    /// Returns when a handshake has changed [`Peers::arrivals`] since the last call.
+    /// Returns when a handshake has changed [`Peers::arrivals`] or [`Peers::seen_moves`] since the last call.
     pub async fn await_meeting(&self) {
         self.met.notified().await
     }
@@ -191,8 +223,13 @@ impl Peers {
         let usual = self.directory.member(peer.id).map(|member| self.address(&member));
         let is_expected =
             reached_at.is_some_and(|it| usual.as_deref() == Some(it) || self.contacts.lock().contains(it));
-        let needs_backing = !is_expected && self.is_alone(me.id);
-        identity.company.is_of_a_fork(peer, me, &self.arrivals(), &self.connected(), needs_backing)
+        let backing = match is_expected {
+            true => Backing::Address,
+            // A single copy may have called before the others had started, and no majority is there to contradict the rest.
+            false if self.is_alone(me.id) => Backing::Moves(Arrivals::new()),
+            false => Backing::Moves(self.seen_moves()),
+        };
+        identity.company.is_of_a_fork(peer, me, &self.arrivals(), &self.connected(), &backing)
     }
 
     pub(super) fn arrival(&self, id: NodeId) -> Option<Arrival> {

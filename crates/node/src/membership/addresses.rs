@@ -20,6 +20,7 @@ use rand::seq::IteratorRandom;
 use super::Membership;
 
 const STORED_AS: &str = "addresses";
+const MOVES_STORED_AS: &str = "moves";
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// A search that finds nothing is repeated after twice the last pause, up to this.
 const MAX_PAUSE: Duration = Duration::from_secs(4);
@@ -38,6 +39,15 @@ pub fn load_addresses(store: &Store) -> Result<(Addresses, Arrivals), Error> {
 /// Stores the addresses, so that after a restart the node does not go back to earlier ones.
 pub fn save_addresses(store: &Store, known: &(Addresses, Arrivals)) -> Result<(), Error> {
     store.set_local(STORED_AS, &postcard::to_stdvec(known).expect("addresses serialize"))
+}
+
+/// The [moves](quorate_transport::peers::Peers::seen_moves) that this node had seen when it last ran.
+pub fn load_moves(store: &Store) -> Result<Arrivals, Error> {
+    Ok(store.local(MOVES_STORED_AS)?.and_then(|bytes| postcard::from_bytes(&bytes).ok()).unwrap_or_default())
+}
+
+fn save_moves(store: &Store, moves: &Arrivals) -> Result<(), Error> {
+    store.set_local(MOVES_STORED_AS, &postcard::to_stdvec(moves).expect("arrivals serialize"))
 }
 
 impl Membership {
@@ -71,7 +81,7 @@ impl Membership {
             }
         };
         let saving = async {
-            let mut saved = Default::default();
+            let (mut saved, mut saved_moves) = Default::default();
             loop {
                 // A node that forgot in a crash where its peers were could not tell them from a fork.
                 _ = tokio::time::timeout(LOOK_EVERY, self.node.peers.await_meeting()).await;
@@ -81,6 +91,13 @@ impl Membership {
                     let save = move || save_addresses(&store, &known).map(|()| known);
                     if let Ok(Ok(known)) = tokio::task::spawn_blocking(save).await {
                         saved = known;
+                    }
+                }
+                let (store, moves) = (self.node.store.clone(), self.node.peers.seen_moves());
+                if moves != saved_moves {
+                    let save = move || save_moves(&store, &moves).map(|()| moves);
+                    if let Ok(Ok(moves)) = tokio::task::spawn_blocking(save).await {
+                        saved_moves = moves;
                     }
                 }
             }

@@ -13,6 +13,7 @@ use futures_util::future::join_all;
 use quorate_cluster::{ClusterMap, Command, Progress, Role};
 use quorate_protocol::{NodeId, REGIONS, RegionId};
 use quorate_transport::identity::Arrival;
+use quorate_transport::peers::Arrivals;
 use quorate_worker::uptime;
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
@@ -36,6 +37,8 @@ pub struct News {
     halted: bool,
     /// Some members, drawn at random. In time every node knows where all are, and so can recognise a fork.
     arrivals: Vec<(NodeId, Arrival)>,
+    /// The latest moves. They reach every node within seconds, also those that never dial the members that have moved.
+    moves: Arrivals,
 }
 
 /// The rounds of gossip in a row that each neighbour has missed.
@@ -48,6 +51,7 @@ impl Membership {
             clock: self.node.clock.wall.reading(),
             halted: self.node.workers.failure().has_happened(),
             arrivals: self.node.peers.arrivals().into_iter().choose_multiple(&mut rand::rng(), ARRIVALS_TOLD),
+            moves: self.node.peers.latest_moves(),
         }
     }
 
@@ -109,6 +113,7 @@ impl Membership {
         if was_connected {
             self.client.observe(peer, asked.elapsed());
         }
+        self.node.peers.see_moves(news.arrivals.iter().copied().chain(news.moves));
         self.node.peers.fill_in_arrivals(news.arrivals.into_iter().filter(|(id, _)| *id != self.node.id));
         let round_trip = self.client.round_trip(peer)?;
         if peer.region != self.node.id.region {

@@ -799,9 +799,9 @@ async fn cluster_and_three_spares() -> (Vec<Machine>, Vec<Machine>) {
     (nodes, spares)
 }
 
+/// Bug 576.
 #[tokio::test]
-#[should_panic(expected = "known issue 576:")]
-async fn known_issue_576_uncopied_nodes_of_three_regions_keep_a_fork_out() {
+async fn uncopied_nodes_of_three_regions_keep_a_fork_out() {
     let (mut nodes, mut spares) = cluster_and_three_spares().await;
     let mut copies = live_nodes_and_a_fork(&mut nodes, &[]).await;
     start(&mut spares);
@@ -814,7 +814,55 @@ async fn known_issue_576_uncopied_nodes_of_three_regions_keep_a_fork_out() {
     eventually("the spares are connected", async || spares[0].order("status").await.is_ok_and(is_answered))
         .await;
     let is_refused = is_refused_as_a_fork(&mut copies[1], &spares[0]).await;
-    assert!(is_refused, "known issue 576: it takes the copy for the member");
+    assert!(is_refused, "it takes the copy for the member");
+    copies[1].kill().await;
+    start(&mut nodes);
+    nodes.append(&mut spares);
+    no_data_has_crossed(&nodes).await;
+}
+
+/// Bug 576. The nodes with the shards never dial a spare, while the spares dial each other.
+#[tokio::test]
+async fn spares_of_all_regions_move_one_after_another_and_are_not_taken_for_a_fork() {
+    let mut nodes = cluster().await;
+    let mut spares =
+        Vec::from_iter(nodes.iter().map(|node| newcomer(&node.name.replace("-1", "-2"), &nodes)));
+    for spare in &mut spares {
+        spare.start();
+        spare.becomes_ready().await;
+    }
+    let dial_each_other = async |spares: &[Machine]| {
+        for spare in spares {
+            let all_answer = async || {
+                let (Ok(said) | Err(said)) = spare.order("status").await;
+                said.lines().filter(|line| line.contains("no shards")).count() == 5
+            };
+            eventually("the spares answer", all_answer).await;
+        }
+    };
+    dial_each_other(&spares).await;
+    // This node misses the moves, and can only hear of them from the others. It knows where the spares were.
+    eventually("the spares answer", async || nodes[4].order("status").await.is_ok()).await;
+    nodes[4].kill().await;
+    for index in 0..spares.len() {
+        spares[index].power_off().await;
+        spares[index].host = new_host();
+        spares[index].start();
+        spares[index].becomes_ready().await;
+        dial_each_other(&spares).await;
+    }
+    nodes[4].start();
+    eventually("all nodes answer a spare", async || spares[4].order("verify").await.is_ok()).await;
+
+    kill(&mut spares).await;
+    kill(&mut nodes).await;
+    start(&mut nodes);
+    all_become_ready(&nodes).await;
+    for spare in &mut spares {
+        spare.start();
+        assert_eq!(spare.count(1).await, 1);
+        spare.becomes_ready().await;
+    }
 }
 
 /// Bug 517. The first node is given the `founders` of a fork while its peers and its own copy are off.
