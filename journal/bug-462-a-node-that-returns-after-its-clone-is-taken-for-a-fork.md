@@ -15,6 +15,14 @@ If it joined that cluster, it would serve the snapshots' data to live clients. S
 **What was tried.** For a time the node believed the moves once it found nodes of three regions at the addresses that its own `founders` gave. It then also believed `founders` that named a real fork, which was
 [bug 517](bug-517-a-node-whose-founders-name-a-fork-joins-it.md). That is a wrong answer, and this bug is not, so the rule was removed.
 
+It would not help if the cluster could prove that it descends from this very disk, so that the disk has nothing to lose. Compare two histories, in which the node is stopped and its last state is copied.
+
+1. The copy stands in for the node, and the other four move to new machines with their disks. Their old folders are deleted. The copy is stopped, and the node is started.
+2. The same happens, but the old folders are kept, and go on serving the live clients out of the node's reach.
+
+The moved cluster descends from the node's disk in both, and the node and that cluster have the same disks and messages in both. In the second, the node's disk loses nothing by joining, but its clients get the fork's answers.
+Only an operator knows whether the old folders are gone.
+
 **The tests.** `a_node_returns_after_its_clone_although_all_the_others_have_new_addresses` and `a_node_returns_after_its_clone_although_three_others_have_new_machines`. What remains is
 `known_issue_462_a_node_returns_after_its_clone_although_all_the_others_have_new_machines`, and `a_node_that_is_taken_for_a_fork_after_its_clone_returns_with_an_empty_folder` shows the remedy.
 

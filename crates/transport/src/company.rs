@@ -80,7 +80,14 @@ impl Company {
             return regions.with(peer.id.region).count() == REGIONS && is_contradicted;
         }
         let is_left_out = usize::from(me.id.number) >= self.members[me.id.region.index()];
-        let is_left_behind = news.contains_key(&me.id);
+        // An old disk has forgotten that nodes went away and came back. A history that has returned to this node's place, and to
+        // those of two other regions, has taken the place of a majority of the disks.
+        let is_elsewhere =
+            |id: &&NodeId| news[id].place != if **id == me.id { me.arrival.place } else { known[id].place };
+        let elsewhere = Vec::from_iter(news.keys().filter(is_elsewhere));
+        let is_left_behind = elsewhere.contains(&&me.id)
+            || (news.contains_key(&me.id)
+                && elsewhere.iter().map(|id| id.region).collect::<RegionSet>().count() >= MAJORITY);
         let is_backed = |id: &NodeId| match backing {
             Backing::Address => true,
             Backing::Moves(seen) => seen.get(id).is_some_and(|&seen| !news[id].is_news_after(seen)),
@@ -166,6 +173,19 @@ mod tests {
         let live = View::new(1);
         let fork = live.with_moves(0..5).with_move(id(1, 0), live.known[&id(1, 0)].place);
         assert!(live.refuses(id(2, 0), &fork, id(1, 0), &[]));
+    }
+
+    /// Bug 610.
+    #[test]
+    fn an_old_disk_believes_in_moves_that_have_ended_in_its_own_place_and_in_two_others() {
+        let old = View::new(1);
+        let is_refused = |returned: std::ops::Range<usize>| {
+            let back = |view: View, region| view.with_move(id(region, 0), old.known[&id(region, 0)].place);
+            let now = returned.fold(old.with_moves(0..5), back);
+            [1, 4].map(|peer| old.refuses(id(0, 0), &now, id(peer, 0), &[]))
+        };
+        assert_eq!([0..5, 0..3].map(is_refused), [[false; 2]; 2]);
+        assert_eq!([0..2, 0..1, 1..5].map(is_refused), [[true; 2]; 3]);
     }
 
     #[test]

@@ -447,8 +447,8 @@ async fn known_issue_462_a_node_returns_after_its_clone_although_all_the_others_
     assert!(!stays_out(&nodes[0]).await, "known issue 462: it is taken for a fork");
 }
 
-/// All five nodes move with a reboot, and move back. The first is then started on a disk from before the moves.
-async fn return_on_a_disk_from_before_all_moved() -> Vec<Machine> {
+/// All five nodes move with a reboot, and the first ones move back. The first is then started on a disk from before the moves.
+async fn return_on_a_disk_from_before_all_moved(returned: usize, is_rebooted: bool) -> Vec<Machine> {
     let mut nodes = cluster().await;
     // A node that joins saves the places of its peers before it is ready.
     nodes[0].wipe().await;
@@ -456,8 +456,8 @@ async fn return_on_a_disk_from_before_all_moved() -> Vec<Machine> {
     all_become_ready(&nodes).await;
     power_off(&mut nodes).await;
     let old_disk = nodes[0].duplicate();
-    let homes = Vec::from_iter(nodes.iter().map(|node| node.host));
-    for hosts in [Vec::from_iter(homes.iter().map(|_| new_host())), homes] {
+    let homes = Vec::from_iter(nodes[..returned].iter().map(|node| node.host));
+    for hosts in [Vec::from_iter(nodes.iter().map(|_| new_host())), homes] {
         kill(&mut nodes).await;
         nodes.iter_mut().zip(hosts).for_each(|(node, host)| node.host = host);
         list_as_founders(&mut nodes);
@@ -467,22 +467,65 @@ async fn return_on_a_disk_from_before_all_moved() -> Vec<Machine> {
             mark(node, 2).await;
         }
     }
+    if is_rebooted {
+        nodes[0].power_off().await;
+    }
     nodes[0].put_back(&old_disk).await;
     nodes[0].start();
     nodes
 }
 
+/// Bug 610.
+#[tokio::test]
+async fn a_node_recovers_on_a_disk_from_before_all_moved_and_a_majority_came_back() {
+    for (returned, is_rebooted) in [(5, false), (3, true)] {
+        let nodes = return_on_a_disk_from_before_all_moved(returned, is_rebooted).await;
+        assert!(!stays_out(&nodes[0]).await, "it is taken for a fork");
+        all_become_ready(&nodes).await;
+        assert!(nodes[0].count(1).await >= 2);
+    }
+}
+
+/// Bug 610. This is the history that looks the same to the node as the one of the next test.
+#[tokio::test]
+async fn a_node_keeps_out_a_fork_whose_disk_has_served_on_its_own_machine() {
+    let mut nodes = cluster().await;
+    let mut copies = live_nodes_and_a_fork(&mut nodes, &[]).await;
+    kill(&mut nodes).await;
+    let own_disk = nodes[0].duplicate();
+    nodes[0].power_off().await;
+    nodes[0].put_back(&copies[0]).await;
+    nodes[0].founders.splice(1.., copies[0].founders[1..].to_vec());
+    nodes[0].start();
+    start(&mut copies[1..]);
+    all_become_ready(&copies[1..]).await;
+    assert_eq!(nodes[0].count(1).await, 8);
+    // A node learns the new place only by calling it, which it does when it starts.
+    kill(&mut copies).await;
+    start(&mut copies[1..]);
+    for copy in &copies[1..] {
+        mark(copy, 9).await;
+    }
+
+    nodes[0].put_back(&own_disk).await;
+    nodes[0].start();
+    assert!(stays_out(&nodes[0]).await, "it has joined the fork");
+    kill(&mut copies).await;
+    start(&mut nodes[1..]);
+    no_data_has_crossed(&nodes).await;
+}
+
 #[tokio::test]
 #[should_panic(expected = "known issue 610:")]
-async fn known_issue_610_a_node_recovers_on_a_disk_from_before_all_moved() {
-    let nodes = return_on_a_disk_from_before_all_moved().await;
+async fn known_issue_610_a_node_recovers_on_a_disk_from_before_all_moved_and_it_alone_came_back() {
+    let nodes = return_on_a_disk_from_before_all_moved(1, false).await;
     assert!(!stays_out(&nodes[0]).await, "known issue 610: it is taken for a fork");
 }
 
 /// Bug 610. This is what its refusal tells the operator to do.
 #[tokio::test]
 async fn a_node_that_is_taken_for_a_fork_on_an_old_disk_returns_with_an_empty_folder() {
-    let mut nodes = return_on_a_disk_from_before_all_moved().await;
+    let mut nodes = return_on_a_disk_from_before_all_moved(1, false).await;
     nodes[0].complains(FORKED).await;
     nodes[0].wipe().await;
     nodes[0].start();
