@@ -7,7 +7,7 @@ reached its witnesses. The three nodes that were left then answered `UNAVAILABLE
 
 **The fix.** That is stored too, with the marks of the farewells, so that the witnesses of no later stop can speak for it. It is also stored only if the one doubt is that of the reboot itself.
 
-A process that is killed early in such a start can still lose it, which is [bug 573](bug-573-an-early-kill-leaves-the-tokens-unconfirmed.md).
+A process that is killed early in such a start could still lose it, which was [bug 573](bug-573-an-early-kill-leaves-the-tokens-unconfirmed.md). Its fix has moved this record from the list to the count of doubts.
 
 **The test** is `the_witnesses_of_an_orderly_stop_bear_out_the_tokens_after_several_starts`.
 

@@ -252,9 +252,11 @@ impl Node {
         self.workers.on_all(has_good_replica).await.contains(&true)
     }
 
-    /// Whether the witnesses of an orderly stop have shown that the disk is no older copy.
-    pub async fn is_borne_out(&self) -> bool {
-        self.workers.on_all(|driver| driver.look(|host, _| host.is_borne_out())).await.contains(&true)
+    /// Whether the witnesses of a farewell with one of these marks have shown that the disk was no older copy.
+    pub async fn is_borne_out(&self, marks: &BTreeSet<u64>) -> bool {
+        let marks = Arc::new(marks.clone());
+        let look = move |driver: &quorate_worker::Driver| driver.look(|host, _| host.is_borne_out(&marks));
+        self.workers.on_all(look).await.contains(&true)
     }
 
     /// With catch-up turned off, nothing fetches a stale group until it is used. This uses all of a

@@ -293,6 +293,8 @@ pub struct ReplicaRecord {
     pub enlisted: Vec<u64>,
     /// The replica's last orderly stop, if it has not been in good standing since.
     pub farewell: Option<Farewell>,
+    /// The token of the last farewell whose witnesses have shown that this disk was the one that was stopped.
+    pub borne_out: Option<u64>,
     /// How far each peer's stream has been followed. A cursor never passes a slot that has not been applied
     /// here.
     pub cursors: [Option<Cursor>; REGIONS],
@@ -320,6 +322,7 @@ impl ReplicaRecord {
             salvage: None,
             enlisted: Vec::new(),
             farewell: None,
+            borne_out: None,
             cursors: [None; REGIONS],
         }
     }

@@ -212,24 +212,19 @@ impl Keeper {
     /// nothing `configured`, and only keeps up with the others, so that tokens can be turned on one node at a time.
     pub async fn start(node: Arc<Node>, configured: Option<Configured>) -> io::Result<Arc<Keeper>> {
         let provenance = node.membership().provenance();
-        let has_bidden_farewell = !provenance.farewells.is_empty();
-        let is_in_place = has_bidden_farewell || node.is_in_good_standing_anywhere().await;
+        let is_in_place = provenance.has_bidden_farewell || node.is_in_good_standing_anywhere().await;
         let mut ledger = match node.store().local(STORED_AS).map_err(io::Error::other)? {
             Some(stored) => postcard::from_bytes(&stored)
                 .map_err(|_| io::Error::other("cannot read the stored tokens"))?,
             None => Ledger::default(),
         };
-        let doubts = std::mem::replace(&mut ledger.doubts, provenance.doubts()).abs_diff(ledger.doubts);
-        let lost_standing = ledger.speaks_for.take_if(|_| doubts > 0 || !is_in_place);
-        ledger
-            .at_farewell
-            .take_if(|(_, marks)| !has_bidden_farewell || !provenance.farewells.is_subset(marks));
         // The witnesses say nothing about the doubts that came before the farewell.
-        if has_bidden_farewell && provenance.has_started_in_doubt && doubts == 1 {
-            let marked = lost_standing.clone().map(|shards| (shards, provenance.farewells.clone()));
-            ledger.at_farewell = marked.or(ledger.at_farewell);
+        let is_awaited = provenance.reboots.as_ref().is_some_and(|it| it.doubts.start == ledger.doubts);
+        let has_doubts = !is_awaited && ledger.doubts != provenance.doubts();
+        if has_doubts {
+            ledger.doubts = provenance.doubts();
         }
-        let at_farewell = ledger.at_farewell.clone();
+        let lost_standing = ledger.speaks_for.take_if(|_| has_doubts || !is_in_place);
         let known = Known::from(ledger);
         let state =
             ArcSwap::from_pointee(State { known, confirmed_at: None, failed_at: None, compared_at: None });
@@ -249,16 +244,12 @@ impl Keeper {
             askers,
             machine_code,
         });
-        if lost_standing.is_some() || at_farewell.is_some() {
+        if lost_standing.is_some() {
+            // Otherwise a recovery and a restart would make an old book pass for a good one.
             let keeper = keeper.clone();
-            tokio::spawn(async move {
-                // Otherwise a recovery and a restart would make an old book pass for a good one.
-                keeper.amend(|_| {}).await;
-                if let Some((shards, _)) = at_farewell {
-                    keeper.await_witnesses(shards).await;
-                }
-            });
+            tokio::spawn(async move { keeper.amend(|_| {}).await });
         }
+        tokio::spawn(keeper.clone().await_witnesses());
         tokio::spawn(follow(keeper.clone()));
         let answering = keeper.clone();
         keeper.node.handle(Service::Tokens, move |question, from| {
@@ -269,14 +260,25 @@ impl Keeper {
     }
 
     /// After an orderly reboot the book counts again as soon as the replicas do, which may be with only two peers.
-    async fn await_witnesses(self: &Arc<Self>, shards: BTreeSet<Shard>) {
-        while self.known().ledger.speaks_for.is_none() {
-            if self.node.is_borne_out().await {
-                let shards = shards.clone();
-                self.amend(|ledger| _ = ledger.speaks_for.get_or_insert(shards)).await;
+    async fn await_witnesses(self: Arc<Self>) {
+        let Some(reboots) = &self.node.membership().provenance().reboots else { return };
+        while self.known().ledger.doubts == reboots.doubts.start {
+            if self.node.is_borne_out(&reboots.marks).await {
+                self.excuse_reboots().await;
             }
             tokio::time::sleep(RETRY_EVERY).await;
         }
+    }
+
+    /// Lets the book count as it did at an orderly stop, although the node has been rebooted since.
+    async fn excuse_reboots(self: &Arc<Self>) {
+        let Some(reboots) = self.node.membership().provenance().reboots.clone() else { return };
+        let excuse = move |ledger: &mut Ledger| {
+            if ledger.doubts == reboots.doubts.start {
+                ledger.doubts = reboots.doubts.end;
+            }
+        };
+        self.amend(excuse).await;
     }
 
     fn update(&self, change: impl Fn(&mut State)) {
@@ -349,6 +351,7 @@ impl Keeper {
     pub async fn vouch(self: &Arc<Self>) {
         let held = self.occupied(&self.node.map());
         self.amend(|ledger| _ = ledger.speaks_for.get_or_insert(held)).await;
+        self.excuse_reboots().await;
     }
 
     fn occupied(&self, map: &ClusterMap) -> BTreeSet<Shard> {

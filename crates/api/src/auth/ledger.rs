@@ -24,9 +24,6 @@ pub struct Ledger {
     pub speaks_for: Option<BTreeSet<Shard>>,
     /// How many of the node's [doubts](quorate_node::Provenance::doubts) `speaks_for` takes into account. One more voids it.
     pub doubts: u64,
-    /// What `speaks_for` was at an orderly stop, and the marks of that stop's farewells. It counts again once their
-    /// witnesses have borne the disk out, however many starts that takes.
-    pub at_farewell: Option<(BTreeSet<Shard>, BTreeSet<u64>)>,
 }
 
 impl Ledger {

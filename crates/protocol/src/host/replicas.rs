@@ -132,9 +132,9 @@ impl Host {
         self.finish();
     }
 
-    /// Whether the witnesses of an orderly stop have shown that this disk is no older copy.
-    pub fn is_borne_out(&self) -> bool {
-        self.replicas.values().any(|replica| replica.is_borne_out)
+    /// Whether the witnesses of a farewell with one of these tokens have shown that this disk was no older copy.
+    pub fn is_borne_out(&self, tokens: &BTreeSet<u64>) -> bool {
+        self.replicas.values().filter_map(|replica| replica.borne_out).any(|it| tokens.contains(&it))
     }
 
     /// Whether every peer that was given a token has said that it holds it.

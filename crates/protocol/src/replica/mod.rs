@@ -55,8 +55,8 @@ pub(crate) struct Replica {
     fetches_after: Seq,
     /// As in [`ReplicaRecord::farewell`].
     farewell: Option<Farewell>,
-    /// Whether the witnesses of a farewell have shown this process that its disk is the one that was stopped.
-    pub is_borne_out: bool,
+    /// As in [`ReplicaRecord::borne_out`].
+    pub borne_out: Option<u64>,
     /// As in [`Claim::witnessed`].
     witnessed: [Option<Witnessed>; REGIONS],
     /// A peer has told of a salvage that this copy had no part in. After a restart, a peer will do so again.
@@ -112,7 +112,7 @@ impl Replica {
             enlisted_among: Vec::new(),
             fetches_after: Seq::default(),
             farewell: record.farewell,
-            is_borne_out: false,
+            borne_out: record.borne_out,
             witnessed: [None; REGIONS],
             is_obsolete: false,
             has_been_doubled: record.has_been_doubled,
@@ -447,8 +447,13 @@ impl Replica {
         let &Replica { table, served, salvage, saved_cursors: cursors, .. } = self;
         let (enlisted, blank) = (self.enlisted.clone(), ReplicaRecord::blank());
         let mut record = ReplicaRecord { table, served, salvage, enlisted, cursors, ..blank };
-        record.is_new_holder = self.is_new_holder;
-        if let Some((holder, status)) = self.recovery.as_ref().and_then(Recovery::ends_as) {
+        (record.is_new_holder, record.borne_out) = (self.is_new_holder, self.borne_out);
+        if let Some(recovery) = &self.recovery
+            && let Some((holder, status)) = recovery.ends_as()
+        {
+            if status == ReplicaStatus::Good {
+                record.borne_out = self.borne_out_after(recovery);
+            }
             record.is_new_holder &= status != ReplicaStatus::Good;
             record.status = status;
             record.served[holder.node.region.index()] = Some(holder);

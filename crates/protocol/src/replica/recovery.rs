@@ -509,9 +509,14 @@ impl Replica {
             self.served[env.me.region.index()] = recovery.drawn;
             env.count(Event::Recovered);
             self.has_been_doubled = false;
-            self.is_borne_out |= recovery.has_witnesses && self.farewell.is_some();
+            self.borne_out = self.borne_out_after(&recovery);
             self.stand(env, ReplicaStatus::Good, None);
         }
+    }
+
+    /// The last farewell that will have been borne out when this recovery has ended.
+    pub(super) fn borne_out_after(&self, recovery: &Recovery) -> Option<u64> {
+        self.farewell.filter(|_| recovery.has_witnesses).map(|it| it.token).or(self.borne_out)
     }
 
     pub(super) fn recovery_status(&self, env: &Env) -> Option<String> {

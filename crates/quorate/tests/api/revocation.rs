@@ -517,10 +517,9 @@ async fn the_witnesses_of_an_orderly_stop_bear_out_the_tokens_after_several_star
     until(|| (0..3).all(|node| is_confirmed(secure, node, operator))).await;
 }
 
-/// Putting the old list back stands for a kill just before the start's first save of it.
+/// Bug 573. Putting the old list back stands for a kill just before the start's first save of it.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue 573:")]
-async fn known_issue_573_a_kill_early_in_the_start_after_an_orderly_stop_leaves_the_tokens_confirmed() {
+async fn a_kill_early_in_the_start_after_an_orderly_stop_leaves_the_tokens_confirmed() {
     let secure = &with_few_shards().await;
     let (operator, node) = (&secure.token(ADMIN), &secure.running.nodes[0]);
     bid_farewell(secure, operator).await;
@@ -530,13 +529,19 @@ async fn known_issue_573_a_kill_early_in_the_start_after_an_orderly_stop_leaves_
     start_serving(secure, node).await;
     until(|| try_post(secure, 0, operator, REVOKE, &id_of(operator)) == Some(503)).await;
     inject(secure, Fault::Kill { node: node.name.clone() }).await;
-    open_store(node).set_local("tokens", &list).unwrap();
-    inject(secure, Fault::Start { node: node.name.clone() }).await;
-    inject(secure, Fault::Heal).await;
-    let began = Instant::now();
-    while !is_confirmed(secure, 0, operator) {
-        assert!(began.elapsed().as_secs() < 15, "known issue 573: the list was never confirmed");
-        tokio::time::sleep(Duration::from_millis(100)).await;
+    let unconfirmed_list = open_store(node).local("tokens").unwrap().unwrap();
+
+    // The second time stands for a kill when the replicas have stored that the witnesses have answered, and the list has not.
+    for list in [list, unconfirmed_list] {
+        open_store(node).set_local("tokens", &list).unwrap();
+        inject(secure, Fault::Start { node: node.name.clone() }).await;
+        inject(secure, Fault::Heal).await;
+        let began = Instant::now();
+        while !is_confirmed(secure, 0, operator) {
+            assert!(began.elapsed().as_secs() < 15, "the list was never confirmed");
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        inject(secure, Fault::Kill { node: node.name.clone() }).await;
     }
 }
 
