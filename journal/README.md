@@ -386,3 +386,5 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [775](bug-775-a-copy-of-a-repaired-mistake-stops-its-group.md) | A copy of a repaired mistake stops its group |
 | [750](bug-750-new-founders-let-a-marked-folder-start.md) | A new list of `founders` lets a marked folder start on its old machine |
 | [751](bug-751-a-disk-that-fails-some-reads-condemns-its-store.md) | A disk that fails some of its reads condemns its store |
+| [710](bug-710-a-displaced-node-makes-a-revocation-final.md) | A displaced node makes a revocation final |
+| [711](bug-711-a-retired-holder-keeps-a-revocation-provisional.md) | A retired holder keeps a revocation provisional |

@@ -66,3 +66,5 @@ Each item was held against `ea5301d`, and they are ordered by the worst harm tha
 An independent review also tried to break the fixes for bugs 250, 470 and 471. It found [560](bug-560-two-retired-nodes-files-plant-a-token.md), [561](bug-561-hearsay-lifts-a-provisional-revocation.md) and [562](bug-562-a-second-start-after-an-orderly-stop-leaves-the-tokens-unconfirmed.md). The test of 471 fails if either half of its fix is taken out.
 
 It found two gaps beside 470 by reading. A later review reproduced the first, and both are fixed: [571](bug-571-a-displaced-node-confirms-an-old-list-of-tokens.md) and [572](bug-572-an-unrecovered-copy-makes-a-revocation-final.md).
+
+Two suspicions about those fixes were real too, and are fixed: [710](bug-710-a-displaced-node-makes-a-revocation-final.md) and [711](bug-711-a-retired-holder-keeps-a-revocation-provisional.md).

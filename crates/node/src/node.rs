@@ -1,6 +1,6 @@
 //! A running node, as the client port and the command line see it.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -228,14 +228,13 @@ impl Node {
         self.workers.on_shard(shard, look).await
     }
 
-    /// The shards whose replicas here are in good standing.
-    pub async fn shards_in_good_standing(&self) -> BTreeSet<Shard> {
+    /// The shards whose replicas here are in good standing, each with the holders that its replica knows of.
+    pub async fn shards_in_good_standing(&self) -> BTreeMap<Shard, Table> {
         let shards = self.config.cluster.shards;
         let look = move |driver: &quorate_worker::Driver| {
             driver.look(|host, _| {
-                Vec::from_iter(
-                    (0..shards).map(Shard).filter(|&it| host.status(it) == Some(ReplicaStatus::Good)),
-                )
+                let good = (0..shards).map(Shard).filter(|&it| host.status(it) == Some(ReplicaStatus::Good));
+                Vec::from_iter(good.filter_map(|it| Some((it, host.table(it)?))))
             })
         };
         self.workers.on_all(look).await.into_iter().flatten().collect()

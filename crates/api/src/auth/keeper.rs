@@ -75,8 +75,8 @@ struct Answer {
     holding: Holding,
     /// The holders of the question's shard, as far as the answering node knows.
     holders: Table,
-    /// For an urgent question: the shards in which the answering node is in good standing.
-    good_shards: BTreeSet<Shard>,
+    /// For an urgent question: the shards in which the answering node is in good standing, with their holders.
+    good_shards: BTreeMap<Shard, Table>,
     /// Whether the question's tokens are in that book, and not merely hearsay.
     has_entered: bool,
     map_version: u64,
@@ -102,9 +102,9 @@ pub struct Spread {
     /// The nodes that have it in their books, and so pass it on.
     #[serde(skip)]
     entered_at: BTreeSet<NodeId>,
-    /// The shards in which each node that answered is in good standing.
+    /// The shards in which each node that answered is in good standing, with the holders that it knows.
     #[serde(skip)]
-    good_shards: BTreeMap<NodeId, BTreeSet<Shard>>,
+    good_shards: BTreeMap<NodeId, BTreeMap<Shard, Table>>,
     /// For how much longer one of the unconfirmed nodes is known to take its book for confirmed.
     #[serde(skip)]
     pub(crate) lease_left: Duration,
@@ -116,23 +116,34 @@ impl Spread {
     /// A node that has not recovered may be standing in for another disk, which can return without anybody knowing that
     /// it was displaced. So the majority must be in good standing, or else all regions must have the change.
     pub(crate) fn has_reached_majorities(&self, map: &ClusterMap) -> bool {
-        map.shards()
-            .all(|shard| self.has_good_majority(map, shard) || self.regions(map, shard).count() == REGIONS)
+        map.shards().all(|shard| {
+            // A shard that waits for a salvage may keep a retired holder. Comparisons ask its heir instead.
+            let have_all_partners = map.contacts(shard).iter().all(|node| self.entered_at.contains(node));
+            self.has_good_majority(map, shard) || (have_all_partners && self.have_all_members(map, shard))
+        })
     }
 
-    /// The same for a new token, except that it need not reach a retired node. A shard that waits for a salvage may
-    /// keep one, and its operator may need a token.
+    /// The same for a new token, except that it need not reach the heir of a retired node. The operator of a shard that
+    /// waits for a salvage may need a token.
     pub(crate) fn lets_a_secret_be_shown(&self, map: &ClusterMap) -> bool {
         map.shards().all(|shard| {
-            let mut nodes = RegionId::ALL.into_iter().flat_map(|region| map.occupants(shard, region));
-            let have_all = nodes.all(|node| map.is_retired(node) || self.entered_at.contains(&node));
+            let have_all = self.have_all_members(map, shard);
             self.has_good_majority(map, shard) || (have_all && self.regions(map, shard).count() >= MAJORITY)
         })
     }
 
+    /// Whether every node of the shard has the change, apart from those that are retired.
+    fn have_all_members(&self, map: &ClusterMap, shard: Shard) -> bool {
+        let mut nodes = RegionId::ALL.into_iter().flat_map(|region| map.occupants(shard, region));
+        nodes.all(|node| map.is_retired(node) || self.entered_at.contains(&node))
+    }
+
     fn has_good_majority(&self, map: &ClusterMap, shard: Shard) -> bool {
+        let holders = map.holders(shard);
+        let tables = holders.map(|node| self.good_shards.get(&node)?.get(&shard));
         let is_good = |region: &RegionId| {
-            self.good_shards.get(&map.holders(shard)[region.index()]).is_some_and(|it| it.contains(&shard))
+            let others = tables.into_iter().flatten();
+            tables[region.index()].is_some_and(|own| !is_displaced(holders[region.index()], own, others))
         };
         self.regions(map, shard).filter(is_good).count() >= MAJORITY
     }
@@ -145,6 +156,13 @@ impl Spread {
         };
         RegionId::ALL.into_iter().filter(has_it)
     }
+}
+
+/// Whether one of the `others` knows a later incarnation of the node than it does itself. A node does not know at once that
+/// a copy has served in its name. One of any two other holders does.
+fn is_displaced<'a>(node: NodeId, own: &Table, others: impl Iterator<Item = &'a Table>) -> bool {
+    let region = node.region.index();
+    others.filter_map(|table| table[region]).any(|holder| holder.node == node && Some(holder) > own[region])
 }
 
 /// The tokens that a node's configuration file names.
@@ -573,7 +591,7 @@ impl Keeper {
             tokens: (question.digest != known.digest).then(|| book.tokens().cloned().collect()),
             holding: Holding::of(&known.ledger, question.shard, is_in_good_standing),
             holders,
-            good_shards: if question.is_urgent { good_shards } else { BTreeSet::new() },
+            good_shards: if question.is_urgent { good_shards } else { BTreeMap::new() },
             has_entered,
             map_version: map.version,
             map: question.newer(&map),
@@ -657,10 +675,8 @@ impl Tally {
     fn of(map: &ClusterMap, shard: Shard, answers: &BTreeMap<NodeId, (Holding, Table)>) -> Tally {
         let partners = map.contacts(shard).into_iter().filter(|&node| !map.is_retired(node));
         let holdings = partners.filter_map(|node| {
-            let ((holding, own), region) = (answers.get(&node)?, node.region.index());
-            // A node does not know at once that a copy has served in its name. One of any two other partners does.
-            let mut known = answers.values().filter_map(|(_, holders)| holders[region]);
-            let is_displaced = known.any(|holder| holder.node == node && Some(holder) > own[region]);
+            let (holding, own) = answers.get(&node)?;
+            let is_displaced = is_displaced(node, own, answers.values().map(|(_, holders)| holders));
             Some(if is_displaced && *holding == Holding::Reliable { Holding::Doubtful } else { *holding })
         });
         holdings.fold(Tally::default(), |tally, holding| Tally {
@@ -726,7 +742,8 @@ mod tests {
         let mut map = quorate_cluster::testing::cluster(2, 1);
         let holders = map.holders(Shard(0));
         let entered_at = holders[..MAJORITY].iter().copied().collect();
-        let good_shards = holders.into_iter().map(|node| (node, [Shard(0)].into())).collect();
+        let good_shards =
+            holders.into_iter().map(|node| (node, [(Shard(0), Table::default())].into())).collect();
         let mut spread = Spread { entered_at, good_shards, ..Spread::default() };
         assert!(spread.has_reached_majorities(&map));
 
@@ -744,11 +761,44 @@ mod tests {
         let holders = map.holders(Shard(0));
         let is_final = |stored: usize, good: usize| {
             let entered_at = holders[..stored].iter().copied().collect();
-            let good_shards = holders[..good].iter().map(|&node| (node, [Shard(0)].into())).collect();
+            let good_shards =
+                holders[..good].iter().map(|&node| (node, [(Shard(0), Table::default())].into())).collect();
             Spread { entered_at, good_shards, ..Spread::default() }.has_reached_majorities(&map)
         };
         assert!(!is_final(3, 2) && !is_final(4, 2));
         assert!(is_final(3, 3) && is_final(5, 2));
+    }
+
+    /// Bug 710. The copy and the other two would go on confirming lists without the revocation.
+    #[test]
+    fn a_displaced_node_makes_no_majority_for_a_revocation() {
+        let map = quorate_cluster::testing::cluster(1, 1);
+        let holders = map.holders(Shard(0));
+        let table = holders.map(|node| Some(protocol::Holder { incarnation: Default::default(), node }));
+        let mut later = table;
+        later[0].as_mut().unwrap().incarnation.counter += 1;
+        let is_final = |tables: &[Table]| {
+            let answers = || holders.into_iter().zip(tables);
+            let entered_at = answers().map(|(node, _)| node).collect();
+            let good_shards = answers().map(|(node, &table)| (node, [(Shard(0), table)].into())).collect();
+            Spread { entered_at, good_shards, ..Spread::default() }.has_reached_majorities(&map)
+        };
+        assert!(!is_final(&[table, table, later]));
+        assert!(is_final(&[later, table, later]) && is_final(&[table, table, later, later]));
+    }
+
+    /// Bug 711.
+    #[test]
+    fn the_heir_of_a_retired_holder_stands_for_its_region_in_a_revocation() {
+        let mut map = quorate_cluster::testing::cluster(2, 1);
+        let holders = map.holders(Shard(0));
+        let heir = NodeId { number: 1, ..holders[0] };
+        let [node, with] = [0, 1].map(|number| quorate_cluster::testing::name(heir.region, number));
+        map.obey(&quorate_cluster::Command::Replace { node, with: Some(with) }).unwrap();
+        let mut spread = Spread { entered_at: holders[1..].iter().copied().collect(), ..Spread::default() };
+        assert!(!spread.has_reached_majorities(&map));
+        spread.entered_at.insert(heir);
+        assert!(spread.has_reached_majorities(&map));
     }
 
     /// Bug 571.

@@ -442,6 +442,11 @@ async fn an_heir_answers_for_the_tokens_of_a_retired_node_so_that_a_salvage_can_
         inject(secure, Fault::Start { node: node.clone() }).await;
     }
     until(|| try_post(secure, 0, operator, "/admin/tokens", NEW_ADMIN) == Some(200)).await;
+
+    // Bug 711.
+    let id = Hash::of(operator.as_bytes()).id();
+    let revoke = || secure.running.command(&format!("token revoke {id} --json"));
+    until(|| serde_json::from_str::<serde_json::Value>(&revoke()).unwrap()["provisional"] == false).await;
 }
 
 /// A node sends a commit without an id again for ten seconds, while its outcome is in doubt.
