@@ -82,12 +82,11 @@ impl Company {
         let is_left_out = usize::from(me.id.number) >= self.members[me.id.region.index()];
         // An old disk has forgotten that nodes went away and came back. A history that has returned to this node's place, and to
         // those of two other regions, has taken the place of a majority of the disks.
-        let is_elsewhere =
-            |id: &&NodeId| news[id].place != if **id == me.id { me.arrival.place } else { known[id].place };
-        let elsewhere = Vec::from_iter(news.keys().filter(is_elsewhere));
-        let is_left_behind = elsewhere.contains(&&me.id)
-            || (news.contains_key(&me.id)
-                && elsewhere.iter().map(|id| id.region).collect::<RegionSet>().count() >= MAJORITY);
+        let has_returned =
+            |id: &NodeId| news[id].place == if *id == me.id { me.arrival.place } else { known[id].place };
+        let returned: RegionSet = news.keys().filter(|id| has_returned(id)).map(|id| id.region).collect();
+        let is_left_behind =
+            news.contains_key(&me.id) && !(has_returned(&me.id) && returned.count() >= MAJORITY);
         let is_backed = |id: &NodeId| match backing {
             Backing::Address => true,
             Backing::Moves(seen) => seen.get(id).is_some_and(|&seen| !news[id].is_news_after(seen)),
@@ -186,6 +185,10 @@ mod tests {
         };
         assert_eq!([0..5, 0..3].map(is_refused), [[false; 2]; 2]);
         assert_eq!([0..2, 0..1, 1..5].map(is_refused), [[true; 2]; 3]);
+
+        // A node of a fork may not know yet where all the others are, and its silence about them is no return.
+        let fork = old.with_moves(0..3).with_move(id(0, 0), old.known[&id(0, 0)].place);
+        assert!(old.refuses(id(0, 0), &fork, id(1, 0), &[]));
     }
 
     #[test]
