@@ -14,4 +14,4 @@ which did no harm because `turns::run` exempts connections from that budget.
 **The tests** are `the_last_of_many_connections_has_waited_as_long_as_the_first` and `a_request_ages_although_its_task_has_no_budget_to_read_it`, in `crates/api/src/server/`.
 With the listener's fix, the first case undid no write in six trials, and 300 reads all ended within about 4.5 s.
 
-**The cost.** During a flood of new connections, sound commits on new connections can be refused. That is [known issue 641](bug-641-a-queue-that-is-never-empty-looks-old.md).
+**The cost.** During a flood of new connections, sound commits on new connections could be refused. That was [bug 641](bug-641-a-queue-that-is-never-empty-looks-old.md).

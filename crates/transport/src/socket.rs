@@ -115,8 +115,30 @@ pub struct PathReading {
 }
 
 /// Asks the kernel about a connection's path.
-#[allow(unsafe_code, reason = "none of our libraries wraps TCP_INFO")]
 pub fn read_path(socket: &OwnedFd) -> Option<PathReading> {
+    let info = tcp_info(socket)?;
+    Some(PathReading {
+        resent: info.tcpi_total_retrans,
+        round_trip: Duration::from_micros(info.tcpi_rtt.into()),
+    })
+}
+
+/// What the kernel knows of a listening socket's queue.
+pub struct Backlog {
+    /// The connections that wait to be accepted.
+    pub waiting: u32,
+    /// How many may wait.
+    pub most: u32,
+}
+
+/// Asks the kernel about a listening socket's queue.
+pub fn read_backlog(listener: &impl AsRawFd) -> Option<Backlog> {
+    // For a listening socket, Linux gives these two fields this meaning.
+    tcp_info(listener).map(|info| Backlog { waiting: info.tcpi_unacked, most: info.tcpi_sacked })
+}
+
+#[allow(unsafe_code, reason = "none of our libraries wraps TCP_INFO")]
+fn tcp_info(socket: &impl AsRawFd) -> Option<libc::tcp_info> {
     // SAFETY: it holds only integers.
     let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
     let mut size = size_of_val(&info) as libc::socklen_t;
@@ -124,6 +146,5 @@ pub fn read_path(socket: &OwnedFd) -> Option<PathReading> {
     let status = unsafe {
         libc::getsockopt(socket.as_raw_fd(), libc::SOL_TCP, libc::TCP_INFO, (&raw mut info).cast(), &mut size)
     };
-    let round_trip = Duration::from_micros(info.tcpi_rtt.into());
-    (status == 0).then_some(PathReading { resent: info.tcpi_total_retrans, round_trip })
+    (status == 0).then_some(info)
 }

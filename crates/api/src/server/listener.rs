@@ -15,8 +15,10 @@ pub struct Listener {
     socket: TcpListener,
     beats: Beats,
     beat: Interval,
-    /// When the queue was last seen empty.
+    /// No connection in the queue arrived before this.
     queued_since: Instant,
+    /// Once so many more connections have been accepted, the rest arrived after that time. A busy queue is never empty.
+    mark: Option<(u32, Instant)>,
 }
 
 impl Listener {
@@ -25,7 +27,7 @@ impl Listener {
         let (beats, mut beat) = (Beats::begin(), interval(BEAT_EVERY));
         beat.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let socket = quorate_node::listen(address)?;
-        Ok(Listener { socket, beats, beat, queued_since: beats.attentive_until() })
+        Ok(Listener { socket, beats, beat, queued_since: beats.attentive_until(), mark: None })
     }
 
     /// Returns the next connection, and the time since which it and its first request may have waited.
@@ -35,11 +37,28 @@ impl Listener {
             let accepted = self.socket.poll_accept(cx);
             // A task that has spent its budget is also told to wait, however long the queue is.
             if accepted.is_pending() && has_budget_remaining() {
-                self.queued_since = self.beats.attentive_until();
+                (self.queued_since, self.mark) = (self.beats.attentive_until(), None);
             }
-            accepted.map_ok(|(socket, _)| (socket, self.queued_since))
+            accepted.map_ok(|(socket, _)| (socket, self.note_accepted()))
         })
         .await
+    }
+
+    /// Returns the date of the connection that has just been accepted, and moves on that of the rest if it can.
+    fn note_accepted(&mut self) -> Instant {
+        let (since, recently) = (self.queued_since, self.beats.attentive_until());
+        self.mark = match self.mark {
+            Some((left, at)) => Some((left - 1, at)),
+            // A full queue holds connections up at their clients, and those enter it with requests that are old already.
+            None if recently > since => quorate_node::read_backlog(&self.socket)
+                .filter(|backlog| backlog.waiting < backlog.most / 2)
+                .map(|backlog| (backlog.waiting, recently)),
+            None => None,
+        };
+        if let Some((_, at)) = self.mark.take_if(|(left, _)| *left == 0) {
+            self.queued_since = at;
+        }
+        since
     }
 
     /// Accepts nothing until `wait` ends, but goes on noting that its thread runs.
@@ -75,10 +94,9 @@ mod tests {
         }
     }
 
-    /// Each connection is accepted as soon as eight more have arrived, so the queue is short and never empty.
+    /// Bug 641. Each connection is accepted as soon as eight more have arrived, so the queue is short and never empty.
     #[tokio::test]
-    #[should_panic(expected = "known issue 641:")]
-    async fn known_issue_641_a_connection_is_new_although_its_queue_is_never_empty() {
+    async fn a_connection_is_new_although_its_queue_is_never_empty() {
         let mut listener = Listener::bind(([127, 0, 0, 1], 0).into()).unwrap();
         let address = listener.socket.local_addr().unwrap();
         let connect = || std::net::TcpStream::connect(address).unwrap();
@@ -88,6 +106,22 @@ mod tests {
             listener.idle_until(tokio::time::sleep(BEAT_EVERY / 10)).await;
             dates.push(listener.accept().await.unwrap().1);
         }
-        assert!(dates[99] > dates[0], "known issue 641: the last connection looks as old as the first");
+        assert!(dates[99] > dates[0], "the last connection looks as old as the first");
+    }
+
+    /// The queue grows and shrinks, and is never empty.
+    #[tokio::test]
+    async fn no_connection_of_a_busy_queue_looks_newer_than_it_is() {
+        let mut listener = Listener::bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let address = listener.socket.local_addr().unwrap();
+        let connect = || (std::net::TcpStream::connect(address).unwrap(), quorate_worker::uptime());
+        let mut clients = std::collections::VecDeque::from([connect()]);
+        for (arrive, leave) in [(20, 1), (1, 19), (1, 1), (5, 2), (0, 3), (1, 2)] {
+            clients.extend((0..arrive).map(|_| connect()));
+            listener.idle_until(tokio::time::sleep(BEAT_EVERY * 4)).await;
+            for (_client, connected) in clients.drain(..leave) {
+                assert!(listener.accept().await.unwrap().1 <= connected);
+            }
+        }
     }
 }
