@@ -17,6 +17,8 @@ gRPC clients send nothing until they are greeted. A start can take any time, so 
 
 Refusing from the first moment would be simpler, but would fail calls at every ordinary restart that can as well be served a moment later.
 
+[Bug 660](bug-660-some-answers-come-late-on-a-busy-machine.md) has since made this rule one for all connections, whatever they have waited for.
+
 ## The test
 
 `a_read_at_a_node_that_is_starting_ends_in_its_time`.

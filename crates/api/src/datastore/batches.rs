@@ -14,7 +14,7 @@ use quorate_worker::{Consistency, ReadRequest, ReadResult, SnapshotId, SnapshotU
 use serde::{Deserialize, Serialize};
 use tonic::Status;
 
-use super::{Call, MAX_READ_TIME, errors};
+use super::{Call, errors};
 use crate::message::Message;
 
 /// A request that comes this many seconds after the batch that gave its cursor comes after a pause.
@@ -63,13 +63,7 @@ impl Call<'_> {
         let answer = match earlier {
             Some((Some(snapshot), true, _)) => {
                 from_before_the_pause = Some(snapshot);
-                let answer = tokio::time::timeout(MAX_READ_TIME, self.read_after_a_pause(request, snapshot));
-                Box::pin(answer).await.unwrap_or_else(|_| {
-                    Err(Error::Unavailable {
-                        why: "the query's next batch could not be read in time".into(),
-                        sent: false,
-                    })
-                })
+                Box::pin(self.read_after_a_pause(request, snapshot)).await
             }
             Some((snapshot, _, is_present_first)) => {
                 Box::pin(self.router.read_later_batch(request, snapshot, is_present_first, self.deadline))

@@ -15,12 +15,24 @@ pub struct Caller {
     /// Those of the client's connection, if that ends at this node.
     arrivals: Option<Arrivals>,
     awake: Awake,
+    /// When the client's node stops the call, if that has a limit of its own.
+    time_limit: Option<Instant>,
 }
 
 impl Caller {
     /// For a call that begins now.
     pub fn new(library: Library, arrivals: Option<Arrivals>) -> Caller {
-        Caller { library, arrivals, awake: Awake::from_now() }
+        Caller { library, arrivals, awake: Awake::from_now(), time_limit: None }
+    }
+
+    /// The same, for a call that is stopped at this time, however long its client would wait.
+    pub fn answered_by(self, time_limit: Option<Instant>) -> Caller {
+        Caller { time_limit, ..self }
+    }
+
+    /// When a call that has this `deadline` must have its answer.
+    pub fn end_of_call(&self, deadline: Instant) -> Instant {
+        self.time_limit.map_or(deadline, |limit| limit.min(deadline))
     }
 
     /// The deadline for a write that is sent now, on behalf of a call that has this `deadline`. Ask for it before each

@@ -6,6 +6,7 @@
 //! are deferred, and room for their keys is set aside from the start.
 
 use std::collections::VecDeque;
+use std::time::Instant;
 
 use futures_util::StreamExt;
 use quorate_admission::{Class, Request};
@@ -24,7 +25,7 @@ const FIRST_GUESS: usize = 2 << 10;
 const FREE_GROUPS: usize = 16;
 const MICROS_PER_GROUP: u64 = 20;
 /// A lookup that the node has no memory for defers the rest, if it has answered one in this many of its groups.
-/// Otherwise it is refused, since it would take too many replies.
+/// So does one that has used half of its time. Otherwise it fails, since it would take too many replies.
 const LEAST_SHARE: usize = 16;
 
 /// A group that has not answered yet.
@@ -58,16 +59,19 @@ impl Call<'_> {
         let (mut bodies, mut work, mut passed_over) = (Vec::new(), 0, 0);
         // A large answer comes with a permit for its memory. The small ones need permits here, once they add up.
         let (mut permits, mut uncounted) = (Vec::new(), 0);
+        let (began, end) = (Instant::now(), self.caller.end_of_call(self.deadline));
+        let half_time = began + end.saturating_duration_since(began) / 2;
         while let Some(first) = pending.front() {
             let room = Reply::MAX_BYTES.checked_sub(size).ok_or_else(errors::lookup_too_large)?;
-            if !bodies.is_empty() && (first.needs > room || work >= Meter::BATCH_WORK) {
+            let is_late = bodies.len() * LEAST_SHARE >= groups && Instant::now() >= half_time;
+            if !bodies.is_empty() && (first.needs > room || work >= Meter::BATCH_WORK || is_late) {
                 break;
             }
             let (count, spare) = next_wave(&pending, at_once, room);
             if count > FREE_GROUPS {
                 let request =
                     Request::new(Class::HeavyRead, self.tenant).costing(MICROS_PER_GROUP * count as u64);
-                let admitted = self.router.worker().admission().admit(request.by(self.deadline)).await;
+                let admitted = self.router.worker().admission().admit(request.by(end)).await;
                 admitted.map_err(|why| self.refusal(why))?;
             }
             // A lookup always returns something, or its client would ask for ever. So one group may have all the room.

@@ -55,9 +55,6 @@ const LARGE_CALL_BYTES: usize = 256 << 10;
 /// many cancellations in one entry, so the more there are at once, the less each costs.
 const RESERVED_ROLLBACKS: usize = 2048;
 const MAX_ROLLBACK_BYTES: usize = 1 << 10;
-/// A `Rollback` waits for room for so long in all. Java's client stops waiting after 20 s, and may then run the
-/// transaction again.
-const MAX_ROLLBACK_TIME: Duration = Duration::from_secs(17);
 /// A request to a log that leaves its client in doubt is sent again after this pause, if it has found no room.
 const PAUSE_AFTER_REFUSAL: Duration = Duration::from_millis(100);
 /// A call that has many groups starts this many, and then lets other calls have the thread.
@@ -65,9 +62,6 @@ const GROUPS_PER_SLICE: usize = 8;
 
 /// Time for a refusal to reach a client before it gives up by itself.
 const DELIVERY: Duration = Duration::from_millis(30);
-/// A read in a transaction ends after this time, whatever it has waited for. It is a little over the router's limit,
-/// so that the router's account of a failure comes first.
-const MAX_READ_TIME: Duration = Duration::from_millis(4600);
 const EXPIRE_EVERY: Duration = Duration::from_secs(1);
 
 static OPEN_TRANSACTIONS: LazyLock<IntGaugeVec> = LazyLock::new(|| {
@@ -174,15 +168,16 @@ impl Datastore {
                 Request::new(Class::Call, tenant).holding(bytes.len().min(LARGE_CALL_BYTES)).costing(1);
             let request = request.with(if ends_a_transaction { Priority::Prepaid } else { priority });
             let is_rollback = method == Method::Rollback && bytes.len() <= MAX_ROLLBACK_BYTES;
-            let deadline =
-                if is_rollback { deadline.min(Instant::now() + MAX_ROLLBACK_TIME) } else { deadline };
+            // A read keeps its client's deadline, since only that makes it fail with `DEADLINE_EXCEEDED`.
+            let end = caller.end_of_call(deadline);
+            let deadline = if method.reads() { deadline } else { end };
             let reserved = is_rollback.then(|| self.places_for_rollbacks.try_acquire().ok()).flatten();
             let (_reserved, permit) = match reserved {
                 Some(_) => (reserved, None),
-                None => match admission.admit(request.by(deadline - DELIVERY)).await {
+                None => match admission.admit(request.by(end - DELIVERY)).await {
                     Ok(permit) => (None, Some(permit)),
                     Err(why) if is_rollback => {
-                        let place = Box::pin(self.await_place_for_rollback(deadline - DELIVERY)).await;
+                        let place = Box::pin(self.await_place_for_rollback(end - DELIVERY)).await;
                         (Some(place.ok_or_else(|| refusal(&self.router, why))?), None)
                     }
                     Err(why) => return Err(refusal(&self.router, why)),
@@ -266,8 +261,7 @@ impl Datastore {
         pass: Option<&Pass>,
         permit: Option<Permit>,
     ) -> Result<Message, Status> {
-        let begins = action.begins_with_a_read();
-        if begins {
+        if action.begins_with_a_read() {
             caller.library.may_begin_with(method)?;
         }
         let database = database.each_ref().map(String::as_str);
@@ -285,20 +279,12 @@ impl Datastore {
             permit,
             deadline,
         };
-        let answer = async {
-            if let Some(home) = call.distant_home()
-                && let Some(answer) = Box::pin(call.forward(home, method, bytes)).await
-            {
-                return answer;
-            }
-            call.answer(action, size).await
-        };
-        if !(method.reads() && (begins || handle.is_some())) {
-            return answer.await;
+        if let Some(home) = call.distant_home()
+            && let Some(answer) = Box::pin(call.forward(home, method, bytes)).await
+        {
+            return answer;
         }
-        tokio::time::timeout(MAX_READ_TIME, answer).await.unwrap_or_else(|_| {
-            Err(Status::unavailable("no region could serve this read in time. Nothing was read. Try again."))
-        })
+        call.answer(action, size).await
     }
 
     /// A call that has no transaction, no token and no permit.

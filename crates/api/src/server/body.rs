@@ -1,6 +1,6 @@
 //! Bodies, charged to their connection from their first byte in until their last byte out.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::{Bytes, BytesMut};
 use http_body::Body;
@@ -12,6 +12,7 @@ use quorate_worker::count_refusal;
 use tonic::Status;
 
 use super::connections::{Charge, Full};
+use super::time_limit::TimeLimit;
 use crate::datastore::failed_harmlessly;
 
 /// Datastore's limit, and room for gRPC's frame header.
@@ -39,12 +40,13 @@ impl From<Full> for Status {
     }
 }
 
-/// Reads a whole body, into memory of its own.
+/// Reads a whole body, into memory of its own. The time that it takes to arrive does not count against the `limit`.
 pub async fn collect(
     mut body: impl Source,
     most: usize,
     tenant: Tenant,
     charge: &mut Charge,
+    limit: &mut TimeLimit,
     router: &Router,
 ) -> Result<Bytes, Status> {
     let too_large = || {
@@ -56,21 +58,24 @@ pub async fn collect(
         return Err(too_large());
     }
     let (mut whole, mut is_admitted) = (BytesMut::new(), false);
-    while let Some(piece) = next_piece(&mut body).await? {
+    loop {
+        let asked = Instant::now();
+        let piece = next_piece(&mut body).await?;
+        limit.excuse(asked);
+        let Some(piece) = piece else { return Ok(whole.freeze()) };
         charge.add(piece.len())?;
         let expected = (whole.len() + piece.len()).saturating_add(body.size_hint().lower() as usize);
         if expected > most {
             return Err(too_large());
         }
         if expected > LARGE && !std::mem::replace(&mut is_admitted, true) {
-            Box::pin(await_admission(tenant, expected, charge, router)).await?;
+            Box::pin(limit.bound(router, await_admission(tenant, expected, charge, router))).await?;
         }
         if whole.is_empty() && body.is_end_stream() {
             return Ok(piece);
         }
         whole.extend_from_slice(&piece);
     }
-    Ok(whole.freeze())
 }
 
 /// Waits until the rest of a large request may be read. Flow control holds it back meanwhile, and lets the

@@ -1,7 +1,6 @@
 //! Takes each request to whoever answers it: Datastore, the health check, or the other routes.
 
 use std::cell::Cell;
-use std::pin::{Pin, pin};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -19,7 +18,6 @@ use quorate_entity::tenant_of;
 use quorate_node::{Error, Node, WRITE_LIFE};
 use quorate_protocol::Tenant;
 use quorate_worker::Admission;
-use tokio::time::timeout_at;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::{Code, Status};
 use tower_service::Service;
@@ -28,6 +26,7 @@ use super::arrivals::Arrivals;
 use super::body::Source;
 use super::connections::{Charge, Connection};
 use super::credit::Credit;
+use super::time_limit::{Greeting, TimeLimit};
 use super::{body, grpc, health, rest};
 use crate::admin::{REVOKE, VOUCH};
 use crate::auth::{Access, Grant, Guard, Pass};
@@ -39,10 +38,6 @@ const GRPC_SERVICE: &str = "/google.datastore.v1.Datastore/";
 const MAX_CALL_TIME: Duration = Duration::from_secs(60);
 /// No project has a longer name, so a header that claims one is not kept.
 const MAX_PROJECT_BYTES: usize = 256;
-/// Most gRPC clients send their first calls only when the node has greeted them. Those arrive within this time.
-const FIRST_CALLS_WITHIN: Duration = Duration::from_secs(1);
-/// A read that has waited for the node to start is given at least this long.
-const MIN_READ_TIME: Duration = Duration::from_secs(1);
 
 /// Answers the requests of one connection.
 pub struct Dispatcher {
@@ -51,8 +46,7 @@ pub struct Dispatcher {
     pub credit: Credit,
     pub arrivals: Arrivals,
     pub is_encrypted: Cell<bool>,
-    /// If the connection has waited for the node to start: when it was accepted, and when its first reads must end.
-    waited_for_start: Option<(Instant, Instant)>,
+    pub greeting: Greeting,
 }
 
 /// What all the connections of one worker use.
@@ -72,14 +66,8 @@ impl Dispatcher {
             credit: Credit::default(),
             arrivals,
             is_encrypted: Cell::new(false),
-            waited_for_start: None,
+            greeting: Greeting::default(),
         }
-    }
-
-    /// The connection has `waited` so long for the node to start, which counts against the time of its first reads.
-    pub fn note_wait_for_start(&mut self, waited: Duration) {
-        let now = Instant::now();
-        self.waited_for_start = Some((now, now + WRITE_LIFE.saturating_sub(waited).max(MIN_READ_TIME)));
     }
 
     pub fn admission(&self) -> &Admission {
@@ -101,14 +89,12 @@ impl Dispatcher {
         waited: Option<Duration>,
     ) -> Result<Bytes, Status> {
         let failure = failure_of(request.uri().path());
-        let give_up = self.end_of_first_read(request.uri().path());
-        read_until(give_up, pin!(self.answer_grpc(request, waited))).await.map_err(failure)
+        self.answer_grpc(request, waited).await.map_err(failure)
     }
 
-    /// When a call to this path must end, if it is a read that has waited for the node to start.
-    fn end_of_first_read(&self, path: &str) -> Option<Instant> {
-        let (accepted, give_up) = self.waited_for_start?;
-        (accepted.elapsed() < FIRST_CALLS_WITHIN && method_of(path)?.reads()).then_some(give_up)
+    /// The limit of a call to this path, whose head is read now and may have `waited` so long in the socket.
+    fn time_limit(&self, path: &str, waited: Option<Duration>) -> TimeLimit {
+        method_of(path).map_or(TimeLimit::NONE, |it| TimeLimit::new(it, self.greeting.wait_of_call(waited)))
     }
 
     async fn answer_grpc(
@@ -117,14 +103,22 @@ impl Dispatcher {
         waited: Option<Duration>,
     ) -> Result<Bytes, Status> {
         let (head, incoming) = request.into_parts();
+        let mut limit = self.time_limit(head.uri.path(), waited);
         if head.uri.path() == health::PATH {
             // Decoded headers can take over 100 KiB, which nobody is charged for. So no call waits with them.
             drop(head);
             let Services { node, guard, .. } = &*self.services;
             let mut charge = self.connection.clone().admit_anonymous_call()?;
             let request = grpc::unframe(
-                body::collect(incoming, health::MAX_BYTES, Tenant::default(), &mut charge, self.router())
-                    .await?,
+                body::collect(
+                    incoming,
+                    health::MAX_BYTES,
+                    Tenant::default(),
+                    &mut charge,
+                    &mut limit,
+                    self.router(),
+                )
+                .await?,
             )?;
             // Callers take turns at finding out, so none may do it in a task that waits for its connection's time.
             let (asked, guard) = (node.clone(), guard.clone());
@@ -141,7 +135,7 @@ impl Dispatcher {
             grpc::project(&head.headers).filter(|it| it.len() <= MAX_PROJECT_BYTES).map(str::to_owned);
         let (library, pass) = (Library::of(&head.headers), self.guard().for_grpc(&head.headers));
         drop(head);
-        let allowed = pass.await.and_then(|pass| Ok((pass, method?)));
+        let allowed = limit.bound(self.router(), pass).await.and_then(|pass| Ok((pass, method?)));
         let is_nonsense = |status: &Status| status.code() != Code::Unavailable;
         if allowed.as_ref().is_err_and(is_nonsense) {
             self.connection.made_nonsense();
@@ -150,15 +144,20 @@ impl Dispatcher {
         let tenant = uploader(project.as_deref(), pass.as_ref().map(|pass| &*pass.grant));
         charge.bill(tenant);
         let request = grpc::unframe(
-            body::collect(incoming, body::MAX_BYTES, tenant, &mut charge, self.router()).await?,
+            body::collect(incoming, body::MAX_BYTES, tenant, &mut charge, &mut limit, self.router()).await?,
         )?;
-        deliver(method, self.call(method, library, request, pass, deadline, waited).await?, charge)
+        let call = self.call(method, self.caller(method, library, limit), request, pass, deadline, waited);
+        deliver(method, limit.bound(self.router(), call).await?, charge)
+    }
+
+    fn caller(&self, method: Method, library: Library, limit: TimeLimit) -> Caller {
+        Caller::new(library, method.writes().then(|| self.arrivals.clone())).answered_by(limit.end())
     }
 
     async fn call(
         &self,
         method: Method,
-        library: Library,
+        caller: Caller,
         request: Bytes,
         pass: Option<Pass>,
         deadline: Instant,
@@ -168,7 +167,6 @@ impl Dispatcher {
         let deadline =
             if method.writes() { self.deadline_of_write(deadline, waited).await? } else { deadline };
         let priority = if self.connection.is_light() { Priority::Normal } else { Priority::Bulk };
-        let caller = Caller::new(library, method.writes().then(|| self.arrivals.clone()));
         let answer = tokio::select! {
             biased;
             // Its client may have cancelled it long ago.
@@ -210,8 +208,7 @@ impl Dispatcher {
     pub async fn over_http(&self, request: Request<Incoming>) -> Response<Body> {
         if request.uri().path().starts_with(rest::PREFIX) {
             let failure = failure_of(request.uri().path());
-            let give_up = self.end_of_first_read(request.uri().path());
-            return rest::respond(read_until(give_up, pin!(self.over_rest(request))).await.map_err(failure));
+            return rest::respond(self.over_rest(request).await.map_err(failure));
         }
         self.route(request).await.unwrap_or_else(|status| {
             let mut refusal =
@@ -229,12 +226,14 @@ impl Dispatcher {
     async fn over_rest(&self, request: Request<Incoming>) -> Result<Bytes, Status> {
         let (mut charge, waited) = (self.connection.clone().admit_call()?, self.arrivals.waited());
         let (head, incoming) = request.into_parts();
-        let pass = self.guard().for_rest(&head).await?;
+        let mut limit = self.time_limit(head.uri.path(), waited);
+        let pass = limit.bound(self.router(), self.guard().for_rest(&head)).await?;
         let (project, method) = rest::parse(&head)?;
         let tenant = uploader(Some(&project), pass.as_ref().map(|pass| &*pass.grant));
         charge.bill(tenant);
-        let mut request =
-            Vec::from(body::collect(incoming, body::MAX_BYTES, tenant, &mut charge, self.router()).await?);
+        let mut request = Vec::from(
+            body::collect(incoming, body::MAX_BYTES, tenant, &mut charge, &mut limit, self.router()).await?,
+        );
         if method.writes() && !self.arrivals.is_last_request().await {
             let why = "another request follows this one on its connection, which could hide that the client has \
                        given up: do not pipeline commits";
@@ -243,7 +242,9 @@ impl Dispatcher {
         // The path names the project. Of two values for a field, protobuf keeps the last.
         string::encode(PROJECT_FIELD, &project, &mut request);
         let (library, deadline) = (Library::of(&head.headers), Instant::now() + MAX_CALL_TIME);
-        deliver(method, self.call(method, library, request.into(), pass, deadline, waited).await?, charge)
+        let call =
+            self.call(method, self.caller(method, library, limit), request.into(), pass, deadline, waited);
+        deliver(method, limit.bound(self.router(), call).await?, charge)
     }
 
     async fn route(&self, request: Request<Incoming>) -> Result<Response<Body>, Status> {
@@ -255,9 +256,10 @@ impl Dispatcher {
             pass = self.guard().for_route(&head).await?;
             charge.succeeded();
         }
-        let most = if is_open { health::MAX_BYTES } else { body::MAX_BYTES };
-        let whole =
-            Body::from(body::collect(incoming, most, Tenant::default(), &mut charge, self.router()).await?);
+        let (most, mut limit) = (if is_open { health::MAX_BYTES } else { body::MAX_BYTES }, TimeLimit::NONE);
+        let whole = Body::from(
+            body::collect(incoming, most, Tenant::default(), &mut charge, &mut limit, self.router()).await?,
+        );
         // Looking at the cluster, and revoking a token, are wanted most when there is no majority.
         let needs_majority = !head.method.is_safe() && ![REVOKE, VOUCH].contains(&head.uri.path());
         if let Some(pass) = &pass {
@@ -285,18 +287,6 @@ impl Dispatcher {
         response.headers_mut().insert(X_FRAME_OPTIONS, HeaderValue::from_static("DENY"));
         Ok(response)
     }
-}
-
-/// Ends a read at `give_up`, whatever it is waiting for, which may be the list of tokens.
-async fn read_until(
-    give_up: Option<Instant>,
-    answer: Pin<&mut impl Future<Output = Result<Bytes, Status>>>,
-) -> Result<Bytes, Status> {
-    let Some(give_up) = give_up else { return answer.await };
-    Box::pin(timeout_at(give_up.into(), answer)).await.unwrap_or_else(|_| {
-        let why = "this node has just started, and no region could serve this read in time".into();
-        Err(failed_harmlessly(Error::Unavailable { why, sent: false }))
-    })
 }
 
 fn method_of(path: &str) -> Option<Method> {

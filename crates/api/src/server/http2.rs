@@ -38,8 +38,10 @@ const CALLS_ENDED_IN_A_ROUND: usize = 256;
 /// More than a connection may hold, so that large requests which wait unread never use it up.
 const CONNECTION_WINDOW: u32 = 512 << 20;
 
+/// Serves a connection whose first bytes may have arrived when it was `opened`.
 pub async fn converse(
     socket: impl AsyncRead + AsyncWrite + Unpin,
+    opened: std::time::Instant,
     dispatcher: &Dispatcher,
 ) -> Result<(), h2::Error> {
     dispatcher.arrivals.offer_pings();
@@ -52,6 +54,7 @@ pub async fn converse(
         .initial_connection_window_size(CONNECTION_WINDOW)
         .handshake(&socket);
     let Ok(connection) = timeout(HANDSHAKE, handshake).await else { return Ok(()) };
+    dispatcher.greeting.note(opened);
     let (mut connection, mut calls) = (connection?, FuturesUnordered::new());
     let mut pings = Pings { line: connection.ping_pong().expect("it is taken once"), sent: None };
     let ended = poll_fn(|cx| {

@@ -12,6 +12,7 @@ mod health;
 mod http2;
 mod listener;
 mod rest;
+mod time_limit;
 mod turns;
 mod waiting;
 
@@ -29,8 +30,6 @@ use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use quorate_node::Node;
 use quorate_protocol::Instant;
-use quorate_worker::attention::UNNOTICED;
-use quorate_worker::uptime;
 use rustix::net::sockopt;
 use rustix::process::{Resource, getrlimit};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -84,12 +83,10 @@ pub async fn serve(
     let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     let connections = Connections::new(MAX_CONNECTIONS.min(files / 2) as usize, services.workers());
     let (mut shutdown, unstarted) = (pin!(shutdown), Arc::new(Semaphore::new(MAX_UNSTARTED)));
-    let serving_since = uptime();
     let accept = async |listener: &mut Listener| {
         let place = listener.idle_until(unstarted.clone().acquire_owned()).await.map_err(io::Error::other)?;
         let (socket, since) = listener.accept().await?;
-        let is_from_the_start = serving_since.since(since) >= UNNOTICED;
-        Ok::<_, io::Error>((socket.into_std()?, Queued { since, is_from_the_start }, place))
+        Ok::<_, io::Error>((socket.into_std()?, since, place))
     };
     let (mut second, mut reload) = (interval(Duration::from_secs(1)), interval(RELOAD_CERTIFICATE));
     let mut day = interval(WARN_OF_EXPIRY_EVERY);
@@ -103,10 +100,10 @@ pub async fn serve(
                 Err(error) => tracing::warn!(%error, "the old certificate stays in use"),
             },
             accepted = accept(&mut listener) => match accepted {
-                Ok((socket, queued, place)) => {
+                Ok((socket, since, place)) => {
                     let (registration, tls) = (connections.open(), tls.clone());
                     services.post(registration.worker, move |services| {
-                        spawn_local(attend(socket, queued, place, registration, tls, services));
+                        spawn_local(attend(socket, since, place, registration, tls, services));
                     });
                 }
                 Err(error) => {
@@ -122,18 +119,10 @@ pub async fn serve(
     Ok(())
 }
 
-/// How a connection has waited to be accepted.
-#[derive(Clone, Copy)]
-struct Queued {
-    since: Instant,
-    /// Whether it may have waited for the node to start.
-    is_from_the_start: bool,
-}
-
-/// Serves one connection on its worker, until it ends or has to make room.
+/// Serves one connection on its worker, until it ends or has to make room. It may have waited `since` then.
 async fn attend(
     socket: std::net::TcpStream,
-    queued: Queued,
+    since: Instant,
     place: OwnedSemaphorePermit,
     mut registration: Registration,
     tls: Option<TlsAcceptor>,
@@ -141,11 +130,8 @@ async fn attend(
 ) {
     let Ok(socket) = TcpStream::from_std(socket) else { return };
     quorate_worker::wake_for(&socket);
-    let arrivals = Arrivals::new(&socket, queued.since);
-    let mut dispatcher = Dispatcher::new(services, registration.connection.clone(), arrivals);
-    if queued.is_from_the_start {
-        dispatcher.note_wait_for_start(uptime().since(queued.since));
-    }
+    let dispatcher =
+        Dispatcher::new(services, registration.connection.clone(), Arrivals::new(&socket, since));
     tokio::select! {
         biased;
         () = registration.closed() => {}
@@ -156,17 +142,18 @@ async fn attend(
 /// Tells TLS, HTTP/2 and HTTP/1.1 apart by their first bytes.
 async fn greet(socket: TcpStream, tls: Option<TlsAcceptor>, dispatcher: &Dispatcher) {
     let Ok(Ok(opening)) = timeout(HANDSHAKE, peek_opening(&socket)).await else { return };
+    let opened = std::time::Instant::now() - dispatcher.arrivals.waited().unwrap_or_default();
     let socket = Watched { socket, arrivals: dispatcher.arrivals.clone() };
     match tls {
         Some(tls) if opening[0] == tls::OPENING => {
             if let Ok(Ok(socket)) = timeout(HANDSHAKE, tls.accept(socket)).await {
                 dispatcher.is_encrypted.set(true);
                 let is_http2 = socket.get_ref().1.alpn_protocol() == Some(tls::HTTP2);
-                Box::pin(converse(socket, is_http2, dispatcher)).await;
+                Box::pin(converse(socket, is_http2, opened, dispatcher)).await;
             }
         }
         // HTTP/2 opens with "PRI", and no HTTP/1.1 method that we serve begins as that does.
-        _ => Box::pin(converse(socket, opening == *b"PR", dispatcher)).await,
+        _ => Box::pin(converse(socket, opening == *b"PR", opened, dispatcher)).await,
     }
 }
 
@@ -184,11 +171,13 @@ async fn peek_opening(socket: &TcpStream) -> io::Result<[u8; 2]> {
 async fn converse(
     socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     is_http2: bool,
+    opened: std::time::Instant,
     dispatcher: &Dispatcher,
 ) {
     let broken = if is_http2 {
-        http2::converse(socket, dispatcher).await.err().map(|error| error.to_string())
+        http2::converse(socket, opened, dispatcher).await.err().map(|error| error.to_string())
     } else {
+        dispatcher.greeting.note(opened);
         let service = service_fn(|request| dispatcher.over_http(request).map(Ok::<_, Infallible>));
         let ration = Ration::default();
         let mut conversation = http1::Builder::new()

@@ -106,8 +106,7 @@ impl Router {
         opening: Result<AttemptError, Pin<&mut F>>,
         attempt: impl Fn(NodeId, bool, Instant) -> F,
     ) -> Result<T, Error> {
-        let (running, asked, silent, stopped, sent, refusal) = Default::default();
-        let mut search = Search { running, asked, silent, stopped, sent, refusal };
+        let mut search = Search::new();
         match opening {
             Ok(error) => self.note(&mut search, first, error)?,
             Err(running) => search.add(first, running),
@@ -227,6 +226,11 @@ impl Router {
         RegionId::ALL.into_iter().filter(is_silent).map(name).collect()
     }
 
+    /// The error for a call that is stopped at its limit, wherever it was waiting.
+    pub fn out_of_time(&self) -> Error {
+        self.unavailable(&Search::<()>::new())
+    }
+
     fn unavailable<T>(&self, search: &Search<T>) -> Error {
         let silent = self.silent(search);
         match search.refusal {
@@ -252,6 +256,11 @@ fn why_unserved(silent: &[&str]) -> String {
 }
 
 impl<'a, T> Search<'a, T> {
+    fn new() -> Self {
+        let (running, asked, silent, stopped, sent, refusal) = Default::default();
+        Search { running, asked, silent, stopped, sent, refusal }
+    }
+
     fn add(&mut self, node: NodeId, attempt: impl Future<Output = Result<T, AttemptError>> + 'a) {
         self.asked.insert(node);
         self.running.push(attempt.map(move |result| (node, result)).boxed_local());

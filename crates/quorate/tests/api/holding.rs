@@ -19,19 +19,19 @@ use crate::hostile::{HTTP2_PREFACE, frame, waste_time, waste_time_in_bursts};
 
 const LOOKUP: &str = "/google.datastore.v1.Datastore/Lookup";
 const PATIENCE: Duration = Duration::from_secs(60);
-const HEADERS: u8 = 1;
+pub const HEADERS: u8 = 1;
 const PING: u8 = 6;
 
 /// A connection of HTTP/2 that makes lookups frame by frame.
-struct Raw {
+pub struct Raw {
     requests: OwnedWriteHalf,
     /// The kind of each frame that has come, other than the node's own pings.
-    frames: UnboundedReceiver<u8>,
+    pub frames: UnboundedReceiver<u8>,
     stream: u32,
 }
 
 impl Raw {
-    async fn open(node: &NodeInfo) -> Raw {
+    pub async fn open(node: &NodeInfo) -> Raw {
         let (answers, requests) = TcpStream::connect(&node.endpoint).await.unwrap().into_split();
         let (mut answers, mut head, (sender, frames)) =
             (BufReader::new(answers), [0; 9], unbounded_channel());
@@ -49,12 +49,12 @@ impl Raw {
         raw
     }
 
-    async fn send(&mut self, frames: &[u8]) {
+    pub async fn send(&mut self, frames: &[u8]) {
         self.requests.write_all(frames).await.unwrap();
     }
 
     /// The frames of a new call. Without a request, it never gets its body.
-    fn call(&mut self, request: Option<&pb::LookupRequest>) -> Vec<u8> {
+    pub fn call(&mut self, request: Option<&pb::LookupRequest>) -> Vec<u8> {
         let head =
             [b"\x83\x86\x04", &[LOOKUP.len() as u8][..], LOOKUP.as_bytes(), b"\x0f\x10\x10application/grpc"];
         self.stream += 2;
@@ -65,7 +65,7 @@ impl Raw {
     }
 
     /// Waits until the node has read all that has been sent, and returns whether it has answered any call meanwhile.
-    async fn settle(&mut self) -> bool {
+    pub async fn settle(&mut self) -> bool {
         self.send(&frame(PING, 0, 0, &[0; 8])).await;
         let mut has_answered = false;
         loop {
@@ -77,7 +77,7 @@ impl Raw {
     }
 }
 
-fn lookup(paths: &[&str], how: Option<ConsistencyType>) -> pb::LookupRequest {
+pub fn lookup(paths: &[&str], how: Option<ConsistencyType>) -> pb::LookupRequest {
     let (keys, read_options) =
         (paths.iter().copied().map(key).collect(), pb::ReadOptions { consistency_type: how });
     pb::LookupRequest {

@@ -12,6 +12,7 @@ mod revocation;
 mod security;
 mod stolen_key;
 mod terminal;
+mod time_limits;
 mod transactions;
 
 use std::process::{Command, Output};

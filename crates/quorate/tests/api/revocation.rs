@@ -550,11 +550,10 @@ async fn a_kill_early_in_the_start_after_an_orderly_stop_leaves_the_tokens_confi
     }
 }
 
-/// The group has a write that cannot be decided, since one of the three nodes that run has a stalled disk. That node still
+/// Bug 611. The group has a write that cannot be decided, since one of the three nodes that run has a stalled disk. That node still
 /// confirms lists of tokens. Reads are sent all along, so some are waiting whenever the list is confirmed again.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue 611:")]
-async fn known_issue_611_a_read_that_waits_for_the_list_of_tokens_ends_in_its_time() {
+async fn a_read_that_waits_for_the_list_of_tokens_ends_in_its_time() {
     let secure = &with_few_shards().await;
     let (operator, name) = (&secure.token(ADMIN), |node: usize| secure.running.nodes[node].name.clone());
     tokens_are_confirmed(secure, operator).await;
@@ -590,7 +589,7 @@ async fn known_issue_611_a_read_that_waits_for_the_list_of_tokens_ends_in_its_ti
     }
     let longest = reads.join_all().await.into_iter().flatten().max().expect("no read was refused");
     // A read has 4.5 s, and the rest is for a busy machine.
-    assert!(longest.as_millis() < 5500, "known issue 611: a read was refused only after {longest:?}");
+    assert!(longest.as_millis() < 5500, "a read was refused only after {longest:?}");
 }
 
 /// Bug 581. Clients give up after `UNAUTHENTICATED`, and the node's list counts as confirmed for five seconds more.

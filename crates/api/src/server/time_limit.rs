@@ -1,0 +1,100 @@
+//! The one limit on the time of a read or a `Rollback`. It counts from the call's arrival, and so covers every wait: for
+//! the node's start, for the connection's handshake and its turns, for the list of tokens, for admission and for other regions.
+
+use std::cell::Cell;
+use std::time::{Duration, Instant};
+
+use futures_util::FutureExt;
+use futures_util::future::Either;
+use quorate_node::{Router, WRITE_LIFE};
+use tokio::time::timeout_at;
+use tonic::Status;
+
+use crate::datastore::{Method, failed_harmlessly};
+
+/// A read has as long as the router tries.
+const READ_TIME: Duration = WRITE_LIFE;
+/// Java's client stops waiting for a `Rollback` after 20 s, and may then run the transaction again.
+const ROLLBACK_TIME: Duration = Duration::from_secs(17);
+/// A call gets this long once its head has been read, since we know only an upper bound on its wait before that.
+const MIN_TIME: Duration = Duration::from_secs(1);
+/// A call is stopped this long after its limit, so that whatever it waits for can first give its own account.
+const GRACE: Duration = Duration::from_millis(100);
+/// Most clients send their first calls only when the node has greeted them. Those arrive within this time.
+const FIRST_CALLS_WITHIN: Duration = Duration::from_secs(1);
+
+/// When a call must end, if its method has a limit.
+#[derive(Clone, Copy)]
+pub struct TimeLimit(Option<Instant>);
+
+impl TimeLimit {
+    pub const NONE: TimeLimit = TimeLimit(None);
+
+    /// For a call whose head is read now, and that has `waited` so long already.
+    pub fn new(method: Method, waited: Duration) -> TimeLimit {
+        let time = match method {
+            _ if method.reads() => READ_TIME,
+            Method::Rollback => ROLLBACK_TIME,
+            _ => return TimeLimit::NONE,
+        };
+        TimeLimit(Some(Instant::now() + time.saturating_sub(waited).max(MIN_TIME)))
+    }
+
+    pub fn end(self) -> Option<Instant> {
+        self.0
+    }
+
+    /// The call has waited for its own client `since` then, which does not count.
+    pub fn excuse(&mut self, since: Instant) {
+        self.0 = self.0.map(|end| end + since.elapsed());
+    }
+
+    /// Ends a step of the call at the limit, whatever it is waiting for.
+    pub fn bound<T>(
+        self,
+        router: &Router,
+        step: impl Future<Output = Result<T, Status>>,
+    ) -> impl Future<Output = Result<T, Status>> {
+        let Some(end) = self.0 else { return Either::Left(step) };
+        let too_late = |_| Err(failed_harmlessly(router.out_of_time()));
+        Either::Right(
+            timeout_at((end + GRACE).into(), step).map(move |answer| answer.unwrap_or_else(too_late)),
+        )
+    }
+}
+
+/// How long a connection has waited to be greeted. Its first calls have waited as long, at their client.
+#[derive(Default)]
+pub struct Greeting(Cell<Option<[Instant; 2]>>);
+
+impl Greeting {
+    /// The connection's first bytes may have arrived when it was `opened`, and its handshakes are over now.
+    pub fn note(&self, opened: Instant) {
+        self.0.set(Some([opened, Instant::now()]));
+    }
+
+    /// How long a call has waited in all, whose head is read now, and may have lain `in_socket` for so long.
+    pub fn wait_of_call(&self, in_socket: Option<Duration>) -> Duration {
+        let in_socket = in_socket.unwrap_or_default();
+        match self.0.get() {
+            Some([opened, greeted]) if greeted.elapsed() < FIRST_CALLS_WITHIN + in_socket => {
+                (greeted - opened + in_socket).min(opened.elapsed())
+            }
+            _ => in_socket,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_first_calls_have_waited_for_the_greeting_and_no_wait_counts_twice() {
+        let wait = |opened, greeted, in_socket| {
+            let times = [opened, greeted].map(|ago| Instant::now() - Duration::from_secs(ago));
+            Greeting(Cell::new(Some(times))).wait_of_call(Some(Duration::from_secs(in_socket))).as_secs()
+        };
+        assert_eq!([wait(3, 0, 0), wait(5, 2, 2), wait(3, 0, 3), wait(5, 2, 0)], [3, 5, 3, 0]);
+    }
+}

@@ -1,0 +1,87 @@
+//! The time of a read or a `Rollback` counts from its arrival, whatever it waits for (bug 660).
+
+use std::time::{Duration, Instant};
+
+use quorate_lab::Fault;
+use tokio::time::sleep;
+use tonic::Code;
+
+use crate::Running;
+use crate::calls::{Client, add, code, key};
+use crate::expensive::patiently;
+use crate::holding::{HEADERS, Raw, lookup};
+
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// How long a call takes whose node, which is the first, stands still for the first three seconds.
+async fn time_after_a_pause(running: &Running, call: impl Future<Output = ()>) -> Duration {
+    let node = || running.nodes[0].name.clone();
+    running.demo.inject(Fault::Pause { node: node() }).await.unwrap();
+    let began = Instant::now();
+    let resume = async {
+        sleep(Duration::from_secs(3)).await;
+        running.demo.inject(Fault::Resume { node: node() }).await.unwrap();
+    };
+    tokio::join!(call, resume);
+    began.elapsed()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_read_counts_its_wait_in_the_socket_and_for_its_connections_greeting() {
+    let running = Running::start(|_| {}).await;
+    let (node, client) = (&running.nodes[0], Client::plain(&running.nodes[0]));
+    running.demo.inject(Fault::Dark { region: node.region }).await.unwrap();
+    let began = Instant::now();
+    while client.get(None, "a").await.is_ok() {
+        assert!(began.elapsed() < PATIENCE, "a dark region went on reading");
+    }
+
+    let in_socket = async { assert_eq!(code(client.get(None, "a").await), Code::Unavailable) };
+    let after_greeting = async {
+        let mut raw = Raw::open(node).await;
+        raw.settle().await;
+        let call = raw.call(Some(&lookup(&["a"], None)));
+        raw.send(&call).await;
+        while raw.frames.recv().await.expect("the node has hung up") != HEADERS {}
+    };
+    let took =
+        [time_after_a_pause(&running, in_socket).await, time_after_a_pause(&running, after_greeting).await];
+    // A read has 4.5 s, and the rest is for a busy machine.
+    assert!(took.iter().all(|took| took.as_millis() < 6000), "the reads took {took:?}");
+}
+
+/// A majority is in reach, but it decides nothing, since one of its disks is stalled.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rollback_ends_before_javas_client_stops_waiting() {
+    let running = Running::start(|_| {}).await;
+    let ([client, home], name) = ([0, 4].map(|node| Client::plain(&running.nodes[node])), |node: usize| {
+        running.nodes[node].name.clone()
+    });
+    let transaction = patiently(async || home.begin().await).await.unwrap();
+    for fault in
+        [Fault::Kill { node: name(3) }, Fault::Kill { node: name(4) }, Fault::Stall { node: name(2) }]
+    {
+        running.demo.inject(fault).await.unwrap();
+    }
+    let began = Instant::now();
+    while client.commit(None, &[add("a", 1)]).await.is_ok() {
+        assert!(began.elapsed() < PATIENCE, "the disk never stalled");
+    }
+    let rollback = async { assert_eq!(code(client.rollback(&transaction).await), Code::Unknown) };
+    let took = time_after_a_pause(&running, rollback).await;
+    println!("the rollback took {took:?}");
+    assert!(took.as_secs() < 19, "the rollback took {took:?}");
+}
+
+/// The node has room to ask only one group at a time, and each needs a majority's answer.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lookup_defers_the_groups_that_it_has_no_time_for() {
+    let running =
+        Running::start(|it| it.settings = vec!["max_requests=4".into(), "readers=none".into()]).await;
+    let (node, keys) = (&running.nodes[0], Vec::from_iter((0..48).map(|group| key(&group.to_string()))));
+    running.demo.inject(Fault::Slow { region: node.region, ms: 200 }).await.unwrap();
+    let client = Client::plain(node);
+    let reply = patiently(async || client.lookup(keys.clone()).await).await.unwrap();
+    assert!(!reply.missing.is_empty() && !reply.deferred.is_empty());
+    assert_eq!(reply.missing.len() + reply.deferred.len(), keys.len());
+}
