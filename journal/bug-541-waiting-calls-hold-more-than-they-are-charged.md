@@ -5,7 +5,7 @@
 **What caused it.** A call was charged 2 KiB, where its task and its stream take 2.9, and about 4 once it waits in a queue. And a request that had come in one piece was not copied, so it kept the whole buffer that it had been read into.
 The limit of 1 GiB for small calls could thus stand for two with honest clients, and for more with hostile ones.
 
-**How it was fixed.** A call is charged 4 KiB, and its request is always copied. An admitted call takes more than that, which is [bug 548](bug-548-the-limits-on-memory-add-up-to-more-than-was-promised.md).
+**How it was fixed.** A call is charged 4 KiB, and its request is always copied. An admitted call takes more than that, which was [bug 548](bug-548-the-limits-on-memory-add-up-to-more-than-was-promised.md). Its fix has raised the charge to 5 KiB.
 
 This does not prove what killed that node. It had 350 MiB to spare, which 90,000 waiting calls fill, and its settings allowed over 500,000. They still allow 260,000, so such a node needs a lower `max_requests`.
 

@@ -16,6 +16,10 @@ const MICROS_PER_SECOND: f64 = 1e6;
 /// It does not grow with the cores, because votes wait for the disk however many cores are idle.
 const SHARE_OF_DISK: f64 = 0.25;
 
+/// What a client's call holds while it is in progress, beyond its request and what its connection is charged. A read
+/// takes 14.5 kB in all once the router is asking several regions.
+pub const TASK_BYTES: usize = 12 * KIB;
+
 /// What an operator's settings decide of the table.
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -227,7 +231,10 @@ impl Class {
             Class::Handoff => {
                 Rules { max_in_progress: UNLIMITED, max_waiting: UNLIMITED, per_turn: Some(256), ..call }
             }
-            Class::Forwarded => Rules { per_turn: Some(256), ..call },
+            Class::Forwarded => {
+                let bytes = (128 * MIB / settings.workers).clamp(16 * MIB, 64 * MIB);
+                Rules { per_turn: Some(256), max_waiting: Amount { bytes, ..call.max_waiting }, ..call }
+            }
             Class::Commit => Rules {
                 // Each of them may be in the queues of all its partition's links.
                 max_in_progress: bytes(for_each_worker(64 * MIB)),

@@ -9,7 +9,7 @@ use crate::budget::{Amount, Budget, HELD_PER_FREE};
 use crate::load::{CROWDED, OVERLOADED, STRAINED};
 use crate::queue::{Part, Queue, Waiter};
 use crate::quota::{Accounts, Neighbours, project_mark};
-use crate::{Class, Decision, Grant, Limit, Load, Priority, Rejected, Request, Rules, Settings};
+use crate::{Class, Decision, Grant, Limit, Load, Priority, Rejected, Request, Rules, Settings, TASK_BYTES};
 
 /// While connections wait to be read, only this part of the usual number of calls starts in a turn. Otherwise an
 /// overload would build up in the sockets, where every call would be late and none could be refused.
@@ -136,11 +136,12 @@ impl<W> Controller<W> {
     }
 
     /// For work that has `parts`, such as one for each group. Returns how many it may do at once, and counts
-    /// each of those as a request. They leave room for the project's ordinary requests.
+    /// each of those as a request with its task. They leave room for the project's ordinary requests.
     pub fn widen(&mut self, grant: &mut Grant, parts: usize) -> usize {
         let max = self.classes[grant.class as usize].budget.max.requests;
         let mut more = parts.min(max / 4).saturating_sub(1);
-        while more > 0 && self.extend(grant, Amount { requests: more, bytes: 0 }, 1).is_err() {
+        while more > 0 && self.extend(grant, Amount { requests: more, bytes: more * TASK_BYTES }, 1).is_err()
+        {
             more /= 4;
         }
         1 + more

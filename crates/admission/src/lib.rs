@@ -39,7 +39,7 @@ mod queue;
 mod quota;
 mod request;
 
-pub use class::{Class, Rules, Scope, Settings};
+pub use class::{Class, Rules, Scope, Settings, TASK_BYTES};
 pub use controller::{CatchUpWindows, Controller};
 pub use limit::Limit;
 pub use load::{Load, StandingDelay};

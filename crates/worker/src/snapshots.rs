@@ -6,12 +6,17 @@ use quorate_protocol::{GroupId, Tenant};
 use quorate_storage::View;
 use rustc_hash::FxHashMap;
 
-/// Beyond this some are dropped, so that abandoned transactions keep no new ones out.
-const MAX_SNAPSHOTS: usize = 65_536;
+/// The memory for snapshots. A worker gets its part of this, but an eighth at least. Beyond that some are dropped, so
+/// that abandoned transactions keep no new ones out.
+const BYTES_OF_NODE: usize = 192 << 20;
+/// The most that one snapshot keeps for itself: its group's record of up to 3 KB, and its place in the table.
+const SNAPSHOT_BYTES: usize = 4 << 10;
 
 /// The snapshots of one worker's groups.
-#[derive(Default)]
-pub struct Snapshots(FxHashMap<u64, Snapshot>);
+pub struct Snapshots {
+    kept: FxHashMap<u64, Snapshot>,
+    most: usize,
+}
 
 /// Whom a snapshot is kept for.
 #[derive(Clone, Copy, PartialEq)]
@@ -46,28 +51,33 @@ struct Snapshot {
 }
 
 impl Snapshots {
+    /// For one of so many workers.
+    pub fn new(workers: usize) -> Snapshots {
+        Snapshots { kept: FxHashMap::default(), most: BYTES_OF_NODE / SNAPSHOT_BYTES / workers.min(8) }
+    }
+
     /// Keeps a view. Numbers are random, so that one from before a restart finds nothing.
     pub fn keep(&mut self, view: View, tenant: Tenant, reader: Reader) -> u64 {
         let (number, now) = (rand::random(), Instant::now());
-        if self.0.len() >= MAX_SNAPSHOTS {
-            for number in to_drop(self.0.iter().map(|(&number, it)| (number, it.tenant, it.used))) {
-                self.0.remove(&number);
+        if self.kept.len() >= self.most {
+            for number in to_drop(self.kept.iter().map(|(&number, it)| (number, it.tenant, it.used))) {
+                self.kept.remove(&number);
             }
         }
-        self.0.insert(number, Snapshot { reader, view, tenant, taken: now, used: now });
+        self.kept.insert(number, Snapshot { reader, view, tenant, taken: now, used: now });
         number
     }
 
     /// The view with that number, if it is still kept and shows that group. This counts as a use of it.
     pub fn view(&mut self, number: u64, group: GroupId) -> Option<View> {
-        let snapshot = self.0.get_mut(&number).filter(|snapshot| snapshot.view.group() == group)?;
+        let snapshot = self.kept.get_mut(&number).filter(|snapshot| snapshot.view.group() == group)?;
         snapshot.used = Instant::now();
         Some(snapshot.view.clone())
     }
 
     /// Takes note of whether a read of the snapshot has left something to ask for. That means nothing to a transaction's.
     pub fn note_batch(&mut self, number: u64, is_unfinished: bool) {
-        if let Some(snapshot) = self.0.get_mut(&number).filter(|it| it.reader != Reader::Transaction) {
+        if let Some(snapshot) = self.kept.get_mut(&number).filter(|it| it.reader != Reader::Transaction) {
             snapshot.reader = if is_unfinished { Reader::Query } else { Reader::FinishedQuery };
         }
     }
@@ -75,27 +85,27 @@ impl Snapshots {
     /// Takes note that a snapshot's reader has no more use for it. A transaction's is dropped. A query's stays a little
     /// longer, since the reply that has taken the query elsewhere may be lost.
     pub fn release(&mut self, number: u64) {
-        match self.0.get_mut(&number) {
+        match self.kept.get_mut(&number) {
             Some(it) if it.reader != Reader::Transaction => {
                 (it.reader, it.used) = (Reader::FinishedQuery, Instant::now())
             }
-            _ => drop(self.0.remove(&number)),
+            _ => drop(self.kept.remove(&number)),
         }
     }
 
     /// Drops a snapshot, and returns whether it was still kept.
     pub fn take(&mut self, number: u64) -> bool {
-        self.0.remove(&number).is_some()
+        self.kept.remove(&number).is_some()
     }
 
     /// Drops all snapshots of some groups.
     pub fn remove_groups(&mut self, is_gone: impl Fn(GroupId) -> bool) {
-        self.0.retain(|_, it| !is_gone(it.view.group()));
+        self.kept.retain(|_, it| !is_gone(it.view.group()));
     }
 
     /// Drops the snapshots that are too old, and those whose memory the store wants back.
     pub fn expire(&mut self, now: Instant) {
-        self.0.retain(|_, it| {
+        self.kept.retain(|_, it| {
             let [max_age, max_idle] = it.reader.life();
             now <= it.taken + max_age && now <= it.used + max_idle && !it.view.is_burden()
         });
@@ -117,6 +127,13 @@ fn to_drop(snapshots: impl Iterator<Item = (u64, Tenant, Instant)>) -> Vec<u64> 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Bug 548. This is the figure in `docs/operations.md`. A table may be half empty.
+    #[test]
+    fn the_snapshots_of_eight_workers_take_192_mib() {
+        let each = 3000 + 2 * size_of::<(u64, Snapshot)>();
+        assert!(8 * Snapshots::new(8).most * each <= 192 << 20, "each takes {each} bytes");
+    }
 
     #[test]
     fn the_project_with_most_snapshots_loses_its_oldest_and_others_keep_theirs() {

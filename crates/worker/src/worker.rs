@@ -73,7 +73,7 @@ impl Worker {
         let (end_of_turn, now) = (Rc::<Signal>::default(), Instant::now());
         let admission =
             Admission { own: ControllerCell::new(&shared.options.admission), node: shared.admission.clone() };
-        let snapshots = Rc::<RefCell<Snapshots>>::default();
+        let snapshots = Rc::new(RefCell::new(Snapshots::new(shared.options.admission.workers)));
         let mut partitions = vec![None; shared.options.partitions.into()];
         for (partition, saved) in saved {
             let driver = Driver::new(

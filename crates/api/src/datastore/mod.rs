@@ -24,7 +24,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures_util::{Stream, stream};
 use prometheus::{IntGaugeVec, register_int_gauge_vec};
-use quorate_admission::{Class, Priority, Rejected, Request};
+use quorate_admission::{Class, Priority, Rejected, Request, TASK_BYTES};
 use quorate_entity::{pb, tenant_of};
 use quorate_node::{Node, Router};
 use quorate_protocol::Tenant;
@@ -45,7 +45,9 @@ pub use request::{Method, PROJECT_FIELD};
 
 /// A request that weighs more than this is prepared away from the threads that serve sockets. It is about 0.25 ms.
 const MAX_INLINE_WEIGHT: usize = 256 << 10;
-/// A prepared request of up to this size is bounded by the number of requests in progress.
+/// A prepared request of up to this size is within its call's [`TASK_BYTES`].
+const SLIGHT_BYTES: usize = 2 << 10;
+/// A reply of up to this size is bounded by the number of requests in progress.
 const ORDINARY_BYTES: usize = 16 << 10;
 /// A call that holds more than this is counted by the whole node. It may need more than one worker's part of the
 /// memory, and must not push that worker's ordinary calls out.
@@ -54,6 +56,8 @@ const LARGE_CALL_BYTES: usize = 256 << 10;
 /// client from running the transaction again. Most of them only free memory. The others wait for a log, which takes
 /// many cancellations in one entry, so the more there are at once, the less each costs.
 const RESERVED_ROLLBACKS: usize = 2048;
+/// Each holds [`TASK_BYTES`], so a worker gets only its part of this many, but an eighth at least.
+const RESERVED_ROLLBACKS_OF_NODE: usize = 8192;
 const MAX_ROLLBACK_BYTES: usize = 1 << 10;
 /// A request to a log that leaves its client in doubt is sent again after this pause, if it has found no room.
 const PAUSE_AFTER_REFUSAL: Duration = Duration::from_millis(100);
@@ -117,7 +121,8 @@ impl Datastore {
         node.routers().derive(move |router, workers| {
             let (node, ids) = (shared.clone(), ids::Stock::default());
             let transactions = RefCell::new(Table::new(workers.workers()));
-            let (keeper, places_for_rollbacks) = (keeper.clone(), Semaphore::new(RESERVED_ROLLBACKS));
+            let places = RESERVED_ROLLBACKS.min(RESERVED_ROLLBACKS_OF_NODE / workers.workers().min(8));
+            let (keeper, places_for_rollbacks) = (keeper.clone(), Semaphore::new(places));
             let datastore =
                 Rc::new(Datastore { node, router, workers, transactions, ids, places_for_rollbacks, keeper });
             tokio::task::spawn_local(datastore.clone().keep_expiring());
@@ -164,8 +169,8 @@ impl Datastore {
             let (tenant, admission) = (tenant_of(project.as_bytes()), self.router.worker().admission());
             admission.note_project(tenant);
             // Under overload many calls only wait and are refused, so none is decoded before it is admitted.
-            let request =
-                Request::new(Class::Call, tenant).holding(bytes.len().min(LARGE_CALL_BYTES)).costing(1);
+            let holds = TASK_BYTES + bytes.len().min(LARGE_CALL_BYTES);
+            let request = Request::new(Class::Call, tenant).holding(holds).costing(1);
             let request = request.with(if ends_a_transaction { Priority::Prepaid } else { priority });
             let is_rollback = method == Method::Rollback && bytes.len() <= MAX_ROLLBACK_BYTES;
             // A read keeps its client's deadline, since only that makes it fail with `DEADLINE_EXCEEDED`.
@@ -219,8 +224,7 @@ impl Datastore {
             let prepared = prepare(method, bytes, pass.map(|pass| &*pass.grant), habits)?;
             count_if_large(&self.router, tenant, bytes.len(), prepared).await?
         };
-        if let Some(permit) =
-            permit.as_mut().filter(|_| large_call.is_none() && prepared.size > ORDINARY_BYTES)
+        if let Some(permit) = permit.as_mut().filter(|_| large_call.is_none() && prepared.size > SLIGHT_BYTES)
         {
             permit.grow(prepared.size).map_err(|why| refusal(&self.router, why))?;
         }

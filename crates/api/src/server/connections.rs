@@ -17,8 +17,10 @@ const SHARED_BYTES: usize = 256 << 20;
 const SMALL_CALLS_BYTES: usize = 1 << 30;
 const SMALL_CALL_BYTES: usize = 64 << 10;
 /// Bytes that a connection may hold whatever the others do. They do not count as shared, so no
-/// number of connections that stay within their reserves takes anything from the others.
+/// number of connections that stay within their reserves takes [`SHARED_BYTES`] from the others.
 const RESERVED_BYTES: usize = 128 << 10;
+/// The reserves and what is shared, together. Beyond 2,048 connections, each new reserve is taken from the small calls' part.
+const ALL_BYTES: usize = SHARED_BYTES + super::MAX_CONNECTIONS as usize * RESERVED_BYTES;
 /// What lies beyond a reserve is counted in steps of this size, because all workers share that count.
 const STEP_BYTES: usize = 16 << 10;
 /// A project may hold so many times as much as is free, so that it cannot take all from the others.
@@ -26,9 +28,10 @@ const SHARE_OF_FREE: usize = 3;
 /// Projects are counted in so many accounts, by a hash that no client knows.
 const ACCOUNTS: usize = 1024;
 /// What a connection that has never had a call succeed may hold for calls that show no good token.
-const ANONYMOUS_BYTES: usize = 8 * CALL_BYTES;
-/// What a call is reckoned to hold before its body: its task, its stream and its place in a queue.
-const CALL_BYTES: usize = 4 << 10;
+const ANONYMOUS_BYTES: usize = 6 * CALL_BYTES;
+/// What a call is reckoned to hold before its body: its task, its stream and its place in a queue. Those take
+/// about 4 KiB, and the rest is for what the allocator wastes.
+const CALL_BYTES: usize = 5 << 10;
 /// How long a connection may hold memory without finishing a call.
 const STALL: Duration = Duration::from_secs(120);
 /// The same, while memory is short.
@@ -46,6 +49,8 @@ pub struct Connections {
     /// What all connections hold beyond their reserves. It is signed because two threads that
     /// change one connection's holding may report here in the other order.
     held: AtomicIsize,
+    /// The most that this may be, with the connections that are open.
+    most_held: AtomicUsize,
     /// The part of that which belongs to large calls, or to strangers' calls.
     large: AtomicUsize,
     /// The part which belongs to strangers' calls.
@@ -87,6 +92,7 @@ impl Drop for Registration {
         let mut open = self.connection.all.open.lock();
         open.by_age.remove(&self.age);
         open.counts[self.worker] -= 1;
+        self.connection.all.most_held.store(open.left_by_reserves(), Relaxed);
     }
 }
 
@@ -126,6 +132,7 @@ impl Connections {
             most,
             open: Mutex::new(Open { next: 0, by_age: FxHashMap::default(), counts: vec![0; workers] }),
             held: AtomicIsize::new(0),
+            most_held: AtomicUsize::new(SMALL_CALLS_BYTES),
             large: AtomicUsize::new(0),
             strangers: AtomicUsize::new(0),
             accounts: (0..ACCOUNTS).map(|_| AtomicUsize::new(0)).collect(),
@@ -158,6 +165,11 @@ impl Connections {
         open.next += 1;
         open.counts[worker] += 1;
         open.by_age.insert(age, (connection.clone(), close));
+        let most_held = open.left_by_reserves();
+        if self.most_held.swap(most_held, Relaxed) > most_held && self.held.load(Relaxed) > most_held as isize
+        {
+            open.close_largest_beyond(most_held);
+        }
         Registration { connection, worker, age, closed }
     }
 
@@ -190,6 +202,21 @@ impl Connections {
 }
 
 impl Open {
+    /// What these connections may hold together, beyond their reserves.
+    fn left_by_reserves(&self) -> usize {
+        SMALL_CALLS_BYTES.min(ALL_BYTES - self.by_age.len() * RESERVED_BYTES)
+    }
+
+    /// Closes the connection that holds most, if the open ones hold more than `most` beyond their reserves.
+    fn close_largest_beyond(&mut self, most: usize) {
+        let holdings = || {
+            let beyond = |it: &Connection| it.held.load(Relaxed).saturating_sub(RESERVED_BYTES);
+            self.by_age.iter().map(move |(&age, (connection, _))| (beyond(connection), age))
+        };
+        let largest = holdings().max().filter(|_| holdings().map(|(bytes, _)| bytes).sum::<usize>() > most);
+        largest.and_then(|(_, age)| self.by_age.remove(&age));
+    }
+
     fn close_least_useful(&mut self) {
         let worth = |(&age, (connection, _)): (&u64, &(Arc<Connection>, oneshot::Sender<()>))| {
             let proven = connection.proven.load(Relaxed);
@@ -274,8 +301,9 @@ impl Charge {
                 self.tenant.is_none() || project <= SHARE_OF_FREE * most.saturating_sub(held);
             held <= most && project <= most && is_within_share
         };
+        let most_held = self.connection.all.most_held.load(Relaxed);
         let fits = own <= SHARED_BYTES / 2
-            && (all <= SMALL_CALLS_BYTES && (self.tenant.is_none() || fits_in(all, SMALL_CALLS_BYTES)))
+            && (all <= most_held && (self.tenant.is_none() || fits_in(all, most_held)))
             && (!(is_large || is_a_strangers) || fits_in(large, SHARED_BYTES))
             // They leave half for the clients' large commits.
             && (!is_a_strangers || fits_in(strangers, SHARED_BYTES / 2));
@@ -343,7 +371,7 @@ impl Drop for Charge {
 
 /// How many of the last `bytes`, of the `own` that a connection holds, lie beyond its reserve.
 fn beyond_reserve(own: usize, bytes: usize) -> isize {
-    let counted = |held: usize| held.saturating_sub(RESERVED_BYTES) / STEP_BYTES * STEP_BYTES;
+    let counted = |held: usize| held.saturating_sub(RESERVED_BYTES).next_multiple_of(STEP_BYTES);
     (counted(own) - counted(own - bytes)) as isize
 }
 
@@ -396,6 +424,22 @@ mod tests {
 
         calls.truncate(calls.len() / 2);
         assert!(small(&clients[0]).is_some() && clients[0].clone().charge((64 << 10) + 1).is_err());
+    }
+
+    /// Bug 548. The shared part is taken first, and then all reserves.
+    #[test]
+    fn the_reserves_and_the_shared_part_stay_within_one_limit() {
+        let all = Connections::new(8192, 1);
+        let fill = |_| {
+            let client = connect(&all);
+            client.clone().admit_call().unwrap().succeeded();
+            let calls = Vec::from_iter(std::iter::from_fn(|| client.clone().charge(64 << 10).ok()));
+            assert!(calls.len() * (64 << 10) >= RESERVED_BYTES);
+            calls
+        };
+        let _calls = Vec::from_iter((0..8000).map(fill));
+        let held: usize = all.open.lock().by_age.values().map(|(it, _)| it.held.load(Relaxed)).sum();
+        assert!(held <= 1280 << 20, "the open connections hold {held} bytes");
     }
 
     #[test]

@@ -20,6 +20,8 @@ const IDLE: u64 = 60_000_000;
 
 /// The most open transactions at one worker.
 const MAX_OPEN: usize = 100_000;
+/// A worker gets only its part of this many, but an eighth at least.
+const MAX_OPEN_OF_NODE: usize = 112_000;
 /// The memory for what open transactions have read. The workers divide the first figure among them, but each gets
 /// the second at least, which is enough for a transaction that has looked up 150,000 keys.
 const OBSERVED_BYTES_OF_NODE: usize = 256 << 20;
@@ -83,6 +85,7 @@ pub struct Table {
     open: FxHashMap<TxnId, Open>,
     observed_bytes: usize,
     max_observed_bytes: usize,
+    max_open: usize,
     /// How much of each [`Resource`] each project holds.
     shares: FxHashMap<Tenant, [usize; 2]>,
     /// The snapshots of transactions that had to give way, until [`Table::expire`] hands them over.
@@ -95,13 +98,17 @@ impl Table {
     /// The table of one of so many workers.
     pub fn new(workers: usize) -> Table {
         let max_observed_bytes = (OBSERVED_BYTES_OF_NODE / workers).max(MIN_OBSERVED_BYTES);
-        Table { max_observed_bytes, ..Table::default() }
+        Table {
+            max_observed_bytes,
+            max_open: MAX_OPEN.min(MAX_OPEN_OF_NODE / workers.min(8)),
+            ..Table::default()
+        }
     }
 
     /// Opens a transaction. It never refuses, because a table can fill with transactions that nobody will end: their
     /// clients have hung up before they learnt the ids.
     pub fn begin(&mut self, id: TxnId, tenant: Tenant, now: Instant) {
-        if self.open.len() >= MAX_OPEN
+        if self.open.len() >= self.max_open
             && let Some((tenant, held)) = self.largest_share(Resource::Places)
         {
             self.make_room(Resource::Places, tenant, held);
@@ -247,6 +254,21 @@ mod tests {
         }
         assert_eq!(table.status(id(MIN_STATUSES - 1)), None);
         assert_eq!(table.status(id(MIN_STATUSES)), Some(TxnStatus::Committed));
+    }
+
+    /// Bug 548. This is the figure in `docs/operations.md`.
+    #[test]
+    fn the_tables_of_eight_workers_take_96_mib() {
+        let mut table = Table::new(8);
+        for number in 0..4 * MIN_STATUSES {
+            table.begin(id(number), Tenant(1), Instant(number as u64));
+        }
+        // A map has eight places for seven entries, and a byte more for each place.
+        let map = |capacity: usize, entry: usize| capacity * 8 / 7 * (size_of::<TxnId>() + entry + 1);
+        let bytes = map(table.open.capacity(), size_of::<Open>())
+            + table.open.len() * (16 + size_of::<tokio::sync::Mutex<()>>())
+            + map(table.newer_statuses.capacity().max(table.older_statuses.capacity()), 1) * 2;
+        assert!(8 * bytes <= 96 << 20, "each table takes {bytes} bytes");
     }
 
     #[test]

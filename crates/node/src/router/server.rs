@@ -34,7 +34,10 @@ impl Router {
         if Instant::now() >= deadline {
             return responder.send(failure(AttemptError::Elsewhere));
         }
-        let forwarded = |tenant| Request::new(Class::Forwarded, tenant).holding(size).costing(1).by(deadline);
+        // Its task is half as large as a call's, since it asks no other region.
+        let holds = size + quorate_admission::TASK_BYTES / 2;
+        let forwarded =
+            |tenant| Request::new(Class::Forwarded, tenant).holding(holds).costing(1).by(deadline);
         match request {
             WorkerRequest::Read { request, is_overflow } => {
                 let mut _permit = None;

@@ -218,11 +218,13 @@ async fn replies_from_other_nodes_are_counted_while_they_wait() {
     assert!(grown <= 256 + 384 + 100, "the node has grown by {grown} MiB");
 }
 
+/// Bug 548. A call is charged to its connection, and once it is admitted, to `max_request_mib` as well.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue 548:")]
-async fn known_issue_548_admitted_calls_take_no_more_memory_than_they_are_charged() {
+async fn admitted_calls_take_no_more_memory_than_they_are_charged() {
     const CALLS: usize = 6000;
-    let running = Running::start(|it| it.settings = vec!["workers=1".into()]).await;
+    const MIB: usize = 32;
+    let settings = vec!["workers=1".into(), format!("max_request_mib={MIB}")];
+    let running = Running::start(|it| it.settings = settings).await;
     let node = &running.nodes[0];
     let client = Client::plain(node);
     let transaction = patiently(async || client.begin().await).await.unwrap();
@@ -238,9 +240,9 @@ async fn known_issue_548_admitted_calls_take_no_more_memory_than_they_are_charge
     let calls = Vec::from_iter((0..CALLS).flat_map(|_| raw.call(Some(&request))));
     raw.send(&calls).await;
     raw.settle().await;
-    for _ in 0..40 {
-        sleep(Duration::from_millis(100)).await;
-        let each = (memory(node, "VmHWM").saturating_sub(before) << 20) / CALLS;
-        assert!(each <= 4096 + request.encoded_len(), "known issue 548: each call takes {each} bytes");
-    }
+    sleep(Duration::from_secs(4)).await;
+    let grown = memory(node, "VmHWM").saturating_sub(before);
+    let charged = ((CALLS * (4096 + request.encoded_len())) >> 20) + MIB;
+    println!("the calls take {grown} MiB of {charged}");
+    assert!(grown <= charged, "the calls take {grown} MiB, and are charged {charged}");
 }
