@@ -5,13 +5,17 @@ The machine had 32 cores and a load average of about 100, and the five nodes and
 
 **What the record shows.** The late reads came in six bursts. Each was sent within about five seconds of a restart of one or more nodes, and most went to a node that was starting, over new TLS connections.
 The starts that we looked at took 0.9 to 2.5 s. After one of them, reads ended 5.5 to 6.5 s after the node had begun to serve, with the message of a limit that ran out a second after their connection was accepted.
-So a starved node needed seconds to get through the handshakes that had piled up. Most other reads succeeded, or had the router's own message, so no limit but the router's had applied to them.
+So the node needed seconds to get through the handshakes that had piled up. Most other reads succeeded, or had the router's own message, so no limit but the router's had applied to them.
 
 **The causes.** A read's time began when it reached the router. These waits came on top:
 
 - The wait for the node's start. [Bug 490](bug-490-a-read-at-a-starting-node-outlasts-its-limit.md) counted it only for calls that were read within a second of the connection's being accepted, and a slow handshake takes longer.
 - The handshake itself, and the wait in the socket of a node that is paused or busy.
 - Up to two seconds for the list of tokens, which is [bug 611](bug-611-a-read-that-waits-for-the-list-of-tokens-outlasts-its-limit.md), and up to ten for admission.
+
+With those waits counted, a run of 200 s with many restarts still had 14 reads of over 7 s. They had waited to be accepted. Clients open a connection for each call until one is greeted,
+so a start of two seconds leaves hundreds. We measured about 1 ms for each handshake, and the class `new_connection` gets 30% of a worker's time.
+A worker thus greeted about 300 connections a second, while more kept coming, although it had little else to do.
 
 **The rollbacks** were sent just after all five machines had been rebooted, and were answered about a second after the last of the ten faults that followed. Each answer was true, and came within the 17 s that
 [bug 403](bug-403-rollback-fails-under-an-overload-that-lasts.md) gives a `Rollback`. We have kept that figure, because a shorter one would turn such answers into `UNKNOWN`.
@@ -20,8 +24,13 @@ But those 17 s also began only after the same waits. So a `Rollback` could outla
 **The fix.** The one `TimeLimit` of a read or a `Rollback` counts from the call's arrival. That includes its wait in the socket. For the calls that come within a second of a connection's handshake,
 it also includes the time from the connection's first bytes to the end of that handshake.
 
+And the connections that have waited for a node's start need no quota during its first 4.5 s (`HeadStart`). They are admitted like busy clients' connections, until they have made a good call or taken 4 ms without one.
+After that change, a run of 120 s with 84 such faults and 180,000 calls, at a load average of up to 77, had no read of over 5.8 s at a node that was not itself under a fault. That is one short run, and the check of 30 minutes has not been repeated.
+
 A node cannot answer a call that it has not read. If it is paused or starved for over 3.5 s, a read gets one more second from the moment that it is read, because the node knows only an upper bound on the wait.
 
 **The tests** are `a_read_counts_its_wait_in_the_socket_and_for_its_connections_greeting` and `a_rollback_ends_before_javas_client_stops_waiting`. Each pauses its node for three seconds.
+`only_newcomers_that_waited_for_the_start_are_spared_the_quota_and_not_for_long` checks the rule for the start, but not its effect.
 
 **The cost.** A call that has waited for its node has less time left, and so may fail where it would have succeeded late.
+A flood of handshakes can take most of a node's time for its first 4.5 s.

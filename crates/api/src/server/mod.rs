@@ -50,6 +50,7 @@ use connections::{Connections, Registration};
 use dispatch::{Dispatcher, Services};
 pub use listener::Listener;
 pub use rest::{PROTOBUF, RpcStatus};
+use turns::HeadStart;
 pub use waiting::explain_wait;
 
 const MAX_CONNECTIONS: u64 = 8192;
@@ -83,6 +84,7 @@ pub async fn serve(
     let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     let connections = Connections::new(MAX_CONNECTIONS.min(files / 2) as usize, services.workers());
     let (mut shutdown, unstarted) = (pin!(shutdown), Arc::new(Semaphore::new(MAX_UNSTARTED)));
+    let serving_since = quorate_worker::uptime();
     let accept = async |listener: &mut Listener| {
         let place = listener.idle_until(unstarted.clone().acquire_owned()).await.map_err(io::Error::other)?;
         let (socket, since) = listener.accept().await?;
@@ -92,26 +94,27 @@ pub async fn serve(
     let mut day = interval(WARN_OF_EXPIRY_EVERY);
     loop {
         tokio::select! {
-            () = &mut shutdown => break,
-            _ = day.tick() => tls::expiry_warning(node.config()).into_iter().for_each(|it| tracing::warn!("{it}")),
-            _ = second.tick() => connections.sweep(),
-            _ = reload.tick() => match tls::reload(node.config()) {
-                Ok(fresh) => tls = fresh,
-                Err(error) => tracing::warn!(%error, "the old certificate stays in use"),
-            },
-            accepted = accept(&mut listener) => match accepted {
-                Ok((socket, since, place)) => {
-                    let (registration, tls) = (connections.open(), tls.clone());
-                    services.post(registration.worker, move |services| {
-                        spawn_local(attend(socket, since, place, registration, tls, services));
-                    });
+                    () = &mut shutdown => break,
+                    _ = day.tick() => tls::expiry_warning(node.config()).into_iter().for_each(|it| tracing::warn!("{it}")),
+                    _ = second.tick() => connections.sweep(),
+                    _ = reload.tick() => match tls::reload(node.config()) {
+                        Ok(fresh) => tls = fresh,
+                        Err(error) => tracing::warn!(%error, "the old certificate stays in use"),
+                    },
+                    accepted = accept(&mut listener) => match accepted {
+                        Ok((socket, since, place)) => {
+                            let (registration, tls) = (connections.open(), tls.clone());
+                            services.post(registration.worker, move |services| {
+                                let head_start = HeadStart::new(since, serving_since);
+        spawn_local(attend(socket, since, head_start, place, registration, tls, services));
+                            });
+                        }
+                        Err(error) => {
+                            tracing::warn!(%error, "cannot accept a client");
+                            sleep(Duration::from_millis(50)).await;
+                        }
+                    }
                 }
-                Err(error) => {
-                    tracing::warn!(%error, "cannot accept a client");
-                    sleep(Duration::from_millis(50)).await;
-                }
-            }
-        }
     }
     drop(listener);
     sleep(LINGER).await;
@@ -123,6 +126,7 @@ pub async fn serve(
 async fn attend(
     socket: std::net::TcpStream,
     since: Instant,
+    head_start: HeadStart,
     place: OwnedSemaphorePermit,
     mut registration: Registration,
     tls: Option<TlsAcceptor>,
@@ -135,7 +139,7 @@ async fn attend(
     tokio::select! {
         biased;
         () = registration.closed() => {}
-        () = turns::run(&dispatcher, place, greet(socket, tls, &dispatcher)) => {}
+        () = turns::run(&dispatcher, head_start, place, greet(socket, tls, &dispatcher)) => {}
     }
 }
 

@@ -6,9 +6,10 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use quorate_admission::{Class, Request};
+use quorate_node::WRITE_LIFE;
 use quorate_protocol::Tenant;
-use quorate_worker::attention::Awake;
-use quorate_worker::{Admission, thread_time};
+use quorate_worker::attention::{Awake, UNNOTICED};
+use quorate_worker::{Admission, thread_time, uptime};
 use tokio::task::{unconstrained, yield_now};
 
 use super::dispatch::Dispatcher;
@@ -17,10 +18,33 @@ use crate::metrics;
 /// A connection whose last round took longer is heavy, however few calls it has in progress.
 const LIGHT_ROUND: Duration = Duration::from_micros(500);
 
+/// The connections that have piled up while a node started need no quota for their handshakes, for so long as their
+/// first reads may take. The node has no other clients to protect yet, and the quota would keep them waiting for seconds.
+#[derive(Clone, Copy)]
+pub struct HeadStart(Option<quorate_protocol::Instant>);
+
+impl HeadStart {
+    /// For a connection that may have waited since it was `queued`, at a node that has been `serving` since then.
+    pub fn new(queued: quorate_protocol::Instant, serving: quorate_protocol::Instant) -> HeadStart {
+        HeadStart((serving.since(queued) >= UNNOTICED).then(|| serving + WRITE_LIFE))
+    }
+
+    /// The class that admits a round of a connection whose own is `class`.
+    fn promote(self, class: Class) -> Class {
+        let applies = class == Class::NewConnection && self.0.is_some_and(|end| uptime() < end);
+        if applies { Class::HeavyConnection } else { class }
+    }
+}
+
 /// Each time that `conversation` has something to do, this waits until admission control gives the connection's
 /// class some of the worker's time, and then charges the time that was taken. `first_round` is dropped when
 /// the first round begins.
-pub async fn run(dispatcher: &Dispatcher, first_round: impl Sized, conversation: impl Future<Output = ()>) {
+pub async fn run(
+    dispatcher: &Dispatcher,
+    head_start: HeadStart,
+    first_round: impl Sized,
+    conversation: impl Future<Output = ()>,
+) {
     let (admission, credit): (&Admission, _) = (dispatcher.admission(), &dispatcher.credit);
     // The calls of a connection would otherwise share one of Tokio's budgets, and be polled in vain once it is spent.
     let (mut conversation, mut first_round) = (pin!(unconstrained(conversation)), Some(first_round));
@@ -37,7 +61,8 @@ pub async fn run(dispatcher: &Dispatcher, first_round: impl Sized, conversation:
                 slow
             }
         };
-        let permit = admission.admit(Request::new(class, Tenant::default())).await;
+        let admitted_as = head_start.promote(class);
+        let permit = admission.admit(Request::new(admitted_as, Tenant::default())).await;
         first_round.take();
         // What was sent while the machine was suspended arrives only afterwards, and would look new.
         if awake.was_interrupted() {
@@ -46,11 +71,11 @@ pub async fn run(dispatcher: &Dispatcher, first_round: impl Sized, conversation:
         let began = Instant::now();
         let (round, took) = poll_fn(|cx| Poll::Ready(timed(class, || conversation.as_mut().poll(cx)))).await;
         if round.is_ready() {
-            admission.charge(class, Tenant::default(), took);
+            admission.charge(admitted_as, Tenant::default(), took);
             return metrics::flush();
         }
         credit.end_round(began - std::mem::replace(&mut last_began, began), took);
-        admission.charge(class, Tenant::default(), took);
+        admission.charge(admitted_as, Tenant::default(), took);
         drop(permit);
         metrics::flush();
         woken().await;
@@ -84,6 +109,17 @@ mod tests {
         let credit = Credit::default();
         credit.end_round(Duration::ZERO, timed(credit.class(), first_round).1);
         credit.class()
+    }
+
+    /// Bug 660.
+    #[test]
+    fn only_newcomers_that_waited_for_the_start_are_spared_the_quota_and_not_for_long() {
+        let ago = |seconds: u64| quorate_protocol::Instant(uptime().0 - seconds * 1_000_000);
+        let promote = |queued, serving, class| HeadStart::new(ago(queued), ago(serving)).promote(class);
+        assert_eq!(promote(2, 0, Class::NewConnection), Class::HeavyConnection);
+        assert_eq!(promote(2, 0, Class::Stranger), Class::Stranger);
+        assert_eq!(promote(0, 1, Class::NewConnection), Class::NewConnection);
+        assert_eq!(promote(7, 5, Class::NewConnection), Class::NewConnection);
     }
 
     #[test]
