@@ -316,6 +316,11 @@ impl Datastore {
     }
 }
 
+/// The project that an encoded request names, unless it is malformed.
+pub fn project_of(method: Method, request: &Bytes) -> Option<&str> {
+    Envelope::of(method, request).ok().map(|envelope| envelope.project)
+}
+
 /// The error of a call that this node has refused before it did anything.
 fn refusal(router: &Router, rejected: Rejected) -> Status {
     failed_harmlessly(router.refusal(rejected))

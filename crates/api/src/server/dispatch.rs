@@ -30,7 +30,7 @@ use super::time_limit::{Greeting, TimeLimit};
 use super::{body, grpc, health, rest};
 use crate::admin::{REVOKE, VOUCH};
 use crate::auth::{Access, Grant, Guard, Pass};
-use crate::datastore::{Caller, Datastore, Library, Method, PROJECT_FIELD, failed_harmlessly};
+use crate::datastore::{Caller, Datastore, Library, Method, PROJECT_FIELD, failed_harmlessly, project_of};
 use crate::message::Message;
 
 const GRPC_SERVICE: &str = "/google.datastore.v1.Datastore/";
@@ -146,6 +146,10 @@ impl Dispatcher {
         let request = grpc::unframe(
             body::collect(incoming, body::MAX_BYTES, tenant, &mut charge, &mut limit, self.router()).await?,
         )?;
+        if project.is_none() {
+            // Otherwise the replies of all projects whose clients send no such header would have one share.
+            charge.bill(uploader(project_of(method, &request), pass.as_ref().map(|pass| &*pass.grant)));
+        }
         let call = self.call(method, self.caller(method, library, limit), request, pass, deadline, waited);
         deliver(method, limit.bound(self.router(), call).await?, charge)
     }

@@ -246,3 +246,25 @@ async fn admitted_calls_take_no_more_memory_than_they_are_charged() {
     println!("the calls take {grown} MiB of {charged}");
     assert!(grown <= charged, "the calls take {grown} MiB, and are charged {charged}");
 }
+
+/// Bug 730. No call here names its project in a header, and the raw connections leave no room for their replies.
+#[tokio::test(flavor = "multi_thread")]
+async fn unread_replies_count_against_the_project_that_their_requests_name() {
+    let running = Running::start(|_| {}).await;
+    let node = &running.nodes[0];
+    let client = Client::plain(node);
+    patiently(async || client.commit(None, &[put("a", blob(1_000_000))]).await).await.unwrap();
+    let mut hoarders = [Raw::open(node).await, Raw::open(node).await];
+    for _ in 0..104 {
+        for raw in &mut hoarders {
+            let call = raw.call(Some(&lookup(&["a"], None)));
+            raw.send(&call).await;
+            while raw.frames.recv().await.expect("the node has hung up") != HEADERS {}
+        }
+    }
+    let other = Client::to(&format!("http://{}", node.endpoint).parse().unwrap(), "other", None);
+    patiently(async || other.get(None, "a").await).await.unwrap();
+    if let Err(refusal) = other.commit(None, &["b/1", "b/2"].map(|path| put(path, blob(1_000_000)))).await {
+        assert!(!refusal.message().contains("connection/bytes"), "{refusal}");
+    }
+}
