@@ -88,6 +88,8 @@ struct Pace {
     lags_since: Option<Instant>,
     /// How many sources have been left. Each is given twice as long as the last, so that some transfer ends.
     left: u32,
+    /// The source that was left last, and for how many more fetches it is passed over.
+    passed_over: Option<(NodeId, u32)>,
 }
 
 /// A state of several pages that is on its way.
@@ -262,6 +264,7 @@ impl Group {
             if is_needed { LEAVE_IF_NEEDED_AFTER } else { LEAVE_AFTER } * (1 << catch_up.pace.left.min(10));
         if now.since(*catch_up.pace.lags_since.get_or_insert(now)) > patience {
             catch_up.pace.left += 1;
+            catch_up.pace.passed_over = Some((source, PEERS));
             catch_up.mute = catch_up.mute.with(source.region).without(other.region);
             (catch_up.transfer, catch_up.page, catch_up.asked, catch_up.hint) =
                 (None, None, None, Some(other));
@@ -343,6 +346,12 @@ impl Group {
         catch_up.transfer.as_ref().map(|transfer| transfer.peer).or(hint).or_else(|| {
             let mut sources = cx.replica.sources(cx.env);
             sources.retain(|&peer| catch_up.may_ask(peer));
+            // The others all get their turn before a source that has been left, although it may be the only one with a state.
+            // Script: catch_up/a_slow_source_is_asked_again_only_after_the_others
+            if let Some((slow, fetches)) = catch_up.pace.passed_over.take().filter(|_| sources.len() > 1) {
+                sources.retain(|&peer| peer != slow);
+                catch_up.pace.passed_over = (fetches > 1).then_some((slow, fetches - 1));
+            }
             // A recovery may wait until the group is stranded, and each fetch from a mute peer would delay that by seconds.
             // Script: damage/a_mute_peer_does_not_keep_a_recovery_waiting_for_a_lost_group
             let answers = |peer: &NodeId| !catch_up.mute.contains(peer.region);
