@@ -16,4 +16,5 @@ A checksum over the request would not have covered a slot that was already wrong
 The script `basics/a_request_out_of_reach_gets_no_vote` needs the acceptor's.
 
 **What the fix cost.** Every vote carries one more slot number, so the protocol between nodes has changed. A leader that restarts while it is over 8,192 slots behind its own proposals gets no votes for them until it has caught up or been replaced.
-A flipped bit that moves a request to another slot within reach is not noticed by these checks.
+A flipped bit that moves a request to another slot within reach is not noticed by these checks. Nor do they remove a vote whose slot changes at one acceptor after its check. If no campaign follows
+before the log reaches that slot, the acceptor has another entry there than its leader, at the same ballot. That was so before this fix too.

@@ -10,7 +10,7 @@ nothing, so it had no replica that would answer their claims. The fix of [bug 32
 That replica sees that it is superseded, and says that it has no votes. The rules of recovery have not changed: they count such a region as a lost disk, and refuse to go on with three of those.
 
 **The tests.** The script `recovery/an_emptied_predecessor_counts_as_a_lost_disk`, and the seed, in `crates/sim/tests/seeds.rs`.
-The script `a_late_target_waits_for_no_deleted_copy` now passes even without `NameAnUnseenPredecessor`, because the deleted copy answers. So `teeth.rs` shows the need for that rule with
-`a_late_target_names_the_holder_that_it_never_saw`, whose recovery waits without it in the same way.
+In the script `a_late_target_waits_for_no_deleted_copy` the old node is now silent, since its answer would let the recovery end even without `NameAnUnseenPredecessor`.
+An independent review also ran the case twice with real processes. In the run that it timed, the shard waited until the emptied node was started, and all nodes were ready 2.5 s later.
 
 **The cost.** Claims have a new field, so the protocol between nodes has changed.

@@ -78,3 +78,14 @@ It now goes on after exactly that answer, and only if every node that the answer
 
 With the fix of [bug 517](bug-517-a-node-whose-founders-name-a-fork-joins-it.md), the check came to empty the folder of such a node, and to pass with a notice. An independent review found that this could excuse other false refusals too.
 It has been removed, because a node that stays out breaks a promise even if the bug is known.
+
+## Three tests that the fixes of bugs 507, 650 and 690 changed
+
+An independent review found that each had become weaker, and tightened it.
+
+- **The fault `misvote`** bypassed the acceptor's new check only at the moment of the fault. If the group had to be loaded first, the request was checked afterwards, and the fault did nothing. Half of the random runs cache one group or none.
+  The bypass now covers the requests that have waited for a load at that process, and leaves a rule that a test has switched off as it is. `a_vote_out_of_reach_is_forgotten_in_a_group_that_was_not_loaded` fails without that.
+- **`NameAnUnseenPredecessor`** had been given another witness in `teeth.rs`. That one does fail without the rule, but `a_late_target_waits_for_no_deleted_copy` no longer showed what its name says.
+  The old node is now silent in that script, which fails without the rule as it used to, and is the witness again.
+- **`a_wrong_copy_that_is_furthest_on_holds_up_no_recovery`** is right to lose the votes, since its old schedule now ends in a repair. But all four copies that it replaced had become empty, where they used to have rows.
+  It now begins with one more write, so two of them have rows, and two are empty.

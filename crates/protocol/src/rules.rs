@@ -148,6 +148,7 @@ rules! {
 #[cfg(feature = "sabotage")]
 thread_local! {
     static OFF: std::cell::Cell<Option<Rule>> = const { std::cell::Cell::new(None) };
+    static ALSO_OFF: std::cell::Cell<Option<Rule>> = const { std::cell::Cell::new(None) };
 }
 
 /// Breaks one rule on this thread, or none.
@@ -156,12 +157,12 @@ pub fn switch_off(rule: Option<Rule>) {
     OFF.set(rule);
 }
 
-/// Does something with just that rule broken.
+/// Does something with that rule broken, besides any that has been switched off.
 #[cfg(feature = "sabotage")]
 pub fn without(rule: Rule, act: impl FnOnce()) {
-    let before = OFF.replace(Some(rule));
+    let before = ALSO_OFF.replace(Some(rule));
     act();
-    OFF.set(before);
+    ALSO_OFF.set(before);
 }
 
 impl Rule {
@@ -169,7 +170,7 @@ impl Rule {
     #[inline]
     pub(crate) fn is_off(self) -> bool {
         #[cfg(feature = "sabotage")]
-        return OFF.get() == Some(self);
+        return OFF.get() == Some(self) || ALSO_OFF.get() == Some(self);
         #[cfg(not(feature = "sabotage"))]
         false
     }

@@ -54,7 +54,7 @@ fn witness(rule: Rule) -> (&'static str, Option<&'static str>) {
             ("recovery/a_disk_that_returns_with_a_later_incarnation_is_still_old", LOST)
         }
         PeersKnowWhoServes => ("recovery/a_holder_serves_only_once_three_peers_know_it", LOST),
-        NameAnUnseenPredecessor => ("recovery/a_late_target_names_the_holder_that_it_never_saw", None),
+        NameAnUnseenPredecessor => ("recovery/a_late_target_waits_for_no_deleted_copy", None),
         RebuildWritesNothingOff => ("recovery/a_rebuild_does_not_write_off_the_last_copy", LOST),
         SalvageCoversOneLoss => ("recovery/salvage_covers_only_the_loss_that_was_accepted", LOST),
         ObsoleteDiskStaysOut => ("recovery/a_lost_disk_does_not_bring_back_what_was_given_up", LOST),

@@ -282,6 +282,7 @@ impl World {
             }
             Fault::Misask(node, slot) => self.misask(node, Slot(slot)),
             Fault::Misvote(node, slot) => {
+                self.process(node).misvotes = true;
                 rules::without(Rule::RequestsWithinReach, || self.misask(node, Slot(slot)))
             }
             Fault::Move(shard, to) => self.reassign(Shard(shard), to, Mandate::Move),

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
+use quorate_protocol::rules::{self, Rule};
 use quorate_protocol::{GroupId, Host, IfAlone, Instant, Output, Report, Slot, Stamp, Stop, Ticket, Trail};
 
 use super::clients::Pending;
@@ -58,6 +59,8 @@ pub struct Process {
     pub stopped: BTreeSet<GroupId>,
     /// When it was last started or resumed.
     pub awake_since: Micros,
+    /// Whether it has been made to misvote. The request may still wait for its group to be loaded.
+    pub misvotes: bool,
     tick_at: Micros,
     idle_ticks: u32,
 }
@@ -156,6 +159,7 @@ impl World {
             to_confirm: Vec::new(),
             changed: BTreeMap::new(),
             awake_since: now,
+            misvotes: false,
             tick_at: Micros::MAX,
             idle_ticks: 0,
         });
@@ -268,6 +272,9 @@ impl World {
             Local::LinkDown(peer, session) => self.link_down(node, peer, session),
             Local::Writer(stage) => self.write(node, stage),
             Local::Run(job, asked) => self.run(node, *job, asked),
+            Local::Done(done) if process.misvotes => rules::without(Rule::RequestsWithinReach, || {
+                self.call(node, |host, now| host.done(now, *done))
+            }),
             Local::Done(done) => self.call(node, |host, now| host.done(now, *done)),
             Local::Request(request) => self.serve(request),
         }
