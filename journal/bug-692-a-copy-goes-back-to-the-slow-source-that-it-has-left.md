@@ -10,3 +10,6 @@ and asked a healthy peer that had nothing. It then began again at the slow sourc
 **The tests.** The script `catch_up/a_slow_source_is_asked_again_only_after_the_others` fails without the fix. `a_slow_source_is_asked_again_if_no_other_has_the_state` shows that a copy from the only source still ends.
 
 **The cost.** If the slow source is the only one with the state, up to four more fetches are made in vain each time that it is left.
+
+**The runs.** With the fix, 20,000 shaken scripts passed, and so did 129,998 of the 130,000 seeds from 74,200,000. The other two fail at `998dd5a` too, and both concern the confirmation of executions.
+In seed 74305872 a replica answers from its wrong copy once two others have installed that copy, although a fourth has testified to another digest. In seed 74297198 three healthy replicas agree on a state that only one has executed, and never confirm it.
