@@ -1,13 +1,23 @@
 # Bug 773: a refused start rewrites the store's files
 
-This bug is open. The runs that showed it lost no data.
+## How it showed
 
-**How it showed.** An independent check of promise O2 compared every file of a data folder before and after a start that was refused. With the wrong name, region, `regions` or cluster id, the files had changed.
-Their owner then started on them, and served every acknowledged write. With the wrong `shards` or `partitions`, no file changed.
+An independent check of promise O2 compared every file of a data folder before and after a start that was refused. With the wrong name, region, `regions` or cluster id, the files had changed.
+Their owner then started on them, and served every acknowledged write.
 
-**The cause.** The folder's owner is recorded inside the store, so `Node::start` opens the store before it checks that. Opening replays the vote log and takes a checkpoint, as the owner's next start would have.
-By reading, a damaged store is also set aside before anybody has asked whose it is.
+## The cause
 
-**The fix to try.** None has been tried. Keep the owner where `check_format` finds the number of shards, or in a file beside the store.
+The folder's owner was recorded only inside the store, so `Node::start` opened the store before it checked that. Opening replays the vote log and takes a checkpoint, and sets a damaged store aside.
 
-**The test.** `known_issue_773_a_start_with_another_nodes_folder_leaves_its_files_as_they_are` is expected to fail.
+## The fix
+
+The owner is also in the file `state/LABEL`, which a start reads before it opens the store. The file holds its text twice. If it is missing or damaged, as after `restore-store`, the record inside the store decides as before,
+and the owner's next start writes it again.
+
+## The test
+
+`a_start_with_another_nodes_folder_leaves_its_files_as_they_are`.
+
+## The cost
+
+The store has one more small file.

@@ -46,10 +46,11 @@ impl Node {
         let mut counter = lock_counter(&config, waiting).await?;
         let listener =
             listen(config.peer_listen).map_err(|error| format!("cannot listen for peers: {error}"))?;
+        check_owner(quorate_storage::read_label(&config.data).as_deref(), &config)?;
         let (store, mut saved) = disk::open(&config).await?;
         let (config, store) = (Arc::new(config), Arc::new(store));
         read_counter(&mut counter, &mut saved)?;
-        check_owner(&store, &config)?;
+        check_owner(store.local(OWNER)?.as_deref(), &config)?;
         membership::heed_departure(&store, &config, &mut saved)?;
         store.scrub_every(std::time::Duration::from_secs(config.scrub_every_s as u64));
 
@@ -63,6 +64,7 @@ impl Node {
                 map
             }
         };
+        quorate_storage::write_label(&config.data, owner(&config).as_bytes())?;
         let id = settle_identity(&store, &config, &map)?;
         membership::found_replicas(&store, &mut counter, &map, id, ticket, &mut saved)?;
         let provenance = Provenance::load(&store, &saved)?;
@@ -216,10 +218,11 @@ fn outwait<T>(take: impl Fn() -> io::Result<T>) -> io::Result<T> {
 }
 
 /// Voting with another node's disk would count that disk twice. A folder has no owner until its node
-/// has joined, so a name that the cluster refused can be corrected.
-fn check_owner(store: &Store, config: &Config) -> Result<(), StartError> {
+/// has joined, so a name that the cluster refused can be corrected. Opening a store rewrites its files, so the owner is
+/// also on its label, which is read first.
+fn check_owner(recorded: Option<&[u8]>, config: &Config) -> Result<(), StartError> {
     let me = owner(config);
-    match store.local(OWNER)?.as_deref().map(String::from_utf8_lossy) {
+    match recorded.map(String::from_utf8_lossy) {
         Some(owner) if owner != me => Err(format!(
             "{} belongs to {owner}, and this is {me}. Correct the configuration, or give this node its own \
                  data folder",

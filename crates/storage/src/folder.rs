@@ -18,6 +18,8 @@ const KEPT: &str = "damaged";
 const SCRATCH: &str = "scratch";
 /// Damage that one read ran into may go unseen by the next start, so it is written down.
 pub(crate) const VERDICT: &str = "DAMAGED";
+/// Says whose the store is, to somebody who must not open it.
+const LABEL: &str = "LABEL";
 /// Marks a kept store that only an operator may delete.
 const PRESERVED: &str = "PRESERVED";
 /// How long a disk is given to get over a failed read, before the read is tried again.
@@ -243,6 +245,22 @@ pub fn set_aside(dir: &Path) -> Result<PathBuf> {
     let folder = Folder(dir.to_owned());
     let _lock = folder.lock()?;
     folder.set_aside()
+}
+
+/// What [`write_label`] has put on the folder's store, unless that is missing or damaged. It changes no file.
+pub fn read_label(dir: &Path) -> Option<Vec<u8>> {
+    let both = fs::read(dir.join(STATE).join(LABEL)).ok()?;
+    let (label, copy) = both.split_at(both.len() / 2);
+    (label == copy && label.ends_with(b"\n")).then(|| label[..label.len() - 1].to_vec())
+}
+
+/// Labels the folder's store, which the caller must have open. The text is written twice, so that damage shows. It is
+/// not synced, so it must only repeat what the store itself holds.
+pub fn write_label(dir: &Path, label: &[u8]) -> Result<()> {
+    if read_label(dir).as_deref() != Some(label) {
+        fs::write(dir.join(STATE).join(LABEL), [label, b"\n"].concat().repeat(2))?;
+    }
+    Ok(())
 }
 
 /// A store that was set aside, and has not been deleted yet.

@@ -36,7 +36,9 @@ pub use engine::Sizes;
 pub use engine::reader::Reach;
 pub use engine::tuning::Options;
 pub use error::{Error, Result};
-pub use folder::{KeptStore, delete_kept_stores, kept_stores, preserve_kept_stores, set_aside};
+pub use folder::{
+    KeptStore, delete_kept_stores, kept_stores, preserve_kept_stores, read_label, set_aside, write_label,
+};
 pub use group::view::{Checksum, View};
 pub use restore::{IDENTITY, RESTORED, Restored, restore};
 pub use store::Store;

@@ -44,9 +44,9 @@ async fn a_start_with_another_folder_or_shape_is_refused_and_changes_nothing() {
     assert_eq!(nodes[0].count(1).await, 1);
 }
 
+/// Bug 773.
 #[tokio::test]
-#[should_panic(expected = "known issue 773:")]
-async fn known_issue_773_a_start_with_another_nodes_folder_leaves_its_files_as_they_are() {
+async fn a_start_with_another_nodes_folder_leaves_its_files_as_they_are() {
     let mut nodes = cluster().await;
     nodes[0].kill().await;
     let (mut second, state) = (newcomer("us-east-2", &nodes), nodes[0].data().join("state"));
@@ -61,7 +61,7 @@ async fn known_issue_773_a_start_with_another_nodes_folder_leaves_its_files_as_t
     nodes[0].start();
     assert_eq!(nodes[0].count(1).await, 1);
     drop((nodes, second));
-    assert_eq!(before, after, "known issue 773: the refused start has changed the store's files");
+    assert_eq!(before, after, "the refused start has changed the store's files");
 }
 
 /// Bug 770. In `docs/operations.md`, `data` is a link to the disk, so the two settings name one folder in two ways.
