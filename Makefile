@@ -27,7 +27,7 @@ lint: build
 
 test-rust: build
 	cargo test --release --locked --workspace --exclude quorate-sim
-	unshare --map-root-user --mount cargo test --release --locked --workspace --exclude quorate-sim --test cluster -- --ignored a_disk_fills counter_dir_is_full
+	unshare --map-root-user --mount cargo test --release --locked --workspace --exclude quorate-sim --test cluster -- --ignored a_disk_fills counter_dir_is_full a_second_mount
 
 test-floods: build ## every request that once exhausted a node, all at once; takes minutes
 	cargo test --release --locked --workspace --exclude quorate-sim --test cluster -- --ignored --nocapture all_floods_at_once

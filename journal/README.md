@@ -390,3 +390,4 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [711](bug-711-a-retired-holder-keeps-a-revocation-provisional.md) | A retired holder keeps a revocation provisional |
 | [730](bug-730-projects-without-a-header-have-one-share.md) | Projects whose clients send no routing header have one share of the memory for replies |
 | [692](bug-692-a-copy-goes-back-to-the-slow-source-that-it-has-left.md) | A copy goes back to the slow source that it has left |
+| [776](bug-776-a-counter-hides-behind-a-second-mount.md) | A freshness counter hides behind a second mount |

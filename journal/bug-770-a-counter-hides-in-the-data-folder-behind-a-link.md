@@ -13,7 +13,7 @@ The mistake was easy to make. [operations.md](../docs/operations.md#deploying) m
 
 ## The fix
 
-They are now also compared after following links and `..`, as far as the paths exist. A second mount of the same folder is still not noticed. Nor is another folder of a disk that is restored as a whole.
+They are now also compared after following links and `..`, as far as the paths exist. [Bug 776](bug-776-a-counter-hides-behind-a-second-mount.md) added second mounts. Another folder of a disk that is restored as a whole is not noticed.
 
 ## The test
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
 use std::time::Duration;
 
@@ -208,8 +209,7 @@ impl Config {
         for path in [&mut config.data, &mut config.counter_dir].into_iter().chain(optional).chain(tls) {
             *path = base.join(&*path);
         }
-        let is_inside_data =
-            |dir: &Path| dir.starts_with(&config.data) || resolved(dir).starts_with(resolved(&config.data));
+        let is_inside_data = |dir: &Path| is_inside(dir, &config.data);
         if is_inside_data(&config.counter_dir) {
             return Err(
                 "`counter_dir` is inside `data`, so an old copy of the data folder would pass for the \
@@ -381,6 +381,14 @@ impl ClusterConfig {
             _ => Ok(()),
         }
     }
+}
+
+/// Whether `dir` is in `folder` under any name, such as that of a second mount.
+fn is_inside(dir: &Path, folder: &Path) -> bool {
+    let identity = |path: &Path| path.metadata().ok().map(|about| (about.dev(), about.ino()));
+    let is_same = |above: &Path| identity(above).is_some_and(|it| Some(it) == identity(folder));
+    let reached = resolved(dir);
+    dir.starts_with(folder) || reached.starts_with(resolved(folder)) || reached.ancestors().any(is_same)
 }
 
 /// Where `path` leads, through links and `..`, also if its last folders have yet to be made.

@@ -82,6 +82,18 @@ async fn a_counter_inside_the_data_folder_is_refused_under_any_name() {
     assert!(files_in(disk.path()).is_empty());
 }
 
+/// Bug 776.
+#[tokio::test]
+#[ignore = "mounts a file system: run it under `unshare --map-root-user --mount`"]
+async fn a_counter_is_refused_inside_a_second_mount_of_the_data_folder() {
+    let (mut node, second) = (founders().remove(0), TempDir::new().unwrap());
+    fs::create_dir(node.data()).unwrap();
+    run("mount", "--bind", &[&node.data(), second.path()]);
+    node.settings = format!("durable_counter_dir = {:?}", second.path().join("counter"));
+    is_refused(&mut node, "`durable_counter_dir` is inside `data`").await;
+    run("umount", "--lazy", &[second.path()]);
+}
+
 /// Bug 771. No supervisor starts the process again here.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_node_outwaits_a_disk_whose_syncs_fail() {
