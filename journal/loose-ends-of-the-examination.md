@@ -26,7 +26,7 @@ Each item was held against `ea5301d`, and they are ordered by the worst harm tha
 | Wrong answer | A missing entity's version conflicts after another entity is deleted | Run, and real. Nothing wrong is written. Open: [567](bug-567-a-missing-entity-has-a-false-conflict.md) |
 | Wrong answer | ndb runs a transaction again although `Rollback` has failed | Fixed earlier: [304](bug-304-ndb-applies-a-transaction-twice.md) |
 | Wrong answer | ndb splits an `IN` into queries that see different states | No bug of the store, which gets unrelated queries. [compatibility.md](../docs/compatibility.md#reads-of-several-replies) says so |
-| Wrong answer | A write that applies late leaves ndb's shared cache stale | Run with ndb, and real. A failed write is ordered before later writes ([121](bug-121-a-failed-write-undoes-a-later-one.md)), but not before later reads. Open: [774](bug-774-a-late-write-leaves-a-cache-stale.md) |
+| Wrong answer | A write that applies late leaves ndb's shared cache stale | Run with ndb, and real. A failed write is ordered before later writes ([121](bug-121-a-failed-write-undoes-a-later-one.md)), but not before later reads. Partly fixed: [774](bug-774-a-late-write-leaves-a-cache-stale.md) |
 | Wrong answer | `verify` reads past the cache of records, and would pass a wrong one there | Read. It still does, but a cached record has a checksum that every use checks: [128](bug-128-a-flipped-bit-in-a-row-spreads-to-all-replicas.md) |
 | Wrong answer | RocksDB's cache hides a bad block from `verify` | See [the suspicions about the store](suspicions-about-the-store.md) |
 | Crash | Rows that contradict each other stop the node that reads them | Real. Fixed: [535](bug-535-rows-that-make-no-sense-stop-the-node.md) |

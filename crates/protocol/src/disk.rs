@@ -33,6 +33,9 @@ pub struct AcceptorState {
     /// How far other replicas have confirmed this one's copy. It is saved lazily, and may speak of a copy that has
     /// been replaced since, so only [`Stored::confirmed`] says what it is worth.
     pub confirmed: Confirmed,
+    /// The regions whose ballots have been replaced since an entry of the leader's own was last applied. They may hold
+    /// votes that could still be executed.
+    pub former_leaders: RegionSet,
 }
 
 /// The last slot up to which answers may rest on a copy, and the copy's digest after it.

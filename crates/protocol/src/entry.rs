@@ -42,8 +42,8 @@ pub struct Entry {
     pub txns: Arc<[Txn]>,
     /// The group's lease regions from the next slot on, if they change.
     pub lease_regions: Option<RegionSet>,
-    /// Where the entry was first proposed. A leader gives one to every entry that has transactions, and a later
-    /// leader that proposes the entry again leaves it as it is.
+    /// Where the entry was first proposed. A leader gives one to every entry that has transactions, or that it
+    /// was asked to fill a slot with. A later leader that proposes the entry again leaves it as it is.
     pub origin: Option<Origin>,
 }
 

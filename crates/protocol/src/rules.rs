@@ -34,6 +34,8 @@ rules! {
     SlotBeforeDeadline,
     /// An entry is executed only after the very entries that its first leader had before it.
     SameLogBefore,
+    /// A current read has an entry chosen first if a leader that is away may hold a vote that could still be executed.
+    FenceAbsentLeaders,
     /// A summary reports applied slots too, since they stand in for votes that a disk has lost.
     SummaryCoversApplied,
     /// A pong or a grant counts only from a stream with no gap.

@@ -10,7 +10,19 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::disk::{Mistake, WRONG};
 use crate::names::{Node, group_number};
 use crate::rows::{Keys, Rows, Write, decided};
-use crate::world::Micros;
+use crate::world::{Micros, SECOND};
+
+/// A write never applies once a current read that began this long after its deadline has missed it.
+const READ_MARGIN: Micros = 3 * SECOND;
+
+/// A current read, which has missed every write that is not in the log yet.
+pub struct Missing {
+    pub node: Node,
+    pub keys: Keys,
+    pub began: Micros,
+    /// The highest ballot that its replica had promised. It cannot fence a leader that it has not heard of (known issue 774).
+    pub promise: Ballot,
+}
 
 /// A group's log, as the first replica to apply each slot had it.
 #[derive(Default)]
@@ -22,6 +34,8 @@ pub struct Log {
     pub head: Head,
     /// When the newest of the writes in `rows` was sent.
     newest_sent: Micros,
+    /// The current reads that have been answered.
+    reads: Vec<Missing>,
     /// The acknowledged writes that the last salvage could give up, each with the time of its acknowledgement.
     given_up: Vec<(Write, Micros)>,
     /// Whether a salvage was ever allowed to give up a part of this log.
@@ -119,6 +133,18 @@ impl Oracle {
                         log.newest_sent <= life.end,
                         "late write: {write} follows a write that was sent after its deadline, in {slot:?}"
                     );
+                    let ballot = entry.origin.map(|origin| origin.ballot).unwrap_or_default();
+                    let is_broken = |read: &&Missing| {
+                        read.began > life.end + READ_MARGIN
+                            && read.keys.overlaps(write.keys)
+                            && read.promise >= ballot
+                    };
+                    if let Some(read) = log.reads.iter().find(is_broken).filter(|_| !log.was_cut) {
+                        panic!(
+                            "missed write: {write} applies in {slot:?}, long after {} has missed it",
+                            read.node
+                        );
+                    }
                     log.newest_sent = log.newest_sent.max(life.start);
                 }
                 log.check_order(write, self.lives[&copy].start);
@@ -162,6 +188,11 @@ impl Oracle {
         if let Some((slot, write)) = missed.find(|(_, write)| write.keys.overlaps(keys)) {
             panic!("stale read: {node} missed {write}, in {slot:?} of group {}", group_number(group));
         }
+    }
+
+    /// A current read is answered.
+    pub fn read_current(&mut self, group: GroupId, read: Missing) {
+        self.logs.entry(group).or_default().reads.push(read);
     }
 
     /// A salvage may give up the slots after `kept`. Everything up to there must stay.

@@ -125,6 +125,8 @@ impl Group {
         if !Rule::CopyPromises.is_off() {
             self.hear_ballot(cx, theirs.acceptor.promise);
             self.promise(theirs.acceptor.promise);
+            let former = &mut self.state.acceptor.former_leaders;
+            *former = theirs.acceptor.former_leaders.iter().fold(*former, RegionSet::with);
         }
         for vote in theirs.votes.into_iter().filter(|_| !Rule::CopyVotes.is_off()) {
             if vote.slot > self.applied() && self.learner.own_ballot(vote.slot) < Some(vote.ballot) {

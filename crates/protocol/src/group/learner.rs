@@ -422,6 +422,7 @@ impl Group {
         // A damaged copy may be mended at any moment, and need not turn out to be the confirmed one.
         let confirmed = self.state.provenance.map_or(Slot(0), |_| self.confirmed());
         let advance = Advance { group: self.id, entries: offered.cloned().collect(), head, confirmed };
+        self.note_fences(&advance.entries);
         if is_long {
             cx.env.count(Event::LongApply);
             cx.env.start(Work::ApplyAtLength { advance, background: self.is_background(cx) });

@@ -3,6 +3,7 @@
 mod acceptor;
 mod catch_up;
 mod confirm;
+mod fence;
 mod give_way;
 mod learner;
 mod missing;
@@ -357,7 +358,7 @@ impl Group {
 
     fn hear_ballot(&mut self, cx: &mut Cx, ballot: Ballot) {
         if ballot > self.state.leader {
-            self.state.leader = ballot;
+            self.follow(ballot);
             self.progressed = cx.now();
             self.proposer.outbid(cx);
             self.return_forwards(cx);
@@ -403,7 +404,10 @@ impl Group {
         }
         self.fetch_if_behind(cx);
         self.review_stranding(cx);
-        if self.learner.heard <= self.learner.released.applied && self.queue.is_empty() {
+        if self.learner.heard <= self.learner.released.applied
+            && self.queue.is_empty()
+            && !self.reads.are_in_doubt()
+        {
             self.progressed = cx.now();
         }
     }

@@ -198,7 +198,7 @@ impl Group {
             region: cx.region(),
             incarnation: cx.replica.incarnation(cx.region()),
         };
-        self.state.leader = ballot;
+        self.follow(ballot);
         self.promise(ballot);
         self.save_acceptor_state(cx);
         self.progressed = cx.now();
@@ -353,7 +353,7 @@ impl Group {
             self.proposer.last_proposal = cx.now();
             cx.env.links.proposed += 1;
             let origin = follows
-                .filter(|_| !txns.is_empty())
+                .filter(|_| !txns.is_empty() || is_filling)
                 .map(|follows| Origin { ballot: self.state.leader, follows });
             self.put(cx, last.next(), Entry { txns: txns.into(), lease_regions, origin });
         }

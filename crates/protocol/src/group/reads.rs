@@ -5,15 +5,21 @@ use std::collections::VecDeque;
 
 use super::{Group, IdleGroup};
 use crate::context::Cx;
+use crate::replica::Presence;
 use crate::report::Event;
 use crate::rules::Rule;
-use crate::{Answer, Footprint, Freshness, Instant, LeasePolicy, NodeId, Slot, Ticket};
+use crate::{Answer, Ballot, Footprint, Freshness, Instant, LeasePolicy, NodeId, Slot, Ticket};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Reads {
     /// The reads that wait for a barrier, in order, each with the round of pings that it needs.
     at_barrier: VecDeque<(u64, Read)>,
     waiting: Vec<Waiting>,
+    /// The reads that could be answered, but for the votes that an absent leader may hold (`fence.rs`). Each has
+    /// the last slot that had been heard of when its doubt began.
+    in_doubt: Vec<Waiting>,
+    /// If the leader has replaced only itself lately, its first ballot. A fence counts even if it outlasts a campaign.
+    pub led_since: Option<Ballot>,
     /// Barriers from this round on also wait for this leader, which has been asked for a turn.
     turn: Option<(u64, NodeId)>,
 }
@@ -23,6 +29,8 @@ struct Read {
     ticket: Ticket,
     footprint: Footprint,
     expires: Instant,
+    /// The read is answered only while the group's leaders are at least this present.
+    needs: Presence,
 }
 
 #[derive(Clone, Debug)]
@@ -34,7 +42,17 @@ struct Waiting {
 
 impl Reads {
     pub fn is_empty(&self) -> bool {
-        self.at_barrier.is_empty() && self.waiting.is_empty()
+        self.at_barrier.is_empty() && self.waiting.is_empty() && self.in_doubt.is_empty()
+    }
+
+    pub fn are_in_doubt(&self) -> bool {
+        !self.in_doubt.is_empty()
+    }
+
+    /// The leader has had an entry chosen in that slot. If it still seems to be absent, a second one would prove no more.
+    pub fn note_fence(&mut self, slot: Slot) {
+        let earlier = self.in_doubt.iter_mut().filter(|waiting| waiting.slot < slot);
+        earlier.for_each(|waiting| waiting.read.needs = Presence::Absent);
     }
 
     /// Whether any read waits for a slot to be applied.
@@ -49,7 +67,8 @@ impl Reads {
 
     pub fn send_elsewhere(&mut self, cx: &mut Cx) {
         let at_barrier = self.at_barrier.drain(..).map(|(_, read)| read);
-        for read in at_barrier.chain(self.waiting.drain(..).map(|waiting| waiting.read)) {
+        let waiting = self.waiting.drain(..).chain(self.in_doubt.drain(..));
+        for read in at_barrier.chain(waiting.map(|waiting| waiting.read)) {
             cx.env.count(Event::Elsewhere);
             cx.env.answer(read.ticket, Answer::Elsewhere);
         }
@@ -67,6 +86,7 @@ impl IdleGroup {
             && cx.env.settings.lease_policy != LeasePolicy::None
             && cx.replica.is_leased(cx.env)
             && has_right_leader
+            && self.presence_of_leaders(cx) == Presence::Heard
             && self.usage.try_count_read(cx);
         if is_answered {
             cx.env.count(Event::LeaseRead);
@@ -89,7 +109,8 @@ impl Group {
             return cx.env.answer(ticket, Answer::Elsewhere);
         }
         self.note_read(cx, freshness);
-        let read = Read { ticket, footprint, expires: cx.now() + cx.env.settings.request_timeout };
+        let needs = if freshness == Freshness::Current { Presence::Heard } else { Presence::Absent };
+        let read = Read { ticket, footprint, expires: cx.now() + cx.env.settings.request_timeout, needs };
         if freshness != Freshness::Current {
             self.prepare_ahead(cx);
             if self.reads.turn.is_none()
@@ -135,10 +156,31 @@ impl Group {
             cx.env.count(Event::ReadSkipped);
         }
         if slot <= self.applied() {
-            cx.env.answer(read.ticket, Answer::Readable);
+            self.answer_read(cx, Waiting { read, slot, by_lease });
         } else {
             cx.env.count(Event::ReadWaited);
             self.reads.waiting.push(Waiting { read, slot, by_lease });
+        }
+    }
+
+    fn answer_read(&mut self, cx: &mut Cx, ready: Waiting) {
+        if self.state.presence_of_leaders(cx) >= ready.read.needs {
+            cx.env.answer(ready.read.ticket, Answer::Readable);
+        } else {
+            self.reads.in_doubt.push(Waiting { slot: self.learner.heard, ..ready });
+        }
+    }
+
+    /// Gives a new horizon to each read whose doubt has ended, since the votes in question may have turned up.
+    fn resolve_doubts(&mut self, cx: &Cx) {
+        if !self.reads.are_in_doubt() {
+            return;
+        }
+        let (presence, applied) = (self.state.presence_of_leaders(cx), self.applied());
+        let is_over = |it: &mut Waiting| presence >= it.read.needs && presence != Presence::Returning;
+        for waiting in self.reads.in_doubt.extract_if(.., is_over) {
+            let slot = self.learner.last_relevant(applied, cx.region(), &waiting.read.footprint);
+            self.reads.waiting.push(Waiting { slot, ..waiting });
         }
     }
 
@@ -161,18 +203,22 @@ impl Group {
         {
             self.take_horizon(cx, read, false);
         }
+        self.resolve_doubts(cx);
         let applied = self.applied();
         let ready: Vec<Waiting> =
             self.reads.waiting.extract_if(.., |waiting| waiting.slot <= applied).collect();
-        for Waiting { read, by_lease, .. } in ready {
+        for Waiting { read, slot, by_lease } in ready {
             // This region has been dropped from the lease regions meanwhile. Later slots were released
             // without regard to its lease, so the read needs a barrier.
             if by_lease && !self.is_lease_region(cx) && !Rule::StillLeaseRegion.is_off() {
                 cx.env.count(Event::ReadLostLease);
                 self.begin_barrier(cx, read);
             } else {
-                cx.env.answer(read.ticket, Answer::Readable);
+                self.answer_read(cx, Waiting { read, slot, by_lease });
             }
+        }
+        if self.reads.in_doubt.iter().any(|waiting| waiting.read.needs == Presence::Heard) {
+            self.ask_for_fence(cx);
         }
     }
 
@@ -187,5 +233,6 @@ impl Group {
         };
         self.reads.at_barrier.retain(|(_, read)| survives(read));
         self.reads.waiting.retain(|waiting| survives(&waiting.read));
+        self.reads.in_doubt.retain(|waiting| survives(&waiting.read));
     }
 }

@@ -433,6 +433,7 @@ impl Host {
             self.send_digests();
             self.resend_missed_digests();
             self.replicas.values_mut().for_each(|replica| replica.review_damage(&mut self.env));
+            self.replicas.values_mut().for_each(|replica| replica.review_presence(&self.env));
             self.age_cache();
             self.env.backlog.give_up_on_mute_peers(now);
             self.env.writer.flush(now);

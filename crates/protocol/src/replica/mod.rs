@@ -4,6 +4,7 @@ mod farewell;
 mod handover;
 mod mandate;
 mod marks;
+mod presence;
 mod pull;
 mod quorum;
 mod recovery;
@@ -14,6 +15,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 pub use mandate::Mandate;
 use marks::Marks;
+pub(crate) use presence::Presence;
+use presence::Sightings;
 pub(crate) use pull::PageBudget;
 use recovery::Recovery;
 use stream::{Checkpoint, Stream};
@@ -69,6 +72,7 @@ pub(crate) struct Replica {
     /// The latest claim in each session that is up.
     claims: BTreeMap<NodeId, Claim>,
     streams: [Stream; REGIONS],
+    sightings: [Sightings; REGIONS],
     /// A number that rises whenever a peer comes or goes, and so may have missed what was sent.
     pub epoch: u64,
     /// Until when earlier holders of each replica may have a grant from this node.
@@ -120,6 +124,7 @@ impl Replica {
             hints: None,
             claims: BTreeMap::new(),
             streams: record.cursors.map(Stream::resuming),
+            sightings: Default::default(),
             epoch: 0,
             former_grants: Vec::new(),
             touched: env.writer.synced(),

@@ -80,11 +80,10 @@ async fn a_commit_that_waited_in_a_dark_link_does_not_undo_a_later_write() {
     }
 }
 
-/// A cache in front of the store, such as ndb's, keeps what a read finds once a commit has failed. Only the leader
+/// Bug 774. A cache in front of the store, such as ndb's, keeps what a read finds once a commit has failed. Only the leader
 /// has voted for these commits, and it is away during the first reads.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue 774:")]
-async fn known_issue_774_a_failed_commit_that_a_later_read_has_missed_never_applies() {
+async fn a_failed_commit_that_a_later_read_has_missed_never_applies() {
     const TALLIES: std::ops::Range<i64> = 2..18;
     let mut nodes = cluster().await;
     let (leader, others) = nodes.split_first_mut().unwrap();
@@ -118,7 +117,7 @@ async fn known_issue_774_a_failed_commit_that_a_later_read_has_missed_never_appl
         present.push(nodes[1].count(tally).await);
     }
     drop(nodes);
-    assert_eq!(cached, present, "known issue 774: failed commits applied after reads had missed them");
+    assert_eq!(cached, present, "failed commits applied after reads had missed them");
 }
 
 /// The client never tells the node that it has given up. One commit waits on a connection that the node has had for a

@@ -7,6 +7,7 @@ use quorate_protocol::{Answer, Freshness, GroupId, IfAlone, Slot, Ticket};
 use super::{Local, Micros, SECOND, World};
 use crate::disk::Mistake;
 use crate::names::{Node, group_number};
+use crate::oracle::Missing;
 use crate::rows::{Keys, Write};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -135,6 +136,11 @@ impl World {
             Ask::Glance(_) => IfAlone::Tell,
             Ask::Read(keys, freshness) if freshness != Freshness::Optimistic => {
                 self.oracle.read(node, group, keys, pending.floor, slot);
+                if freshness == Freshness::Current {
+                    let promise =
+                        self.disk(node).groups.get(&group).map(|it| it.acceptor.promise).unwrap_or_default();
+                    self.oracle.read_current(group, Missing { node, keys, began: pending.began, promise });
+                }
                 IfAlone::Wait
             }
             _ => IfAlone::Wait,
