@@ -46,7 +46,7 @@ impl Node {
         let mut counter = lock_counter(&config, waiting).await?;
         let listener =
             listen(config.peer_listen).map_err(|error| format!("cannot listen for peers: {error}"))?;
-        check_owner(quorate_storage::read_label(&config.data).as_deref(), &config)?;
+        check_label(&config)?;
         let (store, mut saved) = disk::open(&config).await?;
         let (config, store) = (Arc::new(config), Arc::new(store));
         read_counter(&mut counter, &mut saved)?;
@@ -215,6 +215,13 @@ fn outwait<T>(take: impl Fn() -> io::Result<T>) -> io::Result<T> {
             result => return result,
         }
     }
+}
+
+/// A folder that another process has locked is left to the store, which says so and changes nothing either.
+fn check_label(config: &Config) -> Result<(), StartError> {
+    let checked = check_owner(quorate_storage::read_label(&config.data).as_deref(), config);
+    let is_in_use = || std::fs::File::open(&config.data).is_ok_and(|folder| folder.try_lock().is_err());
+    if checked.is_err() && is_in_use() { Ok(()) } else { checked }
 }
 
 /// Voting with another node's disk would count that disk twice. A folder has no owner until its node
