@@ -83,7 +83,7 @@ async fn a_counter_inside_the_data_folder_is_refused_under_any_name() {
 }
 
 /// Bug 776.
-#[tokio::test]
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "mounts a file system: run it under `unshare --map-root-user --mount`"]
 async fn a_counter_is_refused_inside_a_second_mount_of_the_data_folder() {
     let (mut node, second) = (founders().remove(0), TempDir::new().unwrap());
