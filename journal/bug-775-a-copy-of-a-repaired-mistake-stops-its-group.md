@@ -1,18 +1,20 @@
 # Bug 775: a copy of a repaired mistake stops its group
 
-This bug is open. The run that showed it lost no write and gave no wrong answer.
-
 **How it showed.** In an independent check of `7fdce1d`, one node executed wrongly for a few seconds, beside full disks and hung connections. It was outvoted and repaired. All five replicas then stopped one group,
 and it stayed stopped for two minutes, long after the last fault. `quorate verify` showed four equal copies, and a different one in a region that had made no mistake. The stop ended only when a later round restored the stores of three nodes.
-Promise G17 says that a copy which a majority contradicts is replaced.
+Promise G17 says that a copy which a majority contradicts is replaced. The run lost no write and gave no wrong answer.
 
 **The cause.** The logs do not say which replicas had installed a state, so this is the schedule that gives the same stop in the simulator.
 A replica takes the wrong state. The one that made the mistake is then repaired, and its verdict goes with its old copy. The remaining wrong copy has no digests from before its install, so
 the copies are known to agree only at slot 0 (`History::fork`), as the nodes' logs also said. A witness must have executed everything since that slot. The repaired replica has not, and if one more has ever installed a state, only two are left.
 
-**The fix to try.** None has been tried. The four copies were confirmed, and the fifth was not. An `Account` could say how far its copy is confirmed, and a copy that is confirmed beyond a fork could outvote one that is not.
-That is sound only if no confirmation rests on one execution (bug 506).
+**The fix.** An `Account` now says how far its copy is confirmed. A majority of equal copies, one of which is confirmed beyond the fork, counts as a majority of witnesses does. That is sound because no confirmation rests on one
+execution any more ([bug 506](bug-506-the-only-execution-in-reach-is-wrong.md)). The rule does not apply if a copy that differs is confirmed beyond the fork too, which takes an operator's choice or the same mistake at two replicas.
 
-**What an operator can do.** `quorate diverged keep`, with one of the four regions, ends the stop.
+The same rule lets a replica whose own recheck went wrong serve again with three regions. It used to need all five.
 
-**The test.** `known_issue_775_four_equal_copies_serve_beside_a_copy_of_a_mistake_that_has_been_repaired` is expected to fail.
+**The tests** are `four_equal_copies_serve_beside_a_copy_of_a_mistake_that_has_been_repaired`, `a_wrong_recheck_stops_only_its_own_replica` and the script `divergence/a_confirmed_majority_outvotes_a_copy_of_a_mistake`.
+The check with real nodes that first showed the bug has not been repeated.
+
+**The cost.** The messages with histories have one more field, in version 9 of the protocol, and reading a history also reads the group's acceptor state. That is saved up to a second late, so the right copies may stop for a round or two.
+If two replicas make the very same mistake and a third copies it, they now outvote the other two, where the group used to stop. Their state had been served in either case.

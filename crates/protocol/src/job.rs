@@ -11,9 +11,9 @@ use crate::divergence::Purpose;
 use crate::listing::{drop_known, list};
 use crate::rules::Rule;
 use crate::{
-    Advance, Advanced, Digest, Disk, Effort, Entry, FetchItem, Fetched, GroupId, Head, History, Instant,
-    Items, Landmark, ListGroups, LogDigest, Need, NodeId, Page, Provenance, Recheck, RegionSet, Shard,
-    ShardMessage, Slot, SlotDigest, Stored, Tenant, Testimony, TxnId,
+    Advance, Advanced, Confirmed, Digest, Disk, Effort, Entry, FetchItem, Fetched, GroupId, Head, History,
+    Instant, Items, Landmark, ListGroups, LogDigest, Need, NodeId, Page, Provenance, Recheck, RegionSet,
+    Shard, ShardMessage, Slot, SlotDigest, Stored, Tenant, Testimony, TxnId,
 };
 
 /// A reply to a fetch, or a page of a list of groups, ends with the item that takes it past this many bytes.
@@ -116,6 +116,7 @@ pub(crate) enum Finished {
         group: GroupId,
         purpose: Purpose,
         history: History,
+        confirmed: Confirmed,
     },
     Examined(GroupId, Slot, Option<Provenance>),
     Rechecked(GroupId, Option<Recheck>),
@@ -404,7 +405,11 @@ impl Job {
             }
             Work::Compare(digests) => Finished::Compared(compare(disk, digests)?),
             Work::ReadHistory { group, purpose } => {
-                Finished::HistoryRead { group, purpose, history: disk.history(group)? }
+                let history = disk.history(group)?;
+                let is_damaged = history.digests.is_empty();
+                let confirmed =
+                    if is_damaged { Confirmed::default() } else { disk.load(group)?.acceptor.confirmed };
+                Finished::HistoryRead { group, purpose, history, confirmed }
             }
             Work::Recheck(group) => Finished::Rechecked(group, disk.recheck(group)?),
             Work::Examine(group) => {

@@ -220,15 +220,15 @@ fn five_copies_of_one_wrong_execution_are_not_served() {
 fn a_wrong_recheck_stops_only_its_own_replica() {
     let played = play(
         "cluster readers=none; write a x=1; run 1500; crash de; damage bc 0; misapply b; write a x=2; run 20000; read c x; \
-         count group_stopped",
+         read b x; count group_stopped",
     );
+    assert!(played.contains("b reads x=2"), "the confirmed copy is still stopped\n{played}");
     assert!(played.contains("c reads x=2") && played.contains("group_stopped: 1"), "{played}");
 }
 
-/// Replica `e` takes a wrong state and is cut off. The replica that made the mistake is repaired, and so is a damaged one.
+/// Bug 775. Replica `e` takes a wrong state and is cut off. The replica that made the mistake is repaired, and so is a damaged one.
 #[test]
-#[should_panic(expected = "known issue 775:")]
-fn known_issue_775_four_equal_copies_serve_beside_a_copy_of_a_mistake_that_has_been_repaired() {
+fn four_equal_copies_serve_beside_a_copy_of_a_mistake_that_has_been_repaired() {
     let played = play(
         "cluster readers=none large_entry=0; write a x=1; run 1500; isolate e; time_out; misapply a; send a x=2; run 68; \
          cut a bcd; trim a 0; join a e; run 2000; isolate e; join a bcd; time_out; run 8000; damage c 0; run 5000; \
@@ -236,5 +236,6 @@ fn known_issue_775_four_equal_copies_serve_beside_a_copy_of_a_mistake_that_has_b
     );
     let before = "a: right at slot 2, has kept a wrong copy aside\nb: right at slot 2\nc: right at slot 2\nd: right at slot 2\n";
     assert!(played.contains(before) && played.contains("e: wrong at slot 2"), "{played}");
-    assert!(played.contains("b reads x=2"), "known issue 775: the group is stopped\n{played}");
+    assert!(played.contains("b reads x=2"), "the group is stopped\n{played}");
+    assert!(played.contains("e: right at slot 2, has kept a wrong copy aside\n"), "{played}");
 }

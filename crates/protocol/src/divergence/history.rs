@@ -5,6 +5,9 @@
 //! executions count. The slots in question are those between the last at which two replicas are known
 //! to agree and the first at which they are known to differ. A replica is a witness if it executed
 //! all of those itself. With full histories that is a single slot.
+//!
+//! Installs take the witnesses away. So a majority of equal copies also counts if one of them has been confirmed beyond
+//! the fork, since that took two independent executions (`group/confirm.rs`).
 
 use serde::{Deserialize, Serialize};
 
@@ -64,6 +67,8 @@ pub struct Account {
     pub history: History,
     /// Why the replica does not serve the group, or `None` if it does.
     pub stop: Option<Stop>,
+    /// The copy that the history describes is confirmed up to this slot.
+    pub confirmed: Slot,
 }
 
 impl Account {
@@ -117,9 +122,25 @@ impl Accounts {
         all.filter(|(_, account)| !matches!(account.stop, Some(Stop::Overruled(..))))
     }
 
+    /// Whether `side` is proved right up to the end of the fork.
+    pub fn confirm(&self, side: &History, fork: Fork) -> bool {
+        self.have_witnessed(side, fork) || self.hold_confirmed(side, fork.differed)
+    }
+
+    /// Whether a majority has what `side` has after that slot, and that has been confirmed. If a copy that differs has been
+    /// confirmed too, an operator has chosen one of them, or two replicas have made the same mistake.
+    /// Script: divergence/a_confirmed_majority_outvotes_a_copy_of_a_mistake
+    fn hold_confirmed(&self, side: &History, slot: Slot) -> bool {
+        let standing = || self.all().map(|(_, it)| it).filter(|it| !it.stop.is_some_and(Stop::is_condemned));
+        let equal = || standing().filter(|it| it.history.agrees_from(side, slot));
+        let is_rival =
+            |it: &Account| side.fork(&it.history).is_some_and(|fork| fork.differed <= it.confirmed);
+        equal().count() >= MAJORITY && equal().any(|it| it.confirmed >= slot) && !standing().any(is_rival)
+    }
+
     /// Whether a majority of replicas executed the slots of the fork themselves, and got what `side` has.
     /// Script: divergence/copies_do_not_outvote_the_truth
-    pub fn confirm(&self, side: &History, fork: Fork) -> bool {
+    fn have_witnessed(&self, side: &History, fork: Fork) -> bool {
         let is_witness = |history: &History| {
             (history.installed <= fork.agreed || Rule::OnlyExecutionsCount.is_off())
                 && history
@@ -132,7 +153,7 @@ impl Accounts {
     /// The slot from which a copy is proved wrong, by witnesses or by being a copy of one that is.
     pub fn refute(&self, copy: &History) -> Option<Slot> {
         self.outvote(copy).or_else(|| {
-            self.all().find_map(|(_, Account { history, stop })| {
+            self.all().find_map(|(_, Account { history, stop, .. })| {
                 let wrong_from = match *stop {
                     Some(Stop::Outvoted(slot, digest)) if copy.after(slot) == Some(digest) => {
                         return Some(slot);
@@ -160,7 +181,7 @@ impl Accounts {
     /// The earliest fork between `own` and a copy that is not known to be wrong.
     pub fn open_fork(&self, own: &History) -> Option<Fork> {
         let forks = self.all().filter_map(|(_, account)| Some((own.fork(&account.history)?, account)));
-        let open = forks.filter(|(_, Account { history, stop })| {
+        let open = forks.filter(|(_, Account { history, stop, .. })| {
             !stop.is_some_and(Stop::is_condemned) && self.refute(history).is_none()
         });
         open.map(|(fork, _)| fork).min_by_key(|fork| fork.differed)
@@ -168,7 +189,7 @@ impl Accounts {
 
     /// Whether every replica has answered, and has been in the very state that `own` is in.
     pub fn are_unanimous(&self, own: &History) -> bool {
-        let agrees = |Account { history, stop }: &Account| {
+        let agrees = |Account { history, stop, .. }: &Account| {
             !stop.is_some_and(Stop::is_condemned) && own.agrees_from(history, own.applied)
         };
         self.all().filter(|(_, account)| agrees(account)).count() == REGIONS

@@ -7,8 +7,8 @@
 //! A replica that is told a digest other than its own opens a dispute, and asks all peers for their
 //! [`History`], in rounds. It rules on its own copy only:
 //!
-//! - If a majority of independent executions disagrees with it, it stops serving the group, keeps its
-//!   copy aside, and installs a peer's state (`group/catch_up.rs`). Its votes and promises stay.
+//! - If a majority of independent executions, or of confirmed copies, disagrees with it, it stops serving the group,
+//!   keeps its copy aside, and installs a peer's state (`group/catch_up.rs`). Its votes and promises stay.
 //! - If it differs from a copy that is not proved wrong, it stops serving, and replaces nothing.
 //! - It serves again once it has the majority's copy, the majority has confirmed its own, or all agree.
 //!
@@ -33,8 +33,8 @@ use crate::job::Work;
 use crate::replica::Replica;
 use crate::report::Event;
 use crate::{
-    Digest, GroupId, Instant, Lane, MAJORITY, Message, NodeId, Notice, REGIONS, Record, RegionId, RegionSet,
-    Seq, Slot,
+    Confirmed, Digest, GroupId, Instant, Lane, MAJORITY, Message, NodeId, Notice, REGIONS, Record, RegionId,
+    RegionSet, Seq, Slot,
 };
 
 /// After this long a replica rules on the answers that it has, and begins a new round unless more are on their way.
@@ -336,11 +336,21 @@ impl Env {
         replica.peers().filter(|peer| accounts.0[peer.region.index()].is_none()).any(is_coming)
     }
 
-    pub fn on_history_read(&mut self, replica: &Replica, group: GroupId, purpose: Purpose, history: History) {
+    pub fn on_history_read(
+        &mut self,
+        replica: &Replica,
+        group: GroupId,
+        purpose: Purpose,
+        history: History,
+        confirmed: Confirmed,
+    ) {
         // Damage does not hide a verdict, which may be all that is left to speak against a copy of this one.
         // Script: divergence/a_verdict_outlasts_damage_to_the_outvoted_copy
         let verdict = self.disputes.ruling(group).filter(|stop| matches!(stop, Stop::Outvoted(..)));
-        let account = Account { history, stop: verdict.or(self.disputes.stop(group)) };
+        // What the disk has saved may be an earlier copy's.
+        let is_this_copy = history.after(confirmed.slot) == Some(confirmed.digest);
+        let confirmed = if is_this_copy { confirmed.slot } else { Slot(0) };
+        let account = Account { history, stop: verdict.or(self.disputes.stop(group)), confirmed };
         match purpose {
             Purpose::Ask { token } => {
                 for peer in replica.peers() {

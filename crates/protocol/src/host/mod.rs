@@ -344,9 +344,10 @@ impl Host {
             Finished::Written(written) | Finished::WrittenAtLength(written) => self.on_written(written),
             Finished::WrittenInBulk(all) => all.into_iter().for_each(|written| self.on_written(written)),
             Finished::Compared(different) => self.on_compared(different),
-            Finished::HistoryRead { group, purpose, history } => {
-                self.with_dispute(group, |env, replica| env.on_history_read(replica, group, purpose, history))
-            }
+            Finished::HistoryRead { group, purpose, history, confirmed } => self
+                .with_dispute(group, |env, replica| {
+                    env.on_history_read(replica, group, purpose, history, confirmed)
+                }),
             Finished::Examined(group, slot, provenance) => {
                 self.enter(group, Input::Examined(slot, provenance))
             }
