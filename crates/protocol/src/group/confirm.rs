@@ -181,7 +181,7 @@ impl Group {
             self.state.acceptor.confirmed = Confirmed::default();
         }
         let it = &mut self.confirmations;
-        (it.agreed, it.contradicted, it.ask_at, self.rechecking.has_agreed) = Default::default();
+        (it.agreed, it.contradicted, it.ask_at, self.state.is_rechecked) = Default::default();
         it.digests_before.clear();
         cx.env.disputes.forget_failed_recheck(self.id);
         self.drop_held(cx);
@@ -212,7 +212,7 @@ impl Group {
     fn testimony(&self) -> Option<Testimony> {
         let mut copy = self.state.provenance?;
         // The slots that the recheck has left out had been confirmed before.
-        if self.rechecking.has_agreed {
+        if self.state.is_rechecked {
             copy.installed = Slot(0);
         }
         Some(Testimony::new(self.applied(), copy, self.confirmed()))
@@ -237,10 +237,6 @@ impl Group {
         cx.tell(peer, self.id, own.map_or(GroupMessage::Abstain, GroupMessage::Testimony));
         if own.is_some() {
             self.recheck_if_useful(cx);
-        }
-        // The group would forget its recheck if it came to rest.
-        if self.rechecking.has_agreed {
-            self.confirmations.lingers_until = Some(cx.now() + PATIENCE);
         }
     }
 

@@ -27,7 +27,6 @@ use placement::Usage;
 use proposer::Proposer;
 use queue::{Queue, Requester};
 use reads::Reads;
-use recheck::Rechecking;
 use route::Route;
 use turns::Turns;
 
@@ -106,6 +105,9 @@ pub(crate) struct IdleGroup {
     acceptor: AcceptorState,
     head: Head,
     provenance: Option<Provenance>,
+    /// A recheck has agreed with this very copy. That outlasts the client for which it was made, since the next one might
+    /// give up as soon. It is not saved. Script: confirm/a_recheck_outlasts_its_client
+    is_rechecked: bool,
     /// The highest ballot that has been heard of. Its region is taken to lead.
     leader: Ballot,
     usage: Usage,
@@ -118,8 +120,17 @@ impl IdleGroup {
     /// The state of a group that has just been read from the disk.
     pub fn loaded(stored: &Stored) -> IdleGroup {
         let &Stored { acceptor, head, provenance, .. } = stored;
-        let (usage, turns) = Default::default();
-        IdleGroup { acceptor, head, provenance, leader: acceptor.promise, usage, turns, written: Seq(0) }
+        let (is_rechecked, usage, turns, written) = Default::default();
+        IdleGroup {
+            acceptor,
+            head,
+            provenance,
+            is_rechecked,
+            leader: acceptor.promise,
+            usage,
+            turns,
+            written,
+        }
     }
 
     pub fn written(&self) -> Seq {
@@ -153,7 +164,7 @@ pub(crate) struct Group {
     queue: Queue,
     reads: Reads,
     confirmations: Confirmations,
-    rechecking: Rechecking,
+    is_rechecking: bool,
     catch_up: CatchUp,
     /// The votes that wait for the answer to a fetch, in order, each with what its request said to be decided.
     withheld: Vec<(Slot, Ballot, Slot)>,
@@ -174,7 +185,7 @@ impl Group {
             queue: Queue::default(),
             reads: Reads::default(),
             confirmations: Confirmations::default(),
-            rechecking: Rechecking::default(),
+            is_rechecking: false,
             catch_up: CatchUp::default(),
             withheld: Vec::new(),
             given_way: None,
@@ -193,7 +204,7 @@ impl Group {
             queue,
             reads,
             confirmations,
-            rechecking,
+            is_rechecking,
             catch_up,
             withheld,
             given_way,
@@ -202,7 +213,7 @@ impl Group {
         } = self;
         (*own_id, *own_state, *progressed, *next_review) = (id, *state, now, now + REVIEW_EVERY);
         learner.reset(state.head);
-        (*proposer, *queue, *reads, *confirmations, *rechecking, *catch_up, *withheld, *given_way) =
+        (*proposer, *queue, *reads, *confirmations, *is_rechecking, *catch_up, *withheld, *given_way) =
             Default::default();
     }
 
@@ -216,7 +227,7 @@ impl Group {
     pub fn rest(&self) -> Option<&IdleGroup> {
         let is_settled = self.learner.heard <= self.state.head.applied && !self.learner.is_writing;
         let is_idle = !self.has_clients() && !self.proposer.is_campaigning() && !self.catch_up.is_repairing();
-        let awaits_evidence = self.confirmations.is_lingering() || self.rechecking.is_running;
+        let awaits_evidence = self.confirmations.is_lingering() || self.is_rechecking;
         (is_settled && is_idle && self.given_way.is_none() && !awaits_evidence).then_some(&self.state)
     }
 

@@ -12,30 +12,22 @@ use crate::job::Work;
 use crate::report::Event;
 use crate::{Fork, Recheck, Stop};
 
-/// Nothing of this is saved, because a recheck can be repeated.
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Rechecking {
-    pub is_running: bool,
-    /// A recheck of this very copy has agreed with it.
-    pub has_agreed: bool,
-}
-
 impl Group {
     /// An answer waits for a confirmation, here or at a peer.
     /// Script: confirm/a_copy_is_executed_again_when_no_second_execution_is_in_reach
     pub(super) fn recheck_if_useful(&mut self, cx: &mut Cx) {
         let is_copy = self.state.provenance.is_some_and(|it| it.installed > self.confirmed());
-        let is_settled = self.rechecking.has_agreed
+        let is_settled = self.state.is_rechecked
             || cx.env.disputes.has_failed_recheck(self.id)
             || cx.env.disputes.stop(self.id).is_some_and(Stop::is_condemned);
-        if is_copy && !is_settled && !self.rechecking.is_running {
-            self.rechecking.is_running = true;
+        if is_copy && !is_settled && !self.is_rechecking {
+            self.is_rechecking = true;
             cx.env.start(Work::Recheck(self.id));
         }
     }
 
     pub(super) fn on_rechecked(&mut self, cx: &mut Cx, recheck: Option<Recheck>) {
-        self.rechecking.is_running = false;
+        self.is_rechecking = false;
         // An apply or an install may have run beside the recheck, and either may have been reported first.
         let is_of_this_copy = |recheck: &Recheck| {
             self.state.provenance.is_some_and(|it| it.installed == recheck.installed)
@@ -44,7 +36,7 @@ impl Group {
         let Some(recheck) = recheck.filter(is_of_this_copy) else { return };
         cx.env.count(Event::Rechecked);
         if recheck.agrees {
-            self.rechecking.has_agreed = true;
+            self.state.is_rechecked = true;
             self.testify_anew(cx);
         } else if recheck.installed > self.confirmed() {
             let fork = Fork { agreed: self.confirmed(), differed: recheck.slot };
