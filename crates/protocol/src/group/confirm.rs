@@ -6,7 +6,8 @@
 //!
 //! - A majority has that digest, and two of those replicas executed the slots themselves. The second execution shows
 //!   that it is no one's mistake, and the majority leaves too few witnesses for a repair to take it back.
-//! - Two executions agree, none is known to differ, and a third replica abstains, because it is being repaired or copied.
+//! - Two executions agree, none is known to differ, and a third replica abstains, because it is being repaired or copied,
+//!   or cannot load the group.
 //! - A peer with that digest knows it to be confirmed, or an operator has chosen this copy.
 //!
 //! A replica that has installed a state counts as having executed its slots once it has rechecked it (`recheck.rs`).

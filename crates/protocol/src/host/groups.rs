@@ -54,6 +54,7 @@ struct Loading {
     bytes: usize,
     /// When the first of the clients that wait arrived.
     awaited_since: Option<Instant>,
+    began: Instant,
 }
 
 impl Loading {
@@ -199,6 +200,14 @@ impl Host {
             Entry::Occupied(entry) => entry,
             Entry::Vacant(vacant) => {
                 if let Some(queued) = loading.get_mut(&id) {
+                    // A load in the background can hang while this node stays well, and its peers would wait for it.
+                    // Script: confirm/a_replica_whose_load_hangs_abstains
+                    if let Input::Message(peer, GroupMessage::AskTestimony { .. }) = input
+                        && cx.replica.is_good()
+                        && cx.now().since(queued.began) > 2 * cx.env.settings.suspect_after
+                    {
+                        cx.tell(peer, id, GroupMessage::Abstain);
+                    }
                     return queued.push(cx.env, loading_bytes, mark, input);
                 }
                 let Some(idle) = cache.get_mut(id, is_client) else {
@@ -206,7 +215,9 @@ impl Host {
                     let is_awaited = is_client || matches!(input, Input::Message(..));
                     let background = !is_awaited && cx.env.backlog.admitted.contains_key(&id);
                     cx.env.start(Work::Load { group: id, background });
-                    return loading.entry(id).or_default().push(cx.env, loading_bytes, mark, input);
+                    let queued =
+                        loading.entry(id).or_insert(Loading { began: cx.now(), ..Loading::default() });
+                    return queued.push(cx.env, loading_bytes, mark, input);
                 };
                 if mark.is_none() && idle.try_handle(cx, &input) {
                     return;
