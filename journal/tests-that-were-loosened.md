@@ -89,3 +89,18 @@ An independent review found that each had become weaker, and tightened it.
   The old node is now silent in that script, which fails without the rule as it used to, and is the witness again.
 - **`a_wrong_copy_that_is_furthest_on_holds_up_no_recovery`** is right to lose the votes, since its old schedule now ends in a repair. But all four copies that it replaced had become empty, where they used to have rows.
   It now begins with one more write, so two of them have rows, and two are empty.
+
+## The tests that the fix of bug 506 changed
+
+An independent review checked what `03e7b91` did to the simulator's tests. Each still ran under the oracle, which had become stricter, since it no longer excuses any wrong answer that an operator has not chosen. But several had become weaker, and two changes hid faults of the system.
+
+| The change | The verdict |
+|---|---|
+| The tests of 601, 621 and 630 no longer required that three replicas have the wrong state and have not stopped the group | **Weaker.** Two rechecks stopped the group before the third copy was made, so no majority ever had that state. Each test now also runs with the rechecks held back, with the old precondition, and then requires that all three stop |
+| The test of 600 checked one last read, in place of a counter that is gone | As strict, since the oracle judges every answer to its 400 writes. It now also runs with the rechecks held back, as does the test of 509, so that the wrong replica has not stopped the group |
+| The test of 603 accepted any stop of another replica, up to five seconds after the last read | **Weaker.** It now requires that the wrong replica and a copy have both stopped while the reads went on |
+| Three scripts gained `pace` | Justified. They show that copies are no executions, and a recheck would stop the group before that rule is needed. Their earlier schedules are back as three further scripts, which give the earlier output, except that the copies stop the group too |
+| In two scripts the wrong replica no longer stopped the group | **A fault of the system,** which is [bug 682](bug-682-a-replica-ignores-the-rechecks-that-contradict-it.md). It stops again. In `copies_do_not_outvote_the_truth` it rightly goes on waiting, because the rechecks that could confirm its state have not run |
+| A replica whose load hangs no longer abstained, and its script was renamed | **A fault of the system,** which is [bug 681](bug-681-two-executions-wait-for-a-load-that-hangs.md). The renamed script is as strict, but no script had covered the abstention's other use |
+
+With `CopiesDoNotConfirm` switched off, the tests of 509, 600, 601, 621 and 630 all fail.

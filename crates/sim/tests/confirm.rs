@@ -92,16 +92,25 @@ fn a_wrong_execution_is_not_served_by_replicas_that_cannot_reach_it() {
     assert!(!played.contains("b reads x=2"), "the read has seen the wrong copy\n{played}");
 }
 
-/// Bug 509. The wrong replica cannot hear the two right ones. But those that have taken its state can, and have stopped the group.
+/// The wrong replica cannot hear the two right ones. But those that have taken its state can, and have stopped the group.
+/// The nodes in `paced` run no rechecks.
+fn disputed_copies(paced: &str) -> String {
+    format!(
+        "cluster readers=none; write a x=1; run 1500; misapply a; isolate de; time_out; pace {paced}; send_expensive a x=2; \
+         run 168; cut a bc; disk_delay bc 0; run 5000; trim all 0; join ade ade; run 100; join bcde bcde"
+    )
+}
+
+/// Bug 509. Only their rechecks can make the wrong replica stop the group.
 #[test]
 fn copies_that_are_in_dispute_confirm_nothing() {
-    let played = play(
-        "cluster readers=none; write a x=1; run 1500; misapply a; isolate de; time_out; pace bc; send_expensive a x=2; run 168; \
-         cut a bc; disk_delay bc 0; run 5000; trim all 0; join ade ade; run 100; join bcde bcde; run 8000; copies ade; read a x",
-    );
-    assert!(played.contains("a: wrong at slot 2\n"), "{played}");
-    assert_eq!(played.matches(": wrong at slot 2, stopped\n").count(), 2, "{played}");
-    assert!(!played.contains("a reads x=2") && !played.contains("a writes x=2: slot"), "{played}");
+    for (paced, stop) in [("bcde", ""), ("bc", ", stopped")] {
+        let played = play(&format!("{}; run 8000; copies ade; read a x", disputed_copies(paced)));
+        let copies =
+            format!("a: wrong at slot 2{stop}\nd: wrong at slot 2, stopped\ne: wrong at slot 2, stopped\n");
+        assert!(played.contains(&copies), "{played}");
+        assert!(!played.contains("a reads x=2") && !played.contains("a writes x=2: slot"), "{played}");
+    }
 }
 
 /// Bug 508. Three replicas have a state that only one of them has executed. A fourth answers pings, but no entry gets through to it.
@@ -118,14 +127,14 @@ fn three_regions_serve_beside_a_replica_that_cannot_fetch() {
 /// Bug 600. As in bug 509, but clients go on writing, and the wrong replica's disk is slow, so that its peers are ahead of it.
 #[test]
 fn a_replica_that_lags_behind_disputed_copies_confirms_nothing() {
-    for delay in [300, 700, 2500] {
+    for (paced, delay) in ["bcde", "bc"].into_iter().flat_map(|paced| [300, 700, 2500].map(|it| (paced, it)))
+    {
         let played = play(&format!(
-            "cluster readers=none; write a x=1; run 1500; misapply a; isolate de; time_out; pace bc; send_expensive a x=2; run 168; \
-             cut a bc; disk_delay bc 0; run 5000; trim all 0; join ade ade; run 100; join bcde bcde; run 1500; copies de; \
-             disk_delay a {delay}; load writers=a rounds=400 every=20; read a x"
+            "{}; run 1500; copies de; disk_delay a {delay}; load writers=a rounds=400 every=20; read a x",
+            disputed_copies(paced)
         ));
         assert_eq!(played.matches(": wrong at slot 2, stopped\n").count(), 2, "{played}");
-        assert!(!played.contains("a reads x=2"), "{played}");
+        assert!(!played.contains("a reads x=2") && !played.contains("a writes x=2: slot"), "{played}");
     }
 }
 
@@ -134,18 +143,30 @@ const ONE_HAS_STOPPED: &str = "cluster readers=none; write a x=1; run 1500; misa
     send_expensive a x=2; run 168; isolate b; isolate c; disk_delay b 0; run 3000; trim all 0; join ade ade; run 500; \
     join a b; run 3000; damage c 0; disk_delay c 0; run 100; join cde cde; run 8000";
 
-/// Goes on from there, and checks that a copy of the wrong state is not read.
-fn assert_copies_are_not_served(then: &str) {
+/// Goes on from there, and checks that a copy of the wrong state at that slot is not read.
+fn assert_copies_are_not_served(then: &str, slot: u64) {
+    // Two rechecks stop the group before the third replica has taken the state.
     let played = play(&format!("{ONE_HAS_STOPPED}; {then}; read d x; copies acde"));
     assert!(!played.contains("d reads x=2"), "the read has seen the wrong copy\n{played}");
     assert!(played.contains("a: wrong at slot 2, stopped\n"), "{played}");
-    assert!(played.contains("d: wrong at slot") && played.contains("e: wrong at slot"), "{played}");
+    assert!(played.contains("d: wrong at slot 2, stopped\ne: wrong at slot 2, stopped\n"), "{played}");
+
+    // While the rechecks get no thread, a majority has the wrong state and has not stopped the group.
+    let paced = ONE_HAS_STOPPED.replace("pace bc", "pace bcde").replace("join cde", "pace c; join cde");
+    let played = play(&format!(
+        "{paced}; {then}; copies acde; read d x; disk_delay cde 0; read d x; run 3000; copies cde"
+    ));
+    assert!(!played.contains("d reads x=2"), "the read has seen the wrong copy\n{played}");
+    let three =
+        |stop| String::from_iter(["c", "d", "e"].map(|it| format!("{it}: wrong at slot {slot}{stop}\n")));
+    assert!(played.contains(&format!("a: wrong at slot 2, stopped\n{}", three(""))), "{played}");
+    assert!(played.ends_with(&three(", stopped")), "{played}");
 }
 
 /// Bug 601.
 #[test]
 fn copies_do_not_outvote_a_peer_that_has_stopped_the_group() {
-    assert_copies_are_not_served("run 1");
+    assert_copies_are_not_served("run 1", 2);
 }
 
 /// Bug 602. A replica executes a write wrongly and dies. The group stays busy, and a hundred slots later only one replica executes.
@@ -170,10 +191,10 @@ fn a_difference_that_has_long_been_settled_stops_no_group() {
 fn no_group_is_stopped_in_the_step_that_answers_a_read() {
     let played = play(&format!(
         "cluster; write a x=1; run 1500; misapply a; isolate de; time_out; run 2000; history_delay bc 60000; send a x=2; \
-         run 200; crash bc; trim all 0; join all all; {}run 5000; copies d",
+         run 200; crash bc; trim all 0; join all all; {}copies ad",
         "ask a y; ask d y; run 1; ".repeat(4500),
     ));
-    assert!(played.contains("d: wrong at slot") && played.contains(", stopped"), "{played}");
+    assert!(played.contains("a: wrong at slot 4, stopped\nd: wrong at slot 4, stopped\n"), "{played}");
 }
 
 /// Bug 621. The replica that has stopped the group then misses a write, and cannot fetch it.
@@ -181,6 +202,7 @@ fn no_group_is_stopped_in_the_step_that_answers_a_read() {
 fn copies_are_not_served_while_the_peer_that_has_stopped_abstains() {
     assert_copies_are_not_served(
         "cut a cde; time_out; send d y=3; run 700; trim all 0; join acde acde; clog cde a; run 8000",
+        3,
     );
 }
 
@@ -189,19 +211,23 @@ fn copies_are_not_served_while_the_peer_that_has_stopped_abstains() {
 fn copies_are_not_served_while_the_load_of_the_peer_that_has_stopped_hangs() {
     assert_copies_are_not_served(
         "crash a; send d y=3; run 300; join acde acde; start a; hang_loads a; run 400; ask d x; run 3000",
+        3,
     );
 }
 
 /// Bug 630. It loses its power, and has too few peers to recover.
 #[test]
 fn copies_are_not_served_while_the_peer_that_has_stopped_recovers() {
-    assert_copies_are_not_served("power_off a; run 2000; isolate a; join a de; start a; ask d x; run 3000");
+    assert_copies_are_not_served(
+        "power_off a; run 2000; isolate a; join a de; start a; ask d x; run 3000",
+        2,
+    );
 }
 
 /// Bug 630. One of the three cannot hear it.
 #[test]
 fn copies_are_not_served_by_one_that_is_cut_off_from_the_peer_that_has_stopped() {
-    assert_copies_are_not_served("join acde acde; cut a d; run 3000; ask d x; run 3000");
+    assert_copies_are_not_served("join acde acde; cut a d; run 3000; ask d x; run 3000", 2);
 }
 
 /// Bug 506. All five have the wrong state, and restart. Being alike does not make them right, so they wait for an operator.

@@ -69,6 +69,8 @@ pub struct Account {
     pub stop: Option<Stop>,
     /// The copy that the history describes is confirmed up to this slot.
     pub confirmed: Slot,
+    /// The replica has rechecked this copy up to that slot, with another result.
+    pub failed_recheck: Option<Slot>,
 }
 
 impl Account {
@@ -185,6 +187,22 @@ impl Accounts {
             !stop.is_some_and(Stop::is_condemned) && self.refute(history).is_none()
         });
         open.map(|(fork, _)| fork).min_by_key(|fork| fork.differed)
+    }
+
+    /// The slots of `own` that two replicas have failed to repeat in their rechecks, unless they are proved right. The
+    /// replica that executed them first has no other way to learn of that, since all digests in reach are its own. One
+    /// failure is not enough, because that recheck may be the wrong execution.
+    /// Script: confirm/a_recheck_that_differs_stops_the_group
+    pub fn doubt(&self, own: &Account) -> Option<Fork> {
+        let failures = || {
+            self.all().filter_map(|(_, it)| {
+                let fork = Fork { agreed: own.confirmed, differed: it.failed_recheck? };
+                let is_shared = it.history.agrees_from(&own.history, fork.differed);
+                (is_shared && fork.agreed < fork.differed && !self.confirm(&own.history, fork))
+                    .then_some(fork)
+            })
+        };
+        failures().min_by_key(|fork| fork.differed).filter(|_| failures().count() >= 2)
     }
 
     /// Whether every replica has answered, and has been in the very state that `own` is in.

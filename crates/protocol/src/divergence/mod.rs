@@ -9,7 +9,7 @@
 //!
 //! - If a majority of independent executions, or of confirmed copies, disagrees with it, it stops serving the group,
 //!   keeps its copy aside, and installs a peer's state (`group/catch_up.rs`). Its votes and promises stay.
-//! - If it differs from a copy that is not proved wrong, it stops serving, and replaces nothing.
+//! - If it differs from a copy that is not proved wrong, or from two rechecks, it stops serving, and replaces nothing.
 //! - It serves again once it has the majority's copy, the majority has confirmed its own, or all agree.
 //!
 //! A stopped replica goes on voting and applying, so it holds up neither cursors nor recovery.
@@ -67,8 +67,8 @@ struct Dispute {
     /// The disk says that the copy is damaged. The disk also remembers that, and forgets it in the very write that
     /// installs another state, so the protocol saves no record of its own that a crash could leave behind.
     is_damaged: bool,
-    /// A recheck has differed from this copy. That all replicas have the same copy then proves nothing.
-    has_failed_recheck: bool,
+    /// A recheck up to that slot has differed from this copy. That all replicas have the same copy then proves nothing.
+    failed_recheck: Option<Slot>,
     /// The batch that makes `stop` durable.
     saved_by: Seq,
     /// The replicas that this replica may take a state from, in place of its own.
@@ -155,13 +155,14 @@ impl Disputes {
         self.open.get(&group)?.stop
     }
 
-    pub fn has_failed_recheck(&self, group: GroupId) -> bool {
-        self.open.get(&group).is_some_and(|dispute| dispute.has_failed_recheck)
+    /// The last slot of a recheck that has differed from this replica's copy.
+    pub fn failed_recheck(&self, group: GroupId) -> Option<Slot> {
+        self.open.get(&group)?.failed_recheck
     }
 
     /// The copy has been replaced or confirmed.
     pub fn forget_failed_recheck(&mut self, group: GroupId) {
-        self.open.entry(group).and_modify(|dispute| dispute.has_failed_recheck = false);
+        self.open.entry(group).and_modify(|dispute| dispute.failed_recheck = None);
     }
 
     /// The groups that are stopped because their replicas differ.
@@ -251,7 +252,7 @@ impl Env {
         if self.disputes.ruling(group).is_none() {
             self.set_stop(group, Some(Stop::Undecided(fork)));
         }
-        self.disputes.open.entry(group).or_default().has_failed_recheck = true;
+        self.disputes.open.entry(group).or_default().failed_recheck = Some(fork.differed);
     }
 
     /// Stops a group whose rows the disk cannot read, and begins its repair.
@@ -350,7 +351,9 @@ impl Env {
         // What the disk has saved may be an earlier copy's.
         let is_this_copy = history.after(confirmed.slot) == Some(confirmed.digest);
         let confirmed = if is_this_copy { confirmed.slot } else { Slot(0) };
-        let account = Account { history, stop: verdict.or(self.disputes.stop(group)), confirmed };
+        let stop = verdict.or(self.disputes.stop(group));
+        let account =
+            Account { history, stop, confirmed, failed_recheck: self.disputes.failed_recheck(group) };
         match purpose {
             Purpose::Ask { token } => {
                 for peer in replica.peers() {
@@ -360,7 +363,11 @@ impl Env {
                 self.on_account(replica, group, self.me, token, account);
             }
             Purpose::Answer { peer, token, theirs } => {
-                if account.history.fork(&theirs.history).is_some() || theirs.condemns(&account.history) {
+                let is_doubted = theirs.failed_recheck.is_some_and(|slot| slot > confirmed);
+                if is_doubted
+                    || account.history.fork(&theirs.history).is_some()
+                    || theirs.condemns(&account.history)
+                {
                     self.dispute(replica, group);
                 }
                 self.send(peer, Message::History { group, token, account });
@@ -390,13 +397,16 @@ impl Env {
         let is_awaited = self.awaits_answers(replica, group);
         let Some(dispute) = self.disputes.open.get_mut(&group) else { return };
         let Some(Round { accounts, may_repair, .. }) = &dispute.round else { return };
-        let Some(Account { history: own, .. }) = &accounts.0[self.me.region.index()] else { return };
+        let Some(account @ Account { history: own, .. }) = &accounts.0[self.me.region.index()] else {
+            return;
+        };
         let is_over = is_time_up || replica.peers().all(|peer| accounts.0[peer.region.index()].is_some());
         if is_over && let Some(stop) = orders::revise(replica, self.me.region, dispute.stop, accounts) {
             return self.set_stop(group, Some(stop));
         }
         let outvoted =
             accounts.refute(own).map(|slot| Stop::Outvoted(slot, own.after(slot).unwrap_or_default()));
+        let open_fork = || accounts.open_fork(own).or_else(|| accounts.doubt(account));
         let stop = match (dispute.reason(), outvoted) {
             (Some(stop), _) if stop.is_condemned() => {
                 if is_over && *may_repair {
@@ -411,14 +421,14 @@ impl Env {
             (_, Some(outvoted)) => Some(outvoted),
             _ if !is_over => return,
             (Some(Stop::Undecided(fork)), None) => {
-                let is_right =
-                    accounts.confirm(own, fork) || accounts.are_unanimous(own) && !dispute.has_failed_recheck;
-                if !is_right || accounts.open_fork(own).is_some() {
+                let is_right = accounts.confirm(own, fork)
+                    || accounts.are_unanimous(own) && dispute.failed_recheck.is_none();
+                if !is_right || open_fork().is_some() {
                     return;
                 }
                 None
             }
-            (_, None) => match accounts.open_fork(own) {
+            (_, None) => match open_fork() {
                 Some(fork) => Some(Stop::Undecided(fork)),
                 // A difference was reported, and silence does not take that back.
                 None if is_awaited || accounts.answered().count() < MAJORITY => return,

@@ -18,7 +18,7 @@ impl Group {
     pub(super) fn recheck_if_useful(&mut self, cx: &mut Cx) {
         let is_copy = self.state.provenance.is_some_and(|it| it.installed > self.confirmed());
         let is_settled = self.state.is_rechecked
-            || cx.env.disputes.has_failed_recheck(self.id)
+            || cx.env.disputes.failed_recheck(self.id).is_some()
             || cx.env.disputes.stop(self.id).is_some_and(Stop::is_condemned);
         if is_copy && !is_settled && !self.is_rechecking {
             self.is_rechecking = true;
