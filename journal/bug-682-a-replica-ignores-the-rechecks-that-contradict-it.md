@@ -1,7 +1,7 @@
 # Bug 682: a replica ignores the rechecks that contradict it
 
 **How it showed.** An independent review checked the scripts that the fix of [bug 506](bug-506-the-only-execution-in-reach-is-wrong.md) had changed. A replica executed a slot wrongly, and two others took its state, rechecked it and stopped the group.
-The first did not stop it. Each of its clients waited for ten seconds, and was then told of silent regions, and not that the replicas differ. It had stopped the group before that fix. No answer was wrong.
+The first did not stop it. Each of its clients waited until its time was up, and was then told of silent regions, and not that the replicas differ. It had stopped the group before that fix. No answer was wrong.
 
 **The cause.** A failed recheck leaves the copy as it is. So the histories that the first replica saw were all like its own.
 

@@ -11,6 +11,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::group::EXECUTIONS;
 use crate::rules::Rule;
 use crate::{Digest, Incarnation, MAJORITY, REGIONS, RegionId, RegionSet, Slot};
 
@@ -125,8 +126,9 @@ impl Accounts {
     }
 
     /// Whether `side` is proved right up to the end of the fork.
+    /// Script: divergence/copies_do_not_outvote_the_truth
     pub fn confirm(&self, side: &History, fork: Fork) -> bool {
-        self.have_witnessed(side, fork) || self.hold_confirmed(side, fork.differed)
+        self.witnesses(side, fork) >= MAJORITY || self.hold_confirmed(side, fork.differed)
     }
 
     /// Whether a majority has what `side` has after that slot, and that has been confirmed. If a copy that differs has been
@@ -140,16 +142,15 @@ impl Accounts {
         equal().count() >= MAJORITY && equal().any(|it| it.confirmed >= slot) && !standing().any(is_rival)
     }
 
-    /// Whether a majority of replicas executed the slots of the fork themselves, and got what `side` has.
-    /// Script: divergence/copies_do_not_outvote_the_truth
-    fn have_witnessed(&self, side: &History, fork: Fork) -> bool {
+    /// How many replicas executed the slots of the fork themselves, and got what `side` has.
+    fn witnesses(&self, side: &History, fork: Fork) -> usize {
         let is_witness = |history: &History| {
             (history.installed <= fork.agreed || Rule::OnlyExecutionsCount.is_off())
                 && history
                     .after(fork.differed)
                     .is_some_and(|digest| Some(digest) == side.after(fork.differed))
         };
-        self.all().filter(|(_, account)| is_witness(&account.history)).count() >= MAJORITY
+        self.all().filter(|(_, account)| is_witness(&account.history)).count()
     }
 
     /// The slot from which a copy is proved wrong, by witnesses or by being a copy of one that is.
@@ -174,9 +175,13 @@ impl Accounts {
         })
     }
 
+    /// A confirmation may rest on an operator's choice alone, which an order that is on its way may be about to change. So a
+    /// witness is outvoted only by other witnesses. Script: divergence/an_operators_choice_outvotes_no_witness
     fn outvote(&self, copy: &History) -> Option<Slot> {
         self.all().find_map(|(_, Account { history, .. })| {
-            history.fork(copy).filter(|&fork| self.confirm(history, fork)).map(|fork| fork.differed)
+            let fork = history.fork(copy)?;
+            let is_outweighed = copy.installed > fork.agreed || self.witnesses(history, fork) >= EXECUTIONS;
+            (is_outweighed && self.confirm(history, fork)).then_some(fork.differed)
         })
     }
 

@@ -31,7 +31,7 @@ use crate::{
 };
 
 /// How many independent executions must agree.
-pub(super) const EXECUTIONS: usize = 2;
+pub(crate) const EXECUTIONS: usize = 2;
 /// Testimony comes unasked, so a replica asks only once it has had none of use for this long.
 const ASK_AFTER: Duration = Duration::from_millis(200);
 /// A group for which no answer waits stays in memory this long for testimony. A peer's question or abstention holds as long.
@@ -241,9 +241,9 @@ impl Group {
         }
     }
 
-    /// A state whose confirmation was lost is confirmed again when it is copied, although no answer waits. That spares
-    /// the copies a recheck. Script: confirm/a_state_that_is_copied_gets_confirmed
-    pub(super) fn on_exported(&mut self, cx: &mut Cx) {
+    /// Has the state confirmed although no answer waits. That spares its copies a recheck, and can end a stop.
+    /// Scripts: confirm/a_state_that_is_copied_gets_confirmed, divergence/a_stopped_group_gets_its_copies_confirmed
+    pub(super) fn seek_confirmation(&mut self, cx: &mut Cx) {
         if self.confirmed() < self.applied() {
             self.confirmations.is_to_be_shared = true;
             self.confirmations.lingers_until = Some(cx.now() + PATIENCE);

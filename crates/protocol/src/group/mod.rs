@@ -21,6 +21,7 @@ use std::time::Duration;
 
 use catch_up::CatchUp;
 use confirm::Confirmations;
+pub(crate) use confirm::EXECUTIONS;
 use give_way::GivenWay;
 use learner::Learner;
 use placement::Usage;
@@ -52,6 +53,8 @@ pub(crate) enum Input {
     Chosen,
     /// A peer has been sent this replica's state, which was not confirmed.
     Exported,
+    /// This replica has stopped the group over a difference that nothing has decided yet.
+    Undecided,
     /// How the copy that has applied this slot came to be.
     Examined(Slot, Option<Provenance>),
     /// The disk has executed the unconfirmed slots of an installed state, unless it could not.
@@ -305,7 +308,11 @@ impl Group {
             }
             Input::Confirm(ticket, slot, if_alone) => self.on_confirm(cx, ticket, slot, if_alone),
             Input::Chosen => self.on_chosen(cx),
-            Input::Exported if is_good => self.on_exported(cx),
+            Input::Exported if is_good => self.seek_confirmation(cx),
+            Input::Undecided if is_good => {
+                self.seek_confirmation(cx);
+                self.recheck_if_useful(cx);
+            }
             Input::Examined(slot, provenance) => self.on_examined(cx, slot, provenance),
             Input::Rechecked(recheck) => self.on_rechecked(cx, recheck),
             Input::Conflict => self.state.turns.note_loss(),
@@ -318,7 +325,7 @@ impl Group {
             Input::Fetched(peer, fetched) => self.on_fetched(cx, peer, fetched),
             Input::Proved(after, entries) => self.take_released(cx, after, entries, Event::ProvedByDigest),
             Input::Written(change) => self.on_written(cx, change),
-            Input::Message(..) | Input::Copy(_) | Input::Exported | Input::Poll => {}
+            Input::Message(..) | Input::Copy(_) | Input::Exported | Input::Undecided | Input::Poll => {}
         }
     }
 

@@ -13,7 +13,7 @@ use crate::report::Event;
 use crate::{Fork, Recheck, Stop};
 
 impl Group {
-    /// An answer waits for a confirmation, here or at a peer.
+    /// An answer or a ruling waits for a confirmation, here or at a peer.
     /// Script: confirm/a_copy_is_executed_again_when_no_second_execution_is_in_reach
     pub(super) fn recheck_if_useful(&mut self, cx: &mut Cx) {
         let is_copy = self.state.provenance.is_some_and(|it| it.installed > self.confirmed());

@@ -181,6 +181,10 @@ impl Host {
             // This may answer reads, so it comes after the ruling.
             // Script: divergence/a_ruling_comes_before_a_stale_group_catches_up
             self.fetch_if_stale(group);
+            // No client can make a stopped group ask for testimony, and a confirmation may decide the matter.
+            if matches!(self.env.disputes.stop(group), Some(Stop::Undecided(_))) {
+                self.enter(group, Input::Undecided);
+            }
         }
     }
 
