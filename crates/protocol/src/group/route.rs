@@ -119,9 +119,12 @@ impl Group {
         // The stall is no longer timed once the last client has given up, so the limit must be shorter than a
         // client's.
         let stalled = STALLED.min(cx.env.settings.request_timeout / 2);
-        // Each region waits a little longer than the one before it, so that they do not all campaign at once.
-        let timeout =
-            stalled * (1 << self.proposer.attempts.min(4)) + stalled / 10 * cx.region().index() as u32;
+        // Each region waits a little longer than the one before it, so that they do not all campaign at once. A leader
+        // with large entries comes last: its bulk lanes may be the cause, and its campaign would make the others wait anew.
+        // Script: health/a_leader_whose_entries_get_stuck_is_replaced_in_time
+        let is_suspect = self.is_leading(cx) && self.learner.has_own_votes_of(cx.env.settings.large_entry);
+        let place = if is_suspect { crate::REGIONS } else { cx.region().index() };
+        let timeout = stalled * (1 << self.proposer.attempts.min(4)) + stalled / 10 * place as u32;
         cx.has_waited(self.progressed, timeout)
     }
 }
