@@ -11,13 +11,14 @@ the copies are known to agree only at slot 0 (`History::fork`), as the nodes' lo
 **The fix.** An `Account` now says how far its copy is confirmed. A majority of equal copies, one of which is confirmed beyond the fork, counts as a majority of witnesses does. That is sound because no confirmation rests on one
 execution any more ([bug 506](bug-506-the-only-execution-in-reach-is-wrong.md)). The rule does not apply if a copy that differs is confirmed beyond the fork too, which takes an operator's choice or the same mistake at two replicas.
 
-The first form of this fix had two faults, which shaken and random scripts found. A copy that an operator had chosen outvoted a right execution that had missed the order. So a witness is now outvoted only if two witnesses are against it.
+The first form of this fix had two faults, which shaken and random scripts found. A copy that an operator had chosen outvoted a right execution that had missed the order. So a witness is now outvoted only if two witnesses are against it,
+or if it has rechecked its own slots with another result. One that repeats its mistake, and has only one witness against it, still needs an operator.
 And four right copies stayed stopped if they had not been confirmed before the stop, because only a waiting client made a replica ask for testimony. A replica with an undecided stop now asks in each round, and rechecks its copy.
 
 The same rule lets a replica whose own recheck went wrong serve again with three regions. It used to need all five.
 
 **The tests** are `four_equal_copies_serve_beside_a_copy_of_a_mistake_that_has_been_repaired`, `a_wrong_recheck_stops_only_its_own_replica` and the scripts
-`a_confirmed_majority_outvotes_a_copy_of_a_mistake`, `an_operators_choice_outvotes_no_witness` and `a_stopped_group_gets_its_copies_confirmed` in `divergence`.
+`a_confirmed_majority_outvotes_a_copy_of_a_mistake`, `an_operators_choice_outvotes_no_witness`, `a_witness_that_fails_its_recheck_is_outvoted` and `a_stopped_group_gets_its_copies_confirmed` in `divergence`.
 The check with real nodes that first showed the bug has not been repeated.
 
 **The cost.** The messages with histories have one more field, in version 9 of the protocol, and reading a history also reads the group's acceptor state. That is saved up to a second late, so the right copies may stop for a round or two.

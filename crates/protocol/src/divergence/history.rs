@@ -176,11 +176,14 @@ impl Accounts {
     }
 
     /// A confirmation may rest on an operator's choice alone, which an order that is on its way may be about to change. So a
-    /// witness is outvoted only by other witnesses. Script: divergence/an_operators_choice_outvotes_no_witness
+    /// witness is outvoted only by other witnesses, unless it has failed to repeat its own execution.
+    /// Scripts: divergence/an_operators_choice_outvotes_no_witness, divergence/a_witness_that_fails_its_recheck_is_outvoted
     fn outvote(&self, copy: &History) -> Option<Slot> {
         self.all().find_map(|(_, Account { history, .. })| {
             let fork = history.fork(copy)?;
-            let is_outweighed = copy.installed > fork.agreed || self.witnesses(history, fork) >= EXECUTIONS;
+            let has_failed = |it: &Account| it.failed_recheck >= Some(fork.differed) && it.history == *copy;
+            let is_witness = copy.installed <= fork.agreed && !self.all().any(|(_, it)| has_failed(it));
+            let is_outweighed = !is_witness || self.witnesses(history, fork) >= EXECUTIONS;
             (is_outweighed && self.confirm(history, fork)).then_some(fork.differed)
         })
     }

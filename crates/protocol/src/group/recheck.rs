@@ -10,20 +10,26 @@ use super::Group;
 use crate::context::Cx;
 use crate::job::Work;
 use crate::report::Event;
-use crate::{Fork, Recheck, Stop};
+use crate::{Fork, Recheck, Slot, Stop};
 
 impl Group {
     /// An answer or a ruling waits for a confirmation, here or at a peer.
     /// Script: confirm/a_copy_is_executed_again_when_no_second_execution_is_in_reach
     pub(super) fn recheck_if_useful(&mut self, cx: &mut Cx) {
-        let is_copy = self.state.provenance.is_some_and(|it| it.installed > self.confirmed());
+        let is_in_doubt =
+            self.state.provenance.is_some_and(|it| self.is_in_doubt(cx, it.installed, self.applied()));
         let is_settled = self.state.is_rechecked
             || cx.env.disputes.failed_recheck(self.id).is_some()
             || cx.env.disputes.stop(self.id).is_some_and(Stop::is_condemned);
-        if is_copy && !is_settled && !self.is_rechecking {
+        if is_in_doubt && !is_settled && !self.is_rechecking {
             self.is_rechecking = true;
             cx.env.start(Work::Recheck(self.id));
         }
+    }
+
+    /// Whether a copy has unconfirmed slots that this replica has not executed, or any at all while the replicas differ.
+    fn is_in_doubt(&self, cx: &Cx, installed: Slot, applied: Slot) -> bool {
+        self.confirmed() < if self.is_stopped(cx) { applied } else { installed }
     }
 
     pub(super) fn on_rechecked(&mut self, cx: &mut Cx, recheck: Option<Recheck>) {
@@ -38,7 +44,7 @@ impl Group {
         if recheck.agrees {
             self.state.is_rechecked = true;
             self.testify_anew(cx);
-        } else if recheck.installed > self.confirmed() {
+        } else if self.is_in_doubt(cx, recheck.installed, recheck.slot) {
             let fork = Fork { agreed: self.confirmed(), differed: recheck.slot };
             cx.env.note_failed_recheck(self.id, fork);
         }
