@@ -375,6 +375,7 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [681](bug-681-two-executions-wait-for-a-load-that-hangs.md) | Two executions wait for a load that hangs |
 | [682](bug-682-a-replica-ignores-the-rechecks-that-contradict-it.md) | A replica ignores the rechecks that contradict it |
 | [683](bug-683-a-leader-whose-entries-get-stuck-keeps-its-group.md) | A leader whose entries get stuck keeps its group |
+| [684](bug-684-a-wrong-state-replaces-confirmed-copies.md) | A wrong state replaces confirmed copies |
 | [640](bug-640-a-long-queue-of-connections-looks-new.md) | A long queue of connections looks new, and its commits undo later writes |
 | [641](bug-641-a-queue-that-is-never-empty-looks-old.md) | A queue of connections that is never empty looks old, and its commits are refused |
 | [650](bug-650-a-shard-waits-for-an-emptied-node-that-it-has-left.md) | A shard waits for an emptied node that it has left |

@@ -63,6 +63,8 @@ pub(super) struct CatchUp {
     page: Option<Box<Page>>,
     /// The sender of the last page, unless it had stopped the group.
     served_by: Option<RegionId>,
+    /// How far the sender of the last page had its copy confirmed.
+    source_confirmed: Slot,
     /// While this replica's copy is being replaced: the replicas that have a sound one.
     repair_sources: RegionSet,
     /// Set once a peer has said that later slots are decided, and that it cannot send them.
@@ -389,7 +391,7 @@ impl Group {
                 if self.catch_up.is_repairing() && is_useless {
                     self.note_miss(cx, was_asked);
                 } else {
-                    self.on_page(cx, peer, page, disputed);
+                    self.on_page(cx, peer, page, disputed, testimony.map_or(Slot(0), |it| it.confirmed));
                 }
             }
             Fetched::Missing { nearest, furthest, futile } => {
@@ -432,7 +434,14 @@ impl Group {
         }
     }
 
-    fn on_page(&mut self, cx: &mut Cx, peer: NodeId, page: Box<Page>, disputed: Option<Fork>) {
+    fn on_page(
+        &mut self,
+        cx: &mut Cx,
+        peer: NodeId,
+        page: Box<Page>,
+        disputed: Option<Fork>,
+        confirmed: Slot,
+    ) {
         let expected = self.catch_up.transfer.as_ref().map(|transfer| (transfer.peer, &transfer.next));
         let is_expected = expected == page.from.as_ref().map(|from| (peer, from));
         let is_useful = page.head.applied >= self.least_useful_state() && self.catch_up.may_ask(peer);
@@ -441,6 +450,7 @@ impl Group {
                 cx.env.set_stop(self.id, Some(Stop::Undecided(fork)));
             }
             self.catch_up.served_by = disputed.is_none().then_some(peer.region);
+            self.catch_up.source_confirmed = confirmed;
             cx.env.count(Event::PageFetched);
             let pace = &mut self.catch_up.pace;
             if page.from.is_none() {
@@ -486,7 +496,10 @@ impl Group {
             cx.env.count(Event::StateInstalled);
             self.learner.leap(page.head);
             self.catch_up.missing.take_if(|missing| !missing.outlasts(self.learner.released.applied));
-            if cx.env.disputes.ruling(self.id).is_some() {
+            // Nobody has vouched for that state's version of the slots that are confirmed here, and clients may have seen
+            // ours. Script: divergence/a_confirmed_copy_is_kept_aside_for_an_unconfirmed_state
+            let is_better = self.catch_up.source_confirmed < self.confirmed() && !self.is_stopped(cx);
+            if is_better || cx.env.disputes.ruling(self.id).is_some() {
                 return Some(Work::Replace { group: self.id, page });
             }
         }
