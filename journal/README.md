@@ -376,6 +376,9 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [682](bug-682-a-replica-ignores-the-rechecks-that-contradict-it.md) | A replica ignores the rechecks that contradict it |
 | [683](bug-683-a-leader-whose-entries-get-stuck-keeps-its-group.md) | A leader whose entries get stuck keeps its group |
 | [684](bug-684-a-wrong-state-replaces-confirmed-copies.md) | A wrong state replaces confirmed copies |
+| [670](bug-670-a-commit-that-replaces-very-much-cannot-be-rechecked.md) | A commit that replaces very much, or has a flipped bit, cannot be rechecked |
+| [671](bug-671-a-quiet-group-keeps-what-it-has-deleted.md) | A quiet group keeps what it has deleted |
+| [672](bug-672-one-apply-goes-through-all-the-steps-of-a-long-run.md) | One apply goes through all the undo rows of a long run |
 | [640](bug-640-a-long-queue-of-connections-looks-new.md) | A long queue of connections looks new, and its commits undo later writes |
 | [641](bug-641-a-queue-that-is-never-empty-looks-old.md) | A queue of connections that is never empty looks old, and its commits are refused |
 | [650](bug-650-a-shard-waits-for-an-emptied-node-that-it-has-left.md) | A shard waits for an emptied node that it has left |

@@ -28,7 +28,7 @@ The simulator now excuses a wrong answer only if an operator has chosen that cop
 **The cost.** The store has format 9, and the protocol has version 9. The cost in speed has not been measured.
 
 - Each apply reads the rows that it replaces once more, and writes them and its entries a second time. That is usually one more key for RocksDB.
-- A quiet group keeps the undo rows of its last writes until the next one, unless they have over 16 KiB. So a small group can take twice the space, and a deleted entity stays on the disk for that long.
+- A group keeps its undo rows, with any entities that it has deleted, until it is confirmed ([bug 671](bug-671-a-quiet-group-keeps-what-it-has-deleted.md)).
 - A wrong execution that used to be served now stops its group, until three right executions are in reach or an operator chooses a copy. If all copies are wrong, the operator can choose only a wrong one.
 - A replica whose own recheck goes wrong stops the group for itself, until two other executions have confirmed its copy.
-- An apply that replaces over 32 MiB keeps no earlier rows, which is [known issue 670](bug-670-a-commit-that-replaces-very-much-cannot-be-rechecked.md).
+- A transaction that fails its checksum cannot be rechecked, which is [known issue 670](bug-670-a-commit-that-replaces-very-much-cannot-be-rechecked.md).

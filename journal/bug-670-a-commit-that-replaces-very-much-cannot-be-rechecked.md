@@ -1,13 +1,18 @@
-# Bug 670: a commit that replaces very much cannot be rechecked
+# Bug 670: a commit that replaces very much, or has a flipped bit, cannot be rechecked
 
-**This bug is open.** It is what the fix of [bug 506](bug-506-the-only-execution-in-reach-is-wrong.md) leaves of [bug 501](bug-501-a-group-waits-for-a-second-execution.md). It gives no wrong answer.
+**The first part is fixed, and the second is open.** They are what the fix of [bug 506](bug-506-the-only-execution-in-reach-is-wrong.md) left of [bug 501](bug-501-a-group-waits-for-a-second-execution.md). Neither gives a wrong answer.
 
-**How it shows.** One entry overwrites or deletes over 32 MiB of entities. Only one replica in reach executes it, and the others in reach take that replica's state before it is confirmed, because they are damaged or behind the trimmed logs.
-The group then answers `UNAVAILABLE` until a second replica executes the slot, or an operator chooses a copy with `quorate diverged keep`. It is not listed as stopped meanwhile.
-The same holds for an entry with a transaction that fails its checksum, since a recheck cannot tell whether the other replicas had the same bytes.
+**How it showed.** One entry overwrote or deleted over 32 MiB of entities. Only one replica in reach executed it, and the others in reach took that replica's state before it was confirmed, because they were damaged or behind the trimmed logs.
+The group then answered `UNAVAILABLE` until a second replica executed the slot, or an operator chose a copy with `quorate diverged keep`. It was not listed as stopped meanwhile.
 
-**The cause.** A recheck needs the earlier values of the rows. A commit of a few kilobytes can delete 512 MiB, and an apply holds its changes in memory several times over. So it keeps none beyond that limit.
+**The cause.** A recheck needs the earlier values of the rows. A commit of a few kilobytes can delete 512 MiB, and an apply held those values in memory several times over. So it kept none beyond that limit.
 
-**The fix to try.** Write the earlier values in pieces before the apply, as a transfer stages its pages.
+**The fix.** Each earlier entity of over 4 KiB has an undo row of its own, to which its step only refers. If an entry needs over 16 MiB of such rows, they are written ahead of it, in pieces that wait for checkpoints as the pages of a transfer do.
+The entry is then executed again, and finds them there. The pieces are not logged, because a replay writes whichever are missing. A recheck reads such a value only when its execution asks for it.
 
-**The test** is `known_issue_670_a_commit_that_deletes_very_much_can_be_rechecked`, in `crates/storage/tests/store/rechecks.rs`.
+**The tests** are `a_commit_that_deletes_very_much_can_be_rechecked` and `a_group_that_is_mended_makes_up_for_a_commit_that_deletes_very_much`, in `crates/storage/tests/store/rechecks.rs`.
+
+**The cost.** An entry that replaces over 16 MiB is executed twice. What it replaces is read twice more and written once more, up to 512 MiB, before its commit is answered, and it takes that much disk until it is confirmed.
+
+**What is open.** In the same position, a group still waits if a transaction of an unconfirmed slot fails its checksum. A recheck cannot tell whether the other replicas had the same bytes, and gives no opinion.
+The fix to try is to compare the step's entry with a vote for that slot, at this replica or at a peer. `known_issue_670_a_transaction_that_was_proposed_with_a_flipped_bit_can_be_rechecked` shows it, and is expected to fail.

@@ -6,19 +6,19 @@
 use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
-use quorate_protocol::{Entry, GroupId, Partition};
+use quorate_protocol::{Entry, GroupId, Partition, Slot};
 
 use crate::damage::mark::{self, During};
 use crate::diverged::Unrepeated;
 use crate::engine::layout;
-use crate::group::apply;
+use crate::group::{apply, undo};
 use crate::maintenance::indexer;
 use crate::parts::Parts;
 use crate::transfer::install;
 use crate::vote_log::Cut;
 use crate::vote_log::record::{Applied, Logged, Position};
 use crate::vote_log::recover::{self, BadBlocks, Ending};
-use crate::{Error, Result};
+use crate::{Error, Reach, Result};
 
 const THREADS: usize = 16;
 /// The log is read this far ahead of what has been executed.
@@ -113,6 +113,12 @@ fn run(
                 .inspect(|()| unrepeated.note_gone(|it| it == group && page.next.is_none())),
             Logged::Damaged(_, false) => mark::mark(parts, group, During::Replay),
             Logged::Damaged(_, true) => mark::mark_for_good(parts, group, During::Replay),
+            Logged::AcceptorState(_, state) if state.confirmed.slot > Slot(0) => {
+                parts.memory_of(group).perform(&record, at);
+                // Steps that cannot be deleted now only take some room.
+                while undo::clear(parts, group, state.confirmed, Reach::Disk).unwrap_or(false) {}
+                Ok(())
+            }
             other => return parts.memory_of(group).perform(&other, at),
         };
         if let Err(error) = result {

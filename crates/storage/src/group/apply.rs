@@ -9,6 +9,7 @@ use quorate_entity::{Catalog, Window};
 use quorate_protocol::{Advance, Advanced, Digest, Effort, Entry, GroupId, Head, Slot};
 
 use super::lock::{GroupLock, GroupWrite};
+use super::undo::Excess;
 use super::{load, undo};
 use crate::damage::mark::{self, During};
 use crate::engine::layout::{self, State};
@@ -64,7 +65,10 @@ pub fn apply_inline(parts: &Parts, advance: &Advance) -> Result<Advanced> {
     {
         return Err(Error::WouldBlock);
     }
-    Ok(decide(parts, advance, Effort::Quick, Reach::Memory)?.commit(parts, Class::Ordinary, true)?.0)
+    match decide(parts, advance, Effort::Quick, Reach::Memory)? {
+        Attempt::Decided(decided) => Ok(decided.commit(parts, Class::Ordinary, true)?.0),
+        Attempt::Deferred(..) => Err(Error::WouldBlock),
+    }
 }
 
 /// Applies as much of each as the effort allows. If one of them cannot be decided, none is applied.
@@ -146,16 +150,48 @@ struct Decided<'a> {
     work: Duration,
 }
 
+/// What came of executing some entries.
+#[allow(clippy::large_enum_variant, reason = "the large one is the usual one")]
+enum Attempt<'a> {
+    Decided(Decided<'a>),
+    /// The first of them replaces so much that the earlier rows have to be written ahead.
+    Deferred(GroupLock<'a>, Excess),
+}
+
 fn decide_or_mark<'a>(
     parts: &'a Parts,
     advance: &'a Advance,
     effort: Effort,
     during: During,
 ) -> Result<Decided<'a>> {
-    mark::surviving(parts, advance.group, during, || decide(parts, advance, effort, Reach::Disk))
+    mark::surviving(parts, advance.group, during, || {
+        loop {
+            match decide(parts, advance, effort, Reach::Disk)? {
+                Attempt::Decided(decided) => return Ok(decided),
+                Attempt::Deferred(lock, excess) => {
+                    drop(lock);
+                    write_ahead(parts, advance.group, excess, during)?;
+                }
+            }
+        }
+    })
 }
 
-fn decide<'a>(parts: &'a Parts, advance: &'a Advance, effort: Effort, reach: Reach) -> Result<Decided<'a>> {
+/// It holds no lock while it waits for a checkpoint, which may need the group's. A replay has no checkpoints, but lacks only
+/// the pieces that were in memory together.
+fn write_ahead(parts: &Parts, group: GroupId, mut excess: Excess, during: During) -> Result<()> {
+    loop {
+        if during == During::Service {
+            parts.usage.wait_for_room(Class::Heavy, &parts.engine)?;
+        }
+        let (lock, view, ()) = GroupLock::acquire(parts, group, Reach::Sweep, true, |_| Ok(()))?;
+        let Some(changes) = excess.next_piece(&view)? else { return Ok(()) };
+        let (write, work) = (GroupWrite::revising(view.record(), changes), lock.held_for());
+        lock.commit(write, (Class::Heavy, work), false, |_, _| {})?;
+    }
+}
+
+fn decide<'a>(parts: &'a Parts, advance: &'a Advance, effort: Effort, reach: Reach) -> Result<Attempt<'a>> {
     let group = advance.group;
     let (lock, view, (catalog, window)) =
         GroupLock::acquire(parts, group, reach, reach != Reach::Memory, |memory| {
@@ -175,7 +211,15 @@ pub fn make_up_for(lock: GroupLock<'_>, view: &View, catalog: &Catalog, entry: E
     let head = view.head().after(&entry);
     let advance = Advance { group: lock.group, entries: vec![entry], head, confirmed: Slot(0) };
     let Decided { lock, write, work, .. } =
-        execute(lock, view, &advance, Effort::Long, catalog, Window::default())?;
+        match execute(lock, view, &advance, Effort::Long, catalog, Window::default())? {
+            Attempt::Decided(decided) => decided,
+            // The caller comes back for the next piece.
+            Attempt::Deferred(lock, mut excess) => {
+                let write = GroupWrite::revising(view.record(), excess.next_piece(view)?.unwrap_or_default());
+                let write = GroupWrite { is_beneath_mark: true, ..write };
+                return lock.commit(write, (Class::Heavy, Duration::ZERO), false, |_, _| {});
+            }
+        };
     lock.commit(GroupWrite { is_beneath_mark: true, ..write }, (Class::Heavy, work), false, |_, record| {
         // The log's records of these slots have no digests, as if the state had been installed.
         let state = &mut record.expect("an apply changes the record").state;
@@ -190,7 +234,7 @@ fn execute<'a>(
     effort: Effort,
     catalog: &Catalog,
     mut window: Window,
-) -> Result<Decided<'a>> {
+) -> Result<Attempt<'a>> {
     let &Advance { group, ref entries, head, confirmed } = advance;
     let before = view.record().state;
     if before.head.applied.0.checked_add(entries.len() as u64) != Some(head.applied.0) {
@@ -201,12 +245,23 @@ fn execute<'a>(
             head.applied.0
         )));
     }
-    let mut applied = if before.is_damaged {
-        pass_over(entries)
-    } else {
-        execute_admitted(before.head, entries, |entries| {
+    let mut offered = &entries[..];
+    let applied = loop {
+        if before.is_damaged {
+            break pass_over(entries);
+        }
+        let mut applied = execute_admitted(before.head, offered, |entries| {
             quorate_entity::apply(view, catalog, before.head.applied.next(), entries, effort, &mut window)
-        })?
+        })?;
+        let executed = &offered[..applied.effects.len()];
+        if executed.is_empty() {
+            break applied;
+        }
+        match undo::record(view, executed, confirmed, effort, &mut applied.changes)? {
+            None => break applied,
+            Some(excess) if executed.len() == 1 => return Ok(Attempt::Deferred(lock, excess)),
+            Some(_) => (offered, window) = (&executed[..executed.len() / 2], Window::default()),
+        }
     };
 
     let entries = &entries[..applied.effects.len()];
@@ -215,13 +270,10 @@ fn execute<'a>(
         digests_before.push((state.digest, state.log_digest));
         follow(&mut state, entry, effects);
     }
-    if !before.is_damaged && !entries.is_empty() {
-        undo::record(view, entries, confirmed, &mut applied.changes)?;
-    }
     let mut write = GroupWrite::revising(view.record(), applied.changes);
     write.record.iter_mut().for_each(|record| record.state = state);
     let (outcomes, needs_upkeep, work) = (applied.outcomes, applied.needs_upkeep, lock.held_for());
-    Ok(Decided {
+    Ok(Attempt::Decided(Decided {
         lock,
         entries,
         digests_before,
@@ -232,7 +284,7 @@ fn execute<'a>(
         needs_upkeep,
         window,
         work,
-    })
+    }))
 }
 
 /// Moves the head and the digests past an entry that has had these effects.

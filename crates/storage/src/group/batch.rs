@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use quorate_protocol::{Batch, GroupId, Partition, Record, Shard};
+use quorate_protocol::{Batch, GroupId, Partition, Record, Shard, Slot};
 
 use super::undo;
+use crate::Reach;
 use crate::memory::Memory;
 use crate::memory::change_set::{GroupChanges, ShardChanges};
 use crate::memory::metadata::LoggedVote;
@@ -21,8 +22,9 @@ pub fn append(parts: &Parts, partition: Partition, batch: Batch) {
         records.push(match record {
             Record::AcceptorState(group, state) => {
                 groups += 1;
-                if memory.with_record(group, |it| undo::is_worth_clearing(it, state.confirmed)) == Some(true)
-                {
+                let may_be_cleared =
+                    memory.with_record(group, |it| undo::may_be_cleared(it, state.confirmed));
+                if may_be_cleared.unwrap_or(state.confirmed.slot > Slot(0)) {
                     to_clear.push((group, state.confirmed));
                 }
                 Logged::AcceptorState(group, state)
@@ -61,7 +63,12 @@ pub fn append(parts: &Parts, partition: Partition, batch: Batch) {
     }
     *parts.partitions[partition.index()].unsynced_stamp.lock() = Some(batch.stamp);
     drop(memory);
-    to_clear.into_iter().for_each(|(group, confirmed)| parts.indexer.want_cleared(parts, group, confirmed));
+    for (group, confirmed) in to_clear {
+        // Most steps are deleted here, before a checkpoint has written them.
+        if !matches!(undo::clear(parts, group, confirmed, Reach::Memory), Ok(false)) {
+            parts.indexer.want_cleared(parts, group, confirmed);
+        }
+    }
 }
 
 impl Memory {

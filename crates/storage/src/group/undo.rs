@@ -7,32 +7,51 @@
 //!
 //! The steps are a queue of numbered chunks, each of which begins with its step's last slot. One small row says where the
 //! queue begins and ends, so nothing ever scans over the chunks that have been deleted.
+//!
+//! A commit of a few kilobytes can delete 512 MiB. So each large entity has a chunk of its own, to which its step only refers.
+//! If there are many, they are written *ahead* of the apply, in pieces that pass through memory a checkpoint at a time.
+//! That is not logged, since executing the entry again writes whichever of them are missing.
+
+use std::collections::BTreeMap;
+use std::ops::{ControlFlow, Range};
+use std::time::Duration;
 
 use bytes::Bytes;
-use quorate_entity::{Catalog, Changes, Corrupt, Overlay, Rows, UNDO_ROW, Window};
-use quorate_protocol::{Confirmed, Digest, Effort, Entry, Head, Recheck, Slot};
+use quorate_entity::{Catalog, Changes, Corrupt, Overlay, Rows, UNDO_ROW, Visit, Window};
+use quorate_protocol::{Confirmed, Digest, Effort, Entry, GroupId, Head, Recheck, Slot};
 use serde::{Deserialize, Serialize};
 
 use super::apply::{execute_admitted, follow};
+use super::lock::{GroupLock, GroupWrite};
 use super::record::GroupRecord;
 use crate::engine::layout::{self, State};
-use crate::{Result, View};
+use crate::memory::usage::Class;
+use crate::parts::Parts;
+use crate::{Error, Reach, Result, View};
 
 /// A chunk must fit in a page of a transfer.
 const CHUNK_BYTES: usize = 512 << 10;
-/// Confirmed steps that take no more than this wait for the group's next apply, which deletes them at no cost.
-const MAX_IDLE_BYTES: u64 = 16 << 10;
-/// A commit of a few kilobytes can delete 512 MiB. A step keeps no rows if they have more than this, so that it cannot
-/// exhaust the memory, and it can then not be rechecked. That is known issue 670.
-const MAX_STEP_BYTES: usize = 32 << 20;
+/// A larger entity gets a chunk of its own.
+const MAX_INLINE_BYTES: usize = 4 << 10;
+/// One write adds no more than about this much in such chunks.
+const MAX_PIECE_BYTES: usize = 16 << 20;
+/// One write deletes at most so many chunks, and reads about so many bytes of them, beyond twice what it adds.
+const MAX_TRIMMED: u64 = 256;
+const MAX_TRIMMED_BYTES: usize = 1 << 20;
 const BROKEN: Corrupt = Corrupt("the record of a group's unconfirmed slots");
 
-/// The numbers of the chunks that a group has, and their size.
+/// The numbers of the chunks that a group has. An empty queue is an empty row, which stays in the group's record, so that
+/// no apply has to look for it elsewhere.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Queue {
     first: u64,
     end: u64,
-    bytes: u64,
+    /// So many chunks at the end have been written ahead of their step.
+    ahead: u64,
+    /// The steps up to here are of no more use, and some of their chunks may be gone.
+    confirmed: Slot,
+    /// No chunk is of a later slot.
+    last: Slot,
 }
 
 /// One apply, and the state before it.
@@ -43,137 +62,311 @@ struct Step {
     digest: Digest,
     entries: Vec<Entry>,
     /// The earlier value of each row that it changed, except for index rows, on which no execution depends.
-    rows: Option<EarlierRows>,
+    rows: Vec<(Bytes, Earlier)>,
 }
 
-type EarlierRows = Vec<(Bytes, Option<Bytes>)>;
+#[derive(Serialize, Deserialize)]
+enum Earlier {
+    Absent,
+    Value(Bytes),
+    InChunk(u64),
+}
 
-impl Queue {
-    fn decode(row: Option<Bytes>) -> Result<Queue> {
-        row.map_or(Ok(Queue::default()), |row| postcard::from_bytes(&row).map_err(|_| BROKEN.into()))
+struct Chunk {
+    /// The last slot of its step.
+    last: Slot,
+    /// Whether it holds one earlier value, and not a part of the step itself.
+    is_value: bool,
+    bytes: Bytes,
+}
+
+impl Chunk {
+    fn key(number: u64) -> Vec<u8> {
+        [UNDO_ROW, &number.to_be_bytes()].concat()
     }
 
-    /// Deletes the steps up to the slot `confirmed`.
-    fn trim(&mut self, view: &View, confirmed: Slot, changes: &mut Changes) -> Result<()> {
-        while self.first < self.end {
-            // The chunks of a long queue are read in any case, since its numbers may have come from a peer.
-            if confirmed < view.head().applied || self.end - self.first > 16 {
-                let (last, chunk) = read_chunk(view, self.first)?;
-                if last > confirmed {
-                    return Ok(());
-                }
-                self.bytes = self.bytes.saturating_sub(chunk.len() as u64);
+    fn encode(last: Slot, is_value: bool, bytes: &[u8]) -> Bytes {
+        [&last.0.to_be_bytes()[..], &[is_value.into()], bytes].concat().into()
+    }
+
+    fn read(view: &View, number: u64) -> Result<Chunk> {
+        let row = view.get(&Chunk::key(number))?.ok_or(BROKEN)?;
+        let Some((last, [is_value, rest @ ..])) = row.split_first_chunk() else { return Err(BROKEN.into()) };
+        Ok(Chunk {
+            last: Slot(u64::from_be_bytes(*last)),
+            is_value: *is_value != 0,
+            bytes: row.slice_ref(rest),
+        })
+    }
+}
+
+impl Queue {
+    fn read(view: &View) -> Result<Queue> {
+        let Some(row) = view.get(UNDO_ROW)?.filter(|row| !row.is_empty()) else {
+            return Ok(Queue::default());
+        };
+        let is_sane = |it: &Queue| it.first.saturating_add(it.ahead) <= it.end && it.end < u64::MAX / 2;
+        Ok(postcard::from_bytes(&row).ok().filter(is_sane).ok_or(BROKEN)?)
+    }
+
+    fn is_empty(&self) -> bool {
+        self.first == self.end
+    }
+
+    fn write(&self, changes: &mut Changes) {
+        let row = if self.is_empty() { Vec::new() } else { layout::encode(self) };
+        changes.insert(UNDO_ROW.to_vec(), Some(row.into()));
+    }
+
+    /// Deletes chunks of the steps up to the slot `confirmed`, for a write that adds about so many bytes. A replica that catches
+    /// up has any number of them. Returns whether some may be left.
+    fn trim(&mut self, view: &View, confirmed: Slot, added: usize, changes: &mut Changes) -> Result<bool> {
+        self.confirmed = self.confirmed.max(confirmed);
+        let mut bytes = MAX_TRIMMED_BYTES + 2 * added;
+        let limit = self.first + MAX_TRIMMED + (2 * added / MAX_INLINE_BYTES) as u64;
+        while !self.is_empty() {
+            if self.first == limit || bytes == 0 {
+                // The queue's numbers may have come from a peer, and nobody must go on deleting what is not there.
+                return Chunk::read(view, self.first).map(|_| true);
             }
-            changes.insert(chunk_key(self.first), None);
+            if self.confirmed < self.last {
+                let chunk = Chunk::read(view, self.first)?;
+                if chunk.last > self.confirmed {
+                    return Ok(false);
+                }
+                bytes = bytes.saturating_sub(chunk.bytes.len());
+            }
+            changes.insert(Chunk::key(self.first), None);
             self.first += 1;
+            self.ahead = self.ahead.min(self.end - self.first);
         }
         *self = Queue::default();
+        Ok(false)
+    }
+
+    /// Gives the chunk with this number an earlier value, unless that has been written ahead. Returns the bytes that it has added.
+    fn keep_value(
+        &mut self,
+        view: &View,
+        number: u64,
+        value: (Slot, &[u8]),
+        changes: &mut Changes,
+    ) -> Result<usize> {
+        let chunk = Chunk::encode(value.0, true, value.1);
+        if number == self.end {
+            (self.end, self.ahead) = (self.end + 1, self.ahead + 1);
+        } else if view.get(&Chunk::key(number))?.as_ref() == Some(&chunk) {
+            return Ok(0);
+        }
+        self.last = self.last.max(value.0);
+        changes.insert(Chunk::key(number), Some(chunk));
+        Ok(value.1.len())
+    }
+}
+
+fn needs_chunk(key: &[u8], value: &[u8]) -> bool {
+    quorate_entity::is_entity(key) && value.len() > MAX_INLINE_BYTES
+}
+
+/// The rows that the next entry changes, whose earlier values are too much for one write.
+pub struct Excess {
+    /// Of the state that has those values.
+    digest: Digest,
+    keys: std::vec::IntoIter<Vec<u8>>,
+    /// How many chunks the keys before these have taken.
+    chunks: u64,
+}
+
+impl Excess {
+    /// The changes that write some more of the values ahead. There are none once that is done, or if the state is another by now.
+    pub fn next_piece(&mut self, view: &View) -> Result<Option<Changes>> {
+        let State { head, digest, is_damaged, .. } = view.record().state;
+        if digest != self.digest || is_damaged {
+            return Ok(None);
+        }
+        let (mut queue, mut changes, mut bytes) = (Queue::read(view)?, Changes::new(), 0);
+        while bytes < MAX_PIECE_BYTES
+            && self.chunks <= queue.ahead
+            && let Some(key) = self.keys.next()
+        {
+            if let Some(value) = view.get(&key)?.filter(|value| needs_chunk(&key, value)) {
+                let number = queue.end - queue.ahead + self.chunks;
+                bytes += queue.keep_value(view, number, (head.applied.next(), &value), &mut changes)?;
+                self.chunks += 1;
+            }
+        }
+        queue.write(&mut changes);
+        Ok((bytes > 0).then_some(changes))
+    }
+}
+
+/// Adds the step of these entries to the `changes` that they make to `view`, and deletes steps that are confirmed. If it returns
+/// an excess instead, the changes must not be made. A quick apply reads too little to have one.
+pub fn record(
+    view: &View,
+    entries: &[Entry],
+    confirmed: Slot,
+    effort: Effort,
+    changes: &mut Changes,
+) -> Result<Option<Excess>> {
+    let State { head, log_digest, digest, .. } = view.record().state;
+    let (last, mut queue) = (Slot(head.applied.0 + entries.len() as u64), Queue::read(view)?);
+    let mut own = Changes::new();
+    if last <= confirmed && queue.is_empty() {
+        return Ok(None);
+    }
+    // A queue that runs empty begins at zero again, so that a group's chunks replace the deletions of its earlier ones.
+    let is_behind = queue.trim(view, confirmed, 0, &mut own)?;
+    if last > confirmed {
+        let (mut stored, stored_end) = (queue, queue.end);
+        let keys = || changes.keys().filter(|key| quorate_entity::is_replicated(key));
+        let (mut rows, mut number, mut added) = (Vec::new(), queue.end - queue.ahead, 0);
+        for key in keys() {
+            let earlier = match view.get(key)? {
+                Some(value) if needs_chunk(key, &value) => {
+                    added += queue.keep_value(view, number, (last, &value), &mut own)?;
+                    number += 1;
+                    Earlier::InChunk(number - 1)
+                }
+                value => value.map_or(Earlier::Absent, Earlier::Value),
+            };
+            if added > MAX_PIECE_BYTES && effort == Effort::Long {
+                return Ok(Some(Excess {
+                    digest,
+                    keys: Vec::from_iter(keys().cloned()).into_iter(),
+                    chunks: 0,
+                }));
+            }
+            rows.push((Bytes::copy_from_slice(key), earlier));
+        }
+        let step = layout::encode(&Step { head, log_digest, digest, entries: entries.to_vec(), rows });
+        for part in step.chunks(CHUNK_BYTES) {
+            own.insert(Chunk::key(queue.end), Some(Chunk::encode(last, false, part)));
+            queue.end += 1;
+        }
+        queue.last = last;
+        // A group that is never quiet must not add more than it deletes.
+        if is_behind {
+            stored.trim(view, confirmed, added + step.len(), &mut own)?;
+            queue.first = if stored.is_empty() { stored_end } else { stored.first };
+        }
+    }
+    queue.ahead = 0;
+    queue.write(&mut own);
+    changes.extend(own);
+    Ok(None)
+}
+
+/// Whether this very state is the confirmed one, and may have steps. A state of several pages arrives with no rows in its record.
+pub fn may_be_cleared(record: &GroupRecord, confirmed: Confirmed) -> bool {
+    let State { head, digest, is_damaged, .. } = record.state;
+    confirmed == Confirmed { slot: head.applied, digest }
+        && !is_damaged
+        && record.get(UNDO_ROW).map_or(record.overflow().contains(&UNDO_ROW), |queue| !queue.is_empty())
+}
+
+/// Deletes some of a group's steps, if its state is the confirmed one. Returns whether more may be left. It never waits for the
+/// group's lock. Nothing is logged, since a replay does the same when it comes to the confirmation.
+pub fn clear(parts: &Parts, group: GroupId, confirmed: Confirmed, reach: Reach) -> Result<bool> {
+    let (lock, view, ()) = GroupLock::acquire(parts, group, reach, false, |_| Ok(()))?;
+    if !may_be_cleared(view.record(), confirmed) {
+        return Ok(false);
+    }
+    let (mut queue, mut changes) = (Queue::read(&view)?, Changes::new());
+    let is_left = queue.trim(&view, confirmed.slot, 0, &mut changes)?;
+    if !changes.is_empty() {
+        queue.write(&mut changes);
+        let class = if reach == Reach::Memory { Class::Ordinary } else { Class::Heavy };
+        lock.commit(GroupWrite::revising(view.record(), changes), (class, Duration::ZERO), false, |_, _| {})?;
+    }
+    Ok(is_left)
+}
+
+/// A group's rows with some steps taken back.
+struct Before<'a> {
+    view: &'a View,
+    rows: Overlay<'a, View>,
+    /// The rows whose values are in chunks of their own. They are empty in `rows`, and are read only when they are needed.
+    in_chunks: BTreeMap<Vec<u8>, u64>,
+}
+
+impl Before<'_> {
+    fn take_back(&mut self, key: &[u8], earlier: &Earlier) -> Result<()> {
+        self.in_chunks.remove(key);
+        let value = match earlier {
+            Earlier::Absent => None,
+            // The group's indexes may have been built or dropped since, and their rows are not taken back.
+            Earlier::Value(value) => Some(quorate_entity::without_indexes(key, value.clone())?),
+            &Earlier::InChunk(number) => {
+                self.in_chunks.insert(key.to_vec(), number);
+                Some(Bytes::new())
+            }
+        };
+        self.rows.changes.insert(key.to_vec(), value);
         Ok(())
     }
 }
 
-fn chunk_key(number: u64) -> Vec<u8> {
-    [UNDO_ROW, &number.to_be_bytes()].concat()
-}
+impl Rows for Before<'_> {
+    type Error = Error;
 
-/// The last slot of a chunk's step, and its part of that step.
-fn read_chunk(view: &View, number: u64) -> Result<(Slot, Bytes)> {
-    let row = view.get(&chunk_key(number))?.ok_or(BROKEN)?;
-    let (last, rest) = row.split_first_chunk().ok_or(BROKEN)?;
-    Ok((Slot(u64::from_be_bytes(*last)), row.slice_ref(rest)))
-}
-
-/// Adds the step of these entries to the `changes` that they make to `view`, and deletes the steps that are confirmed.
-pub fn record(view: &View, entries: &[Entry], confirmed: Slot, changes: &mut Changes) -> Result<()> {
-    let State { head, log_digest, digest, .. } = view.record().state;
-    let last = Slot(head.applied.0 + entries.len() as u64);
-    let rows = if last > confirmed { earlier_rows(view, changes)? } else { None };
-    let old = view.get(UNDO_ROW)?;
-    let mut queue = Queue::decode(old.clone())?;
-    queue.trim(view, confirmed, changes)?;
-    if last > confirmed {
-        // A step that prevents rechecks must not outlast its confirmation either.
-        queue.bytes += if rows.is_none() { MAX_IDLE_BYTES } else { 0 };
-        let step = layout::encode(&Step { head, log_digest, digest, entries: entries.to_vec(), rows });
-        for chunk in step.chunks(CHUNK_BYTES) {
-            changes.insert(chunk_key(queue.end), Some([&last.0.to_be_bytes(), chunk].concat().into()));
-            queue.end += 1;
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
+        match self.in_chunks.get(key) {
+            Some(&number) => Ok(Some(Chunk::read(self.view, number)?.bytes)),
+            None => self.rows.get(key),
         }
-        queue.bytes += step.len() as u64;
     }
-    if old.is_some() || queue.end > 0 {
-        changes.insert(UNDO_ROW.to_vec(), (queue.end > 0).then(|| layout::encode(&queue).into()));
+
+    fn scan(&self, range: Range<&[u8]>, reverse: bool, visit: &mut Visit<'_>) -> Result<()> {
+        let mut result = Ok(());
+        self.rows.scan(range, reverse, &mut |key, value| {
+            match self.in_chunks.get(key).map(|&number| Chunk::read(self.view, number)) {
+                None => return visit(key, value),
+                Some(Ok(chunk)) => return visit(key, &chunk.bytes),
+                Some(Err(error)) => result = Err(error),
+            }
+            ControlFlow::Break(())
+        })?;
+        result
     }
-    Ok(())
 }
 
-/// What the rows that are about to change are now, unless that is too much to keep.
-fn earlier_rows(view: &View, changes: &Changes) -> Result<Option<EarlierRows>> {
-    let (mut rows, mut bytes) = (Vec::new(), 0);
-    for key in changes.keys().filter(|key| quorate_entity::is_replicated(key)) {
-        let value = view.get(key)?;
-        bytes += value.as_ref().map_or(0, Bytes::len);
-        if bytes > MAX_STEP_BYTES {
-            return Ok(None);
-        }
-        rows.push((Bytes::copy_from_slice(key), value));
-    }
-    Ok(Some(rows))
-}
-
-/// Whether this very state is the confirmed one, and has steps that are too large to wait for the next apply.
-pub fn is_worth_clearing(record: &GroupRecord, confirmed: Confirmed) -> bool {
-    let State { head, digest, is_damaged, .. } = record.state;
-    confirmed == Confirmed { slot: head.applied, digest }
-        && !is_damaged
-        && Queue::decode(record.get(UNDO_ROW)).is_ok_and(|queue| queue.bytes > MAX_IDLE_BYTES)
-}
-
-/// The changes that delete all of a group's steps, if that is still worth doing.
-pub fn clear(view: &View, confirmed: Confirmed) -> Result<Option<Changes>> {
-    if !is_worth_clearing(view.record(), confirmed) {
-        return Ok(None);
-    }
-    let mut changes = Changes::new();
-    record(view, &[], confirmed.slot, &mut changes)?;
-    Ok(Some(changes))
-}
-
-/// Takes the steps back, the newest first, and executes each again. Nothing is written. It is `None` if a step has not
-/// kept its rows, or has a spoiled transaction.
+/// Takes the steps back, the newest first, and executes each again. Nothing is written. It is `None` if a step has a spoiled
+/// transaction.
 pub fn recheck(view: &View) -> Result<Option<Recheck>> {
     let State { head, digest, installed, .. } = view.record().state;
-    let Queue { first, mut end, .. } = Queue::decode(view.get(UNDO_ROW)?)?;
-    let (mut earlier, mut expected, mut agrees) = (Overlay::new(view), (head.applied, digest), true);
-    while agrees && first < end {
-        let mut chunks = Vec::new();
+    let Queue { first, mut end, confirmed, .. } = Queue::read(view)?;
+    let mut before = Before { view, rows: Overlay::new(view), in_chunks: BTreeMap::new() };
+    let (mut expected, mut agrees) = ((head.applied, digest), true);
+    while agrees && expected.0 > confirmed {
+        let mut parts = Vec::new();
         while first < end
-            && let (last, chunk) = read_chunk(view, end - 1)?
-            && last == expected.0
+            && let chunk = Chunk::read(view, end - 1)?
+            && (chunk.is_value || chunk.last == expected.0)
         {
-            chunks.push(chunk);
+            parts.extend((!chunk.is_value).then_some(chunk.bytes));
             end -= 1;
         }
-        chunks.reverse();
-        let step: Step = postcard::from_bytes(&chunks.concat()).map_err(|_| BROKEN)?;
-        // A transaction that fails its checksum may have changed only at the replica that made this step, and any execution
-        // of these bytes would repeat that mistake.
-        let mut txns = step.entries.iter().flat_map(|entry| entry.txns.iter());
-        let is_sound = txns.all(|txn| quorate_entity::unseal(txn).is_some());
-        let Some(rows) = step.rows.as_ref().filter(|_| is_sound) else { return Ok(None) };
-        for (key, value) in rows {
-            // The group's indexes may have been built or dropped since, and their rows are not taken back.
-            let value = value.clone().map(|value| quorate_entity::without_indexes(key, value)).transpose()?;
-            earlier.changes.insert(key.to_vec(), value);
+        if parts.is_empty() && first == end {
+            break;
         }
-        agrees = repeat(&earlier, &step)? == expected;
+        parts.reverse();
+        let step: Step = postcard::from_bytes(&parts.concat()).map_err(|_| BROKEN)?;
+        // A transaction that fails its checksum may have changed only at the replica that made this step, and any execution
+        // of these bytes would repeat that mistake. That is known issue 670.
+        let mut txns = step.entries.iter().flat_map(|entry| entry.txns.iter());
+        if !txns.all(|txn| quorate_entity::unseal(txn).is_some()) {
+            return Ok(None);
+        }
+        step.rows.iter().try_for_each(|(key, earlier)| before.take_back(key, earlier))?;
+        agrees = repeat(&before, &step)? == expected;
         expected = (step.head.applied, step.digest);
     }
     Ok(Some(Recheck { slot: head.applied, digest, installed, agrees }))
 }
 
 /// Executes a step on the rows before it. Returns its last slot, and the digest after that.
-fn repeat(before: &Overlay<'_, View>, step: &Step) -> Result<(Slot, Digest)> {
+fn repeat(before: &Before, step: &Step) -> Result<(Slot, Digest)> {
     let &Step { head, log_digest, digest, .. } = step;
     let mut state = State { head, log_digest, digest, ..State::default() };
     let (mut rows, mut rest) = (Overlay::new(before), &step.entries[..]);

@@ -4,7 +4,7 @@
 //! reason its changes are not logged: a crash sets each group's indexes back to the last checkpoint, and the entries
 //! that are replayed keep up whichever indexes they find.
 //!
-//! On the same terms, it deletes the large [undo rows](undo) of groups that have been confirmed.
+//! On the same terms, it deletes the [undo rows](undo) of confirmed groups, if they are many or are not in memory.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::ControlFlow;
@@ -26,6 +26,7 @@ use crate::parts::Parts;
 use crate::{Error, Result, View, checkpoint};
 
 const MAX_WANTED: usize = 1024;
+const MAX_TO_CLEAR: usize = 1 << 18;
 const GROUPS_PER_STEP: usize = 64;
 /// How long the indexer waits when a group is being written, or memory is full.
 const BACK_OFF: Duration = Duration::from_millis(1);
@@ -99,21 +100,39 @@ impl Indexer {
         }
     }
 
+    /// Asks for a group's undo rows to be deleted, if this is still its state then.
     pub fn want_cleared(&self, parts: &Parts, group: GroupId, confirmed: Confirmed) {
         let mut to_clear = self.to_clear.lock();
-        if to_clear.len() < MAX_WANTED && !to_clear.contains(&(group, confirmed)) {
+        if to_clear.len() < MAX_TO_CLEAR {
             to_clear.push_back((group, confirmed));
+        }
+        if to_clear.len() == 1 {
             parts.maintenance.ring();
         }
     }
 
     /// Returns whether a group had asked.
     fn clear_undo(&self, parts: &Parts) -> Result<bool> {
-        let Some((group, confirmed)) = self.to_clear.lock().pop_front() else { return Ok(false) };
-        if revise(parts, group, |view| undo::clear(view, confirmed))? {
-            self.want_cleared(parts, group, confirmed);
+        let count = self.to_clear.lock().len().min(GROUPS_PER_STEP);
+        for _ in 0..count {
+            if !parts.usage.has_room(Class::Heavy) {
+                std::thread::sleep(BACK_OFF);
+                break;
+            }
+            let Some((group, confirmed)) = self.to_clear.lock().pop_front() else { break };
+            match undo::clear(parts, group, confirmed, Reach::Sweep) {
+                // The group is damaged, or its shard has been forgotten.
+                Ok(false) | Err(Error::GroupDamaged(_) | Error::Refused(_)) => {}
+                Ok(true) => self.want_cleared(parts, group, confirmed),
+                Err(Error::WouldBlock) => {
+                    self.want_cleared(parts, group, confirmed);
+                    std::thread::sleep(BACK_OFF);
+                    break;
+                }
+                Err(error) => return Err(error),
+            }
         }
-        Ok(true)
+        Ok(count > 0)
     }
 
     /// Asks for the oldest of a group's automatic indexes to be dropped.

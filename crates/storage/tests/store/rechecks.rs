@@ -1,6 +1,7 @@
 //! A store that has only installed a state executes its unconfirmed slots again (bug 506).
 
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, RangeInclusive};
+use std::time::{Duration, Instant};
 
 use quorate_entity::pb::value::ValueType;
 use quorate_entity::{Commit, Mutation, ReadSet, Rows, UNDO_ROW, pb};
@@ -9,7 +10,8 @@ use quorate_protocol::{
 };
 use quorate_storage::{rewrite_page, validate_page};
 
-use crate::fixture::{Fixture, deletion, delivery, entry_of, eventually, group, key, scope};
+use crate::failing_disk::Fault;
+use crate::fixture::{Fixture, deletion, delivery, entry_of, eventually, files, group, key, scope, vote_for};
 
 /// Applies the entries as a replica does that knows its copy to be confirmed up to that slot.
 fn advance(disk: &Fixture, mut entries: &[Entry], confirmed: u64) {
@@ -49,6 +51,23 @@ fn undo_bytes(disk: &Fixture) -> usize {
     };
     disk.view(1).scan(UNDO_ROW..b"v", false, &mut add).unwrap();
     bytes
+}
+
+/// Saves that the group's present state is confirmed.
+fn confirm(disk: &Fixture) {
+    let slot = disk.view(1).head().applied;
+    let confirmed = Confirmed { slot, digest: disk.store.digest(group(1), slot).unwrap().unwrap() };
+    disk.write(1, vec![Record::AcceptorState(group(1), AcceptorState { confirmed, ..Default::default() })]);
+}
+
+/// An entry that deletes all these messages.
+fn purge(messages: RangeInclusive<i64>) -> Entry {
+    let delete = |message| {
+        let operation = Some(pb::mutation::Operation::Delete(key(1, Some(message))));
+        Mutation::new(scope(), pb::Mutation { operation, ..Default::default() }, || unreachable!()).unwrap()
+    };
+    let commit = Commit::new(TxnId([7; 16]), 1, 1, ReadSet::default(), messages.map(delete).collect());
+    Entry { txns: [commit.into_txn()].into(), ..Entry::default() }
 }
 
 fn text(name: &str, value: &str) -> pb::Entity {
@@ -145,24 +164,125 @@ fn what_has_been_confirmed_is_not_kept() {
     // A large step does not wait for the next write.
     advance(&disk, &[deletion(1, 1)], 3);
     assert!(undo_bytes(&disk) > 100_000);
-    let confirmed =
-        Confirmed { slot: Slot(4), digest: disk.store.digest(group(1), Slot(4)).unwrap().unwrap() };
-    disk.write(1, vec![Record::AcceptorState(group(1), AcceptorState { confirmed, ..Default::default() })]);
+    confirm(&disk);
     eventually("the confirmed step is deleted", || undo_bytes(&disk) == 0);
     assert!(agrees(&disk));
 }
 
+/// Bug 671.
+#[test]
+fn a_quiet_group_does_not_keep_what_it_has_deleted() {
+    for size in [10, 2000] {
+        let disk = Fixture::new();
+        advance(&disk, &[delivery(1, 1, size), deletion(1, 1)], 0);
+        confirm(&disk);
+        assert_eq!(undo_bytes(&disk), 0);
+        assert_eq!(undo_bytes(&disk.reopen()), 0, "a replay has brought a confirmed step back");
+    }
+}
+
+/// Bug 671. A state of several pages has none of its rows in its record, and a restart leaves nothing in memory.
+#[test]
+fn confirmed_steps_are_deleted_wherever_they_are() {
+    let source = Fixture::new();
+    advance(&source, &Vec::from_iter((1..=3).map(|message| delivery(1, message, 900_000))), 0);
+    let copy = copy_of(&source, |page| page);
+    source.store.checkpoint().unwrap();
+    let slot = source.view(1).head().applied;
+    let confirmed = Confirmed { slot, digest: source.store.digest(group(1), slot).unwrap().unwrap() };
+    for disk in [copy, source.reopen()] {
+        let state = AcceptorState { confirmed, ..Default::default() };
+        disk.write(1, vec![Record::AcceptorState(group(1), state)]);
+        let began = Instant::now();
+        while undo_bytes(&disk) > 0 {
+            assert!(began.elapsed() < Duration::from_secs(30), "the confirmed steps stay");
+            std::thread::sleep(Duration::from_millis(50));
+        }
+    }
+}
+
+#[test]
+fn the_confirmation_of_another_copy_deletes_nothing() {
+    let disk = Fixture::new();
+    advance(&disk, &[delivery(1, 1, 10)], 0);
+    let confirmed = Confirmed { slot: Slot(1), ..Default::default() };
+    disk.write(1, vec![Record::AcceptorState(group(1), AcceptorState { confirmed, ..Default::default() })]);
+    assert!(undo_bytes(&disk) > 0 && undo_bytes(&disk.reopen()) > 0);
+}
+
+/// Bug 672. Nothing is confirmed while a replica catches up.
+#[test]
+fn one_apply_does_not_go_through_all_the_steps_of_a_long_run() {
+    let disk = Fixture::new();
+    (1..=100).for_each(|message| advance(&disk, &[delivery(1, message, 200_000)], 0));
+    let mut before = undo_bytes(&disk);
+    for (message, confirmed) in [(101, 90), (102, 100)] {
+        advance(&disk, &[delivery(1, message, 10)], confirmed);
+        let after = undo_bytes(&disk);
+        assert!((1..4 << 20).contains(&(before - after)), "it went from {before} to {after} bytes");
+        assert!(agrees(&disk));
+        before = after;
+    }
+    confirm(&disk);
+    eventually("the rest is deleted", || undo_bytes(&disk) == 0);
+}
+
+/// Bug 670.
+#[test]
+fn a_commit_that_deletes_very_much_can_be_rechecked() {
+    let (mut disk, plain) = (Fixture::new(), Fixture::new());
+    for entry in (1..=60).map(|message| delivery(1, message, 1_000_000)) {
+        disk.apply(1, entry.clone());
+        plain.apply(1, entry);
+    }
+    let entries = [delivery(1, 61, 10), purge(1..=55), delivery(1, 60, 10)];
+    advance(&disk, &entries, 60);
+    entries.into_iter().for_each(|entry| plain.apply(1, entry));
+    for _ in 0..2 {
+        assert_eq!(disk.checksum(1), plain.checksum(1));
+        assert!((55_000_000..57_000_000).contains(&undo_bytes(&disk)));
+        assert!(agrees(&disk));
+        disk = disk.reopen();
+    }
+    assert!(agrees(&copy_of(&disk, |page| page)));
+    confirm(&disk);
+    eventually("the confirmed steps are deleted", || undo_bytes(&disk) == 0);
+}
+
+/// Bug 670. The earlier values are written beneath the mark.
+#[test]
+fn a_group_that_is_mended_makes_up_for_a_commit_that_deletes_very_much() {
+    let (disk, plain) = (Fixture::new(), Fixture::new());
+    for entry in (1..=40).map(|message| delivery(1, message, 1_000_000)) {
+        disk.apply(1, entry.clone());
+        plain.apply(1, entry);
+    }
+    disk.store.checkpoint().unwrap();
+    let dir = disk.close();
+    let faults =
+        Vec::from_iter(files(dir.path(), "blob").iter().map(|file| Fault::bad_sector(file, 500_000)));
+    let disk = Fixture::open(dir);
+    let is_damaged = || disk.store.damaged_groups(Default::default()).contains(&group(1));
+    advance(&disk, &[purge(1..=40)], 40);
+    plain.apply(1, purge(1..=40));
+    assert!(is_damaged());
+    drop(faults);
+    eventually("the group is mended", || !is_damaged());
+    assert_eq!(disk.checksum(1), plain.checksum(1));
+    assert!(undo_bytes(&disk) > 40_000_000 && agrees(&disk));
+}
+
+/// This replica has voted for the very same bytes, so the bit had flipped before any replica executed them.
 #[test]
 #[should_panic(expected = "known issue 670:")]
-fn known_issue_670_a_commit_that_deletes_very_much_can_be_rechecked() {
-    let disk = Fixture::new();
-    (1..=40).for_each(|message| disk.apply(1, delivery(1, message, 1_000_000)));
-    let delete = |message| {
-        let operation = Some(pb::mutation::Operation::Delete(key(1, Some(message))));
-        Mutation::new(scope(), pb::Mutation { operation, ..Default::default() }, || unreachable!()).unwrap()
-    };
-    let txn =
-        Commit::new(TxnId([7; 16]), 1, 1, ReadSet::default(), (1..=40).map(delete).collect()).into_txn();
-    advance(&disk, &[Entry { txns: [txn].into(), ..Entry::default() }], 40);
-    assert!(disk.store.recheck(group(1)).unwrap().is_some(), "known issue 670: the recheck has no opinion");
+fn known_issue_670_a_transaction_that_was_proposed_with_a_flipped_bit_can_be_rechecked() {
+    let (source, copy, mut txn) = (Fixture::new(), Fixture::new(), delivery(1, 1, 10).txns[0].clone());
+    let mut body = txn.body.to_vec();
+    body[0] ^= 1;
+    txn.body = body.into();
+    let entry = Entry { txns: [txn].into(), ..Entry::default() };
+    copy.write(1, vote_for(1, 1, &entry));
+    advance(&source, &[entry], 0);
+    copy.store.install(group(1), &source.store.export(group(1), None).unwrap().unwrap()).unwrap();
+    assert!(copy.store.recheck(group(1)).unwrap().is_some(), "known issue 670: the recheck has no opinion");
 }
