@@ -1,7 +1,8 @@
 # Bug 671: a quiet group keeps what it has deleted
 
 **How it showed.** An independent review of the fix for [bug 506](bug-506-the-only-execution-in-reach-is-wrong.md) found that a group kept up to 16 KiB of undo rows until its next write, which a deleted group never gets.
-Those rows held the deleted entities, so deleted mail stayed on every disk, and a deleted group could take a hundred times the 174 bytes of [known issue 46](bug-46-deleted-groups-stay-for-good.md).
+Those rows held the deleted entities, so deleted mail stayed on every disk, which made [known issue 46](bug-46-deleted-groups-stay-for-good.md) worse.
+After 40,000 tiny root entities had been made and deleted, a rebuilt node's tables took 478 bytes for each. They had taken 307 before there were undo rows, and take 309 with this fix.
 Undo rows of any size stayed if the state had arrived in several pages, if its record had left memory before the confirmation, or if the node restarted before its next checkpoint.
 
 **The cause.** Small steps were left for the next apply on purpose. Large ones were deleted only if the record in memory had the queue's row, and that deletion was neither logged nor repeated by a replay.
