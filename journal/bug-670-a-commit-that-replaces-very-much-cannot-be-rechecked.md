@@ -13,7 +13,12 @@ The entry is then executed again, and finds them there. The pieces are not logge
 **The tests** are `a_commit_that_deletes_very_much_can_be_rechecked` and `a_group_that_is_mended_makes_up_for_a_commit_that_deletes_very_much`, in `crates/storage/tests/store/rechecks.rs`.
 
 **The cost.** An entry that replaces over 16 MiB is executed twice. What it replaces is read twice more and written once more, up to 512 MiB, before its commit is answered, and it takes that much disk until it is confirmed.
-With five nodes on five busy cores, one of which was killed meanwhile, a commit that deleted 436 MB took 5.4 s. The nodes' peak memory, with their caches, rose from about 0.5 to 1.2 GiB.
+Five nodes on five busy cores, one of which was killed meanwhile, stored 436 MB and deleted it in one commit. Each figure is of a single run.
+
+| `cache_mib` | The commit, before there were undo rows | The commit now | Highest peak of memory before | Highest peak now |
+|---|---|---|---|---|
+| 512 | 2.4 s | 5.4 s | 741 MiB | 1,182 MiB |
+| 64 | 1.0 s | 8.1 s | 548 MiB | 775 MiB |
 
 **What is open.** In the same position, a group still waits if a transaction of an unconfirmed slot fails its checksum. A recheck cannot tell whether the other replicas had the same bytes, and gives no opinion.
 The fix to try is to compare the step's entry with a vote for that slot, at this replica or at a peer. `known_issue_670_a_transaction_that_was_proposed_with_a_flipped_bit_can_be_rechecked` shows it, and is expected to fail.
