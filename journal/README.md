@@ -399,3 +399,4 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [730](bug-730-projects-without-a-header-have-one-share.md) | Projects whose clients send no routing header have one share of the memory for replies |
 | [692](bug-692-a-copy-goes-back-to-the-slow-source-that-it-has-left.md) | A copy goes back to the slow source that it has left |
 | [776](bug-776-a-counter-hides-behind-a-second-mount.md) | A freshness counter hides behind a second mount |
+| [731](bug-731-idle-connections-take-the-room-of-other-projects.md) | Idle connections take the room that a project must leave to the others, and close their busy connections |

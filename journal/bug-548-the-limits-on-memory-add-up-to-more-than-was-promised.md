@@ -11,13 +11,13 @@ Three more things were in neither sum: the connections' reserves, which come to 
 
 - A call in progress counts 12 KiB against `max_request_mib`, and as much for each further group that it works on at once. A request from another node counts 6 KiB.
 - The workers divide the snapshots, the open transactions, the places for rollbacks, and the memory of waiting requests from other nodes.
-- The reserves and the connections' shared memory have one limit of 1.25 GiB. If a new reserve does not fit beside what is held, the connection that holds most is closed.
+- The reserves and the connections' shared memory have one limit of 1.25 GiB. If a new reserve does not fit beside what is held, the least useful connection makes room, as at the limit on connections ([bug 731](bug-731-idle-connections-take-the-room-of-other-projects.md)).
 - A call is charged 5 KiB to its connection in place of 4. Waiting calls had taken up to 122 MiB of a connection's 128, which left too little for the allocator's waste.
 
 Two rows of the table are still estimates, as they were when the promise was made. The buffers of TLS and HTTP are not counted.
 
 **Which tests show it.** `admitted_calls_take_no_more_memory_than_they_are_charged`, `the_reserves_and_the_shared_part_stay_within_one_limit`, `the_tables_of_eight_workers_take_96_mib`
-and `the_snapshots_of_eight_workers_take_192_mib`. The first used to compare with the connection's charge alone, and now adds `max_request_mib`.
+and `the_snapshots_of_eight_workers_take_192_mib`. The first used to compare with the connection's charge alone, and now adds what the calls count against `max_request_mib`.
 
 **What the fix cost.** These are the limits at each of eight workers. We have not measured their effect on throughput.
 

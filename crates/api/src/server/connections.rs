@@ -92,7 +92,7 @@ impl Drop for Registration {
         let mut open = self.connection.all.open.lock();
         open.by_age.remove(&self.age);
         open.counts[self.worker] -= 1;
-        self.connection.all.most_held.store(open.left_by_reserves(), Relaxed);
+        self.connection.all.most_held.store(left_by_reserves(open.by_age.len()), Relaxed);
     }
 }
 
@@ -156,7 +156,7 @@ impl Connections {
             undelivered: AtomicUsize::new(0),
         });
         let mut open = self.open.lock();
-        if open.by_age.len() >= self.most {
+        if open.by_age.len() >= self.most || !self.has_room_for_reserves(open.by_age.len() + 1) {
             open.close_least_useful();
         }
         let (age, workers, (close, closed)) = (open.next, open.counts.len(), oneshot::channel());
@@ -165,12 +165,15 @@ impl Connections {
         open.next += 1;
         open.counts[worker] += 1;
         open.by_age.insert(age, (connection.clone(), close));
-        let most_held = open.left_by_reserves();
-        if self.most_held.swap(most_held, Relaxed) > most_held && self.held.load(Relaxed) > most_held as isize
-        {
-            open.close_largest_beyond(most_held);
-        }
+        self.most_held.store(left_by_reserves(open.by_age.len()), Relaxed);
         Registration { connection, worker, age, closed }
+    }
+
+    /// Whether so many connections can have their reserves. Those take only from what is free, and leave an eighth of
+    /// the shared part, since a project that has its whole share could otherwise take the rest with idle connections.
+    fn has_room_for_reserves(&self, connections: usize) -> bool {
+        let left = left_by_reserves(connections);
+        left == SMALL_CALLS_BYTES || self.held.load(Relaxed) <= (left - left / 8) as isize
     }
 
     /// Closes the connections that sit on memory. Call it every second.
@@ -202,21 +205,6 @@ impl Connections {
 }
 
 impl Open {
-    /// What these connections may hold together, beyond their reserves.
-    fn left_by_reserves(&self) -> usize {
-        SMALL_CALLS_BYTES.min(ALL_BYTES - self.by_age.len() * RESERVED_BYTES)
-    }
-
-    /// Closes the connection that holds most, if the open ones hold more than `most` beyond their reserves.
-    fn close_largest_beyond(&mut self, most: usize) {
-        let holdings = || {
-            let beyond = |it: &Connection| it.held.load(Relaxed).saturating_sub(RESERVED_BYTES);
-            self.by_age.iter().map(move |(&age, (connection, _))| (beyond(connection), age))
-        };
-        let largest = holdings().max().filter(|_| holdings().map(|(bytes, _)| bytes).sum::<usize>() > most);
-        largest.and_then(|(_, age)| self.by_age.remove(&age));
-    }
-
     fn close_least_useful(&mut self) {
         let worth = |(&age, (connection, _)): (&u64, &(Arc<Connection>, oneshot::Sender<()>))| {
             let proven = connection.proven.load(Relaxed);
@@ -369,6 +357,11 @@ impl Drop for Charge {
     }
 }
 
+/// What so many connections may hold together, beyond their reserves.
+fn left_by_reserves(connections: usize) -> usize {
+    SMALL_CALLS_BYTES.min(ALL_BYTES - connections * RESERVED_BYTES)
+}
+
 /// How many of the last `bytes`, of the `own` that a connection holds, lie beyond its reserve.
 fn beyond_reserve(own: usize, bytes: usize) -> isize {
     let counted = |held: usize| held.saturating_sub(RESERVED_BYTES).next_multiple_of(STEP_BYTES);
@@ -440,6 +433,25 @@ mod tests {
         let _calls = Vec::from_iter((0..8000).map(fill));
         let held: usize = all.open.lock().by_age.values().map(|(it, _)| it.held.load(Relaxed)).sum();
         assert!(held <= 1280 << 20, "the open connections hold {held} bytes");
+    }
+
+    /// Bug 731. A project takes its whole share in small parts, and then idle connections' reserves take what it has left.
+    #[test]
+    fn idle_connections_neither_take_the_room_that_a_project_must_leave_nor_close_a_busy_client() {
+        let all = Connections::new(8192, 1);
+        let call = |connection: &Arc<Connection>, project, bytes| {
+            let mut charge = connection.clone().admit_call().ok()?;
+            charge.bill(Tenant(project));
+            charge.succeeded();
+            charge.add(bytes).ok().map(|()| charge)
+        };
+        let (client, hoarders) = (connect(&all), Vec::from_iter((0..2000).map(|_| connect(&all))));
+        let _commit = call(&client, 1, 2 << 20).unwrap();
+        let _hoard = Vec::from_iter(hoarders.iter().cycle().map_while(|it| call(it, 0, 50 << 10)));
+        let _idle = Vec::from_iter((0..2500).map(|_| connect(&all)));
+        // Of two projects, at least one has another account than the hoarder, but for one chance in a million.
+        let has_room = [1, 2].into_iter().any(|project| call(&client, project, 10 << 20).is_some());
+        assert_eq!((is_open(&all, &client), has_room), (true, true));
     }
 
     #[test]

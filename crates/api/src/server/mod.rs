@@ -94,27 +94,27 @@ pub async fn serve(
     let mut day = interval(WARN_OF_EXPIRY_EVERY);
     loop {
         tokio::select! {
-                    () = &mut shutdown => break,
-                    _ = day.tick() => tls::expiry_warning(node.config()).into_iter().for_each(|it| tracing::warn!("{it}")),
-                    _ = second.tick() => connections.sweep(),
-                    _ = reload.tick() => match tls::reload(node.config()) {
-                        Ok(fresh) => tls = fresh,
-                        Err(error) => tracing::warn!(%error, "the old certificate stays in use"),
-                    },
-                    accepted = accept(&mut listener) => match accepted {
-                        Ok((socket, since, place)) => {
-                            let (registration, tls) = (connections.open(), tls.clone());
-                            services.post(registration.worker, move |services| {
-                                let head_start = HeadStart::new(since, serving_since);
-        spawn_local(attend(socket, since, head_start, place, registration, tls, services));
-                            });
-                        }
-                        Err(error) => {
-                            tracing::warn!(%error, "cannot accept a client");
-                            sleep(Duration::from_millis(50)).await;
-                        }
-                    }
+            () = &mut shutdown => break,
+            _ = day.tick() => tls::expiry_warning(node.config()).into_iter().for_each(|it| tracing::warn!("{it}")),
+            _ = second.tick() => connections.sweep(),
+            _ = reload.tick() => match tls::reload(node.config()) {
+                Ok(fresh) => tls = fresh,
+                Err(error) => tracing::warn!(%error, "the old certificate stays in use"),
+            },
+            accepted = accept(&mut listener) => match accepted {
+                Ok((socket, since, place)) => {
+                    let (registration, tls) = (connections.open(), tls.clone());
+                    let head_start = HeadStart::new(since, serving_since);
+                    services.post(registration.worker, move |services| {
+                        spawn_local(attend(socket, since, head_start, place, registration, tls, services));
+                    });
                 }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a client");
+                    sleep(Duration::from_millis(50)).await;
+                }
+            }
+        }
     }
     drop(listener);
     sleep(LINGER).await;
