@@ -400,3 +400,4 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [692](bug-692-a-copy-goes-back-to-the-slow-source-that-it-has-left.md) | A copy goes back to the slow source that it has left |
 | [776](bug-776-a-counter-hides-behind-a-second-mount.md) | A freshness counter hides behind a second mount |
 | [731](bug-731-idle-connections-take-the-room-of-other-projects.md) | Idle connections take the room that a project must leave to the others, and close their busy connections |
+| [732](bug-732-stalled-calls-take-all-of-a-workers-places.md) | Calls that wait for a majority take all of a worker's places, so that snapshot reads are refused |

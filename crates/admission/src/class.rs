@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::adaptive::Adaptive;
-use crate::budget::Amount;
+use crate::budget::{Amount, HELD_PER_FREE};
 use crate::load::{OVERLOADED, STRAINED};
 use crate::quota::Quota;
 
@@ -169,7 +169,7 @@ fn bytes(bytes: usize) -> Amount {
 impl Class {
     /// Where the class is counted.
     pub fn scope(self) -> Scope {
-        if (self as usize) < Class::Stalled as usize { Scope::Worker } else { Scope::Node }
+        if (self as usize) <= Class::Stalled as usize { Scope::Worker } else { Scope::Node }
     }
 
     /// The table. `docs/overload.md` gives the reasons for its figures.
@@ -207,6 +207,9 @@ impl Class {
             late_after: Some(millis(100)),
             ..open.clone()
         };
+        // The calls that one project can have at a worker. With many workers, memory allows fewer than `max_requests`.
+        let own_bytes = call.max_in_progress.bytes / (HELD_PER_FREE + 1) * HELD_PER_FREE;
+        let places = settings.max_requests.min((own_bytes / TASK_BYTES).max(1));
         // What a link's bulk connections carry in a round trip is 12 MiB, and one project may use all of that.
         let large_commit = |max_wait| Rules { max_in_progress: bytes(16 * MIB), max_wait, ..open.clone() };
         let background = |threads, burst| Rules {
@@ -250,12 +253,10 @@ impl Class {
                     millis(50),
                 )),
                 // These hold their calls' places, and must leave some for new calls.
-                max_waiting: requests(settings.max_requests.div_ceil(3)),
+                max_waiting: requests(places.div_ceil(3)),
                 ..call
             },
-            Class::Stalled => {
-                at_once(requests(Amount::with_room_for_others(settings.max_requests.div_ceil(4))))
-            }
+            Class::Stalled => at_once(requests(Amount::with_room_for_others(places.div_ceil(4)))),
             Class::Upload => Rules {
                 // Much of their cost comes seconds later, with compaction, so a flood must not start quickly.
                 quota: Some(Quota::adaptive(

@@ -466,3 +466,20 @@ fn catching_up_is_never_paced() {
         assert_eq!(rig.controller.debt(rig.now, Class::LongApply, tenant).is_some(), tenant == GREEDY);
     }
 }
+
+/// Bug 732. With many workers it is their memory that limits the calls, and one connection's calls are all at one worker.
+#[test]
+fn calls_that_wait_for_a_majority_or_for_a_replica_leave_most_places_to_others() {
+    for workers in [1, 2, 4, 8, 32] {
+        let mut rig = Rig::new(Settings { workers, ..Settings::default() });
+        let call = Request::new(Class::Call, GREEDY).holding(TASK_BYTES).with(Priority::Prepaid);
+        let places = rig.fill(call).len();
+        let stalled = rig.fill(Request::new(Class::Stalled, GREEDY)).len();
+        rig.pass(millis(200), Load { sync: millis(1000), ..Load::default() });
+        for _ in 0..places {
+            _ = rig.admit(Request::new(Class::Commit, GREEDY).costing(100 * MIB as u64));
+        }
+        let commits = rig.controller.waiting(Class::Commit);
+        assert_eq!((stalled, commits), (places.div_ceil(4), places.div_ceil(3)), "{workers} workers");
+    }
+}

@@ -96,7 +96,8 @@ impl Workers {
         &self.shared.failure
     }
 
-    /// Admission control for threads that are not workers. They may use only the classes of the whole node.
+    /// Admission control for threads that are not workers. They may use only the classes of the whole node, and `Stalled`,
+    /// of which they have one count together.
     pub fn admission(&self) -> &Admission {
         &self.admission
     }
