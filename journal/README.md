@@ -401,3 +401,4 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [776](bug-776-a-counter-hides-behind-a-second-mount.md) | A freshness counter hides behind a second mount |
 | [731](bug-731-idle-connections-take-the-room-of-other-projects.md) | Idle connections take the room that a project must leave to the others, and close their busy connections |
 | [732](bug-732-stalled-calls-take-all-of-a-workers-places.md) | Calls that wait for a majority take all of a worker's places, so that snapshot reads are refused |
+| [733](bug-733-a-wide-call-that-begins-narrow-stays-narrow.md) | A wide lookup or commit that begins with room for one group stays so, and runs out of time |

@@ -13,9 +13,9 @@ The limit that [bug 490](bug-490-a-read-at-a-starting-node-outlasts-its-limit.md
 The time that the request takes to arrive does not count. This replaces three narrower limits: on the first reads at a starting node, on reads in a transaction, and on a query's batch after a pause.
 [Bug 660](bug-660-some-answers-come-late-on-a-busy-machine.md) is about the waits before the head is read.
 
-A lookup of many groups used to give each group 4.5 s of its own. It now defers the rest once half of its time is over, provided that it has answered a sixteenth of its groups.
+A lookup of many groups used to give each group 4.5 s of its own. It now defers the rest once half of its time is over, provided that it has answered a sixteenth of its groups, or 16 of them ([bug 733](bug-733-a-wide-call-that-begins-narrow-stays-narrow.md)).
 
 **The tests** are `a_read_that_waits_for_the_list_of_tokens_ends_in_its_time` and `a_lookup_defers_the_groups_that_it_has_no_time_for`.
 
 **The cost.** Some reads that would have succeeded late now get `UNAVAILABLE`. An overloaded node holds a read for 4.5 s in place of 10 s, so its clients come back sooner.
-A read that waits for its project's share is refused after 4.5 s, and so is a lookup that cannot answer a sixteenth of its groups in that time.
+A read that waits for its project's share is refused after 4.5 s, and so is a lookup that cannot answer so many groups in that time.

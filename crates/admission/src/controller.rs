@@ -137,14 +137,15 @@ impl<W> Controller<W> {
 
     /// For work that has `parts`, such as one for each group. Returns how many it may do at once, and counts
     /// each of those as a request with its task. They leave room for the project's ordinary requests.
+    /// Work that has got less than it wanted should ask again as it goes on.
     pub fn widen(&mut self, grant: &mut Grant, parts: usize) -> usize {
         let max = self.classes[grant.class as usize].budget.max.requests;
-        let mut more = parts.min(max / 4).saturating_sub(1);
+        let mut more = parts.min(max / 4).saturating_sub(grant.amount.requests);
         while more > 0 && self.extend(grant, Amount { requests: more, bytes: more * TASK_BYTES }, 1).is_err()
         {
             more /= 4;
         }
-        1 + more
+        grant.amount.requests
     }
 
     fn extend(&mut self, grant: &mut Grant, more: Amount, per_free: usize) -> Result<(), Rejected> {

@@ -2,9 +2,11 @@
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::task::Poll;
 use std::time::{Duration, Instant};
 
-use futures_util::StreamExt;
+use futures_util::stream::{self, FuturesUnordered};
+use futures_util::{Stream, StreamExt};
 use quorate_admission::{Class, Priority, Request};
 use quorate_entity::pb::commit_request::{Mode, TransactionSelector};
 use quorate_entity::{Commit, Committed, Fingerprint, Mutation, Outcome, ReadSet, pb};
@@ -299,7 +301,7 @@ impl Call<'_> {
         mutations: usize,
     ) -> Result<Vec<pb::MutationResult>, Status> {
         let mut results = vec![pb::MutationResult::default(); mutations];
-        let (at_once, is_wide) = (self.widen(groups.len().min(GROUPS_AT_ONCE)), groups.len() > FREE_GROUPS);
+        let (wanted, is_wide) = (groups.len().min(GROUPS_AT_ONCE), groups.len() > FREE_GROUPS);
         let has_failed = &Cell::new(false);
         let groups = in_slices(groups.into_iter().take_while(|_| !has_failed.get()));
         // Only the next group waits for the project's share. Thousands that did would keep waking each other.
@@ -316,7 +318,7 @@ impl Call<'_> {
             self.try_blind(TxnId(unguessable()), group, mutations).await.map(|committed| (places, committed))
         });
         let (mut commits, mut first_failure, mut any_may_apply) =
-            (commits.buffer_unordered(at_once), None, false);
+            (run_at_once(commits, || self.widen(wanted)), None, false);
         while let Some(ended) = commits.next().await {
             match ended {
                 Ok((places, committed)) => {
@@ -339,6 +341,26 @@ impl Call<'_> {
             Some(failure) => Err(failure),
         }
     }
+}
+
+/// The results of `steps` as they end. It runs as many at once as `width` allows, which may grow.
+fn run_at_once<F: Future>(
+    steps: impl Stream<Item = F> + Unpin,
+    width: impl Fn() -> usize,
+) -> impl Stream<Item = F::Output> + Unpin {
+    let (mut steps, mut running) = (steps.fuse(), FuturesUnordered::new());
+    stream::poll_fn(move |cx| {
+        let width = width();
+        while running.len() < width
+            && let Poll::Ready(Some(step)) = steps.poll_next_unpin(cx)
+        {
+            running.push(step);
+        }
+        match running.poll_next_unpin(cx) {
+            Poll::Ready(None) if !steps.is_done() => Poll::Pending,
+            polled => polled,
+        }
+    })
 }
 
 /// How a commit without an id has failed in one group.

@@ -25,8 +25,11 @@ const FIRST_GUESS: usize = 2 << 10;
 const FREE_GROUPS: usize = 16;
 const MICROS_PER_GROUP: u64 = 20;
 /// A lookup that the node has no memory for defers the rest, if it has answered one in this many of its groups.
-/// So does one that has used half of its time. Otherwise it fails, since it would take too many replies.
+/// Otherwise it fails, since it would take too many replies.
 const LEAST_SHARE: usize = 16;
+/// One that has used half of its time defers the rest if it has answered that share, or this many groups. It can ask so
+/// many one after another in any region, and 1,000 groups then still take under 100 replies.
+const ENOUGH_GROUPS: usize = 16;
 
 /// A group that has not answered yet.
 struct Pending {
@@ -45,7 +48,6 @@ impl Call<'_> {
         reads: Vec<(GroupId, Read)>,
         how: Consistency,
     ) -> Result<Message, Status> {
-        let at_once = self.widen(reads.len().min(GROUPS_AT_ONCE));
         let groups = reads.len();
         let pending = |(group, read): (_, Read)| Pending {
             group,
@@ -63,10 +65,12 @@ impl Call<'_> {
         let half_time = began + end.saturating_duration_since(began) / 2;
         while let Some(first) = pending.front() {
             let room = Reply::MAX_BYTES.checked_sub(size).ok_or_else(errors::lookup_too_large)?;
-            let is_late = bodies.len() * LEAST_SHARE >= groups && Instant::now() >= half_time;
+            let has_enough = bodies.len() >= groups.div_ceil(LEAST_SHARE).min(ENOUGH_GROUPS);
+            let is_late = has_enough && Instant::now() >= half_time;
             if !bodies.is_empty() && (first.needs > room || work >= Meter::BATCH_WORK || is_late) {
                 break;
             }
+            let at_once = self.widen(pending.len().min(GROUPS_AT_ONCE));
             let (count, spare) = next_wave(&pending, at_once, room);
             if count > FREE_GROUPS {
                 let request =

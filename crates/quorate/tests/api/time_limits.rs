@@ -85,3 +85,31 @@ async fn a_lookup_defers_the_groups_that_it_has_no_time_for() {
     assert!(!reply.missing.is_empty() && !reply.deferred.is_empty());
     assert_eq!(reply.missing.len() + reply.deferred.len(), keys.len());
 }
+
+/// Bug 733. One group at a time, a sixteenth of them would take longer than a read may.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_widest_lookup_gets_on_with_room_for_one_group_at_a_time() {
+    let running =
+        Running::start(|it| it.settings = vec!["max_requests=4".into(), "readers=none".into()]).await;
+    let (node, keys) = (&running.nodes[0], Vec::from_iter((0..1000).map(|group| key(&group.to_string()))));
+    running.demo.inject(Fault::Slow { region: node.region, ms: 50 }).await.unwrap();
+    let client = Client::plain(node);
+    let reply = patiently(async || client.lookup(keys.clone()).await).await.unwrap();
+    assert_eq!(reply.missing.len() + reply.deferred.len(), keys.len());
+}
+
+/// Bug 733. The first two commits take all the room for groups. One group at a time, each of the others would take over
+/// a minute.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wide_commit_takes_the_room_that_others_have_left() {
+    let running =
+        Running::start(|it| it.settings = vec!["max_requests=192".into(), "workers=1".into()]).await;
+    let (node, client) = (&running.nodes[0], &Client::plain(&running.nodes[0]));
+    running.demo.inject(Fault::Slow { region: node.region, ms: 500 }).await.unwrap();
+    let commit = async |number| {
+        let mutations = Vec::from_iter((0..128).map(|group| add(&format!("{number}-{group}"), 1)));
+        patiently(async || client.commit(None, &mutations).await).await.unwrap();
+    };
+    let all = async { tokio::join!(commit(0), commit(1), commit(2), commit(3), commit(4)) };
+    tokio::time::timeout(PATIENCE, all).await.expect("a commit has stayed narrow");
+}
