@@ -104,3 +104,10 @@ An independent review checked what `03e7b91` did to the simulator's tests. Each 
 | A replica whose load hangs no longer abstained, and its script was renamed | **A fault of the system,** which is [bug 681](bug-681-two-executions-wait-for-a-load-that-hangs.md). The renamed script is as strict, but no script had covered the abstention's other use |
 
 With `CopiesDoNotConfirm` switched off, the tests of 509, 600, 601, 621 and 630 all fail.
+## The memory of admitted calls, and the tests of time limits
+
+With the fix of [bug 548](bug-548-the-limits-on-memory-add-up-to-more-than-was-promised.md), `admitted_calls_take_no_more_memory_than_they_are_charged` came to allow the connection's charge and all of `max_request_mib`.
+An independent review agreed that both are charges, but found the test looser than its purpose. Its limit admitted only a third of the calls, so each of those could have taken 28 kB, where it is charged 17 KiB.
+It now allows only one project's part of the limit, and runs a second time with room for all calls. They took 42 MiB of 53, and 83 of 99.
+
+The same review ran the tests in `time_limits.rs` beside other tests, at a load average of 40 to 60. They passed in every run, of which there were at least five. The rollback took 16.9 s, against a limit of 19 s.

@@ -221,9 +221,15 @@ async fn replies_from_other_nodes_are_counted_while_they_wait() {
 /// Bug 548. A call is charged to its connection, and once it is admitted, to `max_request_mib` as well.
 #[tokio::test(flavor = "multi_thread")]
 async fn admitted_calls_take_no_more_memory_than_they_are_charged() {
+    // The first limit admits a third of the calls, and so tests the count. The second admits all, and tests the charge.
+    for max_request_mib in [32, 256] {
+        check_memory_of_calls(max_request_mib).await;
+    }
+}
+
+async fn check_memory_of_calls(max_request_mib: usize) {
     const CALLS: usize = 6000;
-    const MIB: usize = 32;
-    let settings = vec!["workers=1".into(), format!("max_request_mib={MIB}")];
+    let settings = vec!["workers=1".into(), format!("max_request_mib={max_request_mib}")];
     let running = Running::start(|it| it.settings = settings).await;
     let node = &running.nodes[0];
     let client = Client::plain(node);
@@ -242,7 +248,9 @@ async fn admitted_calls_take_no_more_memory_than_they_are_charged() {
     raw.settle().await;
     sleep(Duration::from_secs(4)).await;
     let grown = memory(node, "VmHWM").saturating_sub(before);
-    let charged = ((CALLS * (4096 + request.encoded_len())) >> 20) + MIB;
+    // One project gets three quarters of the limit.
+    let admitted = (CALLS * (12 << 10)).min((max_request_mib << 20) / 4 * 3);
+    let charged = (CALLS * ((5 << 10) + request.encoded_len()) + admitted) >> 20;
     println!("the calls take {grown} MiB of {charged}");
     assert!(grown <= charged, "the calls take {grown} MiB, and are charged {charged}");
 }
