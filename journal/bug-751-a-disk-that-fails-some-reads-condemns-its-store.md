@@ -7,7 +7,7 @@ although every byte was intact, and the cluster waited for an operator.
 answers one of eight probes, and nearly always fails some read of a whole file.
 
 **The fix.** Only one sector that fails 128 times in a row is damage, and the rest of the disk must answer before, between and after those attempts (`Folder::lasting_read_error`). A drive whose failures
-are slow gets as many attempts as fit into two seconds, and at least three. That one rule serves the start, a failed write and the scrubber.
+are slow gets as many attempts as fit into two seconds, and at least three ([bug 714](bug-714-slow-passing-failures-condemn-a-store.md)). That one rule serves the start, a failed write and the scrubber.
 
 **The tests.** `a_start_takes_only_a_place_that_always_fails_for_damage` and `a_disk_that_fails_some_of_its_reads_for_a_while_keeps_its_store` both fail without the fix.
 

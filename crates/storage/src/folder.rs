@@ -141,20 +141,22 @@ impl Folder {
         let named = files.filter(|file| why.contains(&format!("/{}:", file.file_name().display())));
         for file in named.filter(|_| !error.is_full_disk()) {
             std::thread::sleep(SECOND_CHANCE);
-            let errno = self.lasting_read_error(&file.path()).and_then(|again| Errno::from_io_error(&again));
-            if errno.is_some_and(|it| UNREADABLE.contains(&it)) {
+            if self.lasting_read_error(&file.path()).is_some_and(|again| is_unreadable(&again)) {
                 return Error::Damaged(format!("a file could not be read, twice: {why}"));
             }
         }
         error
     }
 
-    /// The error of a block of this file that fails at every attempt, while the disk answers before and after them.
+    /// The error of a block of this file, or of its inode, that fails at every attempt, while the disk answers before and after them.
     ///
     /// An outage may begin or end at any time. And a disk that fails only a share of its reads answers, but nearly always
     /// fails some read of a whole file. So only one place that keeps failing is a bad sector.
     pub fn lasting_read_error(&self, path: &Path) -> Option<io::Error> {
-        let file = File::open(path).ok()?;
+        let file = match self.insist(|| File::open(path))? {
+            Ok(file) => file,
+            Err(error) => return is_unreadable(&error).then_some(error),
+        };
         let _ = fadvise(&file, 0, None, Advice::DontNeed);
         let (mut at, mut suspect_until, mut buffer) = (0, 0, vec![0; SEARCHED_AT_ONCE]);
         loop {
@@ -172,11 +174,15 @@ impl Folder {
     }
 
     /// Repeats a read until it succeeds, or has failed too often for chance. Returns `None` if the disk stops answering.
-    fn insist(&self, mut read: impl FnMut() -> io::Result<usize>) -> Option<io::Result<usize>> {
+    fn insist<T>(&self, mut read: impl FnMut() -> io::Result<T>) -> Option<io::Result<T>> {
         let (began, mut result) = (Instant::now(), read());
         for attempt in 0..ATTEMPTS {
-            if result.is_ok() || (attempt > 1 && began.elapsed() > LONGEST_INSISTENCE) {
+            if result.is_ok() {
                 break;
+            }
+            // A few slow failures may be chance, unless the disk makes no others.
+            if attempt > 1 && began.elapsed() > LONGEST_INSISTENCE {
+                return self.answers_in_a_row(ATTEMPTS).then_some(result);
             }
             if attempt % ATTEMPTS_PER_PROBE == 0 && !self.is_disk_answering() {
                 return None;
@@ -189,14 +195,20 @@ impl Folder {
     /// Whether any table can be read from the disk itself. If none can, the disk is away and may come back, which
     /// says nothing about any one block.
     pub fn is_disk_answering(&self) -> bool {
+        self.answers_in_a_row(1)
+    }
+
+    fn answers_in_a_row(&self, reads: u32) -> bool {
         let files = fs::read_dir(self.state()).into_iter().flatten().flatten().map(|file| file.path());
         let tables = files.filter(|path| path.extension().is_some_and(|it| it == "sst"));
         // An old table is the least likely to have pages that the kernel must keep.
         let mut tables = Vec::from_iter(tables);
         tables.sort_unstable();
         tables.into_iter().take(TABLES_PROBED).flat_map(File::open).any(|table| {
-            let _ = fadvise(&table, 0, None, Advice::DontNeed);
-            table.read_exact_at(&mut [0], 0).is_ok()
+            (0..reads).all(|_| {
+                let _ = fadvise(&table, 0, None, Advice::DontNeed);
+                table.read_exact_at(&mut [0], 0).is_ok()
+            })
         })
     }
 
@@ -215,6 +227,10 @@ impl Folder {
         sync_folder(&self.0)?;
         Ok(target)
     }
+}
+
+fn is_unreadable(error: &io::Error) -> bool {
+    Errno::from_io_error(error).is_some_and(|it| UNREADABLE.contains(&it))
 }
 
 /// Makes the creation, renaming and deletion of a folder's files durable.

@@ -3,13 +3,13 @@
 
 #![allow(unsafe_code, reason = "it stands in for system calls")]
 
-use std::ffi::{c_int, c_void};
+use std::ffi::{CStr, c_char, c_int, c_void};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, RwLock};
 
 use nix::errno::Errno;
-use nix::libc::{SYS_fsync, SYS_pread64, SYS_read, syscall};
+use nix::libc::{AT_FDCWD, SYS_fsync, SYS_openat, SYS_pread64, SYS_read, syscall};
 
 pub enum Call {
     /// Of these bytes.
@@ -46,6 +46,9 @@ impl Drop for Fault {
     }
 }
 
+/// The files that cannot be opened, as if their inodes were damaged.
+pub static UNOPENABLE: RwLock<Vec<PathBuf>> = RwLock::new(Vec::new());
+
 fn fails(file: c_int, call: Call) -> bool {
     let rules = RULES.read().unwrap().clone();
     let path =
@@ -77,6 +80,24 @@ unsafe extern "C" fn pread(file: c_int, into: *mut c_void, size: usize, at: i64)
 unsafe extern "C" fn read(file: c_int, into: *mut c_void, size: usize) -> isize {
     // SAFETY: as above.
     if fails(file, Call::ReadOn) { -1 } else { unsafe { syscall(SYS_read, file, into, size) as isize } }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn open64(path: *const c_char, flags: c_int, mode: c_int) -> c_int {
+    // SAFETY: the caller passes a C string.
+    let name = unsafe { CStr::from_ptr(path) }.to_bytes();
+    if UNOPENABLE.read().unwrap().iter().any(|file| file.as_os_str().as_encoded_bytes() == name) {
+        Errno::EIO.set();
+        return -1;
+    }
+    // SAFETY: the arguments are the caller's own. The kernel ignores a mode that the flags do not ask for.
+    unsafe { syscall(SYS_openat, AT_FDCWD, path, flags, mode) as c_int }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn open(path: *const c_char, flags: c_int, mode: c_int) -> c_int {
+    // SAFETY: as above.
+    unsafe { open64(path, flags, mode) }
 }
 
 #[unsafe(no_mangle)]

@@ -9,7 +9,7 @@ use quorate_protocol::{Disk, Seq, Slot};
 use quorate_storage::{Error, Store};
 
 use crate::bad_blocks::{LARGE, OFTEN, Pair, SMALL, length};
-use crate::failing_disk::{Call, Fault};
+use crate::failing_disk::{Call, Fault, UNOPENABLE};
 use crate::fixture::{
     CRAMPED, Fixture, OPTIONS, deletion, delivery, eventually, files, group, tables_of, written_length,
 };
@@ -252,5 +252,40 @@ fn a_start_takes_only_a_place_that_always_fails_for_damage() {
     }
     drop(fault);
     let _fault = Fault::bad_sector(&table, length(&table) - 1);
+    assert!(matches!(Store::open(dir.path(), &OPTIONS), Err(Error::Damaged(_))));
+}
+
+/// Bug 713.
+#[test]
+fn a_table_that_can_never_be_opened_counts_as_damage() {
+    let dir = Pair::with_messages(8, SMALL).restart().own.close();
+    let table = tables_of(dir.path(), "groups").remove(0);
+    UNOPENABLE.write().unwrap().push(table);
+    let failure = Store::open(dir.path(), &OPTIONS).err();
+    assert!(matches!(failure, Some(Error::Damaged(_))), "{failure:?}");
+}
+
+/// Bug 714. Each failure in the table takes a timeout. The other tables share the cable, so they fail now and then too.
+#[test]
+fn a_disk_whose_passing_failures_are_slow_keeps_its_store() {
+    let dir = Pair::with_messages(8, SMALL).restart().own.close();
+    let table = tables_of(dir.path(), "groups").remove(0).canonicalize().unwrap();
+    let (failures, other_reads) = (Arc::new(AtomicU32::new(0)), AtomicU32::new(1));
+    let counted = failures.clone();
+    let _slow = Fault::new(&table, move |_, call| {
+        let fails = matches!(call, Call::Read(bytes) if bytes.end > 1);
+        counted.fetch_add(fails.into(), SeqCst);
+        std::thread::sleep(Duration::from_millis(if fails { 700 } else { 0 }));
+        fails
+    });
+    let cable = Fault::new(dir.path(), move |path, _| {
+        let is_probed = path.extension().is_some_and(|it| it == "sst") && failures.load(SeqCst) > 1;
+        is_probed && other_reads.fetch_add(1, SeqCst).is_multiple_of(10)
+    });
+    let failure = Store::open(dir.path(), &OPTIONS).err();
+    assert!(matches!(failure, Some(Error::Io(_))), "{failure:?}");
+
+    // On a disk that is otherwise sound, the same failures are a bad sector.
+    drop(cable);
     assert!(matches!(Store::open(dir.path(), &OPTIONS), Err(Error::Damaged(_))));
 }
