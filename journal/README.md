@@ -402,3 +402,6 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [731](bug-731-idle-connections-take-the-room-of-other-projects.md) | Idle connections take the room that a project must leave to the others, and close their busy connections |
 | [732](bug-732-stalled-calls-take-all-of-a-workers-places.md) | Calls that wait for a majority take all of a worker's places, so that snapshot reads are refused |
 | [733](bug-733-a-wide-call-that-begins-narrow-stays-narrow.md) | A wide lookup or commit that begins with room for one group stays so, and runs out of time |
+| [712](bug-712-a-fork-that-has-visited-three-machines-stops-the-live-cluster.md) | A fork that has visited three live machines stops the live cluster |
+| [713](bug-713-a-table-that-cannot-be-opened-is-never-set-aside.md) | A store with a table that cannot be opened is never set aside |
+| [714](bug-714-slow-passing-failures-condemn-a-store.md) | A disk whose passing failures are slow condemns its store |

@@ -12,7 +12,7 @@ A node that was never copied still follows a fork that its file names, which is 
 **The tests.** `a_node_keeps_out_a_fork_that_its_founders_name`, and `a_node_that_has_followed_a_fork_is_no_bridge_to_a_cluster_that_runs` for the peers.
 
 **The cost.** Bug 462 is wider again. Correcting the file no longer brings such a node back, so its folder must be emptied and refilled, and rebooted peers may wait for that.
-The same goes for a disk that is rolled back past a move of its own while several of its peers have moved for good, which is what remains of known issue 610.
+The same goes for a disk that is rolled back past a move of its own while its peers have moved, which is known issue 610.
 
 `quorate-check` can draw bug 462, and relied on the rule. A run that draws it now fails, as it should. Sixteen runs with random clones and moves, of 30 minutes together, passed and never drew the case.
 In twelve storms that were aimed at it, emptying the folder brought back all 14 nodes that had been refused.

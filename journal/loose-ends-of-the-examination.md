@@ -68,3 +68,7 @@ An independent review also tried to break the fixes for bugs 250, 470 and 471. I
 It found two gaps beside 470 by reading. A later review reproduced the first, and both are fixed: [571](bug-571-a-displaced-node-confirms-an-old-list-of-tokens.md) and [572](bug-572-an-unrecovered-copy-makes-a-revocation-final.md).
 
 Two suspicions about those fixes were real too, and are fixed: [710](bug-710-a-displaced-node-makes-a-revocation-final.md) and [711](bug-711-a-retired-holder-keeps-a-revocation-provisional.md).
+
+One suspicion beside [bug 573](bug-573-an-early-kill-leaves-the-tokens-unconfirmed.md) comes from reading alone, and is older than its fix. The witnesses of any one shard make a node's list of tokens count again for all its shards.
+Suppose that two shards of a node have different witnesses, that only the first recovers after an orderly stop, and that the node then stores a revocation. If its disk is rolled back to the stop, the second shard's witnesses
+can bear it out. Until it hears from a node that has the revocation, it could then help two nodes of the first shard that missed it to confirm an old list. That takes several nodes in each region, a dark region, two opposite partitions and a rollback. It was not run.

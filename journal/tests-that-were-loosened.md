@@ -111,3 +111,11 @@ An independent review agreed that both are charges, but found the test looser th
 It now allows only one project's part of the limit, and runs a second time with room for all calls. They took 42 MiB of 53, and 83 of 99.
 
 The same review ran the tests in `time_limits.rs` beside other tests, at a load average of 40 to 60. They passed in every run, of which there were at least five. The rollback took 16.9 s, against a limit of 19 s.
+## The tests of the fixes for bugs 573, 576, 610, 710, 711, 750 and 751
+
+An independent review compared every test that these fixes changed with its earlier form.
+
+- The fix of 610 had narrowed its expected-to-fail test and the test of its remedy to the case in which one node comes back. With [bug 712](bug-712-a-fork-that-has-visited-three-machines-stops-the-live-cluster.md) the fix was undone,
+  and both tests and their helper are again what they were. The tests that it had added went with it. One of them kept out a fork that had visited one machine, and the test of 712 does so for three.
+- `failing_disk.rs` now also fails `read`, and not only `pread`. A rule that fails every call thereby fails more, and the others are unchanged, so no test is weaker.
+- The former expected-to-fail tests of 573 and 576 keep their steps, assertions and limits, and each demands more afterwards. The tests of the counting of revocations only gained the new field.

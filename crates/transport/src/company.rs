@@ -80,13 +80,7 @@ impl Company {
             return regions.with(peer.id.region).count() == REGIONS && is_contradicted;
         }
         let is_left_out = usize::from(me.id.number) >= self.members[me.id.region.index()];
-        // An old disk has forgotten that nodes went away and came back. A history that has returned to this node's place, and to
-        // those of two other regions, has taken the place of a majority of the disks.
-        let has_returned =
-            |id: &NodeId| news[id].place == if *id == me.id { me.arrival.place } else { known[id].place };
-        let returned: RegionSet = news.keys().filter(|id| has_returned(id)).map(|id| id.region).collect();
-        let is_left_behind =
-            news.contains_key(&me.id) && !(has_returned(&me.id) && returned.count() >= MAJORITY);
+        let is_left_behind = news.contains_key(&me.id);
         let is_backed = |id: &NodeId| match backing {
             Backing::Address => true,
             Backing::Moves(seen) => seen.get(id).is_some_and(|&seen| !news[id].is_news_after(seen)),
@@ -174,21 +168,15 @@ mod tests {
         assert!(live.refuses(id(2, 0), &fork, id(1, 0), &[]));
     }
 
-    /// Bug 610.
+    /// Bug 712.
     #[test]
-    fn an_old_disk_believes_in_moves_that_have_ended_in_its_own_place_and_in_two_others() {
-        let old = View::new(1);
-        let is_refused = |returned: std::ops::Range<usize>| {
-            let back = |view: View, region| view.with_move(id(region, 0), old.known[&id(region, 0)].place);
-            let now = returned.fold(old.with_moves(0..5), back);
-            [1, 4].map(|peer| old.refuses(id(0, 0), &now, id(peer, 0), &[]))
-        };
-        assert_eq!([0..5, 0..3].map(is_refused), [[false; 2]; 2]);
-        assert_eq!([0..2, 0..1, 1..5].map(is_refused), [[true; 2]; 3]);
-
-        // A node of a fork may not know yet where all the others are, and its silence about them is no return.
-        let fork = old.with_moves(0..3).with_move(id(0, 0), old.known[&id(0, 0)].place);
-        assert!(old.refuses(id(0, 0), &fork, id(1, 0), &[]));
+    fn a_fork_is_refused_however_many_places_of_its_originals_it_has_come_to() {
+        let live = View::new(1);
+        let visit = |fork: View, region| fork.with_move(id(region, 0), live.known[&id(region, 0)].place);
+        for visited in 1..=REGIONS {
+            let fork = (0..visited).fold(live.with_moves(0..5), visit);
+            assert!([1, 4].iter().all(|&peer| live.refuses(id(0, 0), &fork, id(peer, 0), &[])));
+        }
     }
 
     #[test]

@@ -455,8 +455,8 @@ async fn call_everybody(nodes: &[Machine]) {
     }
 }
 
-/// All five nodes move with a reboot, and the first ones move back. The first is then started on a disk from before the moves.
-async fn return_on_a_disk_from_before_all_moved(returned: usize, is_rebooted: bool) -> Vec<Machine> {
+/// All five nodes move with a reboot, and move back. The first is then started on a disk from before the moves.
+async fn return_on_a_disk_from_before_all_moved() -> Vec<Machine> {
     let mut nodes = cluster().await;
     // A node that joins saves the places of its peers before it is ready.
     nodes[0].wipe().await;
@@ -464,8 +464,8 @@ async fn return_on_a_disk_from_before_all_moved(returned: usize, is_rebooted: bo
     all_become_ready(&nodes).await;
     power_off(&mut nodes).await;
     let old_disk = nodes[0].duplicate();
-    let homes = Vec::from_iter(nodes[..returned].iter().map(|node| node.host));
-    for hosts in [Vec::from_iter(nodes.iter().map(|_| new_host())), homes] {
+    let homes = Vec::from_iter(nodes.iter().map(|node| node.host));
+    for hosts in [Vec::from_iter(homes.iter().map(|_| new_host())), homes] {
         kill(&mut nodes).await;
         nodes.iter_mut().zip(hosts).for_each(|(node, host)| node.host = host);
         list_as_founders(&mut nodes);
@@ -474,68 +474,82 @@ async fn return_on_a_disk_from_before_all_moved(returned: usize, is_rebooted: bo
         for node in &nodes {
             mark(node, 2).await;
         }
-        call_everybody(&nodes).await;
-    }
-    if is_rebooted {
-        nodes[0].power_off().await;
     }
     nodes[0].put_back(&old_disk).await;
     nodes[0].start();
     nodes
 }
 
-/// Bug 610.
-#[tokio::test]
-async fn a_node_recovers_on_a_disk_from_before_all_moved_and_came_back() {
-    for (returned, is_rebooted) in [(5, false), (5, true)] {
-        let nodes = return_on_a_disk_from_before_all_moved(returned, is_rebooted).await;
-        assert!(!stays_out(&nodes[0]).await, "it is taken for a fork");
-        all_become_ready(&nodes).await;
-        assert!(nodes[0].count(1).await >= 2);
-    }
-}
-
-/// Bug 610. This is the history that looks the same to the node as the one of the next test.
-#[tokio::test]
-async fn a_node_keeps_out_a_fork_whose_disk_has_served_on_its_own_machine() {
-    let mut nodes = cluster().await;
-    let mut copies = live_nodes_and_a_fork(&mut nodes, &[]).await;
-    call_everybody(&nodes).await;
-    kill(&mut nodes).await;
-    let own_disk = nodes[0].duplicate();
-    nodes[0].power_off().await;
-    nodes[0].put_back(&copies[0]).await;
-    nodes[0].founders.splice(1.., copies[0].founders[1..].to_vec());
-    nodes[0].start();
-    start(&mut copies[1..]);
-    all_become_ready(&copies[1..]).await;
-    assert_eq!(nodes[0].count(1).await, 8);
-    call_everybody(&copies[1..]).await;
-
-    nodes[0].put_back(&own_disk).await;
-    nodes[0].start();
-    assert!(stays_out(&nodes[0]).await, "it has joined the fork");
-    kill(&mut copies).await;
-    start(&mut nodes[1..]);
-    no_data_has_crossed(&nodes).await;
-}
-
 #[tokio::test]
 #[should_panic(expected = "known issue 610:")]
-async fn known_issue_610_a_node_recovers_on_a_disk_from_before_all_moved_and_it_alone_came_back() {
-    let nodes = return_on_a_disk_from_before_all_moved(1, false).await;
+async fn known_issue_610_a_node_recovers_on_a_disk_from_before_all_moved() {
+    let nodes = return_on_a_disk_from_before_all_moved().await;
     assert!(!stays_out(&nodes[0]).await, "known issue 610: it is taken for a fork");
 }
 
 /// Bug 610. This is what its refusal tells the operator to do.
 #[tokio::test]
 async fn a_node_that_is_taken_for_a_fork_on_an_old_disk_returns_with_an_empty_folder() {
-    let mut nodes = return_on_a_disk_from_before_all_moved(1, false).await;
+    let mut nodes = return_on_a_disk_from_before_all_moved().await;
     nodes[0].complains(FORKED).await;
     nodes[0].wipe().await;
     nodes[0].start();
     all_become_ready(&nodes).await;
     assert!(nodes[0].count(1).await >= 2);
+}
+
+/// Bug 712. Three machines lend themselves to a fork's disks one after another, so only one live disk is ever away.
+#[tokio::test]
+async fn a_node_keeps_out_a_fork_whose_disks_have_visited_three_live_machines() {
+    let mut nodes = cluster().await;
+    let mut copies = live_nodes_and_a_fork(&mut nodes, &[]).await;
+    call_everybody(&nodes).await;
+    kill(&mut nodes).await;
+    start(&mut copies);
+    all_become_ready(&copies).await;
+    let own_disks = Vec::from_iter(nodes[..3].iter().map(Machine::duplicate));
+    for index in 0..3 {
+        copies[index].kill().await;
+        nodes[index].power_off().await;
+        nodes[index].put_back(&copies[index]).await;
+        nodes[index].founders.splice(3.., copies[0].founders[3..].to_vec());
+        nodes[index].start();
+        // The fork's last two nodes call it there.
+        for copy in &copies[3..] {
+            let has_answered = async || {
+                let (Ok(said) | Err(said)) = copy.order("status").await;
+                said.lines().any(|line| line.contains(&nodes[index].name) && !line.contains("silent"))
+            };
+            eventually("the visitor answers", has_answered).await;
+        }
+        if index < 2 {
+            nodes[index].becomes_ready().await;
+            nodes[index].power_off().await;
+            nodes[index].put_back(&own_disks[index]).await;
+        }
+    }
+    // The node meets the fork's last two nodes first. The third is there in time to make their majority.
+    nodes[2].kill().await;
+    let before = nodes[0].log().len();
+    nodes[0].start();
+    let has_met = async || {
+        let is_linked =
+            |copy: &Machine| nodes[0].log()[before..].contains(&format!("link up peer={:?}", copy.name));
+        copies[3..].iter().all(is_linked) || nodes[0].readiness().await.is_err_and(|why| why.contains(FORKED))
+    };
+    eventually("the node has met the fork", has_met).await;
+    nodes[2].start();
+    let has_stayed_out = stays_out(&nodes[0]).await;
+    let answer = nodes[0].client().count(1).await;
+    assert!(has_stayed_out && answer.is_err(), "it has joined the fork, and answers {answer:?}");
+
+    kill(&mut copies).await;
+    nodes[2].power_off().await;
+    nodes[2].put_back(&own_disks[2]).await;
+    nodes[0].kill().await;
+    list_as_founders(&mut nodes);
+    start(&mut nodes);
+    no_data_has_crossed(&nodes).await;
 }
 
 /// Moves three nodes that are stopped, and writes at their new machines. Returns the old ones.
