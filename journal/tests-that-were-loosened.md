@@ -119,3 +119,8 @@ An independent review compared every test that these fixes changed with its earl
   and both tests and their helper are again what they were. The tests that it had added went with it. One of them kept out a fork that had visited one machine, and the test of 712 does so for three.
 - `failing_disk.rs` now also fails `read`, and not only `pread`. A rule that fails every call thereby fails more, and the others are unchanged, so no test is weaker.
 - The former expected-to-fail tests of 573 and 576 keep their steps, assertions and limits, and each demands more afterwards. The tests of the counting of revocations only gained the new field.
+
+## A wait for a compaction that never came
+
+`giving_up_a_block_brings_back_no_deleted_row_not_even_in_an_old_view` hung in one of thirty runs on busy cores, before it had injected any fault. It wrote four tables, and waited for them to become one.
+Two new tables start a compaction, so one that began late took three, and the fourth stayed alone. The test now waits after each pair. Its rows, its fault and its assertions are the same, and it passed 120 runs under the same load.

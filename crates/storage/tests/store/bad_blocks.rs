@@ -254,8 +254,11 @@ fn giving_up_a_block_brings_back_no_deleted_row_not_even_in_an_old_view() {
         // A few more tables push the messages down, so that the next one is not compacted at once.
         (1..=USERS).for_each(|user| pair.apply(user, delivery(user, 20 + round, SMALL)));
         pair.own.store.checkpoint().unwrap();
+        // Two new tables start a compaction. One that began late would take three, and leave the last alone for good.
+        if round != 1 {
+            eventually("the rows have been compacted", || tables_of(pair.own.path(), "rows").len() == 1);
+        }
     }
-    eventually("the rows have been compacted", || tables_of(pair.own.path(), "rows").len() == 1);
     for user in 1..=USERS {
         pair.apply(user, deletion(user, 1));
         pair.apply(user, delivery(user, 9, SMALL));
