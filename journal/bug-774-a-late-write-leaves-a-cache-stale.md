@@ -37,7 +37,30 @@ Two other ways were considered, and not built:
 - During an outage, each group that the absent region led gets one empty entry when it is first read. In the simulator that read took 290 ms instead of 100, and later ones were as before. Other groups, and groups that are not read, pay nothing.
 - Those groups are stale when the region returns, by one empty entry, as the groups that were written are. That adds to the brief's second failure, by as much as more groups are read than written. It has not been measured at scale.
 - Such a read fails if the regions in reach can answer a barrier but cannot write. When a leader returns, reads of its groups in other regions wait for its summary, for two seconds at most.
+- A read can now add an entry to a log, also with a `read` token. The entry holds nothing of the client's.
 - An acceptor state has one byte more.
+
+An independent review measured this with five processes on a busy machine, once each. One region led 600 groups, and others read them. The times are medians in ms, for mostly first reads.
+
+| Fault | Before | After |
+|---|---|---|
+| None, 5% loss, two of the leader's links cut, or shards that move | | No fence, and no failed read |
+| The leader's region is dark | 98 | 329 |
+| It is 400 ms or 1.5 s slower | 97 | 322 |
+| Its disk hangs | 42 | 265 |
+| Two regions are dark | 152 | 461 |
+| Two are dark, and a third is 1 s slower | 1,127 | 3,413 |
+| Two are dark, and a third is 1.5 s slower | 1,628 | **Each group's first read fails.** Later ones take 1,627 |
+| Two are dark, and a third one's disk hangs | 127 | **Reads fail**, as writes do, from the time that the leader counts as absent |
+| The disks of three regions hang, the leader's among them | 72 | 3,141 |
+| One region is dark, and one lookup names 1,000 of its groups | 803 | 2,300 |
+
+No read failed while three regions were healthy. That includes a leader that was paused, killed, wiped or retired, or whose links came and went. A fence did not abort an open transaction or change a version,
+and reads of groups that did not exist wrote nothing.
+
+In `quorate bench dark --regions us-west --writes 300 --users 30000 --seconds 15`, the other regions' current reads went from 99 to 102 ms at p99, and from 112 to 312 ms at p99.9. No call failed there.
+In `quorate bench rejoin` at that rate, with 30 dark seconds, p99 in the first second went from 143 to 323 ms, and was as before afterwards. That benchmark reads nothing during the outage, so it does not count the further stale groups.
+Under heavy overload, four runs of each version could not be told apart: 4,400 to 17,400 of 37,400 writes failed before, and 10,200 to 12,300 afterwards.
 
 ## What remains
 
@@ -46,5 +69,6 @@ A reader fences only the leaders that it knows of, and only while nobody hears t
 - It has missed a takeover, because it was cut off or down, and the new leader has had nothing chosen since. `known_issue_774_a_read_cannot_fence_a_leader_that_it_has_not_heard_of` shows this, and is expected to fail.
   The simulator's check leaves out such reads. A leader could have an empty entry chosen before its first transaction unless all five have promised. That costs every takeover during an outage another round, and has not been tried.
 - By reading: the leader has lost its disk and recovered, and one other replica has the vote and is away. Or a former leader is back, and only the reader's own link to it is cut.
+  Or the leader's disk hangs while it still answers pings, and the reader is not well either.
 
 A program that must be safe from these can give ndb's shared cache a time limit (`global_cache_timeout_policy`), or write the entity again after a commit has failed.
