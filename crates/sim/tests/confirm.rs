@@ -143,8 +143,8 @@ const ONE_HAS_STOPPED: &str = "cluster readers=none; write a x=1; run 1500; misa
     send_expensive a x=2; run 168; isolate b; isolate c; disk_delay b 0; run 3000; trim all 0; join ade ade; run 500; \
     join a b; run 3000; damage c 0; disk_delay c 0; run 100; join cde cde; run 8000";
 
-/// Goes on from there, and checks that a copy of the wrong state at that slot is not read.
-fn assert_copies_are_not_served(then: &str, slot: u64) {
+/// Goes on from there, and checks that a copy of the wrong state at one of those slots is not read.
+fn assert_copies_are_not_served(then: &str, slots: &[u64]) {
     // Two rechecks stop the group before the third replica has taken the state.
     let played = play(&format!("{ONE_HAS_STOPPED}; {then}; read d x; copies acde"));
     assert!(!played.contains("d reads x=2"), "the read has seen the wrong copy\n{played}");
@@ -157,6 +157,8 @@ fn assert_copies_are_not_served(then: &str, slot: u64) {
         "{paced}; {then}; copies acde; read d x; disk_delay cde 0; read d x; run 3000; copies cde"
     ));
     assert!(!played.contains("d reads x=2"), "the read has seen the wrong copy\n{played}");
+    let slot = slots.iter().find(|slot| played.contains(&format!("c: wrong at slot {slot}\n")));
+    let slot = slot.unwrap_or_else(|| panic!("{played}"));
     let three =
         |stop| String::from_iter(["c", "d", "e"].map(|it| format!("{it}: wrong at slot {slot}{stop}\n")));
     assert!(played.contains(&format!("a: wrong at slot 2, stopped\n{}", three(""))), "{played}");
@@ -166,7 +168,7 @@ fn assert_copies_are_not_served(then: &str, slot: u64) {
 /// Bug 601.
 #[test]
 fn copies_do_not_outvote_a_peer_that_has_stopped_the_group() {
-    assert_copies_are_not_served("run 1", 2);
+    assert_copies_are_not_served("run 1", &[2]);
 }
 
 /// Bug 602. A replica executes a write wrongly and dies. The group stays busy, and a hundred slots later only one replica executes.
@@ -202,7 +204,7 @@ fn no_group_is_stopped_in_the_step_that_answers_a_read() {
 fn copies_are_not_served_while_the_peer_that_has_stopped_abstains() {
     assert_copies_are_not_served(
         "cut a cde; time_out; send d y=3; run 700; trim all 0; join acde acde; clog cde a; run 8000",
-        3,
+        &[3],
     );
 }
 
@@ -211,23 +213,24 @@ fn copies_are_not_served_while_the_peer_that_has_stopped_abstains() {
 fn copies_are_not_served_while_the_load_of_the_peer_that_has_stopped_hangs() {
     assert_copies_are_not_served(
         "crash a; send d y=3; run 300; join acde acde; start a; hang_loads a; run 400; ask d x; run 3000",
-        3,
+        &[3],
     );
 }
 
 /// Bug 630. It loses its power, and has too few peers to recover.
 #[test]
 fn copies_are_not_served_while_the_peer_that_has_stopped_recovers() {
+    // A read that takes the group over may add an empty slot.
     assert_copies_are_not_served(
         "power_off a; run 2000; isolate a; join a de; start a; ask d x; run 3000",
-        2,
+        &[2, 3],
     );
 }
 
 /// Bug 630. One of the three cannot hear it.
 #[test]
 fn copies_are_not_served_by_one_that_is_cut_off_from_the_peer_that_has_stopped() {
-    assert_copies_are_not_served("join acde acde; cut a d; run 3000; ask d x; run 3000", 2);
+    assert_copies_are_not_served("join acde acde; cut a d; run 3000; ask d x; run 3000", &[2]);
 }
 
 /// Bug 506. All five have the wrong state, and restart. Being alike does not make them right, so they wait for an operator.
