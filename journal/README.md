@@ -379,6 +379,7 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [670](bug-670-a-commit-that-replaces-very-much-cannot-be-rechecked.md) | A commit that replaces very much, or has a flipped bit, cannot be rechecked |
 | [671](bug-671-a-quiet-group-keeps-what-it-has-deleted.md) | A quiet group keeps what it has deleted |
 | [672](bug-672-one-apply-goes-through-all-the-steps-of-a-long-run.md) | One apply goes through all the undo rows of a long run |
+| [685](bug-685-a-region-that-merely-lags-fills-diverged.md) | A region that merely lags fills its folder `diverged` |
 | [640](bug-640-a-long-queue-of-connections-looks-new.md) | A long queue of connections looks new, and its commits undo later writes |
 | [641](bug-641-a-queue-that-is-never-empty-looks-old.md) | A queue of connections that is never empty looks old, and its commits are refused |
 | [650](bug-650-a-shard-waits-for-an-emptied-node-that-it-has-left.md) | A shard waits for an emptied node that it has left |

@@ -15,4 +15,4 @@ The first then became the only one to apply the next slot, and trimmed its log. 
 **The test** is the script `divergence/a_confirmed_copy_is_kept_aside_for_an_unconfirmed_state`.
 
 **The cost.** In that case the group still stops, and an operator can choose only a wrong copy, and put the right entities back from the folder `diverged`.
-A replica may also leave a file there although nothing differs, if its source has just installed the state itself. The script `damage/votes_that_lost_are_not_applied` now shows that. Such an install waits for a thread for long jobs.
+A replica may also leave a file there although nothing differs, which [bug 685](bug-685-a-region-that-merely-lags-fills-diverged.md) has made rare. Such an install waits for a thread for long jobs.

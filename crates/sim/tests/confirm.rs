@@ -268,3 +268,24 @@ fn four_equal_copies_serve_beside_a_copy_of_a_mistake_that_has_been_repaired() {
     assert!(played.contains("b reads x=2"), "the group is stopped\n{played}");
     assert!(played.contains("e: right at slot 2, has kept a wrong copy aside\n"), "{played}");
 }
+
+/// Bug 685. Two regions return one after the other, and the second is nearest to the first, which has only just caught up.
+#[test]
+fn regions_that_merely_lag_keep_no_copy_aside() {
+    let each = |command: &str| String::from_iter((0..8).map(|group| format!("group {group}; {command}; ")));
+    for gap in [0, 100, 200, 300, 400, 600, 800, 1200] {
+        for (leave, come_back) in [
+            ("crash de", format!("start d; run {gap}; start e")),
+            ("crash de", format!("start e; run {gap}; start d")),
+            ("isolate d; isolate e; time_out", format!("join abce abce; run {gap}; join all all")),
+        ] {
+            let played = play(&format!(
+                "cluster readers=none; {}run 1500; {leave}; {}run 1500; trim all 0; {come_back}; run 8000; {}run 1",
+                each("write a x=1"),
+                each("write a x=2"),
+                each("copies de"),
+            ));
+            assert_eq!(played.matches(": right at slot 2\n").count(), 16, "{played}");
+        }
+    }
+}

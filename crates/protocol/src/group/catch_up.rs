@@ -65,6 +65,8 @@ pub(super) struct CatchUp {
     served_by: Option<RegionId>,
     /// How far the sender of the last page had its copy confirmed.
     source_confirmed: Slot,
+    /// The replicas whose state has been put off since the last install, because it was less confirmed than this copy.
+    put_off: RegionSet,
     /// While this replica's copy is being replaced: the replicas that have a sound one.
     repair_sources: RegionSet,
     /// Set once a peer has said that later slots are decided, and that it cannot send them.
@@ -90,7 +92,7 @@ struct Pace {
     lags_since: Option<Instant>,
     /// How many sources have been left. Each is given twice as long as the last, so that some transfer ends.
     left: u32,
-    /// The source that was left last, and for how many more fetches it is passed over.
+    /// The source that was left or put off last, and for how many more fetches it is passed over.
     passed_over: Option<(NodeId, u32)>,
 }
 
@@ -388,10 +390,11 @@ impl Group {
                 self.keep_for_later(peer, testimony.filter(|_| page.next.is_none()));
                 self.adopt_promise(cx, promise);
                 let is_useless = page.head.applied < self.least_useful_state() || disputed.is_some();
+                let confirmed = testimony.map_or(Slot(0), |it| it.confirmed);
                 if self.catch_up.is_repairing() && is_useless {
                     self.note_miss(cx, was_asked);
-                } else {
-                    self.on_page(cx, peer, page, disputed, testimony.map_or(Slot(0), |it| it.confirmed));
+                } else if is_useless || !self.puts_off(cx, peer, &page, confirmed) {
+                    self.on_page(cx, peer, page, disputed, confirmed);
                 }
             }
             Fetched::Missing { nearest, furthest, futile } => {
@@ -432,6 +435,27 @@ impl Group {
             let pause = if catch_up.is_stranded() { STRANDED_PAUSE } else { PAUSE };
             catch_up.not_before = if catch_up.misses >= PEERS { cx.now() + pause } else { cx.now() };
         }
+    }
+
+    /// Whether this copy is confirmed beyond a source's. Nobody has then vouched for the source's version of those slots, and
+    /// clients may have seen ours.
+    fn is_better_confirmed(&self, cx: &Cx, source: Slot) -> bool {
+        source < self.confirmed() && !self.is_stopped(cx)
+    }
+
+    /// Asks another peer first, if this copy would have to be kept aside for that state. Mostly its source has just caught
+    /// up itself, and has yet to save its confirmation. Each is put off only once, since it may be the only one with a state.
+    fn puts_off(&mut self, cx: &Cx, peer: NodeId, page: &Page, confirmed: Slot) -> bool {
+        let is_new = page.from.is_none() && !self.catch_up.put_off.contains(peer.region);
+        if !is_new || !self.is_better_confirmed(cx, confirmed) {
+            return false;
+        }
+        self.learner.learn_of(page.head.applied);
+        let catch_up = &mut self.catch_up;
+        catch_up.put_off = catch_up.put_off.with(peer.region);
+        catch_up.hint.take_if(|hint| *hint == peer);
+        catch_up.pace.passed_over.get_or_insert((peer, 1));
+        true
     }
 
     fn on_page(
@@ -496,9 +520,9 @@ impl Group {
             cx.env.count(Event::StateInstalled);
             self.learner.leap(page.head);
             self.catch_up.missing.take_if(|missing| !missing.outlasts(self.learner.released.applied));
-            // Nobody has vouched for that state's version of the slots that are confirmed here, and clients may have seen
-            // ours. Script: divergence/a_confirmed_copy_is_kept_aside_for_an_unconfirmed_state
-            let is_better = self.catch_up.source_confirmed < self.confirmed() && !self.is_stopped(cx);
+            self.catch_up.put_off = RegionSet::NONE;
+            // Script: divergence/a_confirmed_copy_is_kept_aside_for_an_unconfirmed_state
+            let is_better = self.is_better_confirmed(cx, self.catch_up.source_confirmed);
             if is_better || cx.env.disputes.ruling(self.id).is_some() {
                 return Some(Work::Replace { group: self.id, page });
             }
