@@ -124,3 +124,17 @@ An independent review compared every test that these fixes changed with its earl
 
 `giving_up_a_block_brings_back_no_deleted_row_not_even_in_an_old_view` hung in one of thirty runs on busy cores, before it had injected any fault. It wrote four tables, and waited for them to become one.
 Two new tables start a compaction, so one that began late took three, and the fourth stayed alone. The test now waits after each pair. Its rows, its fault and its assertions are the same, and it passed 120 runs under the same load.
+
+## The tests that the fixes of bugs 682, 684 and 775 changed
+
+A second independent review checked these.
+
+| The change | The verdict |
+|---|---|
+| In the script of 690 a right copy serves again | Justified, because three equal copies are confirmed and the wrong one is gone. But nothing read that copy. The script now ends with a read of it, which must show the last write |
+| `votes_that_lost_are_not_applied` showed a copy kept aside | **A fault of the system,** which is [bug 685](bug-685-a-region-that-merely-lags-fills-diverged.md). The script has its earlier output again |
+| `a_recheck_that_differs_stops_the_group` counts three rechecks instead of two | As strict. The count is still exact, one for each replica. The third is the wrong replica's own, which begins only after its stop, and so cannot stand in for the rule of 682 |
+| The test of 509 runs with and without rechecks | Stricter. The run without them keeps every earlier assertion, and the other requires that the wrong replica stops too |
+
+That review made two changes itself, which nobody else has checked. A read that fences a leader ([bug 774](bug-774-a-late-write-leaves-a-cache-stale.md)) adds an empty slot.
+So `a_witness_that_fails_its_recheck_is_outvoted` ends at slot 3, and the test of 630 with a recovering peer accepts slot 2 or 3. It still requires that all three copies are at the same slot, are wrong, and stop only once their rechecks have run.
