@@ -16,3 +16,6 @@ The first then became the only one to apply the next slot, and trimmed its log. 
 
 **The cost.** In that case the group still stops, and an operator can choose only a wrong copy, and put the right entities back from the folder `diverged`.
 A replica may also leave a file there although nothing differs, which [bug 685](bug-685-a-region-that-merely-lags-fills-diverged.md) has made rare. Such an install waits for a thread for long jobs.
+
+**What remains** is a known issue, because a state that clients have read is no longer served, although four replicas had executed it rightly. `known_issue_684_a_wrong_state_replaces_no_confirmed_copy` shows it, and is expected to fail.
+An independent review tried to refuse a less confirmed state for twelve fetches, so that a new leader could decide the missing slot again from the votes. In that script only one of the four right copies survived, and the group still stopped. That code was dropped.

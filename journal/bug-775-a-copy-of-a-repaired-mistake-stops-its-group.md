@@ -23,3 +23,10 @@ The check with real nodes that first showed the bug has not been repeated.
 
 **The cost.** The messages with histories have one more field, in version 9 of the protocol, and reading a history also reads the group's acceptor state. That is saved up to a second late, so the right copies may stop for a round or two.
 If two replicas make the very same mistake and a third copies it, they now outvote the other two, where the group used to stop. Their state had been served in either case.
+
+**What remains** is a known issue, because the guarantees say that a majority of equal and confirmed copies replaces one that differs. A witness whose recheck repeats its mistake, or cannot run, is not outvoted by one witness and its copies.
+`known_issue_775_three_confirmed_copies_outvote_a_replica_that_stands_by_its_mistake` shows it, and is expected to fail. The simulator's rechecks never repeat a mistake, so the test gives that recheck no thread.
+A fix would have to tell a confirmation by executions from one by an operator's choice, on disk and in all testimony. That has not been tried.
+
+**A witness is not always safe from an operator's choice.** If a replica that is no witness has the same copy, that one is outvoted, and its verdict then condemns the witness too.
+An independent review played 15,000 shaken random scripts, half of them with orders for any copy. Five outvoted a right witness. In the three that were traced, the winner was the copy that an operator had chosen last, and the witness had missed the order.

@@ -289,3 +289,31 @@ fn regions_that_merely_lag_keep_no_copy_aside() {
         }
     }
 }
+
+/// Four replicas have executed and served a slot. The fifth got it wrong, is the only one to apply the next, and trims its log.
+#[test]
+#[should_panic(expected = "known issue 684:")]
+fn known_issue_684_a_wrong_state_replaces_no_confirmed_copy() {
+    let played = play(
+        "cluster readers=none; write d x=1; run 1500; misapply d; mute abce d; send d x=2; run 100; send b y=5; run 140; \
+         read b x; cut abce abce; send d x=3; run 70; join d all; until d decides; run 3; mute d all; copies abd; trim d 0; \
+         run 100; reset d all; join d all; run 4000; join all all; run 20000; copies abcde; read b x",
+    );
+    assert!(played.contains("b reads x=2"), "{played}");
+    assert!(played.contains("a: right at slot 2\nb: right at slot 2\nd: wrong at slot 3\n"), "{played}");
+    assert!(played.contains("b reads x=3"), "known issue 684: the right copies are gone\n{played}");
+}
+
+/// One right execution has been confirmed by the rechecks of two copies. The wrong replica then returns. Its own recheck gets no
+/// thread, which leaves its peers with the same evidence as one that repeats the mistake.
+#[test]
+#[should_panic(expected = "known issue 775:")]
+fn known_issue_775_three_confirmed_copies_outvote_a_replica_that_stands_by_its_mistake() {
+    let played = play(
+        "cluster readers=none; write a x=1; run 1500; crash ab; pace e; misapply d; send_expensive c x=2; run 1000; pace d; \
+         run 7000; copies cd; crash de; trim all 0; start ab; run 8000; read a x; start d; pace d; run 20000; read b x",
+    );
+    assert!(played.contains("c: right at slot 2, stopped\nd: wrong at slot 2, stopped\n"), "{played}");
+    assert!(played.contains("a reads x=2"), "{played}");
+    assert!(played.contains("b reads x=2"), "known issue 775: the group is stopped\n{played}");
+}
