@@ -406,3 +406,4 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [712](bug-712-a-fork-that-has-visited-three-machines-stops-the-live-cluster.md) | A fork that has visited three live machines stops the live cluster |
 | [713](bug-713-a-table-that-cannot-be-opened-is-never-set-aside.md) | A store with a table that cannot be opened is never set aside |
 | [714](bug-714-slow-passing-failures-condemn-a-store.md) | A disk whose passing failures are slow condemns its store |
+| [715](bug-715-one-shards-witnesses-confirm-an-old-list-of-tokens.md) | One shard's witnesses let an old list of tokens count in another shard |

@@ -69,6 +69,7 @@ It found two gaps beside 470 by reading. A later review reproduced the first, an
 
 Two suspicions about those fixes were real too, and are fixed: [710](bug-710-a-displaced-node-makes-a-revocation-final.md) and [711](bug-711-a-retired-holder-keeps-a-revocation-provisional.md).
 
-One suspicion beside [bug 573](bug-573-an-early-kill-leaves-the-tokens-unconfirmed.md) comes from reading alone, and is older than its fix. The witnesses of any one shard make a node's list of tokens count again for all its shards.
-Suppose that two shards of a node have different witnesses, that only the first recovers after an orderly stop, and that the node then stores a revocation. If its disk is rolled back to the stop, the second shard's witnesses
-can bear it out. Until it hears from a node that has the revocation, it could then help two nodes of the first shard that missed it to confirm an old list. That takes several nodes in each region, a dark region, two opposite partitions and a rollback. It was not run.
+A suspicion beside [bug 573](bug-573-an-early-kill-leaves-the-tokens-unconfirmed.md) was real as well, and is fixed: [715](bug-715-one-shards-witnesses-confirm-an-old-list-of-tokens.md).
+
+A node that has just started lets a snapshot read wait for its first comparison of tokens. When all places for such waits are taken (512 with eight workers, since [bug 732](bug-732-stalled-calls-take-all-of-a-workers-places.md)),
+a further read is judged at once by the list that the node has. That was found by reading. It stays within the promise, since `quorate token revoke` has named such a node, and the node has not yet reached one that knows.

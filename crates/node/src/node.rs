@@ -251,11 +251,11 @@ impl Node {
         self.workers.on_all(has_good_replica).await.contains(&true)
     }
 
-    /// Whether the witnesses of a farewell with one of these marks have shown that the disk was no older copy.
-    pub async fn is_borne_out(&self, marks: &BTreeSet<u64>) -> bool {
+    /// The shards in which the witnesses of a farewell with one of these marks have shown that the replica was no older copy.
+    pub async fn borne_out(&self, marks: &BTreeSet<u64>) -> BTreeSet<Shard> {
         let marks = Arc::new(marks.clone());
-        let look = move |driver: &quorate_worker::Driver| driver.look(|host, _| host.is_borne_out(&marks));
-        self.workers.on_all(look).await.contains(&true)
+        let look = move |driver: &quorate_worker::Driver| driver.look(|host, _| host.borne_out(&marks));
+        self.workers.on_all(look).await.into_iter().flatten().collect()
     }
 
     /// With catch-up turned off, nothing fetches a stale group until it is used. This uses all of a

@@ -280,23 +280,20 @@ impl Keeper {
     /// After an orderly reboot the book counts again as soon as the replicas do, which may be with only two peers.
     async fn await_witnesses(self: Arc<Self>) {
         let Some(reboots) = &self.node.membership().provenance().reboots else { return };
-        while self.known().ledger.doubts == reboots.doubts.start {
-            if self.node.is_borne_out(&reboots.marks).await {
-                self.excuse_reboots().await;
+        let is_at_stop = || self.known().ledger.doubts == reboots.doubts.start;
+        while is_at_stop() || !self.known().ledger.awaited.is_empty() {
+            let shards = self.node.borne_out(&reboots.marks).await;
+            if !shards.is_empty() && (is_at_stop() || !self.known().ledger.awaited.is_disjoint(&shards)) {
+                self.excuse_reboots(shards).await;
             }
             tokio::time::sleep(RETRY_EVERY).await;
         }
     }
 
-    /// Lets the book count as it did at an orderly stop, although the node has been rebooted since.
-    async fn excuse_reboots(self: &Arc<Self>) {
+    /// See [`Ledger::excuse`].
+    async fn excuse_reboots(self: &Arc<Self>, shards: BTreeSet<Shard>) {
         let Some(reboots) = self.node.membership().provenance().reboots.clone() else { return };
-        let excuse = move |ledger: &mut Ledger| {
-            if ledger.doubts == reboots.doubts.start {
-                ledger.doubts = reboots.doubts.end;
-            }
-        };
-        self.amend(excuse).await;
+        self.amend(move |ledger| ledger.excuse(&reboots.doubts, &shards)).await;
     }
 
     fn update(&self, change: impl Fn(&mut State)) {
@@ -369,7 +366,7 @@ impl Keeper {
     pub async fn vouch(self: &Arc<Self>) {
         let held = self.occupied(&self.node.map());
         self.amend(|ledger| _ = ledger.speaks_for.get_or_insert(held)).await;
-        self.excuse_reboots().await;
+        self.excuse_reboots(self.node.map().shards().collect()).await;
     }
 
     fn occupied(&self, map: &ClusterMap) -> BTreeSet<Shard> {
@@ -522,6 +519,7 @@ impl Keeper {
                     ledger.settle(|peer| !map.is_retired(peer));
                     ledger.book.merge(recovery.into_iter().chain(due(&ledger.book)).collect());
                     (ledger.speaks_for, ledger.doubts) = (held, doubts);
+                    ledger.awaited.clear();
                 }
             };
             self.amend(settle).await?;
@@ -821,6 +819,32 @@ mod tests {
         ledger.speaks_for = Some([Shard(1)].into());
         let is_reliable = |shard| Holding::of(&ledger, Shard(shard), true) == Holding::Reliable;
         assert_eq!([0, 1].map(is_reliable), [false, true]);
+    }
+
+    /// Bug 715. The disk has been put back to an orderly stop. Shard 0 had recovered since, and had helped to make a
+    /// revocation final, so only the witnesses of shard 1 bear the disk out. Two nodes of shard 0 have missed the revocation.
+    #[test]
+    fn the_witnesses_of_one_shard_let_no_old_list_count_in_another() {
+        let map = quorate_cluster::testing::cluster(2, 2);
+        let mut ledger = Ledger::default();
+        ledger.book.merge(vec![Token::new(Hash::draw().1, "", Grant::EVERYTHING, None)]);
+        ledger.speaks_for = Some([Shard(0), Shard(1)].into());
+        let confirms = |ledger: &Ledger| {
+            [Shard(0), Shard(1)].map(|shard| {
+                let holdings = [Holding::of(ledger, shard, true), Holding::Reliable, Holding::Reliable];
+                let answers = map.holders(shard).into_iter().zip(holdings.map(|it| (it, Table::default())));
+                Tally::of(&map, shard, &answers.collect()).confirms()
+            })
+        };
+        ledger.excuse(&(0..1), &[Shard(1)].into());
+        assert_eq!(confirms(&ledger), [false, true]);
+
+        // The witnesses of a later stop do not make up for those of the first, which may also just be late.
+        let mut stopped_again = ledger.clone();
+        stopped_again.excuse(&(1..2), &[Shard(0), Shard(1)].into());
+        assert_eq!(confirms(&stopped_again), [false, true]);
+        ledger.excuse(&(0..1), &[Shard(0), Shard(1)].into());
+        assert_eq!(confirms(&ledger), [true, true]);
     }
 
     #[test]

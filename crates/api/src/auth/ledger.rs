@@ -5,6 +5,7 @@
 //! never passed on. It enters the book when a majority has shown that the peer is still a member.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use quorate_protocol::{NodeId, Shard};
 use serde::{Deserialize, Serialize};
@@ -24,9 +25,27 @@ pub struct Ledger {
     pub speaks_for: Option<BTreeSet<Shard>>,
     /// How many of the node's [doubts](quorate_node::Provenance::doubts) `speaks_for` takes into account. One more voids it.
     pub doubts: u64,
+    /// The shards that `speaks_for` had at an orderly stop, and that still wait for their own witnesses.
+    pub awaited: BTreeSet<Shard>,
 }
 
 impl Ledger {
+    /// Lets the book count for these shards as it did at an orderly stop, although the node has been rebooted since.
+    /// `reboots` goes from the count of doubts at the stop to the count after the last of those starts.
+    ///
+    /// Witnesses speak only for their own shard. Another shard's replica may have recovered on a later state of this disk,
+    /// and have made a revocation final there.
+    pub fn excuse(&mut self, reboots: &Range<u64>, shards: &BTreeSet<Shard>) {
+        if self.doubts == reboots.start {
+            self.doubts = reboots.end;
+            self.awaited = self.speaks_for.as_mut().map(std::mem::take).unwrap_or_default();
+        }
+        let excused = Vec::from_iter(self.awaited.extract_if(.., |shard| shards.contains(shard)));
+        if let Some(speaks_for) = &mut self.speaks_for {
+            speaks_for.extend(excused);
+        }
+    }
+
     /// The records that revoke every token in the book with that id, or only suspend them in an author's name. Hearsay
     /// has no part in this, since it would enter the book with them.
     pub fn revocations(&self, id: &str, suspended_by: Option<Hash>) -> Vec<Token> {

@@ -132,9 +132,10 @@ impl Host {
         self.finish();
     }
 
-    /// Whether the witnesses of a farewell with one of these tokens have shown that this disk was no older copy.
-    pub fn is_borne_out(&self, tokens: &BTreeSet<u64>) -> bool {
-        self.replicas.values().filter_map(|replica| replica.borne_out).any(|it| tokens.contains(&it))
+    /// The shards in which the witnesses of a farewell with one of these tokens have shown that the replica was no older copy.
+    pub fn borne_out(&self, tokens: &BTreeSet<u64>) -> Vec<Shard> {
+        let is_borne_out = |replica: &&Replica| replica.borne_out.is_some_and(|it| tokens.contains(&it));
+        self.replicas.values().filter(is_borne_out).map(|replica| replica.shard).collect()
     }
 
     /// Whether every peer that was given a token has said that it holds it.
