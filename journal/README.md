@@ -370,7 +370,6 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [620](bug-620-a-copy-that-has-not-recovered-counts-for-a-new-token.md) | A copy that has not recovered counts for a new token |
 | [621](bug-621-an-abstention-hides-a-stop.md) | An abstention hides a stop |
 | [630](bug-630-a-stop-goes-unheard-while-a-load-hangs.md) | A stop goes unheard while a load hangs |
-| [670](bug-670-a-commit-that-replaces-very-much-cannot-be-rechecked.md) | A commit that replaces very much cannot be rechecked |
 | [680](bug-680-a-recheck-is-forgotten-with-its-client.md) | A recheck is forgotten with its client |
 | [681](bug-681-two-executions-wait-for-a-load-that-hangs.md) | Two executions wait for a load that hangs |
 | [682](bug-682-a-replica-ignores-the-rechecks-that-contradict-it.md) | A replica ignores the rechecks that contradict it |
@@ -380,6 +379,7 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [671](bug-671-a-quiet-group-keeps-what-it-has-deleted.md) | A quiet group keeps what it has deleted |
 | [672](bug-672-one-apply-goes-through-all-the-steps-of-a-long-run.md) | One apply goes through all the undo rows of a long run |
 | [685](bug-685-a-region-that-merely-lags-fills-diverged.md) | A region that merely lags fills its folder `diverged` |
+| [673](bug-673-a-delete-of-very-many-small-entities-is-kept-in-one-step.md) | A delete of very many small entities is kept in one step |
 | [640](bug-640-a-long-queue-of-connections-looks-new.md) | A long queue of connections looks new, and its commits undo later writes |
 | [641](bug-641-a-queue-that-is-never-empty-looks-old.md) | A queue of connections that is never empty looks old, and its commits are refused |
 | [650](bug-650-a-shard-waits-for-an-emptied-node-that-it-has-left.md) | A shard waits for an emptied node that it has left |

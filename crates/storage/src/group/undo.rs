@@ -8,9 +8,9 @@
 //! The steps are a queue of numbered chunks, each of which begins with its step's last slot. One small row says where the
 //! queue begins and ends, so nothing ever scans over the chunks that have been deleted.
 //!
-//! A commit of a few kilobytes can delete 512 MiB. So each large entity has a chunk of its own, to which its step only refers.
-//! If there are many, they are written *ahead* of the apply, in pieces that pass through memory a checkpoint at a time.
-//! That is not logged, since executing the entry again writes whichever of them are missing.
+//! A commit of a few kilobytes can delete 512 MiB. So each large entity has a chunk of its own, to which its step only refers,
+//! and so have the smaller ones of a step that is full. If there are many, they are written *ahead* of the apply, in pieces that
+//! pass through memory a checkpoint at a time. That is not logged, since executing the entry again writes whichever of them are missing.
 
 use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
@@ -33,6 +33,9 @@ use crate::{Error, Reach, Result, View};
 const CHUNK_BYTES: usize = 512 << 10;
 /// A larger entity gets a chunk of its own.
 const MAX_INLINE_BYTES: usize = 4 << 10;
+/// Once a step holds this much in entities, all but tiny ones get chunks of their own.
+const FULL_STEP_BYTES: usize = 4 << 20;
+const MAX_TINY_BYTES: usize = 128;
 /// One write adds no more than about this much in such chunks.
 const MAX_PIECE_BYTES: usize = 16 << 20;
 /// One write deletes at most so many chunks, and reads about so many bytes of them, beyond twice what it adds.
@@ -123,7 +126,7 @@ impl Queue {
     fn trim(&mut self, view: &View, confirmed: Slot, added: usize, changes: &mut Changes) -> Result<bool> {
         self.confirmed = self.confirmed.max(confirmed);
         let mut bytes = MAX_TRIMMED_BYTES + 2 * added;
-        let limit = self.first + MAX_TRIMMED + (2 * added / MAX_INLINE_BYTES) as u64;
+        let limit = self.first + MAX_TRIMMED + (2 * added / MAX_TINY_BYTES) as u64;
         while !self.is_empty() {
             if self.first == limit || bytes == 0 {
                 // The queue's numbers may have come from a peer, and nobody must go on deleting what is not there.
@@ -164,8 +167,18 @@ impl Queue {
     }
 }
 
-fn needs_chunk(key: &[u8], value: &[u8]) -> bool {
-    quorate_entity::is_entity(key) && value.len() > MAX_INLINE_BYTES
+/// The bytes of the entities that a step holds itself.
+#[derive(Default)]
+struct Inline(usize);
+
+impl Inline {
+    /// Whether the next of the step's earlier values gets a chunk of its own.
+    fn needs_chunk(&mut self, key: &[u8], value: &[u8]) -> bool {
+        let bytes = if quorate_entity::is_entity(key) { value.len() } else { 0 };
+        let fits = bytes <= if self.0 < FULL_STEP_BYTES { MAX_INLINE_BYTES } else { MAX_TINY_BYTES };
+        self.0 += if fits { bytes } else { 0 };
+        !fits
+    }
 }
 
 /// The rows that the next entry changes, whose earlier values are too much for one write.
@@ -175,6 +188,7 @@ pub struct Excess {
     keys: std::vec::IntoIter<Vec<u8>>,
     /// How many chunks the keys before these have taken.
     chunks: u64,
+    inline: Inline,
 }
 
 impl Excess {
@@ -189,7 +203,7 @@ impl Excess {
             && self.chunks <= queue.ahead
             && let Some(key) = self.keys.next()
         {
-            if let Some(value) = view.get(&key)?.filter(|value| needs_chunk(&key, value)) {
+            if let Some(value) = view.get(&key)?.filter(|value| self.inline.needs_chunk(&key, value)) {
                 let number = queue.end - queue.ahead + self.chunks;
                 bytes += queue.keep_value(view, number, (head.applied.next(), &value), &mut changes)?;
                 self.chunks += 1;
@@ -221,9 +235,10 @@ pub fn record(
         let (mut stored, stored_end) = (queue, queue.end);
         let keys = || changes.keys().filter(|key| quorate_entity::is_replicated(key));
         let (mut rows, mut number, mut added) = (Vec::new(), queue.end - queue.ahead, 0);
+        let mut inline = Inline::default();
         for key in keys() {
             let earlier = match view.get(key)? {
-                Some(value) if needs_chunk(key, &value) => {
+                Some(value) if inline.needs_chunk(key, &value) => {
                     added += queue.keep_value(view, number, (last, &value), &mut own)?;
                     number += 1;
                     Earlier::InChunk(number - 1)
@@ -235,6 +250,7 @@ pub fn record(
                     digest,
                     keys: Vec::from_iter(keys().cloned()).into_iter(),
                     chunks: 0,
+                    inline: Inline::default(),
                 }));
             }
             rows.push((Bytes::copy_from_slice(key), earlier));

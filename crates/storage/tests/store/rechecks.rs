@@ -1,6 +1,10 @@
 //! A store that has only installed a state executes its unconfirmed slots again (bug 506).
 
+use std::cell::Cell;
 use std::ops::{ControlFlow, RangeInclusive};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, mpsc};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use quorate_entity::pb::value::ValueType;
@@ -66,7 +70,8 @@ fn purge(messages: RangeInclusive<i64>) -> Entry {
         let operation = Some(pb::mutation::Operation::Delete(key(1, Some(message))));
         Mutation::new(scope(), pb::Mutation { operation, ..Default::default() }, || unreachable!()).unwrap()
     };
-    let commit = Commit::new(TxnId([7; 16]), 1, 1, ReadSet::default(), messages.map(delete).collect());
+    let id = TxnId(i128::from(*messages.start()).to_be_bytes());
+    let commit = Commit::new(id, 1, 1, ReadSet::default(), messages.map(delete).collect());
     Entry { txns: [commit.into_txn()].into(), ..Entry::default() }
 }
 
@@ -196,7 +201,7 @@ fn confirmed_steps_are_deleted_wherever_they_are() {
         let began = Instant::now();
         while undo_bytes(&disk) > 0 {
             assert!(began.elapsed() < Duration::from_secs(30), "the confirmed steps stay");
-            std::thread::sleep(Duration::from_millis(50));
+            thread::sleep(Duration::from_millis(50));
         }
     }
 }
@@ -285,4 +290,108 @@ fn known_issue_670_a_transaction_that_was_proposed_with_a_flipped_bit_can_be_rec
     advance(&source, &[entry], 0);
     copy.store.install(group(1), &source.store.export(group(1), None).unwrap().unwrap()).unwrap();
     assert!(copy.store.recheck(group(1)).unwrap().is_some(), "known issue 670: the recheck has no opinion");
+}
+
+/// The state is copied when only the first piece of the earlier values has been written ahead. A checkpoint can fall there too.
+#[test]
+fn a_state_from_between_the_pieces_of_a_very_large_delete_loses_no_step() {
+    let (source, plain) = (Arc::new(Fixture::new()), Fixture::new());
+    for entry in (1..=70).map(|message| delivery(1, message, 1_000_000)) {
+        advance(&source, std::slice::from_ref(&entry), source.view(1).head().applied.0);
+        plain.apply(1, entry);
+    }
+    source.store.checkpoint().unwrap();
+    thread_local!(static APPLIES: Cell<bool> = const { Cell::new(false) });
+    let (sender, copies) = mpsc::channel();
+    let (weak, is_copied) = (Arc::downgrade(&source), AtomicBool::new(false));
+    APPLIES.set(true);
+    let queue = |disk: &Fixture| disk.view(1).get(UNDO_ROW).unwrap();
+    let before = queue(&source);
+    // It fails nothing, but holds up the apply at each of its reads.
+    let pause = Fault::new(source.path(), move |_, _| {
+        let copy_once = || {
+            let source = weak.upgrade().unwrap();
+            if queue(&source) != before && !is_copied.swap(true, SeqCst) {
+                (0..2).for_each(|_| sender.send(copy_of(&source, |page| page).close()).unwrap());
+            }
+        };
+        if APPLIES.get() {
+            thread::scope(|scope| scope.spawn(copy_once).join().unwrap());
+        }
+        false
+    });
+    let entries = [purge(1..=68), delivery(1, 70, 10)];
+    advance(&source, &entries[..1], 69);
+    drop(pause);
+
+    let [alone, together] = [0, 1].map(|_| Fixture::open(copies.try_recv().unwrap()));
+    assert_eq!(alone.checksum(1), plain.checksum(1));
+    assert!((16_000_000..20_000_000).contains(&undo_bytes(&alone)) && agrees(&alone));
+    entries.iter().for_each(|entry| advance(&alone, std::slice::from_ref(entry), 69));
+    // This one hears that its state is confirmed, and is offered the delete together with the next entry.
+    confirm(&together);
+    advance(&together, &entries, 70);
+    entries.into_iter().for_each(|entry| plain.apply(1, entry));
+    for disk in [alone, together] {
+        assert!(agrees(&disk));
+        let disk = disk.reopen();
+        assert_eq!(disk.checksum(1), plain.checksum(1));
+        assert!((69_000_000..71_000_000).contains(&undo_bytes(&disk)) && agrees(&disk));
+        confirm(&disk);
+        eventually("the confirmed steps are deleted", || undo_bytes(&disk) == 0);
+    }
+}
+
+#[test]
+fn a_transfer_is_whole_although_its_steps_are_deleted_meanwhile() {
+    let (source, copy) = (Fixture::new(), Fixture::new());
+    (1..=6).for_each(|message| advance(&source, &[delivery(1, message % 3 + 1, 700_000)], 0));
+    let (bytes, mut page) = (undo_bytes(&source), source.store.export(group(1), None).unwrap().unwrap());
+    confirm(&source);
+    eventually("the confirmed steps are deleted", || undo_bytes(&source) == 0);
+    let checksum = source.checksum(1);
+    // This step takes the numbers of the deleted ones.
+    advance(&source, &[deletion(1, 1)], 6);
+    source.store.checkpoint().unwrap();
+    copy.store.install(group(1), &page).unwrap();
+    while let Some(next) = page.next {
+        page = source.store.export(group(1), Some(&next)).unwrap().unwrap();
+        copy.store.install(group(1), &page).unwrap();
+    }
+    assert_eq!((copy.checksum(1), undo_bytes(&copy)), (checksum, bytes));
+    assert!(agrees(&copy));
+}
+
+/// Bug 673. A step is in memory several times over, and enters it in one write.
+#[test]
+fn a_step_does_not_hold_all_of_very_many_small_entities() {
+    let (mut disk, plain) = (Fixture::new(), Fixture::new());
+    let together = |entries: Vec<Entry>| Entry {
+        txns: entries.iter().map(|entry| entry.txns[0].clone()).collect(),
+        ..Entry::default()
+    };
+    let parts = || (0..30).map(|part| 500 * part + 1..=500 * part + 500);
+    for entry in parts().map(|part| together(part.map(|message| delivery(1, message, 3500)).collect())) {
+        advance(&disk, std::slice::from_ref(&entry), disk.view(1).head().applied.0);
+        plain.apply(1, entry);
+    }
+    let entry = together(parts().map(purge).collect());
+    advance(&disk, std::slice::from_ref(&entry), 30);
+    plain.apply(1, entry);
+    for _ in 0..2 {
+        // The ninth byte of a chunk says whether it is one earlier value, and not a part of a step.
+        let mut in_step = 0;
+        let mut add = |_: &[u8], chunk: &[u8]| {
+            in_step += if chunk.get(8) == Some(&0) { chunk.len() } else { 0 };
+            ControlFlow::Continue(())
+        };
+        disk.view(1).scan(UNDO_ROW..b"v", false, &mut add).unwrap();
+        assert!(undo_bytes(&disk) > 15_000 * 3500 && agrees(&disk));
+        assert!(in_step < 8 << 20, "the step has {in_step} bytes");
+        assert_eq!(disk.checksum(1), plain.checksum(1));
+        disk = disk.reopen();
+    }
+    assert!(agrees(&copy_of(&disk, |page| page)));
+    confirm(&disk);
+    eventually("the confirmed steps are deleted", || undo_bytes(&disk) == 0);
 }
