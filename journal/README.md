@@ -370,40 +370,40 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [620](bug-620-a-copy-that-has-not-recovered-counts-for-a-new-token.md) | A copy that has not recovered counts for a new token |
 | [621](bug-621-an-abstention-hides-a-stop.md) | An abstention hides a stop |
 | [630](bug-630-a-stop-goes-unheard-while-a-load-hangs.md) | A stop goes unheard while a load hangs |
-| [680](bug-680-a-recheck-is-forgotten-with-its-client.md) | A recheck is forgotten with its client |
-| [681](bug-681-two-executions-wait-for-a-load-that-hangs.md) | Two executions wait for a load that hangs |
-| [682](bug-682-a-replica-ignores-the-rechecks-that-contradict-it.md) | A replica ignores the rechecks that contradict it |
-| [683](bug-683-a-leader-whose-entries-get-stuck-keeps-its-group.md) | A leader whose entries get stuck keeps its group |
-| [684](bug-684-a-wrong-state-replaces-confirmed-copies.md) | A wrong state replaces confirmed copies |
-| [670](bug-670-a-commit-that-replaces-very-much-cannot-be-rechecked.md) | A commit that replaces very much, or has a flipped bit, cannot be rechecked |
-| [671](bug-671-a-quiet-group-keeps-what-it-has-deleted.md) | A quiet group keeps what it has deleted |
-| [672](bug-672-one-apply-goes-through-all-the-steps-of-a-long-run.md) | One apply goes through all the undo rows of a long run |
-| [685](bug-685-a-region-that-merely-lags-fills-diverged.md) | A region that merely lags fills its folder `diverged` |
-| [673](bug-673-a-delete-of-very-many-small-entities-is-kept-in-one-step.md) | A delete of very many small entities is kept in one step |
 | [640](bug-640-a-long-queue-of-connections-looks-new.md) | A long queue of connections looks new, and its commits undo later writes |
 | [641](bug-641-a-queue-that-is-never-empty-looks-old.md) | A queue of connections that is never empty looks old, and its commits are refused |
 | [650](bug-650-a-shard-waits-for-an-emptied-node-that-it-has-left.md) | A shard waits for an emptied node that it has left |
 | [651](bug-651-a-group-stalls-beside-a-congested-region.md) | A group stalls beside a congested region and a slow one |
 | [660](bug-660-some-answers-come-late-on-a-busy-machine.md) | Some answers come late on a busy machine |
+| [670](bug-670-a-commit-that-replaces-very-much-cannot-be-rechecked.md) | A commit that replaces very much, or has a flipped bit, cannot be rechecked |
+| [671](bug-671-a-quiet-group-keeps-what-it-has-deleted.md) | A quiet group keeps what it has deleted |
+| [672](bug-672-one-apply-goes-through-all-the-steps-of-a-long-run.md) | One apply goes through all the undo rows of a long run |
+| [673](bug-673-a-delete-of-very-many-small-entities-is-kept-in-one-step.md) | A delete of very many small entities is kept in one step |
+| [680](bug-680-a-recheck-is-forgotten-with-its-client.md) | A recheck is forgotten with its client |
+| [681](bug-681-two-executions-wait-for-a-load-that-hangs.md) | Two executions wait for a load that hangs |
+| [682](bug-682-a-replica-ignores-the-rechecks-that-contradict-it.md) | A replica ignores the rechecks that contradict it |
+| [683](bug-683-a-leader-whose-entries-get-stuck-keeps-its-group.md) | A leader whose entries get stuck keeps its group |
+| [684](bug-684-a-wrong-state-replaces-confirmed-copies.md) | A wrong state replaces confirmed copies |
+| [685](bug-685-a-region-that-merely-lags-fills-diverged.md) | A region that merely lags fills its folder `diverged` |
 | [690](bug-690-an-outvoted-copy-keeps-a-right-one-from-the-end-of-the-log.md) | An outvoted copy keeps a right one from the end of the log |
 | [691](bug-691-a-node-that-moves-back-withholds-its-votes.md) | A node that moves back withholds its votes |
+| [692](bug-692-a-copy-goes-back-to-the-slow-source-that-it-has-left.md) | A copy goes back to the slow source that it has left |
+| [710](bug-710-a-displaced-node-makes-a-revocation-final.md) | A displaced node makes a revocation final |
+| [711](bug-711-a-retired-holder-keeps-a-revocation-provisional.md) | A retired holder keeps a revocation provisional |
+| [712](bug-712-a-fork-that-has-visited-three-machines-stops-the-live-cluster.md) | A fork that has visited three live machines stops the live cluster |
+| [713](bug-713-a-table-that-cannot-be-opened-is-never-set-aside.md) | A store with a table that cannot be opened is never set aside |
+| [714](bug-714-slow-passing-failures-condemn-a-store.md) | A disk whose passing failures are slow condemns its store |
+| [715](bug-715-one-shards-witnesses-confirm-an-old-list-of-tokens.md) | One shard's witnesses let an old list of tokens count in another shard |
+| [730](bug-730-projects-without-a-header-have-one-share.md) | Projects whose clients send no routing header have one share of the memory for replies |
+| [731](bug-731-idle-connections-take-the-room-of-other-projects.md) | Idle connections take the room that a project must leave to the others, and close their busy connections |
+| [732](bug-732-stalled-calls-take-all-of-a-workers-places.md) | Calls that wait for a majority take all of a worker's places, so that snapshot reads are refused |
+| [733](bug-733-a-wide-call-that-begins-narrow-stays-narrow.md) | A wide lookup or commit that begins with room for one group stays so, and runs out of time |
+| [750](bug-750-new-founders-let-a-marked-folder-start.md) | A new list of `founders` lets a marked folder start on its old machine |
+| [751](bug-751-a-disk-that-fails-some-reads-condemns-its-store.md) | A disk that fails some of its reads condemns its store |
 | [770](bug-770-a-counter-hides-in-the-data-folder-behind-a-link.md) | A freshness counter hides in the data folder behind a link |
 | [771](bug-771-a-failing-disk-ends-the-node.md) | A disk that goes on failing ends the node |
 | [772](bug-772-cert-writes-files-before-it-refuses.md) | `quorate cert` writes files before it refuses |
 | [773](bug-773-a-refused-start-rewrites-the-stores-files.md) | A refused start rewrites the store's files |
 | [774](bug-774-a-late-write-leaves-a-cache-stale.md) | A write that applies late leaves a client's cache stale |
 | [775](bug-775-a-copy-of-a-repaired-mistake-stops-its-group.md) | A copy of a repaired mistake stops its group |
-| [750](bug-750-new-founders-let-a-marked-folder-start.md) | A new list of `founders` lets a marked folder start on its old machine |
-| [751](bug-751-a-disk-that-fails-some-reads-condemns-its-store.md) | A disk that fails some of its reads condemns its store |
-| [710](bug-710-a-displaced-node-makes-a-revocation-final.md) | A displaced node makes a revocation final |
-| [711](bug-711-a-retired-holder-keeps-a-revocation-provisional.md) | A retired holder keeps a revocation provisional |
-| [730](bug-730-projects-without-a-header-have-one-share.md) | Projects whose clients send no routing header have one share of the memory for replies |
-| [692](bug-692-a-copy-goes-back-to-the-slow-source-that-it-has-left.md) | A copy goes back to the slow source that it has left |
 | [776](bug-776-a-counter-hides-behind-a-second-mount.md) | A freshness counter hides behind a second mount |
-| [731](bug-731-idle-connections-take-the-room-of-other-projects.md) | Idle connections take the room that a project must leave to the others, and close their busy connections |
-| [732](bug-732-stalled-calls-take-all-of-a-workers-places.md) | Calls that wait for a majority take all of a worker's places, so that snapshot reads are refused |
-| [733](bug-733-a-wide-call-that-begins-narrow-stays-narrow.md) | A wide lookup or commit that begins with room for one group stays so, and runs out of time |
-| [712](bug-712-a-fork-that-has-visited-three-machines-stops-the-live-cluster.md) | A fork that has visited three live machines stops the live cluster |
-| [713](bug-713-a-table-that-cannot-be-opened-is-never-set-aside.md) | A store with a table that cannot be opened is never set aside |
-| [714](bug-714-slow-passing-failures-condemn-a-store.md) | A disk whose passing failures are slow condemns its store |
-| [715](bug-715-one-shards-witnesses-confirm-an-old-list-of-tokens.md) | One shard's witnesses let an old list of tokens count in another shard |
