@@ -28,6 +28,8 @@ The simulator now excuses a wrong answer only if an operator has chosen that cop
 **The cost.** The store has format 9, and the protocol has version 9. The cost in speed has not been measured.
 
 - Each apply reads the rows that it replaces once more, and writes them and its entries a second time. That is usually one more key for RocksDB.
+- Undo rows count as changes in memory, so checkpoints come up to twice as often. With `cache_mib = 16` one then came within the first megabyte of writes, and the examination's script for
+  bug 177 found only one segment where it needs two. We raised that limit for caches of under 24 MiB from 2 to 3 MiB. With its precondition removed, the script had not shown the bug either.
 - A group keeps its undo rows, with any entities that it has deleted, until it is confirmed ([bug 671](bug-671-a-quiet-group-keeps-what-it-has-deleted.md)).
 - A wrong execution that used to be served now stops its group, until three right executions are in reach or an operator chooses a copy. If all copies are wrong, the operator can choose only a wrong one.
 - A replica whose own recheck goes wrong stops the group for itself, until two other executions have confirmed its copy.

@@ -53,7 +53,8 @@ pub(crate) struct Limits {
 impl Limits {
     pub fn new(options: &Options) -> Limits {
         let (cache, mib) = (options.cache_bytes as u64, MIB as u64);
-        let changed_bytes = (cache / 8).max((cache / 4).min(2 * mib)).clamp(mib / 16, 64 * mib);
+        // A write takes about twice its size in memory, because of its undo rows.
+        let changed_bytes = (cache / 8).max((cache / 4).min(3 * mib)).clamp(mib / 16, 64 * mib);
         let replay_speedup = cores().min(4) as u32;
         Limits {
             changed_bytes,
