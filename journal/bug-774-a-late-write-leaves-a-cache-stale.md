@@ -19,6 +19,7 @@ A current read that cannot hear the group's leader first has an empty entry chos
 The same goes for a former leader whose successor has written nothing. [protocol.md](../docs/protocol.md#a-read-fences-an-absent-leader-groupfencers-replicapresencers) has the details. No rule of Paxos has changed, and there is no new message.
 
 At first a fence counted only under the leader's latest ballot. In seed 13370 a leader campaigned again during every slot, so no read ever ended. A fence now counts as long as the same region leads.
+[Bug 790](bug-790-leaders-that-take-turns-never-end-a-read.md) was the like with two leaders.
 
 Two other ways were considered, and not built:
 
@@ -67,7 +68,9 @@ Under heavy overload, four runs of each version could not be told apart: 4,400 t
 A reader fences only the leaders that it knows of, and only while nobody hears them.
 
 - It has missed a takeover, because it was cut off or down, and the new leader has had nothing chosen since. `known_issue_774_a_read_cannot_fence_a_leader_that_it_has_not_heard_of` shows this, and is expected to fail.
-  The simulator's check leaves out such reads. A leader could have an empty entry chosen before its first transaction unless all five have promised. That costs every takeover during an outage another round, and has not been tried.
+  The simulator's check leaves out such reads, unless the reader has promised a still higher ballot by the time that it answers. One shaken run of a generated script was reported for that reason:
+  two regions were down during a takeover, and answered reads just as a third one campaigned, and found the vote. The tests' seeds are fixed, so they cannot meet this by chance, but a change to the protocol or the scripts can make one of them do so.
+  A leader could have an empty entry chosen before its first transaction unless all five have promised. That costs every takeover during an outage another round, and has not been tried.
 - By reading: the leader has lost its disk and recovered, and one other replica has the vote and is away. Or a former leader is back, and only the reader's own link to it is cut.
   Or the leader's disk hangs while it still answers pings, and the reader is not well either.
 

@@ -57,3 +57,9 @@ fn three_regions_commit_beside_a_slow_one_and_a_congested_one() {
 fn a_group_is_served_or_stopped_while_a_congested_replica_disputes_it() {
     Plan::draw(70_283_705).run(false).failure.inspect(|why| panic!("bug 508: {why}"));
 }
+
+/// Bug 790.
+#[test]
+fn reads_end_although_each_fence_is_chosen_under_the_next_leader() {
+    assert_eq!(Plan::draw(75_117_294).run(false).failure, None);
+}

@@ -10,7 +10,7 @@ use super::{Group, IdleGroup};
 use crate::context::Cx;
 use crate::replica::Presence;
 use crate::rules::Rule;
-use crate::{Ballot, Entry, Slot};
+use crate::{Ballot, Entry, RegionId, Slot};
 
 impl IdleGroup {
     /// The presence of the least present region that may have proposed something which could still be executed.
@@ -29,8 +29,13 @@ impl Group {
     pub(super) fn follow(&mut self, ballot: Ballot) {
         let old = std::mem::replace(&mut self.state.leader, ballot);
         if old.round > 0 && old.region != ballot.region {
-            self.state.acceptor.former_leaders = self.state.acceptor.former_leaders.with(old.region);
-            self.reads.led_since = None;
+            let since = self.reads.led_since.take().unwrap_or(old);
+            let former = &mut self.state.acceptor.former_leaders;
+            for region in former.iter() {
+                self.reads.replaced_by[region.index()].get_or_insert(since);
+            }
+            *former = former.with(old.region);
+            self.reads.replaced_by[old.region.index()] = Some(ballot);
         } else if old.round > 0 {
             self.reads.led_since.get_or_insert(old);
         }
@@ -45,7 +50,14 @@ impl Group {
     }
 
     /// These entries have been chosen, and are the next to be applied. Any that the present leader was the first to propose fences all earlier leaders.
+    /// One that a former leader was the first to propose still fences those before it, or leaders that took turns would fence nobody.
+    /// Script: late/an_entry_that_a_successor_has_finished_is_a_fence
     pub(super) fn note_fences(&mut self, entries: &[Entry]) {
+        let latest = entries.iter().filter_map(|entry| Some(entry.origin?.ballot)).max();
+        let is_fenced =
+            |region: &RegionId| self.reads.replaced_by[region.index()].is_some_and(|by| Some(by) <= latest);
+        let former = &mut self.state.acceptor.former_leaders;
+        *former = former.iter().filter(|region| !is_fenced(region)).collect();
         let since = self.reads.led_since.unwrap_or(self.state.leader);
         let is_fence = |entry: &Entry| entry.origin.is_some_and(|origin| origin.ballot >= since);
         if let Some(last) = entries.iter().rposition(is_fence) {

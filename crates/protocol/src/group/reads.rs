@@ -8,7 +8,7 @@ use crate::context::Cx;
 use crate::replica::Presence;
 use crate::report::Event;
 use crate::rules::Rule;
-use crate::{Answer, Ballot, Footprint, Freshness, Instant, LeasePolicy, NodeId, Slot, Ticket};
+use crate::{Answer, Ballot, Footprint, Freshness, Instant, LeasePolicy, NodeId, REGIONS, Slot, Ticket};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Reads {
@@ -20,6 +20,8 @@ pub(super) struct Reads {
     in_doubt: Vec<Waiting>,
     /// If the leader has replaced only itself lately, its first ballot. A fence counts even if it outlasts a campaign.
     pub led_since: Option<Ballot>,
+    /// For each former leader, if it is known: a ballot that came after its last one.
+    pub replaced_by: [Option<Ballot>; REGIONS],
     /// Barriers from this round on also wait for this leader, which has been asked for a turn.
     turn: Option<(u64, NodeId)>,
 }
