@@ -405,6 +405,7 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [772](bug-772-cert-writes-files-before-it-refuses.md) | `quorate cert` writes files before it refuses |
 | [773](bug-773-a-refused-start-rewrites-the-stores-files.md) | A refused start rewrites the store's files |
 | [774](bug-774-a-late-write-leaves-a-cache-stale.md) | A write that applies late leaves a client's cache stale |
-| [790](bug-790-leaders-that-take-turns-never-end-a-read.md) | Leaders that take turns never end a read |
 | [775](bug-775-a-copy-of-a-repaired-mistake-stops-its-group.md) | A copy of a repaired mistake stops its group |
 | [776](bug-776-a-counter-hides-behind-a-second-mount.md) | A freshness counter hides behind a second mount |
+| [790](bug-790-leaders-that-take-turns-never-end-a-read.md) | Leaders that take turns never end a read |
+| [791](bug-791-a-sound-copy-stays-behind-stopped-ones.md) | A sound copy stays behind copies that are damaged or unrepeatable |

@@ -63,3 +63,11 @@ fn a_group_is_served_or_stopped_while_a_congested_replica_disputes_it() {
 fn reads_end_although_each_fence_is_chosen_under_the_next_leader() {
     assert_eq!(Plan::draw(75_117_294).run(false).failure, None);
 }
+
+#[test]
+#[should_panic(expected = "known issue 791: no catch-up")]
+fn known_issue_791_a_sound_copy_stays_behind_damaged_and_unrepeatable_ones() {
+    for seed in [76_240_680, 76_407_263] {
+        Plan::draw(seed).run(false).failure.inspect(|why| panic!("known issue 791: {why}"));
+    }
+}
