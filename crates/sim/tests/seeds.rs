@@ -64,10 +64,12 @@ fn reads_end_although_each_fence_is_chosen_under_the_next_leader() {
     assert_eq!(Plan::draw(75_117_294).run(false).failure, None);
 }
 
+/// Bug 791. The sound copies lack an entry that no log and no vote has any more.
 #[test]
-#[should_panic(expected = "known issue 791: no catch-up")]
-fn known_issue_791_a_sound_copy_stays_behind_damaged_and_unrepeatable_ones() {
+fn an_operator_keeps_an_unrepeatable_copy_that_no_sound_one_can_reach() {
     for seed in [76_240_680, 76_407_263] {
-        Plan::draw(seed).run(false).failure.inspect(|why| panic!("known issue 791: {why}"));
+        let outcome = Plan::draw(seed).run(false);
+        assert_eq!(outcome.failure, None);
+        assert_eq!(outcome.counts.get("run: an operator chose a copy"), Some(&1));
     }
 }

@@ -220,8 +220,13 @@ impl Healing<'_> {
             let is_blank =
                 |node: Node| self.world.disk(node).applied(group) == Slot(0) && !can_catch_up(node);
             // Nor has one that is stranded, when every copy that could still reach the end of the log is wrong.
+            // An unrepeatable copy may happen to be right. No replica can know that, so none repairs from it (bug 791).
+            let is_unrepeatable = |node: Node| {
+                matches!(self.world.host(node).and_then(|host| host.stop(group)), Some(Stop::Unrepeatable(_)))
+            };
             let could_be_right = |node: Node| {
                 is_readable(node)
+                    && !is_unrepeatable(node)
                     && copy(node).is_none_or(|it| it.mistake == 0)
                     && self::can_catch_up(self.world, group, node, &holders, true)
             };
