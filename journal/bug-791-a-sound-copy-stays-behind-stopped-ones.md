@@ -1,12 +1,18 @@
 # Bug 791: a sound copy stays behind copies that are damaged or unrepeatable
 
-This bug is open, and its cause has not been established.
+The fault was in the simulator's operator. The replicas were right to wait.
 
-**How it showed.** Seeds 76240680 and 76407263, two of 450,000, end with "no catch-up". In both, every copy at the end of the log is stopped: one as `Unrepeatable`, and the others as `Damaged`.
-The sound copies are some slots behind, and do not catch up in 30 seconds. The stopped ones cannot be repaired from them, since no head may fall. No answer was wrong.
+**How it showed.** Seeds 76240680 and 76407263, two of 450,000, ended with "no catch-up". In both, every copy at the end of the log was stopped: one as `Unrepeatable`, and the others as `Damaged`.
+The sound copies were some slots behind, and the stopped ones could not be repaired from them, since no head may fall. No answer was wrong.
 
-**What is known.** Both seeds fail in the same way without the fix of [bug 790](bug-790-leaders-that-take-turns-never-end-a-read.md), and without that of [bug 685](bug-685-a-region-that-merely-lags-fills-diverged.md).
-The simulator's operator chooses no copy in either. By reading, `choose_copies` in `random/heal.rs` holds that a sound copy could still reach the end of the log, perhaps from votes.
-Either the replicas should manage that, or that judgment is wrong beside an unrepeatable copy. No fix has been tried, and neither has an operator's choice.
+**The cause.** The next entry that the sound copies needed, of slot 2 in one seed and slot 7 in the other, was in no log and no vote any more. So the unrepeatable copy was the only readable one that could be at the end of the log.
+One of its two executions was wrong, and no replica can tell which, so only an operator may choose it. `quorate status` names the group, and points to `quorate diverged`.
+But `choose_copies` in `random/heal.rs` knew that this copy happened to be the right one. It therefore counted it as a source of repairs, and did nothing.
 
-**The test** is `known_issue_791_a_sound_copy_stays_behind_damaged_and_unrepeatable_ones`, which is expected to fail.
+**The fix.** The simulator's operator no longer counts an unrepeatable copy as one that could be right. It still does nothing while any other right copy can reach the end of the log, by entries or by votes, or while a majority of witnesses can.
+No check and no limit has changed: after the choice, all five replicas must catch up, agree and serve. In 15,000 other seeds the operator chose 222 times, both before and after the change.
+[operations.md](../docs/operations.md#when-replicas-differ) now describes the case.
+
+**The test** is `an_operator_keeps_an_unrepeatable_copy_that_no_sound_one_can_reach`, which runs both seeds. They fail without the change. The case has not been run with real processes.
+
+**The cost.** None. The system has not changed.
