@@ -408,4 +408,5 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [775](bug-775-a-copy-of-a-repaired-mistake-stops-its-group.md) | A copy of a repaired mistake stops its group |
 | [776](bug-776-a-counter-hides-behind-a-second-mount.md) | A freshness counter hides behind a second mount |
 | [790](bug-790-leaders-that-take-turns-never-end-a-read.md) | Leaders that take turns never end a read |
-| [791](bug-791-a-sound-copy-stays-behind-stopped-ones.md) | A sound copy stays behind copies that are damaged or unrepeatable |
+| [791](bug-791-a-sound-copy-stays-behind-stopped-ones.md) | A sound copy stays behind copies that are damaged or unrepeatable (a fault of the simulator's operator) |
+| [792](bug-792-an-old-entry-counts-as-a-fence-after-a-recovery.md) | An old entry counts as a fence after a recovery |

@@ -73,5 +73,6 @@ A reader fences only the leaders that it knows of, and only while nobody hears t
   A leader could have an empty entry chosen before its first transaction unless all five have promised. That costs every takeover during an outage another round, and has not been tried.
 - By reading: the leader has lost its disk and recovered, and one other replica has the vote and is away. Or a former leader is back, and only the reader's own link to it is cut.
   Or the leader's disk hangs while it still answers pings, and the reader is not well either.
+- A replica can forget a former leader too early, probably because a restart has lost ballots that were heard of and not promised ([bug 792](bug-792-an-old-entry-counts-as-a-fence-after-a-recovery.md)).
 
 A program that must be safe from these can give ndb's shared cache a time limit (`global_cache_timeout_policy`), or write the entity again after a commit has failed.

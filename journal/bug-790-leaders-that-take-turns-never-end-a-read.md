@@ -14,3 +14,6 @@ The ballots are kept in memory only. Where they have been lost, the first ballot
 **The cost.** A group that is in use holds five more ballots in memory. No format or message has changed.
 
 **What it does not cover.** By reading, a region that counts as absent, and still takes the group over during every fence, would need a new fence each time. No run has shown that.
+
+**An independent review** found no read that waits for ever: once the ballots are lost, an entry of the present leader still fences all others. It did find fences that count too early after a recovery or a restart.
+[Bug 792](bug-792-an-old-entry-counts-as-a-fence-after-a-recovery.md) has the part that is fixed, and the part that remains.

@@ -127,7 +127,8 @@ impl Group {
             self.promise(theirs.acceptor.promise);
             let former = &mut self.state.acceptor.former_leaders;
             *former = theirs.acceptor.former_leaders.iter().fold(*former, RegionSet::with);
-            self.reads.replaced_by = Default::default();
+            // Those regions may have led between any two ballots that this replica has seen (bug 792).
+            (self.reads.led_since, self.reads.replaced_by) = Default::default();
         }
         for vote in theirs.votes.into_iter().filter(|_| !Rule::CopyVotes.is_off()) {
             if vote.slot > self.applied() && self.learner.own_ballot(vote.slot) < Some(vote.ballot) {
