@@ -25,7 +25,7 @@ is a second execution. If not, it stops the group. The last resort and the rule 
 `rechecks.rs` among the store's tests, and `copies_of_an_execution_that_they_cannot_repeat_stop_their_group` with real nodes.
 The simulator now excuses a wrong answer only if an operator has chosen that copy. Its rechecks can go wrong like any other execution.
 
-**The cost.** The store has format 9, and the protocol has version 9. The cost in speed has not been measured.
+**The cost.** The store has format 9, and the protocol has version 9. [docs/results.md](../docs/results.md#the-later-fixes) has what it cost together with other fixes.
 
 - Each apply reads the rows that it replaces once more, and writes them and its entries a second time. That is usually one more key for RocksDB.
 - Undo rows count as changes in memory, so checkpoints come up to twice as often. With `cache_mib = 16` one then came within the first megabyte of writes, and the examination's script for

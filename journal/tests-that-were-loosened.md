@@ -124,6 +124,7 @@ An independent review compared every test that these fixes changed with its earl
 
 `giving_up_a_block_brings_back_no_deleted_row_not_even_in_an_old_view` hung in one of thirty runs on busy cores, before it had injected any fault. It wrote four tables, and waited for them to become one.
 Two new tables start a compaction, so one that began late took three, and the fourth stayed alone. The test now waits after each pair. Its rows, its fault and its assertions are the same, and it passed 120 runs under the same load.
+An independent review read that change, and agreed that it only orders the test's preparation.
 
 ## The tests that the fixes of bugs 682, 684 and 775 changed
 
@@ -138,3 +139,9 @@ A second independent review checked these.
 
 That review made two changes itself, which nobody else has checked. A read that fences a leader ([bug 774](bug-774-a-late-write-leaves-a-cache-stale.md)) adds an empty slot.
 So `a_witness_that_fails_its_recheck_is_outvoted` ends at slot 3, and the test of 630 with a recovering peer accepts slot 2 or 3. It still requires that all three copies are at the same slot, are wrong, and stop only once their rechecks have run.
+
+## The simulated operator and an unrepeatable copy
+
+Two seeds ended with sound copies behind the log ([bug 791](bug-791-a-sound-copy-stays-behind-stopped-ones.md)). The simulated operator had not come, because the oracle knew that the one readable copy at the end of the log was right.
+But that copy's own recheck had contradicted it, and no other could repeat its execution, so no replica could know that. The operator now comes in that case too.
+An independent review checked the change. Promise G17 leaves a group with no majority for any copy to an operator, and the change excuses no answer. In 15,000 other seeds the operator chose 222 times, both before and after it.
