@@ -1,5 +1,7 @@
 # Bug 660: some answers come late on a busy machine
 
+Most of this bug is fixed. A read that its node sees late can still take too long, and that part is open.
+
 **How it showed.** In an independent check of `7fdce1d`, with 2.9 million calls in 30 minutes, 326 reads took over 7 s where 4.5 s are promised. Four calls of `Rollback` took 15 to 20 s.
 The machine had 32 cores and a load average of about 100, and the five nodes and their clients shared four of those cores. No write was lost, and no answer was wrong.
 
@@ -25,12 +27,14 @@ But those 17 s also began only after the same waits. So a `Rollback` could outla
 it also includes the time from the connection's first bytes to the end of that handshake.
 
 And the connections that have waited for a node's start need no quota during its first 4.5 s (`HeadStart`). They are admitted like busy clients' connections, until they have made a good call or taken 4 ms without one.
-After that change, a run of 120 s with 84 such faults and 180,000 calls, at a load average of up to 77, had no read of over 5.8 s at a node that was not itself under a fault. That is one short run, and the check of 30 minutes has not been repeated.
+After that change, a run of 120 s with 84 such faults and 180,000 calls, at a load average of up to 77, had no read of over 5.8 s at a node that was not itself under a fault.
 
-A node cannot answer a call that it has not read. If it is paused or starved for over 3.5 s, a read gets one more second from the moment that it is read, because the node knows only an upper bound on the wait.
+**What remains.** The check of 30 minutes, repeated at `eea67d5`, had no late `Rollback`, and one read of over 7 s in place of 326. It was sent 0.1 s after all five nodes had been killed and started again,
+and was answered rightly after 7.15 s. Where it waited is not established. A node cannot answer a call that it has not read. If it is paused or starved for over 3.5 s, a read gets one more second from the moment that it is read, because the node knows only an upper bound on the wait.
 
 **The tests** are `a_read_counts_its_wait_in_the_socket_and_for_its_connections_greeting` and `a_rollback_ends_before_javas_client_stops_waiting`. Each pauses its node for three seconds.
 `only_newcomers_that_waited_for_the_start_are_spared_the_quota_and_not_for_long` checks the rule for the start, but not its effect.
+`known_issue_660_a_read_that_has_used_most_of_its_time_unseen_gets_no_more` is expected to fail. It shows the extra second, and not the read of 7.15 s, which has not been reproduced.
 
 **The cost.** A call that has waited for its node has less time left, and so may fail where it would have succeeded late.
 A flood of handshakes can take most of a node's time for its first 4.5 s.

@@ -13,29 +13,45 @@ use crate::holding::{HEADERS, Raw, lookup};
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
-/// How long a call takes whose node, which is the first, stands still for the first three seconds.
-async fn time_after_a_pause(running: &Running, call: impl Future<Output = ()>) -> Duration {
+/// How long a call takes whose node, which is the first, stands still for the first `seconds`.
+async fn time_after_a_pause(running: &Running, seconds: u64, call: impl Future<Output = ()>) -> Duration {
     let node = || running.nodes[0].name.clone();
     running.demo.inject(Fault::Pause { node: node() }).await.unwrap();
     let began = Instant::now();
     let resume = async {
-        sleep(Duration::from_secs(3)).await;
+        sleep(Duration::from_secs(seconds)).await;
         running.demo.inject(Fault::Resume { node: node() }).await.unwrap();
     };
     tokio::join!(call, resume);
     began.elapsed()
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_read_counts_its_wait_in_the_socket_and_for_its_connections_greeting() {
+/// A cluster whose first node is dark, and no longer reads.
+async fn with_a_dark_node() -> (Running, Client) {
     let running = Running::start(|_| {}).await;
-    let (node, client) = (&running.nodes[0], Client::plain(&running.nodes[0]));
-    running.demo.inject(Fault::Dark { region: node.region }).await.unwrap();
+    let client = Client::plain(&running.nodes[0]);
+    running.demo.inject(Fault::Dark { region: running.nodes[0].region }).await.unwrap();
     let began = Instant::now();
     while client.get(None, "a").await.is_ok() {
         assert!(began.elapsed() < PATIENCE, "a dark region went on reading");
     }
+    (running, client)
+}
 
+/// The node goes on in time to refuse the read, but gives it another second.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue 660:")]
+async fn known_issue_660_a_read_that_has_used_most_of_its_time_unseen_gets_no_more() {
+    let (running, client) = with_a_dark_node().await;
+    let read = async { assert_eq!(code(client.get(None, "a").await), Code::Unavailable) };
+    let took = time_after_a_pause(&running, 4, read).await;
+    assert!(took.as_millis() < 4700, "known issue 660: the read took {took:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_read_counts_its_wait_in_the_socket_and_for_its_connections_greeting() {
+    let (running, client) = with_a_dark_node().await;
+    let node = &running.nodes[0];
     let in_socket = async { assert_eq!(code(client.get(None, "a").await), Code::Unavailable) };
     let after_greeting = async {
         let mut raw = Raw::open(node).await;
@@ -44,8 +60,10 @@ async fn a_read_counts_its_wait_in_the_socket_and_for_its_connections_greeting()
         raw.send(&call).await;
         while raw.frames.recv().await.expect("the node has hung up") != HEADERS {}
     };
-    let took =
-        [time_after_a_pause(&running, in_socket).await, time_after_a_pause(&running, after_greeting).await];
+    let took = [
+        time_after_a_pause(&running, 3, in_socket).await,
+        time_after_a_pause(&running, 3, after_greeting).await,
+    ];
     // A read has 4.5 s, and the rest is for a busy machine.
     assert!(took.iter().all(|took| took.as_millis() < 6000), "the reads took {took:?}");
 }
@@ -68,7 +86,7 @@ async fn a_rollback_ends_before_javas_client_stops_waiting() {
         assert!(began.elapsed() < PATIENCE, "the disk never stalled");
     }
     let rollback = async { assert_eq!(code(client.rollback(&transaction).await), Code::Unknown) };
-    let took = time_after_a_pause(&running, rollback).await;
+    let took = time_after_a_pause(&running, 3, rollback).await;
     println!("the rollback took {took:?}");
     assert!(took.as_secs() < 19, "the rollback took {took:?}");
 }
