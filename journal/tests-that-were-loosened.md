@@ -145,3 +145,8 @@ So `a_witness_that_fails_its_recheck_is_outvoted` ends at slot 3, and the test o
 Two seeds ended with sound copies behind the log ([bug 791](bug-791-a-sound-copy-stays-behind-stopped-ones.md)). The simulated operator had not come, because the oracle knew that the one readable copy at the end of the log was right.
 But that copy's own recheck had contradicted it, and no other could repeat its execution, so no replica could know that. The operator now comes in that case too.
 An independent review checked the change. Promise G17 leaves a group with no majority for any copy to an operator, and the change excuses no answer. In 15,000 other seeds the operator chose 222 times, both before and after it.
+
+## A copy of a folder that no crash can leave
+
+`a_stopped_group_is_kept_aside_before_its_shard_is_gone_even_across_a_crash` failed once in CI, with a `CURRENT` that named a missing manifest. The test copies the folder of an open store file by file,
+and RocksDB writes a new manifest at every change, so the copy could mix two moments. `read_files` now reads the folder until two passes agree. The test's steps and assertions are the same.

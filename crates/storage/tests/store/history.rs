@@ -92,7 +92,19 @@ pub fn contents(store: &Store) -> Result<Contents> {
     (1..=USERS).map(group).map(of).collect()
 }
 
+/// The files as they were at one moment. An open store may be replacing some, so they are read until two passes agree.
 pub fn read_files(dir: &Path) -> Files {
+    let mut files = read_files_once(dir);
+    loop {
+        let again = read_files_once(dir);
+        if again == files {
+            return files;
+        }
+        files = again;
+    }
+}
+
+fn read_files_once(dir: &Path) -> Files {
     let (mut files, mut folders) = (Files::new(), vec![dir.to_owned()]);
     while let Some(folder) = folders.pop() {
         for path in fs::read_dir(folder).unwrap().map(|file| file.unwrap().path()) {
