@@ -23,7 +23,7 @@ Each item was held against `ea5301d`, and they are ordered by the worst harm tha
 | Wrong answer | A commit whose reply is too large is reported as failed although it applied | Fixed earlier: [308](bug-308-a-commits-reply-is-too-large-for-its-client.md) |
 | Wrong answer | A masked write drops out of the indexes | Fixed earlier: [410](bug-410-a-masked-write-drops-out-of-the-indexes.md) |
 | Wrong answer | A base version passes after a delete in the same commit | Fixed earlier: [411](bug-411-a-base-version-passes-after-a-delete.md) |
-| Wrong answer | A missing entity's version conflicts after another entity is deleted | Run, and real. Nothing wrong is written. Open: [567](bug-567-a-missing-entity-has-a-false-conflict.md) |
+| Wrong answer | A missing entity's version conflicts after another entity is deleted | Run, and real. Nothing wrong is written. Fixed since: [567](bug-567-a-missing-entity-has-a-false-conflict.md) |
 | Wrong answer | ndb runs a transaction again although `Rollback` has failed | Fixed earlier: [304](bug-304-ndb-applies-a-transaction-twice.md) |
 | Wrong answer | ndb splits an `IN` into queries that see different states | No bug of the store, which gets unrelated queries. [compatibility.md](../docs/compatibility.md#reads-of-several-replies) says so |
 | Wrong answer | A write that applies late leaves ndb's shared cache stale | Run with ndb, and real. A failed write is ordered before later writes ([121](bug-121-a-failed-write-undoes-a-later-one.md)), but not before later reads. Partly fixed: [774](bug-774-a-late-write-leaves-a-cache-stale.md) |

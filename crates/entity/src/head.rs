@@ -22,7 +22,7 @@ pub struct Head {
     pub indexes: Vec<GroupIndex>,
     /// The version of the last commit: its time in microseconds, or else one more than the version before.
     pub version: u64,
-    /// Every entity that is missing now has been missing since this version. A deletion leaves no other trace.
+    /// The version of the last deletion, or else of the first commit. Every entity that is missing now has been missing since.
     pub missing_since: u64,
     /// The last slot that changed an entity.
     pub written: Slot,

@@ -2,6 +2,7 @@
 //!
 //! | key | value |
 //! |---|---|
+//! | `d` \[place\] | a [page of the record of deletions](crate::write::DeletionPage) |
 //! | `e` kind path | the entity, as an encoded `EntityResult` |
 //! | `h` | the [head](crate::head::Head) |
 //! | `i` number \[ancestor\] values path | an [index row](crate::index::Row), local to a replica |
@@ -16,6 +17,8 @@ use crate::message::Key;
 use crate::ordered::{self, END, KEY};
 use crate::short_bytes::ShortBytes;
 
+/// The key of the newest page of deletions, and the beginning of the keys of the others.
+pub const DELETIONS: &[u8] = b"d";
 /// The first byte of the key of an entity's row.
 pub const ENTITY: u8 = b'e';
 /// The key of the head's row.
@@ -118,7 +121,12 @@ pub fn recent_row(number: u64) -> Vec<u8> {
     [&[RECENT][..], &number.to_be_bytes()].concat()
 }
 
-/// The hash that stands for an entity's row among the results of a transaction's query.
+/// The key of the full page of deletions that has this place in their ring.
+pub fn deletions_row(place: u8) -> Vec<u8> {
+    [DELETIONS, &[place]].concat()
+}
+
+/// The hash that stands for an entity's row among the results of a transaction's query, and in the record of deletions.
 pub fn row_hash(row: &[u8]) -> [u8; 8] {
     xxhash_rust::xxh3::xxh3_64(row).to_be_bytes()
 }

@@ -12,7 +12,7 @@ use super::budget::{Budget, Interrupt};
 use super::commit::{Body, Proposal};
 use super::draft::Draft;
 use super::overlay::Overlay;
-use super::{Committed, Outcome, Window, packing};
+use super::{Committed, Outcome, Window, deletions, packing};
 use crate::head::{Head, UNWRITTEN};
 use crate::{Catalog, Changes, ReadSet, Rows, index, layout};
 
@@ -21,8 +21,8 @@ use crate::{Catalog, Changes, ReadSet, Rows, index, layout};
 pub struct Applied {
     /// The rows to put and to delete, which the caller must write atomically.
     pub changes: Changes,
-    /// For each entry that was applied, a hash of its outcomes and of the entities that it wrote and
-    /// deleted. Replicas that execute an entry alike get the same, whatever their indexes.
+    /// For each entry that was applied, a hash of its outcomes, of the entities that it wrote and deleted, and of
+    /// its pages of deletions. Replicas that execute an entry alike get the same, whatever their indexes.
     pub effects: Vec<u64>,
     /// An encoded [`Outcome`] for each transaction of those entries, in order. `None` for one that was
     /// postponed because its entry had done enough, or that has failed its checksum: it has had no effect, and must be proposed again.
@@ -153,8 +153,16 @@ impl<R: Rows> Group<'_, R> {
 
     /// The transaction has committed, so nothing in here may refuse it.
     fn adopt(&mut self, draft: Draft, now: u64) -> Step<(), R> {
-        let deletes = draft.revisions.values().any(|revision| revision.after.is_none());
-        if deletes || self.head.version == UNWRITTEN {
+        if self.head.version == UNWRITTEN {
+            self.head.missing_since = draft.version;
+        }
+        let deleted = draft.revisions.iter().filter(|(_, revision)| revision.after.is_none());
+        if deleted.clone().next().is_some() {
+            let deleted = deleted.map(|(row, _)| *row);
+            let pages =
+                deletions::pages_after(&self.rows, &self.head, draft.version, deleted, &mut self.budget)?;
+            pages.values().for_each(|page| self.digest(page.as_deref()));
+            self.rows.changes.extend(pages);
             self.head.missing_since = draft.version;
         }
         self.head.version = draft.version;

@@ -157,6 +157,13 @@ impl Budget {
         })
     }
 
+    /// Charges for a page of the record of deletions. It never refuses, since a transaction has only a few to read.
+    pub fn use_deletions<E>(&mut self, bytes: usize) -> Result<(), Interrupt<E>> {
+        let work = work_to_load(bytes) + bytes as u64 * WORK_PER_COPIED_BYTE;
+        self.use_stored(work)?;
+        self.spend(work)
+    }
+
     /// Charges for an entity that is looked at to see whether the transaction's reads still hold.
     pub fn load_to_check<E>(&mut self, bytes: usize) -> Result<(), Interrupt<E>> {
         self.fill_cache(bytes, 0)?;

@@ -6,6 +6,7 @@ use bytes::Bytes;
 
 use super::Outcome;
 use super::budget::{Budget, Interrupt};
+use super::deletions::{Deletions, KEPT_DELETIONS};
 use super::editor::Editor;
 use super::mutation::{Change, Precondition, Verb};
 use super::outcome::Effect;
@@ -33,6 +34,8 @@ pub struct Draft<'a> {
     pub version: u64,
     now: u64,
     kept_bytes: usize,
+    /// The record of deletions, once a precondition has needed it.
+    deletions: Option<Deletions>,
     /// The entities that have changed, by the keys of their rows.
     pub revisions: BTreeMap<&'a [u8], Revision>,
 }
@@ -44,6 +47,7 @@ impl<'a> Draft<'a> {
             version: now.max(head.version.saturating_add(1)),
             now,
             kept_bytes: 0,
+            deletions: None,
             revisions: BTreeMap::new(),
         }
     }
@@ -57,9 +61,7 @@ impl<'a> Draft<'a> {
         budget: &mut Budget,
     ) -> Result<Effect, Interrupt<R::Error>> {
         let refuse = |outcome| Err(Interrupt::Refused(outcome));
-        let revision = self.revisions.get(&change.row[..]);
-        let is_revised = revision.is_some();
-        let row = match revision {
+        let row = match self.revisions.get(&change.row[..]) {
             Some(revision) => revision.after.clone(),
             None => rows.get(&change.row).map_err(Interrupt::Failed)?,
         };
@@ -70,10 +72,13 @@ impl<'a> Draft<'a> {
         let version = self.version;
         let age = |earlier| version.saturating_sub(earlier);
 
-        if let Some(precondition) =
-            change.precondition.filter(|&precondition| !holds(precondition, current, is_revised, head))
-        {
-            if precondition.fatal {
+        let holds = match (change.precondition, current) {
+            (None, _) => true,
+            (Some(precondition), Some(current)) => current.version == precondition.version,
+            (Some(precondition), None) => self.holds_of_missing(rows, head, change, precondition, budget)?,
+        };
+        if !holds {
+            if change.precondition.is_some_and(|precondition| precondition.fatal) {
                 return refuse(Outcome::Conflict { key: change.describe() });
             }
             let ages = current.map(|current| (age(created), age(current.version)));
@@ -95,6 +100,40 @@ impl<'a> Draft<'a> {
         let before = (bytes == 0 || self.kept_bytes <= MAX_KEPT_BYTES).then_some(row);
         self.revisions.entry(&change.row[..]).or_insert(Revision { before, after: None }).after = after;
         Ok(effect)
+    }
+
+    /// Whether a missing entity has the version that a precondition expects. It has version 0, and also the version of
+    /// any snapshot since which it has been missing. There is no such snapshot if this very transaction has deleted it.
+    /// If that can no longer be told, the transaction is refused, since either answer might be wrong.
+    fn holds_of_missing<R: Rows>(
+        &mut self,
+        rows: &R,
+        head: &Head,
+        change: &Change,
+        Precondition { version, may_be_missing, .. }: Precondition,
+        budget: &mut Budget,
+    ) -> Result<bool, Interrupt<R::Error>> {
+        if !may_be_missing || version == 0 {
+            return Ok(may_be_missing);
+        }
+        if version > head.version || self.revisions.contains_key(&change.row[..]) {
+            return Ok(false);
+        }
+        if version >= head.missing_since {
+            return Ok(true);
+        }
+        let deletions = match &mut self.deletions {
+            Some(deletions) => deletions,
+            unread => unread.insert(Deletions::open(rows, head, budget)?),
+        };
+        deletions.is_missing_since(rows, &change.row, version, budget)?.ok_or_else(|| {
+            let why = format!(
+                "{} is missing, and its base version is too old to be checked, because the group has had at least \
+                 {KEPT_DELETIONS} deletions since. Read the entity again for a newer version",
+                change.describe()
+            );
+            Interrupt::Refused(Outcome::Aborted { why })
+        })
     }
 
     /// Returns the encoded entity that a mask and transforms make.
@@ -131,20 +170,6 @@ impl<'a> Draft<'a> {
         match value::check_limits(&edited).map_err(stored::damaged)? {
             Ok(()) => Ok(edited),
             Err(invalid) => Err(Interrupt::Refused(Outcome::Invalid(invalid))),
-        }
-    }
-}
-
-/// Whether an entity has the version that a precondition expects. A missing entity has version 0, and also the
-/// version of any snapshot in which it is sure to be missing. There is no such snapshot if the entity `is_revised`,
-/// since it is then this very transaction that has deleted it.
-fn holds(precondition: Precondition, current: Option<Stored>, is_revised: bool, head: &Head) -> bool {
-    let Precondition { version, may_be_missing, .. } = precondition;
-    match current {
-        Some(current) => current.version == version,
-        None => {
-            may_be_missing
-                && (version == 0 || (!is_revised && (head.missing_since..=head.version).contains(&version)))
         }
     }
 }

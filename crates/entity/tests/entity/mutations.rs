@@ -1,5 +1,7 @@
 //! Mutations, masks, transforms and preconditions.
 
+use std::collections::BTreeSet;
+
 use quorate_entity::pb::mutation::{ConflictDetectionStrategy as Detection, Operation};
 use quorate_entity::pb::property_transform::TransformType::{self, *};
 use quorate_entity::pb::value::ValueType;
@@ -204,13 +206,106 @@ fn a_base_version_does_not_pass_after_the_same_commit_has_deleted_the_entity() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 567:")]
-fn known_issue_567_the_version_of_a_missing_entity_outlasts_the_deletion_of_another() {
+fn the_version_of_a_missing_entity_outlasts_the_deletion_of_another() {
     let (mut replica, missing) = (Replica::default(), format!("{ADA}/Message/1"));
     let version = replica.write([upsert(ADA, &[])]).version as i64;
     replica.write([delete(ADA)]);
     let results = replica.write([based_on(version, upsert(&missing, &[]))]).results();
-    assert!(!results[0].conflict_detected, "known issue 567: an entity that has not changed has a conflict");
+    assert!(!results[0].conflict_detected, "an entity that has not changed has a conflict");
+}
+
+#[test]
+fn the_version_of_an_unwritten_group_outlasts_its_first_commit_but_one_that_it_never_had_conflicts() {
+    let mut replica = Replica::default();
+    let unwritten = replica.lookup(&lookup(&[ADA])).missing[0].version;
+    let first = replica.write([upsert("User/ada/Note/1", &[])]).version as i64;
+    assert!(!replica.rows.0.keys().any(|row| row.starts_with(b"d")));
+    for _ in 0..2 {
+        let bases = [unwritten, first, first - 1, i64::MAX];
+        let results = replica.write(bases.map(|base| based_on(base, delete(ADA)))).results();
+        assert_eq!(Vec::from_iter(results.iter().map(|it| it.conflict_detected)), [false, false, true, true]);
+        replica.write([delete("User/ada/Note/1")]);
+    }
+}
+
+/// Compares the answers with a complete history, under commits of every size, until the record has wrapped many times.
+#[test]
+fn the_base_version_of_a_missing_entity_gets_the_true_answer_or_is_refused_for_its_age() {
+    const KEPT: usize = 2048;
+    let (mut rng, mut replica) = (fastrand::Rng::with_seed(0), Replica::default());
+    let note = |number: usize| format!("{ADA}/Note/{number}");
+    let (mut versions, mut deletions, mut answers) = (vec![1], Vec::new(), [0; 3]);
+    for _ in 0..600 {
+        let count = if rng.u8(..100) == 0 { rng.usize(..2 * KEPT) } else { rng.usize(1..40) };
+        let numbers = BTreeSet::from_iter((0..count).map(|_| rng.usize(1..6000)));
+        versions.push(replica.write(numbers.iter().map(|&it| upsert(&note(it), &[]))).version);
+        let version = replica.write(numbers.iter().map(|&it| delete(&note(it)))).version;
+        versions.push(version);
+        deletions.extend(numbers.into_iter().map(|number| (version, number)));
+
+        // To delete a missing entity changes nothing, so these mutations only ask.
+        let questions = Vec::from_iter((0..rng.usize(1..6)).map(|_| {
+            let age = rng.choice([2, 20, 200, 400]).unwrap();
+            let base = versions[rng.usize(versions.len().saturating_sub(age)..versions.len())];
+            let lately = &deletions[deletions.len().saturating_sub(10 * age)..];
+            (base, if rng.bool() { rng.choice(lately).unwrap().1 } else { rng.usize(1..6000) })
+        }));
+        let since = |base| &deletions[deletions.partition_point(|&(version, _)| version <= base)..];
+        let ask = |&(base, number): &(u64, usize)| based_on(base as i64, delete(&note(number)));
+        replica.cost.take();
+        match replica.commit(ReadSet::default(), questions.iter().map(ask).collect()) {
+            Outcome::Committed(committed) => {
+                for (&(base, number), result) in questions.iter().zip(committed.results()) {
+                    assert_eq!(result.conflict_detected, since(base).iter().any(|it| it.1 == number));
+                    answers[usize::from(result.conflict_detected)] += 1;
+                }
+            }
+            Outcome::Aborted { why } => {
+                let is_forgotten = |&(base, number): &(u64, usize)| {
+                    since(base).len() >= KEPT && since(base).iter().rev().take(KEPT).all(|it| it.1 != number)
+                };
+                assert!(questions.iter().any(is_forgotten) && why.contains("too old"), "{why}");
+                answers[2] += 1;
+            }
+            outcome => panic!("{outcome:?}"),
+        }
+        assert!(
+            replica.cost.get().gets < 2 * 140,
+            "a quick and a long attempt each read a page at most once"
+        );
+        let pages = replica.rows.0.iter().filter(|(row, _)| row.starts_with(b"d"));
+        assert!(pages.map(|(_, page)| page.len()).sum::<usize>() < 36 << 10);
+    }
+    assert!(answers.iter().all(|&count| count > 100) && deletions.len() > 5 * KEPT, "{answers:?}");
+}
+
+#[test]
+fn an_old_base_version_conflicts_with_a_recent_deletion_and_is_refused_once_that_is_forgotten() {
+    let mut replica = Replica::default();
+    let notes = || (1..=2100).map(|number| format!("{ADA}/Note/{number}"));
+    let churn = |replica: &mut Replica| {
+        replica.write(notes().map(|note| upsert(&note, &[])));
+        replica.write(notes().map(|note| delete(&note)));
+    };
+    let version = replica.write([upsert(ADA, &[])]).version as i64;
+    churn(&mut replica);
+    replica.write([delete(ADA)]);
+    assert!(replica.write([based_on(version, upsert(ADA, &[]))]).results()[0].conflict_detected);
+    churn(&mut replica);
+    let outcome = replica.commit(ReadSet::default(), vec![based_on(version, upsert(ADA, &[]))]);
+    assert!(matches!(outcome, Outcome::Aborted { .. }) && replica.entity(ADA).is_none(), "{outcome:?}");
+}
+
+#[test]
+fn a_wrong_record_of_deletions_shows_in_the_effects_of_the_next_deletion() {
+    let (mut right, note) = (Replica::default(), "User/ada/Note/1");
+    right.write([upsert(ADA, &[]), upsert(note, &[])]);
+    right.write([delete(note)]);
+    let (mut wrong, mut page) = (right.clone(), right.rows.0[&b"d"[..]].to_vec());
+    *page.last_mut().unwrap() ^= 1;
+    wrong.rows.0.insert(b"d".into(), page.into());
+    assert_eq!(right.write([delete(ADA)]), wrong.write([delete(ADA)]));
+    assert_ne!(right.effects, wrong.effects);
 }
 
 #[test]
