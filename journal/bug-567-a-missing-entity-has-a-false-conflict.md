@@ -24,9 +24,9 @@ A version for missing entities that no entity could have would keep old true con
 
 **The tests** are `the_version_of_a_missing_entity_outlasts_the_deletion_of_another`, which was expected to fail, and the four that follow it.
 `the_base_version_of_a_missing_entity_gets_the_true_answer_or_is_refused_for_its_age` compares every answer with a complete history.
-A run of the independent check with 1,441 conditions had no false conflict, where the earlier rate would have given about eleven.
+Four short runs of the independent check, with 4,086 conditions, had no false conflict, where the earlier rate would have given about thirty.
 
 **The cost.** The store has a new kind of row, and slots that delete have other digests. A commit that deletes reads and writes one more row of up to 270 bytes, and one more for every 16 deletions.
-Other commits write no more than before, unless their group is small enough to be stored as a whole. A group keeps 16 bytes for each of its last 2,048 deletions, at most 35 KB, also once it is empty, which adds to
+Other commits write no more than before, except that the store writes the rows of a group of up to 3 KB together. A group keeps 16 bytes for each of its last 2,048 deletions, at most 35 KB, also once it is empty, which adds to
 [known issue 46](bug-46-deleted-groups-stay-for-good.md). A group that never deletes stores nothing more. Checking an old version reads at most 129 rows, once in each commit.
 Two keys of one group with the same hash would share their conflicts, which for each check has a chance of under one in 10^15.

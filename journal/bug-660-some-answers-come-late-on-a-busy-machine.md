@@ -29,12 +29,32 @@ it also includes the time from the connection's first bytes to the end of that h
 And the connections that have waited for a node's start need no quota during its first 4.5 s (`HeadStart`). They are admitted like busy clients' connections, until they have made a good call or taken 4 ms without one.
 After that change, a run of 120 s with 84 such faults and 180,000 calls, at a load average of up to 77, had no read of over 5.8 s at a node that was not itself under a fault.
 
-**What remains.** The check of 30 minutes, repeated at `eea67d5`, had no late `Rollback`, and one read of over 7 s in place of 326. It was sent 0.1 s after all five nodes had been killed and started again,
-and was answered rightly after 7.15 s. Where it waited is not established. A node cannot answer a call that it has not read. If it is paused or starved for over 3.5 s, a read gets one more second from the moment that it is read, because the node knows only an upper bound on the wait.
+**The read of 7.15 s.** The check of 30 minutes, repeated at `eea67d5`, had no late `Rollback`, and one read of over 7 s in place of 326. It was sent 0.1 s after all five nodes had been killed and started again.
+Its node began to serve 2.2 s later, and gave its first answers after 3.8 s. The read got its right answer 0.1 s after a cut between its node's region and another had healed, so it seems to have been waiting for that region,
+with a limit that was at least 2.5 s too late. The record names no connections, so it cannot show which of three ways moved the limit: the two that follow, or the wait at the client that is described under what remains.
+
+- **The wait for a body was excused, even if the body was there.** A body can be read in a later round of its connection than its head, and the wait for that round was taken for the client's slowness.
+  A run of 100 s with restarts on three busy cores had 57 such waits of over 0.5 s, and the longest took 1.9 s. With a pause between head and body, a read took 7.5 s.
+- **A read that had used up its time unseen got one more second,** because the node knew only an upper bound on its wait.
+
+**The second fix.** A node that reads a socket late asks the kernel when that connection last received data. All that it has read is at least that old, which is a fact and no guess (`Arrivals::surely_waited`).
+That time is never excused, and the extra second never takes a call beyond the limit that this age gives.
+
+**What remains** cannot be mended by a node, short of refusing reads that may be fresh.
+
+- A node that does not run cannot answer. If it is paused or starved past a read's limit, the read ends late.
+- The kernel dates only a connection's newest bytes. If other bytes have followed an unread call, the call looks the same as one that came with them, and keeps its extra second. So does a call that has waited at its client for the node's greeting.
+- A call can wait at its client for one connection's handshake, and then be sent over another that has become free or was greeted earlier, as Go's HTTP client does. Nothing in a request says when it was made, so the node sees a new call.
+  Only a deadline at the client covers that wait.
+
+**What was tried.** A new connection's call runs in that connection's rounds, which wait among the handshakes of others. We let those rounds go without the quota once a whole call had arrived.
+In runs of 70 s without a majority, 4.9% of the reads that reached their limit took over 4.8 s before the change, and 4.0% after it, which is less than the rounds of one run differed. So we kept the quota as it was.
 
 **The tests** are `a_read_counts_its_wait_in_the_socket_and_for_its_connections_greeting` and `a_rollback_ends_before_javas_client_stops_waiting`. Each pauses its node for three seconds.
 `only_newcomers_that_waited_for_the_start_are_spared_the_quota_and_not_for_long` checks the rule for the start, but not its effect.
-`known_issue_660_a_read_that_has_used_most_of_its_time_unseen_gets_no_more` is expected to fail. It shows the extra second, and not the read of 7.15 s, which has not been reproduced.
+Without the second fix, `a_read_that_has_used_most_of_its_time_unseen_gets_no_more` and `a_read_counts_the_time_for_which_its_body_lay_unread_but_not_the_time_until_it_came` fail.
+`a_fresh_read_at_a_node_that_was_paused_for_long_gets_its_second` guards against a guess.
+`known_issue_660_an_unseen_read_that_later_bytes_have_followed_gets_no_more_time` is expected to fail, and shows the extra second that remains.
 
-**The cost.** A call that has waited for its node has less time left, and so may fail where it would have succeeded late.
-A flood of handshakes can take most of a node's time for its first 4.5 s.
+**The cost.** A call that has waited for its node has less time left, and so may fail where it would have succeeded late. A read that has surely waited for 4.5 s is refused unless it can be answered at once.
+A flood of handshakes can take most of a node's time for its first 4.5 s. A connection that is behind makes one more system call for each read of its socket.

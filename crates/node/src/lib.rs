@@ -33,7 +33,7 @@ pub use quorate_cluster::{
 };
 pub use quorate_transport::{
     TlsFiles, check_certificate, check_certificate_request, create_authority, earliest_expiry,
-    issue_certificate, issue_certificate_for_clients, read_backlog,
+    issue_certificate, issue_certificate_for_clients, read_backlog, read_silence,
 };
 pub use router::{Router, WRITE_LIFE};
 pub use start::{control_runtime, listen};

@@ -31,6 +31,6 @@ pub use cert::{
     issue_certificate_for_clients,
 };
 pub use options::{Congestion, Copies, Options, Shape, TlsFiles, check_address, check_name};
-pub use socket::{Backlog, read_backlog, read_path};
+pub use socket::{Backlog, read_backlog, read_path, read_silence};
 pub use tls::check_certificate;
 pub use uptime::uptime;

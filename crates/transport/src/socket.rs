@@ -137,6 +137,11 @@ pub fn read_backlog(listener: &impl AsRawFd) -> Option<Backlog> {
     tcp_info(listener).map(|info| Backlog { waiting: info.tcpi_unacked, most: info.tcpi_sacked })
 }
 
+/// Asks the kernel how long ago a connection last received data, whether that has been read or not.
+pub fn read_silence(socket: &impl AsRawFd) -> Option<Duration> {
+    tcp_info(socket).map(|info| Duration::from_millis(info.tcpi_last_data_recv.into()))
+}
+
 #[allow(unsafe_code, reason = "none of our libraries wraps TCP_INFO")]
 fn tcp_info(socket: &impl AsRawFd) -> Option<libc::tcp_info> {
     // SAFETY: it holds only integers.

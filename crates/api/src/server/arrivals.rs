@@ -13,7 +13,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use quorate_node::WRITE_LIFE;
+use quorate_node::{WRITE_LIFE, read_silence};
 use quorate_protocol::Instant;
 use quorate_worker::attention::{Attention, BEAT_EVERY, MAX_BEATS_TO_CATCH_UP, UNNOTICED, attentive_until};
 use quorate_worker::uptime;
@@ -50,6 +50,8 @@ struct State {
     unread_since: Option<Instant>,
     /// The same, when this round of the connection began.
     round_since: Instant,
+    /// Every byte that has been read had arrived by then.
+    all_arrived_by: Instant,
     /// How many rounds have begun.
     rounds: u64,
     /// Whether the connection has been woken, and has not had its turn yet.
@@ -133,6 +135,11 @@ impl Arrivals {
         Some(uptime().since(self.state.lock().round_since)).filter(|&waited| waited >= UNNOTICED)
     }
 
+    /// How long ago, at the least, all that has been read so far arrived. [`Arrivals::waited`] is the other bound.
+    pub fn surely_waited(&self) -> Duration {
+        uptime().since(self.state.lock().all_arrived_by)
+    }
+
     /// Gives a worker that was held up a moment to notice what has arrived, and then returns [`Arrivals::waited`]. It does
     /// not wait for a backlog in the socket, which may never end.
     pub async fn catch_up(&self) -> Option<Duration> {
@@ -171,8 +178,11 @@ impl Arrivals {
             None => {}
         }
         let now = uptime();
+        let is_late = now.since(state.unread_since.unwrap_or(state.round_since)) >= MEASURE_AFTER;
+        let silence = is_late.then(|| read_silence(socket)).flatten().unwrap_or_default();
+        state.all_arrived_by = Instant(now.0.saturating_sub(silence.as_micros() as u64));
         if state.dammed_at.is_none()
-            && now.since(state.unread_since.unwrap_or(state.round_since)) >= MEASURE_AFTER
+            && is_late
             && let Ok(left) = ioctl_fionread(socket)
         {
             // What a full socket holds says nothing about the age of what waits behind it.

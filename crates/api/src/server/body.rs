@@ -11,6 +11,7 @@ use quorate_protocol::Tenant;
 use quorate_worker::count_refusal;
 use tonic::Status;
 
+use super::arrivals::Arrivals;
 use super::connections::{Charge, Full};
 use super::time_limit::TimeLimit;
 use crate::datastore::failed_harmlessly;
@@ -40,13 +41,15 @@ impl From<Full> for Status {
     }
 }
 
-/// Reads a whole body, into memory of its own. The time that it takes to arrive does not count against the `limit`.
+/// Reads a whole body, into memory of its own. The time that it takes to arrive does not count against the `limit`, but
+/// the time for which it has lain at this node does.
 pub async fn collect(
     mut body: impl Source,
     most: usize,
     tenant: Tenant,
     charge: &mut Charge,
     limit: &mut TimeLimit,
+    arrivals: &Arrivals,
     router: &Router,
 ) -> Result<Bytes, Status> {
     let too_large = || {
@@ -61,7 +64,7 @@ pub async fn collect(
     loop {
         let asked = Instant::now();
         let piece = next_piece(&mut body).await?;
-        limit.excuse(asked);
+        limit.excuse(asked.elapsed().saturating_sub(arrivals.surely_waited()));
         let Some(piece) = piece else { return Ok(whole.freeze()) };
         charge.add(piece.len())?;
         let expected = (whole.len() + piece.len()).saturating_add(body.size_hint().lower() as usize);

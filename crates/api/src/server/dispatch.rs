@@ -94,7 +94,8 @@ impl Dispatcher {
 
     /// The limit of a call to this path, whose head is read now and may have `waited` so long in the socket.
     fn time_limit(&self, path: &str, waited: Option<Duration>) -> TimeLimit {
-        method_of(path).map_or(TimeLimit::NONE, |it| TimeLimit::new(it, self.greeting.wait_of_call(waited)))
+        let Some(method) = method_of(path) else { return TimeLimit::NONE };
+        TimeLimit::new(method, self.arrivals.surely_waited(), self.greeting.wait_of_call(waited))
     }
 
     async fn answer_grpc(
@@ -116,6 +117,7 @@ impl Dispatcher {
                     Tenant::default(),
                     &mut charge,
                     &mut limit,
+                    &self.arrivals,
                     self.router(),
                 )
                 .await?,
@@ -144,7 +146,16 @@ impl Dispatcher {
         let tenant = uploader(project.as_deref(), pass.as_ref().map(|pass| &*pass.grant));
         charge.bill(tenant);
         let request = grpc::unframe(
-            body::collect(incoming, body::MAX_BYTES, tenant, &mut charge, &mut limit, self.router()).await?,
+            body::collect(
+                incoming,
+                body::MAX_BYTES,
+                tenant,
+                &mut charge,
+                &mut limit,
+                &self.arrivals,
+                self.router(),
+            )
+            .await?,
         )?;
         if project.is_none() {
             // Otherwise the replies of all projects whose clients send no such header would have one share.
@@ -236,7 +247,16 @@ impl Dispatcher {
         let tenant = uploader(Some(&project), pass.as_ref().map(|pass| &*pass.grant));
         charge.bill(tenant);
         let mut request = Vec::from(
-            body::collect(incoming, body::MAX_BYTES, tenant, &mut charge, &mut limit, self.router()).await?,
+            body::collect(
+                incoming,
+                body::MAX_BYTES,
+                tenant,
+                &mut charge,
+                &mut limit,
+                &self.arrivals,
+                self.router(),
+            )
+            .await?,
         );
         if method.writes() && !self.arrivals.is_last_request().await {
             let why = "another request follows this one on its connection, which could hide that the client has \
@@ -262,7 +282,16 @@ impl Dispatcher {
         }
         let (most, mut limit) = (if is_open { health::MAX_BYTES } else { body::MAX_BYTES }, TimeLimit::NONE);
         let whole = Body::from(
-            body::collect(incoming, most, Tenant::default(), &mut charge, &mut limit, self.router()).await?,
+            body::collect(
+                incoming,
+                most,
+                Tenant::default(),
+                &mut charge,
+                &mut limit,
+                &self.arrivals,
+                self.router(),
+            )
+            .await?,
         );
         // Looking at the cluster, and revoking a token, are wanted most when there is no majority.
         let needs_majority = !head.method.is_safe() && ![REVOKE, VOUCH].contains(&head.uri.path());

@@ -16,7 +16,7 @@ use crate::datastore::{Method, failed_harmlessly};
 const READ_TIME: Duration = WRITE_LIFE;
 /// Java's client stops waiting for a `Rollback` after 20 s, and may then run the transaction again.
 const ROLLBACK_TIME: Duration = Duration::from_secs(17);
-/// A call gets this long once its head has been read, since we know only an upper bound on its wait before that.
+/// A call that may have used up its time unseen gets this long once its head has been read, unless it surely has.
 const MIN_TIME: Duration = Duration::from_secs(1);
 /// A call is stopped this long after its limit, so that whatever it waits for can first give its own account.
 const GRACE: Duration = Duration::from_millis(100);
@@ -30,23 +30,24 @@ pub struct TimeLimit(Option<Instant>);
 impl TimeLimit {
     pub const NONE: TimeLimit = TimeLimit(None);
 
-    /// For a call whose head is read now, and that has `waited` so long already.
-    pub fn new(method: Method, waited: Duration) -> TimeLimit {
+    /// For a call whose head is read now, and that has waited already for `at_least` and `at_most` so long.
+    pub fn new(method: Method, at_least: Duration, at_most: Duration) -> TimeLimit {
         let time = match method {
             _ if method.reads() => READ_TIME,
             Method::Rollback => ROLLBACK_TIME,
             _ => return TimeLimit::NONE,
         };
-        TimeLimit(Some(Instant::now() + time.saturating_sub(waited).max(MIN_TIME)))
+        let left = time.saturating_sub(at_most).max(MIN_TIME).min(time.saturating_sub(at_least));
+        TimeLimit(Some(Instant::now() + left))
     }
 
     pub fn end(self) -> Option<Instant> {
         self.0
     }
 
-    /// The call has waited for its own client `since` then, which does not count.
-    pub fn excuse(&mut self, since: Instant) {
-        self.0 = self.0.map(|end| end + since.elapsed());
+    /// The call has waited so long for its own client, which does not count.
+    pub fn excuse(&mut self, waited: Duration) {
+        self.0 = self.0.map(|end| end + waited);
     }
 
     /// Ends a step of the call at the limit, whatever it is waiting for.

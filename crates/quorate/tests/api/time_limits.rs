@@ -38,14 +38,75 @@ async fn with_a_dark_node() -> (Running, Client) {
     (running, client)
 }
 
-/// The node goes on in time to refuse the read, but gives it another second.
+async fn answer(raw: &mut Raw) {
+    while raw.frames.recv().await.expect("the node has hung up") != HEADERS {}
+}
+
+/// The node goes on in time to refuse the read. With another second, the read would always take five. A busy machine
+/// can only add to its time, so the shortest of a few counts.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_read_that_has_used_most_of_its_time_unseen_gets_no_more() {
+    let ((running, client), mut times) = (with_a_dark_node().await, Vec::<Duration>::new());
+    while times.last().is_none_or(|took| took.as_millis() >= 4700) {
+        assert!(times.len() < 8, "the reads took {times:?}");
+        let read = async { assert_eq!(code(client.get(None, "a").await), Code::Unavailable) };
+        times.push(time_after_a_pause(&running, 4, read).await);
+    }
+    let too_late = async { assert_eq!(code(client.get(None, "a").await), Code::Unavailable) };
+    time_after_a_pause(&running, 5, too_late).await;
+}
+
+/// The node cannot tell this from a read that has come together with the ping, and gives it another second.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "known issue 660:")]
-async fn known_issue_660_a_read_that_has_used_most_of_its_time_unseen_gets_no_more() {
-    let (running, client) = with_a_dark_node().await;
-    let read = async { assert_eq!(code(client.get(None, "a").await), Code::Unavailable) };
+async fn known_issue_660_an_unseen_read_that_later_bytes_have_followed_gets_no_more_time() {
+    let (running, _client) = with_a_dark_node().await;
+    let mut raw = Raw::open(&running.nodes[0]).await;
+    raw.settle().await;
+    let read = async {
+        let call = raw.call(Some(&lookup(&["a"], None)));
+        raw.send(&call).await;
+        sleep(Duration::from_secs(3)).await;
+        if !raw.settle().await {
+            answer(&mut raw).await;
+        }
+    };
     let took = time_after_a_pause(&running, 4, read).await;
     assert!(took.as_millis() < 4700, "known issue 660: the read took {took:?}");
+}
+
+/// The read may be as old as the pause, for all that the node knows without asking its socket.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fresh_read_at_a_node_that_was_paused_for_long_gets_its_second() {
+    let (running, client) = with_a_dark_node().await;
+    let read = async {
+        sleep(Duration::from_millis(4900)).await;
+        let sent = Instant::now();
+        assert_eq!(code(client.get(None, "a").await), Code::Unavailable);
+        assert!(sent.elapsed().as_millis() >= 900, "the read was refused after {:?}", sent.elapsed());
+    };
+    time_after_a_pause(&running, 5, read).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_read_counts_the_time_for_which_its_body_lay_unread_but_not_the_time_until_it_came() {
+    let (running, _client) = with_a_dark_node().await;
+    let mut raw = Raw::open(&running.nodes[0]).await;
+    let head_bytes = raw.call(None).len();
+    let call = raw.call(Some(&lookup(&["a"], None)));
+    let (head, body) = call.split_at(head_bytes);
+    let began = Instant::now();
+    raw.send(head).await;
+    raw.settle().await;
+    sleep(Duration::from_secs(3)).await;
+    let read = async {
+        raw.send(body).await;
+        answer(&mut raw).await;
+    };
+    let took = time_after_a_pause(&running, 3, read).await;
+    // A read has 4.5 s, and the rest is for a busy machine.
+    assert!(took.as_millis() < 6000, "the read took {took:?}");
+    assert!(began.elapsed().as_millis() > 6500, "the read ended after {:?}", began.elapsed());
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -58,7 +119,7 @@ async fn a_read_counts_its_wait_in_the_socket_and_for_its_connections_greeting()
         raw.settle().await;
         let call = raw.call(Some(&lookup(&["a"], None)));
         raw.send(&call).await;
-        while raw.frames.recv().await.expect("the node has hung up") != HEADERS {}
+        answer(&mut raw).await;
     };
     let took = [
         time_after_a_pause(&running, 3, in_socket).await,
