@@ -410,3 +410,4 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [790](bug-790-leaders-that-take-turns-never-end-a-read.md) | Leaders that take turns never end a read |
 | [791](bug-791-a-sound-copy-stays-behind-stopped-ones.md) | A sound copy stays behind copies that are damaged or unrepeatable (a fault of the simulator's operator) |
 | [792](bug-792-an-old-entry-counts-as-a-fence-after-a-recovery.md) | An old entry counts as a fence after a recovery |
+| [870](bug-870-a-node-breaks-a-connection-and-its-commits-apply-twice.md) | A node breaks a connection, and its commits apply twice |

@@ -100,15 +100,27 @@ impl Drop for Registration {
 pub struct Connection {
     all: Arc<Connections>,
     held: AtomicUsize,
-    /// When it last finished a call, or was seen to hold nothing.
+    /// When it last finished a call, or was seen to hold nothing, or to wait for a commit.
     moved: AtomicU64,
-    /// Whether it has ever made a call that was answered with success.
+    /// Whether it has ever made a call that was answered with success, or sent a whole commit with a good token.
     proven: AtomicBool,
     /// Calls since its last success that were not even ours to answer.
     nonsense: AtomicUsize,
     failures: AtomicUsize,
     /// Replies that its client has left no room for.
     undelivered: AtomicUsize,
+    /// Commits that have arrived whole, and that the node has not answered yet.
+    commits: AtomicUsize,
+}
+
+/// A commit that the node is working on. Its client would send it again if the connection were closed, and a commit
+/// without a transaction id would then apply twice.
+pub struct Committing<'a>(&'a Connection);
+
+impl Drop for Committing<'_> {
+    fn drop(&mut self) {
+        self.0.commits.fetch_sub(1, Relaxed);
+    }
 }
 
 /// One call's share of the memory, given back when it is dropped.
@@ -154,6 +166,7 @@ impl Connections {
             nonsense: AtomicUsize::new(0),
             failures: AtomicUsize::new(0),
             undelivered: AtomicUsize::new(0),
+            commits: AtomicUsize::new(0),
         });
         let mut open = self.open.lock();
         if open.by_age.len() >= self.most || !self.has_room_for_reserves(open.by_age.len() + 1) {
@@ -186,7 +199,7 @@ impl Connections {
         let short = self.held.load(Relaxed) > SHARED_BYTES as isize / 4;
         self.open.lock().by_age.retain(|_, (connection, _)| {
             let held = connection.held.load(Relaxed);
-            if held == 0 {
+            if held == 0 || connection.is_committing() {
                 connection.moved.store(now, Relaxed);
             }
             let limit = if short && held > RESERVED_BYTES { STALL_WHEN_SHORT } else { STALL };
@@ -208,10 +221,10 @@ impl Open {
     fn close_least_useful(&mut self) {
         let worth = |(&age, (connection, _)): (&u64, &(Arc<Connection>, oneshot::Sender<()>))| {
             let proven = connection.proven.load(Relaxed);
-            (proven, proven && connection.held.load(Relaxed) > 0, age)
+            (connection.is_committing(), proven, proven && connection.held.load(Relaxed) > 0, age)
         };
         let least = self.by_age.iter().map(worth).min();
-        least.and_then(|(_, _, age)| self.by_age.remove(&age));
+        least.and_then(|(.., age)| self.by_age.remove(&age));
     }
 }
 
@@ -248,6 +261,18 @@ impl Connection {
 
     fn is_proven(&self) -> bool {
         self.proven.load(Relaxed)
+    }
+
+    fn is_committing(&self) -> bool {
+        self.commits.load(Relaxed) > 0
+    }
+
+    /// Counts a commit, for as long as the result is kept. The connection is no stranger from now on, since it may see
+    /// many refusals before the answer to a commit that applies. Its token could buy the same with one read.
+    pub fn begin_commit(&self) -> Committing<'_> {
+        self.proven.store(true, Relaxed);
+        self.commits.fetch_add(1, Relaxed);
+        Committing(self)
     }
 
     /// Charges a new call to the connection.
@@ -334,7 +359,7 @@ impl Charge {
         self
     }
 
-    /// Whether the call's connection has never had a call succeed.
+    /// Whether the call's connection has never had a call succeed, and has sent no commit.
     pub fn is_a_strangers(&self) -> bool {
         !self.connection.is_proven()
     }
@@ -389,6 +414,31 @@ mod tests {
         assert!(is_open(&all, &useful));
         assert_eq!(flood.iter().filter(|idle| is_open(&all, idle)).count(), 3);
         assert!(is_open(&all, &flood[99]));
+    }
+
+    /// Bug 870.
+    #[test]
+    fn a_first_commit_keeps_its_connection_open_until_it_is_answered() {
+        let all = Connections::new(4, 1);
+        let newcomer = connect(&all);
+        let (_call, commit) = (newcomer.clone().admit_call().unwrap(), newcomer.begin_commit());
+        let _flood: Vec<_> = (0..100).map(|_| connect(&all)).collect();
+        all.sweep_at(STALL.as_secs() + 1);
+        drop(commit);
+        all.sweep_at(STALL.as_secs() + 2);
+        assert!(is_open(&all, &newcomer));
+        all.sweep_at(3 * STALL.as_secs());
+        assert!(!is_open(&all, &newcomer));
+    }
+
+    /// Bug 870.
+    #[test]
+    fn a_burst_of_commits_that_may_have_applied_is_not_taken_for_a_flood_of_failures() {
+        let all = Connections::new(4, 1);
+        let [writer, stranger] = [connect(&all), connect(&all)];
+        drop(writer.begin_commit());
+        (0..=MAX_NONSENSE).for_each(|_| [&writer, &stranger].into_iter().for_each(|it| it.failed()));
+        assert_eq!([writer.has_only_failed(), stranger.has_only_failed()], [false, true]);
     }
 
     #[test]

@@ -179,6 +179,7 @@ impl Dispatcher {
         waited: Option<Duration>,
     ) -> Result<Message, Status> {
         self.credit.note_call();
+        let _committing = method.writes().then(|| self.connection.begin_commit());
         let deadline =
             if method.writes() { self.deadline_of_write(deadline, waited).await? } else { deadline };
         let priority = if self.connection.is_light() { Priority::Normal } else { Priority::Bulk };

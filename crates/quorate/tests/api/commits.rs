@@ -7,6 +7,8 @@ use quorate_entity::pb;
 use quorate_entity::pb::key::path_element::IdType;
 use quorate_entity::pb::mutation::Operation;
 use quorate_lab::Fault;
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tonic::{Code, Status};
@@ -40,6 +42,35 @@ async fn a_commit_without_an_id_waits_for_its_outcome_and_is_then_not_told_to_co
     let (one, several) = tokio::join!(client.commit(None, &one), client.commit(None, &several));
     assert_eq!([code(one), code(several)], [Code::DeadlineExceeded; 2]);
     assert!(began.elapsed() > Duration::from_secs(8), "it gave up after {:?}", began.elapsed());
+}
+
+/// Fails if a client would send the commit again, although it may have applied.
+fn assert_is_not_invited_again(answer: Result<pb::CommitResponse, Status>) {
+    let refusal = answer.unwrap_err();
+    assert!(refusal.code() == Code::DeadlineExceeded || says_nothing_happened(&refusal), "{refusal}");
+}
+
+/// Bug 870. Forty calls take more than their connection's reserve, and other clients' uploads make memory short.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_connection_is_not_closed_for_the_time_that_its_commits_take() {
+    let running = Running::start(|_| {}).await;
+    let (node, mut commits) = (&running.nodes[0], JoinSet::new());
+    let client = Client::plain(node);
+    client.commit(None, &[add("mailbox", 1)]).await.unwrap();
+    running.demo.inject(Fault::Dark { region: node.region }).await.unwrap();
+    for client in vec![client; 40] {
+        commits.spawn(async move { client.commit(None, &[insert("mailbox/?")]).await });
+    }
+    sleep(Duration::from_secs(3)).await;
+    let head = "POST /v1/projects/other:commit HTTP/1.1\r\nHost: node\r\n\
+                Content-Type: application/x-protobuf\r\nContent-Length: 10000000\r\n\r\n";
+    let (unfinished, mut uploads) = ([head.as_bytes(), &vec![0; 9_000_000]].concat(), Vec::new());
+    for _ in 0..9 {
+        let mut socket = TcpStream::connect(&node.endpoint).await.unwrap();
+        _ = socket.write_all(&unfinished).await;
+        uploads.push(socket);
+    }
+    commits.join_all().await.into_iter().for_each(assert_is_not_invited_again);
 }
 
 /// A client sends a commit again when its connection breaks, and nothing tells the copy from a new commit.
