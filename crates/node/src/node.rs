@@ -17,6 +17,7 @@ use quorate_transport::handshake::{Accepted, Purpose};
 use quorate_transport::rpc::{self, Responder};
 use quorate_worker::{AttemptError, PerWorker, Workers};
 use tokio::runtime::Handle;
+use tokio::sync::Notify;
 use tokio::time::{sleep, timeout, timeout_at};
 
 use crate::clock::Clock;
@@ -46,6 +47,8 @@ pub struct Node {
     handlers: RwLock<HashMap<Service, Handler>>,
     /// The client port takes no new calls.
     is_closed: AtomicBool,
+    /// It waits no longer for the calls in progress.
+    drain_ended: Notify,
 }
 
 impl Node {
@@ -57,8 +60,19 @@ impl Node {
         routers: PerWorker<Router>,
         membership: Arc<Membership>,
     ) -> Arc<Node> {
-        let (control, (handlers, is_closed)) = (Handle::current(), Default::default());
-        Arc::new(Node { config, store, clock, workers, routers, membership, control, handlers, is_closed })
+        let (control, (handlers, is_closed, drain_ended)) = (Handle::current(), Default::default());
+        Arc::new(Node {
+            config,
+            store,
+            clock,
+            workers,
+            routers,
+            membership,
+            control,
+            handlers,
+            is_closed,
+            drain_ended,
+        })
     }
 
     /// The configuration that it was started with.
@@ -127,6 +141,12 @@ impl Node {
     /// Waits up to two seconds for something that the next exchange with a majority will bring.
     pub async fn wait_briefly_for<T>(&self, look: impl Fn() -> Option<T>, deadline: Instant) -> Option<T> {
         stalled::wait_briefly_for(self.workers.admission(), look, deadline).await
+    }
+
+    /// Ends when a stopping node waits no longer for its calls, shortly before it closes their connections. It is for
+    /// a call that has just passed [`Node::check_open`].
+    pub fn end_of_drain(&self) -> impl Future<Output = ()> {
+        self.drain_ended.notified()
     }
 
     /// Fails once the node is about to stop, and takes no new calls.
@@ -324,6 +344,7 @@ impl Node {
             }
         };
         let _ = timeout(MAX_DRAIN, drained).await;
+        self.drain_ended.notify_waiters();
         // A counter that outlives a reboot proves the disk by itself, and then a farewell could only delay the return.
         if self.config.durable_counter_dir.is_none() {
             let _ = timeout(FAREWELL, self.workers.bid_farewell()).await;

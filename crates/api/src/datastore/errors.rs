@@ -145,6 +145,14 @@ pub fn in_doubt(failure: Status) -> Status {
     }
 }
 
+/// The error of a commit without a transaction id that a stopping node has no time to finish.
+pub fn stopped_in_doubt() -> Status {
+    Status::deadline_exceeded(
+        "this node is stopping, and has not finished the commit. Some or all of it may have been written, or still \
+         may be, and if you send it again it may apply twice.",
+    )
+}
+
 /// The error of a commit over several groups, of which one has met `failure`, and others may have been written.
 /// It must not have the words by which a program knows that a commit has had no effect.
 pub fn partly_done(failure: Status) -> Status {

@@ -189,7 +189,17 @@ impl Datastore {
                 },
             };
             self.node.check_open().map_err(failed_harmlessly)?;
-            Box::pin(self.serve(Incoming { method, caller, bytes, tenant, deadline }, pass, permit)).await
+            let serving =
+                Box::pin(self.serve(Incoming { method, caller, bytes, tenant, deadline }, pass, permit));
+            if !method.writes() || ends_a_transaction {
+                return serving.await;
+            }
+            // After a broken connection, its client would send it again, and the copy would be another commit.
+            tokio::select! {
+                biased;
+                answer = serving => answer,
+                () = self.node.end_of_drain() => Err(errors::stopped_in_doubt()),
+            }
         };
         watch.stop(answer.await)
     }

@@ -7,6 +7,7 @@ use quorate_entity::pb;
 use quorate_entity::pb::key::path_element::IdType;
 use quorate_entity::pb::mutation::Operation;
 use quorate_lab::Fault;
+use rustix::process::{Pid, Signal, kill_process};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
@@ -71,6 +72,19 @@ async fn a_connection_is_not_closed_for_the_time_that_its_commits_take() {
         uploads.push(socket);
     }
     commits.join_all().await.into_iter().for_each(assert_is_not_invited_again);
+}
+
+/// Bug 871.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_stops_answers_the_commits_without_an_id_that_it_cannot_finish() {
+    let running = Running::start(|_| {}).await;
+    let (node, client) = (&running.nodes[0], Client::plain(&running.nodes[0]));
+    client.commit(None, &[add("mailbox", 1)]).await.unwrap();
+    running.demo.inject(Fault::Dark { region: node.region }).await.unwrap();
+    let commit = tokio::spawn(async move { client.commit(None, &[insert("mailbox/?")]).await });
+    sleep(Duration::from_millis(500)).await;
+    kill_process(Pid::from_raw(node.pid.unwrap() as i32).unwrap(), Signal::TERM).unwrap();
+    assert_is_not_invited_again(commit.await.unwrap());
 }
 
 /// A client sends a commit again when its connection breaks, and nothing tells the copy from a new commit.
