@@ -1,7 +1,5 @@
 # Bug 774: a write that applies late leaves a client's cache stale
 
-The case that showed this bug is fixed. It stays open for [cases that need a second fault](#what-remains).
-
 ## How it showed
 
 An independent check ran an ndb transaction while only the group's leader could vote. The commit and its `Rollback` failed, and ndb then released its lock on the key in the shared cache.
@@ -13,35 +11,54 @@ By default ndb's entries never expire.
 [The rule for a write that failed](../docs/guarantees.md#a-write-that-failed) ordered it before later writes, but not before later reads. A current read asked a majority, and changed nothing.
 It cannot know of a vote that only an absent replica has, and it left that replica's ballot in force.
 
+## The first fix, and its holes
+
+A current read that could not hear the group's leader, or a former leader whose successor had written nothing, first had an empty entry chosen. That depended on the reader's own memory of who had led, and on health as a sign that votes had arrived.
+It needed two patches ([790](bug-790-leaders-that-take-turns-never-end-a-read.md) and [792](bug-792-an-old-entry-counts-as-a-fence-after-a-recovery.md)), and the simulator's check had to leave some reads out. These holes remained:
+
+| The hole | What closes it now |
+|---|---|
+| The reader had missed a takeover | Promises travel in the streams and the summaries |
+| A restart had lost a ballot that was only heard of, or a former leader was forgotten too early | A promise that is heard of is saved, and the log itself says which ballots are fenced |
+| The leader had lost its disk and recovered, and an absent replica had the vote | A leader speaks only for the ballots of its present incarnation |
+| Only the reader's link was cut, and a peer's trust in the leader stood in for its votes | A peer must say which slots it has heard of |
+| The leader answered pings while its vote waited for the disk | A pong says how far the disk lags |
+| An old entry of a leader that seemed absent passed for a fence, although more of its old entries followed | Only an entry of a higher ballot is a fence |
+
 ## The fix
 
-A current read that cannot hear the group's leader first has an empty entry chosen. [Bug 133's rule](bug-133-an-old-vote-undoes-a-later-write.md) then keeps the old votes from being executed.
-The same goes for a former leader whose successor has written nothing. [protocol.md](../docs/protocol.md#a-read-fences-an-absent-leader-groupfencers-replicapresencers) has the details. No rule of Paxos has changed, and there is no new message.
+A current read is answered only once every proposal that is two seconds older is within its horizon, or can never be executed. [protocol.md](../docs/protocol.md#a-read-fences-an-absent-leader-groupfencers-replicapresencers) has the argument.
+The lists of former leaders and the sightings of peers are gone. Health now decides only whether a read waits for word of the proposals or asks for a fence.
 
-At first a fence counted only under the leader's latest ballot. In seed 13370 a leader campaigned again during every slot, so no read ever ended. A fence now counts as long as the same region leads.
-[Bug 790](bug-790-leaders-that-take-turns-never-end-a-read.md) was the like with two leaders.
-
-Two other ways were considered, and not built:
+Other ways were considered, and not built:
 
 | Option | What stands against it |
 |---|---|
 | A leader drops its votes for writes whose deadlines have passed | It may do so only once three other replicas have promised never to vote for them. While two regions are dark they may have voted, so it must still propose them again |
+| A new leader has an empty entry chosen before its first transaction, unless all five have promised | Every group's first write would wait for the furthest region, and every takeover during an outage would take another round |
+| A barrier's answers carry the ballot | A barrier serves all groups at once, and a read under a lease has none |
 | One fence for each shard and absent node, or a fence that is only a promise | A later campaign that hears the old vote must know that a majority had none in that very slot. That needs a record for each group, and a new rule for choosing values |
 
 ## The test
 
-`a_failed_commit_that_a_later_read_has_missed_never_applies` makes the same reads with real processes, without ndb. The simulator checks the rule in every run.
-`late/a_write_that_a_read_has_missed_never_applies` and `late/a_takeover_without_an_entry_is_no_fence` break that check without `FenceAbsentLeaders`. 10,000 random runs did not, so they say little about how complete the rule is.
+`a_failed_commit_that_a_later_read_has_missed_never_applies` makes the same reads with real processes, without ndb. The simulator checks the rule in every run, for every current read.
+`late/a_write_that_a_read_has_missed_never_applies` and `late/a_takeover_without_an_entry_is_no_fence` break it without `FenceAbsentLeaders`. With only the first fix, the write applies late in
+`late/a_read_fences_a_leader_whose_prepare_it_has_missed`, `late/a_summary_tells_of_a_takeover` and `late/a_vote_that_outlives_its_leaders_disk_is_fenced`. The last three holes in the table were found by reading, and no script shows a late write from them.
+
+Random runs seldom leave a lone vote for long enough, so `no_lone_vote_applies_after_a_read_has_missed_it` generates scripts that do, and shakes them. Without `PromisesAreAnnounced`, 23 of its 1,000 runs broke the check.
 
 ## The cost
 
 - During an outage, each group that the absent region led gets one empty entry when it is first read. In the simulator that read took 290 ms instead of 100, and later ones were as before. Other groups, and groups that are not read, pay nothing.
 - Those groups are stale when the region returns, by one empty entry, as the groups that were written are. That adds to the brief's second failure, by as much as more groups are read than written. It has not been measured at scale.
-- Such a read fails if the regions in reach can answer a barrier but cannot write. When a leader returns, reads of its groups in other regions wait for its summary, for two seconds at most.
+- So does a group that has been taken over and not written since, or whose leader has recovered or moved since its last write, if any region is away.
+- Such a read fails if the regions in reach can answer a barrier but cannot write.
+- A replica that cannot hear the leader, or lacks its summary, asks its peers. A read under a lease then takes a round trip to the nearest one, unless the group was read there in the last two seconds.
+- Each campaign, and so each new group, sends 16 more small messages. Nobody waits for them. A summary's scan waits for the writes that are under way.
 - A read can now add an entry to a log, also with a `read` token. The entry holds nothing of the client's.
-- An acceptor state has one byte more.
+- A head holds a ballot, and a group in memory takes about 40 bytes more.
 
-An independent review measured this with five processes on a busy machine, once each. One region led 600 groups, and others read them. The times are medians in ms, for mostly first reads.
+An independent review measured the first fix with five processes on a busy machine, once each. One region led 600 groups, and others read them. The times are medians in ms, for mostly first reads.
 
 | Fault | Before | After |
 |---|---|---|
@@ -63,16 +80,7 @@ In `quorate bench dark --regions us-west --writes 300 --users 30000 --seconds 15
 In `quorate bench rejoin` at that rate, with 30 dark seconds, p99 in the first second went from 143 to 323 ms, and was as before afterwards. That benchmark reads nothing during the outage, so it does not count the further stale groups.
 Under heavy overload, four runs of each version could not be told apart: 4,400 to 17,400 of 37,400 writes failed before, and 10,200 to 12,300 afterwards.
 
-## What remains
+## What the rule does not cover
 
-A reader fences only the leaders that it knows of, and only while nobody hears them.
-
-- It has missed a takeover, because it was cut off or down, and the new leader has had nothing chosen since. `known_issue_774_a_read_cannot_fence_a_leader_that_it_has_not_heard_of` shows this, and is expected to fail.
-  The simulator's check leaves out such reads, unless the reader has promised a still higher ballot by the time that it answers. One shaken run of a generated script was reported for that reason:
-  two regions were down during a takeover, and answered reads just as a third one campaigned, and found the vote. The tests' seeds are fixed, so they cannot meet this by chance, but a change to the protocol or the scripts can make one of them do so.
-  A leader could have an empty entry chosen before its first transaction unless all five have promised. That costs every takeover during an outage another round, and has not been tried.
-- By reading: the leader has lost its disk and recovered, and one other replica has the vote and is away. Or a former leader is back, and only the reader's own link to it is cut.
-  Or the leader's disk hangs while it still answers pings, and the reader is not well either.
-- A replica can forget a former leader too early, probably because a restart has lost ballots that were heard of and not promised ([bug 792](bug-792-an-old-entry-counts-as-a-fence-after-a-recovery.md)).
-
-A program that must be safe from these can give ndb's shared cache a time limit (`global_cache_timeout_policy`), or write the entity again after a commit has failed.
+Snapshot reads, the reads of a read-write transaction, and reads that begin within three seconds of the failure do not count, as [guarantees.md](../docs/guarantees.md#a-write-that-failed) says.
+The rule rests on the replicas' disks as Paxos does, so a salvage voids it.

@@ -24,7 +24,7 @@ pub struct AcceptorState {
     pub leading: bool,
     /// No vote of this replica is in a later slot.
     pub highest: Slot,
-    /// The batch that last recorded a vote. A summary lists the groups in which this is later than the peer's
+    /// The batch that last recorded a vote or a promise to a candidate. A summary lists the groups in which this is later than the peer's
     /// cursor.
     pub touched: Seq,
     /// The log is decided up to here, although this replica may have neither applied those slots nor kept its votes
@@ -33,9 +33,6 @@ pub struct AcceptorState {
     /// How far other replicas have confirmed this one's copy. It is saved lazily, and may speak of a copy that has
     /// been replaced since, so only [`Stored::confirmed`] says what it is worth.
     pub confirmed: Confirmed,
-    /// The regions whose ballots have been replaced since an entry of the leader's own was last applied. They may hold
-    /// votes that could still be executed.
-    pub former_leaders: RegionSet,
 }
 
 /// The last slot up to which answers may rest on a copy, and the copy's digest after it.
@@ -101,6 +98,8 @@ pub struct Head {
     pub lease_regions: RegionSet,
     /// Which entries have been applied.
     pub lineage: Lineage,
+    /// The highest ballot under which any of them was first proposed.
+    pub ballot: Ballot,
 }
 
 impl Head {
@@ -109,9 +108,11 @@ impl Head {
     /// Paxos decides each slot by itself, so an entry can be chosen after others than those that its leader had
     /// put before it. They may be writes that were made long after its clients had given up, or no-ops in the place
     /// of writes that a salvage has lost. Slots are applied in order, so nobody has been told that it committed.
+    /// Nor is an entry executed after one of a higher ballot, which is what lets a read fence old leaders.
     /// Script: late/an_old_vote_does_not_undo_a_later_write
     pub fn admits(self, entry: &Entry) -> bool {
-        entry.origin.is_none_or(|origin| origin.follows == self.lineage) || Rule::SameLogBefore.is_off()
+        entry.origin.is_none_or(|origin| origin.follows == self.lineage && origin.ballot >= self.ballot)
+            || Rule::SameLogBefore.is_off()
     }
 
     /// The head once the entry of the next slot has been applied.
@@ -121,6 +122,7 @@ impl Head {
             applied: self.applied.next(),
             lease_regions: entry.lease_regions.unwrap_or(self.lease_regions),
             lineage: self.lineage.after(self.applied.next(), entry),
+            ballot: entry.origin.map_or(self.ballot, |origin| origin.ballot.max(self.ballot)),
         }
     }
 }

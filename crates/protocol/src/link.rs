@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use crate::context::Env;
 use crate::dense_map::DenseMap;
-use crate::lease::Lease;
+use crate::lease::{Lease, with_margin};
 use crate::rules::Rule;
 use crate::{
     Health, Instant, LeasePolicy, MAJORITY, Message, NodeId, Notice, PeerClock, Ping, Pong, REGIONS,
@@ -49,6 +49,12 @@ impl Link {
     /// arrived.
     pub fn heard_until(&self) -> Option<Instant> {
         self.pong.as_ref().map(|(pong, _)| pong.ping.sent)
+    }
+
+    /// Every vote that the peer had cast by this time has been sent, although its disk may lag.
+    pub fn votes_sent_until(&self) -> Option<Instant> {
+        let (pong, _) = self.pong.as_ref()?;
+        Some(pong.ping.sent - with_margin(Duration::from_millis(pong.unsynced_ms.into())))
     }
 
     pub fn position(&self) -> Option<Seq> {
@@ -273,7 +279,12 @@ impl Env {
         }
         let grant_ms = grant.as_millis() as u16;
         let (position, health) = (self.writer.synced(), self.health());
-        self.send(peer, Message::Pong(Pong { ping, position, grant_ms, sent: self.now, health }));
+        let unsynced_ms =
+            u32::try_from(self.writer.delay(self.now).as_micros().div_ceil(1000)).unwrap_or(u32::MAX);
+        self.send(
+            peer,
+            Message::Pong(Pong { ping, position, unsynced_ms, grant_ms, sent: self.now, health }),
+        );
     }
 
     /// Whether the peer may have a grant. One that lags loses its lease before writers have to wait for it
@@ -363,7 +374,14 @@ mod tests {
             links.on_pong(
                 now,
                 peer,
-                Pong { ping, position: Seq(0), grant_ms: 500, sent, health: Health::default() },
+                Pong {
+                    ping,
+                    position: Seq(0),
+                    unsynced_ms: 0,
+                    grant_ms: 500,
+                    sent,
+                    health: Health::default(),
+                },
             );
             assert_eq!(links.get(peer).is_some_and(|link| link.lease.is_held(now)), believed);
         }

@@ -4,7 +4,9 @@ use std::ops::ControlFlow;
 
 use crate::job::REPLY_BYTES;
 use crate::rules::Rule;
-use crate::{AcceptorState, Disk, GroupId, Head, Items, ListGroups, Scope, ShardMessage, Slot, Stored};
+use crate::{
+    AcceptorState, Ballot, Disk, GroupId, Head, Items, ListGroups, Scope, ShardMessage, Slot, Stored,
+};
 
 /// A page of a list ends after this many groups have been scanned, even if few of them were wanted.
 const MAX_SCANNED: usize = 1 << 17;
@@ -25,7 +27,10 @@ pub(crate) fn list<D: Disk>(disk: &D, request: ListGroups, last: GroupId) -> Res
         ControlFlow::Continue(())
     })?;
     let items = match request.scope {
-        Scope::Summary { .. } => Items::Summary(found.into_iter().filter_map(summarize).collect()),
+        Scope::Summary { .. } => {
+            let promises = found.iter().filter_map(open_promise).collect();
+            Items::Summary(found.into_iter().filter_map(summarize).collect(), promises)
+        }
         Scope::Inventory => Items::Inventory(with_votes(disk, found, &mut next)?),
     };
     Ok(ShardMessage::Listing { token: request.token, items, next })
@@ -38,6 +43,12 @@ fn summarize((group, acceptor, head): (GroupId, AcceptorState, Head)) -> Option<
         acceptor.highest.max(head.applied)
     };
     (slot > Slot(0)).then_some((group, slot))
+}
+
+/// A promise need not be listed once the log has an entry of that ballot, because the listener will find it there.
+fn open_promise(&(group, acceptor, head): &(GroupId, AcceptorState, Head)) -> Option<(GroupId, Ballot)> {
+    let is_open = acceptor.promise > head.ballot && !Rule::PromisesAreAnnounced.is_off();
+    is_open.then_some((group, acceptor.promise))
 }
 
 /// Loads again each group that has undecided votes, so that they and its head show one moment.
@@ -66,9 +77,10 @@ fn with_votes<D: Disk>(
 /// Keeps only the items that tell of something which this disk lacks.
 pub(crate) fn drop_known<D: Disk>(disk: &D, items: Items) -> Result<Items, D::Error> {
     Ok(match items {
-        Items::Summary(items) => {
-            Items::Summary(keep_news(disk, items, |&slot, _, head| slot > head.applied)?)
-        }
+        Items::Summary(slots, promises) => Items::Summary(
+            keep_news(disk, slots, |&slot, _, head| slot > head.applied)?,
+            keep_news(disk, promises, |&ballot, acceptor, _| ballot > acceptor.promise)?,
+        ),
         Items::Inventory(items) => Items::Inventory(keep_news(disk, items, |theirs, acceptor, head| {
             theirs.decided() > head.applied
                 || theirs.acceptor.promise > acceptor.promise

@@ -55,6 +55,8 @@ pub struct Pong {
     pub ping: Ping,
     /// The sender's last synced batch. Every vote up to there has entered the stream.
     pub position: Seq,
+    /// Every vote that the sender cast more than this long ago has entered the stream.
+    pub unsynced_ms: u32,
     /// For this long, the sender's votes will say that the listener holds a grant. Zero for none.
     pub grant_ms: u16,
     /// When the pong was sent, on its sender's clock.
@@ -174,8 +176,9 @@ pub enum Scope {
 /// One page of a list, in the order of the groups' ids.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Items {
-    /// Each group with the highest slot that the sender has voted in or applied.
-    Summary(Vec<(GroupId, Slot)>),
+    /// Each group with the highest slot that the sender has voted in or applied, and then each in which it has promised
+    /// a higher ballot than its log shows.
+    Summary(Vec<(GroupId, Slot)>, Vec<(GroupId, Ballot)>),
     /// Each group with everything but its rows.
     Inventory(Vec<(GroupId, Stored)>),
 }
@@ -183,7 +186,7 @@ pub enum Items {
 impl Items {
     pub(crate) fn len(&self) -> usize {
         match self {
-            Items::Summary(items) => items.len(),
+            Items::Summary(slots, promises) => slots.len().max(promises.len()),
             Items::Inventory(items) => items.len(),
         }
     }
@@ -202,6 +205,13 @@ pub enum GroupMessage {
     /// Answers `Prepare`. `votes` are all of the sender's votes after both its `head` and `released`, which is
     /// copied from the Prepare. The head also covers the slots that the sender only knows to be decided.
     Promise { ballot: Ballot, released: Slot, head: Head, votes: Vec<PromisedVote> },
+    /// Tells the replicas other than the candidate of a promise, so that every read knows who may have proposed.
+    Promised { ballot: Ballot },
+    /// Asks what has been proposed, because the sender cannot tell from its own streams. `sent` is on the sender's clock.
+    AskProposals { leader: Ballot, sent: Instant },
+    /// Answers `AskProposals`. Nothing that was proposed before `until`, on the listener's clock, and under no higher ballot
+    /// than `leader`, will be executed in a slot after `last`.
+    Proposals { leader: Ballot, last: Slot, until: Instant },
     /// Asks for the entry of a vote that the listener's promise named without it.
     AskEntry { slot: Slot, ballot: Ballot },
     /// Answers `AskEntry`, on the bulk lane if the entry is large.
@@ -294,6 +304,14 @@ impl GroupMessage {
             GroupMessage::Forward { txn, .. } => txn.body.len(),
             GroupMessage::Outcome { outcome, .. } => outcome.len(),
             _ => 0,
+        }
+    }
+
+    /// The ballot that the message shows its sender to have promised, if every read must know of it.
+    pub(crate) fn announced_promise(&self) -> Option<Ballot> {
+        match *self {
+            GroupMessage::Prepare { ballot, .. } | GroupMessage::Promised { ballot } => Some(ballot),
+            _ => None,
         }
     }
 

@@ -34,8 +34,10 @@ rules! {
     SlotBeforeDeadline,
     /// An entry is executed only after the very entries that its first leader had before it.
     SameLogBefore,
-    /// A current read has an entry chosen first if a leader that is away may hold a vote that could still be executed.
+    /// A current read knows of every old proposal that could still be executed, or has an entry of a higher ballot chosen first.
     FenceAbsentLeaders,
+    /// A promise goes to every replica, in the stream or in a summary, as a vote does.
+    PromisesAreAnnounced,
     /// A summary reports applied slots too, since they stand in for votes that a disk has lost.
     SummaryCoversApplied,
     /// A pong or a grant counts only from a stream with no gap.

@@ -5,14 +5,19 @@ use std::time::Duration;
 
 use crate::rules::Rule;
 use crate::{
-    Ballot, Batch, Entry, GroupId, Instant, Lane, Message, NodeId, Record, RegionSet, Seq, Shard, Slot, Stamp,
+    Ballot, Batch, Entry, GroupId, Instant, Lane, ListGroups, Message, NodeId, Record, RegionSet, Seq, Shard,
+    Slot, Stamp,
 };
 
 /// Something that may happen only once all earlier writes are durable.
 #[derive(Clone, Debug)]
 pub(crate) enum AfterSync {
     Vote(OwnVote),
+    /// The peers other than the candidate are told of this promise.
+    Promise(GroupId, Ballot),
     Send(Lane, NodeId, Message),
+    /// The scan for that peer's summary may begin.
+    Summarize(Shard, NodeId, ListGroups),
     /// The recovery attempt with this token has ended.
     Reinstate(Shard, u64),
 }
@@ -117,7 +122,9 @@ impl Writer {
     pub fn withdraw(&mut self, shard: Shard, shards: u16) {
         self.waiting.retain(|(_, action)| match action {
             AfterSync::Send(_, _, Message::Group(group, _)) => group.shard(shards) != shard,
-            AfterSync::Send(_, _, Message::Shard(about, _)) => *about != shard,
+            AfterSync::Send(_, _, Message::Shard(about, _)) | AfterSync::Summarize(about, ..) => {
+                *about != shard
+            }
             _ => true,
         });
     }

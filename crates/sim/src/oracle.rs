@@ -20,8 +20,6 @@ pub struct Missing {
     pub node: Node,
     pub keys: Keys,
     pub began: Micros,
-    /// The highest ballot that its replica had promised. It cannot fence a leader that it has not heard of (known issue 774).
-    pub promise: Ballot,
 }
 
 /// A group's log, as the first replica to apply each slot had it.
@@ -133,11 +131,8 @@ impl Oracle {
                         log.newest_sent <= life.end,
                         "late write: {write} follows a write that was sent after its deadline, in {slot:?}"
                     );
-                    let ballot = entry.origin.map(|origin| origin.ballot).unwrap_or_default();
                     let is_broken = |read: &&Missing| {
-                        read.began > life.end + READ_MARGIN
-                            && read.keys.overlaps(write.keys)
-                            && read.promise >= ballot
+                        read.began > life.end + READ_MARGIN && read.keys.overlaps(write.keys)
                     };
                     if let Some(read) = log.reads.iter().find(is_broken).filter(|_| !log.was_cut) {
                         panic!(

@@ -1,38 +1,85 @@
-//! What is left of known issue 774, and a mended case that needs chance. The scripts in `scripts/late` show the others.
+//! Searches for a write that applies after a read has missed it (bug 774). The scripts in `scripts/late` show the known ways.
 
-use quorate_sim::script::{Script, Shaken};
+use std::fmt::Write;
 
-/// Replica e misses the Prepare of b, which is then cut off and votes alone. The leader that e knows of is healthy.
-const UNHEARD_LEADER: &str = "
-cluster
-write a x=1
-run 200
-cut b e
-isolate a
-run 1000
-read_for_update b y
-run 200
-cut a b
-join a cde
-run 3000
-roles
-isolate b
-send b x=2
-run 9000
-read e x
-join all all
-run 3000
-read e x
-log
----
-";
+use fastrand::Rng;
+use quorate_protocol::rules::{self, Rule};
+use quorate_sim::script::Shaken;
+
+/// A script in which leaders change without writing, and leave votes with a minority for a long time. Random runs seldom
+/// do that, because their clients keep writing.
+fn lone_votes(seed: u64) -> String {
+    let mut random = Rng::with_seed(seed);
+    let readers = ["", "readers=all", "readers=none"][random.usize(..3)];
+    let mut script = format!("cluster {readers}\n");
+    for round in 0..random.u32(1..4) {
+        let mut nodes = ['a', 'b', 'c', 'd', 'e'];
+        random.shuffle(&mut nodes);
+        let [first, writer, p, q, r] = nodes;
+        let stir = |script: &mut String, random: &mut Rng| {
+            for _ in 0..random.u32(..4) {
+                let [one, other] = [(); 2].map(|()| nodes[random.usize(..5)]);
+                let commands = match random.u8(..10) {
+                    0 => format!("crash {one}\nstart {one}"),
+                    1 => format!("power_off {one}\nstart {one}"),
+                    2 => format!("wipe {one}\nstart {one}"),
+                    3 | 4 => format!("cut {one} {other}"),
+                    5 => format!("join {one} {other}"),
+                    6 => format!("isolate {one}"),
+                    7 => format!("ask_for_update {one} z"),
+                    8 => format!("trim all 0\nask {one} y"),
+                    _ => "time_out".to_owned(),
+                };
+                writeln!(script, "{commands}\nrun {}", [10, 300, 3000][random.usize(..3)]).unwrap();
+            }
+        };
+        let value = 10 * round;
+        writeln!(script, "write {first} y={value}\nrun 500").unwrap();
+        stir(&mut script, &mut random);
+        let away = if random.bool() { format!("{first}{r}") } else { first.to_string() };
+        writeln!(script, "isolate {away}\nrun 1000\ntime_out\nread_for_update {writer} z\nrun 300").unwrap();
+        writeln!(script, "join {first}{p}{q} all\nrun {}", random.u32(..3000)).unwrap();
+        let fault = match random.u8(..5) {
+            0 => format!("cut {writer}{p} {first}{q}{r}"),
+            1 => format!("stall {writer}"),
+            2 => format!("clog {writer} all\ncut {writer} {r}"),
+            _ => format!("isolate {writer}"),
+        };
+        writeln!(script, "{fault}").unwrap();
+        for (key, value) in [('y', value + 1), ('x', value + 2)] {
+            writeln!(script, "send {writer} {key}={value}\nrun {}", random.u32(..100)).unwrap();
+        }
+        writeln!(script, "run 5000\ntime_out\njoin {first}{q}{r} {first}{q}{r}").unwrap();
+        if random.u8(..4) == 0 {
+            writeln!(script, "isolate {p}\nwipe {writer}\nstart {writer}\njoin {writer} {first}{q}{r}")
+                .unwrap();
+        }
+        stir(&mut script, &mut random);
+        writeln!(script, "run 9000").unwrap();
+        for _ in 0..random.u32(1..3) {
+            stir(&mut script, &mut random);
+            writeln!(script, "read {} x", nodes[random.usize(..5)]).unwrap();
+        }
+        writeln!(script, "disk_delay all 0\njoin all all\nrun 3000\nread {writer} x\nread {p} x").unwrap();
+    }
+    script + "---\n"
+}
+
+fn failures(seeds: u64) -> impl Iterator<Item = (u64, String)> {
+    (0..seeds).filter_map(|seed| Some((seed, Shaken::play(&lone_votes(seed), seed)?)))
+}
 
 #[test]
-#[should_panic(expected = "known issue 774:")]
-fn known_issue_774_a_read_cannot_fence_a_leader_that_it_has_not_heard_of() {
-    let played = Script::play(UNHEARD_LEADER).unwrap();
-    assert!(played.contains("b writes x=2: unavailable") && played.contains("e reads x=1"), "{played}");
-    assert!(!played.contains("e reads x=2"), "known issue 774: the write applied after a read had missed it");
+fn no_lone_vote_applies_after_a_read_has_missed_it() {
+    assert_eq!(Vec::from_iter(failures(1000).take(5)), []);
+}
+
+#[test]
+fn that_search_finds_the_rules_that_it_is_about() {
+    for rule in [Rule::FenceAbsentLeaders, Rule::PromisesAreAnnounced] {
+        rules::switch_off(Some(rule));
+        assert!(failures(1000).any(|(_, failure)| failure.starts_with("missed write")), "without {rule:?}");
+    }
 }
 
 /// Replica e last saw a lead. It recovers once a leads again, and only its peers can tell it that b has led in between.

@@ -21,10 +21,9 @@ impl Group {
         if ballot < self.state.acceptor.promise {
             return self.refuse(cx, peer);
         }
-        self.promise(ballot);
         // The state is written even if it has not changed, because the reply reports applied slots, and only
         // a sync makes those durable.
-        self.save_acceptor_state(cx);
+        self.promise_openly(cx, ballot);
         // The reply leaves out the slots that the candidate has released.
         // Script: basics/a_promise_leaves_out_what_the_candidate_has_released
         let mut votes = self.learner.own_votes();
@@ -125,10 +124,6 @@ impl Group {
         if !Rule::CopyPromises.is_off() {
             self.hear_ballot(cx, theirs.acceptor.promise);
             self.promise(theirs.acceptor.promise);
-            let former = &mut self.state.acceptor.former_leaders;
-            *former = theirs.acceptor.former_leaders.iter().fold(*former, RegionSet::with);
-            // Those regions may have led between any two ballots that this replica has seen (bug 792).
-            (self.reads.led_since, self.reads.replaced_by) = Default::default();
         }
         for vote in theirs.votes.into_iter().filter(|_| !Rule::CopyVotes.is_off()) {
             if vote.slot > self.applied() && self.learner.own_ballot(vote.slot) < Some(vote.ballot) {
@@ -152,6 +147,23 @@ impl Group {
         }
     }
 
+    /// Makes a promise that a candidate may count. It enters the stream as a vote would, so a barrier or a lease shows every
+    /// ballot that has won its campaign. Script: late/a_read_fences_a_leader_whose_prepare_it_has_missed
+    pub(super) fn promise_openly(&mut self, cx: &mut Cx, ballot: Ballot) {
+        self.promise(ballot);
+        self.touch(cx);
+        self.save_acceptor_state(cx);
+        if !Rule::PromisesAreAnnounced.is_off() {
+            cx.env.writer.after_sync(AfterSync::Promise(self.id, ballot));
+        }
+    }
+
+    /// Has the group listed in the summaries for peers that miss what is written now.
+    fn touch(&mut self, cx: &mut Cx) {
+        self.state.acceptor.touched = cx.env.writer.open();
+        cx.replica.touched = self.state.acceptor.touched;
+    }
+
     pub(super) fn promise(&mut self, ballot: Ballot) {
         if ballot > self.state.acceptor.promise {
             self.state.acceptor.promise = ballot;
@@ -160,10 +172,8 @@ impl Group {
     }
 
     fn record_vote(&mut self, cx: &mut Cx, vote: Vote) {
-        let acceptor = &mut self.state.acceptor;
-        acceptor.highest = acceptor.highest.max(vote.slot);
-        acceptor.touched = cx.env.writer.open();
-        cx.replica.touched = acceptor.touched;
+        self.state.acceptor.highest = self.state.acceptor.highest.max(vote.slot);
+        self.touch(cx);
         self.learner.hold_own(&vote);
         cx.env.writer.write(cx.now(), Record::Vote(self.id, vote));
     }

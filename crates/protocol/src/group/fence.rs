@@ -1,68 +1,103 @@
 //! Keeps a write that has failed from applying after a current read has missed it.
 //!
-//! A barrier shows every slot that has been chosen, but not a vote that only an absent leader has. That leader could
-//! have it chosen at any later time. So a read that cannot hear the leader first has an empty entry chosen, a *fence*. That
-//! changes the log's lineage, and no entry that was proposed without knowing of it is executed after it
-//! ([`Head::admits`](crate::Head::admits)). A fence is an ordinary entry in an ordinary slot, so agreement owes it nothing.
+//! A barrier shows every slot that has been chosen, but not a vote that only an absent replica has, which could be chosen at
+//! any later time. So a read is answered only once every old proposal is either known here or can no longer be executed.
+//! Promises travel in the streams, so the read knows the highest ballot under which such a proposal can have been made. The log
+//! executes nothing of a ballot after an entry of a higher one ([`Head::admits`](crate::Head::admits)). If the replica
+//! cannot learn what has been proposed, it therefore has such an entry chosen, a *fence*. That is an ordinary empty entry, so
+//! agreement owes it nothing. `docs/protocol.md` has the argument.
 //! Script: late/a_write_that_a_read_has_missed_never_applies
+
+use std::time::Duration;
 
 use super::{Group, IdleGroup};
 use crate::context::Cx;
-use crate::replica::Presence;
+use crate::lease::with_margin;
 use crate::rules::Rule;
-use crate::{Ballot, Entry, RegionId, Slot};
+use crate::{Ballot, GroupMessage, Instant, NodeId, Slot};
+
+/// A read need not know of proposals that were made less than this long before it began. So a short hitch costs nothing.
+pub(super) const GRACE: Duration = Duration::from_secs(2);
+/// A read waits this long for word of the proposals, if that seems to be on its way, before it asks for a fence.
+const PATIENCE: Duration = Duration::from_millis(500);
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
 
 impl IdleGroup {
-    /// The presence of the least present region that may have proposed something which could still be executed.
-    pub(super) fn presence_of_leaders(&self, cx: &Cx) -> Presence {
-        if self.leader.round == 0 || Rule::FenceAbsentLeaders.is_off() {
-            return Presence::Heard;
+    /// Whatever was proposed before this time, under that ballot or a lower one, is in a slot that the group has heard of, or
+    /// will never be executed. The ballot must not be higher than the leader's.
+    pub(super) fn proposals_known_until(&self, cx: &Cx, ballot: Ballot) -> Instant {
+        if ballot.round == 0 || ballot < self.head.ballot || Rule::FenceAbsentLeaders.is_off() {
+            return cx.now();
         }
-        let others = self.acceptor.former_leaders.with(self.leader.region).without(cx.region());
-        others.iter().map(|region| cx.replica.presence(cx.env, region)).min().unwrap_or(Presence::Heard)
+        // A takeover alone fences nothing, since a later campaign may find the old votes. Until the log has an entry of
+        // that ballot, any region may hold some. Script: late/a_takeover_without_an_entry_is_no_fence
+        let from_leader = (ballot == self.head.ballot)
+            .then(|| cx.replica.votes_known_until(cx.env, ballot.region, ballot.incarnation))
+            .flatten();
+        cx.replica.all_votes_known_until(cx.env).max(self.told_until).max(from_leader.unwrap_or_default())
+    }
+
+    /// Whether reads will have no doubt for some time yet.
+    pub(super) fn knows_recent_proposals(&self, cx: &Cx) -> bool {
+        self.proposals_known_until(cx, self.leader) > cx.now() - GRACE / 2
+    }
+
+    /// Whether every replica that may hold an old proposal is in touch with this one, or with one of its peers.
+    fn can_learn_of_proposals(&self, cx: &Cx) -> bool {
+        let Ballot { region, incarnation, .. } = self.leader;
+        let is_in_touch = |region| cx.replica.is_in_touch(cx.env, region);
+        if self.leader == self.head.ballot && incarnation == cx.replica.incarnation(region) {
+            is_in_touch(region)
+        } else {
+            cx.region().others().all(is_in_touch)
+        }
     }
 }
 
 impl Group {
-    /// Takes a higher ballot for the leader's. That alone fences nothing, since a later campaign may find the old votes.
-    /// Script: late/a_takeover_without_an_entry_is_no_fence
+    /// Takes a higher ballot for the leader's. What a peer has told of the proposals did not cover that one.
     pub(super) fn follow(&mut self, ballot: Ballot) {
-        let old = std::mem::replace(&mut self.state.leader, ballot);
-        if old.round > 0 && old.region != ballot.region {
-            let since = self.reads.led_since.take().unwrap_or(old);
-            let former = &mut self.state.acceptor.former_leaders;
-            for region in former.iter() {
-                self.reads.replaced_by[region.index()].get_or_insert(since);
-            }
-            *former = former.with(old.region);
-            self.reads.replaced_by[old.region.index()] = Some(ballot);
-        } else if old.round > 0 {
-            self.reads.led_since.get_or_insert(old);
-        }
+        (self.state.leader, self.state.told_until) = (ballot, Instant::default());
     }
 
-    /// Asks for the next slot to be filled, which replaces an absent leader as a write would.
-    pub(super) fn ask_for_fence(&mut self, cx: &Cx) {
+    /// Ends the doubt of a read that began at that time, in one way or the other.
+    pub(super) fn end_doubt(&mut self, cx: &mut Cx, began: Instant) {
+        self.ask_for_proposals(cx);
         let is_level = self.learner.released.applied == self.applied();
-        if is_level && self.state.presence_of_leaders(cx) == Presence::Absent {
+        if is_level && (cx.now().since(began) > PATIENCE || !self.state.can_learn_of_proposals(cx)) {
+            // This replaces an absent leader as a write would.
             self.want_filled(cx, self.applied().next());
         }
     }
 
-    /// These entries have been chosen, and are the next to be applied. Any that the present leader was the first to propose fences all earlier leaders.
-    /// One that a former leader was the first to propose still fences those before it, or leaders that took turns would fence nobody.
-    /// Script: late/an_entry_that_a_successor_has_finished_is_a_fence
-    pub(super) fn note_fences(&mut self, entries: &[Entry]) {
-        let latest = entries.iter().filter_map(|entry| Some(entry.origin?.ballot)).max();
-        let is_fenced =
-            |region: &RegionId| self.reads.replaced_by[region.index()].is_some_and(|by| Some(by) <= latest);
-        let former = &mut self.state.acceptor.former_leaders;
-        *former = former.iter().filter(|region| !is_fenced(region)).collect();
-        let since = self.reads.led_since.unwrap_or(self.state.leader);
-        let is_fence = |entry: &Entry| entry.origin.is_some_and(|origin| origin.ballot >= since);
-        if let Some(last) = entries.iter().rposition(is_fence) {
-            self.state.acceptor.former_leaders = Default::default();
-            self.reads.note_fence(Slot(self.applied().0 + 1 + last as u64));
+    /// Asks the peers what has been proposed. They may know if only this replica's link is cut, or a summary is still on its way.
+    /// Script: late/a_peer_tells_a_reader_of_a_vote_that_it_has_declined
+    pub(super) fn ask_for_proposals(&mut self, cx: &mut Cx) {
+        let is_due = self.reads.asked.is_none_or(|at| cx.now().since(at) > ASK_AGAIN_AFTER);
+        if is_due && self.state.can_learn_of_proposals(cx) {
+            self.reads.asked = Some(cx.now());
+            let question = GroupMessage::AskProposals { leader: self.state.leader, sent: cx.now() };
+            for peer in cx.replica.peers().collect::<Vec<_>>() {
+                cx.tell(peer, self.id, question.clone());
+            }
+        }
+    }
+
+    pub(super) fn on_ask_proposals(&mut self, cx: &mut Cx, peer: NodeId, sent: Instant) {
+        let (leader, last) = (self.state.leader, self.learner.heard);
+        let known = self.state.proposals_known_until(cx, leader);
+        if known > cx.now() - GRACE {
+            let until = sent - with_margin(cx.now().since(known));
+            cx.tell(peer, self.id, GroupMessage::Proposals { leader, last, until });
+        }
+    }
+
+    pub(super) fn on_proposals(&mut self, cx: &mut Cx, leader: Ballot, last: Slot, until: Instant) {
+        self.hear_ballot(cx, leader);
+        let is_news = until > self.state.proposals_known_until(cx, leader) && until <= cx.now();
+        if leader == self.state.leader && is_news {
+            self.learner.learn_of(last);
+            self.state.told_until = until;
         }
     }
 }

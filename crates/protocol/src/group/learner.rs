@@ -422,7 +422,6 @@ impl Group {
         // A damaged copy may be mended at any moment, and need not turn out to be the confirmed one.
         let confirmed = self.state.provenance.map_or(Slot(0), |_| self.confirmed());
         let advance = Advance { group: self.id, entries: offered.cloned().collect(), head, confirmed };
-        self.note_fences(&advance.entries);
         if is_long {
             cx.env.count(Event::LongApply);
             cx.env.start(Work::ApplyAtLength { advance, background: self.is_background(cx) });
@@ -481,6 +480,7 @@ impl Group {
         self.learner.needs_long_apply = false;
         self.learner.note_applied(head.applied);
         self.state.head = head;
+        self.hear_ballot(cx, head.ballot);
         while let Some(Instance { slot, own, tallies }) =
             self.learner.slots.0.pop_front_if(|first| first.slot <= head.applied)
         {

@@ -74,6 +74,8 @@ pub(crate) enum Input {
     },
     /// A summary says that the group has reached this slot.
     Mark(Slot),
+    /// A summary says that a peer has promised this ballot.
+    Promised(Ballot),
     /// What a peer holds of the group, for recovery.
     Copy(Stored),
     Fetched(NodeId, Fetched),
@@ -113,6 +115,8 @@ pub(crate) struct IdleGroup {
     is_rechecked: bool,
     /// The highest ballot that has been heard of. Its region is taken to lead.
     leader: Ballot,
+    /// A peer has told of all that was proposed before this time, under that ballot or a lower one (`fence.rs`).
+    told_until: Instant,
     usage: Usage,
     turns: Turns,
     /// The batch that has the group's last record.
@@ -129,7 +133,8 @@ impl IdleGroup {
             head,
             provenance,
             is_rechecked,
-            leader: acceptor.promise,
+            leader: acceptor.promise.max(head.ballot),
+            told_until: Instant::default(),
             usage,
             turns,
             written,
@@ -148,6 +153,7 @@ impl IdleGroup {
             Input::Message(_, GroupMessage::Vote { slot, ballot, entry: None, .. }) => {
                 slot <= self.head.applied && ballot <= self.leader
             }
+            Input::Message(_, GroupMessage::Promised { ballot }) => ballot <= self.acceptor.promise,
             Input::Confirm(ticket, slot, _) if self.is_confirmed(slot) => {
                 cx.env.answer(ticket, Answer::Readable);
                 true
@@ -321,6 +327,7 @@ impl Group {
                 self.learner.count(cx.env, cx.region(), slot, ballot, decided, grants)
             }
             Input::Mark(slot) => self.learner.learn_of(slot),
+            Input::Promised(ballot) => self.adopt_promise(cx, ballot),
             Input::Copy(stored) if !is_good => self.merge_copy(cx, stored),
             Input::Fetched(peer, fetched) => self.on_fetched(cx, peer, fetched),
             Input::Proved(after, entries) => self.take_released(cx, after, entries, Event::ProvedByDigest),
@@ -335,6 +342,12 @@ impl Group {
             GroupMessage::Promise { ballot, released, head, votes } => {
                 self.on_promise(cx, peer, ballot, released, head, votes)
             }
+            GroupMessage::Promised { ballot } => self.adopt_promise(cx, ballot),
+            GroupMessage::AskProposals { leader, sent } => {
+                self.hear_ballot(cx, leader);
+                self.on_ask_proposals(cx, peer, sent);
+            }
+            GroupMessage::Proposals { leader, last, until } => self.on_proposals(cx, leader, last, until),
             GroupMessage::AskEntry { slot, ballot } => self.on_ask_entry(cx, peer, slot, ballot),
             GroupMessage::Entry(vote) => self.proposer.on_entry(&vote),
             GroupMessage::Vote { slot, ballot, decided, grants, entry } => {

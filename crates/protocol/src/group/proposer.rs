@@ -199,8 +199,7 @@ impl Group {
             incarnation: cx.replica.incarnation(cx.region()),
         };
         self.follow(ballot);
-        self.promise(ballot);
-        self.save_acceptor_state(cx);
+        self.promise_openly(cx, ballot);
         self.progressed = cx.now();
         self.proposer.attempts += 1;
         (self.proposer.doubts_since, self.learner.heard_in_campaign) = Default::default();

@@ -3,25 +3,23 @@
 
 use std::collections::VecDeque;
 
+use super::fence::GRACE;
 use super::{Group, IdleGroup};
 use crate::context::Cx;
-use crate::replica::Presence;
 use crate::report::Event;
 use crate::rules::Rule;
-use crate::{Answer, Ballot, Footprint, Freshness, Instant, LeasePolicy, NodeId, REGIONS, Slot, Ticket};
+use crate::{Answer, Ballot, Footprint, Freshness, Instant, LeasePolicy, NodeId, Slot, Ticket};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Reads {
     /// The reads that wait for a barrier, in order, each with the round of pings that it needs.
     at_barrier: VecDeque<(u64, Read)>,
     waiting: Vec<Waiting>,
-    /// The reads that could be answered, but for the votes that an absent leader may hold (`fence.rs`). Each has
-    /// the last slot that had been heard of when its doubt began.
-    in_doubt: Vec<Waiting>,
-    /// If the leader has replaced only itself lately, its first ballot. A fence counts even if it outlasts a campaign.
-    pub led_since: Option<Ballot>,
-    /// For each former leader, if it is known: a ballot that came after its last one.
-    pub replaced_by: [Option<Ballot>; REGIONS],
+    /// The reads that could be answered, but for old proposals that this replica may not know of (`fence.rs`). Each has the
+    /// highest ballot under which those can have been made. No later one matters, so leaders that take turns end it (bug 790).
+    in_doubt: Vec<(Ballot, Waiting)>,
+    /// When the peers were last asked about those.
+    pub asked: Option<Instant>,
     /// Barriers from this round on also wait for this leader, which has been asked for a turn.
     turn: Option<(u64, NodeId)>,
 }
@@ -30,9 +28,24 @@ pub(super) struct Reads {
 struct Read {
     ticket: Ticket,
     footprint: Footprint,
-    expires: Instant,
-    /// The read is answered only while the group's leaders are at least this present.
-    needs: Presence,
+    began: Instant,
+    doubt: Doubt,
+}
+
+/// Whether a read's horizon covers the old proposals that could still be executed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Doubt {
+    Open,
+    /// It does, unless the slots up to the horizon turn out to have a higher ballot than this.
+    Above(Ballot),
+    /// It does, or the read is not a current one.
+    None,
+}
+
+impl Read {
+    fn is_covered_by(&self, known_until: Instant) -> bool {
+        known_until > self.began - GRACE
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -51,12 +64,6 @@ impl Reads {
         !self.in_doubt.is_empty()
     }
 
-    /// The leader has had an entry chosen in that slot. If it still seems to be absent, a second one would prove no more.
-    pub fn note_fence(&mut self, slot: Slot) {
-        let earlier = self.in_doubt.iter_mut().filter(|waiting| waiting.slot < slot);
-        earlier.for_each(|waiting| waiting.read.needs = Presence::Absent);
-    }
-
     /// Whether any read waits for a slot to be applied.
     pub fn are_blocked(&self) -> bool {
         !self.waiting.is_empty()
@@ -69,7 +76,7 @@ impl Reads {
 
     pub fn send_elsewhere(&mut self, cx: &mut Cx) {
         let at_barrier = self.at_barrier.drain(..).map(|(_, read)| read);
-        let waiting = self.waiting.drain(..).chain(self.in_doubt.drain(..));
+        let waiting = self.waiting.drain(..).chain(self.in_doubt.drain(..).map(|(_, waiting)| waiting));
         for read in at_barrier.chain(waiting.map(|waiting| waiting.read)) {
             cx.env.count(Event::Elsewhere);
             cx.env.answer(read.ticket, Answer::Elsewhere);
@@ -88,7 +95,7 @@ impl IdleGroup {
             && cx.env.settings.lease_policy != LeasePolicy::None
             && cx.replica.is_leased(cx.env)
             && has_right_leader
-            && self.presence_of_leaders(cx) == Presence::Heard
+            && self.knows_recent_proposals(cx)
             && self.usage.try_count_read(cx);
         if is_answered {
             cx.env.count(Event::LeaseRead);
@@ -111,8 +118,8 @@ impl Group {
             return cx.env.answer(ticket, Answer::Elsewhere);
         }
         self.note_read(cx, freshness);
-        let needs = if freshness == Freshness::Current { Presence::Heard } else { Presence::Absent };
-        let read = Read { ticket, footprint, expires: cx.now() + cx.env.settings.request_timeout, needs };
+        let doubt = if freshness == Freshness::Current { Doubt::Open } else { Doubt::None };
+        let read = Read { ticket, footprint, began: cx.now(), doubt };
         if freshness != Freshness::Current {
             self.prepare_ahead(cx);
             if self.reads.turn.is_none()
@@ -123,6 +130,9 @@ impl Group {
             }
         } else {
             self.lead_again(cx);
+            if !self.state.knows_recent_proposals(cx) {
+                self.ask_for_proposals(cx);
+            }
         }
         if self.is_lease_region(cx)
             && cx.env.settings.lease_policy != LeasePolicy::None
@@ -152,7 +162,12 @@ impl Group {
         round
     }
 
-    fn take_horizon(&mut self, cx: &mut Cx, read: Read, by_lease: bool) {
+    fn take_horizon(&mut self, cx: &mut Cx, mut read: Read, by_lease: bool) {
+        if read.doubt != Doubt::None {
+            let leader = self.state.leader;
+            let is_covered = read.is_covered_by(self.state.proposals_known_until(cx, leader));
+            read.doubt = if is_covered { Doubt::Above(leader) } else { Doubt::Open };
+        }
         let slot = self.learner.last_relevant(self.applied(), cx.region(), &read.footprint);
         if slot < self.learner.heard {
             cx.env.count(Event::ReadSkipped);
@@ -166,23 +181,22 @@ impl Group {
     }
 
     fn answer_read(&mut self, cx: &mut Cx, ready: Waiting) {
-        if self.state.presence_of_leaders(cx) >= ready.read.needs {
-            cx.env.answer(ready.read.ticket, Answer::Readable);
-        } else {
-            self.reads.in_doubt.push(Waiting { slot: self.learner.heard, ..ready });
+        match ready.read.doubt {
+            Doubt::None => {}
+            Doubt::Above(ballot) if ballot >= self.state.head.ballot => {}
+            _ => return self.reads.in_doubt.push((self.state.leader, ready)),
         }
+        cx.env.answer(ready.read.ticket, Answer::Readable);
     }
 
     /// Gives a new horizon to each read whose doubt has ended, since the votes in question may have turned up.
     fn resolve_doubts(&mut self, cx: &Cx) {
-        if !self.reads.are_in_doubt() {
-            return;
-        }
-        let (presence, applied) = (self.state.presence_of_leaders(cx), self.applied());
-        let is_over = |it: &mut Waiting| presence >= it.read.needs && presence != Presence::Returning;
-        for waiting in self.reads.in_doubt.extract_if(.., is_over) {
-            let slot = self.learner.last_relevant(applied, cx.region(), &waiting.read.footprint);
-            self.reads.waiting.push(Waiting { slot, ..waiting });
+        let is_over = |(ballot, it): &mut (Ballot, Waiting)| {
+            it.read.is_covered_by(self.state.proposals_known_until(cx, *ballot))
+        };
+        for (_, Waiting { read, by_lease, .. }) in self.reads.in_doubt.extract_if(.., is_over) {
+            let slot = self.learner.last_relevant(self.state.head.applied, cx.region(), &read.footprint);
+            self.reads.waiting.push(Waiting { read: Read { doubt: Doubt::None, ..read }, slot, by_lease });
         }
     }
 
@@ -205,7 +219,17 @@ impl Group {
         {
             self.take_horizon(cx, read, false);
         }
-        self.resolve_doubts(cx);
+        self.answer_ready_reads(cx);
+        if self.reads.are_in_doubt() {
+            self.resolve_doubts(cx);
+            self.answer_ready_reads(cx);
+        }
+        if let Some(began) = self.reads.in_doubt.iter().map(|(_, waiting)| waiting.read.began).min() {
+            self.end_doubt(cx, began);
+        }
+    }
+
+    fn answer_ready_reads(&mut self, cx: &mut Cx) {
         let applied = self.applied();
         let ready: Vec<Waiting> =
             self.reads.waiting.extract_if(.., |waiting| waiting.slot <= applied).collect();
@@ -219,14 +243,11 @@ impl Group {
                 self.answer_read(cx, Waiting { read, slot, by_lease });
             }
         }
-        if self.reads.in_doubt.iter().any(|waiting| waiting.read.needs == Presence::Heard) {
-            self.ask_for_fence(cx);
-        }
     }
 
     pub(super) fn expire_reads(&mut self, cx: &mut Cx) {
         let mut survives = |read: &Read| {
-            let survives = cx.now() < read.expires;
+            let survives = cx.now() < read.began + cx.env.settings.request_timeout;
             if !survives {
                 cx.env.count(Event::TimedOut);
                 cx.env.answer(read.ticket, cx.unavailable());
@@ -235,6 +256,6 @@ impl Group {
         };
         self.reads.at_barrier.retain(|(_, read)| survives(read));
         self.reads.waiting.retain(|waiting| survives(&waiting.read));
-        self.reads.in_doubt.retain(|waiting| survives(&waiting.read));
+        self.reads.in_doubt.retain(|(_, waiting)| survives(&waiting.read));
     }
 }

@@ -13,7 +13,8 @@ use crate::group::{Group, IdleGroup, Input};
 use crate::job::{Change, Work, Written};
 use crate::report::Event;
 use crate::{
-    Answer, GroupId, GroupMessage, Instant, NodeId, RegionSet, ReplicaStatus, Report, Shard, Slot, Stored,
+    Answer, Ballot, GroupId, GroupMessage, Instant, NodeId, RegionSet, ReplicaStatus, Report, Shard, Slot,
+    Stored,
 };
 
 /// An idle group leaves the cache after one or two sweeps of this many seconds, even if there is room.
@@ -50,6 +51,8 @@ struct Loading {
     inputs: Vec<Input>,
     /// The highest slot that is known only from marks, and from votes for which there was no room.
     mark: Slot,
+    /// The highest ballot that a peer is known to have promised.
+    promise: Ballot,
     /// The size of the peers' messages that have been kept.
     bytes: usize,
     /// When the first of the clients that wait arrived.
@@ -63,11 +66,14 @@ impl Loading {
     /// Script: health/a_load_that_hangs_keeps_only_so_many_messages
     fn push(&mut self, env: &mut Env, bytes_in_all: &mut usize, mark: Option<Slot>, input: Input) {
         self.mark = self.mark.max(mark.unwrap_or_default());
+        if let Input::Promised(ballot) = input {
+            return self.promise = self.promise.max(ballot);
+        }
         if let Input::Message(_, message) = &input {
             let bytes = size_of::<Input>() + message.payload();
             if *bytes_in_all > env.settings.held_bytes_in_all / 4 && self.bytes + bytes > LOADING_ALLOWANCE {
                 env.count(Event::Swamped);
-                return self.mark = self.mark.max(input.slot());
+                return self.keep_only_marks(&input);
             }
             self.bytes += bytes;
             *bytes_in_all += bytes;
@@ -78,6 +84,14 @@ impl Loading {
         // A group is polled anyway once it has been loaded.
         if !matches!(input, Input::Poll) {
             self.inputs.push(input);
+        }
+    }
+
+    /// Keeps what reads must know of an input that is dropped.
+    fn keep_only_marks(&mut self, input: &Input) {
+        self.mark = self.mark.max(input.slot());
+        if let Input::Message(_, message) = input {
+            self.promise = self.promise.max(message.announced_promise().unwrap_or_default());
         }
     }
 }
@@ -187,6 +201,10 @@ impl Host {
     pub(super) fn enter(&mut self, id: GroupId, input: Input) {
         let shard = id.shard(self.env.settings.shards);
         let Some(replica) = self.replicas.get_mut(shard) else { return };
+        if let Some(ballot) = replica.marked_promises.remove(&id) {
+            self.enter(id, Input::Promised(ballot));
+            return self.enter(id, input);
+        }
         let (env, Groups { busy, spare, loading, loading_bytes, cache, .. }) =
             (&mut self.env, &mut self.groups);
         env.links.note_activity();
@@ -264,7 +282,7 @@ impl Host {
     pub(super) fn on_loaded(&mut self, id: GroupId, stored: Stored) {
         self.env.count(Event::Loaded);
         self.env.note_loaded(id, stored.head.applied);
-        let Loading { mut inputs, mark, bytes, .. } =
+        let Loading { mut inputs, mark, promise, bytes, .. } =
             self.groups.loading.remove(&id).expect("only a loading group is loaded");
         self.groups.loading_bytes -= bytes;
         let replica =
@@ -273,6 +291,8 @@ impl Host {
         busy.group.restore_votes(&stored.votes);
         let cx = &mut Cx { env: &mut self.env, replica };
         busy.group.handle(cx, Input::Mark(mark));
+        let marked = cx.replica.marked_promises.remove(&id).unwrap_or_default();
+        busy.group.handle(cx, Input::Promised(promise.max(marked)));
         if let Some(slot) = cx.replica.marks.remove(id) {
             cx.env.backlog.admit(id, slot);
             busy.group.handle(cx, Input::Mark(slot));
@@ -328,11 +348,13 @@ impl Host {
             return self.enter(id, Input::Message(peer, message));
         }
         self.env.count(Event::Swamped);
-        if let GroupMessage::Vote { slot, .. } = message {
-            replica.marks.add(id, slot);
-            replica.least_window = replica.least_window.max(MIN_WINDOW);
-            self.unfinished.insert(shard);
+        match (message.announced_promise(), message) {
+            (Some(ballot), _) => replica.mark_promise(id, ballot),
+            (_, GroupMessage::Vote { slot, .. }) => replica.marks.add(id, slot),
+            _ => return,
         }
+        replica.least_window = replica.least_window.max(MIN_WINDOW);
+        self.unfinished.insert(shard);
     }
 
     /// Lets busy groups check their time-outs. It polls only those that have waited longest, or a backlog
@@ -369,10 +391,11 @@ impl Host {
         {
             group.forget(&mut cx, regions);
         }
-        for (_, Loading { inputs, .. }) in
-            self.groups.loading.iter_mut().filter(|(id, _)| id.shard(shards) == shard)
-        {
-            inputs.retain(|input| !matches!(input, Input::Message(peer, _) if regions.contains(peer.region)));
+        for (_, loading) in self.groups.loading.iter_mut().filter(|(id, _)| id.shard(shards) == shard) {
+            let is_void =
+                |input: &mut Input| matches!(input, Input::Message(peer, _) if regions.contains(peer.region));
+            let void: Vec<Input> = loading.inputs.extract_if(.., is_void).collect();
+            void.iter().for_each(|input| loading.keep_only_marks(input));
         }
     }
 

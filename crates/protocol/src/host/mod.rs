@@ -22,7 +22,7 @@ use crate::report::{Counts, Event};
 use crate::rules::Rule;
 use crate::writer::{AfterSync, OwnVote, Writer};
 use crate::{
-    Answer, Batch, Done, Fetched, Footprint, Freshness, GroupId, GroupMessage, IfAlone, Instant,
+    Answer, Ballot, Batch, Done, Fetched, Footprint, Freshness, GroupId, GroupMessage, IfAlone, Instant,
     LONGEST_LEASE, Lane, LinkReport, Message, Need, NodeId, Output, RegionId, ReplicaStatus, Report, Saved,
     Seq, Settings, Shard, ShardMessage, Slot, Stamp, Stop, Ticket, Txn,
 };
@@ -434,7 +434,6 @@ impl Host {
             self.send_digests();
             self.resend_missed_digests();
             self.replicas.values_mut().for_each(|replica| replica.review_damage(&mut self.env));
-            self.replicas.values_mut().for_each(|replica| replica.review_presence(&self.env));
             self.age_cache();
             self.env.backlog.give_up_on_mute_peers(now);
             self.env.writer.flush(now);
@@ -498,7 +497,11 @@ impl Host {
         while let Some(action) = self.env.writer.next_due() {
             match action {
                 AfterSync::Vote(vote) => self.send_vote(vote),
+                AfterSync::Promise(group, ballot) => self.announce_promise(group, ballot),
                 AfterSync::Send(lane, peer, message) => self.env.send_on(lane, peer, message),
+                AfterSync::Summarize(shard, peer, request) => {
+                    self.with_replica(shard, |replica, env| replica.list_groups(env, peer, request))
+                }
                 AfterSync::Reinstate(shard, token) => {
                     self.with_replica(shard, |replica, env| replica.reinstate(env, token))
                 }
@@ -506,6 +509,13 @@ impl Host {
         }
         if self.env.links.next_ping() <= self.env.now {
             self.env.send_due_pings();
+        }
+    }
+
+    fn announce_promise(&mut self, group: GroupId, ballot: Ballot) {
+        let Some(replica) = self.replicas.get(group.shard(self.env.settings.shards)) else { return };
+        for peer in replica.peers().filter(|peer| peer.region != ballot.region) {
+            self.env.send(peer, Message::Group(group, GroupMessage::Promised { ballot }));
         }
     }
 

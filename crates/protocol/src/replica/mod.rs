@@ -15,8 +15,6 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 pub use mandate::Mandate;
 use marks::Marks;
-pub(crate) use presence::Presence;
-use presence::Sightings;
 pub(crate) use pull::PageBudget;
 use recovery::Recovery;
 use stream::{Checkpoint, Stream};
@@ -27,10 +25,10 @@ use crate::report::Event;
 use crate::rules::Rule;
 use crate::writer::AfterSync;
 use crate::{
-    Claim, Cursor, Farewell, Grants, GroupId, Handover, Holder, Incarnation, Instant, Items, LONGEST_LEASE,
-    Lane, ListGroups, MAJORITY, Message, NodeId, Notice, REGIONS, Record, RegionId, RegionSet, ReplicaRecord,
-    ReplicaReport, ReplicaState, ReplicaStatus, Salvage, Scope, Seq, Shard, ShardMessage, Stored, Table,
-    Witnessed,
+    Ballot, Claim, Cursor, Farewell, Grants, GroupId, Handover, Holder, Incarnation, Instant, Items,
+    LONGEST_LEASE, Lane, ListGroups, MAJORITY, Message, NodeId, Notice, REGIONS, Record, RegionId, RegionSet,
+    ReplicaRecord, ReplicaReport, ReplicaState, ReplicaStatus, Salvage, Scope, Seq, Shard, ShardMessage,
+    Stored, Table, Witnessed,
 };
 
 #[derive(Clone, Debug)]
@@ -72,12 +70,14 @@ pub(crate) struct Replica {
     /// The latest claim in each session that is up.
     claims: BTreeMap<NodeId, Claim>,
     streams: [Stream; REGIONS],
-    sightings: [Sightings; REGIONS],
+    /// When a claim last arrived, and what [`Replica::all_votes_known_until`] said then.
+    last_claim: Instant,
+    known_before_claim: Instant,
     /// A number that rises whenever a peer comes or goes, and so may have missed what was sent.
     pub epoch: u64,
     /// Until when earlier holders of each replica may have a grant from this node.
     former_grants: Vec<(NodeId, Instant)>,
-    /// The last write that recorded a vote here.
+    /// The last write that recorded a vote or a promise here.
     pub touched: Seq,
     saved_cursors: [Option<Cursor>; REGIONS],
     checkpoint: Option<Checkpoint>,
@@ -85,6 +85,8 @@ pub(crate) struct Replica {
     pub heard_news: bool,
     /// Stale groups that are not in memory, and the slot that each is known to have reached.
     pub marks: Marks,
+    /// For some of those, a ballot that a peer has promised.
+    pub marked_promises: BTreeMap<GroupId, Ballot>,
     /// The groups that a recovery has ended without, and that have not been fetched since.
     pub left_behind: BTreeSet<GroupId>,
     /// Until the marks are gone, the catch-up window is at least this wide for them, whatever the setting.
@@ -124,7 +126,8 @@ impl Replica {
             hints: None,
             claims: BTreeMap::new(),
             streams: record.cursors.map(Stream::resuming),
-            sightings: Default::default(),
+            last_claim: env.now,
+            known_before_claim: Instant::default(),
             epoch: 0,
             former_grants: Vec::new(),
             touched: env.writer.synced(),
@@ -132,6 +135,7 @@ impl Replica {
             checkpoint: None,
             heard_news: false,
             marks: Marks::default(),
+            marked_promises: BTreeMap::new(),
             left_behind: BTreeSet::new(),
             least_window: 0,
             copies: VecDeque::new(),
@@ -269,6 +273,7 @@ impl Replica {
     }
 
     fn on_claim(&mut self, env: &mut Env, peer: NodeId, claim: Claim) {
+        self.note_claim(env);
         if !self.shares_history(env, &claim) {
             self.link_down(env, peer);
             // Only the side that knows of the later salvage answers, or the two would never stop.
@@ -403,6 +408,8 @@ impl Replica {
 
     fn drop_goals(&mut self, env: &mut Env) {
         self.marks.clear();
+        self.marked_promises.clear();
+        self.known_before_claim = Instant::default();
         self.copies.clear();
         env.backlog.forget(|group| group.shard(env.settings.shards) == self.shard);
     }
@@ -493,14 +500,20 @@ impl Replica {
                 return;
             }
             if since.is_some_and(|since| self.touched <= since) {
-                let items = Items::Summary(Vec::new());
+                let items = Items::Summary(Vec::new(), Vec::new());
                 return self.tell(
                     env,
                     peer,
                     ShardMessage::Listing { token: request.token, items, next: None },
                 );
             }
+            // A candidate counts its own promise before that is durable, and this peer may have missed the Prepare.
+            return env.writer.after_sync(AfterSync::Summarize(self.shard, peer, request));
         }
+        self.list_groups(env, peer, request);
+    }
+
+    pub fn list_groups(&self, env: &mut Env, peer: NodeId, request: ListGroups) {
         let (_, last) = self.shard.bounds(env.settings.shards);
         env.start(Work::ListGroups { peer, shard: self.shard, request, last });
     }

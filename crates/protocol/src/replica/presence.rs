@@ -1,46 +1,49 @@
-//! Whether another region's replica may hold old votes that nobody here knows of. See `group/fence.rs`.
-
-use std::time::Duration;
+//! Up to what time this replica knows of the votes that others have cast. See `group/fence.rs`.
 
 use super::Replica;
 use crate::context::Env;
-use crate::{Instant, RegionId};
-
-/// A replica that was seen this lately still counts as heard, so that a short hitch costs no writes. And one that was
-/// missed this lately has not had the time to send its votes again.
-const LATELY: Duration = Duration::from_secs(2);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Presence {
-    Absent,
-    /// It is back, and its votes are about to become known.
-    Returning,
-    Heard,
-}
-
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Sightings {
-    seen: Option<Instant>,
-    missed: Option<Instant>,
-}
+use crate::{Ballot, GroupId, Incarnation, Instant, RegionId, Slot};
 
 impl Replica {
-    pub fn presence(&self, env: &Env, region: RegionId) -> Presence {
-        let Sightings { seen, missed } = self.sightings[region.index()];
-        let lately = |at: Option<Instant>| at.is_some_and(|at| env.now.since(at) < LATELY);
-        if self.gapless().any(|peer| peer.region == region && env.is_healthy(peer)) {
-            return Presence::Heard;
-        }
-        match (self.is_in_touch(env, region), lately(missed)) {
-            (true, true) => Presence::Returning,
-            (true, false) => Presence::Heard,
-            (false, false) if lately(seen) => Presence::Heard,
-            (false, _) => Presence::Absent,
-        }
+    /// This replica knows of every vote that the region cast before this time, under that incarnation.
+    pub fn votes_known_until(
+        &self,
+        env: &Env,
+        region: RegionId,
+        incarnation: Incarnation,
+    ) -> Option<Instant> {
+        let known = if region == env.me.region {
+            Some((self.incarnation(region), env.now))
+        } else {
+            self.streams[region.index()].votes_known_until(env)
+        };
+        known.filter(|known| known.0 == incarnation).map(|(_, until)| until)
     }
 
-    /// Whether that replica can send its votes to this one, or to a peer that would then vote too.
-    fn is_in_touch(&self, env: &Env, region: RegionId) -> bool {
+    /// Whatever anybody proposed before this time is known here, or is on no disk that counts.
+    ///
+    /// A proposal can outlive its leader's disk, and a recovery copies it from one replica to another. So the four peers must
+    /// all have been heard since the last claim, which may have told of such a change.
+    pub fn all_votes_known_until(&self, env: &Env) -> Instant {
+        let until = |region: RegionId| Some(self.streams[region.index()].votes_known_until(env)?.1);
+        let least = env.me.region.others().map(until).min().flatten();
+        least.filter(|&least| least > self.last_claim).unwrap_or(self.known_before_claim)
+    }
+
+    /// It must be called before the claim changes anything.
+    pub(super) fn note_claim(&mut self, env: &Env) {
+        (self.known_before_claim, self.last_claim) = (self.all_votes_known_until(env), env.now);
+    }
+
+    /// Keeps word of a promise for a group that is not at hand. The mark sees to it that the group takes it up.
+    pub fn mark_promise(&mut self, group: GroupId, ballot: Ballot) {
+        self.marks.add(group, Slot(0));
+        let marked = self.marked_promises.entry(group).or_default();
+        *marked = ballot.max(*marked);
+    }
+
+    /// Whether that replica can send its votes to this one, or to a peer. No read relies on it.
+    pub fn is_in_touch(&self, env: &Env, region: RegionId) -> bool {
         let Some(holder) = self.holder(region) else { return false };
         if self.peer(region).is_none() && self.knows(holder) {
             // It says itself that it is not in good standing.
@@ -49,16 +52,5 @@ impl Replica {
         let trusts = |peer| env.is_reachable(peer) && env.links.get(peer).is_some_and(|it| it.trusts(holder));
         // To a node that is not well, every peer seems late.
         env.is_healthy(holder) || self.peers().any(trusts) || (env.is_reachable(holder) && !env.is_well())
-    }
-
-    /// It is called once a second.
-    pub fn review_presence(&mut self, env: &Env) {
-        for region in env.me.region.others() {
-            if self.is_in_touch(env, region) {
-                self.sightings[region.index()].seen = Some(env.now);
-            } else if self.is_good() && env.is_well() && self.presence(env, region) == Presence::Absent {
-                self.sightings[region.index()].missed = Some(env.now);
-            }
-        }
     }
 }

@@ -166,7 +166,7 @@ impl Replica {
         pull.stage = Stage::DroppingKnown { token, next };
         let few = FEW.min(env.settings.page / FULL_PAGE).max(items.len() / SPARSE);
         // Four peers list much the same groups, and the disk need be asked only once.
-        if let Items::Summary(items) = &mut items {
+        if let Items::Summary(items, _) = &mut items {
             self.marks.raise_known(items);
         }
         if items.len() <= few {
@@ -189,13 +189,16 @@ impl Replica {
             Items::Inventory(items) => {
                 self.copies.extend(items.into_iter().filter(|(id, _)| id.shard(shards) == shard))
             }
-            Items::Summary(mut items) => {
+            Items::Summary(mut items, promises) => {
                 self.marks.raise_known(&mut items);
                 if items.len() > MUCH_NEWS && next.is_some() && !self.can_read(env) {
                     env.backlog.summaries_first_until = env.now + NEXT_PAGE_WITHIN;
                 }
                 for (group, slot) in items.into_iter().filter(|(id, _)| id.shard(shards) == shard) {
                     self.marks.add(group, slot);
+                }
+                for (group, ballot) in promises.into_iter().filter(|(id, _)| id.shard(shards) == shard) {
+                    self.mark_promise(group, ballot);
                 }
             }
         }

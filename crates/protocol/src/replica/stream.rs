@@ -6,7 +6,7 @@ use crate::context::Env;
 use crate::link::Link;
 use crate::report::Event;
 use crate::rules::Rule;
-use crate::{Cursor, GroupId, Incarnation, MAJORITY, NodeId, REGIONS, RegionId, Scope, Slot};
+use crate::{Cursor, GroupId, Incarnation, Instant, MAJORITY, NodeId, REGIONS, RegionId, Scope, Slot};
 
 /// What this replica has heard from one peer.
 #[derive(Clone, Debug, Default)]
@@ -18,6 +18,8 @@ pub(super) struct Stream {
     epoch: u64,
     /// The summary of what was missed, until all of it is here.
     pub gap: Option<Pull>,
+    /// What [`Stream::votes_known_until`] said when the source last changed.
+    known_earlier: Option<(Incarnation, Instant)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,6 +45,17 @@ impl Stream {
         self.source.map(|source| source.node)
     }
 
+    fn is_gapless(&self) -> bool {
+        self.gap.is_none() || Rule::NoGap.is_off()
+    }
+
+    /// The incarnation that was last heard without a gap, and the time before which all its votes are known.
+    pub fn votes_known_until(&self, env: &Env) -> Option<(Incarnation, Instant)> {
+        let source = self.source.filter(|_| self.is_gapless());
+        let known = source.and_then(|it| Some((it.incarnation, env.links.get(it.node)?.votes_sent_until()?)));
+        known.or(self.known_earlier)
+    }
+
     fn advance_cursor(&mut self, env: &Env) {
         if let (Some(source), None) = (self.source, &self.gap)
             && let Some(seq) = env.links.get(source.node).and_then(Link::position)
@@ -53,6 +66,7 @@ impl Stream {
 
     fn switch(&mut self, env: &Env, source: Option<Source>) {
         self.advance_cursor(env);
+        self.known_earlier = self.votes_known_until(env);
         self.source = source;
         self.gap = source.map(|source| {
             let usable = |cursor: &Cursor| {
@@ -88,7 +102,11 @@ impl Replica {
     /// Pulls a summary from every peer again. One that heard of a salvage first may have dropped this replica for a claim
     /// from before it, and sent it no votes for a while. Script: recovery/a_claim_that_crosses_a_salvage_leaves_a_gap
     pub(super) fn open_gaps(&mut self, env: &Env) {
-        self.streams.iter_mut().for_each(|stream| stream.switch(env, stream.source));
+        for stream in &mut self.streams {
+            stream.switch(env, stream.source);
+            stream.known_earlier = None;
+        }
+        self.known_before_claim = Instant::default();
     }
 
     pub fn has_come_since(&self, region: RegionId, epoch: u64) -> bool {
@@ -98,10 +116,7 @@ impl Replica {
     /// The peers whose streams have no gap: this replica knows of all their votes, up to their newest
     /// message.
     pub fn gapless(&self) -> impl Iterator<Item = NodeId> + '_ {
-        self.streams
-            .iter()
-            .filter(|stream| stream.gap.is_none() || Rule::NoGap.is_off())
-            .filter_map(Stream::peer)
+        self.streams.iter().filter(|stream| stream.is_gapless()).filter_map(Stream::peer)
     }
 
     /// Whether this replica makes a majority with peers that have no gap and whose links satisfy `counts`.

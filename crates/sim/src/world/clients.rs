@@ -137,9 +137,7 @@ impl World {
             Ask::Read(keys, freshness) if freshness != Freshness::Optimistic => {
                 self.oracle.read(node, group, keys, pending.floor, slot);
                 if freshness == Freshness::Current {
-                    let promise =
-                        self.disk(node).groups.get(&group).map(|it| it.acceptor.promise).unwrap_or_default();
-                    self.oracle.read_current(group, Missing { node, keys, began: pending.began, promise });
+                    self.oracle.read_current(group, Missing { node, keys, began: pending.began });
                 }
                 IfAlone::Wait
             }

@@ -245,8 +245,6 @@ fn merge_votes(group: GroupId, copies: &[Listed], output: &Parts) {
         merged.promise = merged.promise.max(acceptor_state.promise);
         merged.highest = merged.highest.max(acceptor_state.highest);
         merged.touched = merged.touched.max(acceptor_state.touched);
-        merged.former_leaders =
-            merged.former_leaders.iter().chain(acceptor_state.former_leaders.iter()).collect();
         let decided = [merged.decided, acceptor_state.decided].into_iter().flatten();
         merged.decided = decided.max_by_key(|decided| decided.head.applied);
         let old = source.parts.memory_of(group);
