@@ -16,3 +16,6 @@ No check and no limit has changed: after the choice, all five replicas must catc
 **The test** is `an_operator_keeps_an_unrepeatable_copy_that_no_sound_one_can_reach`, which runs the plans of both seeds with 1,001 timings each, since any change of the protocol moves the timing of a seed. One of those fails without the change. The case has not been run with real processes.
 
 **The cost.** None. The system has not changed.
+
+**Since then** the fix of [bug 684](bug-684-a-wrong-state-replaces-confirmed-copies.md) lets the unrepeatable copy send the entries that its state carries. Both seeds now end without an operator,
+which `sound_copies_get_the_entries_of_an_unrepeatable_one_without_an_operator` requires in place of that test. An operator is still needed if the sound copies lack a slot that the unrepeatable one has had confirmed.

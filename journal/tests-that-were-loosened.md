@@ -146,6 +146,17 @@ Two seeds ended with sound copies behind the log ([bug 791](bug-791-a-sound-copy
 But that copy's own recheck had contradicted it, and no other could repeat its execution, so no replica could know that. The operator now comes in that case too.
 An independent review checked the change. Promise G17 leaves a group with no majority for any copy to an operator, and the change excuses no answer. In 15,000 other seeds the operator chose 222 times, both before and after it.
 
+## The tests that the fix of bug 684 changed
+
+A replica now gets entries where it used to get a state or nothing ([bug 684](bug-684-a-wrong-state-replaces-confirmed-copies.md)). So four tests no longer reached the cases that they are for.
+
+| The test | The change |
+|---|---|
+| `a_condemned_replica_sends_the_digest_of_its_log` | Its replica is one slot further behind, so that it still needs the digest. The old schedule is `a_condemned_replica_sends_the_entries_that_its_state_carries` |
+| `a_wrong_copy_that_is_furthest_on_holds_up_no_recovery` | The others lack a confirmed slot too, so that they still need the last resort. The old schedule is `a_recovery_executes_the_entries_of_an_outvoted_state`, and ends with five right copies |
+| `copies_are_not_served_while_the_peer_that_has_stopped_abstains` | Entries take the clogged lane too, so that the stopped peer still cannot catch up. The assertions are the same |
+| The two seeds of bug 791 | They must now end without an operator, where they had to end with one |
+
 ## A copy of a folder that no crash can leave
 
 `a_stopped_group_is_kept_aside_before_its_shard_is_gone_even_across_a_crash` failed once in CI, with a `CURRENT` that named a missing manifest. The test copies the folder of an open store file by file,

@@ -547,6 +547,17 @@ pub trait Disk {
         Ok(())
     }
 
+    /// Visits in order the entries after that slot which the state carries for a [`Recheck`], whatever has been trimmed. Unless
+    /// the group is damaged, there are none only if the state has been confirmed beyond that slot, or ends there.
+    fn unconfirmed_entries(
+        &self,
+        _group: GroupId,
+        _after: Slot,
+        _visit: &mut dyn FnMut(Entry) -> ControlFlow<()>,
+    ) -> Result<(), Self::Error> {
+        Ok(())
+    }
+
     /// The hash of the group's log up to `slot`, with the entries `later` added to it. It is `None` if that slot has
     /// not been applied, or if the one after it has been trimmed. A disk whose rows are never damaged needs none.
     fn log_digest(&self, _group: GroupId, _slot: Slot, _later: &[Entry]) -> Result<Option<u64>, Self::Error> {

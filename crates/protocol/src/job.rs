@@ -509,13 +509,19 @@ fn fetch_one<D: Disk>(disk: &D, item: &FetchItem, is_withheld: bool) -> Result<F
     let limit = if item.need == Need::MoreEntries { LONG_REPLY_BYTES } else { REPLY_BYTES };
     let entries = || {
         let (mut entries, mut bytes) = (Vec::new(), 0);
+        let mut add = |entries: &mut Vec<Entry>, entry: Entry| {
+            bytes += entry.size();
+            entries.push(entry);
+            let has_room = bytes < limit && entries.len() < MAX_ENTRIES;
+            if has_room { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        };
         if takes_entries {
-            disk.entries(item.group, item.after.next()..=applied, &mut |entry| {
-                bytes += entry.size();
-                entries.push(entry);
-                let has_room = bytes < limit && entries.len() < MAX_ENTRIES;
-                if has_room { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-            })?;
+            disk.entries(item.group, item.after.next()..=applied, &mut |it| add(&mut entries, it))?;
+        }
+        // The peer's copy may be right where this one is wrong, so it must not be replaced.
+        // Script: divergence/an_unconfirmed_state_replaces_no_copy
+        if takes_entries && entries.is_empty() && confirmed < item.after {
+            disk.unconfirmed_entries(item.group, item.after, &mut |it| add(&mut entries, it))?;
         }
         let is_partial = item.after.0 + (entries.len() as u64) < applied.0;
         Ok((!entries.is_empty()).then_some(Fetched::Entries {
@@ -535,7 +541,9 @@ fn fetch_one<D: Disk>(disk: &D, item: &FetchItem, is_withheld: bool) -> Result<F
     }
     let page = if is_withheld { None } else { disk.export(item.group, item.page.as_ref())? };
     match page {
-        Some(page) => Ok(Fetched::Page { promise, page: Box::new(page), disputed: None, testimony }),
+        Some(page) => {
+            Ok(Fetched::Page { promise, after: item.after, page: Box::new(page), disputed: None, testimony })
+        }
         None => match entries()? {
             Some(entries) => Ok(entries),
             None if takes_entries => report_missing(disk, item, head, decided),

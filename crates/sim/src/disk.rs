@@ -39,12 +39,14 @@ pub struct Group {
 }
 
 /// What stands for the rows with which a real store executes slots again. It goes wherever the state goes.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Undo {
     /// The slots after this one can be executed again.
     after: Slot,
     /// The last slot that was executed wrongly.
     erred: Slot,
+    /// The entries of the slots that can be executed again.
+    entries: Vec<Entry>,
 }
 
 /// No two wrong executions are wrong in the same way.
@@ -155,6 +157,9 @@ impl Image {
                     group.head = group.head.after(entry);
                 }
                 group.head = *head;
+                let Undo { after, entries: kept, .. } = &mut group.undo;
+                kept.extend_from_slice(entries);
+                kept.drain(..kept.len().saturating_sub(head.applied.since(*after) as usize));
             }
             Change::Install(group, rows, head, mistake, log_digest, undo) => {
                 let group = self.groups.entry(*group).or_default();
@@ -165,7 +170,7 @@ impl Image {
                 (group.rows, group.head) = (rows.clone(), *head);
                 (group.mistake, group.installed) = (*mistake, head.applied);
                 (group.is_damaged, group.log_digest) = (false, *log_digest);
-                (group.passing, group.undo) = (None, *undo);
+                (group.passing, group.undo) = (None, undo.clone());
                 group.log.clear();
             }
             Change::Damage(group) => {
@@ -373,6 +378,8 @@ impl Drive {
             &log_digest.to_be_bytes(),
             &undo.after.0.to_be_bytes(),
             &undo.erred.0.to_be_bytes(),
+            &postcard::to_allocvec(if next.is_none() { &undo.entries[..] } else { &[] })
+                .expect("entries encode"),
             &Rows::encode(&rows.0[start..end]),
         ]
         .concat()
@@ -386,7 +393,9 @@ impl Drive {
         assert_eq!(page.from, expected, "disk: a page does not follow the one before it");
         let mut content = &page.rows[..];
         let (mistake, log_digest) = (content.get_u32(), content.get_u64());
-        let undo = Undo { after: Slot(content.get_u64()), erred: Slot(content.get_u64()) };
+        let (after, erred) = (Slot(content.get_u64()), Slot(content.get_u64()));
+        let (entries, content) = postcard::take_from_bytes(content).expect("disk: a page has entries");
+        let undo = Undo { after, erred, entries };
         rows.extend_from(content);
         self.pages_installed += 1;
         if page.next.is_some() {
@@ -466,7 +475,7 @@ impl Disk for Lent<'_> {
     fn recheck(&self, id: GroupId) -> Result<Option<Recheck>, Infallible> {
         let drive = &mut **self.0.borrow_mut();
         let Some(group) = drive.visible.groups.get(&id).filter(|it| !it.is_damaged) else { return Ok(None) };
-        let Group { head, installed, undo, .. } = *group;
+        let Group { head, installed, ref undo, .. } = *group;
         // A recheck is an execution, and can go wrong like any other.
         drive.misrechecked = drive.next_mistake.take_if(|_| undo.after < head.applied).map(|_| id);
         let agrees = undo.erred <= undo.after && drive.misrechecked.is_none();
@@ -489,6 +498,21 @@ impl Disk for Lent<'_> {
             group.log.iter().nth_back(back as usize).map(|(entry, ..)| entry.clone())
         };
         Ok(self.0.borrow().visible.groups.get(&group).and_then(entry))
+    }
+
+    fn unconfirmed_entries(
+        &self,
+        group: GroupId,
+        after: Slot,
+        visit: &mut dyn FnMut(Entry) -> ControlFlow<()>,
+    ) -> Result<(), Infallible> {
+        if let Some(group) = self.0.borrow().visible.groups.get(&group).filter(|it| !it.is_damaged)
+            && let Some(known) =
+                group.undo.entries.len().checked_sub(group.head.applied.since(after) as usize)
+        {
+            let _ = group.undo.entries[known..].iter().cloned().try_for_each(visit);
+        }
+        Ok(())
     }
 
     fn log_digest(&self, group: GroupId, slot: Slot, later: &[Entry]) -> Result<Option<u64>, Infallible> {

@@ -145,14 +145,18 @@ const ONE_HAS_STOPPED: &str = "cluster readers=none; write a x=1; run 1500; misa
 
 /// Goes on from there, and checks that a copy of the wrong state at one of those slots is not read.
 fn assert_copies_are_not_served(then: &str, slots: &[u64]) {
+    assert_copies_are_not_served_after(ONE_HAS_STOPPED, then, slots);
+}
+
+fn assert_copies_are_not_served_after(start: &str, then: &str, slots: &[u64]) {
     // Two rechecks stop the group before the third replica has taken the state.
-    let played = play(&format!("{ONE_HAS_STOPPED}; {then}; read d x; copies acde"));
+    let played = play(&format!("{start}; {then}; read d x; copies acde"));
     assert!(!played.contains("d reads x=2"), "the read has seen the wrong copy\n{played}");
     assert!(played.contains("a: wrong at slot 2, stopped\n"), "{played}");
     assert!(played.contains("d: wrong at slot 2, stopped\ne: wrong at slot 2, stopped\n"), "{played}");
 
     // While the rechecks get no thread, a majority has the wrong state and has not stopped the group.
-    let paced = ONE_HAS_STOPPED.replace("pace bc", "pace bcde").replace("join cde", "pace c; join cde");
+    let paced = start.replace("pace bc", "pace bcde").replace("join cde", "pace c; join cde");
     let played = play(&format!(
         "{paced}; {then}; copies acde; read d x; disk_delay cde 0; read d x; run 3000; copies cde"
     ));
@@ -199,10 +203,11 @@ fn no_group_is_stopped_in_the_step_that_answers_a_read() {
     assert!(played.contains("a: wrong at slot 4, stopped\nd: wrong at slot 4, stopped\n"), "{played}");
 }
 
-/// Bug 621. The replica that has stopped the group then misses a write, and cannot fetch it.
+/// Bug 621. The replica that has stopped the group then misses a write, and cannot fetch it, since all entries take the bulk lane.
 #[test]
 fn copies_are_not_served_while_the_peer_that_has_stopped_abstains() {
-    assert_copies_are_not_served(
+    assert_copies_are_not_served_after(
+        &ONE_HAS_STOPPED.replace("readers=none", "readers=none large_entry=0"),
         "cut a cde; time_out; send d y=3; run 700; trim all 0; join acde acde; clog cde a; run 8000",
         &[3],
     );
@@ -290,10 +295,9 @@ fn regions_that_merely_lag_keep_no_copy_aside() {
     }
 }
 
-/// Four replicas have executed and served a slot. The fifth got it wrong, is the only one to apply the next, and trims its log.
+/// Bug 684. Four replicas have executed and served a slot. The fifth got it wrong, is the only one to apply the next, and trims its log.
 #[test]
-#[should_panic(expected = "known issue 684:")]
-fn known_issue_684_a_wrong_state_replaces_no_confirmed_copy() {
+fn a_wrong_state_replaces_no_confirmed_copy() {
     let played = play(
         "cluster readers=none; write d x=1; run 1500; misapply d; mute abce d; send d x=2; run 100; send b y=5; run 140; \
          read b x; cut abce abce; send d x=3; run 70; join d all; until d decides; run 3; mute d all; copies abd; trim d 0; \
@@ -301,7 +305,7 @@ fn known_issue_684_a_wrong_state_replaces_no_confirmed_copy() {
     );
     assert!(played.contains("b reads x=2"), "{played}");
     assert!(played.contains("a: right at slot 2\nb: right at slot 2\nd: wrong at slot 3\n"), "{played}");
-    assert!(played.contains("b reads x=3"), "known issue 684: the right copies are gone\n{played}");
+    assert!(played.contains("b reads x=3"), "the right copies are gone\n{played}");
 }
 
 /// One right execution has been confirmed by the rechecks of two copies. The wrong replica then returns. Its own recheck gets no

@@ -64,19 +64,17 @@ fn reads_end_although_each_fence_is_chosen_under_the_next_leader() {
     assert_eq!(Plan::draw(75_117_294).run(false).failure, None);
 }
 
-/// Bug 791. The sound copies lack an entry that no log and no vote has any more. That needs a rare timing, which every change
-/// of the protocol moves, so both plans are run with many timings.
+/// Bug 791. The sound copies lack an entry that no log and no vote has any more. The unrepeatable copy's state has it (bug 684).
+/// That needs a rare timing, which every change of the protocol moves, so both plans are run with many timings.
 #[test]
-fn an_operator_keeps_an_unrepeatable_copy_that_no_sound_one_can_reach() {
+fn sound_copies_get_the_entries_of_an_unrepeatable_one_without_an_operator() {
     for seed in [76_240_680, 76_407_263] {
-        let mut choices = 0;
         for timing in (0..1000).chain([Plan::draw(seed).setup.seed]) {
             let mut plan = Plan::draw(seed);
             plan.setup.seed = timing;
             let outcome = plan.run(false);
             assert_eq!(outcome.failure, None, "plan {seed}, timing {timing}");
-            choices += outcome.counts.get("run: an operator chose a copy").unwrap_or(&0);
+            assert_eq!(outcome.counts.get("run: an operator chose a copy"), None, "plan {seed}, timing {timing}");
         }
-        assert!(choices > 0, "plan {seed}");
     }
 }

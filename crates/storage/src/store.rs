@@ -267,6 +267,18 @@ impl Disk for Store {
         Ok(())
     }
 
+    fn unconfirmed_entries(
+        &self,
+        group: GroupId,
+        after: Slot,
+        visit: &mut dyn FnMut(Entry) -> ControlFlow<()>,
+    ) -> Result<()> {
+        match self.view(group, Reach::Sweep).and_then(|view| undo::visit_entries(&view, after, visit)) {
+            Err(Error::GroupDamaged(_)) => Ok(()),
+            visited => visited,
+        }
+    }
+
     fn log_digest(&self, group: GroupId, slot: Slot, later: &[Entry]) -> Result<Option<u64>> {
         let history = self.parts.history(group, load::state(&self.parts, group, Reach::Disk)?);
         Ok(history.log_digest(slot).map(|digest| later.iter().fold(digest, layout::chain_entry)))

@@ -63,10 +63,8 @@ pub(super) struct CatchUp {
     page: Option<Box<Page>>,
     /// The sender of the last page, unless it had stopped the group.
     served_by: Option<RegionId>,
-    /// How far the sender of the last page had its copy confirmed.
+    /// The state that is arriving is known to be confirmed up to this slot.
     source_confirmed: Slot,
-    /// The replicas whose state has been put off since the last install, because it was less confirmed than this copy.
-    put_off: RegionSet,
     /// While this replica's copy is being replaced: the replicas that have a sound one.
     repair_sources: RegionSet,
     /// Set once a peer has said that later slots are decided, and that it cannot send them.
@@ -92,7 +90,7 @@ struct Pace {
     lags_since: Option<Instant>,
     /// How many sources have been left. Each is given twice as long as the last, so that some transfer ends.
     left: u32,
-    /// The source that was left or put off last, and for how many more fetches it is passed over.
+    /// The source that was left last, and for how many more fetches it is passed over.
     passed_over: Option<(NodeId, u32)>,
 }
 
@@ -386,14 +384,14 @@ impl Group {
                 self.adopt_promise(cx, promise);
                 self.take_released(cx, after, entries, Event::EntriesFetched);
             }
-            Fetched::Page { promise, page, disputed, testimony } => {
+            Fetched::Page { promise, after, page, disputed, testimony } => {
                 self.keep_for_later(peer, testimony.filter(|_| page.next.is_none()));
                 self.adopt_promise(cx, promise);
                 let is_useless = page.head.applied < self.least_useful_state() || disputed.is_some();
-                let confirmed = testimony.map_or(Slot(0), |it| it.confirmed);
+                let confirmed = testimony.map_or(after, |it| it.confirmed.max(after));
                 if self.catch_up.is_repairing() && is_useless {
                     self.note_miss(cx, was_asked);
-                } else if is_useless || !self.puts_off(cx, peer, &page, confirmed) {
+                } else {
                     self.on_page(cx, peer, page, disputed, confirmed);
                 }
             }
@@ -437,27 +435,6 @@ impl Group {
         }
     }
 
-    /// Whether this copy is confirmed beyond a source's. Nobody has then vouched for the source's version of those slots, and
-    /// clients may have seen ours.
-    fn is_better_confirmed(&self, cx: &Cx, source: Slot) -> bool {
-        source < self.confirmed() && !self.is_stopped(cx)
-    }
-
-    /// Asks another peer first, if this copy would have to be kept aside for that state. Mostly its source has just caught
-    /// up itself, and has yet to save its confirmation. Each is put off only once, since it may be the only one with a state.
-    fn puts_off(&mut self, cx: &Cx, peer: NodeId, page: &Page, confirmed: Slot) -> bool {
-        let is_new = page.from.is_none() && !self.catch_up.put_off.contains(peer.region);
-        if !is_new || !self.is_better_confirmed(cx, confirmed) {
-            return false;
-        }
-        self.learner.learn_of(page.head.applied);
-        let catch_up = &mut self.catch_up;
-        catch_up.put_off = catch_up.put_off.with(peer.region);
-        catch_up.hint.take_if(|hint| *hint == peer);
-        catch_up.pace.passed_over.get_or_insert((peer, 1));
-        true
-    }
-
     fn on_page(
         &mut self,
         cx: &mut Cx,
@@ -474,11 +451,10 @@ impl Group {
                 cx.env.set_stop(self.id, Some(Stop::Undecided(fork)));
             }
             self.catch_up.served_by = disputed.is_none().then_some(peer.region);
-            self.catch_up.source_confirmed = confirmed;
             cx.env.count(Event::PageFetched);
             let pace = &mut self.catch_up.pace;
             if page.from.is_none() {
-                (pace.paged, pace.lags_since) = (cx.now(), None);
+                (pace.paged, pace.lags_since, self.catch_up.source_confirmed) = (cx.now(), None, confirmed);
             }
             pace.interval = cx.now().since(std::mem::replace(&mut pace.paged, cx.now()));
             self.learner.learn_of(page.head.applied);
@@ -511,7 +487,11 @@ impl Group {
         // A page can wait for a long apply. Script: catch_up/a_transfer_that_has_stood_still_for_long_begins_again
         let has_expired =
             cx.now().since(std::mem::replace(&mut self.catch_up.pace.staged, cx.now())) > PAGES_EXPIRE_AFTER;
-        let is_useful = |page: &Page| page.head.applied >= least && !(has_expired && page.from.is_some());
+        // This replica may have executed more slots since it asked, and the state may be wrong in those. It then asks again.
+        let is_overtaken = self.applied() > self.catch_up.source_confirmed && !self.catch_up.is_repairing();
+        let is_useful = |page: &Page| {
+            page.head.applied >= least && !is_overtaken && !(has_expired && page.from.is_some())
+        };
         let Some(page) = self.catch_up.page.take().filter(|page| is_useful(page)) else {
             self.catch_up.transfer = None;
             return None;
@@ -520,10 +500,7 @@ impl Group {
             cx.env.count(Event::StateInstalled);
             self.learner.leap(page.head);
             self.catch_up.missing.take_if(|missing| !missing.outlasts(self.learner.released.applied));
-            self.catch_up.put_off = RegionSet::NONE;
-            // Script: divergence/a_confirmed_copy_is_kept_aside_for_an_unconfirmed_state
-            let is_better = self.is_better_confirmed(cx, self.catch_up.source_confirmed);
-            if is_better || cx.env.disputes.ruling(self.id).is_some() {
+            if cx.env.disputes.ruling(self.id).is_some() {
                 return Some(Work::Replace { group: self.id, page });
             }
         }

@@ -101,6 +101,16 @@ impl Chunk {
             bytes: row.slice_ref(rest),
         })
     }
+
+    /// The first of these numbers from which on all chunks pass the test. It halves, since a step can have 512 MiB of values.
+    fn find(view: &View, mut numbers: Range<u64>, passes: impl Fn(&Chunk) -> bool) -> Result<u64> {
+        while !numbers.is_empty() {
+            let middle = numbers.start.midpoint(numbers.end);
+            let is_past = passes(&Chunk::read(view, middle)?);
+            numbers = if is_past { numbers.start..middle } else { middle + 1..numbers.end };
+        }
+        Ok(numbers.start)
+    }
 }
 
 impl Queue {
@@ -296,6 +306,39 @@ pub fn clear(parts: &Parts, group: GroupId, confirmed: Confirmed, reach: Reach) 
         lock.commit(GroupWrite::revising(view.record(), changes), (class, Duration::ZERO), false, |_, _| {})?;
     }
     Ok(is_left)
+}
+
+/// Visits the entries of the slots that follow `after`, unless the first of those is confirmed.
+pub fn visit_entries(
+    view: &View,
+    mut after: Slot,
+    visit: &mut dyn FnMut(Entry) -> ControlFlow<()>,
+) -> Result<()> {
+    let Queue { first, end, confirmed, .. } = Queue::read(view)?;
+    if after < confirmed {
+        return Ok(());
+    }
+    let mut number = Chunk::find(view, first..end, |chunk| chunk.last > after)?;
+    let mut parts = Vec::new();
+    while number < end {
+        let Chunk { last, is_value, bytes } = Chunk::read(view, number)?;
+        number += 1;
+        if is_value {
+            number = Chunk::find(view, number..end, |chunk| !chunk.is_value || chunk.last > last)?;
+            continue;
+        }
+        parts.push(bytes);
+        if number < end && Chunk::read(view, number)?.last == last {
+            continue;
+        }
+        let step: Step = postcard::from_bytes(&std::mem::take(&mut parts).concat()).map_err(|_| BROKEN)?;
+        let Some(known) = after.0.checked_sub(step.head.applied.0) else { break };
+        if step.entries.into_iter().skip(known as usize).try_for_each(&mut *visit).is_break() {
+            break;
+        }
+        after = last;
+    }
+    Ok(())
 }
 
 /// A group's rows with some steps taken back.

@@ -115,6 +115,37 @@ fn a_recheck_finds_a_wrong_execution_in_a_copy_of_a_copy() {
     assert!(!agrees(&copy_of(&wrong, |page| page).reopen()));
 }
 
+/// Bug 684. The steps have one or several entries, one or several chunks, and values in chunks of their own.
+#[test]
+fn a_state_gives_the_entries_of_its_unconfirmed_slots_without_a_log() {
+    let source = Fixture::new();
+    let mut entries = Vec::from_iter((1..=30).map(|message| delivery(1, message, 10_000)));
+    entries.extend([
+        purge(1..=9),
+        delivery(1, 31, 900_000),
+        purge(10..=12),
+        purge(13..=31),
+        delivery(1, 32, 10),
+    ]);
+    for (step, confirmed) in [(0..5, 0), (5..20, 0), (20..31, 0), (31..32, 7), (32..34, 7), (34..35, 7)] {
+        advance(&source, &entries[step], confirmed);
+    }
+    let copy = copy_of(&source, |page| page).reopen();
+    assert_eq!(copy.store.entry(group(1), Slot(35)).unwrap(), None);
+    let given = |after: usize, most: usize| {
+        let mut given = Vec::new();
+        let mut add = |entry| {
+            given.push(entry);
+            if given.len() < most { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        };
+        copy.store.unconfirmed_entries(group(1), Slot(after as u64), &mut add).unwrap();
+        given
+    };
+    (0..7).for_each(|after| assert!(given(after, 99).is_empty(), "slot {after}"));
+    (7..=35).for_each(|after| assert!(given(after, 99) == entries[after..], "slot {after}"));
+    assert!(given(19, 2) == entries[19..21]);
+}
+
 /// Other replicas may have executed the transaction as it was before the bit flipped.
 #[test]
 fn a_recheck_does_not_vouch_for_a_transaction_that_had_changed_in_memory() {
