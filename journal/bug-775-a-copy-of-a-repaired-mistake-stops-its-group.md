@@ -12,7 +12,7 @@ the copies are known to agree only at slot 0 (`History::fork`), as the nodes' lo
 execution any more ([bug 506](bug-506-the-only-execution-in-reach-is-wrong.md)). The rule does not apply if a copy that differs is confirmed beyond the fork too, which takes an operator's choice or the same mistake at two replicas.
 
 The first form of this fix had two faults, which shaken and random scripts found. A copy that an operator had chosen outvoted a right execution that had missed the order. So a witness is now outvoted only if two witnesses are against it,
-or if it has rechecked its own slots with another result. One that repeats its mistake, and has only one witness against it, still needs an operator.
+or if it has rechecked its own slots with another result.
 And four right copies stayed stopped if they had not been confirmed before the stop, because only a waiting client made a replica ask for testimony. A replica with an undecided stop now asks in each round, and rechecks its copy.
 
 The same rule lets a replica whose own recheck went wrong serve again with three regions. It used to need all five.
@@ -24,9 +24,13 @@ The check with real nodes that first showed the bug has not been repeated.
 **The cost.** The messages with histories have one more field, in version 9 of the protocol, and reading a history also reads the group's acceptor state. That is saved up to a second late, so the right copies may stop for a round or two.
 If two replicas make the very same mistake and a third copies it, they now outvote the other two, where the group used to stop. Their state had been served in either case.
 
-**What remains** is a known issue, because the guarantees say that a majority of equal and confirmed copies replaces one that differs. A witness whose recheck repeats its mistake, or cannot run, is not outvoted by one witness and its copies.
-`known_issue_775_three_confirmed_copies_outvote_a_replica_that_stands_by_its_mistake` shows it, and is expected to fail. The simulator's rechecks never repeat a mistake, so the test gives that recheck no thread.
-A fix would have to tell a confirmation by executions from one by an operator's choice, on disk and in all testimony. That has not been tried.
+**The second fix.** That left a witness whose recheck repeats its mistake, or cannot run, and that has fewer than two witnesses against it. It stopped the group beside three confirmed copies, because nobody could tell
+a confirmation by executions from one by a choice. The acceptor state, testimony and accounts now say up to which slot a confirmation may rest on a choice (`assumed`). A replica raises that slot when it is chosen,
+when it relies on testimony with a later one, and when its recheck leaves out slots that it does not know to be confirmed. A confirmation of later slots proves two executions, and so counts as two witnesses do.
+
+Its tests are `three_confirmed_copies_outvote_a_replica_that_stands_by_its_mistake` and the scripts `a_confirmation_by_rechecks_outvotes_a_witness` and `later_executions_do_not_prove_an_operators_choice`.
+The simulator's rechecks never repeat a mistake, so the first two give that recheck no thread. The cost is one more slot number in those three places, and eight bytes for each group in memory.
+If the slots in question reach back to `assumed`, nobody knows whether two replicas have executed them. Such a witness then still stops the group until an operator chooses.
 
 **A witness is not always safe from an operator's choice.** If a replica that is no witness has the same copy, that one is outvoted, and its verdict then condemns the witness too.
 An independent review played 15,000 shaken random scripts, half of them with orders for any copy. Five outvoted a right witness. In the three that were traced, the winner was the copy that an operator had chosen last, and the witness had missed the order.

@@ -33,6 +33,8 @@ pub struct AcceptorState {
     /// How far other replicas have confirmed this one's copy. It is saved lazily, and may speak of a copy that has
     /// been replaced since, so only [`Stored::confirmed`] says what it is worth.
     pub confirmed: Confirmed,
+    /// The confirmation of the slots up to here may rest on an operator's choice. That of later ones rests on two executions.
+    pub assumed: Slot,
 }
 
 /// The last slot up to which answers may rest on a copy, and the copy's digest after it.
@@ -444,6 +446,8 @@ pub struct Recheck {
     pub digest: Digest,
     /// As in [`History::installed`].
     pub installed: Slot,
+    /// The slots up to this one were left out, because they had been confirmed.
+    pub skipped: Slot,
     /// Whether this execution has given the copy's digests.
     pub agrees: bool,
 }

@@ -11,9 +11,9 @@ use crate::divergence::Purpose;
 use crate::listing::{drop_known, list};
 use crate::rules::Rule;
 use crate::{
-    Advance, Advanced, Confirmed, Digest, Disk, Effort, Entry, FetchItem, Fetched, GroupId, Head, History,
-    Instant, Items, Landmark, ListGroups, LogDigest, Need, NodeId, Page, Provenance, Recheck, RegionSet,
-    Shard, ShardMessage, Slot, SlotDigest, Stored, Tenant, Testimony, TxnId,
+    AcceptorState, Advance, Advanced, Digest, Disk, Effort, Entry, FetchItem, Fetched, GroupId, Head,
+    History, Instant, Items, Landmark, ListGroups, LogDigest, Need, NodeId, Page, Provenance, Recheck,
+    RegionSet, Shard, ShardMessage, Slot, SlotDigest, Stored, Tenant, Testimony, TxnId,
 };
 
 /// A reply to a fetch, or a page of a list of groups, ends with the item that takes it past this many bytes.
@@ -116,7 +116,7 @@ pub(crate) enum Finished {
         group: GroupId,
         purpose: Purpose,
         history: History,
-        confirmed: Confirmed,
+        acceptor: AcceptorState,
     },
     Examined(GroupId, Slot, Option<Provenance>),
     Rechecked(GroupId, Option<Recheck>),
@@ -407,9 +407,8 @@ impl Job {
             Work::ReadHistory { group, purpose } => {
                 let history = disk.history(group)?;
                 let is_damaged = history.digests.is_empty();
-                let confirmed =
-                    if is_damaged { Confirmed::default() } else { disk.load(group)?.acceptor.confirmed };
-                Finished::HistoryRead { group, purpose, history, confirmed }
+                let acceptor = if is_damaged { AcceptorState::default() } else { disk.load(group)?.acceptor };
+                Finished::HistoryRead { group, purpose, history, acceptor }
             }
             Work::Recheck(group) => Finished::Rechecked(group, disk.recheck(group)?),
             Work::Examine(group) => {
@@ -500,7 +499,7 @@ fn answer_fetch<D: Disk>(
 fn fetch_one<D: Disk>(disk: &D, item: &FetchItem, is_withheld: bool) -> Result<Fetched, D::Error> {
     let Stored { acceptor, head, provenance, .. } = load(disk, item.group)?;
     let confirmed = provenance.map_or(Slot(0), |_| acceptor.confirmed.slot);
-    let testimony = provenance.map(|it| Testimony::new(head.applied, it, confirmed));
+    let testimony = provenance.map(|it| Testimony::new(head.applied, it, confirmed, acceptor.assumed));
     let (promise, decided, applied) = (acceptor.promise, acceptor.decided, head.applied);
     let takes_entries = item.page.is_none() && item.need != Need::Repair;
     if takes_entries && applied <= item.after {

@@ -267,6 +267,8 @@ pub struct Testimony {
     pub installed: Slot,
     /// It knows its copy to be confirmed up to this slot.
     pub confirmed: Slot,
+    /// As in [`AcceptorState::assumed`](crate::AcceptorState::assumed).
+    pub assumed: Slot,
 }
 
 impl Testimony {
@@ -274,8 +276,9 @@ impl Testimony {
         slot: Slot,
         Provenance { digest, installed }: Provenance,
         confirmed: Slot,
+        assumed: Slot,
     ) -> Testimony {
-        Testimony { slot, digest, installed, confirmed }
+        Testimony { slot, digest, installed, confirmed, assumed }
     }
 }
 

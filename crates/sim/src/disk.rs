@@ -479,7 +479,13 @@ impl Disk for Lent<'_> {
         // A recheck is an execution, and can go wrong like any other.
         drive.misrechecked = drive.next_mistake.take_if(|_| undo.after < head.applied).map(|_| id);
         let agrees = undo.erred <= undo.after && drive.misrechecked.is_none();
-        Ok(Some(Recheck { slot: head.applied, digest: group.digest(), installed, agrees }))
+        Ok(Some(Recheck {
+            slot: head.applied,
+            digest: group.digest(),
+            installed,
+            skipped: undo.after,
+            agrees,
+        }))
     }
 
     fn keep_aside(&self, group: GroupId) -> Result<(), Infallible> {

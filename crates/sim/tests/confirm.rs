@@ -308,16 +308,15 @@ fn a_wrong_state_replaces_no_confirmed_copy() {
     assert!(played.contains("b reads x=3"), "the right copies are gone\n{played}");
 }
 
-/// One right execution has been confirmed by the rechecks of two copies. The wrong replica then returns. Its own recheck gets no
+/// Bug 775. One right execution has been confirmed by the rechecks of two copies. The wrong replica then returns. Its own recheck gets no
 /// thread, which leaves its peers with the same evidence as one that repeats the mistake.
 #[test]
-#[should_panic(expected = "known issue 775:")]
-fn known_issue_775_three_confirmed_copies_outvote_a_replica_that_stands_by_its_mistake() {
+fn three_confirmed_copies_outvote_a_replica_that_stands_by_its_mistake() {
     let played = play(
         "cluster readers=none; write a x=1; run 1500; crash ab; pace e; misapply d; send_expensive c x=2; run 1000; pace d; \
          run 7000; copies cd; crash de; trim all 0; start ab; run 8000; read a x; start d; pace d; run 20000; read b x",
     );
     assert!(played.contains("c: right at slot 2, stopped\nd: wrong at slot 2, stopped\n"), "{played}");
     assert!(played.contains("a reads x=2"), "{played}");
-    assert!(played.contains("b reads x=2"), "known issue 775: the group is stopped\n{played}");
+    assert!(played.contains("b reads x=2"), "the group is stopped\n{played}");
 }

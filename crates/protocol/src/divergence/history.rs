@@ -70,6 +70,8 @@ pub struct Account {
     pub stop: Option<Stop>,
     /// The copy that the history describes is confirmed up to this slot.
     pub confirmed: Slot,
+    /// As in [`AcceptorState::assumed`](crate::AcceptorState::assumed).
+    pub assumed: Slot,
     /// The replica has rechecked this copy up to that slot, with another result.
     pub failed_recheck: Option<Slot>,
 }
@@ -153,6 +155,17 @@ impl Accounts {
         self.all().filter(|(_, account)| is_witness(&account.history)).count()
     }
 
+    /// Whether two executions of the slots of the fork have given what `side` has. The replicas that made them may be gone.
+    /// Script: divergence/a_confirmation_by_rechecks_outvotes_a_witness
+    fn is_executed_twice(&self, side: &History, fork: Fork) -> bool {
+        let shows_it = |it: &Account| {
+            it.assumed <= fork.agreed
+                && fork.differed <= it.confirmed
+                && it.history.agrees_from(side, fork.differed)
+        };
+        self.witnesses(side, fork) >= EXECUTIONS || self.all().any(|(_, it)| shows_it(it))
+    }
+
     /// The slot from which a copy is proved wrong, by witnesses or by being a copy of one that is.
     pub fn refute(&self, copy: &History) -> Option<Slot> {
         self.outvote(copy).or_else(|| {
@@ -176,14 +189,14 @@ impl Accounts {
     }
 
     /// A confirmation may rest on an operator's choice alone, which an order that is on its way may be about to change. So a
-    /// witness is outvoted only by other witnesses, unless it has failed to repeat its own execution.
+    /// witness is outvoted only by two executions, unless it has failed to repeat its own execution.
     /// Scripts: divergence/an_operators_choice_outvotes_no_witness, divergence/a_witness_that_fails_its_recheck_is_outvoted
     fn outvote(&self, copy: &History) -> Option<Slot> {
         self.all().find_map(|(_, Account { history, .. })| {
             let fork = history.fork(copy)?;
             let has_failed = |it: &Account| it.failed_recheck >= Some(fork.differed) && it.history == *copy;
             let is_witness = copy.installed <= fork.agreed && !self.all().any(|(_, it)| has_failed(it));
-            let is_outweighed = !is_witness || self.witnesses(history, fork) >= EXECUTIONS;
+            let is_outweighed = !is_witness || self.is_executed_twice(history, fork);
             (is_outweighed && self.confirm(history, fork)).then_some(fork.differed)
         })
     }

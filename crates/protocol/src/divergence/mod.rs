@@ -33,8 +33,8 @@ use crate::job::Work;
 use crate::replica::Replica;
 use crate::report::Event;
 use crate::{
-    Confirmed, Digest, GroupId, Instant, Lane, MAJORITY, Message, NodeId, Notice, REGIONS, Record, RegionId,
-    RegionSet, Seq, Slot,
+    AcceptorState, Digest, GroupId, Instant, Lane, MAJORITY, Message, NodeId, Notice, REGIONS, Record,
+    RegionId, RegionSet, Seq, Slot,
 };
 
 /// After this long a replica rules on the answers that it has, and begins a new round unless more are on their way.
@@ -343,7 +343,7 @@ impl Env {
         group: GroupId,
         purpose: Purpose,
         history: History,
-        confirmed: Confirmed,
+        AcceptorState { confirmed, assumed, .. }: AcceptorState,
     ) {
         // Damage does not hide a verdict, which may be all that is left to speak against a copy of this one.
         // Script: divergence/a_verdict_outlasts_damage_to_the_outvoted_copy
@@ -352,8 +352,13 @@ impl Env {
         let is_this_copy = history.after(confirmed.slot) == Some(confirmed.digest);
         let confirmed = if is_this_copy { confirmed.slot } else { Slot(0) };
         let stop = verdict.or(self.disputes.stop(group));
-        let account =
-            Account { history, stop, confirmed, failed_recheck: self.disputes.failed_recheck(group) };
+        let account = Account {
+            history,
+            stop,
+            confirmed,
+            assumed,
+            failed_recheck: self.disputes.failed_recheck(group),
+        };
         match purpose {
             Purpose::Ask { token } => {
                 for peer in replica.peers() {

@@ -216,7 +216,7 @@ impl Group {
         if self.state.is_rechecked {
             copy.installed = Slot(0);
         }
-        Some(Testimony::new(self.applied(), copy, self.confirmed()))
+        Some(Testimony::new(self.applied(), copy, self.confirmed(), self.state.acceptor.assumed))
     }
 
     /// This replica's testimony is worth more than when it last gave it.
@@ -333,12 +333,23 @@ impl Group {
         while held.min(witnessed(slot)) > slot {
             slot = held.min(witnessed(slot));
         }
+        if slot > self.confirmed() {
+            self.assume(all().map(|it| it.assumed).fold(Slot(0), Slot::max));
+        }
         self.confirm(cx, slot);
+    }
+
+    /// The next confirmation may rest on an operator's choice up to that slot.
+    pub(super) fn assume(&mut self, slot: Slot) {
+        if slot > self.confirmed() {
+            self.state.acceptor.assumed = self.state.acceptor.assumed.max(slot);
+        }
     }
 
     /// An operator has chosen this copy.
     pub(super) fn on_chosen(&mut self, cx: &mut Cx) {
         if self.state.provenance.is_some() {
+            self.assume(self.applied());
             self.confirm(cx, self.applied());
         }
     }

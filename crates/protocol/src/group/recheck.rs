@@ -43,6 +43,8 @@ impl Group {
         cx.env.count(Event::Rechecked);
         if recheck.agrees {
             self.state.is_rechecked = true;
+            // The state does not say what had confirmed the slots that were left out.
+            self.assume(recheck.skipped.min(recheck.installed));
             self.testify_anew(cx);
         } else if self.is_in_doubt(cx, recheck.installed, recheck.slot) {
             let fork = Fork { agreed: self.confirmed(), differed: recheck.slot };

@@ -344,9 +344,9 @@ impl Host {
             Finished::Written(written) | Finished::WrittenAtLength(written) => self.on_written(written),
             Finished::WrittenInBulk(all) => all.into_iter().for_each(|written| self.on_written(written)),
             Finished::Compared(different) => self.on_compared(different),
-            Finished::HistoryRead { group, purpose, history, confirmed } => self
+            Finished::HistoryRead { group, purpose, history, acceptor } => self
                 .with_dispute(group, |env, replica| {
-                    env.on_history_read(replica, group, purpose, history, confirmed)
+                    env.on_history_read(replica, group, purpose, history, acceptor)
                 }),
             Finished::Examined(group, slot, provenance) => {
                 self.enter(group, Input::Examined(slot, provenance))

@@ -421,7 +421,7 @@ pub fn recheck(view: &View) -> Result<Option<Recheck>> {
         agrees = repeat(&before, &step)? == expected;
         expected = (step.head.applied, step.digest);
     }
-    Ok(Some(Recheck { slot: head.applied, digest, installed, agrees }))
+    Ok(Some(Recheck { slot: head.applied, digest, installed, skipped: expected.0, agrees }))
 }
 
 /// Executes a step on the rows before it. Returns its last slot, and the digest after that.
