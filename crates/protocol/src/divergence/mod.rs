@@ -101,7 +101,7 @@ struct Round {
 #[derive(Clone, Debug)]
 pub(crate) enum Purpose {
     Ask { token: u64 },
-    Answer { peer: NodeId, token: u64, theirs: Account },
+    Answer { peer: NodeId, token: u64, theirs: Box<Account> },
 }
 
 impl Dispute {

@@ -178,7 +178,7 @@ impl Host {
             Message::Digests(digests) => self.on_digests(digests),
             Message::AskHistory { group, token, account } => {
                 self.fetch_if_stale(group);
-                let purpose = Purpose::Answer { peer, token, theirs: account };
+                let purpose = Purpose::Answer { peer, token, theirs: Box::new(account) };
                 self.hear_dispute(peer, group, |env, _| env.start(Work::ReadHistory { group, purpose }))
             }
             Message::History { group, token, account } => self.hear_dispute(peer, group, |env, replica| {
