@@ -34,4 +34,4 @@ The simulator now excuses a wrong answer only if an operator has chosen that cop
 - A group keeps its undo rows, with any entities that it has deleted, until it is confirmed ([bug 671](bug-671-a-quiet-group-keeps-what-it-has-deleted.md)).
 - A wrong execution that used to be served now stops its group, until three right executions are in reach or an operator chooses a copy. If all copies are wrong, the operator can choose only a wrong one.
 - A replica whose own recheck goes wrong stops the group for itself, until two other executions have confirmed its copy.
-- A transaction that fails its checksum cannot be rechecked, which is [known issue 670](bug-670-a-commit-that-replaces-very-much-cannot-be-rechecked.md).
+- A transaction that fails its checksum can be rechecked only by its voters, which is [known issue 670](bug-670-a-commit-that-replaces-very-much-cannot-be-rechecked.md).

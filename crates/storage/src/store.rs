@@ -242,7 +242,9 @@ impl Disk for Store {
     }
 
     fn recheck(&self, group: GroupId) -> Result<Option<Recheck>> {
-        match self.view(group, Reach::Sweep).and_then(|view| undo::recheck(&view)) {
+        let votes = self.parts.memory_of(group).metadata.spoiled_votes.clone();
+        let admits = |slot, entry: &Entry| votes.admit(group, slot, entry);
+        match self.view(group, Reach::Sweep).and_then(|view| undo::recheck(&view, admits)) {
             Err(Error::GroupDamaged(_)) => Ok(None),
             recheck => recheck,
         }

@@ -390,9 +390,9 @@ impl Rows for Before<'_> {
     }
 }
 
-/// Takes the steps back, the newest first, and executes each again. Nothing is written. It is `None` if a step has a spoiled
-/// transaction.
-pub fn recheck(view: &View) -> Result<Option<Recheck>> {
+/// Takes the steps back, the newest first, and executes each again. Nothing is written. It is `None` if another replica has executed
+/// an entry that this one does not admit.
+pub fn recheck(view: &View, admits: impl Fn(Slot, &Entry) -> bool) -> Result<Option<Recheck>> {
     let State { head, digest, installed, .. } = view.record().state;
     let Queue { first, mut end, confirmed, .. } = Queue::read(view)?;
     let mut before = Before { view, rows: Overlay::new(view), in_chunks: BTreeMap::new() };
@@ -412,9 +412,9 @@ pub fn recheck(view: &View) -> Result<Option<Recheck>> {
         parts.reverse();
         let step: Step = postcard::from_bytes(&parts.concat()).map_err(|_| BROKEN)?;
         // A transaction that fails its checksum may have changed only at the replica that made this step, and any execution
-        // of these bytes would repeat that mistake. That is known issue 670.
-        let mut txns = step.entries.iter().flat_map(|entry| entry.txns.iter());
-        if !txns.all(|txn| quorate_entity::unseal(txn).is_some()) {
+        // of these bytes would repeat that mistake.
+        let mut slots = (step.head.applied.next().0..).map(Slot).zip(&step.entries);
+        if !slots.all(|(slot, entry)| slot > installed || admits(slot, entry)) {
             return Ok(None);
         }
         step.rows.iter().try_for_each(|(key, earlier)| before.take_back(key, earlier))?;

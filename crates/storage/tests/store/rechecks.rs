@@ -308,18 +308,59 @@ fn a_group_that_is_mended_makes_up_for_a_commit_that_deletes_very_much() {
     assert!(undo_bytes(&disk) > 40_000_000 && agrees(&disk));
 }
 
-/// This replica has voted for the very same bytes, so the bit had flipped before any replica executed them.
+/// The entry with a flipped bit in that byte of its transaction.
+fn spoiled(entry: &Entry, byte: usize) -> Entry {
+    let mut txn = entry.txns[0].clone();
+    let mut body = txn.body.to_vec();
+    body[byte] ^= 1;
+    txn.body = body.into();
+    Entry { txns: [txn].into(), ..Entry::default() }
+}
+
+/// A store that has cast these votes, and has then installed the state after these entries.
+fn voter_with_state(votes: &[(u64, &Entry)], entries: &[Entry]) -> Fixture {
+    let (source, copy) = (Fixture::new(), Fixture::new());
+    votes.iter().for_each(|(slot, entry)| copy.write(1, vote_for(1, *slot, entry)));
+    advance(&source, entries, 0);
+    copy.store.install(group(1), &source.store.export(group(1), None).unwrap().unwrap()).unwrap();
+    copy
+}
+
+/// Bug 670. This replica has voted for the very same bytes, so the bit had flipped before any replica executed them.
+#[test]
+fn a_transaction_that_was_proposed_with_a_flipped_bit_can_be_rechecked() {
+    let entries = [spoiled(&delivery(1, 1, 10), 0)];
+    let copy = voter_with_state(&[(1, &entries[0])], &entries);
+    assert!(agrees(&copy));
+    copy.write(1, vec![Record::Unvote(group(1), Slot(1))]);
+    let copy = copy.reopen();
+    assert!(agrees(&copy));
+    copy.store.checkpoint().unwrap();
+    let copy = copy.reopen();
+    assert!(agrees(&copy));
+    // What it has executed itself needs no vote.
+    advance(&copy, &[spoiled(&delivery(1, 2, 10), 0)], 0);
+    assert!(agrees(&copy));
+    assert_eq!(copy_of(&copy, |page| page).store.recheck(group(1)).unwrap(), None);
+}
+
+/// A leader may have sent a sound transaction in one slot, and the same with a flipped bit in the next.
+#[test]
+fn a_vote_for_other_bytes_or_in_another_slot_does_not_vouch_for_a_flipped_bit() {
+    let sound = delivery(1, 1, 10);
+    let entries = [spoiled(&sound, 0), spoiled(&sound, 0)];
+    assert!(agrees(&voter_with_state(&[(1, &entries[0]), (2, &entries[1])], &entries)));
+    for first in [spoiled(&sound, 1), sound] {
+        let copy = voter_with_state(&[(1, &first), (2, &entries[1])], &entries);
+        assert_eq!(copy.store.recheck(group(1)).unwrap(), None);
+    }
+}
+
+/// The bit had flipped before the entry was proposed, but its other voters are away.
 #[test]
 #[should_panic(expected = "known issue 670:")]
-fn known_issue_670_a_transaction_that_was_proposed_with_a_flipped_bit_can_be_rechecked() {
-    let (source, copy, mut txn) = (Fixture::new(), Fixture::new(), delivery(1, 1, 10).txns[0].clone());
-    let mut body = txn.body.to_vec();
-    body[0] ^= 1;
-    txn.body = body.into();
-    let entry = Entry { txns: [txn].into(), ..Entry::default() };
-    copy.write(1, vote_for(1, 1, &entry));
-    advance(&source, &[entry], 0);
-    copy.store.install(group(1), &source.store.export(group(1), None).unwrap().unwrap()).unwrap();
+fn known_issue_670_a_flipped_bit_can_be_rechecked_by_a_replica_that_has_not_voted_for_it() {
+    let copy = voter_with_state(&[], &[spoiled(&delivery(1, 1, 10), 0)]);
     assert!(copy.store.recheck(group(1)).unwrap().is_some(), "known issue 670: the recheck has no opinion");
 }
 
