@@ -7,7 +7,7 @@ A reply from the worker that has its transaction was also counted by nobody unti
 
 **How it was fixed.** A large reply is copied as soon as it is counted, and the threads have the allocator take back what has been freed before each expensive step. A reply from another worker counts in the class `reply`.
 
-The call to the allocator needs an `unsafe` declaration in `main.rs`. Without that call alone, the test's node grows by 1,360 to 1,550 MiB. Replies from other nodes are [bug 547](bug-547-replies-from-other-nodes-wait-uncounted.md).
+The allocator now does that for every thread ([bug 840](bug-840-threads-keep-large-blocks-that-were-freed.md)). Without it, the test's node grows by 1,360 to 1,550 MiB. Replies from other nodes are [bug 547](bug-547-replies-from-other-nodes-wait-uncounted.md).
 
 **Which test shows it.** `replies_that_wait_for_connections_that_get_no_time_are_counted`. The node grows by 490 to 741 MiB, and without the fix by 1,666.
 The test's first limit of 740 MiB was wrong: it measures the whole process, and had left out the threads that read. With them it is 884.

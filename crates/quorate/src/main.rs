@@ -2,6 +2,7 @@
 
 #![deny(clippy::print_stdout, clippy::print_stderr, reason = "they panic on a closed pipe: see `output`")]
 
+mod allocator;
 mod bench;
 mod cert;
 mod client;
@@ -20,16 +21,6 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use clap::{Parser, Subcommand};
 use tokio::signal::unix::{SignalKind, signal};
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
-// SAFETY: the allocator above links this function, which any thread may call at any time.
-#[allow(unsafe_code, reason = "the allocator's crate does not offer it")]
-unsafe extern "C" {
-    /// mimalloc otherwise looks at what other threads have freed only once in a hundred large allocations.
-    safe fn mi_collect(force: bool);
-}
 
 /// A transactional store that keeps working when a whole region goes dark.
 ///
@@ -67,7 +58,6 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    quorate_worker::RECLAIM_MEMORY.get_or_init(|| || mi_collect(false));
     let result = match Cli::parse().command {
         Command::Demo(args) => block_on(demo::run(args)),
         Command::Fault(args) => block_on(fault::run(args)),

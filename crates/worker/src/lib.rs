@@ -57,5 +57,5 @@ pub use request::{
     AttemptError, CommitRequest, Consistency, ReadRequest, ReadResult, SnapshotId, SnapshotUse,
 };
 pub use shared::Options;
-pub use worker::{RECLAIM_MEMORY, Worker};
+pub use worker::Worker;
 pub use workers::Workers;

@@ -22,10 +22,6 @@ use crate::signal::Signal;
 use crate::snapshots::Snapshots;
 use crate::{Admission, AttemptError, Driver, Options, PerWorker, batch_window, count_refusal, uptime};
 
-/// Has the allocator take back what other threads have freed of this thread's memory. The program sets it, since it chooses
-/// the allocator. A thread that makes replies of megabytes calls it before each, or it would keep dozens of them.
-pub static RECLAIM_MEMORY: std::sync::OnceLock<fn()> = std::sync::OnceLock::new();
-
 /// How often waiting requests are looked at, limits are adjusted, and snapshots are expired.
 pub(crate) const TICK: Duration = Duration::from_millis(5);
 pub(crate) const ADJUST_EVERY: Duration = Duration::from_millis(50);
@@ -159,7 +155,6 @@ impl Worker {
         let ((sender, result), admission) = (tokio::sync::oneshot::channel(), self.admission.clone());
         self.shared.pools.expensive.spawn(move || {
             let began = thread_time();
-            RECLAIM_MEMORY.get().inspect(|reclaim| reclaim());
             let result = work(&|| sender.is_closed());
             admission.charge(request.class, request.tenant, thread_time().saturating_sub(began));
             // The work counts as in progress until its result is taken, so that results cannot pile up.

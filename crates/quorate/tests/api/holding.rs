@@ -194,6 +194,27 @@ async fn replies_that_wait_for_connections_that_get_no_time_are_counted() {
     assert!(grown <= allowed, "the node has grown by {grown} MiB");
 }
 
+/// Bug 840. One thread makes the rows of each commit, and another frees them after their checkpoint.
+#[tokio::test(flavor = "multi_thread")]
+async fn replicas_do_not_keep_the_memory_of_large_commits() {
+    let running = Running::start(|it| it.settings = vec!["workers=1".into(), "cache_mib=16".into()]).await;
+    let client = Client::plain(&running.nodes[0]);
+    let before = Vec::from_iter(running.nodes.iter().map(|node| memory(node, "VmRSS")));
+    let noise = || {
+        let bytes = Vec::from_iter(std::iter::repeat_with(|| fastrand::u8(..)).take(100_000));
+        pb::Value { value_type: Some(pb::value::ValueType::BlobValue(bytes.into())), ..blob(0) }
+    };
+    let rows = Vec::from_iter((1..=40).map(|row| put(&format!("a/{row}"), noise())));
+    for _ in 0..60 {
+        patiently(async || client.commit(None, &rows).await).await.unwrap();
+    }
+    let peaks = running.nodes.iter().map(|node| memory(node, "VmHWM"));
+    let mut grown = Vec::from_iter(peaks.zip(before).map(|(peak, before)| peak - before));
+    grown.sort();
+    println!("the nodes have grown by {grown:?} MiB");
+    assert!(grown[2] <= 250, "the nodes have grown by {grown:?} MiB");
+}
+
 /// The node reads nothing itself, since the transactions have begun at the other four.
 #[tokio::test(flavor = "multi_thread")]
 async fn replies_from_other_nodes_are_counted_while_they_wait() {
