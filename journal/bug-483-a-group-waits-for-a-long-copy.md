@@ -13,4 +13,17 @@ At 1.4 kB for a write, that calendar has two and a half minutes, in which some g
 - The replica could delete its votes in slots that it knows to be decided. But an acknowledged write would then be on two disks, and the brief promises three.
 - It could keep such votes on the disk alone. But the store also holds every unapplied vote in memory, and each checkpoint saves them from there. Loads, promises, campaigns and inventories would all have to read them in pages.
 
+**What was tried.** We built a third way, and dropped it: pacing the group's writes, so that the copy ends before the limit is met. A replica does not know how long its copy will take, so it gave out the first half of its room at once,
+and of the second half a share of t / (t + 40 s) after t seconds. In the simulator, the room was 800 writes, and the copy took about a minute.
+
+| Writes a second | Writes that failed without pacing | With pacing |
+|---|---|---|
+| 50 | 1,796 | 1,992 |
+| 10 | 0 | 52 |
+
+Slots are decided in order. So once writers are faster than the pace, every write waits longer than its 4 s, and the group stops for its clients although its log moves. A leader could refuse the excess at once, but those writes would fail too.
+No pace can help, since the same 16 MiB get through either way. Letting each page earn more room would not do either: with eight partitions, a host's part of the memory for such entries is only 32 MiB.
+
+A fix must keep the entries on the disk alone. A damaged copy already logs entries without executing them, and makes up for them later. A copy that is being fetched could do the same, if a state could be installed behind the group's head. The rule that a head never falls forbids that today.
+
 **Which tests show it.** `a_group_takes_thousands_of_small_writes_while_a_needed_replica_copies_it` shows what was fixed. `known_issue_483_a_group_is_written_while_a_needed_replica_copies_it` is expected to fail. Both are in `crates/sim/tests/copying.rs`.
