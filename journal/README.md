@@ -92,6 +92,7 @@ and [the queue that nobody saw](the-queue-that-nobody-saw.md).
 | [what-virtual-machines-charge-for](what-virtual-machines-charge-for.md) | Why the same load costs more on them |
 | [overload](overload.md) | The first design of admission, partly replaced |
 | [the-queue-that-nobody-saw](the-queue-that-nobody-saw.md) | Why overload outlasted its cause |
+| [the-node-that-outgrew-its-memory](the-node-that-outgrew-its-memory.md) | Why an overloaded node was killed at 1,400 MiB |
 | [large-requests-give-way](large-requests-give-way.md) | A flood of megabytes took small writes down with it |
 | [expensive-reads](expensive-reads.md) | Budgets for reads, and what one project may take of a node |
 | [a-slow-node-that-never-recovered](a-slow-node-that-never-recovered.md) | A collapse that only real machines showed |
