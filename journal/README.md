@@ -414,3 +414,4 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [870](bug-870-a-node-breaks-a-connection-and-its-commits-apply-twice.md) | A node breaks a connection, and its commits apply twice |
 | [871](bug-871-a-stopping-node-leaves-a-commit-unanswered.md) | A stopping node leaves a commit unanswered |
 | [840](bug-840-threads-keep-large-blocks-that-were-freed.md) | Threads keep large blocks that others have freed |
+| [841](bug-841-one-projects-connections-keep-anothers-waiting.md) | One project's connections keep another's waiting |

@@ -8,6 +8,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use quorate_admission::Class;
+use quorate_protocol::Tenant;
 
 /// The time that a connection may take without a good call. It is more than a handshake takes, or a busy connection's
 /// round.
@@ -25,6 +26,8 @@ pub struct Credit {
     is_trusted: Cell<bool>,
     has_just_paid: Cell<bool>,
     last_round: Cell<Duration>,
+    /// The project of its last call.
+    project: Cell<Tenant>,
 }
 
 impl Credit {
@@ -39,13 +42,20 @@ impl Credit {
         }
     }
 
+    /// The project in whose queue it waits for a round. Good connections take turns by project, or one project's
+    /// thousands would keep another's waiting for seconds (bug 841). Each slow class has one quota for all.
+    pub fn queues_as(&self) -> Tenant {
+        if self.is_good() { self.project.get() } else { Tenant::default() }
+    }
+
     /// Whether it is in none of the slow classes.
     pub fn is_good(&self) -> bool {
         self.is_trusted.get() && !self.is_in_debt()
     }
 
     /// A whole request has arrived. It pays now if it can, since an overloaded node answers late.
-    pub fn note_call(&self) {
+    pub fn note_call(&self, project: Tenant) {
+        self.project.set(project);
         if self.is_trusted.get() {
             self.has_just_paid.set(true);
         }
@@ -94,16 +104,28 @@ mod tests {
     #[test]
     fn only_good_calls_pay_for_time() {
         let credit = Credit::default();
-        credit.note_call();
+        credit.note_call(Tenant::default());
         assert!(!is_good_after_a_long_round(&credit));
         credit.note_success();
         assert!(is_good_after_a_long_round(&credit));
         assert!(!is_good_after_a_long_round(&credit));
-        credit.note_call();
+        credit.note_call(Tenant::default());
         assert!(is_good_after_a_long_round(&credit));
         credit.note_bad_call();
-        credit.note_call();
+        credit.note_call(Tenant::default());
         assert!(!is_good_after_a_long_round(&credit));
+    }
+
+    /// Bug 841.
+    #[test]
+    fn only_a_good_connection_waits_in_the_queue_of_its_project() {
+        let credit = Credit::default();
+        credit.note_call(Tenant(7));
+        assert_eq!(credit.queues_as(), Tenant::default());
+        credit.note_success();
+        assert_eq!(credit.queues_as(), Tenant(7));
+        credit.note_bad_call();
+        assert_eq!(credit.queues_as(), Tenant::default());
     }
 
     #[test]

@@ -143,7 +143,7 @@ impl Dispatcher {
             self.connection.made_nonsense();
         }
         let (pass, method) = allowed?;
-        let tenant = uploader(project.as_deref(), pass.as_ref().map(|pass| &*pass.grant));
+        let mut tenant = uploader(project.as_deref(), pass.as_ref().map(|pass| &*pass.grant));
         charge.bill(tenant);
         let request = grpc::unframe(
             body::collect(
@@ -159,8 +159,10 @@ impl Dispatcher {
         )?;
         if project.is_none() {
             // Otherwise the replies of all projects whose clients send no such header would have one share.
-            charge.bill(uploader(project_of(method, &request), pass.as_ref().map(|pass| &*pass.grant)));
+            tenant = uploader(project_of(method, &request), pass.as_ref().map(|pass| &*pass.grant));
+            charge.bill(tenant);
         }
+        self.credit.note_call(tenant);
         let call = self.call(method, self.caller(method, library, limit), request, pass, deadline, waited);
         deliver(method, limit.bound(self.router(), call).await?, charge)
     }
@@ -178,7 +180,6 @@ impl Dispatcher {
         deadline: Instant,
         waited: Option<Duration>,
     ) -> Result<Message, Status> {
-        self.credit.note_call();
         let _committing = method.writes().then(|| self.connection.begin_commit());
         let deadline =
             if method.writes() { self.deadline_of_write(deadline, waited).await? } else { deadline };
@@ -266,6 +267,7 @@ impl Dispatcher {
         }
         // The path names the project. Of two values for a field, protobuf keeps the last.
         string::encode(PROJECT_FIELD, &project, &mut request);
+        self.credit.note_call(tenant);
         let (library, deadline) = (Library::of(&head.headers), Instant::now() + MAX_CALL_TIME);
         let call =
             self.call(method, self.caller(method, library, limit), request.into(), pass, deadline, waited);

@@ -62,7 +62,7 @@ pub async fn run(
             }
         };
         let admitted_as = head_start.promote(class);
-        let permit = admission.admit(Request::new(admitted_as, Tenant::default())).await;
+        let permit = admission.admit(Request::new(admitted_as, credit.queues_as())).await;
         first_round.take();
         // What was sent while the machine was suspended arrives only afterwards, and would look new.
         if awake.was_interrupted() {

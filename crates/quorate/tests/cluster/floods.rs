@@ -30,9 +30,9 @@ use crate::recovery::{restart_into_tables, run};
 use crate::rig::{Rig, eventually};
 
 const CACHE_MIB: usize = 8;
-/// The table of `docs/operations.md` for two workers, less its rows for tasks and snapshots. It adds 4,000 connections and the store's cache.
+/// The rows of the table in `docs/operations.md`, for two workers, and the store's cache.
 const ALLOWED_MIB: usize =
-    (1280 + 500) + 3 * 256 + 2 * 64 + 768 + 384 + 96 + 256 + 96 + 1280 + CACHE_MIB * 3 / 2;
+    1280 + 3 * 256 + 96 + 128 + 768 + 384 + 96 + 96 + 256 + 192 + 96 + 1280 + CACHE_MIB * 3 / 2;
 const LENGTH: Duration = Duration::from_secs(90);
 const HOSTILE: &str = "hostile";
 const EVENTUAL: ConsistencyType = ConsistencyType::ReadConsistency(ReadConsistency::Eventual as i32);
@@ -216,6 +216,7 @@ const WIDE: std::ops::Range<i64> = 1..231;
 const BLOBS: std::ops::Range<i64> = 1001..2201;
 const HUNG: std::ops::Range<i64> = 3001..3009;
 const HUGE: i64 = 4000;
+const REWRITTEN: i64 = 5000;
 const MAILBOXES: i64 = 600;
 const LISTS: i64 = 60;
 
@@ -279,6 +280,17 @@ async fn start_floods(target: &NodeInfo, writer: &NodeInfo) -> Floods {
     floods.add("214: wide lookups", 2000, hostile, |caller, _| async move {
         caller.lookup(STRONG, WIDE.map(noise).collect()).await
     });
+    floods.add("215: transactions that nobody ends", 16, hostile, |caller, _| async move {
+        caller.lookup(ConsistencyType::NewTransaction(Default::default()), vec![noise(WIDE.start)]).await
+    });
+    floods.add(
+        "840: large commits that replace large rows",
+        2,
+        || Caller::new(writer, HOSTILE),
+        |caller, n| async move {
+            caller.commit((1..=40).map(|part| put_noise(REWRITTEN + n % 2, part, 100_000)).collect()).await
+        },
+    );
     floods.add("334: reads of many blob files", 1, hostile, |caller, n| async move {
         caller.lookup(EVENTUAL, vec![noise(BLOBS.start + n % (BLOBS.end - BLOBS.start))]).await
     });
@@ -440,7 +452,7 @@ async fn all_floods_at_once_stay_within_the_memory_and_spare_another_project() {
     fs::remove_file(switch).unwrap();
 
     answers.iter().for_each(|((flood, answer), count)| println!("{flood}: {count} times {answer}"));
-    println!("The nodes' peaks were {peaks:?} MiB. The other project made {} calls.", here.0 + there.0);
+    println!("The nodes' peaks were {peaks:?} MiB. The other project made {} and {} calls.", here.0, there.0);
     assert!(peaks.iter().all(|&peak| peak <= ALLOWED_MIB), "only {ALLOWED_MIB} MiB are allowed");
     assert!(here.1.is_empty() && there.1.is_empty(), "{:#?}", [here.1, there.1]);
 }
