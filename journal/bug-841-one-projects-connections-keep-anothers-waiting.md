@@ -9,7 +9,7 @@ We found this by reading, and took no trace of the failed calls.
 
 **How it was fixed.** A good connection waits in the queue of the project of its last call, and those queues take turns. The slow classes stay as they were, since each has one quota for all.
 
-**Which tests show it.** `all_floods_at_once_stay_within_the_memory_and_spare_another_project` failed in both runs without the fix. With it no call failed, and the other project made 265 at the flooded node.
+**Which tests show it.** `all_floods_at_once_stay_within_the_memory_and_spare_another_project` failed in both runs without the fix. With it no call failed in two runs, and the other project made 265 and 195 at the flooded node.
 That test is not part of CI, where `only_a_good_connection_waits_in_the_queue_of_its_project` checks the rule alone.
 
 **What the fix cost.** While a worker has no time to spare, a project with many connections gets no more rounds than one with a few busy ones. Without tokens, a client can make up projects to get more turns, as it can for calls.
