@@ -411,7 +411,8 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [790](bug-790-leaders-that-take-turns-never-end-a-read.md) | Leaders that take turns never end a read |
 | [791](bug-791-a-sound-copy-stays-behind-stopped-ones.md) | A sound copy stays behind copies that are damaged or unrepeatable (a fault of the simulator's operator) |
 | [792](bug-792-an-old-entry-counts-as-a-fence-after-a-recovery.md) | An old entry counts as a fence after a recovery |
-| [870](bug-870-a-node-breaks-a-connection-and-its-commits-apply-twice.md) | A node breaks a connection, and its commits apply twice |
-| [871](bug-871-a-stopping-node-leaves-a-commit-unanswered.md) | A stopping node leaves a commit unanswered |
 | [840](bug-840-threads-keep-large-blocks-that-were-freed.md) | Threads keep large blocks that others have freed |
 | [841](bug-841-one-projects-connections-keep-anothers-waiting.md) | One project's connections keep another's waiting |
+| [870](bug-870-a-node-breaks-a-connection-and-its-commits-apply-twice.md) | A node breaks a connection, and its commits apply twice |
+| [871](bug-871-a-stopping-node-leaves-a-commit-unanswered.md) | A stopping node leaves a commit unanswered |
+| [910](bug-910-a-slow-scrubber-passes-over-files.md) | A slow scrubber passes over files |

@@ -74,7 +74,11 @@ fn sound_copies_get_the_entries_of_an_unrepeatable_one_without_an_operator() {
             plan.setup.seed = timing;
             let outcome = plan.run(false);
             assert_eq!(outcome.failure, None, "plan {seed}, timing {timing}");
-            assert_eq!(outcome.counts.get("run: an operator chose a copy"), None, "plan {seed}, timing {timing}");
+            assert_eq!(
+                outcome.counts.get("run: an operator chose a copy"),
+                None,
+                "plan {seed}, timing {timing}"
+            );
         }
     }
 }

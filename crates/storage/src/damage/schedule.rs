@@ -22,12 +22,14 @@ pub(super) struct Step {
 }
 
 impl Step {
-    /// The step that follows the work that was `done` by then. It is never more than one period behind, because
-    /// that already covers every file, and it does not wait for a clock that has been set back.
+    /// The step that follows the work that was `done` by then. It is less than two periods behind, because one
+    /// already covers every file. Only whole periods are left out, so that a slow scrubber passes over no file. It
+    /// does not wait for a clock that has been set back.
     pub fn after(done: Option<u64>, now: u64, period: Duration) -> Step {
         let period =
             u64::try_from(period.as_millis()).unwrap_or(u64::MAX).clamp(MIN_STEP_MILLIS, u64::MAX / 4);
-        let start = done.unwrap_or(now).clamp(now.saturating_sub(period), now);
+        let done = done.unwrap_or(now).min(now);
+        let start = done + ((now - done) / period).saturating_sub(1) * period;
         Step {
             start,
             end: start + (period / STEPS_PER_PERIOD).clamp(MIN_STEP_MILLIS, MAX_STEP_MILLIS),
@@ -68,6 +70,23 @@ mod tests {
             done = step.end;
         }
         assert!(reads.iter().all(|&count| count == 1));
+    }
+
+    /// Bug 910.
+    #[test]
+    fn a_scrubber_that_is_too_slow_for_its_period_still_reads_every_file_in_turn() {
+        let step_millis = Step::after(None, NOW, WEEK).end - NOW;
+        for slowness in [2, 3, 4, 1024] {
+            let (mut is_read, mut done) = ([false; 1000], NOW - 9 * WEEK.as_millis() as u64);
+            for steps in 0..=STEPS_PER_PERIOD {
+                let step = Step::after(Some(done), NOW + steps * slowness * step_millis, WEEK);
+                (0..)
+                    .zip(&mut is_read)
+                    .for_each(|(file, is_read)| *is_read |= step.moment_of(file).is_some());
+                done = step.end;
+            }
+            assert_eq!(is_read.iter().filter(|is_read| !**is_read).count(), 0, "{slowness} times too slow");
+        }
     }
 
     #[test]

@@ -1,0 +1,12 @@
+# Bug 910: a slow scrubber passes over files
+
+**How it showed.** On a busy machine, `scrubbers_find_bad_bits_in_three_regions_in_different_groups_and_in_the_same_one` failed in about one run of eight. A scrubber with a period of two seconds did not find a bad file in a minute.
+
+**The cause.** Each file has a fixed moment in the period. A scrubber that had fallen a whole period behind began each step one period before the present, and so left out the moments that had gone by while it worked and rested.
+At half the necessary speed it read the same half of the files in every period, and never the others. Damage there stayed until a read or a compaction met it.
+
+**The fix.** A scrubber that is behind leaves out only whole periods, and goes on with the next file in turn (`Step::after`).
+
+**The test** is `a_scrubber_that_is_too_slow_for_its_period_still_reads_every_file_in_turn`. The process test is unchanged.
+
+**The cost.** `scrub_lag_seconds` can now reach two periods in place of one. After a long stop, a node can read its files twice before it has caught up.
