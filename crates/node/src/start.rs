@@ -9,7 +9,7 @@ use quorate_cluster::{ClusterMap, Directory};
 use quorate_protocol::{NodeId, Partition, Saved};
 use quorate_storage::{IDENTITY, Store};
 use quorate_transport::handshake::Transport;
-use quorate_transport::identity::{self, Refusal};
+use quorate_transport::identity;
 use quorate_transport::peers::Peers;
 use quorate_worker::{Counter, Workers};
 use tokio::net::{TcpListener, TcpSocket};
@@ -144,7 +144,7 @@ fn settle_identity(store: &Store, config: &Config, map: &ClusterMap) -> Result<N
     membership::save_map(store, map)?;
     let id = map.named(&config.name).ok_or("this node is not in the cluster's map")?.id;
     if map.is_retired(id) || store.local(RETIRED)?.is_some() {
-        return Err(Refused::for_good(Refusal::Retired { name: config.name.clone() }).into());
+        return Err(Refused::for_good(quorate_cluster::retirement_notice(&config.name)).into());
     }
     Ok(id)
 }

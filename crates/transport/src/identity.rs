@@ -92,6 +92,8 @@ pub enum Refusal {
     Retired {
         /// The name of that node.
         name: String,
+        /// The version of the map of the node that says so.
+        map_version: u64,
     },
     /// Two processes claim to be the same node.
     #[error(

@@ -276,9 +276,10 @@ impl Peers {
 
     /// The member that has this name, if there is one. Certificates ignore case, so this does too.
     pub fn named(&self, name: &str) -> Result<Option<Member>, Refusal> {
-        match self.directory.map().members().find(|member| member.name.eq_ignore_ascii_case(name)) {
+        let map = self.directory.map();
+        match map.members().find(|member| member.name.eq_ignore_ascii_case(name)) {
             Some(member) if member.role == Role::Retired => {
-                Err(Refusal::Retired { name: member.name.clone() })
+                Err(Refusal::Retired { name: member.name.clone(), map_version: map.version })
             }
             member => Ok(member.cloned()),
         }
@@ -343,7 +344,7 @@ impl Peers {
         peers.iter_mut().filter(|(id, _)| map.is_retired(**id)).for_each(|(_, peer)| peer.disconnect());
     }
 
-    /// Notes whether a peer has admitted this node. One peer's word is enough for a retirement. That this process
+    /// Notes whether a peer has admitted this node. One peer with a newer map is enough for a retirement. That this process
     /// is a copy usually takes a majority of the regions, since a peer that was cut off from the original may have
     /// taken the copy for it. There are two exceptions.
     ///
@@ -367,7 +368,8 @@ impl Peers {
         let regions: BTreeSet<_> = as_a_copy.map(|(id, _)| id.region).collect();
         let enough = if self.is_in_good_standing.load(Relaxed) { MAJORITY } else { REGIONS - MAJORITY };
         match refusal {
-            Refusal::Retired { .. } => true,
+            // An older map can retire a node that this one does not only if a salvage has given that order up.
+            Refusal::Retired { map_version, .. } => *map_version > self.directory.map().version,
             Refusal::Duplicate { is_serving, .. } => regions.len() >= enough || (*is_serving && has_moved_on),
             _ => false,
         }

@@ -61,7 +61,7 @@ impl MapCopy {
                 changed.send_replace(());
                 peers.enforce(&map);
                 if map.is_retired(me) {
-                    peers.expel(Refusal::Retired { name: directory.name(me) });
+                    peers.expel(Refusal::Retired { name: directory.name(me), map_version: map.version });
                 }
             }
         })

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use nix::sys::signal::Signal;
+use quorate_node::Progress;
 
 use crate::identity::{snapshots, stand_in};
 use crate::machines::{
@@ -96,6 +97,57 @@ async fn a_lost_disk_that_knows_later_incarnations_than_the_salvage_stays_out() 
     nodes[0].start();
     assert!(ends_up_saying(&nodes[0], "from before a salvage").await);
     assert_eq!(nodes[1].count(1).await, count);
+}
+
+/// The fifth node is replaced while it is off. Then all disks that know of that are lost, so that only its own is left.
+/// Returns the nodes, of which the last was the heir, and a lost disk of the first.
+async fn lose_a_retirement() -> (Vec<Machine>, Machine) {
+    let mut nodes = cluster().await;
+    assert_eq!(nodes[4].count(1).await, 1);
+    nodes.push(newcomer("eu-east-2", &nodes));
+    nodes[5].start();
+    let knows_heir = async || nodes[4].order("cluster list").await.is_ok_and(|it| it.contains("eu-east-2"));
+    eventually("the heir has joined", knows_heir).await;
+    nodes[4].kill().await;
+    let replace = async || nodes[0].order("cluster replace eu-east-1 --with eu-east-2").await.is_ok();
+    eventually("the node is replaced", replace).await;
+    kill(&mut nodes).await;
+    let lost_disk = nodes[0].duplicate();
+    for index in [0, 1, 2, 3, 5] {
+        nodes[index].wipe().await;
+    }
+    start(&mut nodes);
+    (nodes, lost_disk)
+}
+
+/// Puts the lost disk back, and requires that the node whose retirement it remembers goes on serving.
+async fn assert_that_it_retires_nobody(nodes: &mut [Machine], lost_disk: &Machine) {
+    let count = nodes[4].count(1).await;
+    nodes[0].put_back(lost_disk).await;
+    nodes[0].start();
+    assert!(ends_up_saying(&nodes[0], "from before a salvage").await);
+    // The node dials the lost disk again as it starts, and is not ready before it has tried each region.
+    nodes[4].kill().await;
+    nodes[4].start();
+    assert!(!ends_up_saying(&nodes[4], REFUSED).await, "the lost disk has retired a node");
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert!(!ends_up_saying(&nodes[4], REFUSED).await, "the lost disk has retired a node");
+    assert_eq!(nodes[4].count(1).await, count);
+}
+
+async fn has_passed_the_lost_maps(node: &Machine) -> bool {
+    let listed = node.order("cluster list --json").await;
+    listed.is_ok_and(|it| serde_json::from_str::<Progress>(&it).unwrap().version > 1_000_000)
+}
+
+/// Bug 850.
+#[tokio::test]
+async fn a_lost_disk_does_not_retire_the_node_that_a_shard_was_salvaged_from() {
+    let (mut nodes, lost_disk) = lose_a_retirement().await;
+    salvage(&nodes[4]).await;
+    all_become_ready(&nodes).await;
+    eventually("the map is written back", async || has_passed_the_lost_maps(&nodes[4]).await).await;
+    assert_that_it_retires_nobody(&mut nodes, &lost_disk).await;
 }
 
 /// Bug 268. The salvage gives up every increment of the counter.
