@@ -9,7 +9,7 @@ is only one more than the survivors knew, so a lost disk could pass. Two salvage
 **The fix.** A salvage has a name, a hash of the lives of the five replicas. The request to record an incarnation carries it, and each disk saves it
 before it is copied from. Only a disk with that name takes the salvage for its own. Replicas whose salvages differ never count each other, and a disk
 that turns up cannot make a serving shard obsolete. A salvage of the map also skips a million versions, so that a lost disk's map cannot pass for the
-newest; no test shows that part.
+newest ([bug 851](bug-851-a-restart-lets-a-lost-disks-map-win.md) has the test).
 
 A survivor may be cut off between being copied from and hearing that the salvage has ended, and then meet a lost disk first. It gives the name up at
 that moment, and so stays out too (the script `a_survivor_that_meets_a_lost_disk_first_stays_out`).

@@ -5,11 +5,10 @@
 //! left. The consent goes straight to the nodes, since the map may be in the very shard that is lost, and it
 //! is kept only in their memory, for the loss that they see at that moment.
 
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::future::{join_all, select_all};
-use quorate_cluster::{Census, ClusterMap, Damage, LostShard, SYSTEM_GROUP};
+use quorate_cluster::{Census, Damage, LostShard, SYSTEM_GROUP};
 use quorate_protocol::{NodeId, RegionId, Salvage, Shard};
 
 use super::Membership;
@@ -17,9 +16,6 @@ use super::census::SILENT_AFTER;
 use crate::Error;
 use crate::peer_rpc::ControlRequest;
 
-const MAP_CHANGE_TIMEOUT: Duration = Duration::from_secs(10);
-/// A lost disk that turns up may have a later map than any that was left, which must not pass for the newest.
-const VERSIONS_GIVEN_UP: u64 = 1_000_000;
 const TRY_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
 impl Membership {
@@ -31,7 +27,7 @@ impl Membership {
 
     /// Lets those of the shards that are lost recover from the copies that are left, and returns them.
     /// A refusal is [`Error::Invalid`], and changes nothing.
-    pub async fn salvage(self: &Arc<Self>, shards: &[u16]) -> Result<Vec<LostShard>, Error> {
+    pub async fn salvage(&self, shards: &[u16]) -> Result<Vec<LostShard>, Error> {
         let census = self.full_census(&self.map()).await;
         self.spread_the_newest_map(&census).await;
         let mut lost = self.map().damage(&census, self.shard_of(SYSTEM_GROUP)).lost;
@@ -53,9 +49,6 @@ impl Membership {
             let _ = self.ask::<()>(node, ControlRequest::Salvage(shards.clone()), deadline).await;
         };
         join_all(census.0.keys().map(tell)).await;
-        if lost.iter().any(|it| it.holds_the_map) {
-            tokio::spawn(self.clone().write_the_map_back());
-        }
         Ok(lost)
     }
 
@@ -76,24 +69,15 @@ impl Membership {
         answer.map(|(salvage, ..)| salvage).map_err(|_| Error::Unavailable { why: why(), sent: false })
     }
 
-    /// Stores this node's copy of the map as soon as its shard is back, if the salvaged one is older.
-    async fn write_the_map_back(self: Arc<Self>) {
-        let least = self.map().version + VERSIONS_GIVEN_UP;
-        let pass_lost_maps = |map: &mut ClusterMap| {
-            map.version = map.version.max(least);
-            Ok(())
-        };
-        while self.system.change_map(Instant::now() + MAP_CHANGE_TIMEOUT, pass_lost_maps).await.is_err() {
-            tokio::time::sleep(TRY_AGAIN_AFTER).await;
-        }
-    }
-
     /// One node's part in a salvage.
     pub(super) async fn accept_loss(&self, shards: &[(Shard, Vec<NodeId>)]) {
         // From now on a damaged store may be the only place where the abandoned writes still exist.
         let why = "This store is from before a salvage, and may hold writes that the cluster has given up.\n";
         if let Err(error) = quorate_storage::preserve_kept_stores(&self.node.config.data, why) {
             tracing::warn!(%error, "cannot mark the damaged store, so it will be deleted: copy it away now");
+        }
+        if shards.iter().any(|(shard, _)| *shard == self.shard_of(SYSTEM_GROUP)) {
+            self.system.give_up_lost_versions().await;
         }
         for (shard, leftovers) in shards.iter().cloned() {
             if self

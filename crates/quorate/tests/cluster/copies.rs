@@ -150,6 +150,20 @@ async fn a_lost_disk_does_not_retire_the_node_that_a_shard_was_salvaged_from() {
     assert_that_it_retires_nobody(&mut nodes, &lost_disk).await;
 }
 
+/// Bug 851. The node that takes the order holds no shard, so the salvage goes on without it.
+#[tokio::test]
+async fn a_lost_disks_map_stays_out_although_the_node_that_took_the_salvage_order_was_killed() {
+    let (mut nodes, lost_disk) = lose_a_retirement().await;
+    let is_lost =
+        async || nodes[5].order("cluster salvage").await.is_ok_and(|it| it.contains("Lost: shards 0-3."));
+    eventually("all shards are lost", is_lost).await;
+    nodes[5].order("cluster salvage --accept-data-loss --no-wait").await.unwrap();
+    nodes[5].kill().await;
+    all_become_ready(&nodes[..5]).await;
+    eventually("the map is written back", async || has_passed_the_lost_maps(&nodes[4]).await).await;
+    assert_that_it_retires_nobody(&mut nodes, &lost_disk).await;
+}
+
 /// Bug 268. The salvage gives up every increment of the counter.
 #[tokio::test]
 async fn no_id_is_allocated_again_after_a_salvage() {
