@@ -64,7 +64,10 @@ impl Node {
                 map
             }
         };
-        quorate_storage::write_label(&config.data, owner(&config).as_bytes())?;
+        // The label only repeats what the store holds, so a bad one is no reason to keep a sound store out of use.
+        if let Err(error) = quorate_storage::write_label(&config.data, owner(&config).as_bytes()) {
+            tracing::warn!(%error, "cannot write the store's label");
+        }
         let id = settle_identity(&store, &config, &map)?;
         membership::found_replicas(&store, &mut counter, &map, id, ticket, &mut saved)?;
         let provenance = Provenance::load(&store, &saved)?;

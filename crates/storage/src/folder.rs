@@ -138,7 +138,10 @@ impl Folder {
     pub fn diagnose(&self, error: Error) -> Error {
         let Error::Io(why) = &error else { return error };
         let files = fs::read_dir(self.state()).into_iter().flatten().flatten();
-        let named = files.filter(|file| why.contains(&format!("/{}:", file.file_name().display())));
+        // RocksDB puts a colon after a path, unless it cannot even tell whether the file exists.
+        let named = files.filter(|file| {
+            [':', '\''].iter().any(|end| why.contains(&format!("/{}{end}", file.file_name().display())))
+        });
         for file in named.filter(|_| !error.is_full_disk()) {
             std::thread::sleep(SECOND_CHANCE);
             if self.lasting_read_error(&file.path()).is_some_and(|again| is_unreadable(&again)) {

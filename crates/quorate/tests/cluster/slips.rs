@@ -64,6 +64,19 @@ async fn a_start_with_another_nodes_folder_leaves_its_files_as_they_are() {
     assert_eq!(before, after, "the refused start has changed the store's files");
 }
 
+/// Bug 852. A link that leads to itself can never be opened, like a file whose inode is damaged.
+#[tokio::test]
+async fn a_node_starts_although_its_stores_label_cannot_be_opened() {
+    let mut nodes = cluster().await;
+    nodes[0].kill().await;
+    let label = nodes[0].data().join("state/LABEL");
+    fs::remove_file(&label).unwrap();
+    std::os::unix::fs::symlink(&label, &label).unwrap();
+    nodes[0].start();
+    nodes[0].becomes_ready().await;
+    assert_eq!(nodes[0].count(1).await, 1);
+}
+
 /// Bug 770. In `docs/operations.md`, `data` is a link to the disk, so the two settings name one folder in two ways.
 #[tokio::test]
 async fn a_counter_inside_the_data_folder_is_refused_under_any_name() {

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, RwLock};
 
 use nix::errno::Errno;
-use nix::libc::{AT_FDCWD, SYS_fsync, SYS_openat, SYS_pread64, SYS_read, syscall};
+use nix::libc::{AT_FDCWD, SYS_faccessat, SYS_fsync, SYS_openat, SYS_pread64, SYS_read, syscall};
 
 pub enum Call {
     /// Of these bytes.
@@ -48,6 +48,9 @@ impl Drop for Fault {
 
 /// The files that cannot be opened, as if their inodes were damaged.
 pub static UNOPENABLE: RwLock<Vec<PathBuf>> = RwLock::new(Vec::new());
+
+/// The files of which it cannot even be asked whether they exist.
+pub static UNREACHABLE: RwLock<Vec<PathBuf>> = RwLock::new(Vec::new());
 
 fn fails(file: c_int, call: Call) -> bool {
     let rules = RULES.read().unwrap().clone();
@@ -98,6 +101,18 @@ unsafe extern "C" fn open64(path: *const c_char, flags: c_int, mode: c_int) -> c
 unsafe extern "C" fn open(path: *const c_char, flags: c_int, mode: c_int) -> c_int {
     // SAFETY: as above.
     unsafe { open64(path, flags, mode) }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn access(path: *const c_char, mode: c_int) -> c_int {
+    // SAFETY: the caller passes a C string.
+    let name = unsafe { CStr::from_ptr(path) }.to_bytes();
+    if UNREACHABLE.read().unwrap().iter().any(|file| file.as_os_str().as_encoded_bytes() == name) {
+        Errno::EIO.set();
+        return -1;
+    }
+    // SAFETY: the arguments are the caller's own.
+    unsafe { syscall(SYS_faccessat, AT_FDCWD, path, mode) as c_int }
 }
 
 #[unsafe(no_mangle)]

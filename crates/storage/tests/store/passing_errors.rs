@@ -9,7 +9,7 @@ use quorate_protocol::{Disk, Seq, Slot};
 use quorate_storage::{Error, Store};
 
 use crate::bad_blocks::{LARGE, OFTEN, Pair, SMALL, length};
-use crate::failing_disk::{Call, Fault, UNOPENABLE};
+use crate::failing_disk::{Call, Fault, UNOPENABLE, UNREACHABLE};
 use crate::fixture::{
     CRAMPED, Fixture, OPTIONS, deletion, delivery, eventually, files, group, tables_of, written_length,
 };
@@ -261,6 +261,17 @@ fn a_table_that_can_never_be_opened_counts_as_damage() {
     let dir = Pair::with_messages(8, SMALL).restart().own.close();
     let table = tables_of(dir.path(), "groups").remove(0);
     UNOPENABLE.write().unwrap().push(table);
+    let failure = Store::open(dir.path(), &OPTIONS).err();
+    assert!(matches!(failure, Some(Error::Damaged(_))), "{failure:?}");
+}
+
+/// Bug 852. RocksDB names the file in another way when it cannot tell whether that exists.
+#[test]
+fn a_file_that_can_never_be_looked_up_counts_as_damage() {
+    let dir = Pair::with_messages(8, SMALL).restart().own.close();
+    let file = dir.path().join("state/IDENTITY");
+    UNOPENABLE.write().unwrap().push(file.clone());
+    UNREACHABLE.write().unwrap().push(file);
     let failure = Store::open(dir.path(), &OPTIONS).err();
     assert!(matches!(failure, Some(Error::Damaged(_))), "{failure:?}");
 }
