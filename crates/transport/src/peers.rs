@@ -21,6 +21,8 @@ use quorate_cluster::{ClusterMap, Member, Role};
 
 /// A peer that still refuses this node says so again well within this time.
 const REFUSAL_LASTS: Duration = Duration::from_secs(10);
+/// How many unknown callers a node remembers at a time. One that is left out calls again.
+const MAX_UNKNOWN_CALLERS: usize = 8;
 
 /// Members' peer addresses, as one node knows them.
 pub type Addresses = BTreeMap<NodeId, String>;
@@ -40,6 +42,8 @@ pub struct Peers {
     is_in_good_standing: AtomicBool,
     /// The addresses in this node's own `seeds` and `founders`, as of its last search.
     contacts: Mutex<BTreeSet<String>>,
+    /// See [`Peers::take_unknown_callers`].
+    unknown_callers: Mutex<BTreeMap<String, RegionId>>,
     /// Woken when a handshake has shown where a member is.
     met: Notify,
     /// Set once, when this process must stop serving.
@@ -104,6 +108,7 @@ impl Peers {
             tried: Mutex::default(),
             is_in_good_standing: true.into(),
             contacts: Mutex::default(),
+            unknown_callers: Mutex::default(),
             met: Notify::new(),
             expulsion: watch::Sender::new(None),
         })
@@ -172,6 +177,20 @@ impl Peers {
     /// Takes note of the addresses that this node's `seeds` and `founders` give now.
     pub fn set_contacts(&self, contacts: BTreeSet<String>) {
         *self.contacts.lock() = contacts;
+    }
+
+    /// Notes the address of a caller that says it is a member of this cluster, although this node's map lacks it.
+    pub(super) fn note_unknown_caller(&self, caller: &Identity, region: RegionId) {
+        let mut callers = self.unknown_callers.lock();
+        if callers.len() < MAX_UNKNOWN_CALLERS {
+            callers.extend(caller.addresses.first().map(|address| (address.clone(), region)));
+        }
+    }
+
+    /// The addresses and regions of the callers that have been refused as unknown since the last call. They may have
+    /// joined while this node was away, and be the only nodes in reach with a newer map.
+    pub fn take_unknown_callers(&self) -> BTreeMap<String, RegionId> {
+        std::mem::take(&mut self.unknown_callers.lock())
     }
 
     /// Takes note of where members are that this node has never dialed, so that it can tell their copies from them.

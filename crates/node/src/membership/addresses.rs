@@ -105,6 +105,19 @@ impl Membership {
         tokio::join!(searching, saving);
     }
 
+    /// Fetches the maps of callers that this node does not know. It does so only while it is not ready, since its peers
+    /// otherwise bring it the news. Every node that it knows may be gone, or have lost its disk.
+    pub(super) async fn ask_unknown_callers(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(LOOK_EVERY).await;
+            let callers = self.node.peers.take_unknown_callers();
+            if !callers.is_empty() && self.readiness.check().await.is_err() {
+                join_all(callers.iter().map(|(address, &region)| self.fetch_map(address, Some(region))))
+                    .await;
+            }
+        }
+    }
+
     /// Returns whether there was anybody to search for.
     async fn search(&self) -> bool {
         let (map, missing) = (self.map(), self.node.peers.missing());
@@ -144,10 +157,16 @@ impl Membership {
 
     /// Introduces this node to whichever member has the address. Returns the addresses that it knows.
     async fn locate(&self, address: &str, region: Option<RegionId>) -> Option<Addresses> {
-        let dialed = self.node.transport.locate(address, region).await.ok()?;
-        let ((map, addresses), witness, arrivals): Directions = dialed.answer().await.ok()?;
-        self.copy.adopt_encoded(&map).await;
+        let ((_, addresses), witness, arrivals) = self.fetch_map(address, region).await?;
         self.node.peers.hear_of_arrivals(self.node.id.region, witness, &arrivals);
         Some(addresses)
+    }
+
+    /// Adopts the map of whichever member has the address, if it is newer. Returns all that the member has said.
+    async fn fetch_map(&self, address: &str, region: Option<RegionId>) -> Option<Directions> {
+        let dialed = self.node.transport.locate(address, region).await.ok()?;
+        let directions: Directions = dialed.answer().await.ok()?;
+        self.copy.adopt_encoded(&directions.0.0).await;
+        Some(directions)
     }
 }

@@ -107,6 +107,7 @@ impl Membership {
         tokio::spawn(membership.clone().seek_readings());
         tokio::spawn(membership.clone().delete_kept_stores_when_recovered());
         tokio::spawn(membership.clone().keep_addresses());
+        tokio::spawn(membership.clone().ask_unknown_callers());
         membership
     }
 

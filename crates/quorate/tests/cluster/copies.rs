@@ -164,6 +164,52 @@ async fn a_lost_disks_map_stays_out_although_the_node_that_took_the_salvage_orde
     assert_that_it_retires_nobody(&mut nodes, &lost_disk).await;
 }
 
+/// The fifth node is off while each of these nodes is lost and replaced, and while tally 1 gets a count of 2.
+/// The heirs take their places in the list. No file of a founder names them.
+async fn replace_behind_the_fifth_nodes_back(lost: &[usize]) -> Vec<Machine> {
+    let mut nodes = cluster().await;
+    assert_eq!(nodes[4].count(1).await, 1);
+    nodes[4].kill().await;
+    for &index in lost {
+        let mut heir = newcomer(&nodes[index].name.replace("-1", "-2"), &nodes[..2]);
+        heir.start();
+        heir.becomes_ready().await;
+        nodes[index].kill().await;
+        let order = format!("cluster replace {} --with {}", nodes[index].name, heir.name);
+        eventually("the node is replaced", async || nodes[0].order(&order).await.is_ok()).await;
+        nodes[index] = heir;
+    }
+    mark(&nodes[0], 2).await;
+    nodes
+}
+
+/// Bug 853.
+#[tokio::test]
+async fn a_salvage_uses_the_disk_of_a_node_that_the_other_survivor_has_never_heard_of() {
+    let mut nodes = replace_behind_the_fifth_nodes_back(&[2]).await;
+    let count = nodes[2].count(1).await;
+    for index in [0, 1, 3] {
+        nodes[index].wipe().await;
+    }
+    for index in [0, 1, 3, 4] {
+        nodes[index].start();
+    }
+    salvage(&nodes[4]).await;
+    all_become_ready(&nodes).await;
+    assert_eq!(nodes[4].count(1).await, count);
+}
+
+/// Bug 853.
+#[tokio::test]
+async fn three_regions_serve_although_one_has_missed_the_replacement_of_both_others() {
+    let mut nodes = replace_behind_the_fifth_nodes_back(&[2, 3]).await;
+    let count = nodes[2].count(1).await;
+    kill(&mut nodes[..2]).await;
+    nodes[4].start();
+    assert_eq!(nodes[4].count(1).await, count);
+    mark(&nodes[4], 3).await;
+}
+
 /// Bug 268. The salvage gives up every increment of the counter.
 #[tokio::test]
 async fn no_id_is_allocated_again_after_a_salvage() {

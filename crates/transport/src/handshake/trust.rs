@@ -130,7 +130,11 @@ impl Transport {
             }
             return Err(Refusal::Forked);
         }
-        let member = peers.member(peer)?;
+        let member = peers.member(peer).inspect_err(|_| {
+            if reached_at.is_none() {
+                peers.note_unknown_caller(peer, theirs.id.region);
+            }
+        })?;
         if member.id == ours.id && peer.process != self.me.process {
             let address = self.me.addresses.first().cloned().unwrap_or(member.address);
             return Err(Refusal::Duplicate { name: member.name, address, is_serving: false });
