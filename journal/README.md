@@ -420,3 +420,4 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [851](bug-851-a-restart-lets-a-lost-disks-map-win.md) | A restart during a salvage lets a lost disk's map win |
 | [852](bug-852-a-small-unreadable-file-keeps-a-node-out.md) | A small file that cannot be opened keeps a node out for good |
 | [853](bug-853-a-node-refuses-the-only-peers-with-a-newer-map.md) | A node that was away refuses the only peers that have a newer map |
+| [854](bug-854-an-empty-node-takes-a-lost-disks-map.md) | An empty node takes the map of a lost disk |

@@ -45,6 +45,10 @@ impl Membership {
     }
 
     async fn admit(&self, member: &Member, caller: &Identity) -> JoinAnswer {
+        // The map of such a disk may have orders that were given up, and then no later map can follow it.
+        if self.holdings().await.is_some_and(|held| held.replicas.values().any(|it| it.is_obsolete)) {
+            return JoinAnswer::Later("its disk is from before a salvage".into());
+        }
         if let Err(why) =
             self.node.transport.check_sole(member, &self.address_of(member), caller.process).await
         {

@@ -164,6 +164,22 @@ async fn a_lost_disks_map_stays_out_although_the_node_that_took_the_salvage_orde
     assert_that_it_retires_nobody(&mut nodes, &lost_disk).await;
 }
 
+/// Bug 854. The first founder is the one that an empty node asks first.
+#[tokio::test]
+async fn an_empty_node_does_not_take_the_map_of_a_lost_disk() {
+    let (mut nodes, lost_disk) = lose_a_retirement().await;
+    salvage(&nodes[4]).await;
+    all_become_ready(&nodes).await;
+    eventually("the map is written back", async || has_passed_the_lost_maps(&nodes[4]).await).await;
+    nodes[0].put_back(&lost_disk).await;
+    nodes[0].start();
+    nodes[0].complains("from before a salvage").await;
+    nodes[1].wipe().await;
+    nodes[1].start();
+    eventually("it has the present map", async || has_passed_the_lost_maps(&nodes[1]).await).await;
+    nodes[1].becomes_ready().await;
+}
+
 /// The fifth node is off while each of these nodes is lost and replaced, and while tally 1 gets a count of 2.
 /// The heirs take their places in the list. No file of a founder names them.
 async fn replace_behind_the_fifth_nodes_back(lost: &[usize]) -> Vec<Machine> {
