@@ -117,6 +117,7 @@ and [the queue that nobody saw](the-queue-that-nobody-saw.md).
 | [suspicions-about-waiting-and-memory](suspicions-about-waiting-and-memory.md) | What became of the suspicions that reviews of the protocol and the workers left |
 | [suspicions-about-the-store](suspicions-about-the-store.md) | The verdict on each suspicion about bad blocks and the store, and attempts to break six fixes |
 | [loose-ends-of-the-examination](loose-ends-of-the-examination.md) | A verdict on each suspicion and small finding that seven reviews of `ebd6ebc` left without a reproduction |
+| [variations-on-slips-and-credentials](variations-on-slips-and-credentials.md) | What an independent review tried with real nodes, and the five bugs that it found |
 | [wan-emulator](wan-emulator.md) | Five regions on one machine, without root |
 | [a-load-generator-that-can-be-believed](a-load-generator-that-can-be-believed.md) | Pacing, checking every answer, and how it misled us |
 | [measuring-what-flatters-a-store](measuring-what-flatters-a-store.md) | Full mailboxes beyond memory, two commits under one generator, and a first attempt at a cheap generator |
