@@ -75,13 +75,18 @@ impl Head {
 impl HeadSummary {
     /// The version in the value of a head's row, unless that cannot be decoded.
     pub fn version_in(row: &[u8]) -> Option<u64> {
-        codec::decode::<HeadSummary>(FORMAT, row, WHAT).ok().map(|head| head.version)
+        HeadSummary::decode(row).ok().map(|head| head.version)
+    }
+
+    /// Decodes the start of the value of a head's row.
+    pub fn decode(row: &[u8]) -> Result<HeadSummary, Corrupt> {
+        codec::decode(FORMAT, row, WHAT)
     }
 
     /// Reads the start of the group's head, and leaves the rest undecoded.
     pub fn load<R: Rows>(rows: &R) -> Result<HeadSummary, R::Error> {
         match rows.get(layout::HEAD)? {
-            Some(row) => Ok(codec::decode(FORMAT, &row, WHAT)?),
+            Some(row) => Ok(HeadSummary::decode(&row)?),
             None => Ok(HeadSummary { indexes: Vec::new(), version: UNWRITTEN }),
         }
     }

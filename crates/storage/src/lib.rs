@@ -18,6 +18,8 @@ mod damage;
 mod diverged;
 mod engine;
 mod error;
+#[cfg(test)]
+mod flips;
 mod folder;
 mod group;
 mod maintenance;

@@ -4,10 +4,10 @@ use std::ops::ControlFlow;
 
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::{State, row};
+use super::{GroupIndex, State, row};
 use crate::head::Head;
 use crate::ordered::Edge;
-use crate::rows::try_scan;
+use crate::rows::{try_scan, within};
 use crate::{Changes, Rows, layout};
 
 /// The numbers of the complete indexes whose rows are not those that the entities call for. It reads all of both.
@@ -32,6 +32,43 @@ pub fn wrong_indexes<R: Rows>(rows: &R) -> Result<Vec<u32>, R::Error> {
         wrong.extend((wanted != found).then_some(held.number));
     }
     Ok(wrong)
+}
+
+/// Whether the index rows among the `changes` of an apply are those that its entities call for, and whether each index is `after`
+/// it what it was `before`, unless it has been given up.
+pub fn have_followed<R: Rows>(
+    rows: &R,
+    before: &[GroupIndex],
+    after: Vec<GroupIndex>,
+    changes: &Changes,
+) -> Result<bool, R::Error> {
+    let under = |prefix: &[u8]| within(changes, prefix..&Edge::LAST.under(prefix), false);
+    let is_given_up =
+        |held: &GroupIndex| matches!(&held.state, State::Clearing { next, .. } if next.is_empty());
+    if !before.iter().zip(&after).all(|(old, new)| old == new || old.number == new.number && is_given_up(new))
+    {
+        return Ok(false);
+    }
+    for mut held in after.into_iter().filter(GroupIndex::is_kept_up) {
+        let mut wanted = Changes::new();
+        for (key, entity) in under(&layout::kind_prefix(&held.index.kind)) {
+            row::replace(&mut held, key, [rows.get(key)?.as_deref(), entity.as_deref()], &mut wanted)?;
+        }
+        for (key, value) in under(&layout::index_prefix(held.number)) {
+            let is_right = match wanted.remove(key) {
+                Some(wanted) => wanted == *value,
+                // One transaction of the apply has made the row, and another has deleted it.
+                None => value.is_none() && rows.get(key)?.is_none(),
+            };
+            if !is_right {
+                return Ok(false);
+            }
+        }
+        if !wanted.is_empty() {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 /// Takes these indexes out of use. [`upkeep`](crate::upkeep) then deletes their rows, and builds the declared ones again.

@@ -11,7 +11,7 @@ mod upkeep;
 
 pub use automatic::{IndexRequest, has_room_for, make_room, wish_for};
 pub use catalog::Catalog;
-pub use check::{drop_indexes, wrong_indexes};
+pub use check::{drop_indexes, have_followed, wrong_indexes};
 use compact_str::CompactString;
 pub use row::{Row, follows, revise};
 use serde::{Deserialize, Serialize};
@@ -45,7 +45,7 @@ impl Sort {
 }
 
 /// An index that one copy of a group has, with its state there.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupIndex {
     /// The keys of the index's rows begin with this number, which no other index of the group has.
     pub number: u32,

@@ -92,9 +92,13 @@ pub fn follows(indexes: &[GroupIndex], row: &[u8]) -> bool {
 }
 
 impl GroupIndex {
-    fn follows(&self, row: &[u8]) -> bool {
+    /// Whether writes maintain it.
+    pub(super) fn is_kept_up(&self) -> bool {
         matches!(self.state, State::Building { .. } | State::Ready)
-            && layout::is_of_kind(row, self.index.kind.as_bytes())
+    }
+
+    fn follows(&self, row: &[u8]) -> bool {
+        self.is_kept_up() && layout::is_of_kind(row, self.index.kind.as_bytes())
     }
 }
 
@@ -128,6 +132,23 @@ pub fn revise<E: From<Corrupt>>(
         } else if held.follows(row) {
             held.state = State::Clearing { next: Vec::new(), unfit: false };
         }
+    }
+    Ok(())
+}
+
+/// Adds to `changes` what becomes of one index if the entity in `row` changes from one value to another. It has no budget.
+pub(super) fn replace(
+    held: &mut GroupIndex,
+    row: &[u8],
+    [before, after]: [Option<&[u8]>; 2],
+    changes: &mut Changes,
+) -> Result<(), Corrupt> {
+    let (_, path) = layout::split_entity_row(row)?;
+    if let Some(before) = before {
+        changes.extend(keys(held, path, before)?.iter().flatten().map(|key| (key.to_vec(), None)));
+    }
+    if let Some(after) = after {
+        changes.extend(rows(held, path, after)?.into_changes());
     }
     Ok(())
 }

@@ -6,14 +6,14 @@
 use bytes::Bytes;
 use quorate_protocol::{Effort, Entry, Slot, Txn};
 use smallvec::SmallVec;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::budget::{Budget, Interrupt};
 use super::commit::{Body, Proposal};
 use super::draft::Draft;
 use super::overlay::Overlay;
 use super::{Committed, Outcome, Window, deletions, packing};
-use crate::head::{Head, UNWRITTEN};
+use crate::head::{Head, HeadSummary, UNWRITTEN};
 use crate::{Catalog, Changes, ReadSet, Rows, index, layout};
 
 /// What some entries do to a group.
@@ -29,6 +29,27 @@ pub struct Applied {
     pub outcomes: Vec<Option<Bytes>>,
     /// The group has an index that is half built or half deleted: see [`upkeep`](crate::upkeep).
     pub needs_upkeep: bool,
+    /// The sum of the hashes that the entities among the changes have in the effects, and of the rise of the group's version.
+    pub digested: u64,
+}
+
+impl Applied {
+    /// Whether the changes to `rows` that a read can see are still those that the effects stand for. Whoever stores them asks this
+    /// *after* giving them their checksums, so that there is no moment at which neither would show a flipped bit.
+    ///
+    /// Index rows are in no digest, since each replica has its own, so they are worked out again. Only executions read the other rows.
+    pub fn is_intact<R: Rows>(&self, rows: &R) -> Result<bool, R::Error> {
+        let Some(Some(head)) = self.changes.get(layout::HEAD) else { return Ok(self.changes.is_empty()) };
+        let (before, after) = (HeadSummary::load(rows)?, HeadSummary::decode(head)?);
+        let entities = self.changes.iter().filter(|(row, _)| layout::is_entity(row));
+        let hashes = entities.map(|(row, entity)| hash_of(row, entity.as_deref()));
+        Ok(hashes.fold(after.version.wrapping_sub(before.version), u64::wrapping_add) == self.digested
+            && index::have_followed(rows, &before.indexes, after.indexes, &self.changes)?)
+    }
+}
+
+fn hash_of(row: &[u8], entity: Option<&[u8]>) -> u64 {
+    xxh3_64_with_seed(entity.unwrap_or_default(), xxh3_64(row))
 }
 
 /// Applies the entries of slots `first` and on, or as many of them as make a reasonable slice of work.
@@ -47,7 +68,8 @@ pub fn apply<R: Rows>(
         let head = Head::load(rows)?.unwrap_or_else(|| Head::new(catalog.initial_indexes()));
         // An attempt that is given up leaves changes in its window that were never made, so it drops the window.
         let (budget, taken) = (Budget::new(effort), std::mem::take(window));
-        let mut group = Group { rows: Overlay::new(rows), head, slot: first, budget, window: taken, hash: 0 };
+        let rows = Overlay::new(rows);
+        let mut group = Group { rows, head, slot: first, budget, window: taken, hash: 0, digested: 0 };
         let mut applied = Applied::default();
         match group.apply(entries, &mut applied) {
             Ok(()) => {
@@ -71,6 +93,8 @@ struct Group<'a, R> {
     window: Window,
     /// The hash of the effects that the current entry has had so far.
     hash: u64,
+    /// As in [`Applied::digested`].
+    digested: u64,
 }
 
 type Step<T, R> = Result<T, Interrupt<<R as Rows>::Error>>;
@@ -91,6 +115,7 @@ impl<R: Rows> Group<'_, R> {
             }
         }
         applied.needs_upkeep = index::needs_upkeep(&self.head.indexes);
+        applied.digested = self.digested;
         applied.changes = std::mem::take(&mut self.rows.changes);
         applied.changes.insert(layout::HEAD.to_vec(), Some(self.head.encode()));
         Ok(())
@@ -98,6 +123,12 @@ impl<R: Rows> Group<'_, R> {
 
     fn digest(&mut self, bytes: Option<&[u8]>) {
         self.hash = xxh3_64_with_seed(bytes.unwrap_or_default(), self.hash);
+    }
+
+    /// Adds a number to the digest, and also to the sum by which [`Applied::is_intact`] checks the rows.
+    fn digest_and_add(&mut self, number: u64) {
+        self.digested = self.digested.wrapping_add(number);
+        self.digest(Some(&number.to_le_bytes()));
     }
 
     /// Decides the first copy of a transaction, and gives later ones its outcome.
@@ -165,6 +196,7 @@ impl<R: Rows> Group<'_, R> {
             self.rows.changes.extend(pages);
             self.head.missing_since = draft.version;
         }
+        self.digest_and_add(draft.version.wrapping_sub(self.head.version));
         self.head.version = draft.version;
         if !draft.revisions.is_empty() {
             let rows: SmallVec<[&[u8]; 8]> = draft.revisions.keys().copied().collect();
@@ -185,9 +217,10 @@ impl<R: Rows> Group<'_, R> {
                     &mut self.budget,
                 )?;
             }
-            self.digest(Some(row));
-            self.digest(revision.after.as_deref());
-            self.rows.changes.insert(row.to_vec(), revision.after);
+            self.digest_and_add(hash_of(row, revision.after.as_deref()));
+            if let Some(replaced) = self.rows.changes.insert(row.to_vec(), revision.after) {
+                self.digested = self.digested.wrapping_sub(hash_of(row, replaced.as_deref()));
+            }
         }
         Ok(())
     }

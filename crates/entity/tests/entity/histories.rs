@@ -72,6 +72,7 @@ fn apply_together(replica: &mut Replica, window: &mut Window, mut entries: &[Ent
         };
         let applied = Some(apply(Effort::Quick)).filter(|quick| !quick.effects.is_empty());
         let applied = applied.unwrap_or_else(|| apply(Effort::Long));
+        assert!(applied.is_intact(&replica.rows).unwrap());
         entries = &entries[applied.effects.len()..];
         replica.effects.extend(applied.effects);
         replica.rows.write(applied.changes);

@@ -106,6 +106,7 @@ impl Replica {
         let applied = Some(apply(Effort::Quick)).filter(|quick| !quick.effects.is_empty());
         let applied = applied.unwrap_or_else(|| apply(Effort::Long));
         self.window.0.set(window);
+        assert!(applied.is_intact(&self.rows).unwrap());
         self.cost.update(|cost| Cost { writes: cost.writes + applied.changes.len(), ..cost });
         self.store(applied.changes);
         self.effects.extend(applied.effects);

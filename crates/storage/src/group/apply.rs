@@ -10,7 +10,7 @@ use quorate_protocol::{Advance, Advanced, Digest, Effort, Entry, GroupId, Head, 
 
 use super::lock::{GroupLock, GroupWrite};
 use super::undo::Excess;
-use super::{load, undo};
+use super::{load, seal, undo};
 use crate::damage::mark::{self, During};
 use crate::engine::layout::{self, State};
 use crate::engine::reader::Reach;
@@ -185,8 +185,8 @@ fn write_ahead(parts: &Parts, group: GroupId, mut excess: Excess, during: During
             parts.usage.wait_for_room(Class::Heavy, &parts.engine)?;
         }
         let (lock, view, ()) = GroupLock::acquire(parts, group, Reach::Sweep, true, |_| Ok(()))?;
-        let Some(changes) = excess.next_piece(&view)? else { return Ok(()) };
-        let (write, work) = (GroupWrite::revising(view.record(), changes), lock.held_for());
+        let Some(write) = excess.next_write(&view)? else { return Ok(()) };
+        let work = lock.held_for();
         lock.commit(write, (Class::Heavy, work), false, |_, _| {})?;
     }
 }
@@ -215,8 +215,8 @@ pub fn make_up_for(lock: GroupLock<'_>, view: &View, catalog: &Catalog, entry: E
             Attempt::Decided(decided) => decided,
             // The caller comes back for the next piece.
             Attempt::Deferred(lock, mut excess) => {
-                let write = GroupWrite::revising(view.record(), excess.next_piece(view)?.unwrap_or_default());
-                let write = GroupWrite { is_beneath_mark: true, ..write };
+                let write =
+                    GroupWrite { is_beneath_mark: true, ..excess.next_write(view)?.unwrap_or_default() };
                 return lock.commit(write, (Class::Heavy, Duration::ZERO), false, |_, _| {});
             }
         };
@@ -246,21 +246,30 @@ fn execute<'a>(
         )));
     }
     let mut offered = &entries[..];
-    let applied = loop {
+    let unchanged = || GroupWrite::unchanged(view.record());
+    let (applied, mut write) = loop {
         if before.is_damaged {
-            break pass_over(entries);
+            break (pass_over(entries), unchanged());
         }
-        let mut applied = execute_admitted(before.head, offered, |entries| {
+        let applied = execute_admitted(before.head, offered, |entries| {
             quorate_entity::apply(view, catalog, before.head.applied.next(), entries, effort, &mut window)
         })?;
         let executed = &offered[..applied.effects.len()];
         if executed.is_empty() {
-            break applied;
+            break (applied, unchanged());
         }
-        match undo::record(view, executed, confirmed, effort, &mut applied.changes)? {
-            None => break applied,
-            Some(excess) if executed.len() == 1 => return Ok(Attempt::Deferred(lock, excess)),
-            Some(_) => (offered, window) = (&executed[..executed.len() / 2], Window::default()),
+        let mut excess = None;
+        let write = GroupWrite::derived(view, || {
+            let mut changes = applied.changes.clone();
+            excess = undo::record(view, executed, confirmed, effort, &mut changes)?;
+            Ok(excess.is_none().then_some(changes))
+        })?;
+        match (write, excess) {
+            // The rows have their checksums now, and have not changed since they went into the digest.
+            (Some(write), _) if applied.is_intact(view)? => break (applied, write),
+            (_, None) => return Err(seal::broken()),
+            (_, Some(excess)) if executed.len() == 1 => return Ok(Attempt::Deferred(lock, excess)),
+            _ => (offered, window) = (&executed[..executed.len() / 2], Window::default()),
         }
     };
 
@@ -270,7 +279,6 @@ fn execute<'a>(
         digests_before.push((state.digest, state.log_digest));
         follow(&mut state, entry, effects);
     }
-    let mut write = GroupWrite::revising(view.record(), applied.changes);
     write.record.iter_mut().for_each(|record| record.state = state);
     let (outcomes, needs_upkeep, work) = (applied.outcomes, applied.needs_upkeep, lock.held_for());
     Ok(Attempt::Decided(Decided {

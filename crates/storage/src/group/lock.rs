@@ -6,6 +6,7 @@ use quorate_entity::Changes;
 use quorate_protocol::{GroupId, Partition};
 
 use super::record::GroupRecord;
+use super::seal;
 use super::view::{Captured, View};
 use crate::engine::reader::Reach;
 use crate::memory::change_set::GroupChanges;
@@ -22,7 +23,7 @@ const MIN_WORK: Duration = Duration::from_micros(100);
 const SERIAL_WORK: Duration = Duration::from_millis(100);
 
 /// A change to one group, which becomes visible all at once.
-#[derive(Default)]
+#[derive(Default, Hash)]
 pub struct GroupWrite {
     /// The new record. Only a write that stages rows leaves the record as it is.
     pub record: Option<GroupRecord>,
@@ -36,11 +37,24 @@ pub struct GroupWrite {
 
 impl GroupWrite {
     /// The write that makes these changes to the rows of a group that has this record.
-    pub fn revising(record: &GroupRecord, changes: Changes) -> GroupWrite {
+    fn revising(record: &GroupRecord, changes: Changes) -> GroupWrite {
         let (revised, overflow) = record.revise(changes.iter().map(|(key, row)| (&key[..], row.as_deref())));
         let mut write = GroupWrite { record: Some(revised), ..GroupWrite::default() };
         write.rows[record.state.generation.index()].extend(&overflow);
         GroupWrite { changes: Some(changes), ..write }
+    }
+
+    /// The write that leaves the rows of this record as they are, with the checksum that they have.
+    pub fn unchanged(record: &GroupRecord) -> GroupWrite {
+        GroupWrite { record: Some(record.clone()), changes: Some(Changes::new()), ..GroupWrite::default() }
+    }
+
+    /// The write for the changes that `change` makes of a view, if it has any to make. It is asked more than once.
+    pub fn derived(
+        view: &View,
+        mut change: impl FnMut() -> Result<Option<Changes>>,
+    ) -> Result<Option<GroupWrite>> {
+        seal::twice(|| Ok(change()?.map(|changes| GroupWrite::revising(view.record(), changes))))
     }
 }
 

@@ -8,6 +8,7 @@
 //! that has failed it is never given a good one, and neither is a revision of such a record.
 
 use std::borrow::Cow;
+use std::hash::{Hash, Hasher};
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -38,6 +39,8 @@ pub struct GroupRecord {
 
 impl GroupRecord {
     fn new(state: State, pairs: Bytes) -> GroupRecord {
+        #[cfg(test)]
+        crate::flips::before_checksum(b"record", &pairs);
         GroupRecord { state, checksum: checksum(&pairs), pairs }
     }
 
@@ -160,6 +163,12 @@ impl GroupRecord {
         put_pair(&mut pairs, ends);
         rows.into_iter().for_each(|row| put_pair(&mut pairs, row));
         (GroupRecord::new(self.state, pairs.into()), passed)
+    }
+}
+
+impl Hash for GroupRecord {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        (layout::encode(&self.state), self.checksum).hash(hasher);
     }
 }
 

@@ -3,10 +3,14 @@
 //! RocksDB's checksums begin when a table is written and end when a block is read, but a row spends most of its
 //! time in memory before and after that. So each value is *sealed*: it ends with a checksum of itself and of its key.
 //! It keeps that seal in memory, in the tables and in the cache, and every read checks it.
+//!
+//! A checksum says nothing of a bit that has flipped before it was taken. So whatever is made from other rows is [made twice](twice).
 
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use std::hash::{BuildHasher, BuildHasherDefault, Hash};
 
-use crate::Error;
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64, xxh3_64_with_seed};
+
+use crate::{Error, Result};
 
 /// How much longer a seal makes a value.
 pub const BYTES: usize = 8;
@@ -20,6 +24,20 @@ pub fn of(key: &[u8], value: &[u8]) -> [u8; BYTES] {
 pub fn open<'a>(key: &[u8], sealed: &'a [u8]) -> Option<&'a [u8]> {
     let (value, seal) = sealed.split_last_chunk()?;
     (*seal == of(key, value)).then_some(value)
+}
+
+/// What `make` returns twice in a row. It must work from what has a checksum, and return what has one. A bit that flips in
+/// between spoils only one attempt, and with it two comparisons.
+pub fn twice<T: Hash>(mut make: impl FnMut() -> Result<T>) -> Result<T> {
+    let mut last = None;
+    for _ in 0..4 {
+        let made = make()?;
+        let hash = BuildHasherDefault::<Xxh3Default>::default().hash_one(&made);
+        if last.replace(hash) == Some(hash) {
+            return Ok(made);
+        }
+    }
+    Err(broken())
 }
 
 /// The error for rows that have failed a check.

@@ -178,7 +178,7 @@ impl Queue {
 }
 
 /// The bytes of the entities that a step holds itself.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Inline(usize);
 
 impl Inline {
@@ -192,6 +192,7 @@ impl Inline {
 }
 
 /// The rows that the next entry changes, whose earlier values are too much for one write.
+#[derive(Clone)]
 pub struct Excess {
     /// Of the state that has those values.
     digest: Digest,
@@ -202,8 +203,16 @@ pub struct Excess {
 }
 
 impl Excess {
-    /// The changes that write some more of the values ahead. There are none once that is done, or if the state is another by now.
-    pub fn next_piece(&mut self, view: &View) -> Result<Option<Changes>> {
+    /// The write of some more of the values. There is none once that is done, or if the state is another by now.
+    pub fn next_write(&mut self, view: &View) -> Result<Option<GroupWrite>> {
+        let start = self.clone();
+        GroupWrite::derived(view, || {
+            *self = start.clone();
+            self.next_piece(view)
+        })
+    }
+
+    fn next_piece(&mut self, view: &View) -> Result<Option<Changes>> {
         let State { head, digest, is_damaged, .. } = view.record().state;
         if digest != self.digest || is_damaged {
             return Ok(None);
@@ -298,12 +307,17 @@ pub fn clear(parts: &Parts, group: GroupId, confirmed: Confirmed, reach: Reach) 
     if !may_be_cleared(view.record(), confirmed) {
         return Ok(false);
     }
-    let (mut queue, mut changes) = (Queue::read(&view)?, Changes::new());
-    let is_left = queue.trim(&view, confirmed.slot, 0, &mut changes)?;
-    if !changes.is_empty() {
+    let mut is_left = false;
+    let write = GroupWrite::derived(&view, || {
+        let (mut queue, mut changes) = (Queue::read(&view)?, Changes::new());
+        is_left = queue.trim(&view, confirmed.slot, 0, &mut changes)?;
+        let has_trimmed = !changes.is_empty();
         queue.write(&mut changes);
+        Ok(has_trimmed.then_some(changes))
+    })?;
+    if let Some(write) = write {
         let class = if reach == Reach::Memory { Class::Ordinary } else { Class::Heavy };
-        lock.commit(GroupWrite::revising(view.record(), changes), (class, Duration::ZERO), false, |_, _| {})?;
+        lock.commit(write, (class, Duration::ZERO), false, |_, _| {})?;
     }
     Ok(is_left)
 }

@@ -221,11 +221,7 @@ fn upkeep(parts: &Parts, catalog: &Catalog, group: GroupId, wanted: Option<&Inde
 }
 
 /// Writes the changes that `change` makes of a group's rows. Returns false if it has none to make.
-fn revise(
-    parts: &Parts,
-    group: GroupId,
-    change: impl FnOnce(&View) -> Result<Option<Changes>>,
-) -> Result<bool> {
+fn revise(parts: &Parts, group: GroupId, change: impl Fn(&View) -> Result<Option<Changes>>) -> Result<bool> {
     let has_room =
         |_: &mut _| if parts.usage.has_room(Class::Heavy) { Ok(()) } else { Err(Error::WouldBlock) };
     let (lock, view, ()) = match GroupLock::acquire(parts, group, Reach::Sweep, false, has_room) {
@@ -237,17 +233,12 @@ fn revise(
         Err(Error::GroupDamaged(_)) => return Ok(false),
         acquired => acquired?,
     };
-    let changes = match view.clone().unless_damaged().and_then(|view| change(&view)) {
+    let write = match view.unless_damaged().and_then(|view| GroupWrite::derived(&view, || change(&view))) {
         Ok(None) | Err(Error::GroupDamaged(_)) => return Ok(false),
-        Ok(Some(changes)) => changes,
+        Ok(Some(write)) => write,
         Err(error) => return Err(error),
     };
-    match lock.commit(
-        GroupWrite::revising(view.record(), changes),
-        (Class::Heavy, Duration::ZERO),
-        false,
-        |_, _| {},
-    ) {
+    match lock.commit(write, (Class::Heavy, Duration::ZERO), false, |_, _| {}) {
         // The group's shard has been forgotten.
         Err(Error::Refused(_)) => Ok(false),
         committed => committed.map(|()| true),
@@ -263,9 +254,11 @@ pub fn check(parts: &Parts, view: &View) -> Result<bool> {
     tracing::error!(%group, "an index does not match its group's entities, and will be built again");
     let (lock, view, ()) = GroupLock::acquire(parts, group, Reach::Sweep, true, |_| Ok(()))?;
     let view = view.unless_damaged()?;
-    let Some(changes) = quorate_entity::drop_indexes(&view, &wrong)? else { return Ok(false) };
+    let Some(write) = GroupWrite::derived(&view, || quorate_entity::drop_indexes(&view, &wrong))? else {
+        return Ok(false);
+    };
     // The answers that were found through those indexes must go too.
-    let write = GroupWrite { changes: None, ..GroupWrite::revising(view.record(), changes) };
+    let write = GroupWrite { changes: None, ..write };
     match lock.commit(write, (Class::Heavy, Duration::ZERO), false, |_, _| {}) {
         // The group's shard has been forgotten.
         Err(Error::Refused(_)) => return Ok(false),

@@ -23,7 +23,7 @@ use crate::group::seal;
 const OVERHEAD_BYTES: usize = 160;
 
 /// What has become of one row.
-#[derive(Clone)]
+#[derive(Clone, Hash)]
 struct Change {
     /// The value with its seal. A deleted row has none.
     sealed: Option<Bytes>,
@@ -42,7 +42,7 @@ fn has_sound_key((key, change): (&Bytes, &Change)) -> bool {
 }
 
 /// Changes that are to be made to the overflow rows of one generation.
-#[derive(Default)]
+#[derive(Default, Hash)]
 pub struct RowEdits {
     /// All rows are deleted first.
     pub clear: bool,
@@ -56,6 +56,8 @@ impl RowEdits {
         let lengths = changes.iter().map(|&(key, value)| key.len() + value.map_or(0, sealed_length));
         let mut packed = Vec::with_capacity(lengths.sum());
         for &(key, value) in changes {
+            #[cfg(test)]
+            crate::flips::before_checksum(key, value.unwrap_or_default());
             packed.extend_from_slice(key);
             if let Some(value) = value {
                 packed.extend_from_slice(value);

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::page::Content;
 use crate::engine::layout::{self, State};
 use crate::engine::reader::Reach;
+use crate::group::seal;
 use crate::parts::Parts;
 use crate::{Result, View};
 
@@ -62,29 +63,15 @@ impl Exports {
                 None => return Ok(None),
             },
         };
-        let (mut packed, mut lengths, mut next) = (Vec::new(), Vec::new(), None);
-        view.scan_from(start.row, &mut |row, value| {
-            let bytes = packed.len() + 4 * lengths.len() + row.len() + value.len();
-            if bytes > PAGE_BYTES && !lengths.is_empty() {
-                next = Some(layout::encode(&Bookmark { export: start.export, row }).into());
-                return ControlFlow::Break(());
-            }
-            packed.extend_from_slice(row);
-            packed.extend_from_slice(value);
-            lengths.push((row.len(), value.len()));
-            ControlFlow::Continue(())
-        })?;
-        let State { head, log_digest, digest, .. } = view.record().state;
+        let (rows, next) = seal::twice(|| pack(&view, &start))?;
+        let head = view.head();
         if next.is_some() {
             self.pin(start.export, view, position);
         } else if from.is_some() {
             let mut exports = self.0.lock();
             exports.entry(start.export).and_modify(|export| (export.view, export.idle_rounds) = (None, 0));
         }
-        let mut rest = &packed[..];
-        let mut take = |length| rest.split_off(..length).expect("the rows were packed with these lengths");
-        let rows = lengths.into_iter().map(|(row, value)| (take(row), take(value))).collect();
-        Ok(Some(Page { head, from: from.cloned(), next, rows: Content { log_digest, digest, rows }.pack() }))
+        Ok(Some(Page { head, from: from.cloned(), next, rows }))
     }
 
     fn resume<'a>(&self, group: GroupId, from: &'a [u8]) -> Option<(View, Bookmark<'a>)> {
@@ -127,4 +114,25 @@ impl Exports {
         });
         !exports.is_empty()
     }
+}
+
+/// The rows of the page that begins at `start`, and the bookmark of the next page, if there is one.
+fn pack(view: &View, start: &Bookmark) -> Result<(Bytes, Option<Bytes>)> {
+    let (mut packed, mut lengths, mut next) = (Vec::new(), Vec::new(), None);
+    view.scan_from(start.row, &mut |row, value| {
+        let bytes = packed.len() + 4 * lengths.len() + row.len() + value.len();
+        if bytes > PAGE_BYTES && !lengths.is_empty() {
+            next = Some(layout::encode(&Bookmark { export: start.export, row }).into());
+            return ControlFlow::Break(());
+        }
+        packed.extend_from_slice(row);
+        packed.extend_from_slice(value);
+        lengths.push((row.len(), value.len()));
+        ControlFlow::Continue(())
+    })?;
+    let mut rest = &packed[..];
+    let mut take = |length| rest.split_off(..length).expect("the rows were packed with these lengths");
+    let rows = lengths.into_iter().map(|(row, value)| (take(row), take(value))).collect();
+    let State { log_digest, digest, .. } = view.record().state;
+    Ok((Content { log_digest, digest, rows }.pack(), next))
 }

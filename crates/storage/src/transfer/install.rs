@@ -13,9 +13,9 @@ use super::page::Content;
 use crate::damage::mark::{self, During};
 use crate::engine::layout::State;
 use crate::engine::reader::Reach;
-use crate::group::load;
 use crate::group::lock::{GroupLock, GroupWrite};
 use crate::group::record::{ALL_KEYS, GroupRecord};
+use crate::group::{load, seal};
 use crate::memory::metadata::Staging;
 use crate::memory::usage::Class;
 use crate::parts::Parts;
@@ -72,20 +72,25 @@ fn prepare<'a>(parts: &'a Parts, group: GroupId, page: &'a Page, source: Source)
     let (lock, old, staging) = GroupLock::acquire(parts, group, Reach::Sweep, true, |memory| {
         Ok(memory.metadata.staged.get(&group).cloned())
     })?;
-    let mut buffer = Vec::new();
-    // The page was checked when it arrived, so one that fails now has changed in memory. The protocol counts on its
-    // head, so it is installed all the same, as a damaged state that will be replaced in its turn.
-    let content = Content::unpack(&page.rows, &mut buffer);
-    let (is_broken, content) = (content.is_none(), content.unwrap_or_default());
-    let State { head, generation: live, is_damaged, .. } = old.record().state;
-    if page.next.is_none() && page.head.applied < head.applied {
+    if page.next.is_none() && page.head.applied < old.head().applied {
         return Err(refuse("is older than the stored state"));
     }
     let expected = staging.as_ref().and_then(|staging| staging.next.as_ref());
     if page.from.is_some() && page.from.as_ref() != expected && source == Source::Peer {
         return Err(refuse("does not follow the one before it"));
     }
+    let (write, is_broken) = seal::twice(|| write_of(page, &old, staging.as_ref()))?;
+    Ok(Prepared { work: lock.held_for(), lock, page, is_broken, write })
+}
 
+/// What a page does to the `old` state, and whether the page has failed its checksum.
+fn write_of(page: &Page, old: &View, staging: Option<&Staging>) -> Result<(GroupWrite, bool)> {
+    let mut buffer = Vec::new();
+    // The page was checked when it arrived, so one that fails now has changed in memory. The protocol counts on its
+    // head, so it is installed all the same, as a damaged state that will be replaced in its turn.
+    let content = Content::unpack(&page.rows, &mut buffer);
+    let (is_broken, content) = (content.is_none(), content.unwrap_or_default());
+    let State { generation: live, is_damaged, .. } = old.record().state;
     let mut write = GroupWrite::default();
     // A damaged group's record may not know of its rows, in either generation.
     write.rows[live.spare().index()].clear = page.from.is_none() && (staging.is_some() || is_damaged);
@@ -100,14 +105,14 @@ fn prepare<'a>(parts: &'a Parts, group: GroupId, page: &'a Page, source: Source)
         ..State::default()
     };
     let is_whole = page.from.is_none() && page.next.is_none();
-    if !(is_whole && replace(&old, state, &content, &mut write)?) {
+    if !(is_whole && replace(old, state, &content, &mut write)?) {
         write.rows[live.spare().index()].extend(&Vec::from_iter(content.changes()));
         if page.next.is_none() {
             write.rows[live.index()].clear |= !old.record().overflow().is_empty() || !old.record().is_sound();
             write.record = Some(GroupRecord::bare(State { generation: live.spare(), ..state }));
         }
     }
-    Ok(Prepared { work: lock.held_for(), lock, page, is_broken, write })
+    Ok((write, is_broken))
 }
 
 /// Adds the new record and the rows that differ to `write`, unless there are too many old rows to look through.

@@ -29,6 +29,8 @@ impl<'a> Content<'a> {
 
     pub fn pack(&self) -> Bytes {
         let plain = layout::encode(self);
+        #[cfg(test)]
+        crate::flips::before_checksum(b"page", &plain);
         let header = (layout::VERSION, plain.len(), layout::chain(0, &plain).to_le_bytes());
         [layout::encode(&header), lz4_flex::block::compress(&plain)].concat().into()
     }

@@ -1,0 +1,157 @@
+//! Bug 502. These tests flip a bit in the last moment before something gets its checksum, which no test outside the crate can hit.
+
+use std::fs::File;
+use std::ops::ControlFlow;
+use std::os::unix::fs::FileExt;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use quorate_entity::pb::key::{PathElement, path_element::IdType};
+use quorate_entity::{Catalog, Commit, Mutation, ReadSet, Scope, pb};
+use quorate_protocol::{Advance, Disk, Effort, Entry, GroupId, TxnId};
+use tempfile::TempDir;
+
+use crate::{Options, Reach, Store};
+
+const BY_TEXT: &str = "indexes: [{kind: Note, ancestor: yes, properties: [{name: text}]}]";
+
+/// A bit is to flip in this word, in the next thing that has it and whose name begins so. Each test has a word of its own.
+static PLANS: Mutex<Vec<(&[u8], String)>> = Mutex::new(Vec::new());
+
+/// `name` is the key of a row, or says what else `bytes` are.
+pub fn before_checksum(name: &[u8], bytes: &[u8]) {
+    PLANS.lock().retain(|(start, word)| {
+        let place = bytes.windows(word.len()).position(|it| it == word.as_bytes());
+        let Some(place) = place.filter(|_| name.starts_with(start)) else { return true };
+        let memory = File::options().write(true).open("/proc/self/mem").unwrap();
+        memory.write_all_at(&[bytes[place] ^ 1], (bytes.as_ptr().addr() + place) as u64).unwrap();
+        false
+    });
+}
+
+fn key() -> pb::Key {
+    let partition_id = Some(pb::PartitionId { project_id: "p".into(), ..Default::default() });
+    pb::Key { partition_id, path: vec![PathElement { kind: "Note".into(), id_type: Some(IdType::Id(1)) }] }
+}
+
+fn group() -> GroupId {
+    quorate_entity::group_of(&key()).unwrap()
+}
+
+struct Replica {
+    store: Store,
+    _dir: TempDir,
+}
+
+impl Replica {
+    fn new() -> Replica {
+        let (dir, options) =
+            (TempDir::new().unwrap(), Options { shards: 4, partitions: 1, cache_bytes: 16 << 20 });
+        Replica { store: Store::open(dir.path(), &options).unwrap().0, _dir: dir }
+    }
+
+    fn build_index(&self) {
+        self.store.set_catalog(Catalog::from_yaml(BY_TEXT).unwrap()).unwrap();
+        let began = Instant::now();
+        while self.store.index_progress().is_some() {
+            assert!(began.elapsed() < Duration::from_secs(120), "the index is not built");
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    }
+
+    fn write(&self, text: String) {
+        let value =
+            pb::Value { value_type: Some(pb::value::ValueType::StringValue(text)), ..Default::default() };
+        let entity = pb::Entity { key: Some(key()), properties: [("text".into(), value)].into() };
+        let upsert =
+            pb::Mutation { operation: Some(pb::mutation::Operation::Upsert(entity)), ..Default::default() };
+        let mutation = Mutation::new(Scope::new("p", "").unwrap(), upsert, || unreachable!()).unwrap();
+        let head = self.store.load(group()).unwrap().head;
+        let commit = Commit::new(TxnId([head.applied.0 as u8; 16]), 1, 1, ReadSet::default(), vec![mutation]);
+        let entry = Entry { txns: [commit.into_txn()].into(), ..Entry::default() };
+        let (head, confirmed) = (head.after(&entry), head.applied);
+        self.store
+            .advance(&Advance { group: group(), entries: vec![entry], head, confirmed }, Effort::Long)
+            .unwrap();
+    }
+
+    fn copy(&self) -> Replica {
+        let copy = Replica::new();
+        copy.store.install(group(), &self.store.export(group(), None).unwrap().unwrap()).unwrap();
+        copy
+    }
+
+    fn rows(&self) -> Vec<[Vec<u8>; 2]> {
+        let mut rows = Vec::new();
+        let mut add = |key: &[u8], value: &[u8]| {
+            rows.push([key.to_vec(), value.to_vec()]);
+            ControlFlow::Continue(())
+        };
+        self.store.view(group(), Reach::Disk).unwrap().scan_from(&[], &mut add).unwrap();
+        rows
+    }
+}
+
+/// Checks that `act` leaves the same rows with a flip in `place` as without. It is given a replica that has an entity with the `word`,
+/// of about `size` bytes, and that entity's text.
+fn makes_no_difference(
+    place: &'static [u8],
+    word: &str,
+    size: usize,
+    act: impl Fn(Replica, String) -> Replica,
+) {
+    let text = format!("{word}{}", ".".repeat(size));
+    let [right, faulty] = [false, true].map(|is_faulty| {
+        let replica = Replica::new();
+        replica.write(text.clone());
+        PLANS.lock().extend(is_faulty.then(|| (place, word.to_owned())));
+        act(replica, text.clone()).rows()
+    });
+    assert!(PLANS.lock().iter().all(|(_, planned)| planned != word), "no bit has flipped");
+    assert!(faulty == right, "a row has changed, and has a good checksum");
+}
+
+fn write_again(replica: Replica, text: String) -> Replica {
+    replica.write(text + "!");
+    replica
+}
+
+#[test]
+fn an_entity_that_changes_after_its_digest_is_not_stored() {
+    makes_no_difference(b"e", "overflowing", 1200, write_again);
+    makes_no_difference(b"record", "recorded", 0, write_again);
+}
+
+#[test]
+fn an_index_row_that_changes_in_an_apply_is_not_stored() {
+    // Only the second text has the word, so no bit flips while the index is built.
+    let word = "indexed";
+    let [right, faulty] = [false, true].map(|is_faulty| {
+        let replica = Replica::new();
+        replica.build_index();
+        replica.write("first".into());
+        PLANS.lock().extend(is_faulty.then(|| (&b"i"[..], word.to_owned())));
+        write_again(replica, format!("{word}{}", ".".repeat(700))).rows()
+    });
+    assert!(PLANS.lock().iter().all(|(_, planned)| planned != word), "no bit has flipped");
+    assert!(faulty == right, "a row has changed, and has a good checksum");
+}
+
+#[test]
+fn an_index_row_that_changes_in_a_build_is_not_stored() {
+    makes_no_difference(b"i", "building", 700, |replica, _| {
+        replica.build_index();
+        replica
+    });
+}
+
+#[test]
+fn an_undo_row_that_changes_before_its_checksum_is_not_stored() {
+    makes_no_difference(b"u", "undoing", 1200, write_again);
+}
+
+#[test]
+fn a_row_that_changes_on_its_way_into_or_out_of_a_page_is_not_stored() {
+    makes_no_difference(b"page", "exported", 1200, |replica, _| replica.copy());
+    makes_no_difference(b"e", "installed", 1200, |replica, _| replica.copy());
+}
