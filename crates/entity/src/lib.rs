@@ -71,7 +71,9 @@ pub use cached_listing::CachedListing;
 pub use error::{Corrupt, Invalid, ParseError};
 pub use googleapis_tonic_google_datastore_v1::google::datastore::v1 as pb;
 pub use head::{replicated_part, without_indexes};
-pub use index::{Catalog, Index, IndexRequest, drop_indexes, make_room, upkeep, wrong_indexes};
+pub use index::{
+    Catalog, Index, IndexRequest, carry_indexes, drop_indexes, make_room, upkeep, wrong_indexes,
+};
 pub use key::{Scope, describe, group_of, tenant_of};
 pub use layout::{HEAD as HEAD_ROW, UNDO as UNDO_ROW, is_busy, is_entity, is_replicated};
 pub use meter::{Meter, Signal, Stopped};

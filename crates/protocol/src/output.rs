@@ -45,7 +45,8 @@ pub enum Answer {
     Readable,
     /// The transaction is in the log, with this outcome, which other replicas have confirmed.
     Decided(Bytes),
-    /// Nobody in reach can confirm what was read. Only this copy's states after the slots `first` to `last` are confirmed.
+    /// Nobody in reach can confirm what was read. This copy's states after the slots `first` to `last` are confirmed, and so is
+    /// the one before the slots that its disk can take back.
     Unconfirmed { first: Slot, last: Slot },
     /// This replica cannot serve it now, and has done nothing. Ask another region.
     Elsewhere,

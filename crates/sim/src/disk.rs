@@ -27,6 +27,8 @@ pub struct Group {
     /// If a restart would not repeat that mistake: the slot in which it was made, and the mistake before it.
     passing: Option<(Slot, Mistake)>,
     pub installed: Slot,
+    /// The head of the copy that the last install has replaced.
+    replaced: Slot,
     undo: Undo,
     /// Whether the rows cannot be read. Here too they stay right for the oracle, but no job is given them.
     pub is_damaged: bool,
@@ -72,6 +74,13 @@ impl Group {
             .take(if self.is_damaged { 0 } else { History::MAX_DIGESTS })
             .collect();
         History { applied: self.head.applied, installed: self.installed, digests }
+    }
+
+    /// The slot that a real store takes the group back to, given the slots that its host knows to be confirmed, and whether that
+    /// state is known to be wrong.
+    pub fn last_confirmed(&self, first: Slot, last: Slot) -> Option<(Slot, bool)> {
+        let slot = self.undo.after.max(if first <= last { last } else { Slot(0) });
+        (slot >= self.replaced).then_some((slot, self.mistake != 0 && self.undo.erred <= slot))
     }
 
     pub fn stored(&self) -> Stored {
@@ -167,7 +176,7 @@ impl Image {
                     head.applied >= group.head.applied,
                     "disk: an installed state is older than the last"
                 );
-                (group.rows, group.head) = (rows.clone(), *head);
+                (group.replaced, group.rows, group.head) = (group.head.applied, rows.clone(), *head);
                 (group.mistake, group.installed) = (*mistake, head.applied);
                 (group.is_damaged, group.log_digest) = (false, *log_digest);
                 (group.passing, group.undo) = (None, undo.clone());

@@ -34,16 +34,15 @@ fn a_snapshot_read_without_a_majority_shows_no_wrong_execution() {
     assert!(played.contains("e: wrong at slot 2\n") && !played.contains("e reads x=2"), "{played}");
 }
 
-/// A replica has applied a write that is not confirmed, and then restarts with nobody in reach.
+/// Bug 505. A replica has applied a write that is not confirmed, and then restarts with nobody in reach.
 #[test]
-#[should_panic(expected = "known issue 505:")]
-fn known_issue_505_a_restarted_node_without_a_majority_refuses_a_snapshot_read() {
+fn a_restarted_node_without_a_majority_serves_a_snapshot_read() {
     let played = play(
         "cluster readers=none; write a x=1; run 1500; pace bcde; send_expensive a x=2; run 200; group 1; write a x=3; \
          group 0; crash all; start a; run 2000; copies a; glance a x",
     );
     assert!(played.contains("a: right at slot 2\n"), "{played}");
-    assert!(played.contains("a reads x="), "known issue 505: the read is refused\n{played}");
+    assert!(played.contains("a reads x=1"), "the read is refused, or shows what is not confirmed\n{played}");
 }
 
 /// Bug 501. Two regions are dark, and two copies are damaged just before a write. Both are repaired, from the only replica that

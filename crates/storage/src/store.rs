@@ -77,6 +77,12 @@ impl Store {
         View::new(&self.parts, group, reach)
     }
 
+    /// The newest state of a view's group that is known to be confirmed: by the group's rows, or because it is no later than the
+    /// slot `confirmed`. It reads all that the later slots have replaced. It is `None` if a client may have seen a later state here.
+    pub fn last_confirmed(&self, view: &View, confirmed: Slot) -> Result<Option<View>> {
+        undo::earlier::last_confirmed(&self.parts, &view.reaching(Reach::Disk), confirmed)
+    }
+
     /// The answer that a query would get from the group as it is now, if the store has kept it, and the group's last slot. It never blocks.
     /// It stands in for a view and a read of it, and so for nothing that has to happen before a view is taken.
     pub fn cached_listing(&self, group: GroupId, read: &Read) -> Option<(Reply, Slot)> {

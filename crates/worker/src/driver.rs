@@ -1,15 +1,14 @@
 //! One partition's protocol state, and the carrying out of its effects.
 
-use std::cell::RefCell;
-use std::ops::RangeInclusive;
+use std::cell::{RefCell, RefMut};
 use std::rc::Rc;
 use std::sync::Arc;
 
 use quorate_protocol::{
     Answer, Batch, GroupId, Host, Instant, Job, Lane, MAJORITY, Message, NodeId, Notice, Partition, REGIONS,
-    RegionSet, Saved, Seq, Settings, Shard, Slot, Ticket,
+    RegionSet, Saved, Seq, Settings, Shard, Ticket,
 };
-use quorate_storage::{Reach, View};
+use quorate_storage::Reach;
 use quorate_transport::session::Session;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{Notify, oneshot};
@@ -221,9 +220,9 @@ impl Driver {
         });
     }
 
-    /// The newest view of the group after one of these slots, if one is kept.
-    pub(crate) fn earlier_view(&self, group: GroupId, slots: RangeInclusive<Slot>) -> Option<View> {
-        self.state.borrow().earlier.find(group, slots)
+    /// The views of groups' earlier states. They must be let go before anything else is asked of the driver.
+    pub(crate) fn earlier_views(&self) -> RefMut<'_, EarlierViews> {
+        RefMut::map(self.state.borrow_mut(), |state| &mut state.earlier)
     }
 
     pub(crate) fn expire_earlier_views(&self) {

@@ -225,7 +225,7 @@ impl Worker {
         Attempt { store: self.shared.store.clone(), request: request.clone(), view }
     }
 
-    fn or_fail<T>(&self, result: Result<T, Error>) -> Result<T, AttemptError> {
+    pub(crate) fn or_fail<T>(&self, result: Result<T, Error>) -> Result<T, AttemptError> {
         result.map_err(|error| {
             // The store sees to a damaged group by itself, and all other groups are still served.
             if !matches!(error, Error::GroupDamaged(_)) {

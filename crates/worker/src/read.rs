@@ -1,13 +1,15 @@
 //! Reads at this node's own replicas. The worker that owns the group asks the protocol when the applied state will
 //! do, takes a view of that state, and answers from it (see `evaluate`) once other replicas have confirmed that state.
 
+use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Instant;
 
 use quorate_admission::{Class, Request};
-use quorate_protocol::{Answer, Footprint, Freshness, GroupId, IfAlone, ReplicaStatus};
-use quorate_storage::Reach;
+use quorate_entity::Reply;
+use quorate_protocol::{Answer, Footprint, Freshness, GroupId, IfAlone, ReplicaStatus, Slot};
+use quorate_storage::{Reach, View};
 
 use crate::evaluate::{Evaluation, LARGE_REPLY};
 use crate::snapshots::Reader;
@@ -102,18 +104,16 @@ impl Worker {
             return Err(self.explain(group, answer));
         }
         // Nothing that has been read may leave before other replicas have confirmed the state that it shows. A snapshot
-        // read that nobody can confirm is given an earlier view to read instead. If none is kept, it is refused.
+        // read that nobody can confirm is given an earlier view to read instead.
         let if_alone = if freshness.is_some() { IfAlone::Wait } else { IfAlone::Tell };
-        let is_same_copy = || driver.deletions() == deletions && driver.stops(group) == stops;
+        let is_same_copy = &|| driver.deletions() == deletions && driver.stops(group) == stops;
         let confirm = async |slot| match driver
             .ask(None, |host, now, ticket| host.confirm(now, ticket, group, slot, if_alone))
             .await
         {
             Answer::Readable | Answer::Unconfirmed { .. } if !is_same_copy() => Err(AttemptError::Elsewhere),
             Answer::Readable => Ok(None),
-            Answer::Unconfirmed { first, last } => {
-                driver.earlier_view(group, first..=last).map(Some).ok_or(AttemptError::Elsewhere)
-            }
+            Answer::Unconfirmed { first, last } => Ok(Some(first..=last)),
             refusal => Err(self.explain(group, refusal)),
         };
         // A transaction needs a view for its later reads, so it takes no answer that the store has kept.
@@ -127,17 +127,16 @@ impl Worker {
                 return Ok((reply, None));
             }
         }
-        let mut view = self.shared.store.view(group, Reach::Memory);
-        let (reply, view) = loop {
-            let (reply, seen) = match self.evaluate(request, view, deadline)? {
+        let (mut reply, mut view) =
+            match self.evaluate(request, self.shared.store.view(group, Reach::Memory), deadline)? {
                 Evaluation::Done(reply, view) => (reply, view),
                 Evaluation::Pending(pending) => pending.await?,
             };
-            match confirm(seen.head().applied).await? {
-                Some(earlier) => view = Ok(earlier),
-                None => break (reply, seen),
-            }
-        };
+        if let Some(confirmed) = confirm(view.head().applied).await? {
+            drop(reply);
+            (reply, view) =
+                Box::pin(self.read_earlier(request, view, confirmed, is_same_copy, deadline)).await?;
+        }
         let reader = match snapshot {
             SnapshotUse::Keep => Some(Reader::Transaction),
             SnapshotUse::KeepIfUnfinished => reply.unfinished.map(|_| Reader::Query),
@@ -149,6 +148,44 @@ impl Worker {
             number: self.snapshots.borrow_mut().keep(view, tenant, reader),
         });
         Ok((reply, kept))
+    }
+
+    /// Reads the last confirmed state instead of the `newest`. `confirmed` is what the protocol knows to be confirmed of this copy.
+    async fn read_earlier(
+        &self,
+        request: &Arc<ReadRequest>,
+        newest: View,
+        confirmed: RangeInclusive<Slot>,
+        is_same_copy: impl Fn() -> bool,
+        deadline: Instant,
+    ) -> Result<(Reply, View), AttemptError> {
+        let (group, driver) = (request.group, self.driver(self.options().partition_of(request.group)));
+        let slots = [newest.head().applied, if confirmed.is_empty() { Slot(0) } else { *confirmed.end() }];
+        let kept = driver.earlier_views().find(group, confirmed);
+        let made = || {
+            driver.earlier_views().taken_back.get(&group).filter(|it| it.0 == slots).map(|it| it.1.clone())
+        };
+        let view = match kept.or_else(made) {
+            Some(view) => view,
+            None => {
+                let (store, asked) =
+                    (self.shared.store.clone(), Request::new(Class::MediumRead, request.read.tenant()));
+                let making = self
+                    .run_in_background(asked.by(deadline), move |_| store.last_confirmed(&newest, slots[1]));
+                let view =
+                    self.or_fail(making.await?)?.ok_or(AttemptError::Elsewhere)?.reaching(Reach::Memory);
+                driver
+                    .earlier_views()
+                    .taken_back
+                    .extend(is_same_copy().then(|| (group, (slots, view.clone()))));
+                view
+            }
+        };
+        let answer = match self.evaluate(request, Ok(view), deadline)? {
+            Evaluation::Done(reply, view) => (reply, view),
+            Evaluation::Pending(pending) => pending.await?,
+        };
+        is_same_copy().then_some(answer).ok_or(AttemptError::Elsewhere)
     }
 
     /// An empty group is a committed prefix too, but hardly what a user of a blank replica, or of a lost group, expects.

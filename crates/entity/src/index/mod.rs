@@ -15,7 +15,7 @@ pub use check::{drop_indexes, have_followed, wrong_indexes};
 use compact_str::CompactString;
 pub use row::{Row, follows, revise};
 use serde::{Deserialize, Serialize};
-pub use upkeep::upkeep;
+pub use upkeep::{carry_indexes, upkeep};
 
 /// An order in which the entities of one kind are kept.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

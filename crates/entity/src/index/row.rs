@@ -97,7 +97,7 @@ impl GroupIndex {
         matches!(self.state, State::Building { .. } | State::Ready)
     }
 
-    fn follows(&self, row: &[u8]) -> bool {
+    pub(super) fn follows(&self, row: &[u8]) -> bool {
         self.is_kept_up() && layout::is_of_kind(row, self.index.kind.as_bytes())
     }
 }

@@ -1,7 +1,7 @@
 //! Building and dropping a group's indexes, in steps short enough for writes to go on between them.
 
 use super::{Catalog, GroupIndex, Index, State, has_room_for, row};
-use crate::head::Head;
+use crate::head::{Head, HeadSummary};
 use crate::ordered::Edge;
 use crate::rows::{continue_if, try_scan};
 use crate::short_bytes::ShortBytes;
@@ -42,6 +42,29 @@ pub fn upkeep<R: Rows>(
         changes.insert(layout::HEAD.to_vec(), Some(after));
         changes
     }))
+}
+
+/// The changes that give another state of a group the complete indexes that it has `now`. That state has the index rows of `now`
+/// so far, and differs only in the rows `changed`.
+pub fn carry_indexes<'a, R: Rows>(
+    now: &R,
+    other: &impl Rows<Error = R::Error>,
+    changed: impl Iterator<Item = &'a Vec<u8>>,
+) -> Result<Changes, R::Error> {
+    let mut changes = Changes::new();
+    let Some(mut head) = Head::load(other)? else { return Ok(changes) };
+    head.indexes = HeadSummary::load(now)?.indexes;
+    head.indexes.retain(|held| held.state == State::Ready);
+    for key in changed {
+        if row::follows(&head.indexes, key) {
+            let (from, to) = (now.get(key)?, other.get(key)?);
+            for held in head.indexes.iter_mut().filter(|held| held.follows(key)) {
+                row::replace(held, key, [from.as_deref(), to.as_deref()], &mut changes)?;
+            }
+        }
+    }
+    changes.insert(layout::HEAD.to_vec(), Some(head.encode()));
+    Ok(changes)
 }
 
 /// Marks the indexes that are to be dropped, and adds those that are to be built.

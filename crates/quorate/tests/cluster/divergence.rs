@@ -3,9 +3,10 @@
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
+use quorate_entity::{Commit, Mutation, Outcome, ReadSet, Scope};
 use quorate_lab::Region::{EuEast, EuWest, UsCentral, UsEast, UsWest};
 use quorate_lab::{Fault, Region};
-use quorate_protocol::{Advance, Disk, Effort, Entry, GroupId};
+use quorate_protocol::{Advance, Disk, Effort, Entry, GroupId, TxnId};
 use quorate_storage::{Options, Store};
 use tokio::task::JoinSet;
 
@@ -282,6 +283,43 @@ async fn a_cut_off_node_serves_snapshot_reads_from_what_is_confirmed() {
         assert!(count.is_some() || was_stopped, "a snapshot read was refused");
     }
     write.abort();
+}
+
+/// Bug 505. Two nodes restart in turn, without a majority. One has executed a deletion that nobody has confirmed, and one has installed that state.
+#[tokio::test(flavor = "multi_thread")]
+async fn restarted_nodes_without_a_majority_serve_snapshot_reads_from_what_is_confirmed() {
+    let (rig, mut stores) = (with_one_mark().await, Vec::new());
+    for region in [UsEast, UsCentral, UsWest, EuWest, EuEast] {
+        stores.push(kill_and_open(&rig, region).await);
+    }
+    let operation = Some(pb::mutation::Operation::Delete(key(&[("Tally", TALLY)])));
+    let (scope, delete) = (Scope::new("test", "").unwrap(), pb::Mutation { operation, ..Default::default() });
+    let mutations = vec![Mutation::new(scope, delete, || unreachable!()).unwrap()];
+    let txn = Commit::new(TxnId([5; 16]), 1, 1, ReadSet::default(), mutations).into_txn();
+    let (before, entry) =
+        (stores[0].load(group()).unwrap().head, Entry { txns: [txn].into(), ..Entry::default() });
+    let advance = Advance {
+        group: group(),
+        head: before.after(&entry),
+        entries: vec![entry],
+        confirmed: before.applied,
+    };
+    let outcome = stores[0].advance(&advance, Effort::Long).unwrap().outcomes.remove(0).unwrap();
+    assert!(matches!(Outcome::decode(&outcome), Ok(Outcome::Committed(_))));
+    stores[1].install(group(), &stores[0].export(group(), None).unwrap().unwrap()).unwrap();
+    stores.into_iter().for_each(|store| drop(store.sync().unwrap()));
+    for region in [UsEast, UsCentral] {
+        rig.inject(Fault::Start { node: rig.name(region) }).await;
+        let mut count = None;
+        eventually("a snapshot read is answered", async || {
+            count = rig.client(region).count_as(ReadConsistency::Eventual, TALLY).await.ok();
+            count.is_some()
+        })
+        .await;
+        assert_eq!(count, Some(1));
+        // It must not answer for the next one.
+        rig.inject(Fault::Kill { node: rig.name(region) }).await;
+    }
 }
 
 /// The planted row is what a bit leaves that flips after an execution's digest is taken, and before the row's checksum is.

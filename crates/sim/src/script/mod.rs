@@ -226,7 +226,7 @@ impl Stage {
             Command::Conflict(node) => self.world.conflict(node, self.group),
             Command::Ask(node, keys) => self.request(node, Ask::Read(keys, Freshness::Current), false)?,
             Command::Snapshot(node, keys) => {
-                return Ok(format!("{node} has {}", self.value(node, self.group, keys)));
+                return Ok(format!("{node} has {}", self.value(node, self.group, keys, None)));
             }
             Command::Load { readers, writers, rounds, every } => {
                 return self.load(readers, writers, rounds, every);
@@ -333,7 +333,7 @@ impl Stage {
         let result = match (&reply.answer, ask) {
             (Some(Answer::Readable), Ask::Read(keys, _) | Ask::Glance(keys)) => {
                 let how = if reply.took < LOCAL { "at once" } else { "after a wait" };
-                return format!("{node} reads {} {how}", self.value(node, group, keys));
+                return format!("{node} reads {} {how}", self.value(node, group, keys, reply.as_of));
             }
             (Some(Answer::Decided(outcome)), _) => {
                 let mut rows = Rows::default();
@@ -352,8 +352,14 @@ impl Stage {
         }
     }
 
-    fn value(&self, node: Node, group: GroupId, keys: Keys) -> String {
-        let latest = self.world.disk(node).groups.get(&group).and_then(|group| group.rows.latest(keys));
+    fn value(&self, node: Node, group: GroupId, keys: Keys, as_of: Option<Slot>) -> String {
+        let rows = self
+            .world
+            .disk(node)
+            .groups
+            .get(&group)
+            .map(|it| it.rows.as_of(as_of.unwrap_or(it.head.applied)));
+        let latest = Rows(rows.unwrap_or_default().to_vec()).latest(keys);
         latest.map_or(format!("no {keys}"), |(_, write)| write.to_string())
     }
 

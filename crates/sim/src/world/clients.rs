@@ -32,6 +32,8 @@ pub struct Reply {
     /// `None` if the process ended first, or was not running.
     pub answer: Option<Answer>,
     pub took: Micros,
+    /// For a snapshot read that has been answered from an earlier state, the slot of that.
+    pub as_of: Option<Slot>,
 }
 
 pub struct Pending {
@@ -107,8 +109,16 @@ impl World {
         let is_stopped = self.process(node).host.stop(group).is_some();
         let is_served = matches!(answer, Answer::Readable | Answer::Decided(_));
         assert!(!(is_stopped && is_served), "repair: {node} serves a group that it has stopped");
-        // A real node may have an earlier view to read instead. This one never has.
-        let answer = if matches!(answer, Answer::Unconfirmed { .. }) { Answer::Elsewhere } else { answer };
+        let (answer, as_of, seen) = match answer {
+            Answer::Unconfirmed { first, last } => {
+                let copy = self.disk(node).groups.get(&group).filter(|_| !is_stopped);
+                match copy.and_then(|it| it.last_confirmed(first, last)) {
+                    Some((slot, is_wrong)) => (Answer::Readable, Some(slot), Some(is_wrong.into())),
+                    None => (Answer::Elsewhere, None, seen),
+                }
+            }
+            answer => (answer, None, seen),
+        };
         // A real node finds the damage when it reads the rows, even if its host has not been told yet.
         let is_unreadable = answer == Answer::Readable && self.disk(node).is_damaged(group);
         let answer = if is_unreadable { Answer::Elsewhere } else { answer };
@@ -125,7 +135,7 @@ impl World {
             (_, Answer::Elsewhere | Answer::Shed | Answer::Unavailable { .. }) => {}
             (ask, answer) => panic!("one answer: {node} answered {ask:?} with {answer:?}"),
         }
-        self.replies.push(Reply { request, answer: Some(answer), took: self.now() - began });
+        self.replies.push(Reply { request, answer: Some(answer), took: self.now() - began, as_of });
     }
 
     /// Answers a read from the rows as they are now, and asks the host whether the client may have that.
@@ -150,7 +160,7 @@ impl World {
     }
 
     pub(super) fn abandon(&mut self, request: Request) {
-        self.replies.push(Reply { request, answer: None, took: 0 });
+        self.replies.push(Reply { request, answer: None, took: 0, as_of: None });
     }
 
     pub(super) fn abandon_requests(&mut self, node: Node) {

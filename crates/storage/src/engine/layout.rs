@@ -127,6 +127,8 @@ pub struct State {
     pub last_entry: Position,
     /// The rows cannot be trusted, and neither can the digests. See `damage/`.
     pub is_damaged: bool,
+    /// The head of the copy that the last install has replaced. Clients may have read that here, so no earlier state is shown.
+    pub replaced: Slot,
 }
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {

@@ -36,8 +36,8 @@ pub struct GroupWrite {
 }
 
 impl GroupWrite {
-    /// The write that makes these changes to the rows of a group that has this record.
-    fn revising(record: &GroupRecord, changes: Changes) -> GroupWrite {
+    /// The write that makes these changes to the rows of a group that has this record. Both are to be made [twice](seal::twice).
+    pub(super) fn revising(record: &GroupRecord, changes: Changes) -> GroupWrite {
         let (revised, overflow) = record.revise(changes.iter().map(|(key, row)| (&key[..], row.as_deref())));
         let mut write = GroupWrite { record: Some(revised), ..GroupWrite::default() };
         write.rows[record.state.generation.index()].extend(&overflow);

@@ -12,6 +12,8 @@
 //! and so have the smaller ones of a step that is full. If there are many, they are written *ahead* of the apply, in pieces that
 //! pass through memory a checkpoint at a time. That is not logged, since executing the entry again writes whichever of them are missing.
 
+pub mod earlier;
+
 use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
 use std::time::Duration;
@@ -155,6 +157,23 @@ impl Queue {
         }
         *self = Queue::default();
         Ok(false)
+    }
+
+    /// Reads the newest step, whose last slot is `last`, and moves the end before it. It is `None` if no step is left.
+    fn pop_step(&mut self, view: &View, last: Slot) -> Result<Option<Step>> {
+        let mut parts = Vec::new();
+        while !self.is_empty()
+            && let chunk = Chunk::read(view, self.end - 1)?
+            && (chunk.is_value || chunk.last == last)
+        {
+            parts.extend((!chunk.is_value).then_some(chunk.bytes));
+            self.end -= 1;
+        }
+        if parts.is_empty() && self.is_empty() {
+            return Ok(None);
+        }
+        parts.reverse();
+        Ok(Some(postcard::from_bytes(&parts.concat()).map_err(|_| BROKEN)?))
     }
 
     /// Gives the chunk with this number an earlier value, unless that has been written ahead. Returns the bytes that it has added.
@@ -408,23 +427,11 @@ impl Rows for Before<'_> {
 /// an entry that this one does not admit.
 pub fn recheck(view: &View, admits: impl Fn(Slot, &Entry) -> bool) -> Result<Option<Recheck>> {
     let State { head, digest, installed, .. } = view.record().state;
-    let Queue { first, mut end, confirmed, .. } = Queue::read(view)?;
+    let mut queue = Queue::read(view)?;
     let mut before = Before { view, rows: Overlay::new(view), in_chunks: BTreeMap::new() };
     let (mut expected, mut agrees) = ((head.applied, digest), true);
-    while agrees && expected.0 > confirmed {
-        let mut parts = Vec::new();
-        while first < end
-            && let chunk = Chunk::read(view, end - 1)?
-            && (chunk.is_value || chunk.last == expected.0)
-        {
-            parts.extend((!chunk.is_value).then_some(chunk.bytes));
-            end -= 1;
-        }
-        if parts.is_empty() && first == end {
-            break;
-        }
-        parts.reverse();
-        let step: Step = postcard::from_bytes(&parts.concat()).map_err(|_| BROKEN)?;
+    while agrees && expected.0 > queue.confirmed {
+        let Some(step) = queue.pop_step(view, expected.0)? else { break };
         // A transaction that fails its checksum may have changed only at the replica that made this step, and any execution
         // of these bytes would repeat that mistake.
         let mut slots = (step.head.applied.next().0..).map(Slot).zip(&step.entries);

@@ -10,8 +10,10 @@ use quorate_protocol::{GroupId, Head, Slot};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3Default;
 
+use super::lock::GroupWrite;
 use super::record::{ALL_KEYS, GroupRecord};
 use super::seal;
+use super::undo::earlier;
 use crate::engine::layout::{self, Family, ROW_PREFIX_LEN, State};
 use crate::engine::reader::{Reach, Tables};
 use crate::memory::Memory;
@@ -28,6 +30,8 @@ pub struct View {
     /// Not needed if all rows are in the record.
     overflow: Option<Overflow>,
     reach: Reach,
+    /// It shows an [earlier] state, in which some rows only name the chunks that hold their entities.
+    is_taken_back: bool,
 }
 
 /// The three layers of a group's overflow rows. They are captured under one lock, because a checkpoint moves rows
@@ -69,7 +73,7 @@ impl Memory {
             changed: self.changed_rows(group, record.state.generation),
             tables: self.tables.clone(),
         });
-        Captured::Warm(View { group, record, overflow, reach: Reach::Memory })
+        Captured::Warm(View { group, record, overflow, reach: Reach::Memory, is_taken_back: false })
     }
 }
 
@@ -82,7 +86,7 @@ impl Captured {
                 let record = tables.within(reach).record(group)?;
                 let overflow =
                     (!record.overflow().is_empty()).then(|| Overflow { changed: Default::default(), tables });
-                Ok(View { group, record, overflow, reach })
+                Ok(View { group, record, overflow, reach, is_taken_back: false })
             }
         }
     }
@@ -142,6 +146,19 @@ impl View {
     #[must_use]
     pub fn reaching(&self, reach: Reach) -> View {
         View { reach, ..self.clone() }
+    }
+
+    /// The view as a write that takes steps back would leave it.
+    pub(super) fn taken_back(&self, parts: &Parts, write: GroupWrite) -> View {
+        let mut overflow = self.overflow.clone().unwrap_or_else(|| {
+            // The group had no overflow rows, so whatever the tables have by now is from later.
+            let mut changed = <[ChangedRows; 2]>::default();
+            changed[0].is_cleared = true;
+            Overflow { changed, tables: parts.memory_of(self.group).tables.clone() }
+        });
+        overflow.changed[0] = overflow.changed[0].after(&write.rows[self.record.state.generation.index()]);
+        let record = write.record.expect("taking steps back changes the record");
+        View { record, overflow: Some(overflow), is_taken_back: true, ..*self }
     }
 
     /// Whether views keep too much memory alive, and this is among those that keep most. It goes on working, but
@@ -226,6 +243,32 @@ impl View {
         meter: Option<&Meter>,
         visit: &mut Visit<'_>,
     ) -> Result<()> {
+        if !self.is_taken_back {
+            return self.scan_stored(range, reverse, meter, visit);
+        }
+        let mut result = Ok(());
+        self.scan_stored(
+            range,
+            reverse,
+            meter,
+            &mut |key, value| match earlier::in_chunk(self, key, value) {
+                Ok(entity) => visit(key, entity.as_deref().unwrap_or(value)),
+                Err(error) => {
+                    result = Err(error);
+                    ControlFlow::Break(())
+                }
+            },
+        )?;
+        result
+    }
+
+    fn scan_stored(
+        &self,
+        range: Range<&[u8]>,
+        reverse: bool,
+        meter: Option<&Meter>,
+        visit: &mut Visit<'_>,
+    ) -> Result<()> {
         self.check_record()?;
         let within = self.record.rows().filter(|(key, _)| range.contains(key));
         let mut in_record: Vec<_> = within.map(|(key, value)| (key, Some(value))).collect();
@@ -300,13 +343,17 @@ impl Rows for View {
 
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
         self.check_record()?;
-        match (self.record.get(key), &self.overflow) {
+        let row = match (self.record.get(key), &self.overflow) {
             (None, Some(overflow)) if self.record.overflow().contains(&key) => {
                 let Some(mut row) = self.sealed(overflow, key)? else { return Ok(None) };
                 row.truncate(seal::open(key, &row).ok_or_else(|| self.broken())?.len());
-                Ok(Some(row))
+                Some(row)
             }
-            (row, _) => Ok(row),
+            (row, _) => row,
+        };
+        match &row {
+            Some(value) if self.is_taken_back => Ok(earlier::in_chunk(self, key, value)?.or(row)),
+            _ => Ok(row),
         }
     }
 

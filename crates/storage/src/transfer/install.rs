@@ -100,6 +100,7 @@ fn write_of(page: &Page, old: &View, staging: Option<&Staging>) -> Result<(Group
         log_digest: content.log_digest,
         digest: content.digest,
         installed: page.head.applied,
+        replaced: old.head().applied,
         generation: live,
         is_damaged: is_broken || page.from.is_some() && staging.is_some_and(|staging| staging.is_spoiled),
         ..State::default()

@@ -8,7 +8,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use quorate_entity::pb::value::ValueType;
-use quorate_entity::{Commit, Mutation, ReadSet, Rows, UNDO_ROW, pb};
+use quorate_entity::{Catalog, Commit, Mutation, Read, ReadSet, Rows, UNDO_ROW, pb};
 use quorate_protocol::{
     AcceptorState, Advance, Confirmed, Disk, Effort, Entry, Head, Page, Record, Slot, TxnId,
 };
@@ -16,6 +16,7 @@ use quorate_storage::{rewrite_page, validate_page};
 
 use crate::failing_disk::Fault;
 use crate::fixture::{Fixture, deletion, delivery, entry_of, eventually, files, group, key, scope, vote_for};
+use crate::listings::{reads, run};
 
 /// Applies the entries as a replica does that knows its copy to be confirmed up to that slot.
 fn advance(disk: &Fixture, mut entries: &[Entry], confirmed: u64) {
@@ -184,6 +185,93 @@ fn rechecks_agree_with_right_executions_through_copies_checkpoints_and_restarts(
         assert!(undo_bytes(&disk) > 0 && agrees(&disk));
         assert_eq!(disk.checksum(1), plain.checksum(1));
     }
+}
+
+/// Bug 505. The other store applies only what is to be seen, and has no index.
+#[test]
+fn the_last_confirmed_state_is_read_exactly_through_copies_checkpoints_and_restarts() {
+    const BY_TIME: &str =
+        "indexes: [{kind: Message, ancestor: yes, properties: [{name: time, direction: desc}]}]";
+    let mut rng = fastrand::Rng::with_seed(505);
+    let (mut disk, plain, mut log, mut ends, mut confirmed) =
+        (Fixture::new(), Fixture::new(), Vec::new(), vec![0], 0);
+    let lookup =
+        Read::lookups(scope(), Vec::from_iter((1..9).map(|id| key(1, Some(id)))), None).unwrap().remove(0).1;
+    for round in 0..200 {
+        if rng.u8(..3) == 0 {
+            confirmed = rng.u64(confirmed..=log.len() as u64);
+        }
+        let size =
+            |rng: &mut fastrand::Rng| rng.choice(&[10, 10, 900, 2000, 50_000][..2 + round / 10 % 4]).copied();
+        let entry = match rng.u8(..8) {
+            0 => Entry::default(),
+            1 | 2 => deletion(1, rng.i64(1..9)),
+            _ => delivery(1, rng.i64(1..9), size(&mut rng).unwrap()),
+        };
+        let entries =
+            Vec::from_iter([entry].into_iter().chain(rng.bool().then(|| deletion(1, rng.i64(1..9)))));
+        advance(&disk, &entries, confirmed);
+        log.extend(entries);
+        ends.push(log.len() as u64);
+        match rng.u8(..12) {
+            0 => disk = disk.reopen(),
+            1 => disk.store.checkpoint().unwrap(),
+            2 => disk = copy_of(&disk, |page| page),
+            3 | 4 => disk.store.set_catalog(Catalog::from_yaml(BY_TIME).unwrap()).unwrap(),
+            5 => disk.store.set_catalog(Catalog::default()).unwrap(),
+            _ => {}
+        }
+        let view = disk.store.last_confirmed(&disk.view(1), Slot(0)).unwrap().unwrap();
+        let slot = view.head().applied.0;
+        assert!(
+            slot <= confirmed && ends.iter().all(|&end| end <= slot || end > confirmed),
+            "{slot} of {confirmed}"
+        );
+        // A restart cuts the steps anew, so the state that can be had may be a slot later than before, but never earlier.
+        log[plain.view(1).head().applied.0 as usize..slot as usize]
+            .iter()
+            .for_each(|it| advance(&plain, std::slice::from_ref(it), 0));
+        assert_eq!(view.checksum().unwrap(), plain.checksum(1));
+        assert_eq!(quorate_entity::wrong_indexes(&view).unwrap(), [0u32; 0]);
+        for read in reads(1).iter().chain([&lookup]) {
+            assert!(run(&view, read).body == run(&plain.view(1), read).body, "round {round}");
+        }
+    }
+}
+
+/// Bug 505. Without its index, a query of a large group would take more work than any may.
+#[test]
+fn the_last_confirmed_state_has_its_indexes() {
+    let (disk, read) = (Fixture::new(), reads(1).remove(0));
+    let by_time = "indexes: [{kind: Message, ancestor: yes, properties: [{name: time, direction: desc}]}]";
+    disk.store.set_catalog(Catalog::from_yaml(by_time).unwrap()).unwrap();
+    advance(&disk, &Vec::from_iter((1..=200).map(|message| delivery(1, message, 100))), 0);
+    let right = run(&disk.view(1), &read);
+    advance(&disk, &[deletion(1, 200), delivery(1, 201, 100)], 0);
+    let earlier = run(&disk.store.last_confirmed(&disk.view(1), Slot(200)).unwrap().unwrap(), &read);
+    assert!(earlier.body == right.body && earlier.work < 2 * right.work);
+}
+
+/// A store knows slot 2 to be confirmed, and installs the state of a peer that knows that only of slot 1.
+fn last_confirmed_after_an_install() -> Option<Slot> {
+    let (own, peer) = (Fixture::new(), Fixture::new());
+    let entries = [1, 2, 3].map(|message| delivery(1, message, 10));
+    advance(&own, &entries[..2], 0);
+    confirm(&own);
+    entries.chunks(1).zip([0, 1, 1]).for_each(|(entry, confirmed)| advance(&peer, entry, confirmed));
+    own.store.install(group(1), &peer.store.export(group(1), None).unwrap().unwrap()).unwrap();
+    own.store.last_confirmed(&own.view(1), Slot(0)).unwrap().map(|view| view.head().applied)
+}
+
+#[test]
+fn an_install_does_not_make_snapshot_reads_go_backwards() {
+    assert!(matches!(last_confirmed_after_an_install(), None | Some(Slot(2))));
+}
+
+#[test]
+#[should_panic(expected = "known issue 505:")]
+fn known_issue_505_an_install_can_leave_no_confirmed_state_to_read() {
+    assert!(last_confirmed_after_an_install().is_some(), "known issue 505: a snapshot read would be refused");
 }
 
 #[test]
