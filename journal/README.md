@@ -422,3 +422,5 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [852](bug-852-a-small-unreadable-file-keeps-a-node-out.md) | A small file that cannot be opened keeps a node out for good |
 | [853](bug-853-a-node-refuses-the-only-peers-with-a-newer-map.md) | A node that was away refuses the only peers that have a newer map |
 | [854](bug-854-an-empty-node-takes-a-lost-disks-map.md) | An empty node takes the map of a lost disk |
+| [820](bug-820-a-row-changes-just-before-its-checksum.md) | A row changes just before its checksum |
+| [821](bug-821-a-request-or-a-result-changes-while-it-waits.md) | A request or a result changes while it waits |

@@ -12,4 +12,4 @@ view that is confirmed, and refuses it if there is none. The exception is gone f
 **The tests** are `a_cut_off_node_serves_snapshot_reads_from_what_is_confirmed` and `a_snapshot_read_without_a_majority_shows_no_wrong_execution`.
 
 **The cost** is a view for each apply, which is held for about a second. A snapshot read of a group that was being written waits until its node has noticed the cut.
-The refusal is [known issue 505](bug-505-a-restarted-node-refuses-a-snapshot-read.md).
+The refusal is [bug 505](bug-505-a-restarted-node-refuses-a-snapshot-read.md).

@@ -2,15 +2,26 @@
 
 **This bug is open.** It is a remainder of [bug 450](bug-450-one-replica-acknowledges-a-wrong-execution.md).
 
-**How it shows.** Replicas confirm the outcomes and the entities that each slot gave. Other work is done by one node, in memory that is in use for a moment and has no checksum:
+**What was done.** A transaction has a checksum from its making ([503](bug-503-a-transaction-changes-before-it-is-executed.md)), and so have the keys in RocksDB's memtables ([504](bug-504-a-key-changes-in-a-memtable.md)).
+A row is covered without a gap from its execution on ([820](bug-820-a-row-changes-just-before-its-checksum.md)), and so are requests and results while they wait ([821](bug-821-a-request-or-a-result-changes-while-it-waits.md)).
 
-- It decodes a request, and makes a transaction of it. A bit that flips there is written to all regions.
-- It evaluates a read, and encodes the reply. A bit that flips there gives one wrong answer.
-- It makes index rows, and gives each row its checksum just after the digest has been taken. A row that is wrong by then is served, until a write depends on it or `quorate verify` finds it.
+**What no server can fix.**
 
-**What was done.** A transaction now has a checksum from its making ([503](bug-503-a-transaction-changes-before-it-is-executed.md)), and so have the keys in RocksDB's memtables ([504](bug-504-a-key-changes-in-a-memtable.md)).
+- A bit flips in a request, between its connection's check and the checksum of the decoded request. If it is a commit, the change is written to all regions.
+- A bit flips in a reply, between its last check and the connection's checksum. One client gets a wrong answer. A slow client makes either window longer.
 
-**Why it stays.** Datastore's clients send no checksum and check none, so nothing can cover a request before the node has it, or a reply after that. To evaluate each read at two
-replicas would end local reads. Memory with error correction is the remedy.
+Datastore's messages have no checksum, and a flipped bit in a value leaves another valid message. Take two runs. In one, a client sends "100 euros", and a bit flips in the first
+plain copy that the server has. In the other, a client sends "900 euros", and nothing flips. From then on the server is in the same state in both, so it does the same, and in the second
+it must commit. The same holds for the last plain copy of a reply, since the client accepts both messages. A server can move its first and last checks outwards, but the TLS library or the
+kernel always has a copy beyond them. Only a checksum from client to client ends this, and an application can keep one in a property.
 
-**The test** is `known_issue_502_a_row_that_changed_before_its_checksum_is_served`.
+**What a server could cover, and this one does not.**
+
+- The evaluation of a read, from checked rows to a reply with a checksum, and the encoding of a checked commit. Neither waits for anything, but a long query takes two seconds. A wrong answer to a query
+  can be cached until an entity of its kind changes. To evaluate each read twice would double the cost of reads, and still leave the two windows above.
+- The parts of a commit's reply that the client's node keeps meanwhile: allocated keys, and the results of the groups that have finished first.
+- The program's own bookkeeping, such as pointers, slots, ballots and blocks of ids, and the little that RocksDB holds [outside its cache](bug-451-a-flipped-bit-in-a-cached-key-hides-a-row.md) or on the way into a memtable.
+
+Memory with error correction is the remedy for all of these.
+
+**The test** is `known_issue_502_a_request_that_changes_before_it_is_decoded_is_committed`.

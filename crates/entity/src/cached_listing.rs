@@ -52,7 +52,8 @@ impl CachedListing {
             version,
             checksum: 0,
         };
-        Some(CachedListing { checksum: listing.checksum(), ..listing })
+        let listing = CachedListing { checksum: listing.checksum(), ..listing };
+        (reply.answers(read) && listing.body == reply.body).then_some(listing)
     }
 
     fn checksum(&self) -> u64 {
@@ -72,8 +73,8 @@ impl CachedListing {
         first.is_some_and(|(row, _)| row.starts_with(&self.depends_on))
     }
 
-    /// The answer, given the group's present head row. It is `None` if the query has to be run after all.
-    pub fn reply(&mut self, head: Option<&[u8]>) -> Option<Reply> {
+    /// The answer to its `read`, given the group's present head row. It is `None` if the query has to be run after all.
+    pub fn reply(&mut self, read: &Read, head: Option<&[u8]>) -> Option<Reply> {
         (self.checksum == self.checksum()).then_some(())?;
         if let Some(old) = self.version {
             let new = HeadSummary::version_in(head?)?;
@@ -89,7 +90,7 @@ impl CachedListing {
                 self.checksum = self.checksum();
             }
         }
-        Some(Reply { body: self.body.clone(), work: self.body.len() as u64, ..Reply::default() })
+        Some(Reply { body: self.body.clone(), work: self.body.len() as u64, ..Reply::default() }.sealed(read))
     }
 
     /// About how many bytes it holds.

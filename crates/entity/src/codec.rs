@@ -3,6 +3,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, Serializer};
 
+use xxhash_rust::xxh3::xxh3_64;
+
 use crate::Corrupt;
 
 /// Encodes `content` after its `format`. The result takes one allocation of exactly its size.
@@ -22,6 +24,11 @@ pub fn with_encoded<T>(content: &impl Serialize, take: impl FnOnce(&[u8]) -> T) 
         Ok(encoded) => take(encoded),
         Err(_) => take(&encode_long(content)),
     }
+}
+
+/// A checksum of `content`, for what has to wait in memory. It is the same at every node.
+pub fn checksum(content: &impl Serialize) -> u64 {
+    with_encoded(content, xxh3_64)
 }
 
 #[cold]

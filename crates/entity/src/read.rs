@@ -7,6 +7,7 @@ use prost::Message;
 use quorate_protocol::{Footprint, GroupId, Slot, Tenant};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::error::require;
 use crate::head::HeadSummary;
@@ -16,7 +17,7 @@ use crate::message::{Key, Partition};
 use crate::meter::{Meter, Stopped};
 use crate::ordered::Edge;
 use crate::query::{Aggregation, Continuation, CursorNote, Habits, Listing, Query, Searcher};
-use crate::{Index, IndexRequest, Invalid, ReadSet, Rows, Scope, layout, pb};
+use crate::{Index, IndexRequest, Invalid, ReadSet, Rows, Scope, codec, layout, pb};
 
 const MAX_KEYS: usize = 1000;
 
@@ -28,6 +29,8 @@ const MAX_KEYS: usize = 1000;
 pub struct Read {
     /// The request is shared, since a read is handed from thread to thread and can be large.
     request: Arc<Request>,
+    /// Of the request, as it was made.
+    checksum: u64,
     tenant: Tenant,
     observing: bool,
     /// The most bytes that a lookup's reply may have.
@@ -121,10 +124,11 @@ impl Read {
     }
 
     fn of(scope: Scope, group: GroupId, request: Request) -> (GroupId, Read) {
-        let (request, tenant) = (request.into(), scope.tenant());
+        let (request, tenant) = (Arc::new(request), scope.tenant());
         (
             group,
             Read {
+                checksum: codec::checksum(&request),
                 request,
                 tenant,
                 observing: false,
@@ -257,11 +261,37 @@ pub struct Reply {
     /// What would have shortened the scan, if it was long.
     #[serde(skip)]
     pub wish: Option<IndexRequest>,
+    /// The checksum of the request, as it was when it had been answered.
+    pub(crate) request: u64,
+    /// Of what the client is to be told. A reply may wait for seconds for its confirmation, and for other replies.
+    pub(crate) checksum: u64,
 }
 
 impl Reply {
     /// Several clients refuse a message of over 4 MiB. This leaves room for the id of a transaction.
     pub const MAX_BYTES: usize = (4 << 20) - 1024;
+
+    /// Gives it its checksums, once `read` has been answered.
+    pub(crate) fn sealed(self, read: &Read) -> Reply {
+        Reply { request: codec::checksum(&read.request), checksum: self.checksum(), ..self }
+    }
+
+    fn checksum(&self) -> u64 {
+        xxh3_64_with_seed(
+            &self.body,
+            codec::checksum(&(self.needs_room, self.is_other_state, self.unfinished)),
+        )
+    }
+
+    /// Whether it has not changed since it was made.
+    pub fn is_sound(&self) -> bool {
+        self.checksum == self.checksum()
+    }
+
+    /// Whether it is sound, and the request that it answers was still what `read` was made with.
+    pub fn answers(&self, read: &Read) -> bool {
+        self.request == read.checksum && self.is_sound()
+    }
 
     /// Fills in the note of an unfinished batch's end cursor, in a `copy` of the body.
     pub fn write_note(&self, copy: &mut [u8], note: &CursorNote) {
@@ -331,7 +361,7 @@ fn answer<R: Rows>(rows: &R, applied: Slot, read: &Read, meter: &Meter) -> Resul
             })?
         }
     };
-    Ok(Reply { observed: observed.unwrap_or_default(), work: meter.spent(), ..reply })
+    Ok(Reply { observed: observed.unwrap_or_default(), work: meter.spent(), ..reply }.sealed(read))
 }
 
 /// `run` returns the response, and the edge at which it stopped early, if it did.

@@ -11,6 +11,7 @@ use std::ops::ControlFlow;
 use bytes::Bytes;
 use quorate_protocol::Slot;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::error::require;
 use crate::head::Head;
@@ -41,6 +42,8 @@ pub struct ReadSet {
     /// Each [`Query`] that was run, with its [`Results`]. They are encoded, because an open transaction holds them for
     /// minutes, and a decoded query can take sixteen times as much memory.
     queries: Vec<Bytes>,
+    /// The sum of a checksum of each item above, so that a merge need not go through them all.
+    checksum: u64,
     /// The sizes of all that was merged into it, so that a long transaction is not measured again and again.
     #[serde(skip)]
     merged: Option<usize>,
@@ -80,12 +83,28 @@ impl Results {
 impl ReadSet {
     /// An empty read set for a read of the state after the slot `applied`.
     pub(crate) fn at(applied: Slot) -> ReadSet {
-        ReadSet { since: Some(applied), ..ReadSet::default() }
+        ReadSet { since: Some(applied), checksum: codec::checksum(&applied), ..ReadSet::default() }
     }
 
     /// Notes the version of an entity that was looked up, or that it was missing.
     pub(crate) fn add_entity(&mut self, row: &[u8], entity: Option<Stored>) {
-        self.entities.insert(row.into(), entity.map_or(MISSING, |entity| entity.version));
+        let version = entity.map_or(MISSING, |entity| entity.version);
+        let earlier = self.entities.insert(row.into(), version);
+        self.account(earlier.map(|earlier| of_entity(row, earlier)), Some(of_entity(row, version)));
+    }
+
+    /// Brings the checksum up to date. An item that has changed in memory leaves it wrong when it is removed.
+    fn account(&mut self, removed: Option<u64>, added: Option<u64>) {
+        self.checksum = self.checksum.wrapping_sub(removed.unwrap_or(0)).wrapping_add(added.unwrap_or(0));
+    }
+
+    /// Whether it is still what the reads have noted.
+    pub(crate) fn is_sound(&self) -> bool {
+        let entities = self.entities.iter().map(|(row, &version)| of_entity(row, version));
+        let all = entities
+            .chain(self.since.iter().map(codec::checksum))
+            .chain(self.queries.iter().map(|it| xxh3_64(it)));
+        all.fold(0, u64::wrapping_add) == self.checksum
     }
 
     /// Runs a query again to note which entities it finds.
@@ -112,7 +131,9 @@ impl ReadSet {
             hashes.dedup();
             Results::Listed(hashes)
         };
-        self.queries.push(codec::with_encoded(&(query, results), Bytes::copy_from_slice));
+        let encoded = codec::with_encoded(&(query, results), Bytes::copy_from_slice);
+        self.account(None, Some(xxh3_64(&encoded)));
+        self.queries.push(encoded);
         Ok(())
     }
 
@@ -124,15 +145,21 @@ impl ReadSet {
             "the transaction has read too many keys and ranges to be checked: split it, or make it read-only"
         );
         self.merged = Some(size);
+        let dropped = self.since.zip(later.since).map(|(one, other)| codec::checksum(&one.max(other)));
+        self.account(dropped, Some(later.checksum));
         self.since = self.since.into_iter().chain(later.since).min();
         if self.entities.is_empty() {
             std::mem::swap(&mut self.entities, &mut later.entities);
         }
         for (row, version) in later.entities {
-            let seen = self.entities.entry(row).or_insert(version);
-            if *seen != version {
-                *seen = CHANGED;
-            }
+            let Some(seen) = self.entities.get_mut(&row) else {
+                self.entities.insert(row, version);
+                continue;
+            };
+            let merged = if *seen == version { version } else { CHANGED };
+            let both =
+                of_entity(&row, std::mem::replace(seen, merged)).wrapping_add(of_entity(&row, version));
+            self.account(Some(both), Some(of_entity(&row, merged)));
         }
         self.queries.extend(later.queries);
         Ok(())
@@ -225,6 +252,10 @@ impl ReadSet {
         }
         Ok(())
     }
+}
+
+fn of_entity(row: &[u8], version: u64) -> u64 {
+    xxh3_64_with_seed(row, codec::checksum(&version))
 }
 
 /// Whether any of the changed entities is now a result of the query.

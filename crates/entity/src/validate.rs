@@ -19,7 +19,9 @@ pub fn validate_row(key: &[u8], value: &[u8]) -> Result<(), Corrupt> {
             row if row.path_length > key.len() => Err(Corrupt("an index row")),
             row => row.covered.map_or(Ok(()), validate_entity_row),
         },
-        [layout::OUTCOME, ..] => layout::outcome_stamp(key).and_then(|_| Outcome::decode(value).map(drop)),
+        [layout::OUTCOME, ..] => {
+            layout::outcome_stamp(key).and_then(|_| Outcome::decode_stored(value).map(drop))
+        }
         _ if key.starts_with(layout::DELETIONS) => crate::write::DeletionPage::decode(value).map(drop),
         [layout::RECENT, ..] => crate::write::decode_page(value).map(drop),
         // Only the store reads these, and it checks them then.

@@ -156,7 +156,8 @@ impl Worker {
                 Duration::from_nanos(reply.body.len() as u64 * NANOS_PER_REPLY_BYTE),
             );
         }
-        Ok((Reply { body: self.count_reply(tenant, reply.body).await?, ..reply }, view))
+        reply.body = self.count_reply(tenant, reply.body).await?;
+        Ok((reply, view))
     }
 
     /// For a read that is too long for a thread that others are waiting for.

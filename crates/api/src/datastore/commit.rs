@@ -152,11 +152,14 @@ impl Call<'_> {
             let txn = if bytes > MAX_INLINE_WEIGHT {
                 let request = Request::new(Class::Prepare, tenant).holding(bytes).with(Priority::Prepaid);
                 let request = request.by(deadline.min(Instant::now() + MAX_WAIT_TO_COMPRESS));
-                let compressed = router.worker().run_in_background(request, |_| commit.into_txn()).await;
+                let compressed =
+                    router.worker().run_in_background(request, move |_| commit.into_checked_txn(group)).await;
                 compressed.map_err(|why| router.refusal(why))?
             } else {
-                commit.into_txn()
+                commit.into_checked_txn(group)
             };
+            let txn =
+                txn.ok_or_else(|| Error::Unavailable { why: errors::BAD_MEMORY.into(), sent: false })?;
             let (txn, is_prepaid) = (Txn { tenant, ..txn }, source == Source::ReferredTransaction);
             let request = CommitRequest { group, txn, is_prepaid, max_result_bytes: bytes };
             let (router, caller) = (&router, &caller);

@@ -9,6 +9,9 @@ use quorate_entity::{Committed, Invalid, Outcome};
 use quorate_node::Error;
 use tonic::{Code, Status};
 
+/// Why a request fails whose mutations, reads or results have failed their checksums.
+pub const BAD_MEMORY: &str = "a part of this call has changed in the node's memory, which may be faulty";
+
 /// The error of a request that could never succeed.
 pub fn invalid(invalid: Invalid) -> Status {
     match invalid {

@@ -95,7 +95,8 @@ impl Call<'_> {
         let increment =
             Mutation::new(Scope::new("quorate", "").map_err(invalid)?, increment(), || 0).map_err(invalid)?;
         let salvage = self.last_salvage().await?;
-        let committed = self.commit_blind(TxnId(unguessable()), COUNTER, vec![increment]).await;
+        let committed =
+            self.commit_blind(TxnId(unguessable()), COUNTER, vec![increment.for_group(COUNTER)]).await;
         let committed = committed
             .map_err(|status| Status::unavailable(format!("no ids were allocated: {}", status.message())))?;
         let count =

@@ -105,7 +105,7 @@ impl Call<'_> {
                     None => {
                         size += needs;
                         uncounted += if reply.body.len() <= LARGE_REPLY { reply.body.len() } else { 0 };
-                        bodies.push(reply.body);
+                        bodies.push(reply);
                     }
                 }
                 if uncounted > LARGE_REPLY {
@@ -128,8 +128,15 @@ impl Call<'_> {
                 None => {}
             }
         }
-        bodies.push(Read::defer_all(pending.iter().map(|one| &one.read)));
-        Ok(Message::build(size, |out| bodies.iter().for_each(|body| out.extend_from_slice(body))))
+        let deferred = Read::defer_all(pending.iter().map(|one| &one.read));
+        let all = bodies.iter().map(|reply| &reply.body).chain([&deferred]);
+        let message = Message::build(size, |out| all.for_each(|body| out.extend_from_slice(body)));
+        // The first replies have waited for the last.
+        bodies
+            .iter()
+            .all(Reply::is_sound)
+            .then_some(message)
+            .ok_or_else(|| Status::unavailable(errors::BAD_MEMORY))
     }
 }
 

@@ -79,6 +79,12 @@ pub enum TxnStatus {
     RolledBack,
 }
 
+impl TxnStatus {
+    fn doubled(self) -> u8 {
+        self as u8 * 0x11
+    }
+}
+
 /// One worker's open transactions, and the statuses of those that have ended lately.
 #[derive(Default)]
 pub struct Table {
@@ -90,8 +96,9 @@ pub struct Table {
     shares: FxHashMap<Tenant, [usize; 2]>,
     /// The snapshots of transactions that had to give way, until [`Table::expire`] hands them over.
     loose_snapshots: Vec<SnapshotId>,
-    newer_statuses: FxHashMap<TxnId, TxnStatus>,
-    older_statuses: FxHashMap<TxnId, TxnStatus>,
+    /// Each status is there twice, so that a flipped bit makes it unknown, and never another one.
+    newer_statuses: FxHashMap<TxnId, u8>,
+    older_statuses: FxHashMap<TxnId, u8>,
 }
 
 impl Table {
@@ -195,12 +202,14 @@ impl Table {
             mem::swap(&mut self.newer_statuses, &mut self.older_statuses);
             self.newer_statuses.clear();
         }
-        self.newer_statuses.insert(id, status);
+        self.newer_statuses.insert(id, status.doubled());
     }
 
     /// How a transaction has ended, if that is remembered.
     pub fn status(&self, id: TxnId) -> Option<TxnStatus> {
-        self.newer_statuses.get(&id).or_else(|| self.older_statuses.get(&id)).copied()
+        use TxnStatus::{Abandoned, Committed, Refused, RolledBack, Sent};
+        let &kept = self.newer_statuses.get(&id).or_else(|| self.older_statuses.get(&id))?;
+        [Sent, Committed, Refused, Abandoned, RolledBack].into_iter().find(|status| status.doubled() == kept)
     }
 
     /// Abandons what is too old or too idle, and returns the snapshots to let go of.
@@ -254,6 +263,17 @@ mod tests {
         }
         assert_eq!(table.status(id(MIN_STATUSES - 1)), None);
         assert_eq!(table.status(id(MIN_STATUSES)), Some(TxnStatus::Committed));
+    }
+
+    /// Bug 821.
+    #[test]
+    fn a_status_that_has_changed_is_unknown() {
+        let mut table = Table::new(1);
+        for bit in 0..8 {
+            table.record(id(1), TxnStatus::Committed);
+            *table.newer_statuses.get_mut(&id(1)).unwrap() ^= 1 << bit;
+            assert_eq!(table.status(id(1)), None);
+        }
     }
 
     /// Bug 548. This is the figure in `docs/operations.md`.

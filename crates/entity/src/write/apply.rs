@@ -12,7 +12,7 @@ use super::budget::{Budget, Interrupt};
 use super::commit::{Body, Proposal};
 use super::draft::Draft;
 use super::overlay::Overlay;
-use super::{Committed, Outcome, Window, deletions, packing};
+use super::{Committed, Outcome, Window, deletions, outcome, packing};
 use crate::head::{Head, HeadSummary, UNWRITTEN};
 use crate::{Catalog, Changes, ReadSet, Rows, index, layout};
 
@@ -104,7 +104,7 @@ impl<R: Rows> Group<'_, R> {
         for entry in entries {
             self.budget.begin_entry(self.slot);
             for txn in entry.txns.iter() {
-                let outcome = self.once(txn)?;
+                let outcome = self.once(txn)?.as_deref().map(outcome::seal);
                 self.digest(outcome.as_deref());
                 applied.outcomes.push(outcome);
             }

@@ -23,6 +23,8 @@ pub struct Commit {
     referral: Option<GroupId>,
     read_set: ReadSet,
     changes: Vec<Change<'static>>,
+    /// The sum of the mutations' checksums.
+    checksum: u64,
 }
 
 /// The body of a [`Txn`], once it is unpacked. It borrows from the unpacked bytes.
@@ -57,8 +59,9 @@ impl Commit {
     /// of one `id`, and its cancellation, must have the same `begun`, because the outcome is filed under both.
     pub fn new(id: TxnId, begun: u64, now: u64, read_set: ReadSet, mutations: Vec<Mutation>) -> Commit {
         let tenant = mutations.first().map(|mutation| mutation.tenant).unwrap_or_default();
+        let checksum = mutations.iter().map(|mutation| mutation.checksum).fold(0, u64::wrapping_add);
         let changes = mutations.into_iter().map(|mutation| mutation.change).collect();
-        Commit { id, tenant, begun, now: Some(now), referral: None, read_set, changes }
+        Commit { id, tenant, begun, now: Some(now), referral: None, read_set, changes, checksum }
     }
 
     /// Records that the log of `group` decides the transaction, unless a cancellation comes first. Only the node that
@@ -70,12 +73,20 @@ impl Commit {
     /// Makes sure that the transaction never commits, or else learns its outcome.
     pub fn cancel(id: TxnId, begun: u64) -> Commit {
         let (tenant, read_set, changes) = Default::default();
-        Commit { id, tenant, begun, now: None, referral: None, read_set, changes }
+        Commit { id, tenant, begun, now: None, referral: None, read_set, changes, checksum: 0 }
+    }
+
+    /// Does the same as [`Commit::into_txn`], unless the mutations or what the transaction has read have changed while they
+    /// waited in memory, or the mutations are not for this `group`.
+    pub fn into_checked_txn(self, group: GroupId) -> Option<Txn> {
+        let checksums = self.changes.iter().map(|change| codec::checksum(&(group, change)));
+        (checksums.fold(0, u64::wrapping_add) == self.checksum && self.read_set.is_sound())
+            .then(|| self.into_txn())
     }
 
     /// Encodes and compresses the transaction for the log.
     pub fn into_txn(self) -> Txn {
-        let Commit { id, tenant, begun, now, referral, read_set, changes } = self;
+        let Commit { id, tenant, begun, now, referral, read_set, changes, .. } = self;
         let mut touched = Vec::with_capacity(2 * changes.len());
         for change in &changes {
             let kind = layout::split_entity_row(&change.row).map_or(&[][..], |(kind, _)| kind);

@@ -48,6 +48,8 @@ pub struct Mutation {
     pub(super) tenant: Tenant,
     /// What goes into the log.
     pub(super) change: Change<'static>,
+    /// Of the group and the change, as they were made.
+    pub(super) checksum: u64,
 }
 
 /// A mutation as the log holds it.
@@ -271,7 +273,20 @@ impl Mutation {
             precondition,
         };
         let allocated = is_allocated.then(|| pb::Key::from(&key));
-        Ok(Mutation { group: key.group()?, allocated, tenant: scope.tenant(), change })
+        let group = key.group()?;
+        Ok(Mutation {
+            group,
+            allocated,
+            tenant: scope.tenant(),
+            checksum: codec::checksum(&(group, &change)),
+            change,
+        })
+    }
+
+    /// The same mutation for another group, which is one that no key leads to.
+    #[must_use]
+    pub fn for_group(self, group: GroupId) -> Mutation {
+        Mutation { group, checksum: codec::checksum(&(group, &self.change)), ..self }
     }
 
     /// About how many bytes it holds.

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use prost::Message;
 use quorate_protocol::GroupId;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::Fingerprint;
 use crate::short_bytes::ShortBytes;
@@ -49,8 +50,13 @@ pub enum Outcome {
 }
 
 impl Outcome {
-    /// Decodes an outcome that [`apply`](crate::apply) returned.
-    pub fn decode(bytes: &[u8]) -> Result<Outcome, Corrupt> {
+    /// Decodes an outcome that [`apply`](crate::apply) returned, unless it has changed since.
+    pub fn decode(sealed: &[u8]) -> Result<Outcome, Corrupt> {
+        Outcome::decode_stored(open(sealed).ok_or(Corrupt("an outcome"))?)
+    }
+
+    /// Decodes an outcome of the deduplication table.
+    pub(crate) fn decode_stored(bytes: &[u8]) -> Result<Outcome, Corrupt> {
         codec::decode(FORMAT, bytes, "an outcome")
     }
 
@@ -63,9 +69,9 @@ impl Outcome {
             Committed { version: u64, fingerprint: Fingerprint, effects: &'a [u8] },
         }
         let Borrowed::Committed { version, fingerprint, effects } =
-            codec::decode(FORMAT, encoded, "an outcome").ok()?;
+            codec::decode(FORMAT, open(encoded)?, "an outcome").ok()?;
         let effects = (effects.len() > room).then(|| effects[..room].into())?;
-        Some(Outcome::Committed(Committed { version, fingerprint, effects }).encode())
+        Some(seal(&Outcome::Committed(Committed { version, fingerprint, effects }).encode()))
     }
 
     /// The outcome of a transaction whose bytes make no sense, which only a faulty node sends.
@@ -75,10 +81,20 @@ impl Outcome {
         Outcome::Invalid(Invalid::Argument(why.into()))
     }
 
-    /// Encodes the outcome for the deduplication table and for the node that waits for it.
+    /// Encodes the outcome for the deduplication table. The node that waits for it gets it with a [`seal`].
     pub(super) fn encode(&self) -> Bytes {
         codec::encode(FORMAT, self)
     }
+}
+
+/// Adds a checksum to an encoded outcome, which has to wait for its confirmation.
+pub(super) fn seal(encoded: &[u8]) -> Bytes {
+    [encoded, &xxh3_64(encoded).to_le_bytes()].concat().into()
+}
+
+fn open(sealed: &[u8]) -> Option<&[u8]> {
+    let (encoded, checksum) = sealed.split_last_chunk()?;
+    (*checksum == xxh3_64(encoded).to_le_bytes()).then_some(encoded)
 }
 
 /// The results of a transaction that took effect.

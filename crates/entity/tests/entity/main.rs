@@ -1,6 +1,7 @@
 //! The entity crate through its public interface, over rows in memory.
 
 mod agreement;
+mod bad_memory;
 mod budgets;
 mod build;
 mod cost;

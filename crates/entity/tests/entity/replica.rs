@@ -143,6 +143,9 @@ impl Replica {
     }
 
     pub fn read(&self, read: &Read) -> Reply {
+        // A replica at another node takes the checksum of what it has decoded.
+        let sent = postcard::to_stdvec(read).unwrap();
+        assert!(postcard::to_stdvec(&postcard::from_bytes::<Read>(&sent).unwrap()).unwrap() == sent);
         quorate_entity::read(self, self.applied, read).unwrap()
     }
 

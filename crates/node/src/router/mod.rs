@@ -131,17 +131,22 @@ impl Router {
         is_overflow: bool,
         deadline: Instant,
     ) -> Result<ReadResult, AttemptError> {
+        // A bit may have flipped in the request or in the reply while either was waiting, here or at the other node.
+        let checked = |result: ReadResult| {
+            result.0.answers(&request.read).then_some(result).ok_or(AttemptError::Elsewhere)
+        };
         if node == self.me {
-            return self.worker.read(request, deadline).await;
+            return self.worker.read(request, deadline).await.and_then(checked);
         }
         let question = WorkerRequest::Read { request: request.clone(), is_overflow };
         let (client, worker, tenant) = (self.client.clone(), self.worker.clone(), request.read.tenant());
         // The reply must be counted when it arrives, which may be seconds before its connection's task runs.
         let asking = async move {
-            let (reply, snapshot): ReadResult = question.ask(&client, node, deadline).await?;
-            Ok((Reply { body: worker.count_reply(tenant, reply.body).await?, ..reply }, snapshot))
+            let (mut reply, snapshot): ReadResult = question.ask(&client, node, deadline).await?;
+            reply.body = worker.count_reply(tenant, reply.body).await?;
+            Ok((reply, snapshot))
         };
-        Box::pin(in_own_task(asking)).await
+        Box::pin(in_own_task(asking)).await.and_then(checked)
     }
 
     /// Reads a later batch of a query, which must show one state together with the earlier ones. It comes from their

@@ -322,22 +322,6 @@ async fn restarted_nodes_without_a_majority_serve_snapshot_reads_from_what_is_co
     }
 }
 
-/// The planted row is what a bit leaves that flips after an execution's digest is taken, and before the row's checksum is.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue 502:")]
-async fn known_issue_502_a_row_that_changed_before_its_checksum_is_served() {
-    let rig = with_one_mark().await;
-    plant(&rig, EuWest, 41).await;
-    let (client, began) = (rig.client(EuWest), Instant::now());
-    // Other regions answer while this one starts.
-    while began.elapsed() < Duration::from_secs(20) {
-        if client.count(TALLY).await.is_ok_and(|count| count != 1) {
-            drop(rig);
-            panic!("known issue 502: a read has seen a count that was never written");
-        }
-    }
-}
-
 async fn read_count(client: &Client, how: ConsistencyType) -> Option<i64> {
     let found = client.lookup(how, vec![key(&[("Tally", TALLY)])]).await.ok()?;
     match found.first()?.properties["count"].value_type {

@@ -1,0 +1,114 @@
+//! A bit that flips in a request or a result while it waits is noticed (bug 821).
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+
+use prost::Message;
+use quorate_entity::{Commit, Mutation, Outcome, Read, ReadSet, Window};
+use quorate_protocol::{Effort, Entry, Slot};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::build::*;
+use crate::replica::{Replica, START, id, listing, lookup, txn};
+
+fn with_ada() -> Replica {
+    let mut replica = Replica::default();
+    replica.write([upsert("User/ada", &[("owes", text("100 euros"))])]);
+    replica
+}
+
+/// Each copy of `bytes` that differs in one bit.
+fn flips(bytes: &[u8]) -> impl Iterator<Item = Vec<u8>> {
+    (0..8 * bytes.len()).map(|bit| {
+        let mut copy = bytes.to_vec();
+        copy[bit / 8] ^= 1 << (bit % 8);
+        copy
+    })
+}
+
+/// Each value whose encoding differs from that of `value` in one bit.
+fn variants<T: Serialize + DeserializeOwned>(value: &T) -> Vec<T> {
+    let encoded = postcard::to_stdvec(value).unwrap();
+    let all = flips(&encoded).filter_map(|bytes| postcard::from_bytes(&bytes).ok());
+    all.filter(|it| postcard::to_stdvec(it).unwrap() != encoded).collect()
+}
+
+fn is_sent(observed: ReadSet, mutation: Mutation) -> bool {
+    let group = mutation.group;
+    Commit::new(id(9), START, START, observed, vec![mutation]).into_checked_txn(group).is_some()
+}
+
+fn write() -> Mutation {
+    Mutation::new(scope(), upsert("User/ada", &[]), || unreachable!()).unwrap()
+}
+
+#[test]
+fn a_transaction_whose_read_set_has_changed_is_not_sent() {
+    let (mut replica, mut observed) = (with_ada(), ReadSet::default());
+    let reads = [
+        lookup(&["User/ada", "User/ada", "User/ada/Note/1"]),
+        listing(&query("User/ada", "User", vec![], &[])),
+    ];
+    for read in reads.iter().chain(&reads) {
+        observed.merge(replica.observe(read.clone())).unwrap();
+        replica.write([upsert("User/ada", &[])]);
+    }
+    assert!(is_sent(observed.clone(), write()));
+    for mut changed in variants(&observed) {
+        assert!(!is_sent(changed.clone(), write()));
+        changed.merge(replica.observe(reads[0].clone())).unwrap();
+        assert!(!is_sent(changed, write()));
+    }
+}
+
+#[test]
+fn a_mutation_that_has_changed_is_not_sent() {
+    let mut mutation = write();
+    mutation.group.0[3] ^= 1;
+    assert!(is_sent(ReadSet::default(), write()) && !is_sent(ReadSet::default(), mutation));
+}
+
+#[test]
+fn an_outcome_that_has_changed_is_not_decoded() {
+    let replica = Replica::default();
+    let txns = [txn(1, ReadSet::default(), vec![upsert("User/ada", &[])])].into();
+    let (entries, window) = ([Entry { txns, ..Entry::default() }], &mut Window::default());
+    let applied =
+        quorate_entity::apply(&replica.rows, &replica.catalog, Slot(1), &entries, Effort::Long, window);
+    let outcome = applied.unwrap().outcomes.remove(0).unwrap();
+    assert!(Outcome::decode(&outcome).is_ok());
+    assert!(flips(&outcome).all(|it| Outcome::decode(&it).is_err() && Outcome::shorten(&it, 0).is_none()));
+}
+
+#[test]
+fn a_reply_is_refused_if_it_or_its_request_has_changed() {
+    let (replica, read) = (with_ada(), lookup(&["User/ada"]));
+    let (mut encoded, reply) = (postcard::to_stdvec(&read).unwrap(), replica.read(&read));
+    assert!(replica.read(&postcard::from_bytes(&encoded).unwrap()).answers(&read));
+
+    let place = encoded.windows(3).position(|it| it == b"ada").unwrap();
+    encoded[place] ^= 2;
+    let changed: Read = postcard::from_bytes(&encoded).unwrap();
+    assert!(!replica.read(&changed).answers(&changed));
+
+    let memory = File::options().write(true).open("/proc/self/mem").unwrap();
+    memory.write_all_at(&[reply.body[20] ^ 1], reply.body.as_ptr().addr() as u64 + 20).unwrap();
+    assert!(!std::hint::black_box(&reply).answers(&read));
+}
+
+/// The changed request is byte for byte one that another client might have sent, so no server can refuse it.
+#[test]
+#[should_panic(expected = "known issue 502:")]
+fn known_issue_502_a_request_that_changes_before_it_is_decoded_is_committed() {
+    let mut request = upsert("User/ada", &[("owes", text("100 euros"))]).encode_to_vec();
+    let place = request.windows(3).position(|it| it == b"100").unwrap();
+    request[place] ^= 8;
+    let mutations = Mutation::parse_commit(scope(), [&request[..]], false, |_| unreachable!()).unwrap();
+    let group = mutations[0].group;
+    let commit = Commit::new(id(1), START, START, ReadSet::default(), mutations);
+    let mut replica = Replica::default();
+    replica.apply(commit.into_checked_txn(group).as_slice());
+    let owes = replica.entity("User/ada").and_then(|mut it| it.properties.remove("owes"));
+    assert!(owes != Some(text("900 euros")), "known issue 502: what no client has sent is stored");
+}
