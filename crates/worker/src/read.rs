@@ -174,10 +174,9 @@ impl Worker {
                     .run_in_background(asked.by(deadline), move |_| store.last_confirmed(&newest, slots[1]));
                 let view =
                     self.or_fail(making.await?)?.ok_or(AttemptError::Elsewhere)?.reaching(Reach::Memory);
-                driver
-                    .earlier_views()
-                    .taken_back
-                    .extend(is_same_copy().then(|| (group, (slots, view.clone()))));
+                if is_same_copy() {
+                    driver.earlier_views().taken_back.insert(group, (slots, view.clone()));
+                }
                 view
             }
         };

@@ -218,11 +218,19 @@ fn an_outcome_is_shortened_to_its_first_results_and_never_for_its_own_commit() {
     let one = transform("User/ada", "n", largest);
     let write = pb::Mutation { property_transforms: vec![one.property_transforms[0].clone(); 500], ..one };
     let size = quorate_entity::Mutation::new(scope(), write.clone(), || 1).unwrap().size();
-    let whole = replica.write(vec![write; 10]).results();
-    let mut rows = replica.rows.0.values();
-    let encoded =
-        rows.find(|row| matches!(Outcome::decode(row), Ok(Outcome::Committed(_))) && row.len() > 50_000);
-    let encoded = encoded.unwrap();
+    let txns = [txn(1, ReadSet::default(), vec![write; 10])];
+    let entries = [Entry { txns: txns.to_vec().into(), ..Entry::default() }];
+    let applied = quorate_entity::apply(
+        &replica.rows,
+        &replica.catalog,
+        Slot(1),
+        &entries,
+        Effort::Long,
+        &mut Default::default(),
+    );
+    let encoded = &applied.unwrap().outcomes.remove(0).filter(|it| it.len() > 50_000).unwrap();
+    let Outcome::Committed(whole) = replica.apply(&txns).remove(0) else { panic!("it has not committed") };
+    let whole = whole.results();
     assert_eq!(Outcome::shorten(encoded, 10 * size), None);
     let shorter = Outcome::decode(&Outcome::shorten(encoded, encoded.len() / 4).unwrap());
     let Ok(Outcome::Committed(shorter)) = shorter else { panic!("{shorter:?}") };

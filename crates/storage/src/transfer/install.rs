@@ -79,12 +79,19 @@ fn prepare<'a>(parts: &'a Parts, group: GroupId, page: &'a Page, source: Source)
     if page.from.is_some() && page.from.as_ref() != expected && source == Source::Peer {
         return Err(refuse("does not follow the one before it"));
     }
-    let (write, is_broken) = seal::twice(|| write_of(page, &old, staging.as_ref()))?;
+    let mut is_small = page.from.is_none() && page.next.is_none();
+    let (write, is_broken) = seal::twice(|| write_of(page, &old, staging.as_ref(), &mut is_small))?;
     Ok(Prepared { work: lock.held_for(), lock, page, is_broken, write })
 }
 
-/// What a page does to the `old` state, and whether the page has failed its checksum.
-fn write_of(page: &Page, old: &View, staging: Option<&Staging>) -> Result<(GroupWrite, bool)> {
+/// What a page does to the `old` state, and whether the page has failed its checksum. `is_small` says that the page is a
+/// whole state, and that the old one has not been found too large to look through.
+fn write_of(
+    page: &Page,
+    old: &View,
+    staging: Option<&Staging>,
+    is_small: &mut bool,
+) -> Result<(GroupWrite, bool)> {
     let mut buffer = Vec::new();
     // The page was checked when it arrived, so one that fails now has changed in memory. The protocol counts on its
     // head, so it is installed all the same, as a damaged state that will be replaced in its turn.
@@ -105,8 +112,8 @@ fn write_of(page: &Page, old: &View, staging: Option<&Staging>) -> Result<(Group
         is_damaged: is_broken || page.from.is_some() && staging.is_some_and(|staging| staging.is_spoiled),
         ..State::default()
     };
-    let is_whole = page.from.is_none() && page.next.is_none();
-    if !(is_whole && replace(old, state, &content, &mut write)?) {
+    *is_small = *is_small && replace(old, state, &content, &mut write)?;
+    if !*is_small {
         write.rows[live.spare().index()].extend(&Vec::from_iter(content.changes()));
         if page.next.is_none() {
             write.rows[live.index()].clear |= !old.record().overflow().is_empty() || !old.record().is_sound();
