@@ -272,7 +272,7 @@ fn finds_any<R: Rows>(
             continue;
         }
         let now = rows.get(changed.row).map_err(Interrupt::Failed)?;
-        budget.load_to_check(now.as_ref().map_or(0, |now| now.len()))?;
+        budget.load_to_try(now.as_ref().map_or(0, |now| now.len()))?;
         if let Some(now) = &now
             && probe.finds(changed.path(), Stored::parse(now)?, budget)?
         {

@@ -102,7 +102,7 @@ type Step<T, R> = Result<T, Interrupt<<R as Rows>::Error>>;
 impl<R: Rows> Group<'_, R> {
     fn apply(&mut self, entries: &[Entry], applied: &mut Applied) -> Step<(), R> {
         for entry in entries {
-            self.budget.begin_entry(self.slot);
+            self.budget.begin_entry(self.slot, entry.txns.len());
             for txn in entry.txns.iter() {
                 let outcome = self.once(txn)?.as_deref().map(outcome::seal);
                 self.digest(outcome.as_deref());

@@ -35,6 +35,9 @@ const QUICK_WORK_PER_TRANSACTION: Work = 16 << 10;
 /// An apply is not quick if one transaction's mutations take more than this to load and edit entities, or its
 /// copy to recall an outcome. A small request can cause that work, and projects share only long applies fairly.
 const MAX_QUICK_STORED_WORK: Work = 128 << 10;
+/// Nor is it quick if trying an entry's queries takes more than this, beside [`QUICK_WORK_PER_TRANSACTION`] for each of its
+/// transactions. A query can be nearly free to run and dear to try. The first one also fills the window for all the others.
+const MAX_QUICK_QUERY_WORK: Work = 128 << 10;
 /// An entry postpones its further transactions once it has recalled this many bytes of earlier outcomes.
 const MAX_RECALLED_BYTES: u64 = 8 << 20;
 
@@ -76,6 +79,8 @@ pub struct Budget {
     total: Work,
     /// The total at which a quick apply gives up.
     quick_limit: Work,
+    /// What a quick apply may still spend on trying the queries of this entry.
+    left_for_queries: Work,
 }
 
 #[derive(Default)]
@@ -99,6 +104,7 @@ impl Budget {
             indexes: 0,
             total: 0,
             quick_limit: MAX_QUICK_WORK,
+            left_for_queries: 0,
         }
     }
 
@@ -108,9 +114,10 @@ impl Budget {
         self.total < MAX_QUICK_WORK / 2
     }
 
-    /// Starts counting for the entry of this slot.
-    pub fn begin_entry(&mut self, slot: Slot) {
+    /// Starts counting for the entry of this slot, which has so many transactions.
+    pub fn begin_entry(&mut self, slot: Slot, transactions: usize) {
         (self.slot, self.entry, self.recalled_bytes) = (slot, 0, 0);
+        self.left_for_queries = MAX_QUICK_QUERY_WORK + transactions as Work * QUICK_WORK_PER_TRANSACTION;
     }
 
     /// The slot of the entry that is being applied.
@@ -164,8 +171,14 @@ impl Budget {
         self.spend(work)
     }
 
-    /// Charges for an entity that is looked at to see whether the transaction's reads still hold.
+    /// Charges for an entity that is looked at to see whether the transaction's lookup of it still holds.
     pub fn load_to_check<E>(&mut self, bytes: usize) -> Result<(), Interrupt<E>> {
+        self.spend_locally(work_to_load(bytes))?;
+        self.use_cache(bytes, 0)
+    }
+
+    /// Charges for loading a changed entity, to try a query on it.
+    pub fn load_to_try<E>(&mut self, bytes: usize) -> Result<(), Interrupt<E>> {
         self.fill_cache(bytes, 0)?;
         self.use_cache(bytes, 0)
     }
@@ -173,7 +186,7 @@ impl Budget {
     /// Charges this replica alone for loading that many bytes and doing that much work, which another
     /// replica may have had in its cache.
     pub fn fill_cache<E>(&mut self, bytes: usize, work: Work) -> Result<(), Interrupt<E>> {
-        self.spend_locally(work_to_load(bytes) + work)
+        self.spend_on_queries(work_to_load(bytes) + work)
     }
 
     /// Charges the transaction and its entry for what [`Budget::fill_cache`] charges this replica. Every replica
@@ -233,13 +246,23 @@ impl Budget {
     /// The most that [`Budget::compare`] would accept now.
     pub fn left_to_compare(&self) -> Work {
         let left = MAX_COMPARISON_WORK - self.transaction.comparisons;
-        if self.effort == Effort::Quick { left.min(self.quick_limit - self.total) } else { left }
+        match self.effort {
+            Effort::Quick => left.min(self.quick_limit - self.total).min(self.left_for_queries),
+            Effort::Long => left,
+        }
     }
 
     /// Charges for trying a query on a changed entity. A quick apply gives up before it could refuse.
     pub fn compare<E>(&mut self, work: Work) -> Result<(), Interrupt<E>> {
-        self.spend_locally(work)?;
+        self.spend_on_queries(work)?;
         self.count_comparison(work)
+    }
+
+    fn spend_on_queries<E>(&mut self, work: Work) -> Result<(), Interrupt<E>> {
+        if self.effort == Effort::Quick {
+            self.left_for_queries = self.left_for_queries.checked_sub(work).ok_or(Interrupt::TooLong)?;
+        }
+        self.spend_locally(work)
     }
 
     fn count_comparison<E>(&mut self, work: Work) -> Result<(), Interrupt<E>> {

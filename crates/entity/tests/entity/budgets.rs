@@ -191,6 +191,35 @@ fn a_small_commit_that_edits_many_nested_values_is_not_quick() {
     }
 }
 
+/// Bug 890. Each query ran while the group was empty, so nobody has been charged for anything.
+#[test]
+fn a_small_commit_whose_query_is_tried_on_many_values_is_not_quick() {
+    for (entities, values, expected) in [(20, 2, true), (1, 3000, false), (100, 50, false)] {
+        let mut replica = mailbox("", 0);
+        let asked = query("User/ada", "Doc", vec![filter("tags", Op::Equal, int(1))], &[]);
+        let observed = replica.observe(listing(&asked));
+        let tags = || [("tags", array((0..values).map(|n| int(2 * n))))];
+        replica.write((1..=entities).map(|n| upsert(&format!("User/ada/Doc/{n}"), &tags())));
+        assert_eq!(is_quick(&replica, txn(9, observed.clone(), vec![message(1)])), expected, "{values}");
+        assert!(matches!(replica.commit(observed, vec![message(1)]), Outcome::Committed(_)));
+    }
+}
+
+#[test]
+fn a_full_entry_of_bookings_whose_queries_are_300_changes_old_is_quick() {
+    let mut replica = mailbox("", 0);
+    let booking = |n: i64| upsert(&format!("User/ada/Event/{n}"), &[("start", int(n))]);
+    let book = |n: i64| {
+        let asked = query("User/ada", "Event", vec![filter("start", Op::Equal, int(n))], &[]);
+        txn(n as u64, replica.observe(listing(&asked)), vec![booking(n)])
+    };
+    let entries = [Entry { txns: (1000..1100).map(book).collect(), ..Entry::default() }];
+    replica.write((1..=300).map(booking));
+    let (slot, window) = (replica.applied.next(), &mut Default::default());
+    let applied = quorate_entity::apply(&replica, &replica.catalog, slot, &entries, Effort::Quick, window);
+    assert_eq!(applied.unwrap().outcomes.len(), 100);
+}
+
 #[test]
 fn cancellations_that_recall_large_outcomes_are_not_quick_and_an_entry_holds_few() {
     let now = increment("User/ada", "n").property_transforms.remove(0);
