@@ -389,6 +389,7 @@ impl Group {
 
     fn hear_ballot(&mut self, cx: &mut Cx, ballot: Ballot) {
         if ballot > self.state.leader {
+            self.stand_back_if_stuck(cx);
             self.follow(ballot);
             self.progressed = cx.now();
             self.proposer.outbid(cx);

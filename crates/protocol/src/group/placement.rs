@@ -46,6 +46,8 @@ pub(super) struct Usage {
     window: (Instant, u16),
     hot_until: Instant,
     next_invite: Instant,
+    /// Until then this replica leads only if it must, because its large entries have got stuck.
+    pub stands_back_until: Instant,
     /// Whether the leader has yet to look at this since it last changed.
     pub has_changed: bool,
 }
@@ -53,6 +55,10 @@ pub(super) struct Usage {
 impl Usage {
     pub fn is_hot(&self, now: Instant) -> bool {
         now < self.hot_until
+    }
+
+    pub fn has_just_invited(&self, now: Instant) -> bool {
+        now < self.next_invite
     }
 
     /// Forgets what this replica knew of the group's use when it last led, which is out of date.

@@ -12,6 +12,8 @@ const STALLED: Duration = Duration::from_secs(2);
 /// A change of leader that is only an optimisation waits while more than this many large entries are unapplied,
 /// which is 1 MiB by default.
 const LARGE_ENTRIES_TO_MOVE: usize = 16;
+/// How long a leader whose large entries got stuck leaves its group to the others.
+const STAND_BACK_FOR: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Route {
@@ -80,7 +82,24 @@ impl Group {
     }
 
     pub(super) fn is_fit_to_lead(&self, cx: &Cx) -> bool {
-        cx.env.is_well() && cx.has_majority() && !self.catch_up.is_transferring() && self.is_cheap_to_move(cx)
+        cx.env.is_well()
+            && cx.has_majority()
+            && !self.catch_up.is_transferring()
+            && self.is_cheap_to_move(cx)
+            && self.state.usage.stands_back_until <= cx.now()
+    }
+
+    /// Called as another replica takes over. Pings say nothing of how much a link carries, so a leader behind a narrow one
+    /// stays healthy. If it took the group back, every large write would wait for it to be replaced again.
+    /// Script: placement/a_leader_whose_entries_got_stuck_does_not_come_back_soon
+    pub(super) fn stand_back_if_stuck(&mut self, cx: &Cx) {
+        // How long it has waited itself says little, since a narrow link may have held up its campaign too.
+        if self.state.leader.region == cx.region()
+            && !self.state.usage.has_just_invited(cx.now())
+            && self.learner.has_own_votes_of(cx.env.settings.large_entry + 1)
+        {
+            self.state.usage.stands_back_until = cx.now() + STAND_BACK_FOR;
+        }
     }
 
     /// A new leader may have to send every unapplied entry to every replica again. So a leader that has not
