@@ -424,3 +424,6 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [854](bug-854-an-empty-node-takes-a-lost-disks-map.md) | An empty node takes the map of a lost disk |
 | [820](bug-820-a-row-changes-just-before-its-checksum.md) | A row changes just before its checksum |
 | [821](bug-821-a-request-or-a-result-changes-while-it-waits.md) | A request or a result changes while it waits |
+| [890](bug-890-checking-queries-is-charged-to-nobody.md) | Checking queries is charged to nobody |
+| [891](bug-891-a-leader-behind-a-narrow-link-keeps-coming-back.md) | A leader behind a narrow link keeps coming back |
+| [892](bug-892-a-region-behind-a-narrow-link-holds-up-its-group.md) | A region behind a narrow link holds up its group (open) |

@@ -10,4 +10,4 @@ Once one of them had finished the slot, the leader took the group back, because 
 
 **The test** is the script `health/a_leader_whose_entries_get_stuck_is_replaced_in_time`.
 
-**The cost.** Such a leader waits three seconds before it campaigns again, instead of 2 to 2.8. It still takes the group back, so each of those writes takes almost three seconds while the fault lasts.
+**The cost.** Such a leader waits three seconds before it campaigns again, instead of 2 to 2.8. It still took the group back, so each of those writes took almost three seconds while the fault lasted, until [bug 891](bug-891-a-leader-behind-a-narrow-link-keeps-coming-back.md) was fixed.

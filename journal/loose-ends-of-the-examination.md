@@ -14,7 +14,7 @@ Each item was held against `ea5301d`, and they are ordered by the worst harm tha
 | Lost write | An image of a founder from before the creation can be vouched for | Run. `vouch` changed nothing, but reported success. Fixed: [569](bug-569-vouch-succeeds-for-an-image-from-before-creation.md) |
 | Lost write | `vouch` cannot recognise an older copy in the same place, or a copy with the same address and machine id | Read. It now refuses a disk that the counter or a peer proves old ([258](bug-258-snapshots-on-running-machines-lose-a-write-silently.md), [265](bug-265-a-restart-lets-vouch-accept-a-displaced-disk.md)). Without such evidence the two cases look alike, as in known issue [262](bug-262-three-disks-rolled-back-with-a-reboot-lose-a-write-silently.md), and the command exists to take the operator's word |
 | Lost write | A wrong execution during a replay goes unnoticed | Fixed earlier: [340](bug-340-a-restart-erases-a-wrong-copy-before-it-is-saved.md) |
-| Lost write | `diverged keep` chooses a damaged copy | Read. Its guard now reads the disk, and refuses a copy that is marked or whose record is bad. Not run |
+| Lost write | `diverged keep` chooses a damaged copy | Read. Its guard now reads the disk, and refuses a copy that is marked or whose record is bad. Run five times, on a node whose blob files had all been spoiled just before it started. The orders were taken, nothing was lost, and `verify` passed. Whether the node had repaired those groups by then was not recorded |
 | Wrong answer | A displaced original that is cut off serves a revoked token | Run, and real. Open: [568](bug-568-a-displaced-node-serves-a-revoked-token.md) |
 | Wrong answer | A commit that is passed to its home is not checked against revocations | Fixed earlier: [213](bug-213-a-forwarded-commit-outlives-its-token.md) |
 | Wrong answer | A batch that ends after half a second splits even a small query over two states | Read. Such a batch keeps its snapshot like any other unfinished one: [122](bug-122-a-query-shows-part-of-a-transaction.md) |
@@ -43,12 +43,12 @@ Each item was held against `ea5301d`, and they are ordered by the worst harm tha
 | Stop | A stranger fails the liveness of a node that waits | Fixed earlier: [335](bug-335-a-stranger-fails-a-waiting-nodes-liveness.md) |
 | Stop | `cluster drain` ends early behind a balancer | Fixed earlier: [328](bug-328-drain-ends-at-once-behind-a-balancer.md) |
 | Stop | The map grows too large to change | Fixed earlier for indexes: [329](bug-329-declared-indexes-fill-the-map.md). Members are never removed, but there is room for over 10,000 |
-| Stop | A group that is written faster than a link carries never catches up | Not examined again. See [48](bug-48-a-busy-large-group-never-catches-up.md) and [483](bug-483-a-group-waits-for-a-long-copy.md) |
+| Stop | A group that is written faster than a link carries never catches up | Run. The replica lags for as long as that lasts, which only slowing the writers could prevent. Its current reads were never stale, and it caught up within ten seconds of a heal. But the run showed two bugs. Fixed: [891](bug-891-a-leader-behind-a-narrow-link-keeps-coming-back.md). Open: [892](bug-892-a-region-behind-a-narrow-link-holds-up-its-group.md) |
 | Stop | A paused `AllocateIds` holds its worker's ids | Real. Fixed: [544](bug-544-a-paused-call-keeps-its-workers-ids.md) |
 | Stop | Without a majority, waiting calls crowd out snapshot reads | Read. After one second at most, the class `stalled` limits them to about a quarter of a worker's places. Filling the rest takes thousands of calls a second at one worker, which is an overload. Not run |
 | Stop | On full cores, calls get no answer for 15 s | Run, and not reproduced. Five nodes on one core got commits from 3,000 connections for 30 s, twice. In the second flood 2,748 of 17,199 answers took over 10.5 s, and none took 15 s. Calls that were still waiting when a flood ended were not timed |
 | Stop | Two wiped nodes once took 36 s to recover, with syncs of 0.5 s | Run. With every sync half a second slower it took 38 s, against 1.3 s. About 33 s passed before the node served at all, which is the time of some 65 syncs in a row, and the recovery itself took 5 s. It is slow, but within the 90 s of promise G14 |
-| Stop | Checking queries and building indexes are charged to nobody, and a large commit delays votes | Run for the last two, and no harm was seen. While eight indexes of 300,000 entities were built, another project's slowest write and read took 0.03 s together, and beside commits of 9 MB 0.09 s. The checking of queries was not examined |
+| Stop | Checking queries and building indexes are charged to nobody, and a large commit delays votes | Run for the last two, and no harm was seen. While eight indexes of 300,000 entities were built, another project's slowest write and read took 0.03 s together, and beside commits of 9 MB 0.09 s. The checking of queries was run later, and was real. Fixed: [890](bug-890-checking-queries-is-charged-to-nobody.md) |
 | Stop | An overload outlasts its cause, a flood of handshakes delays newcomers, and a token can fill the disks | The first was run. After the floods above, a light load was never refused, and took under half a second again within 1.2 s. Those clients all left at once, and the README says what happens if they keep trying. The last two were not run, and are stated in [security.md](../docs/security.md#not-covered) |
 | Stop | A kept store fills the disk during a refill, and a salvage needs a running node for every replica | Run, and both are as [operations.md](../docs/operations.md#a-damaged-store) says. The full node stayed up, served reads, named the kept store in its log and left it unchanged. It recovered 2 s after it was given room, but it does wait for an operator to make that room. A salvage was refused while a node was off, named it, and worked once an empty node had that name |
 | Slight | A commit that is sent again after a partition of 20 minutes gets `UNKNOWN` | Fixed earlier, by keeping outcomes for 30 minutes: [124](bug-124-a-commit-is-forgotten-within-ten-minutes.md) |

@@ -44,6 +44,9 @@ We ran them with 10 to 16 tests at once, on three cores of a machine that was bu
 | `all_other_regions_reboot_before_two_heirs_have_their_replicas` | The test. It polled a node that had just been started, and a start of over 3.5 s now answers "it is starting". The poll goes on after that one refusal, within its old limit. |
 
 `a_cold_run_on_full_mailboxes_reports_its_conditions` failed once before `ebd6ebc`, and its output was not kept. It has passed 64 runs of 64, up to ten at once. Twelve of those had bug 136 put back, which was our guess. Its cause is unknown.
+An independent review ran its command and checks 63 more times on a busy machine, 25 of them on one core beside 6 to 20 busy processes, and all passed. Pausing processes showed two ways in which starvation alone would fail it.
+If a node stands still for about six seconds while the load connects, the benchmark ends without a report. If the load generator stands still for over ten, every query misses its deadline, and `rows_per_query` is missing.
+Stalls of that length are in the table above, so one of these is likely, but that is not shown. The test is unchanged.
 
 ## Later changes
 

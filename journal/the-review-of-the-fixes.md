@@ -122,7 +122,7 @@ just below a threshold, or use what an earlier request left behind. The first wa
 What held: random histories of transactions, with cursors, paused batches and bounded counts, on replicas with and without a window
 (`histories.rs`); floods of `AllocateIds`; and the repair of a busy group of 30 MB through a restart, a witness's lost disk and a move.
 
-Still open, by reading only: checking a transaction's queries may take about 4 ms in a quick apply, and no project is charged for that.
+Still open, by reading only: checking a transaction's queries may take about 4 ms in a quick apply, and no project is charged for that (since fixed: [bug 890](bug-890-checking-queries-is-charged-to-nobody.md)).
 A node that gives up a seat saves its stopped groups aside on the thread that writes votes, which a very large group would hold up.
 
 ## The closing check (2027-01-01)
