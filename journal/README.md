@@ -412,18 +412,18 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [790](bug-790-leaders-that-take-turns-never-end-a-read.md) | Leaders that take turns never end a read |
 | [791](bug-791-a-sound-copy-stays-behind-stopped-ones.md) | A sound copy stays behind copies that are damaged or unrepeatable (a fault of the simulator's operator) |
 | [792](bug-792-an-old-entry-counts-as-a-fence-after-a-recovery.md) | An old entry counts as a fence after a recovery |
+| [820](bug-820-a-row-changes-just-before-its-checksum.md) | A row changes just before its checksum |
+| [821](bug-821-a-request-or-a-result-changes-while-it-waits.md) | A request or a result changes while it waits |
 | [840](bug-840-threads-keep-large-blocks-that-were-freed.md) | Threads keep large blocks that others have freed |
 | [841](bug-841-one-projects-connections-keep-anothers-waiting.md) | One project's connections keep another's waiting |
-| [870](bug-870-a-node-breaks-a-connection-and-its-commits-apply-twice.md) | A node breaks a connection, and its commits apply twice |
-| [871](bug-871-a-stopping-node-leaves-a-commit-unanswered.md) | A stopping node leaves a commit unanswered |
-| [910](bug-910-a-slow-scrubber-passes-over-files.md) | A slow scrubber passes over files |
 | [850](bug-850-a-lost-disk-retires-a-survivor.md) | A lost disk retires the node that a shard was salvaged from |
 | [851](bug-851-a-restart-lets-a-lost-disks-map-win.md) | A restart during a salvage lets a lost disk's map win |
 | [852](bug-852-a-small-unreadable-file-keeps-a-node-out.md) | A small file that cannot be opened keeps a node out for good |
 | [853](bug-853-a-node-refuses-the-only-peers-with-a-newer-map.md) | A node that was away refuses the only peers that have a newer map |
 | [854](bug-854-an-empty-node-takes-a-lost-disks-map.md) | An empty node takes the map of a lost disk |
-| [820](bug-820-a-row-changes-just-before-its-checksum.md) | A row changes just before its checksum |
-| [821](bug-821-a-request-or-a-result-changes-while-it-waits.md) | A request or a result changes while it waits |
+| [870](bug-870-a-node-breaks-a-connection-and-its-commits-apply-twice.md) | A node breaks a connection, and its commits apply twice |
+| [871](bug-871-a-stopping-node-leaves-a-commit-unanswered.md) | A stopping node leaves a commit unanswered |
 | [890](bug-890-checking-queries-is-charged-to-nobody.md) | Checking queries is charged to nobody |
 | [891](bug-891-a-leader-behind-a-narrow-link-keeps-coming-back.md) | A leader behind a narrow link keeps coming back |
 | [892](bug-892-a-region-behind-a-narrow-link-holds-up-its-group.md) | A region behind a narrow link holds up its group (open) |
+| [910](bug-910-a-slow-scrubber-passes-over-files.md) | A slow scrubber passes over files |
