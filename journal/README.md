@@ -427,3 +427,5 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [891](bug-891-a-leader-behind-a-narrow-link-keeps-coming-back.md) | A leader behind a narrow link keeps coming back |
 | [892](bug-892-a-region-behind-a-narrow-link-holds-up-its-group.md) | A region behind a narrow link holds up its group (open) |
 | [910](bug-910-a-slow-scrubber-passes-over-files.md) | A slow scrubber passes over files |
+| [832](bug-832-a-version-that-is-too-old-is-told-to-retry.md) | A base version that is too old is told to retry |
+| [833](bug-833-chosen-keys-share-their-conflicts.md) | Chosen keys share their conflicts |

@@ -127,8 +127,9 @@ pub fn deletions_row(place: u8) -> Vec<u8> {
 }
 
 /// The hash that stands for an entity's row among the results of a transaction's query, and in the record of deletions.
+/// It is cryptographic, because clients choose the keys, and a collision is a false conflict.
 pub fn row_hash(row: &[u8]) -> [u8; 8] {
-    xxhash_rust::xxh3::xxh3_64(row).to_be_bytes()
+    *blake3::hash(row).as_bytes().first_chunk().expect("a hash has 32 bytes")
 }
 
 /// The hash that stands for an entity's row, or for a kind's prefix, in a

@@ -15,7 +15,7 @@ use crate::head::Head;
 use crate::indexed::levels_of_values;
 use crate::message::Entity;
 use crate::stored::{self, Stored};
-use crate::{Corrupt, Rows, value};
+use crate::{Corrupt, Invalid, Rows, value};
 
 /// A commit may delete many large entities, so only this much of what they held is kept in memory.
 const MAX_KEPT_BYTES: usize = 1 << 20;
@@ -128,11 +128,11 @@ impl<'a> Draft<'a> {
         };
         deletions.is_missing_since(rows, &change.row, version, budget)?.ok_or_else(|| {
             let why = format!(
-                "{} is missing, and its base version is too old to be checked, because the group has had at least \
-                 {KEPT_DELETIONS} deletions since. Read the entity again for a newer version",
+                "{} is missing, and its base version is too old to be checked, because the group has since reached \
+                 the limit of {KEPT_DELETIONS} deletions. Nothing was written. Read the entity again for a newer version.",
                 change.describe()
             );
-            Interrupt::Refused(Outcome::Aborted { why })
+            Interrupt::Refused(Outcome::Invalid(Invalid::Argument(why)))
         })
     }
 

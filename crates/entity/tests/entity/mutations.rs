@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use quorate_entity::pb::mutation::{ConflictDetectionStrategy as Detection, Operation};
 use quorate_entity::pb::property_transform::TransformType::{self, *};
 use quorate_entity::pb::value::ValueType;
-use quorate_entity::{Mutation, Outcome, Read, ReadSet, pb, timestamp};
+use quorate_entity::{Invalid, Mutation, Outcome, Read, ReadSet, pb, timestamp};
 
 use crate::build::*;
 use crate::replica::{Replica, START, id, lookup};
@@ -260,7 +260,7 @@ fn the_base_version_of_a_missing_entity_gets_the_true_answer_or_is_refused_for_i
                     answers[usize::from(result.conflict_detected)] += 1;
                 }
             }
-            Outcome::Aborted { why } => {
+            Outcome::Invalid(Invalid::Argument(why)) => {
                 let is_forgotten = |&(base, number): &(u64, usize)| {
                     since(base).len() >= KEPT && since(base).iter().rev().take(KEPT).all(|it| it.1 != number)
                 };
@@ -293,7 +293,17 @@ fn an_old_base_version_conflicts_with_a_recent_deletion_and_is_refused_once_that
     assert!(replica.write([based_on(version, upsert(ADA, &[]))]).results()[0].conflict_detected);
     churn(&mut replica);
     let outcome = replica.commit(ReadSet::default(), vec![based_on(version, upsert(ADA, &[]))]);
-    assert!(matches!(outcome, Outcome::Aborted { .. }) && replica.entity(ADA).is_none(), "{outcome:?}");
+    assert!(matches!(outcome, Outcome::Invalid(_)) && replica.entity(ADA).is_none(), "{outcome:?}");
+}
+
+/// Bug 833. This id makes XXH3 multiply the bytes before it by zero.
+#[test]
+fn a_key_that_is_chosen_to_collide_gives_no_other_a_conflict() {
+    let [one, other] = ["A", "B"].map(|kind| format!("{ADA}/{kind}/{}/N/1", 0x7c01_812c_f721_ad1c_i64));
+    let mut replica = Replica::default();
+    let version = replica.write([upsert(&one, &[])]).version as i64;
+    replica.write([delete(&one)]);
+    assert!(!replica.write([based_on(version, upsert(&other, &[]))]).results()[0].conflict_detected);
 }
 
 #[test]

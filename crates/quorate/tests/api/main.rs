@@ -1,5 +1,6 @@
 //! The client port of real nodes, as a client sees it.
 
+mod base_versions;
 mod calls;
 mod commits;
 mod expensive;
