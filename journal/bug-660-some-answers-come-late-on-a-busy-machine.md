@@ -39,6 +39,7 @@ with a limit that was at least 2.5 s too late. The record names no connections, 
 
 **The second fix.** A node that reads a socket late asks the kernel when that connection last received data. All that it has read is at least that old, which is a fact and no guess (`Arrivals::surely_waited`).
 That time is never excused, and the extra second never takes a call beyond the limit that this age gives.
+An independent review moved the reading of the clock behind that question, because a pause between the two would have counted twice. No test can place a pause there.
 
 **What remains** cannot be mended by a node, short of refusing reads that may be fresh.
 

@@ -164,3 +164,13 @@ A replica now gets entries where it used to get a state or nothing ([bug 684](bu
 
 `a_stopped_group_is_kept_aside_before_its_shard_is_gone_even_across_a_crash` failed once in CI, with a `CURRENT` that named a missing manifest. The test copies the folder of an open store file by file,
 and RocksDB writes a new manifest at every change, so the copy could mix two moments. `read_files` now reads the folder until two passes agree. The test's steps and assertions are the same.
+
+## The best of eight reads
+
+The second fix of [bug 660](bug-660-some-answers-come-late-on-a-busy-machine.md) turned an expected-to-fail test into `a_read_that_has_used_most_of_its_time_unseen_gets_no_more`, and let it pass if any of eight reads took under 4.7 s.
+An independent review found that **weaker**. It did fail without the fix, but it reran itself until it passed, so a fix that worked one time in four would have passed nine runs in ten.
+
+The test now makes one try. Beside the unseen read it sends one that the same worker has seen just before its pause, and the unseen one may take 200 ms longer. On a quiet machine that is the earlier 4.7 s, and a busy one delays both alike.
+Without the fix the two took 4.50 s and 5.10 s. A stall of over 200 ms between the two answers could still fail it, so it is steadier than a fixed bound, but not deterministic.
+Two new tests check the parts, and a stalled process cannot fail them: `the_extra_second_never_outlasts_the_limit_that_is_certain`, which fails without the fix, and `the_sure_wait_is_that_of_the_newest_bytes_however_long_the_connection_was_idle`.
+Nobody else has checked these changes.

@@ -180,7 +180,8 @@ impl Arrivals {
         let now = uptime();
         let is_late = now.since(state.unread_since.unwrap_or(state.round_since)) >= MEASURE_AFTER;
         let silence = is_late.then(|| read_silence(socket)).flatten().unwrap_or_default();
-        state.all_arrived_by = Instant(now.0.saturating_sub(silence.as_micros() as u64));
+        // The clock is read after the socket, or a pause between the two would count twice.
+        state.all_arrived_by = Instant(uptime().0.saturating_sub(silence.as_micros() as u64));
         if state.dammed_at.is_none()
             && is_late
             && let Ok(left) = ioctl_fionread(socket)
@@ -283,6 +284,26 @@ mod tests {
         tokio::time::sleep(UNNOTICED).await;
         arrivals.begin_round();
         assert!(arrivals.waited().is_some());
+    }
+
+    /// Bug 660. The kernel counts in ticks of up to 10 ms, which a busy machine may deliver late.
+    #[tokio::test]
+    async fn the_sure_wait_is_that_of_the_newest_bytes_however_long_the_connection_was_idle() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let socket = listener.accept().await.unwrap().0;
+        let (arrivals, ticks) = (Arrivals::new(&socket, uptime()), Duration::from_millis(200));
+        let mut watched = Watched { socket, arrivals: arrivals.clone() };
+        arrivals.begin_round();
+        for wait in [2 * MEASURE_AFTER, Duration::ZERO] {
+            let sent = uptime();
+            client.write_all(b"?").await.unwrap();
+            watched.socket.peek(&mut [0]).await.unwrap();
+            tokio::time::sleep(wait).await;
+            watched.read_u8().await.unwrap();
+            let sure = arrivals.surely_waited();
+            assert!(wait <= sure + ticks && sure <= uptime().since(sent) + ticks, "{sure:?} of {wait:?}");
+        }
     }
 
     /// Bug 640.

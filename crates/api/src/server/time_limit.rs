@@ -91,6 +91,16 @@ mod tests {
     use super::*;
 
     #[test]
+    fn the_extra_second_never_outlasts_the_limit_that_is_certain() {
+        for (at_least, at_most, left) in [(0, 0, 4500), (0, 9000, 1000), (4000, 4000, 500), (5000, 9000, 0)] {
+            let [at_least, at_most, left] = [at_least, at_most, left].map(Duration::from_millis);
+            let before = Instant::now();
+            let end = TimeLimit::new(Method::Lookup, at_least, at_most).end().unwrap();
+            assert!((before + left..=Instant::now() + left).contains(&end), "{at_least:?} to {at_most:?}");
+        }
+    }
+
+    #[test]
     fn only_the_first_calls_have_waited_for_the_greeting_and_no_wait_counts_twice() {
         let wait = |opened, greeted, in_socket| {
             let times = [opened, greeted].map(|ago| Instant::now() - Duration::from_secs(ago));

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use quorate_lab::Fault;
+use quorate_lab::{DemoOptions, Fault};
 use tokio::time::sleep;
 use tonic::Code;
 
@@ -28,7 +28,11 @@ async fn time_after_a_pause(running: &Running, seconds: u64, call: impl Future<O
 
 /// A cluster whose first node is dark, and no longer reads.
 async fn with_a_dark_node() -> (Running, Client) {
-    let running = Running::start(|_| {}).await;
+    with_a_dark_node_of(|_| {}).await
+}
+
+async fn with_a_dark_node_of(adjust: impl FnOnce(&mut DemoOptions)) -> (Running, Client) {
+    let running = Running::start(adjust).await;
     let client = Client::plain(&running.nodes[0]);
     running.demo.inject(Fault::Dark { region: running.nodes[0].region }).await.unwrap();
     let began = Instant::now();
@@ -42,16 +46,26 @@ async fn answer(raw: &mut Raw) {
     while raw.frames.recv().await.expect("the node has hung up") != HEADERS {}
 }
 
-/// The node goes on in time to refuse the read. With another second, the read would always take five. A busy machine
-/// can only add to its time, so the shortest of a few counts.
+/// The node goes on in time to refuse the read. With another second, the read would take half a second longer than one
+/// that the node saw just before its pause. One worker has both, so a busy machine delays them alike.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_read_that_has_used_most_of_its_time_unseen_gets_no_more() {
-    let ((running, client), mut times) = (with_a_dark_node().await, Vec::<Duration>::new());
-    while times.last().is_none_or(|took| took.as_millis() >= 4700) {
-        assert!(times.len() < 8, "the reads took {times:?}");
-        let read = async { assert_eq!(code(client.get(None, "a").await), Code::Unavailable) };
-        times.push(time_after_a_pause(&running, 4, read).await);
-    }
+    let (running, client) = with_a_dark_node_of(|it| it.settings = vec!["workers=1".into()]).await;
+    let mut raw = Raw::open(&running.nodes[0]).await;
+    raw.settle().await;
+    sleep(Duration::from_secs(1)).await;
+    let (call, sent) = (raw.call(Some(&lookup(&["a"], None))), Instant::now());
+    raw.send(&call).await;
+    assert!(!raw.settle().await);
+    let seen = async {
+        answer(&mut raw).await;
+        sent.elapsed()
+    };
+    let read = async { assert_eq!(code(client.get(None, "a").await), Code::Unavailable) };
+    let (seen, unseen) = tokio::join!(seen, time_after_a_pause(&running, 4, read));
+    println!("the reads took {seen:?} and {unseen:?}");
+    assert!(unseen < seen + Duration::from_millis(200) && unseen.as_millis() < 6000);
+
     let too_late = async { assert_eq!(code(client.get(None, "a").await), Code::Unavailable) };
     time_after_a_pause(&running, 5, too_late).await;
 }
