@@ -429,3 +429,4 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [910](bug-910-a-slow-scrubber-passes-over-files.md) | A slow scrubber passes over files |
 | [832](bug-832-a-version-that-is-too-old-is-told-to-retry.md) | A base version that is too old is told to retry |
 | [833](bug-833-chosen-keys-share-their-conflicts.md) | Chosen keys share their conflicts |
+| [834](bug-834-a-slow-request-is-as-old-as-its-head.md) | A slow request is taken to be as old as its head |

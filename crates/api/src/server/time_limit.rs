@@ -25,10 +25,14 @@ const FIRST_CALLS_WITHIN: Duration = Duration::from_secs(1);
 
 /// When a call must end, if its method has a limit.
 #[derive(Clone, Copy)]
-pub struct TimeLimit(Option<Instant>);
+pub struct TimeLimit {
+    end: Option<Instant>,
+    /// The part of [`MIN_TIME`] that the call was denied because its head is surely old.
+    withheld: Duration,
+}
 
 impl TimeLimit {
-    pub const NONE: TimeLimit = TimeLimit(None);
+    pub const NONE: TimeLimit = TimeLimit { end: None, withheld: Duration::ZERO };
 
     /// For a call whose head is read now, and that has waited already for `at_least` and `at_most` so long.
     pub fn new(method: Method, at_least: Duration, at_most: Duration) -> TimeLimit {
@@ -37,17 +41,20 @@ impl TimeLimit {
             Method::Rollback => ROLLBACK_TIME,
             _ => return TimeLimit::NONE,
         };
-        let left = time.saturating_sub(at_most).max(MIN_TIME).min(time.saturating_sub(at_least));
-        TimeLimit(Some(Instant::now() + left))
+        let if_fresh = time.saturating_sub(at_most).max(MIN_TIME);
+        let left = if_fresh.min(time.saturating_sub(at_least));
+        TimeLimit { end: Some(Instant::now() + left), withheld: if_fresh - left }
     }
 
     pub fn end(self) -> Option<Instant> {
-        self.0
+        self.end
     }
 
-    /// The call has waited so long for its own client, which does not count.
+    /// The call has waited so long for its own client, which does not count. Its request is then younger than its head.
     pub fn excuse(&mut self, waited: Duration) {
-        self.0 = self.0.map(|end| end + waited);
+        if let Some(end) = self.end.as_mut().filter(|_| !waited.is_zero()) {
+            *end += waited + std::mem::take(&mut self.withheld);
+        }
     }
 
     /// Ends a step of the call at the limit, whatever it is waiting for.
@@ -56,7 +63,7 @@ impl TimeLimit {
         router: &Router,
         step: impl Future<Output = Result<T, Status>>,
     ) -> impl Future<Output = Result<T, Status>> {
-        let Some(end) = self.0 else { return Either::Left(step) };
+        let Some(end) = self.end else { return Either::Left(step) };
         let too_late = |_| Err(failed_harmlessly(router.out_of_time()));
         Either::Right(
             timeout_at((end + GRACE).into(), step).map(move |answer| answer.unwrap_or_else(too_late)),

@@ -102,6 +102,23 @@ async fn a_fresh_read_at_a_node_that_was_paused_for_long_gets_its_second() {
     time_after_a_pause(&running, 5, read).await;
 }
 
+/// Bug 834. Only the head has waited for the node.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_read_whose_body_comes_after_a_long_pause_of_its_node_gets_its_second() {
+    let (running, _client) = with_a_dark_node().await;
+    let mut raw = Raw::open(&running.nodes[0]).await;
+    raw.settle().await;
+    let head_bytes = raw.call(None).len();
+    let call = raw.call(Some(&lookup(&["a"], None)));
+    let (head, body) = call.split_at(head_bytes);
+    time_after_a_pause(&running, 5, raw.send(head)).await;
+    sleep(Duration::from_secs(2)).await;
+    let sent = Instant::now();
+    raw.send(body).await;
+    answer(&mut raw).await;
+    assert!(sent.elapsed().as_millis() >= 900, "the read was refused after {:?}", sent.elapsed());
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_read_counts_the_time_for_which_its_body_lay_unread_but_not_the_time_until_it_came() {
     let (running, _client) = with_a_dark_node().await;
