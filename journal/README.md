@@ -430,3 +430,4 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [832](bug-832-a-version-that-is-too-old-is-told-to-retry.md) | A base version that is too old is told to retry |
 | [833](bug-833-chosen-keys-share-their-conflicts.md) | Chosen keys share their conflicts |
 | [834](bug-834-a-slow-request-is-as-old-as-its-head.md) | A slow request is taken to be as old as its head |
+| [872](bug-872-cancelled-calls-break-a-connection.md) | Cancelled calls break a connection, and its commits apply twice |

@@ -37,6 +37,8 @@ const SMALL_CALL_BYTES: usize = 512;
 const CALLS_ENDED_IN_A_ROUND: usize = 256;
 /// More than a connection may hold, so that large requests which wait unread never use it up.
 const CONNECTION_WINDOW: u32 = 512 << 20;
+/// Streams that we have reset, and whose late frames are ignored. Those of the others are answered with another reset.
+const REMEMBERED_RESETS: usize = 1024;
 
 /// Serves a connection whose first bytes may have arrived when it was `opened`.
 pub async fn converse(
@@ -52,6 +54,11 @@ pub async fn converse(
         .max_header_list_size(MAX_HEADER_BYTES as u32)
         .initial_window_size(body::LARGE as u32)
         .initial_connection_window_size(CONNECTION_WINDOW)
+        // Honest clients reach h2's own limits on resets, and would then send their commits again. The ration bounds
+        // how many resets can wait, and the connection's credit bounds their time.
+        .max_pending_accept_reset_streams(usize::MAX)
+        .max_local_error_reset_streams(None)
+        .max_concurrent_reset_streams(REMEMBERED_RESETS)
         .handshake(&socket);
     let Ok(connection) = timeout(HANDSHAKE, handshake).await else { return Ok(()) };
     dispatcher.greeting.note(opened);

@@ -6,9 +6,9 @@ use prost::Message;
 use quorate_entity::pb;
 use quorate_entity::pb::key::path_element::IdType;
 use quorate_entity::pb::mutation::Operation;
-use quorate_lab::Fault;
+use quorate_lab::{Fault, NodeInfo};
 use rustix::process::{Pid, Signal, kill_process};
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -16,7 +16,16 @@ use tonic::{Code, Status};
 
 use crate::Running;
 use crate::calls::{Client, add, code, key};
+use crate::hostile::{HTTP2_PREFACE, frame, grpc_head};
 use crate::over_http::{field, post, post_part};
+
+const COMMIT: &str = "/google.datastore.v1.Datastore/Commit";
+// The kinds of HTTP/2's frames.
+const DATA: u8 = 0;
+const HEADERS: u8 = 1;
+const RESET: u8 = 3;
+const SETTINGS: u8 = 4;
+const PING: u8 = 6;
 
 fn insert(path: &str) -> pb::Mutation {
     let entity = pb::Entity { key: Some(key(path)), ..Default::default() };
@@ -72,6 +81,55 @@ async fn a_connection_is_not_closed_for_the_time_that_its_commits_take() {
         uploads.push(socket);
     }
     commits.join_all().await.into_iter().for_each(assert_is_not_invited_again);
+}
+
+/// Opens a connection with these settings, and sends a commit on that stream, and other frames behind it.
+async fn send_commit(node: &NodeInfo, settings: &[u8], stream: u32, behind: &[u8]) -> TcpStream {
+    let (mode, mutations) = (pb::commit_request::Mode::NonTransactional.into(), vec![insert("mailbox/?")]);
+    let commit = pb::CommitRequest { project_id: "demo".into(), mode, mutations, ..Default::default() };
+    let body = [&[0][..], &(commit.encoded_len() as u32).to_be_bytes(), &commit.encode_to_vec()].concat();
+    let call = [frame(HEADERS, 4, stream, &grpc_head(COMMIT)), frame(DATA, 1, stream, &body)].concat();
+    let mut socket = TcpStream::connect(&node.endpoint).await.unwrap();
+    socket
+        .write_all(&[HTTP2_PREFACE, &frame(SETTINGS, 0, 0, settings), &call, behind].concat())
+        .await
+        .unwrap();
+    socket
+}
+
+/// Reads until frames of all these kinds have come on these streams.
+async fn await_frames(socket: &mut TcpStream, mut awaited: Vec<(u8, u32)>) {
+    while !awaited.is_empty() {
+        let [a, b, c, kind] =
+            socket.read_u32().await.expect("the node keeps the connection open").to_be_bytes();
+        let (_flags, stream) = (socket.read_u8().await.unwrap(), socket.read_u32().await.unwrap());
+        socket.read_exact(&mut vec![0; u32::from_be_bytes([0, a, b, c]) as usize]).await.unwrap();
+        awaited.retain(|&it| it != (kind, stream));
+    }
+}
+
+/// Fails unless a connection outlives a commit on that stream, and the frames behind it.
+async fn assert_commit_is_answered(node: &NodeInfo, stream: u32, behind: &[u8]) {
+    let mut socket = send_commit(node, &[], stream, &[behind, &frame(PING, 0, 0, &[0; 8])].concat()).await;
+    await_frames(&mut socket, vec![(HEADERS, stream), (PING, 0)]).await;
+}
+
+/// Bug 872. A program that cancels many calls at once sends each one's cancellation right behind it.
+#[tokio::test(flavor = "multi_thread")]
+async fn cancelled_calls_do_not_break_the_connection_of_a_commit() {
+    let running = Running::start(|_| {}).await;
+    let cancelled =
+        |id| [frame(HEADERS, 4, id, &grpc_head(COMMIT)), frame(RESET, 0, id, &[0, 0, 0, 8])].concat();
+    let calls = Vec::from_iter((3..400).step_by(2).flat_map(cancelled));
+    assert_commit_is_answered(&running.nodes[0], 1, &calls).await;
+}
+
+/// Bug 872. The body of a call that was refused at its head may arrive when the node has forgotten its stream.
+#[tokio::test(flavor = "multi_thread")]
+async fn late_bodies_do_not_break_the_connection_of_a_commit() {
+    let running = Running::start(|_| {}).await;
+    let bodies = Vec::from_iter((1..2400).step_by(2).flat_map(|id| frame(DATA, 1, id, &[0; 5])));
+    assert_commit_is_answered(&running.nodes[0], 2401, &bodies).await;
 }
 
 /// Bug 871.

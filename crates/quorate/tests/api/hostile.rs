@@ -69,6 +69,11 @@ pub fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
     [&(payload.len() as u32).to_be_bytes()[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
 }
 
+/// The head of a gRPC call: POST and http, then the path and the content type, by their numbers in HPACK's static table.
+pub fn grpc_head(path: &str) -> Vec<u8> {
+    [b"\x83\x86\x04", &[path.len() as u8][..], path.as_bytes(), b"\x0f\x10\x10application/grpc"].concat()
+}
+
 /// Opens connections that each send a call now and then, among so many pings that the node gives them very little
 /// of its time. `message` makes the request of the connection with that number.
 pub fn waste_time(endpoint: &str, path: &str, message: impl Fn(usize) -> Vec<u8>) -> JoinSet<()> {
@@ -82,9 +87,7 @@ pub fn waste_time_in_bursts(
     burst: usize,
     message: impl Fn(usize) -> Vec<u8>,
 ) -> JoinSet<()> {
-    // POST and http, then the path and the content type, by their numbers in HPACK's static table.
-    let head = [b"\x83\x86\x04", &[path.len() as u8][..], path.as_bytes(), b"\x0f\x10\x10application/grpc"];
-    let head = head.concat();
+    let head = grpc_head(path);
     let connection = |number| {
         let (endpoint, head, message) = (endpoint.to_owned(), head.clone(), message(number));
         let body = [&[0][..], &(message.len() as u32).to_be_bytes(), &message].concat();
@@ -144,8 +147,7 @@ async fn unfinished_health_checks_do_not_keep_their_headers() {
         let pages = std::fs::read_to_string(format!("/proc/{}/statm", node.pid.unwrap())).unwrap();
         4 * pages.split(' ').nth(1).unwrap().parse::<usize>().unwrap()
     };
-    let mut head =
-        [b"\x83\x86\x04", &[path.len() as u8][..], path.as_bytes(), b"\x0f\x10\x10application/grpc"].concat();
+    let mut head = grpc_head(path);
     // These have names of two letters and no values, and take far more room decoded than on the wire.
     head.extend((0..450u16).flat_map(|n| [0, 2, b'a' + (n / 26) as u8, b'a' + (n % 26) as u8, 0]));
     let checks: Vec<u8> = (1..16).step_by(2).flat_map(|stream| frame(1, 4, stream, &head)).collect();
