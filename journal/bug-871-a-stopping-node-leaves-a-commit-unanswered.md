@@ -15,7 +15,7 @@ One over many groups can take a minute with no fault at all, so by reading, a pl
 When that wait ends, every commit without an id that is still in progress gets `DEADLINE_EXCEEDED`, with a message that it may have been written. Go and ndb leave that to the program.
 Java sends the commit again even so, which is part of known issue 135. A transaction's commit still gets the broken connection, because its copy is safe, and learns the outcome at another node.
 
-The answer has the rest of the stop to reach its socket, which is at least 0.1 s. A client that does not take it in that time sees a broken connection, as before.
+The answer has at least three seconds to reach its client ([bug 873](bug-873-a-stopping-node-ends-before-its-answers-have-left.md)). A client that does not take it in that time sees a broken connection, as before.
 
 ## The test
 

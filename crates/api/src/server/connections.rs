@@ -4,8 +4,10 @@ use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicIsize, AtomicU64, AtomicUsize};
+use std::task::Context;
 use std::time::{Duration, Instant};
 
+use futures_util::task::AtomicWaker;
 use parking_lot::Mutex;
 use quorate_protocol::Tenant;
 use rustc_hash::FxHashMap;
@@ -111,6 +113,9 @@ pub struct Connection {
     undelivered: AtomicUsize,
     /// Commits that have arrived whole, and that the node has not answered yet.
     commits: AtomicUsize,
+    /// The node is stopping, and the connection's task has not been told yet.
+    is_asked_to_end: AtomicBool,
+    task: AtomicWaker,
 }
 
 /// A commit that the node is working on. Its client would send it again if the connection were closed, and a commit
@@ -167,6 +172,8 @@ impl Connections {
             failures: AtomicUsize::new(0),
             undelivered: AtomicUsize::new(0),
             commits: AtomicUsize::new(0),
+            is_asked_to_end: AtomicBool::new(false),
+            task: AtomicWaker::new(),
         });
         let mut open = self.open.lock();
         if open.by_age.len() >= self.most || !self.has_room_for_reserves(open.by_age.len() + 1) {
@@ -212,6 +219,19 @@ impl Connections {
         if change == 0 { self.held.load(Relaxed) } else { self.held.fetch_add(change, Relaxed) + change }
     }
 
+    /// Asks every connection to take no more calls, and to end when it has sent its last answer.
+    pub fn ask_to_end(&self) {
+        for (connection, _) in self.open.lock().by_age.values() {
+            connection.is_asked_to_end.store(true, Relaxed);
+            connection.task.wake();
+        }
+    }
+
+    /// Whether any connection is open that has had a call succeed, or has sent a commit.
+    pub fn has_clients(&self) -> bool {
+        self.open.lock().by_age.values().any(|(connection, _)| connection.is_proven())
+    }
+
     pub fn close_all(&self) {
         self.open.lock().by_age.clear();
     }
@@ -229,6 +249,12 @@ impl Open {
 }
 
 impl Connection {
+    /// Returns true once, after [`Connections::ask_to_end`], which also wakes the task that last asked.
+    pub fn take_request_to_end(&self, cx: &Context<'_>) -> bool {
+        self.task.register(cx.waker());
+        self.is_asked_to_end.swap(false, Relaxed)
+    }
+
     /// Counts a call with no good token, or of no method.
     pub fn made_nonsense(&self) {
         self.nonsense.fetch_add(1, Relaxed);

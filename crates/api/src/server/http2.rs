@@ -67,6 +67,9 @@ pub async fn converse(
     let ended = poll_fn(|cx| {
         ration.fit(dispatcher.credit.is_good(), dispatcher.credit.last_round());
         ration.begin(dispatcher.credit.is_good());
+        if dispatcher.connection.take_request_to_end(cx) {
+            connection.graceful_shutdown();
+        }
         let before = calls.len();
         // This also writes out the answers so far. Each new answer wakes us to do that.
         while let Poll::Ready(accepted) = connection.poll_accept(cx)? {

@@ -19,7 +19,7 @@ mod waiting;
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::io;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -65,6 +65,8 @@ const WARN_OF_EXPIRY_EVERY: Duration = Duration::from_secs(24 * 60 * 60);
 const MAX_UNSTARTED: usize = 64;
 /// For the last replies to reach their sockets when the node stops.
 const LINGER: Duration = Duration::from_millis(100);
+/// How much longer it then waits for clients to take their answers. One that lacks an answer sends its commit again.
+const MAX_LINGER: Duration = Duration::from_secs(3);
 
 /// Answers clients until `shutdown` ends, which should be after the node has answered what it admitted.
 pub async fn serve(
@@ -117,7 +119,14 @@ pub async fn serve(
         }
     }
     drop(listener);
+    connections.ask_to_end();
     sleep(LINGER).await;
+    let all_answered = async {
+        while connections.has_clients() {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    _ = timeout(MAX_LINGER, all_answered).await;
     connections.close_all();
     Ok(())
 }
@@ -191,6 +200,9 @@ async fn converse(
             .serve_connection(TokioIo::new(Backpressure::new(socket, &ration)), service);
         let in_turns = poll_fn(|cx| {
             ration.begin(false);
+            if dispatcher.connection.take_request_to_end(cx) {
+                Pin::new(&mut conversation).graceful_shutdown();
+            }
             let polled = conversation.poll_unpin(cx);
             dispatcher.arrivals.note_drained(ration.is_drained());
             polled

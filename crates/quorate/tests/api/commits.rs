@@ -26,6 +26,7 @@ const HEADERS: u8 = 1;
 const RESET: u8 = 3;
 const SETTINGS: u8 = 4;
 const PING: u8 = 6;
+const WINDOW_UPDATE: u8 = 8;
 
 fn insert(path: &str) -> pb::Mutation {
     let entity = pb::Entity { key: Some(key(path)), ..Default::default() };
@@ -143,6 +144,23 @@ async fn a_node_that_stops_answers_the_commits_without_an_id_that_it_cannot_fini
     sleep(Duration::from_millis(500)).await;
     kill_process(Pid::from_raw(node.pid.unwrap() as i32).unwrap(), Signal::TERM).unwrap();
     assert_is_not_invited_again(commit.await.unwrap());
+}
+
+/// Bug 873. The client is slow: it has no room for the commit's answer until the node has closed its port.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_stops_waits_for_a_slow_client_to_take_the_answer_to_its_commit() {
+    let running = Running::start(|_| {}).await;
+    let (node, no_window) = (&running.nodes[0], [0, 4, 0, 0, 0, 0]);
+    Client::plain(node).commit(None, &[insert("mailbox/?")]).await.unwrap();
+    let mut socket = send_commit(node, &no_window, 1, &[]).await;
+    await_frames(&mut socket, vec![(HEADERS, 1)]).await;
+    kill_process(Pid::from_raw(node.pid.unwrap() as i32).unwrap(), Signal::TERM).unwrap();
+    while TcpStream::connect(&node.endpoint).await.is_ok() {
+        sleep(Duration::from_millis(50)).await;
+    }
+    sleep(Duration::from_millis(500)).await;
+    socket.write_all(&frame(WINDOW_UPDATE, 0, 1, &1000u32.to_be_bytes())).await.unwrap();
+    await_frames(&mut socket, vec![(DATA, 1)]).await;
 }
 
 /// A client sends a commit again when its connection breaks, and nothing tells the copy from a new commit.
