@@ -432,3 +432,4 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [834](bug-834-a-slow-request-is-as-old-as-its-head.md) | A slow request is taken to be as old as its head |
 | [872](bug-872-cancelled-calls-break-a-connection.md) | Cancelled calls break a connection, and its commits apply twice |
 | [873](bug-873-a-stopping-node-ends-before-its-answers-have-left.md) | A stopping node ends before its answers have left |
+| [874](bug-874-bad-calls-break-the-connection-of-a-commit.md) | Bad calls break the connection of a commit |

@@ -260,9 +260,10 @@ impl Connection {
         self.nonsense.fetch_add(1, Relaxed);
     }
 
-    /// Refusing its calls one by one costs us more than sending them costs it, so it should be closed.
+    /// Refusing its calls one by one costs us more than sending them costs it, so it should be closed, once its commits
+    /// have been answered.
     pub fn is_hopeless(&self) -> bool {
-        self.nonsense.load(Relaxed) > MAX_NONSENSE
+        self.nonsense.load(Relaxed) > MAX_NONSENSE && !self.is_committing()
     }
 
     /// Counts a call that has ended with an error.

@@ -74,6 +74,7 @@ pub async fn converse(
         // This also writes out the answers so far. Each new answer wakes us to do that.
         while let Poll::Ready(accepted) = connection.poll_accept(cx)? {
             let Some((request, respond)) = accepted.filter(|_| !dispatcher.connection.is_hopeless()) else {
+                _ = socket.poll_send(cx);
                 return Poll::Ready(Ok(()));
             };
             calls.push(call(dispatcher, request, respond, dispatcher.arrivals.waited()));

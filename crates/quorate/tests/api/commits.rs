@@ -133,6 +133,22 @@ async fn late_bodies_do_not_break_the_connection_of_a_commit() {
     assert_commit_is_answered(&running.nodes[0], 2401, &bodies).await;
 }
 
+/// Bug 874. Calls of an unknown method count as those with a revoked token do.
+#[tokio::test(flavor = "multi_thread")]
+async fn bad_calls_do_not_break_the_connection_of_a_commit() {
+    let running = Running::start(|_| {}).await;
+    let node = &running.nodes[0];
+    Client::plain(node).commit(None, &[insert("mailbox/?")]).await.unwrap();
+    running.demo.inject(Fault::Dark { region: node.region }).await.unwrap();
+    let mut socket = send_commit(node, &[], 1, &[]).await;
+    for streams in [3..300, 301..302] {
+        let (last, call) = (streams.end - 1, |id| frame(HEADERS, 5, id, &grpc_head("/unknown")));
+        socket.write_all(&Vec::from_iter(streams.step_by(2).flat_map(call))).await.unwrap();
+        await_frames(&mut socket, vec![(HEADERS, last)]).await;
+    }
+    await_frames(&mut socket, vec![(HEADERS, 1)]).await;
+}
+
 /// Bug 871.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_that_stops_answers_the_commits_without_an_id_that_it_cannot_finish() {
