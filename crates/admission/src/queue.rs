@@ -13,7 +13,8 @@ use quorate_protocol::Tenant;
 use crate::budget::Amount;
 use crate::{Priority, Request};
 
-/// Projects beyond this many share flows, since a client without a token can make up their names.
+/// Projects beyond this many share flows, since a client without a token can make up their names. They are spread over
+/// as many flows again. If all shared one, each would wait hundreds of times as long as the others (bug 842).
 const MAX_FLOWS: usize = 256;
 
 /// A request that waits, and the caller's means of answering it.
@@ -89,7 +90,7 @@ impl<W> Queue<W> {
         let Request { tenant, priority, .. } = waiter.request;
         let find = |key| self.flows.iter().position(|flow| flow.key == key);
         let has_own = self.flows.len() < MAX_FLOWS || find((tenant, priority)).is_some();
-        let key = (if has_own { tenant } else { Tenant::default() }, priority);
+        let key = (if has_own { tenant } else { Tenant(tenant.0 % MAX_FLOWS as u64) }, priority);
         let place = find(key).unwrap_or_else(|| {
             let (timely, late, amount) = Default::default();
             self.flows.push_back(Flow { key, timely, late, amount });

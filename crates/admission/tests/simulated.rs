@@ -131,6 +131,40 @@ fn a_flood_neither_pushes_out_nor_overtakes_another_project_or_a_light_connectio
     }
 }
 
+/// Keeps a connection of each of these projects busy, and returns the most rounds for which each has waited,
+/// which is zero if it has had none.
+fn longest_waits_of_connections(projects: &[Tenant]) -> Vec<usize> {
+    let now = Instant::now();
+    let (mut controller, mut waits) = (Controller::new(&Settings::default(), now), vec![0; projects.len()]);
+    let request = |connection: usize| Request::new(Class::HeavyConnection, projects[connection]);
+    let Decision::Admitted(mut grant) = controller.admit(now, request(0), || (0, 0)) else { panic!() };
+    (0..projects.len())
+        .for_each(|connection| _ = controller.admit(now, request(connection), || (connection, 0)));
+    for round in 1..10 * projects.len() {
+        controller.release(now, grant);
+        let ((connection, since), next) = controller.take_decided().remove(0);
+        (grant, waits[connection]) = (next.unwrap(), waits[connection].max(round - since));
+        _ = controller.admit(now, request(connection), || (connection, round));
+    }
+    waits
+}
+
+/// Bug 841.
+#[test]
+fn a_projects_thousands_of_connections_do_not_keep_anothers_waiting() {
+    let projects = [vec![GREEDY; 2000], vec![MODEST]].concat();
+    assert!((1..=2).contains(&longest_waits_of_connections(&projects)[2000]));
+}
+
+/// Bug 842.
+#[test]
+fn connections_of_more_projects_than_have_flows_all_get_their_rounds() {
+    let projects = Vec::from_iter((1001..=3000).map(Tenant));
+    let waits = longest_waits_of_connections(&projects);
+    let starved = waits.iter().filter(|&&wait| wait == 0 || wait > 2 * projects.len()).count();
+    assert_eq!(starved, 0, "{starved} connections had no round, or waited for over two of every other's");
+}
+
 #[test]
 fn a_flood_of_calls_starts_a_turn_at_a_time_and_more_slowly_while_connections_wait_to_be_read() {
     let (mut rig, call) = (Rig::new(Settings::default()), Request::new(Class::Call, GREEDY).costing(1));
