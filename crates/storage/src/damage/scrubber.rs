@@ -20,6 +20,9 @@ use crate::vote_log::recover;
 use crate::{Error, Reach, Result, checkpoint};
 
 const REST_PER_WORK: u32 = 3;
+/// The vote log is left alone for this many times what reading it took. So it has at most half of the scrubber's time,
+/// rests included, and however long it has grown, the files get the other half (bug 843).
+const PAUSE_PER_LOG_READING: u32 = 2 * REST_PER_WORK + 1;
 /// How soon work that could not be finished is tried again.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// The longest sleep, after which the wall clock is looked at again.
@@ -108,6 +111,8 @@ struct Scrubber<'a> {
     counted: BTreeSet<u64>,
     /// Nothing is read in bulk before then.
     rested: Instant,
+    /// The vote log is not read before then.
+    log_rested: Instant,
 }
 
 impl<'a> Scrubber<'a> {
@@ -124,6 +129,7 @@ impl<'a> Scrubber<'a> {
             bad_blobs,
             counted,
             rested,
+            log_rested: rested,
         }
     }
 
@@ -256,11 +262,15 @@ impl<'a> Scrubber<'a> {
     /// Reads the part of the vote log that a restart would replay. Memory has all that it holds, so the cure for
     /// damage there is a checkpoint. Damage to the older part only makes a peer fetch a state in place of entries.
     fn verify_log(&mut self) -> Result<()> {
-        let parts = self.parts;
+        let (parts, began) = (self.parts, Instant::now());
+        if began < self.log_rested {
+            return Ok(());
+        }
         let tables = parts.memory(quorate_protocol::Partition(0)).tables.clone();
         let Some(cut) = tables.within(Reach::Disk).value(Family::Meta, layout::CUT)? else { return Ok(()) };
         let end = parts.log.synced();
         let is_sound = recover::verify(&parts.log.segments, cut, end);
+        self.log_rested = Instant::now() + began.elapsed().min(MAX_SLEEP) * PAUSE_PER_LOG_READING;
         parts.scrubber.scrubbed_bytes.fetch_add(end.saturating_sub(cut.position), Relaxed);
         // After a later checkpoint, these segments may have been recycled.
         if !is_sound && parts.last_cut.load(Relaxed) == cut.position {

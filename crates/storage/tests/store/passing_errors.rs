@@ -150,6 +150,31 @@ fn a_bad_sector_beyond_the_end_of_the_log_costs_nothing_and_one_within_it_is_nev
     assert_eq!(Fixture::open(dir).saved.stamp.seq, Seq(2));
 }
 
+/// Bug 843. With the rest that follows it, each reading of this log takes a second, and a step is due four times as often.
+#[test]
+fn a_log_that_is_slow_to_read_leaves_half_of_the_scrubbers_time_to_the_files() {
+    const READING: Duration = Duration::from_millis(250);
+    let pair = Pair::with_messages(1, SMALL);
+    pair.own.write(1, Vec::new());
+    let (first_read, readings) = (OnceLock::new(), Arc::new(Mutex::new(Vec::new())));
+    let noted = readings.clone();
+    let _fault = Fault::new(pair.own.path(), move |path, call| {
+        if let Call::Read(bytes) = call
+            && path.extension() == Some("log".as_ref())
+            && first_read.get_or_init(|| bytes.clone()) == bytes
+        {
+            noted.lock().unwrap().push(Instant::now());
+            std::thread::sleep(READING);
+        }
+        false
+    });
+    pair.own.store.scrub_every(OFTEN);
+    eventually("the log has been read three times", || readings.lock().unwrap().len() >= 3);
+    let readings = readings.lock().unwrap().clone();
+    let pauses = Vec::from_iter(readings.windows(2).map(|two| two[1] - two[0]));
+    assert!(pauses.iter().all(|&pause| pause >= 8 * READING), "{pauses:?}");
+}
+
 /// RocksDB protects the new tables of only the first of several manifests in a row that it fails to install.
 #[test]
 fn failed_syncs_of_the_folder_delete_no_table_that_is_needed() {
