@@ -14,4 +14,6 @@ RocksDB's own allocations do not pass through this rule. A worker that goes idle
 **Which tests show it.** `replicas_do_not_keep_the_memory_of_large_commits`: the median node grows by 151 MiB, and without the fix by 370.
 `large_blocks_that_other_threads_have_freed_are_used_again` finds 94 places without the fix, and allows 16.
 
-**What the fix cost.** Each allocation makes one more comparison, and large blocks go back to the kernel sooner, so they may be faulted in again. We have not measured the time. The allocator's four methods are `unsafe`, and only pass their calls on.
+**What the fix cost.** Each allocation makes one more comparison, and large blocks go back to the kernel sooner, so they may be faulted in again. We have not compared the time before and after. The allocator's four methods are `unsafe`, and only pass their calls on.
+An independent review measured one taking back at 4 µs for a thread with 64 MiB of half-used pages, and at 62 µs with 1 GiB. The collector's own functions had about 0.2% of the CPU time of the process test, without the faults that follow.
+With three copies of that test at once on three cores, the median node grew by 149 to 163 MiB in six runs, where 250 are allowed.

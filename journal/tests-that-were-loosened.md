@@ -174,3 +174,8 @@ The test now makes one try. Beside the unseen read it sends one that the same wo
 Without the fix the two took 4.50 s and 5.10 s. A stall of over 200 ms between the two answers could still fail it, so it is steadier than a fixed bound, but not deterministic.
 Two new tests check the parts, and a stalled process cannot fail them: `the_extra_second_never_outlasts_the_limit_that_is_certain`, which fails without the fix, and `the_sure_wait_is_that_of_the_newest_bytes_however_long_the_connection_was_idle`.
 Nobody else has checked these changes.
+## The floods of bug 841
+
+The fix of [bug 841](bug-841-one-projects-connections-keep-anothers-waiting.md) changed `all_floods_at_once_stay_within_the_memory_and_spare_another_project`. An independent review found that the test became stricter.
+It has two more floods, and its other floods, its length and its assertions are the same. Its limit on memory fell from 5,568 to 5,452 MiB, which is the table of `docs/operations.md` for two workers, with the cache.
+That limit is over four times the highest peak, so this test would not notice a return of bug 840, which has tests of its own.
