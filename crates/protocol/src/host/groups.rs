@@ -277,8 +277,9 @@ impl Host {
         }
     }
 
-    /// Hands a group that has been loaded the inputs that waited for it. Reads go last: they take their
-    /// horizon now, so they must know of every vote that has arrived by now.
+    /// Hands a group that has been loaded the inputs that waited for it. Reads go last, and so do the questions of peers' reads.
+    /// They rely on the pongs that have arrived by now, so they must know of every vote that came before those.
+    /// Script: late/a_peer_that_is_loading_tells_of_the_votes_that_wait
     pub(super) fn on_loaded(&mut self, id: GroupId, stored: Stored) {
         self.env.count(Event::Loaded);
         self.env.note_loaded(id, stored.head.applied);
@@ -297,10 +298,11 @@ impl Host {
             cx.env.backlog.admit(id, slot);
             busy.group.handle(cx, Input::Mark(slot));
         }
-        inputs
-            .extract_if(.., |input| !matches!(input, Input::Read(..)))
-            .for_each(|news| busy.group.handle(cx, news));
-        inputs.into_iter().for_each(|read| busy.group.handle(cx, read));
+        let is_question = |input: &Input| {
+            matches!(input, Input::Read(..) | Input::Message(_, GroupMessage::AskProposals { .. }))
+        };
+        inputs.extract_if(.., |input| !is_question(input)).for_each(|news| busy.group.handle(cx, news));
+        inputs.into_iter().for_each(|question| busy.group.handle(cx, question));
         self.groups.busy.insert(id, busy);
         self.enter(id, Input::Poll);
     }
