@@ -424,6 +424,7 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [842](bug-842-projects-beyond-256-starve.md) | The connections of projects beyond 256 starve |
 | [843](bug-843-a-long-vote-log-takes-the-scrubbers-time.md) | A long vote log takes all of the scrubber's time |
 | [800](bug-800-a-loading-peer-tells-a-reader-too-little.md) | A peer that is loading a group tells a reader of too few proposals |
+| [801](bug-801-a-returning-disk-brings-back-a-missed-write.md) | A disk that returns brings back a write that a read has missed |
 | [870](bug-870-a-node-breaks-a-connection-and-its-commits-apply-twice.md) | A node breaks a connection, and its commits apply twice |
 | [871](bug-871-a-stopping-node-leaves-a-commit-unanswered.md) | A stopping node leaves a commit unanswered |
 | [890](bug-890-checking-queries-is-charged-to-nobody.md) | Checking queries is charged to nobody |

@@ -83,4 +83,4 @@ Under heavy overload, four runs of each version could not be told apart: 4,400 t
 ## What the rule does not cover
 
 Snapshot reads, the reads of a read-write transaction, and reads that begin within three seconds of the failure do not count, as [guarantees.md](../docs/guarantees.md#a-write-that-failed) says.
-The rule rests on the replicas' disks as Paxos does, so a salvage voids it.
+The rule rests on the replicas' disks as Paxos does, so a salvage voids it. So can a replaced disk that comes back, which is [bug 801](bug-801-a-returning-disk-brings-back-a-missed-write.md).

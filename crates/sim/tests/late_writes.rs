@@ -4,7 +4,7 @@ use std::fmt::Write;
 
 use fastrand::Rng;
 use quorate_protocol::rules::{self, Rule};
-use quorate_sim::script::Shaken;
+use quorate_sim::script::{Script, Shaken};
 
 /// A script in which leaders change without writing, and leave votes with a minority for a long time. Random runs seldom
 /// do that, because their clients keep writing.
@@ -123,5 +123,38 @@ log
 fn an_old_entry_does_not_fence_a_leader_that_a_recovery_has_told_of() {
     for seed in 0..200 {
         assert_eq!(Shaken::play(LEADER_IN_BETWEEN, seed), None, "seed {seed}");
+    }
+}
+
+/// Replica a votes alone and dies, and is rebuilt on a2. A read hears all five regions, none of which has the vote. Then a2 dies,
+/// and the replica goes back to the old disk.
+const RETURNING_DISK: &str = "
+cluster
+write a x=1
+run 200
+isolate a
+send a x=2
+run 200
+crash a
+time_out
+start a2
+join all all
+rebuild a a2
+run 9000
+read b x
+crash a2
+start a
+rebuild a2 a
+run 9000
+read b x
+---
+";
+
+#[test]
+#[should_panic(expected = "known issue 801:")]
+fn known_issue_801_a_disk_that_returns_brings_back_no_write_that_a_read_has_missed() {
+    if let Err(failure) = Script::play(RETURNING_DISK) {
+        assert!(failure.starts_with("missed write"), "{failure}");
+        panic!("known issue 801: {failure}");
     }
 }
