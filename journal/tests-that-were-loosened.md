@@ -179,3 +179,20 @@ Nobody else has checked these changes.
 The fix of [bug 841](bug-841-one-projects-connections-keep-anothers-waiting.md) changed `all_floods_at_once_stay_within_the_memory_and_spare_another_project`. An independent review found that the test became stricter.
 It has two more floods, and its other floods, its length and its assertions are the same. Its limit on memory fell from 5,568 to 5,452 MiB, which is the table of `docs/operations.md` for two workers, with the cache.
 That limit is over four times the highest peak, so this test would not notice a return of bug 840, which has tests of its own.
+## The tests that the second fix of bug 774 changed
+
+An independent review checked these, by taking out the rule that each is for.
+
+| The change | The verdict |
+|---|---|
+| `traps/08` reads for an update | Justified. A current read now asks its peers, and passes without `IncarnationNonce`. The new read is stale without it. The review put the current read back after it |
+| `traps/11` reads once more before the trap | Justified, and it is still stale without `GrantsAsOfSending`. In its old form the read is now refused, because a replica that hears nobody cannot learn what its leader has proposed. That is a cost of the fix |
+| `the_copy_waits_for_the_record` hides two promises | Justified. Announced promises would otherwise do the rule's work. It still loses a promise without `RecordBeforeCopy` |
+| `a_penalty_ends_without_a_link` reads twice | As strict. With a penalty that never ends, the second read waits |
+| `a_rebuild_needs_only_a_majority` reads twice | As strict, by reading. It still requires good standing and a local read. The first read's wait is a recorded cost |
+| `a_leader_whose_entries_get_stuck_is_replaced_in_time` has later slots | As strict. Slots 4 and 6 hold second copies of two writes, which have no effect. Both versions have 14 takeovers, and no write is slower |
+| `a_load_that_hangs_keeps_only_so_many_messages` drops six more messages | As strict. The count is still exact, and promises are now announced |
+| The script of bug 790 is new | As strict. If a read's doubt follows the newest leader, the script gets a second fence. That bug's seed passes either way, so only the script guards it |
+| The test of bug 791 runs 2,002 timings, and wants any choice by the operator | **Looser.** Only one timing fails without the fix, and choices for other reasons satisfied the test. The fix of bug 684 has since ended that case, and the test now forbids it |
+
+The read that this review added to `traps/08` only adds a demand.
