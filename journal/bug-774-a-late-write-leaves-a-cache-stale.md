@@ -80,6 +80,20 @@ In `quorate bench dark --regions us-west --writes 300 --users 30000 --seconds 15
 In `quorate bench rejoin` at that rate, with 30 dark seconds, p99 in the first second went from 143 to 323 ms, and was as before afterwards. That benchmark reads nothing during the outage, so it does not count the further stale groups.
 Under heavy overload, four runs of each version could not be told apart: 4,400 to 17,400 of 37,400 writes failed before, and 10,200 to 12,300 afterwards.
 
+Another independent review compared the second fix with the first, in short runs on a very busy machine. No answer was wrong, and no call failed in a region that had a majority.
+
+| Run | First fix | Second fix |
+|---|---|---|
+| `bench mail`, 500 writes a second: home reads that are local, and WAN bytes for each write | 98.3%, 9,896 | 98.6%, 9,765 |
+| `bench dark`: reads in the other regions at p99 and p99.9 | 97 and 299 ms | 97 and 298 ms |
+| `bench hot`: writes and reads at p99 | 304 and 139 ms | 304 and 138 ms |
+| `bench rejoin`, 15,125 stale groups: untouched reads that are local in the first second, and in the next nine | 53% and 99.8% | 39% and 97.1% |
+| The same run: the busiest second beyond live writes | 68 Mbit | 85 Mbit |
+| 9,600 simulated reads with up to two faulty regions: those that failed, and the slowest | None, 0.8 s | None, 1.7 s |
+| 8,000 with broken links as well: those that failed, and those that were local | 74 and 35% | 74 and 30% |
+
+In `bench grow` no call failed either. Its times varied too much between two runs of the second fix to be compared: writes took 431 and 1,260 ms at p99 while the cluster shrank, and 506 ms with the first fix.
+
 ## What the rule does not cover
 
 Snapshot reads, the reads of a read-write transaction, and reads that begin within three seconds of the failure do not count, as [guarantees.md](../docs/guarantees.md#a-write-that-failed) says.
