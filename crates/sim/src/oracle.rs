@@ -30,8 +30,8 @@ pub struct Log {
     pub rows: Rows,
     /// The head after all the entries.
     pub head: Head,
-    /// When the newest of the writes in `rows` was sent.
-    newest_sent: Micros,
+    /// For each slot, when the newest of the writes up to there was sent.
+    newest_sent: Vec<Micros>,
     /// The current reads that have been answered.
     reads: Vec<Missing>,
     /// The acknowledged writes that the last salvage could give up, each with the time of its acknowledgement.
@@ -118,6 +118,7 @@ impl Oracle {
             }
             log.entries
                 .push((entry.clone(), entry.lease_regions.unwrap_or(log.lease_regions_after(log.end()))));
+            let mut newest_sent = log.newest_sent.last().copied().unwrap_or(0);
             for txn in decided(log.head, entry) {
                 let (write, copy) = Write::of(txn);
                 assert!(
@@ -128,7 +129,7 @@ impl Oracle {
                 if log.rows.outcome(write).is_none() {
                     let life = &self.lives[&copy];
                     assert!(
-                        log.newest_sent <= life.end,
+                        newest_sent <= life.end,
                         "late write: {write} follows a write that was sent after its deadline, in {slot:?}"
                     );
                     let is_broken = |read: &&Missing| {
@@ -140,12 +141,13 @@ impl Oracle {
                             read.node
                         );
                     }
-                    log.newest_sent = log.newest_sent.max(life.start);
+                    newest_sent = newest_sent.max(life.start);
                 }
                 log.check_order(write, self.lives[&copy].start);
                 log.rows.apply(slot, txn);
             }
             log.head = log.head.after(entry);
+            log.newest_sent.push(newest_sent);
         }
         assert!(
             head.lease_regions == log.lease_regions_after(head.applied),
@@ -194,6 +196,7 @@ impl Oracle {
     pub fn give_up(&mut self, group: GroupId, kept: Slot) {
         let log = self.logs.entry(group).or_default();
         log.entries.truncate(kept.0 as usize);
+        log.newest_sent.truncate(kept.0 as usize);
         log.was_cut = true;
         log.head = log.entries.iter().fold(Head::default(), |head, (entry, _)| head.after(entry));
         let rest = log.rows.0.split_off(log.rows.as_of(kept).len()).into_iter();
