@@ -17,5 +17,5 @@ No check and no limit has changed: after the choice, all five replicas must catc
 
 **The cost.** None. The system has not changed.
 
-**Since then** the fix of [bug 684](bug-684-a-wrong-state-replaces-confirmed-copies.md) lets the unrepeatable copy send the entries that its state carries. Both seeds now end without an operator,
+**Since then** the fix of [bug 684](bug-684-a-wrong-state-replaces-confirmed-copies.md) lets the unrepeatable copy send the entries that its state carries. No timing of either plan now needs an operator to choose that copy over a sound one,
 which `sound_copies_get_the_entries_of_an_unrepeatable_one_without_an_operator` requires in place of that test. An operator is still needed if the sound copies lack a slot that the unrepeatable one has had confirmed.

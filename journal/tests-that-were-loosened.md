@@ -160,6 +160,18 @@ A replica now gets entries where it used to get a state or nothing ([bug 684](bu
 | `copies_are_not_served_while_the_peer_that_has_stopped_abstains` | Entries take the clogged lane too, so that the stopped peer still cannot catch up. The assertions are the same |
 | The two seeds of bug 791 | They must now end without an operator, where they had to end with one |
 
+An independent review checked these.
+
+| The test | The verdict |
+|---|---|
+| `a_condemned_replica_sends_the_digest_of_its_log` | As strict. It still counts two votes that the digest proves, and the old schedule still ends with a read at the replica that had stopped |
+| `a_wrong_copy_that_is_furthest_on_holds_up_no_recovery` | **Weaker.** Its source had become an unrepeatable copy, so no script took an outvoted state as a last resort. `an_outvoted_copy_that_is_furthest_on_holds_up_no_recovery` now does |
+| `copies_are_not_served_while_the_peer_that_has_stopped_abstains` | As strict. Its assertions still require that the stopped peer is a slot behind three wrong copies that have not stopped |
+| `an_unconfirmed_state_replaces_no_copy` | Stricter than the script that it replaces, with the same steps. It requires five right copies, where four were only kept aside |
+| The two seeds of bug 791 | **Wrong, before and after.** 28 of their 2,000 other timings need an operator for other reasons, mostly because no copy has a majority. So the old test could not miss its operator, and the new one could not pass. It now forbids only the choice of an unrepeatable copy over a sound one. One timing makes that choice without the fix of 684 |
+
+That review wrote the last of these changes, and that of [bug 812](bug-812-a-write-that-was-given-up-makes-another-look-late.md) to the simulator's check for late writes. Nobody else has checked those two.
+
 ## A copy of a folder that no crash can leave
 
 `a_stopped_group_is_kept_aside_before_its_shard_is_gone_even_across_a_crash` failed once in CI, with a `CURRENT` that named a missing manifest. The test copies the folder of an open store file by file,

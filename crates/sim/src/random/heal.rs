@@ -248,6 +248,10 @@ impl Healing<'_> {
                     copy(**node).map(|copy| (copy.head.applied, !copy.is_damaged, copy.mistake == 0))
                 };
                 let chosen = *holders.iter().max_by_key(rank).expect("a shard has holders");
+                let is_sound = |&node: &Node| serves(node) && copy(node).is_some_and(|it| it.mistake == 0);
+                if is_unrepeatable(chosen) && holders.iter().any(is_sound) {
+                    self.world.count("run: an operator chose an unrepeatable copy over a sound one");
+                }
                 self.world.count("run: an operator chose a copy");
                 self.world.inject(Fault::Overrule(chosen, group_number(group)));
             }
