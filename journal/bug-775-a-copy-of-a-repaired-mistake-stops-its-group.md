@@ -29,8 +29,11 @@ a confirmation by executions from one by a choice. The acceptor state, testimony
 when it relies on testimony with a later one, and when its recheck leaves out slots that it does not know to be confirmed. A confirmation of later slots proves two executions, and so counts as two witnesses do.
 
 Its tests are `three_confirmed_copies_outvote_a_replica_that_stands_by_its_mistake` and the scripts `a_confirmation_by_rechecks_outvotes_a_witness` and `later_executions_do_not_prove_an_operators_choice`.
-The simulator's rechecks never repeat a mistake, so the first two give that recheck no thread. The cost is one more slot number in those three places, and eight bytes for each group in memory.
+The simulator's rechecks never repeat a mistake, so the first two give that recheck no thread. Real nodes do repeat it in `a_state_that_rechecks_have_confirmed_outvotes_a_replica_that_stands_by_its_mistake`. The cost is one more slot number in those three places, and eight bytes for each group in memory.
 If the slots in question reach back to `assumed`, nobody knows whether two replicas have executed them. Such a witness then still stops the group until an operator chooses.
 
 **A witness is not always safe from an operator's choice.** If a replica that is no witness has the same copy, that one is outvoted, and its verdict then condemns the witness too.
 An independent review played 15,000 shaken random scripts, half of them with orders for any copy. Five outvoted a right witness. In the three that were traced, the winner was the copy that an operator had chosen last, and the witness had missed the order.
+
+After the second fix, another review played them again, and a right witness was outvoted in eleven. An operator had chosen a wrong copy in each, and in ten that was the last choice. In the other, later orders had chosen a right copy.
+An outvoted copy is kept aside, so none was lost. The review also checked, at each saved confirmation of a wrong copy, that `assumed` reaches the slot of the mistake. It always did, so no choice passed for two executions.

@@ -536,7 +536,8 @@ pub trait Disk {
     fn entry(&self, group: GroupId, slot: Slot) -> Result<Option<Entry>, Self::Error>;
 
     /// Visits the applied entries of these slots in order, until one has been trimmed. It gives what
-    /// [`Disk::entry`] gives, but a disk may find each slot more cheaply than that.
+    /// [`Disk::entry`] gives, but a disk may find each slot more cheaply than that. These entries are for peers, so it also stops at
+    /// one whose bytes may have changed here.
     fn entries(
         &self,
         group: GroupId,
@@ -551,15 +552,16 @@ pub trait Disk {
         Ok(())
     }
 
-    /// Visits in order the entries after that slot which the state carries for a [`Recheck`], whatever has been trimmed. Unless
-    /// the group is damaged, there are none only if the state has been confirmed beyond that slot, or ends there.
+    /// Visits in order the entries after that slot which the state carries for a [`Recheck`], whatever has been trimmed. It
+    /// returns false if it has come to one that it cannot read, or whose bytes may have changed here. Otherwise there are none only
+    /// if the state has been confirmed beyond that slot, or ends there.
     fn unconfirmed_entries(
         &self,
         _group: GroupId,
         _after: Slot,
         _visit: &mut dyn FnMut(Entry) -> ControlFlow<()>,
-    ) -> Result<(), Self::Error> {
-        Ok(())
+    ) -> Result<bool, Self::Error> {
+        Ok(true)
     }
 
     /// The hash of the group's log up to `slot`, with the entries `later` added to it. It is `None` if that slot has

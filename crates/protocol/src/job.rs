@@ -1,5 +1,6 @@
 //! Work that blocks on the disk, done outside the host so that it stalls no other group.
 
+use std::cell::Cell;
 use std::ops::ControlFlow;
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use crate::divergence::Purpose;
 use crate::listing::{drop_known, list};
 use crate::rules::Rule;
 use crate::{
-    AcceptorState, Advance, Advanced, Digest, Disk, Effort, Entry, FetchItem, Fetched, GroupId, Head,
+    AcceptorState, Advance, Advanced, Digest, Disk, Effort, Entry, FetchItem, Fetched, Fork, GroupId, Head,
     History, Instant, Items, Landmark, ListGroups, LogDigest, Need, NodeId, Page, Provenance, Recheck,
     RegionSet, Shard, ShardMessage, Slot, SlotDigest, Stored, Tenant, Testimony, TxnId,
 };
@@ -506,6 +507,8 @@ fn fetch_one<D: Disk>(disk: &D, item: &FetchItem, is_withheld: bool) -> Result<F
         return report_missing(disk, item, head, decided);
     }
     let limit = if item.need == Need::MoreEntries { LONG_REPLY_BYTES } else { REPLY_BYTES };
+    // Whether the state may be wrong in slots that the peer has applied, and cannot give the next entry either.
+    let is_doubtful = Cell::new(false);
     let entries = || {
         let (mut entries, mut bytes) = (Vec::new(), 0);
         let mut add = |entries: &mut Vec<Entry>, entry: Entry| {
@@ -520,7 +523,8 @@ fn fetch_one<D: Disk>(disk: &D, item: &FetchItem, is_withheld: bool) -> Result<F
         // The peer's copy may be right where this one is wrong, so it must not be replaced.
         // Script: divergence/an_unconfirmed_state_replaces_no_copy
         if takes_entries && entries.is_empty() && confirmed < item.after {
-            disk.unconfirmed_entries(item.group, item.after, &mut |it| add(&mut entries, it))?;
+            is_doubtful
+                .set(!disk.unconfirmed_entries(item.group, item.after, &mut |it| add(&mut entries, it))?);
         }
         let is_partial = item.after.0 + (entries.len() as u64) < applied.0;
         Ok((!entries.is_empty()).then_some(Fetched::Entries {
@@ -538,10 +542,16 @@ fn fetch_one<D: Disk>(disk: &D, item: &FetchItem, is_withheld: bool) -> Result<F
     {
         return Ok(entries);
     }
+    let is_withheld = is_withheld || is_doubtful.get() && item.need != Need::LastResort;
     let page = if is_withheld { None } else { disk.export(item.group, item.page.as_ref())? };
+    // A repair may have put a less confirmed state in the place of the one that was examined.
+    let is_replaced = || Ok(disk.digest(item.group, applied)? != provenance.map(|it| it.digest));
     match page {
+        Some(_) if takes_entries && item.after > Slot(0) && is_replaced()? => Ok(Fetched::Later),
         Some(page) => {
-            Ok(Fetched::Page { promise, after: item.after, page: Box::new(page), disputed: None, testimony })
+            // The peer then keeps its own copy aside.
+            let disputed = is_doubtful.get().then_some(Fork { agreed: Slot(0), differed: page.head.applied });
+            Ok(Fetched::Page { promise, after: item.after, page: Box::new(page), disputed, testimony })
         }
         None => match entries()? {
             Some(entries) => Ok(entries),
@@ -581,4 +591,99 @@ fn report_missing<D: Disk>(
         }
     }
     Ok(Fetched::Missing { nearest, furthest, futile: RegionSet::NONE })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::convert::Infallible;
+
+    use super::*;
+
+    /// A disk without a log, whose state is at slot 3 and is not known to be confirmed.
+    #[derive(Default)]
+    struct Source {
+        cannot_give_entries: bool,
+        is_repaired_before_export: bool,
+        digest: Cell<Digest>,
+    }
+
+    impl Disk for Source {
+        type Error = Infallible;
+
+        fn load(&self, _: GroupId) -> Result<Stored, Infallible> {
+            let provenance = Some(Provenance { digest: self.digest.get(), installed: Slot(3) });
+            Ok(Stored { head: Head { applied: Slot(3), ..Head::default() }, provenance, ..Stored::default() })
+        }
+
+        fn digest(&self, _: GroupId, slot: Slot) -> Result<Option<Digest>, Infallible> {
+            Ok((slot == Slot(3)).then(|| self.digest.get()))
+        }
+
+        fn entry(&self, _: GroupId, _: Slot) -> Result<Option<Entry>, Infallible> {
+            Ok(None)
+        }
+
+        fn unconfirmed_entries(
+            &self,
+            _: GroupId,
+            _: Slot,
+            _: &mut dyn FnMut(Entry) -> ControlFlow<()>,
+        ) -> Result<bool, Infallible> {
+            Ok(!self.cannot_give_entries)
+        }
+
+        fn export(&self, group: GroupId, _: Option<&Bytes>) -> Result<Option<Page>, Infallible> {
+            self.digest.set(Digest([self.is_repaired_before_export.into(); 8]));
+            Ok(Some(Page { head: self.load(group)?.head, from: None, next: None, rows: Bytes::new() }))
+        }
+
+        fn scan(
+            &self,
+            _: GroupId,
+            _: GroupId,
+            _: &mut dyn FnMut(GroupId, AcceptorState, Head) -> ControlFlow<()>,
+        ) -> Result<(), Infallible> {
+            unreachable!()
+        }
+
+        fn advance(&self, _: &Advance, _: Effort) -> Result<Advanced, Infallible> {
+            unreachable!()
+        }
+
+        fn history(&self, _: GroupId) -> Result<History, Infallible> {
+            unreachable!()
+        }
+
+        fn keep_aside(&self, _: GroupId) -> Result<(), Infallible> {
+            unreachable!()
+        }
+
+        fn install(&self, _: GroupId, _: &Page) -> Result<(), Infallible> {
+            unreachable!()
+        }
+    }
+
+    fn fetch(source: &Source, need: Need) -> Fetched {
+        let item = FetchItem { group: GroupId([0; 16]), after: Slot(2), page: None, need };
+        let Ok(fetched) = fetch_one(source, &item, false);
+        fetched
+    }
+
+    /// Bug 811.
+    #[test]
+    fn a_state_that_cannot_give_its_unconfirmed_entries_is_only_a_last_resort() {
+        assert!(matches!(fetch(&Source::default(), Need::CatchUp), Fetched::Page { disputed: None, .. }));
+        let source = Source { cannot_give_entries: true, ..Source::default() };
+        assert_eq!(fetch(&source, Need::CatchUp), Fetched::Nothing);
+        assert!(matches!(fetch(&source, Need::LastResort), Fetched::Page { disputed: Some(_), .. }));
+        assert!(matches!(fetch(&source, Need::Repair), Fetched::Page { disputed: None, .. }));
+    }
+
+    /// Bug 811.
+    #[test]
+    fn a_state_that_is_installed_while_a_fetch_is_answered_is_not_sent() {
+        let source = Source { is_repaired_before_export: true, ..Source::default() };
+        assert_eq!(fetch(&source, Need::CatchUp), Fetched::Later);
+        assert!(matches!(fetch(&source, Need::CatchUp), Fetched::Page { .. }));
+    }
 }

@@ -520,14 +520,18 @@ impl Disk for Lent<'_> {
         group: GroupId,
         after: Slot,
         visit: &mut dyn FnMut(Entry) -> ControlFlow<()>,
-    ) -> Result<(), Infallible> {
-        if let Some(group) = self.0.borrow().visible.groups.get(&group).filter(|it| !it.is_damaged)
+    ) -> Result<bool, Infallible> {
+        let drive = self.0.borrow();
+        if drive.visible.is_damaged(group) {
+            return Ok(false);
+        }
+        if let Some(group) = drive.visible.groups.get(&group)
             && let Some(known) =
                 group.undo.entries.len().checked_sub(group.head.applied.since(after) as usize)
         {
             let _ = group.undo.entries[known..].iter().cloned().try_for_each(visit);
         }
-        Ok(())
+        Ok(true)
     }
 
     fn log_digest(&self, group: GroupId, slot: Slot, later: &[Entry]) -> Result<Option<u64>, Infallible> {

@@ -206,6 +206,12 @@ impl Store {
             ..sizes
         }
     }
+
+    /// Tells whether an entry of the group is sound, or this replica has voted for the very same bytes in that slot.
+    fn admits(&self, group: GroupId) -> impl Fn(Slot, &Entry) -> bool {
+        let votes = self.parts.memory_of(group).metadata.spoiled_votes.clone();
+        move |slot, entry| votes.admit(group, slot, entry)
+    }
 }
 
 impl Disk for Store {
@@ -248,9 +254,7 @@ impl Disk for Store {
     }
 
     fn recheck(&self, group: GroupId) -> Result<Option<Recheck>> {
-        let votes = self.parts.memory_of(group).metadata.spoiled_votes.clone();
-        let admits = |slot, entry: &Entry| votes.admit(group, slot, entry);
-        match self.view(group, Reach::Sweep).and_then(|view| undo::recheck(&view, admits)) {
+        match self.view(group, Reach::Sweep).and_then(|view| undo::recheck(&view, self.admits(group))) {
             Err(Error::GroupDamaged(_)) => Ok(None),
             recheck => recheck,
         }
@@ -271,7 +275,15 @@ impl Disk for Store {
         slots: RangeInclusive<Slot>,
         visit: &mut dyn FnMut(Entry) -> ControlFlow<()>,
     ) -> Result<()> {
-        self.parts.history(group, load::state(&self.parts, group, Reach::Disk)?).visit_entries(slots, visit);
+        // The log too may have an entry as it was executed, and not as it was chosen.
+        let (admits, mut numbers) = (self.admits(group), (slots.start().0..).map(Slot));
+        let mut visit = |entry| match numbers.next().is_some_and(|slot| admits(slot, &entry)) {
+            true => visit(entry),
+            false => ControlFlow::Break(()),
+        };
+        self.parts
+            .history(group, load::state(&self.parts, group, Reach::Disk)?)
+            .visit_entries(slots, &mut visit);
         Ok(())
     }
 
@@ -280,9 +292,10 @@ impl Disk for Store {
         group: GroupId,
         after: Slot,
         visit: &mut dyn FnMut(Entry) -> ControlFlow<()>,
-    ) -> Result<()> {
-        match self.view(group, Reach::Sweep).and_then(|view| undo::visit_entries(&view, after, visit)) {
-            Err(Error::GroupDamaged(_)) => Ok(()),
+    ) -> Result<bool> {
+        let (admits, view) = (self.admits(group), self.view(group, Reach::Sweep));
+        match view.and_then(|view| undo::visit_entries(&view, after, admits, visit)) {
+            Err(Error::GroupDamaged(_)) => Ok(false),
             visited => visited,
         }
     }

@@ -1,17 +1,17 @@
 //! Replicas that come to differ notice it, and repair themselves or stop.
 
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
-use quorate_entity::{Commit, Mutation, Outcome, ReadSet, Scope};
+use quorate_entity::{Commit, Mutation, Outcome, ReadSet, Scope, UNDO_ROW};
 use quorate_lab::Region::{EuEast, EuWest, UsCentral, UsEast, UsWest};
 use quorate_lab::{Fault, Region};
-use quorate_protocol::{Advance, Disk, Effort, Entry, GroupId, TxnId};
+use quorate_protocol::{Advance, Disk, Effort, Entry, GroupId, Slot, TxnId};
 use quorate_storage::{Options, Store};
 use tokio::task::JoinSet;
 
 use crate::client::pb::read_options::{ConsistencyType, ReadConsistency};
-use crate::client::{Client, key, pb, put_noise, write};
+use crate::client::{Client, key, pb, put_noise, upsert, write};
 use crate::rig::{Rig, eventually, metric};
 
 const TALLY: i64 = 7;
@@ -48,17 +48,24 @@ async fn kill_and_open(rig: &Rig, region: Region) -> Store {
 
 /// Changes the count on one node's disk and nothing else, so that its next increment is executed wrongly.
 async fn plant(rig: &Rig, region: Region, count: u8) {
-    let store = kill_and_open(rig, region).await;
+    set_count(&kill_and_open(rig, region).await, count);
+    rig.mend().await;
+}
+
+fn set_count(store: &Store, count: u8) {
     let value = b"count\x12\x02\x10";
-    let page = quorate_storage::rewrite_page(&store.export(group(), None).unwrap().unwrap(), |_, row| {
+    reinstall(store, |_, row| {
         if let Some(place) = row.windows(value.len()).position(|window| window == value) {
             row[place + value.len()] = count;
         }
     });
+}
+
+/// Has the store install its own state with these changes, which leaves the group without a log.
+fn reinstall(store: &Store, change: impl FnMut(&[u8], &mut Vec<u8>)) {
+    let page = quorate_storage::rewrite_page(&store.export(group(), None).unwrap().unwrap(), change);
     store.install(group(), &page.unwrap()).unwrap();
     store.sync().unwrap();
-    drop(store);
-    rig.mend().await;
 }
 
 fn kept_copies(rig: &Rig, region: Region) -> Vec<PathBuf> {
@@ -118,6 +125,153 @@ async fn copies_of_an_execution_that_they_cannot_repeat_stop_their_group() {
         rig.client(UsWest).count(TALLY).await.unwrap_err();
         let metrics = quorate_lab::get(&rig.node(UsWest).endpoint, "/metrics").await.unwrap_or_default();
         metrics.lines().any(|line| line == "quorate_groups_stopped 1")
+    })
+    .await;
+}
+
+/// An entry that adds one to the count.
+fn increment(id: u8) -> Entry {
+    let partition_id = Some(pb::PartitionId { project_id: "test".into(), ..Default::default() });
+    let one = pb::Value { value_type: Some(pb::value::ValueType::IntegerValue(1)), ..Default::default() };
+    let mutation = pb::Mutation {
+        property_mask: Some(pb::PropertyMask::default()),
+        property_transforms: vec![pb::PropertyTransform {
+            property: "count".into(),
+            transform_type: Some(pb::property_transform::TransformType::Increment(one)),
+        }],
+        ..upsert(pb::Key { partition_id, ..key(&[("Tally", TALLY)]) })
+    };
+    let mutation = Mutation::new(Scope::new("test", "").unwrap(), mutation, || unreachable!()).unwrap();
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_micros() as u64;
+    let commit = Commit::new(TxnId([id; 16]), now, now, ReadSet::default(), vec![mutation]);
+    Entry { txns: [commit.into_txn()].into(), ..Entry::default() }
+}
+
+/// Applies the entries without knowing any slot to be confirmed.
+fn execute(store: &Store, entries: &[Entry]) {
+    for entry in entries {
+        let head = store.load(group()).unwrap().head.after(entry);
+        let advance = Advance { group: group(), entries: vec![entry.clone()], head, confirmed: Slot(0) };
+        store.advance(&advance, Effort::Long).unwrap();
+    }
+    store.sync().unwrap();
+}
+
+/// Bug 775. One right execution is confirmed by two rechecks. The wrong replica then returns, and its own recheck repeats its mistake.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_state_that_rechecks_have_confirmed_outvotes_a_replica_that_stands_by_its_mistake() {
+    let (rig, entries, mut stores) = (with_one_mark().await, [increment(1)], Vec::new());
+    for region in [UsEast, UsCentral, UsWest, EuWest, EuEast] {
+        stores.push(kill_and_open(&rig, region).await);
+    }
+    execute(&stores[0], &entries);
+    let page = stores[0].export(group(), None).unwrap().unwrap();
+    stores[1..3].iter().for_each(|store| store.install(group(), &page).unwrap());
+    set_count(&stores[3], 41);
+    // Nobody has voted in that slot, so no summary would tell the region that stays away of it.
+    stores[3..].iter().for_each(|store| execute(store, &entries));
+    stores.into_iter().for_each(|store| drop(store.sync().unwrap()));
+    for (started, reader) in [(&[UsEast, UsCentral, UsWest][..], UsWest), (&[EuWest], EuWest)] {
+        for &region in started {
+            rig.inject(Fault::Start { node: rig.name(region) }).await;
+        }
+        eventually("it is read", async || {
+            let count = rig.client(reader).count(TALLY).await;
+            count.inspect(|&count| assert_eq!(count, 2)).is_ok()
+        })
+        .await;
+    }
+    eventually("it is repaired", async || {
+        rig.client(EuWest).count(TALLY).await.is_ok_and(|count| count == 2)
+            && !kept_copies(&rig, EuWest).is_empty()
+    })
+    .await;
+    rig.mend().await;
+    all_count(&rig, 2).await;
+}
+
+fn execute_with_a_flipped_bit(store: &Store, [first, second]: [Entry; 2]) {
+    let mut txn = second.txns[0].clone();
+    let mut body = txn.body.to_vec();
+    body[0] ^= 1;
+    txn.body = body.into();
+    execute(store, &[first, Entry { txns: [txn].into(), ..second }]);
+}
+
+/// Two more increments are chosen. Two regions have applied both, and are away. Two have applied only the first. They can reach
+/// only eu-west, whose store `prepare` takes through both entries. No copy may be lost but that one.
+async fn catch_up_from_a_wrong_state(prepare: impl FnOnce(&Store, [Entry; 2])) {
+    let (rig, entries) = (with_one_mark().await, [increment(1), increment(2)]);
+    let mut stores = Vec::new();
+    for region in [UsEast, UsCentral, UsWest, EuEast, EuWest] {
+        stores.push(kill_and_open(&rig, region).await);
+    }
+    let marked = stores[4].load(group()).unwrap().head.applied;
+    stores[..2].iter().for_each(|store| execute(store, &entries[..1]));
+    stores[2..4].iter().for_each(|store| execute(store, &entries));
+    prepare(&stores[4], entries);
+    drop(stores);
+    for region in [UsEast, UsCentral, EuWest] {
+        rig.inject(Fault::Start { node: rig.name(region) }).await;
+    }
+    eventually("three regions serve", async || rig.client(UsEast).mark(TALLY + 2, 2).await.is_ok()).await;
+    let began = Instant::now();
+    while began.elapsed() < Duration::from_secs(5) {
+        for region in [EuWest, UsEast] {
+            let count = rig.client(region).count(TALLY).await;
+            assert!(count.as_ref().ok().is_none_or(|&it| it == 3), "{region:?} has read {count:?}");
+        }
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    for region in [UsEast, UsCentral] {
+        let own = kill_and_open(&rig, region).await.history(group()).unwrap();
+        assert!(own.installed <= marked, "{region:?} has given up its copy");
+    }
+    rig.mend().await;
+    for region in Region::ALL {
+        eventually("it is read", async || rig.client(region).count(TALLY).await.is_ok()).await;
+    }
+    all_count(&rig, 3).await;
+}
+
+/// Bug 684.
+#[tokio::test(flavor = "multi_thread")]
+async fn replicas_that_catch_up_keep_their_copies_beside_a_wrong_state_without_a_log() {
+    catch_up_from_a_wrong_state(|store, entries| {
+        set_count(store, 41);
+        execute(store, &entries);
+        reinstall(store, |_, _| {});
+    })
+    .await;
+}
+
+/// Bug 810.
+#[tokio::test(flavor = "multi_thread")]
+async fn replicas_that_catch_up_do_not_confirm_a_bit_that_has_flipped_at_their_source() {
+    catch_up_from_a_wrong_state(|store, entries| {
+        execute_with_a_flipped_bit(store, entries);
+        reinstall(store, |_, _| {});
+    })
+    .await;
+}
+
+/// Bug 810. This source has its log, and has not voted for the entry.
+#[tokio::test(flavor = "multi_thread")]
+async fn replicas_that_catch_up_do_not_confirm_a_bit_that_their_source_has_logged() {
+    catch_up_from_a_wrong_state(execute_with_a_flipped_bit).await;
+}
+
+/// Bug 811.
+#[tokio::test(flavor = "multi_thread")]
+async fn replicas_that_catch_up_keep_their_copies_beside_a_wrong_state_whose_entries_cannot_be_read() {
+    catch_up_from_a_wrong_state(|store, entries| {
+        set_count(store, 41);
+        execute(store, &entries);
+        reinstall(store, |key, row| {
+            if key.len() > UNDO_ROW.len() && key.starts_with(UNDO_ROW) {
+                row[9..].fill(0xff);
+            }
+        });
     })
     .await;
 }

@@ -341,15 +341,17 @@ pub fn clear(parts: &Parts, group: GroupId, confirmed: Confirmed, reach: Reach) 
     Ok(is_left)
 }
 
-/// Visits the entries of the slots that follow `after`, unless the first of those is confirmed.
+/// Visits the entries of the slots that follow `after`, unless the first of those is confirmed. It returns false at one that this replica
+/// does not admit. A step has an entry as it was executed, and peers that executed the same flipped bit would confirm the mistake.
 pub fn visit_entries(
     view: &View,
     mut after: Slot,
+    admits: impl Fn(Slot, &Entry) -> bool,
     visit: &mut dyn FnMut(Entry) -> ControlFlow<()>,
-) -> Result<()> {
+) -> Result<bool> {
     let Queue { first, end, confirmed, .. } = Queue::read(view)?;
     if after < confirmed {
-        return Ok(());
+        return Ok(true);
     }
     let mut number = Chunk::find(view, first..end, |chunk| chunk.last > after)?;
     let mut parts = Vec::new();
@@ -366,12 +368,17 @@ pub fn visit_entries(
         }
         let step: Step = postcard::from_bytes(&std::mem::take(&mut parts).concat()).map_err(|_| BROKEN)?;
         let Some(known) = after.0.checked_sub(step.head.applied.0) else { break };
-        if step.entries.into_iter().skip(known as usize).try_for_each(&mut *visit).is_break() {
-            break;
+        for entry in step.entries.into_iter().skip(known as usize) {
+            after = after.next();
+            if !admits(after, &entry) {
+                return Ok(false);
+            }
+            if visit(entry).is_break() {
+                return Ok(true);
+            }
         }
-        after = last;
     }
-    Ok(())
+    Ok(true)
 }
 
 /// A group's rows with some steps taken back.

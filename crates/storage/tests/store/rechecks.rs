@@ -139,7 +139,7 @@ fn a_state_gives_the_entries_of_its_unconfirmed_slots_without_a_log() {
             given.push(entry);
             if given.len() < most { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         };
-        copy.store.unconfirmed_entries(group(1), Slot(after as u64), &mut add).unwrap();
+        assert!(copy.store.unconfirmed_entries(group(1), Slot(after as u64), &mut add).unwrap());
         given
     };
     (0..7).for_each(|after| assert!(given(after, 99).is_empty(), "slot {after}"));
@@ -412,6 +412,58 @@ fn voter_with_state(votes: &[(u64, &Entry)], entries: &[Entry]) -> Fixture {
     advance(&source, entries, 0);
     copy.store.install(group(1), &source.store.export(group(1), None).unwrap().unwrap()).unwrap();
     copy
+}
+
+/// How many entries after that slot a state gives, and whether it has held none back.
+fn entries_given(disk: &Fixture, after: u64) -> (usize, bool) {
+    let mut given = 0;
+    let mut count = |_| {
+        given += 1;
+        ControlFlow::Continue(())
+    };
+    let is_whole = disk.store.unconfirmed_entries(group(1), Slot(after), &mut count).unwrap();
+    (given, is_whole)
+}
+
+/// Bug 810.
+#[test]
+fn a_state_gives_an_entry_with_a_flipped_bit_only_as_its_replica_has_voted_for_it() {
+    let sound = delivery(1, 2, 10);
+    let entries = [delivery(1, 1, 10), spoiled(&sound, 0), delivery(1, 3, 10)];
+    let copy = voter_with_state(&[(2, &sound)], &entries);
+    assert_eq!([0, 1, 2].map(|after| entries_given(&copy, after)), [(1, false), (0, false), (1, true)]);
+    assert_eq!(entries_given(&voter_with_state(&[(2, &entries[1])], &entries), 0), (3, true));
+}
+
+/// Bug 810.
+#[test]
+fn a_log_gives_an_entry_with_a_flipped_bit_only_as_its_replica_has_voted_for_it() {
+    let entries = [delivery(1, 1, 10), spoiled(&delivery(1, 2, 10), 0), delivery(1, 3, 10)];
+    for (voted, expected) in [(&entries[0], 1), (&entries[1], 3)] {
+        let (disk, mut given) = (Fixture::new(), Vec::new());
+        disk.write(1, vote_for(1, 2, voted));
+        advance(&disk, &entries, 0);
+        let mut add = |entry| {
+            given.push(entry);
+            ControlFlow::Continue(())
+        };
+        disk.store.entries(group(1), Slot(1)..=Slot(3), &mut add).unwrap();
+        assert!(given == entries[..expected]);
+    }
+}
+
+/// Bug 811.
+#[test]
+fn a_state_says_that_it_cannot_read_the_entries_of_its_unconfirmed_slots() {
+    let source = Fixture::new();
+    advance(&source, &[delivery(1, 1, 10), delivery(1, 2, 10)], 0);
+    let garble = |key: &[u8], row: &mut Vec<u8>| {
+        if key.len() > UNDO_ROW.len() && key.starts_with(UNDO_ROW) {
+            row[9..].fill(0xff);
+        }
+    };
+    let copy = copy_of(&source, |page| rewrite_page(&page, garble).unwrap());
+    assert_eq!(entries_given(&copy, 1), (0, false));
 }
 
 /// Bug 670. This replica has voted for the very same bytes, so the bit had flipped before any replica executed them.
