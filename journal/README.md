@@ -425,6 +425,10 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [843](bug-843-a-long-vote-log-takes-the-scrubbers-time.md) | A long vote log takes all of the scrubber's time |
 | [800](bug-800-a-loading-peer-tells-a-reader-too-little.md) | A peer that is loading a group tells a reader of too few proposals |
 | [801](bug-801-a-returning-disk-brings-back-a-missed-write.md) | A disk that returns brings back a write that a read has missed |
+| [810](bug-810-replicas-that-catch-up-confirm-a-flipped-bit.md) | Replicas that catch up confirm a bit that has flipped at their source |
+| [811](bug-811-a-state-whose-entries-cannot-be-read-replaces-right-copies.md) | A state whose entries cannot be read replaces right copies |
+| [812](bug-812-a-write-that-was-given-up-makes-another-look-late.md) | A write that a salvage has given up makes another look late (a fault of the simulator's check) |
+| [813](bug-813-a-replica-that-has-missed-an-order-loses-its-copy.md) | A replica that has missed an operator's order loses its copy |
 | [870](bug-870-a-node-breaks-a-connection-and-its-commits-apply-twice.md) | A node breaks a connection, and its commits apply twice |
 | [871](bug-871-a-stopping-node-leaves-a-commit-unanswered.md) | A stopping node leaves a commit unanswered |
 | [890](bug-890-checking-queries-is-charged-to-nobody.md) | Checking queries is charged to nobody |

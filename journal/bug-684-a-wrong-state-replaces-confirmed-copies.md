@@ -18,8 +18,11 @@ A peer that applies such a slot while a state is on its way drops that state, an
 | Have the source recheck its state first | A fault of that machine may repeat itself |
 
 **The tests** are `a_wrong_state_replaces_no_confirmed_copy` in the simulator, the scripts `an_unconfirmed_state_replaces_no_copy` and `a_state_that_entries_have_overtaken_is_not_installed` in `divergence`,
-and `a_state_gives_the_entries_of_its_unconfirmed_slots_without_a_log` among the store's tests. The case has not been run with real processes.
+and `a_state_gives_the_entries_of_its_unconfirmed_slots_without_a_log` among the store's tests. `replicas_that_catch_up_keep_their_copies_beside_a_wrong_state_without_a_log` runs the case with real processes.
 Four older tests no longer reached their cases, because their replicas now get the entries ([details](tests-that-were-loosened.md#the-tests-that-the-fix-of-bug-684-changed)).
 
 **The cost.** A page of a state has one more field. A transfer begins again if its receiver applies slots meanwhile that the source has not had confirmed.
 A damaged copy is still replaced by any state that nothing speaks against. It could not be served anyway, and that state is served only once it is confirmed.
+
+**An independent review** found bugs [810](bug-810-replicas-that-catch-up-confirm-a-flipped-bit.md), [811](bug-811-a-state-whose-entries-cannot-be-read-replaces-right-copies.md) and [813](bug-813-a-replica-that-has-missed-an-order-loses-its-copy.md) in and beside this fix.
+A transfer cannot begin again for ever by the new rule, because it does so only when its receiver has applied more slots.

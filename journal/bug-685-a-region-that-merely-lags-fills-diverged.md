@@ -13,4 +13,4 @@ So each state looked less confirmed than the stale copy that it replaced.
 **The cost.** Up to four more fetches precede such an install. A copy is still kept aside for nothing if no better source answers the next fetches, for example after restarts have lost the confirmations.
 In those of the 2,000 random runs from seed 75,000,000 that have no wrong execution, 25 copies were kept aside, where it had been 59. All 2,000 installed 7,670 states.
 
-**Since then** the second fix of [bug 684](bug-684-a-wrong-state-replaces-confirmed-copies.md) has deleted both rules. Catching up puts off no state, and keeps a copy aside only if its group is stopped. The tests remain.
+**Since then** the second fix of [bug 684](bug-684-a-wrong-state-replaces-confirmed-copies.md) has deleted both rules. Catching up puts off no state, and keeps a copy aside only if its group is stopped, or for [bug 813](bug-813-a-replica-that-has-missed-an-order-loses-its-copy.md). The tests remain.

@@ -202,7 +202,7 @@ An independent review checked these, by taking out the rule that each is for.
 | `the_copy_waits_for_the_record` hides two promises | Justified. Announced promises would otherwise do the rule's work. It still loses a promise without `RecordBeforeCopy` |
 | `a_penalty_ends_without_a_link` reads twice | As strict. With a penalty that never ends, the second read waits |
 | `a_rebuild_needs_only_a_majority` reads twice | As strict, by reading. It still requires good standing and a local read. The first read's wait is a recorded cost |
-| `a_leader_whose_entries_get_stuck_is_replaced_in_time` has later slots | As strict. Slots 4 and 6 hold second copies of two writes, which have no effect. Both versions have 14 takeovers, and no write is slower |
+| `a_leader_whose_entries_get_stuck_is_replaced_in_time` had later slots | As strict. Slots 4 and 6 hold second copies of two writes, which have no effect. Both versions have 14 takeovers, and no write is slower. Since the fix of bug 891 it has its first form again |
 | `a_load_that_hangs_keeps_only_so_many_messages` drops six more messages | As strict. The count is still exact, and promises are now announced |
 | The script of bug 790 is new | As strict. If a read's doubt follows the newest leader, the script gets a second fence. That bug's seed passes either way, so only the script guards it |
 | The test of bug 791 runs 2,002 timings, and wants any choice by the operator | **Looser.** Only one timing fails without the fix, and choices for other reasons satisfied the test. The fix of bug 684 has since ended that case, and the test now forbids it |

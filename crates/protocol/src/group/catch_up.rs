@@ -16,7 +16,7 @@ use crate::report::Event;
 use crate::rules::Rule;
 use crate::{
     Entry, FetchItem, Fetched, Fork, Instant, Message, Need, NodeId, Page, REGIONS, RegionId, RegionSet,
-    Slot, Stop,
+    Slot, Stop, Testimony,
 };
 
 /// A slot that votes have not released after this long is fetched.
@@ -65,6 +65,8 @@ pub(super) struct CatchUp {
     served_by: Option<RegionId>,
     /// The state that is arriving is known to be confirmed up to this slot.
     source_confirmed: Slot,
+    /// Its confirmation may rest on an operator's choice that this replica has missed.
+    may_be_chosen: bool,
     /// While this replica's copy is being replaced: the replicas that have a sound one.
     repair_sources: RegionSet,
     /// Set once a peer has said that later slots are decided, and that it cannot send them.
@@ -388,11 +390,10 @@ impl Group {
                 self.keep_for_later(peer, testimony.filter(|_| page.next.is_none()));
                 self.adopt_promise(cx, promise);
                 let is_useless = page.head.applied < self.least_useful_state() || disputed.is_some();
-                let confirmed = testimony.map_or(after, |it| it.confirmed.max(after));
                 if self.catch_up.is_repairing() && is_useless {
                     self.note_miss(cx, was_asked);
                 } else {
-                    self.on_page(cx, peer, page, disputed, confirmed);
+                    self.on_page(cx, peer, page, disputed, after, testimony);
                 }
             }
             Fetched::Missing { nearest, furthest, futile } => {
@@ -441,7 +442,8 @@ impl Group {
         peer: NodeId,
         page: Box<Page>,
         disputed: Option<Fork>,
-        confirmed: Slot,
+        after: Slot,
+        testimony: Option<Testimony>,
     ) {
         let expected = self.catch_up.transfer.as_ref().map(|transfer| (transfer.peer, &transfer.next));
         let is_expected = expected == page.from.as_ref().map(|from| (peer, from));
@@ -454,7 +456,10 @@ impl Group {
             cx.env.count(Event::PageFetched);
             let pace = &mut self.catch_up.pace;
             if page.from.is_none() {
-                (pace.paged, pace.lags_since, self.catch_up.source_confirmed) = (cx.now(), None, confirmed);
+                (pace.paged, pace.lags_since) = (cx.now(), None);
+                self.catch_up.source_confirmed = testimony.map_or(after, |it| it.confirmed.max(after));
+                self.catch_up.may_be_chosen =
+                    testimony.is_some_and(|it| it.assumed > self.state.acceptor.assumed);
             }
             pace.interval = cx.now().since(std::mem::replace(&mut pace.paged, cx.now()));
             self.learner.learn_of(page.head.applied);
@@ -500,7 +505,9 @@ impl Group {
             cx.env.count(Event::StateInstalled);
             self.learner.leap(page.head);
             self.catch_up.missing.take_if(|missing| !missing.outlasts(self.learner.released.applied));
-            if cx.env.disputes.ruling(self.id).is_some() {
+            // Script: divergence/a_replica_that_has_missed_an_order_keeps_its_copy_aside
+            let may_be_overruled = self.catch_up.may_be_chosen && self.applied() > Slot(0);
+            if may_be_overruled || cx.env.disputes.ruling(self.id).is_some() {
                 return Some(Work::Replace { group: self.id, page });
             }
         }
