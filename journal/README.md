@@ -441,3 +441,5 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [872](bug-872-cancelled-calls-break-a-connection.md) | Cancelled calls break a connection, and its commits apply twice |
 | [873](bug-873-a-stopping-node-ends-before-its-answers-have-left.md) | A stopping node ends before its answers have left |
 | [874](bug-874-bad-calls-break-the-connection-of-a-commit.md) | Bad calls break the connection of a commit |
+| [855](bug-855-a-lost-disks-map-wins-just-after-a-salvage.md) | A lost disk's map wins just after a salvage |
+| [856](bug-856-a-node-that-missed-a-salvage-cannot-follow-the-map.md) | A node that missed a salvage cannot follow the map |

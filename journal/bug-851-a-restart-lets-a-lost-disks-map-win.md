@@ -8,7 +8,7 @@ every node adopted that disk's map, in place of the present one, and a serving n
 **The fix.** Every node that is told of the salvage stores the version that the map must reach, before its replicas get the consent. Each of its changes of the map goes to that version at least,
 and it makes one as soon as it can. The separate task that wrote the map back is gone.
 
-A lost disk that is started in the second or so between the end of the salvage and that change still hands its map to all.
+A lost disk that was started between the end of the salvage and that change still handed its map to all, which was [bug 855](bug-855-a-lost-disks-map-wins-just-after-a-salvage.md).
 
 **The test** is `a_lost_disks_map_stays_out_although_the_node_that_took_the_salvage_order_was_killed`.
 

@@ -44,6 +44,8 @@ pub enum ControlRequest {
     Salvage(Vec<(Shard, Vec<NodeId>)>),
     /// A question for one of the client port's services.
     Call(Service, Bytes),
+    /// Which versions of the map has a salvage given up, according to the node's replica of the map's shard?
+    VersionsGivenUp,
 }
 
 /// A part of the client port that asks its counterparts on other nodes, through [`Node::call`](crate::Node::call).

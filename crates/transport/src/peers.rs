@@ -5,7 +5,8 @@
 //! member out: a new process is taken for the member only if no other answers at the known address.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::mem::discriminant;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -40,6 +41,8 @@ pub struct Peers {
     tried: Mutex<RegionSet>,
     /// Whether this node has a replica in good standing, as of the last [`Peers::note_standing`].
     is_in_good_standing: AtomicBool,
+    /// See [`Peers::set_least_map_version`].
+    least_map_version: AtomicU64,
     /// The addresses in this node's own `seeds` and `founders`, as of its last search.
     contacts: Mutex<BTreeSet<String>>,
     /// See [`Peers::take_unknown_callers`].
@@ -107,6 +110,7 @@ impl Peers {
             refusals: Mutex::default(),
             tried: Mutex::default(),
             is_in_good_standing: true.into(),
+            least_map_version: AtomicU64::default(),
             contacts: Mutex::default(),
             unknown_callers: Mutex::default(),
             met: Notify::new(),
@@ -177,6 +181,11 @@ impl Peers {
     /// Takes note of the addresses that this node's `seeds` and `founders` give now.
     pub fn set_contacts(&self, contacts: BTreeSet<String>) {
         *self.contacts.lock() = contacts;
+    }
+
+    /// Takes note of the version that the map will reach after a salvage. A peer with a lower one may run on a lost disk.
+    pub fn set_least_map_version(&self, version: u64) {
+        self.least_map_version.store(version, Relaxed);
     }
 
     /// Notes the address of a caller that says it is a member of this cluster, although this node's map lacks it.
@@ -383,12 +392,16 @@ impl Peers {
         let mut refusals = self.refusals.lock();
         refusals.retain(|_, (at, _)| at.elapsed() < REFUSAL_LASTS);
         refusals.insert(from, (Instant::now(), refusal.clone()));
-        let as_a_copy = refusals.iter().filter(|(_, (_, why))| matches!(why, Refusal::Duplicate { .. }));
-        let regions: BTreeSet<_> = as_a_copy.map(|(id, _)| id.region).collect();
+        let alike = refusals.iter().filter(|(_, (_, why))| discriminant(why) == discriminant(refusal));
+        let regions: BTreeSet<_> = alike.map(|(id, _)| id.region).collect();
         let enough = if self.is_in_good_standing.load(Relaxed) { MAJORITY } else { REGIONS - MAJORITY };
         match refusal {
             // An older map can retire a node that this one does not only if a salvage has given that order up.
-            Refusal::Retired { map_version, .. } => *map_version > self.directory.map().version,
+            // So can a newer one, until the map has been written back, so that takes the word of a majority.
+            Refusal::Retired { map_version, .. } => {
+                *map_version > self.directory.map().version
+                    && (*map_version >= self.least_map_version.load(Relaxed) || regions.len() >= MAJORITY)
+            }
             Refusal::Duplicate { is_serving, .. } => regions.len() >= enough || (*is_serving && has_moved_on),
             _ => false,
         }

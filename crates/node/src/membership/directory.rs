@@ -8,6 +8,7 @@ use quorate_transport::identity::Refusal;
 use tokio::sync::watch;
 
 use super::Parts;
+use super::lost_maps::LostMaps;
 use crate::disk;
 
 const STORED_AS: &str = "map";
@@ -27,12 +28,13 @@ pub fn save_map(store: &Store, map: &ClusterMap) -> Result<(), Error> {
 /// Replaces this node's copy of the map with newer ones, and stores them.
 pub(super) struct MapCopy {
     node: Arc<Parts>,
+    lost_maps: Arc<LostMaps>,
     changed: watch::Sender<()>,
 }
 
 impl MapCopy {
-    pub fn new(node: Arc<Parts>) -> MapCopy {
-        MapCopy { node, changed: watch::Sender::default() }
+    pub fn new(node: Arc<Parts>, lost_maps: Arc<LostMaps>) -> MapCopy {
+        MapCopy { node, lost_maps, changed: watch::Sender::default() }
     }
 
     /// A receiver that is told whenever a newer map has been adopted.
@@ -52,7 +54,11 @@ impl MapCopy {
         disk::on_storing_thread(move || {
             let ours = directory.map();
             if map.version > ours.version && !map.can_follow(&ours) {
-                tracing::warn!(map.version, "ignored a map that cannot be a later version of this cluster's");
+                tracing::warn!(
+                    map.version,
+                    "ignored a map that cannot be a later version of this cluster's. If this node was off during a \
+                     salvage, move its data folder aside, and start it again"
+                );
             } else if map.version > ours.version {
                 save_map(&store, &map).unwrap_or_else(|error| workers.failure().report(error));
                 tracing::debug!(map.version, "adopted a newer map");
@@ -68,10 +74,16 @@ impl MapCopy {
         .await;
     }
 
-    /// The same for a map that a peer has sent.
+    /// The same for a map that a peer has sent, unless it is a lost disk's.
     pub async fn adopt_encoded(&self, bytes: &[u8]) {
         match ClusterMap::decode(bytes, self.node.config.cluster.shards) {
-            Ok(map) => self.adopt(map).await,
+            Ok(map) => {
+                let is_suspect =
+                    (self.node.map().version + 1..self.lost_maps.least_version()).contains(&map.version);
+                if !is_suspect || !self.lost_maps.is_given_up(map.version).await {
+                    self.adopt(map).await;
+                }
+            }
             Err(error) => tracing::warn!(error, "ignored a peer's map"),
         }
     }

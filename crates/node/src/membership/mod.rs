@@ -14,6 +14,7 @@ mod gossip;
 mod home;
 mod join;
 mod kept_stores;
+mod lost_maps;
 mod mover;
 mod newcomer;
 mod provenance;
@@ -46,6 +47,7 @@ pub use standby::{await_vacancy, heed_departure, prepare_move};
 
 use self::directory::MapCopy;
 use self::home::HomeKeeper;
+use self::lost_maps::LostMaps;
 use self::readiness::Readiness;
 use self::system::SystemGroup;
 use crate::clock::Clock;
@@ -79,12 +81,13 @@ impl Parts {
 
 /// This node's part in the cluster. All of its work runs on the control plane's thread.
 ///
-/// What changes is in four parts, each of which keeps its state to itself. The other files of this folder are
+/// What changes is in five parts, each of which keeps its state to itself. The other files of this folder are
 /// procedures that use those parts, and keep nothing between calls.
 pub struct Membership {
     node: Arc<Parts>,
     client: Arc<Client>,
     copy: Arc<MapCopy>,
+    lost_maps: Arc<LostMaps>,
     system: SystemGroup,
     readiness: Arc<Readiness>,
     home: Arc<HomeKeeper>,
@@ -95,13 +98,14 @@ impl Membership {
     pub(crate) fn start(node: Parts, home: Home) -> Arc<Membership> {
         let (id, node) = (node.id, Arc::new(node));
         let client = Client::new(id, Purpose::Control, drop, node.transport.clone(), node.directory.clone());
-        let copy = Arc::new(MapCopy::new(node.clone()));
-        let system = SystemGroup::new(node.clone(), copy.clone());
+        let lost_maps = Arc::new(LostMaps::new(node.clone(), client.clone()));
+        let copy = Arc::new(MapCopy::new(node.clone(), lost_maps.clone()));
+        let system = SystemGroup::new(node.clone(), copy.clone(), lost_maps.clone());
         let readiness = Arc::new(Readiness::new(node.clone()));
         let home = Arc::new(HomeKeeper::new(node.clone(), home));
         tokio::spawn(home.clone().keep(readiness.clone()));
 
-        let membership = Arc::new(Membership { node, client, copy, system, readiness, home });
+        let membership = Arc::new(Membership { node, client, copy, lost_maps, system, readiness, home });
         tokio::spawn(membership.clone().keep_replicas());
         tokio::spawn(membership.clone().gossip());
         tokio::spawn(membership.clone().seek_readings());
@@ -195,6 +199,7 @@ impl Membership {
                 self.accept_loss(&shards).await;
                 responder.send(success(()));
             }
+            ControlRequest::VersionsGivenUp => responder.send(success(self.lost_maps.given_up_below().await)),
             ControlRequest::Call(..) => responder.send(failure(AttemptError::Elsewhere)),
         }
     }

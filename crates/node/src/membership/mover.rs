@@ -39,7 +39,7 @@ impl Membership {
         let (leaving, due): (Vec<_>, Vec<_>) =
             steps.into_iter().flatten().partition(|(_, step)| *step == Step::Leave);
         self.leave(map, leaving.into_iter().map(|(shard, _)| shard).collect()).await;
-        if due.is_empty() && map.claimable(me).is_empty() && !self.system.awaits_writing_back() {
+        if due.is_empty() && map.claimable(me).is_empty() && !self.lost_maps.awaits_writing_back() {
             return Ok(());
         }
 

@@ -77,7 +77,7 @@ impl Membership {
             tracing::warn!(%error, "cannot mark the damaged store, so it will be deleted: copy it away now");
         }
         if shards.iter().any(|(shard, _)| *shard == self.shard_of(SYSTEM_GROUP)) {
-            self.system.give_up_lost_versions().await;
+            self.lost_maps.note_salvage().await;
         }
         for (shard, leftovers) in shards.iter().cloned() {
             if self

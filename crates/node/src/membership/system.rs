@@ -2,7 +2,6 @@
 
 use std::rc::Rc;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use prost::Message;
@@ -14,7 +13,8 @@ use quorate_worker::{CommitRequest, Consistency, ReadRequest, SnapshotUse};
 
 use super::Parts;
 use super::directory::MapCopy;
-use crate::{Error, Router, disk};
+use super::lost_maps::LostMaps;
+use crate::{Error, Router};
 
 /// The worker whose router the map's reads and commits use. It owns the system group's partition.
 const ROUTING_WORKER: usize = 0;
@@ -22,9 +22,6 @@ const PROPERTY: &str = "encoded";
 /// After a conflict, a node waits for a random part of this time, which is about what a few transactions take.
 const MAX_BACKOFF: Duration = Duration::from_millis(600);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
-/// A lost disk that turns up may have a later map than any that was left, which must not pass for the newest.
-const VERSIONS_GIVEN_UP: u64 = 1_000_000;
-const LEAST_VERSION: &str = "least map version";
 
 fn scope() -> Result<Scope<'static>, Invalid> {
     Scope::new("quorate-system", "").map(Scope::of_the_cluster)
@@ -64,31 +61,12 @@ pub(super) struct SystemGroup {
     copy: Arc<MapCopy>,
     /// This node's changes wait for each other, instead of aborting each other.
     changing: tokio::sync::Mutex<()>,
-    /// The version that the map must reach because of the last salvage of its shard that this node was told of.
-    least_version: AtomicU64,
+    lost_maps: Arc<LostMaps>,
 }
 
 impl SystemGroup {
-    pub fn new(node: Arc<Parts>, copy: Arc<MapCopy>) -> SystemGroup {
-        let stored = node.store.local(LEAST_VERSION).ok().flatten().and_then(|bytes| bytes.try_into().ok());
-        let least_version = stored.map_or(0, u64::from_be_bytes).into();
-        SystemGroup { node, copy, changing: tokio::sync::Mutex::default(), least_version }
-    }
-
-    /// Makes this node's next change of the map skip the versions that lost disks may have. Every node that is told of
-    /// the salvage stores that duty, because any of them may be restarted before the shard is back.
-    pub async fn give_up_lost_versions(&self) {
-        let (least, store) = (self.node.map().version + VERSIONS_GIVEN_UP, self.node.store.clone());
-        self.least_version.fetch_max(least, Relaxed);
-        let save = move || store.set_local(LEAST_VERSION, &least.to_be_bytes());
-        if let Err(error) = disk::on_storing_thread(save).await {
-            tracing::warn!(%error, "cannot record that the map's shard is being salvaged");
-        }
-    }
-
-    /// Whether the map has yet to be written back after a salvage, which any [change](Self::change_map) does.
-    pub fn awaits_writing_back(&self) -> bool {
-        self.node.map().version < self.least_version.load(Relaxed)
+    pub fn new(node: Arc<Parts>, copy: Arc<MapCopy>, lost_maps: Arc<LostMaps>) -> SystemGroup {
+        SystemGroup { node, copy, changing: tokio::sync::Mutex::default(), lost_maps }
     }
 
     /// The map, by a current read.
@@ -107,9 +85,17 @@ impl SystemGroup {
         let _lock = lock.map_err(|_| Error::Deadline { sent: false })?;
         loop {
             let (before, observed, is_stored) = self.read_map(deadline).await?;
+            // A node that was not told of the salvage may be running on a lost disk.
+            if !is_stored
+                && !self.lost_maps.awaits_writing_back()
+                && self.lost_maps.is_given_up(before.version).await
+            {
+                let why = "the cluster's map has yet to be written back after a salvage".into();
+                return Err(Error::Unavailable { why, sent: false });
+            }
             let mut after = before.clone();
             change(&mut after).map_err(Error::refusal)?;
-            after.version = after.version.max(self.least_version.load(Relaxed));
+            after.version = after.version.max(self.lost_maps.least_version());
             if after == before && is_stored {
                 return Ok(());
             }

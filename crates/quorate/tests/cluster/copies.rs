@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use nix::sys::signal::Signal;
 use quorate_node::Progress;
+use quorate_storage::{Options, Store};
 
 use crate::identity::{snapshots, stand_in};
 use crate::machines::{
@@ -178,6 +179,97 @@ async fn an_empty_node_does_not_take_the_map_of_a_lost_disk() {
     nodes[1].start();
     eventually("it has the present map", async || has_passed_the_lost_maps(&nodes[1]).await).await;
     nodes[1].becomes_ready().await;
+}
+
+/// The store of a node that is stopped.
+fn open_store(node: &Machine) -> Store {
+    let (shards, partitions) = (node.shape.0 as _, node.shape.1 as _);
+    Store::open(&node.data(), &Options { shards, partitions, cache_bytes: 8 << 20 }).unwrap().0
+}
+
+/// Bug 855. The moment between the end of a salvage and the change of the map is too short to aim at. So the survivor
+/// and a spare are given back the map that they had then, and the nodes that have the new one are kept off.
+#[tokio::test]
+async fn a_lost_disks_map_stays_out_from_the_moment_that_a_salvage_has_ended() {
+    let (mut nodes, lost_disk) = lose_a_retirement().await;
+    nodes[4].kill().await;
+    let old_map = open_store(&nodes[4]).local("map").unwrap().unwrap();
+    nodes[4].start();
+    eventually("the spare has joined", async || nodes[5].order("cluster list").await.is_ok()).await;
+    salvage(&nodes[4]).await;
+    all_become_ready(&nodes).await;
+    let count = nodes[4].count(1).await;
+    kill(&mut nodes).await;
+    nodes[4..].iter().for_each(|node| open_store(node).set_local("map", &old_map).unwrap());
+
+    nodes[0].put_back(&lost_disk).await;
+    nodes[0].start();
+    start(&mut nodes[4..]);
+    tokio::time::sleep(Duration::from_secs(6)).await;
+    start(&mut nodes[1..4]);
+    assert!(!ends_up_saying(&nodes[4], REFUSED).await, "the lost disk has retired a node");
+    for node in &nodes[1..] {
+        eventually("it has the present map", async || has_passed_the_lost_maps(node).await).await;
+        assert_eq!(node.count(1).await, count);
+    }
+}
+
+/// Bug 855. A salvage that has not ended gives up no map. The fifth node is given the record that the order would have left.
+#[tokio::test]
+async fn a_node_takes_newer_maps_after_a_salvage_that_did_not_end() {
+    let mut nodes = replace_behind_the_fifth_nodes_back(&[2, 3]).await;
+    let (version_1_000_000, no_earlier_salvage) = ([0xc0, 0x84, 0x3d], [0]);
+    let order = [&version_1_000_000[..], &no_earlier_salvage].concat();
+    open_store(&nodes[4]).set_local("salvage of the map", &order).unwrap();
+    kill(&mut nodes[..2]).await;
+    nodes[4].start();
+    eventually("the map is written back", async || has_passed_the_lost_maps(&nodes[2]).await).await;
+    mark(&nodes[4], 3).await;
+}
+
+/// A spare is off during a salvage, and has the only map that is left in which a further node has joined.
+async fn miss_a_salvage_with_the_only_later_map() -> (Vec<Machine>, Machine) {
+    let (mut nodes, mut spare) = cluster_and_spare().await;
+    assert_eq!(nodes[4].count(1).await, 1);
+    nodes[4].kill().await;
+    let mut joiner = newcomer("eu-west-2", &nodes[..4]);
+    spare.start();
+    joiner.start();
+    let knows = async || spare.order("cluster list").await.is_ok_and(|list| list.contains("eu-west-2"));
+    eventually("the spare knows the new node", knows).await;
+    joiner.kill().await;
+    spare.kill().await;
+    for node in &mut nodes[..4] {
+        node.wipe().await;
+    }
+    start(&mut nodes);
+    salvage(&nodes[4]).await;
+    for node in &nodes {
+        eventually("the map is written back", async || has_passed_the_lost_maps(node).await).await;
+    }
+    spare.start();
+    let has_met_the_map = async || {
+        spare.log().contains("ignored a map that cannot be") || has_passed_the_lost_maps(&spare).await
+    };
+    eventually("the spare has been offered the present map", has_met_the_map).await;
+    (nodes, spare)
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue 856:")]
+async fn known_issue_856_a_node_that_alone_knew_of_a_join_follows_the_map_after_a_salvage() {
+    let (_nodes, spare) = miss_a_salvage_with_the_only_later_map().await;
+    assert!(has_passed_the_lost_maps(&spare).await, "known issue 856: the node keeps its old map");
+}
+
+/// Bug 856.
+#[tokio::test]
+async fn a_node_that_cannot_follow_the_map_after_a_salvage_returns_with_an_empty_folder() {
+    let (_nodes, mut spare) = miss_a_salvage_with_the_only_later_map().await;
+    spare.wipe().await;
+    spare.start();
+    eventually("it has the present map", async || has_passed_the_lost_maps(&spare).await).await;
+    assert_eq!(spare.count(1).await, 1);
 }
 
 /// The fifth node is off while each of these nodes is lost and replaced, and while tally 1 gets a count of 2.
@@ -892,6 +984,37 @@ async fn a_fork_gets_in_neither_through_a_node_of_its_own_nor_at_a_live_address(
     stranger.put_back(&own_disk).await;
     stranger.start();
     no_data_has_crossed(&nodes).await;
+}
+
+/// Bug 853. The fork is salvaged from a copy of one disk, so its map is far ahead of the live one. A node that has joined
+/// it calls live nodes that are not ready, first beside a peer and then alone.
+#[tokio::test]
+async fn a_node_that_is_not_ready_takes_no_map_from_a_caller_that_has_joined_a_fork() {
+    let mut nodes = cluster().await;
+    assert_eq!(nodes[4].count(1).await, 1);
+    kill(&mut nodes).await;
+    let mut copies = Vec::from_iter(nodes[..4].iter().map(|node| Machine::new(&node.name)));
+    copies.push(nodes[4].duplicate());
+    list_as_founders(&mut copies);
+    start(&mut copies);
+    salvage(&copies[4]).await;
+    let mut stranger = add("us-east-2", &copies).await;
+    assert!(has_passed_the_lost_maps(&stranger).await);
+    stranger.kill().await;
+    kill(&mut copies).await;
+
+    for running in [1..3, 4..5] {
+        start(&mut nodes[running.clone()]);
+        assert!(is_refused_as_a_fork(&mut stranger, &nodes[running.start]).await);
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        stranger.kill().await;
+        kill(&mut nodes[running]).await;
+    }
+    start(&mut nodes);
+    no_data_has_crossed(&nodes).await;
+    for node in &nodes {
+        assert!(!node.order("cluster list").await.unwrap().contains(&stranger.name));
+    }
 }
 
 /// Five nodes that run, and a sixth member that is off.

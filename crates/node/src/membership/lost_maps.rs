@@ -1,0 +1,104 @@
+//! Keeping the maps of lost disks out after a salvage of the map's shard.
+//!
+//! A lost disk may have a later map than any that was left, with orders that the salvage gives up. So the first change
+//! of the map after a salvage skips many versions. Until then such a map would pass for the newest, and the shard's
+//! replicas are asked about it. Only they know whether the salvage has ended, and one that has not gives nothing up.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures_util::future::join_all;
+use parking_lot::Mutex;
+use quorate_cluster::SYSTEM_GROUP;
+use quorate_protocol::{MAJORITY, RegionId, ReplicaState, Salvage, Shard};
+use quorate_transport::rpc::Client;
+use quorate_worker::Driver;
+use serde::{Deserialize, Serialize};
+
+use super::Parts;
+use crate::disk;
+use crate::peer_rpc::ControlRequest;
+
+const VERSIONS_GIVEN_UP: u64 = 1_000_000;
+const STORED_AS: &str = "salvage of the map";
+const REPLICAS_ANSWER_WITHIN: Duration = Duration::from_secs(1);
+
+/// The last order to salvage the map's shard that this node was told of.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Order {
+    /// The version that the map must reach.
+    least_version: u64,
+    /// The last salvage that this node's replica had been part of until then.
+    earlier: Option<Salvage>,
+}
+
+/// What this node knows about the versions of the map that a salvage gives up.
+pub(super) struct LostMaps {
+    node: Arc<Parts>,
+    client: Arc<Client>,
+    order: Mutex<Order>,
+}
+
+impl LostMaps {
+    pub fn new(node: Arc<Parts>, client: Arc<Client>) -> LostMaps {
+        let stored = node.store.local(STORED_AS).ok().flatten();
+        let order: Order = stored.and_then(|bytes| postcard::from_bytes(&bytes).ok()).unwrap_or_default();
+        node.peers.set_least_map_version(order.least_version);
+        LostMaps { node, client, order: order.into() }
+    }
+
+    /// Every node that is told of the salvage stores that, because any of them may be restarted before the shard is back.
+    pub async fn note_salvage(&self) {
+        let earlier = match self.awaits_writing_back() {
+            true => self.order.lock().earlier,
+            false => self.own_replica().await.and_then(|replica| replica.salvage),
+        };
+        let order = Order { least_version: self.node.map().version + VERSIONS_GIVEN_UP, earlier };
+        *self.order.lock() = order;
+        self.node.peers.set_least_map_version(order.least_version);
+        let store = self.node.store.clone();
+        let save = move || store.set_local(STORED_AS, &postcard::to_stdvec(&order).expect("it serializes"));
+        if let Err(error) = disk::on_storing_thread(save).await {
+            tracing::warn!(%error, "cannot record that the map's shard is being salvaged");
+        }
+    }
+
+    /// The version that this node's next change of the map must reach.
+    pub fn least_version(&self) -> u64 {
+        self.order.lock().least_version
+    }
+
+    /// Whether the map has yet to be written back after a salvage, which any change of it does.
+    pub fn awaits_writing_back(&self) -> bool {
+        self.node.map().version < self.least_version()
+    }
+
+    /// The versions below this have been given up by a salvage that has ended. `None` without a replica of the map's shard.
+    pub async fn given_up_below(&self) -> Option<u64> {
+        let (replica, order) = (self.own_replica().await?, *self.order.lock());
+        Some(if replica.salvage > order.earlier { order.least_version } else { 0 })
+    }
+
+    /// Whether a salvage has given this version up, according to the shard's replicas. A node that has none itself,
+    /// and hears from too few, assumes so.
+    pub async fn is_given_up(&self, version: u64) -> bool {
+        let (map, deadline) = (self.node.map(), Instant::now() + REPLICAS_ANSWER_WITHIN);
+        let nodes = RegionId::ALL.into_iter().flat_map(|region| map.occupants(self.shard(), region));
+        let ask = async |node| -> Option<u64> {
+            ControlRequest::VersionsGivenUp.ask(&self.client, node, deadline).await.ok()?
+        };
+        let theirs = join_all(nodes.filter(|&node| node != self.node.id).map(ask)).await;
+        let (own, theirs) = (self.given_up_below().await, Vec::from_iter(theirs.into_iter().flatten()));
+        own.iter().chain(&theirs).any(|&least| version < least) || (own.is_none() && theirs.len() < MAJORITY)
+    }
+
+    fn shard(&self) -> Shard {
+        SYSTEM_GROUP.shard(self.node.config.cluster.shards)
+    }
+
+    async fn own_replica(&self) -> Option<ReplicaState> {
+        let shard = self.shard();
+        let look = move |driver: &Driver| driver.look(|host, _| host.replica(shard));
+        self.node.workers.on_shard(shard, look).await
+    }
+}
