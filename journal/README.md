@@ -443,3 +443,4 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [874](bug-874-bad-calls-break-the-connection-of-a-commit.md) | Bad calls break the connection of a commit |
 | [855](bug-855-a-lost-disks-map-wins-just-after-a-salvage.md) | A lost disk's map wins just after a salvage |
 | [856](bug-856-a-node-that-missed-a-salvage-cannot-follow-the-map.md) | A node that missed a salvage cannot follow the map |
+| [857](bug-857-a-lost-disk-retires-an-empty-node.md) | A lost disk tells an empty node that it is retired |

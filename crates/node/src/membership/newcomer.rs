@@ -11,6 +11,7 @@ use quorate_cluster::{ClusterMap, CreationAnswer, CreationStep, FounderTicket, M
 use quorate_protocol::RegionId;
 use quorate_transport::frame::Connection;
 use quorate_transport::handshake::{Accepted, Purpose, Transport, refusal};
+use quorate_transport::identity::Refusal;
 use quorate_transport::peers::{Addresses, Arrivals};
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
@@ -175,23 +176,42 @@ impl Newcomer<'_> {
         }
     }
 
-    /// Asks the contacts in turn, until one admits or refuses this node.
+    /// Asks the contacts in turn, until one admits or refuses this node. One that calls it retired may run on a disk from
+    /// before a salvage, so all others are asked once more, and one with a newer map overrules it.
     async fn join(&self) -> Result<(Bytes, Whereabouts), StartError> {
         let contacts = self.config.contacts();
         let mut complaints = vec![String::new(); contacts.len()];
+        let mut retirement: Option<(usize, u64, Refused)> = None;
         for (index, (address, region)) in contacts.iter().enumerate().cycle() {
+            if let Some((.., refused)) = retirement.take_if(|(told_by, ..)| *told_by == index) {
+                return Err(refused.into());
+            }
             let limit = if complaints[index].is_empty() { FIRST_DIAL_TIMEOUT } else { Duration::MAX };
             let dial = self.transport.dial_address(address, *region, Purpose::Join { region: self.region });
             let answer = async { timeout(limit, dial).await??.answer().await }.await;
+            let retired_in = retirement.as_ref().map(|&(_, version, _)| version);
+            let version =
+                |map: &[u8]| ClusterMap::decode(map, self.config.cluster.shards).ok().map(|it| it.version);
             let why = match answer {
+                Ok(JoinAnswer::Map(map, ..)) if retired_in.is_some() && version(&map) <= retired_in => {
+                    "it has not heard of this node's retirement".into()
+                }
                 Ok(JoinAnswer::Map(map, addresses, arrivals)) => return Ok((map, (addresses, arrivals))),
                 Ok(JoinAnswer::Taken(why)) => {
                     return Err(Refused { why, standby: Some(Standby::Newcomer) }.into());
                 }
                 Ok(JoinAnswer::Refused(why)) => return Err(Refused::for_good(why).into()),
                 Ok(JoinAnswer::Later(why)) => why,
-                Err(error) if refusal(&error).is_some() => return Err(Refused::for_good(error).into()),
-                Err(error) => error.to_string(),
+                Err(error) => match refusal(&error) {
+                    Some(&Refusal::Retired { map_version, .. }) => {
+                        if retired_in < Some(map_version) {
+                            retirement = Some((index, map_version, Refused::for_good(&error)));
+                        }
+                        error.to_string()
+                    }
+                    Some(_) => return Err(Refused::for_good(error).into()),
+                    None => error.to_string(),
+                },
             };
             let status = format!(
                 "this node has an empty disk, and waits for a cluster to say who it is. If the cluster is \

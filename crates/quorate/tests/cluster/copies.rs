@@ -227,6 +227,21 @@ async fn a_node_takes_newer_maps_after_a_salvage_that_did_not_end() {
     mark(&nodes[4], 3).await;
 }
 
+/// Bug 857. The first founder is the one that an empty node asks first.
+#[tokio::test]
+async fn an_empty_node_is_not_retired_by_a_lost_disk() {
+    let (mut nodes, lost_disk) = lose_a_retirement().await;
+    salvage(&nodes[4]).await;
+    all_become_ready(&nodes).await;
+    eventually("the map is written back", async || has_passed_the_lost_maps(&nodes[1]).await).await;
+    nodes[0].put_back(&lost_disk).await;
+    nodes[0].start();
+    nodes[0].complains("from before a salvage").await;
+    nodes[4].wipe().await;
+    nodes[4].start();
+    assert!(!ends_up_saying(&nodes[4], REFUSED).await, "the lost disk has retired a node");
+}
+
 /// A spare is off during a salvage, and has the only map that is left in which a further node has joined.
 async fn miss_a_salvage_with_the_only_later_map() -> (Vec<Machine>, Machine) {
     let (mut nodes, mut spare) = cluster_and_spare().await;
