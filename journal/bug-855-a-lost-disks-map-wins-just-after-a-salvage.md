@@ -14,6 +14,12 @@ Ignoring all peers' maps from the order on would keep the nodes from learning wh
 **The tests** are `a_lost_disks_map_stays_out_from_the_moment_that_a_salvage_has_ended`, and `a_node_takes_newer_maps_after_a_salvage_that_did_not_end` for the other side. They prepare the nodes' records, since
 the gap is too short to aim at steadily. No test reaches the question that a node asks before it writes.
 
+Real nodes were also killed 69 times within 1.2 s of the order, and started again with a lost disk in the place of the first node's new one. About twenty runs fell into the gap, and the map stayed out in each.
+Several of them were left without a majority, since the disk that was overwritten had been one of the few complete copies. In the three that were followed up, `cluster salvage` reported the loss once that folder was emptied.
+
+Only the map's own shard decides. If a lost disk returns before the salvage of that shard has ended, its map is taken and its retirements hold, even if other shards have been salvaged from the node that it retires.
+One run showed that. Those shards are then left with the copies that have been completed.
+
 **The cost.** Nodes have a new question for each other, and the local record of bug 851 has another name and a further field. While a salvage of the map's shard is open, a peer's map can wait a second for the answers.
 A node without a replica of that shard then takes none unless three replicas answer. The orders that a node brings which was off are now given up from the end of the salvage on
 ([known issue 856](bug-856-a-node-that-missed-a-salvage-cannot-follow-the-map.md)), and not from a moment later.
