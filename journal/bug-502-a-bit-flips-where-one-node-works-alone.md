@@ -19,6 +19,7 @@ kernel always has a copy beyond them. Only a checksum from client to client ends
 
 - The evaluation of a read, from checked rows to a reply with a checksum, and the encoding of a checked commit. Neither waits for anything, but a long query takes two seconds. A wrong answer to a query
   can be cached until an entity of its kind changes. To evaluate each read twice would double the cost of reads, and still leave the two windows above.
+- The group that a waiting read names, and its options, such as whether it notes what it has seen. The checksum of a read covers only its keys or its query. A restore also copies rows only once.
 - The parts of a commit's reply that the client's node keeps meanwhile: allocated keys, and the results of the groups that have finished first.
 - The program's own bookkeeping, such as pointers, slots, ballots and blocks of ids, and the little that RocksDB holds [outside its cache](bug-451-a-flipped-bit-in-a-cached-key-hides-a-row.md) or on the way into a memtable.
 

@@ -208,3 +208,16 @@ An independent review checked these, by taking out the rule that each is for.
 | The test of bug 791 runs 2,002 timings, and wants any choice by the operator | **Looser.** Only one timing fails without the fix, and choices for other reasons satisfied the test. The fix of bug 684 has since ended that case, and the test now forbids it |
 
 The read that this review added to `traps/08` only adds a demand.
+## The tests that the fixes of bugs 505, 820 and 821 changed
+
+An independent review checked these.
+
+| The change | The verdict |
+|---|---|
+| `known_issue_502_a_row_that_changed_before_its_checksum_is_served` was removed | Justified. It forged a page with a good checksum, which one flipped bit can no longer do, and the tests in `flips.rs` flip real bits in that window. Other tests still plant such a row. The new test of 502 shows only the part that no server can fix, and no test shows the others |
+| `an_outcome_is_shortened_…` takes its outcome from an apply, and no longer from the stored row | **Weaker,** since nothing read the stored outcome any more. It now also requires that a repeat gets the very same bytes |
+| The simulator's test of 505 is no longer expected to fail | Stricter, since it requires the confirmed value, where any would do. But it passes because the simulator's *model* of a worker was changed, so it shows the protocol's part alone. The tests of the store and with real nodes show the rest |
+
+The review took out each check of 821 and each part of the fix of 505 in turn, and saw their tests fail. The tests of 821 call the checks directly, so none would fail if the router or the API stopped asking for them.
+
+It also looked for a check that fails on sound data, and found none. `no_check_fails_on_sound_data_while_indexes_are_built_given_up_and_dropped` is its random workload.

@@ -260,6 +260,16 @@ fn an_outcome_is_shortened_to_its_first_results_and_never_for_its_own_commit() {
     let encoded = &applied.unwrap().outcomes.remove(0).filter(|it| it.len() > 50_000).unwrap();
     let Outcome::Committed(whole) = replica.apply(&txns).remove(0) else { panic!("it has not committed") };
     let whole = whole.results();
+    // A repeat gets the same bytes from the table of outcomes.
+    let repeat = quorate_entity::apply(
+        &replica.rows,
+        &replica.catalog,
+        Slot(2),
+        &entries,
+        Effort::Long,
+        &mut Default::default(),
+    );
+    assert!(repeat.unwrap().outcomes == [Some(encoded.clone())]);
     assert_eq!(Outcome::shorten(encoded, 10 * size), None);
     let shorter = Outcome::decode(&Outcome::shorten(encoded, encoded.len() / 4).unwrap());
     let Ok(Outcome::Committed(shorter)) = shorter else { panic!("{shorter:?}") };

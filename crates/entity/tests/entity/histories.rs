@@ -5,12 +5,12 @@ use fastrand::Rng;
 use prost::Message;
 use quorate_entity::pb::aggregation_query::aggregation::{Count, Operator};
 use quorate_entity::pb::mutation::Operation;
-use quorate_entity::{Meter, Outcome, Read, ReadSet, Signal, Window, pb};
+use quorate_entity::{Commit, Meter, Mutation, Outcome, Read, ReadSet, Reply, Signal, Window, pb};
 use quorate_protocol::{Effort, Entry, Slot};
 
-use crate::build::{aggregation, mutation, scope};
+use crate::build::{aggregation, array, delete, filler, int, key, mutation, scope, text, upsert};
 use crate::generate;
-use crate::replica::{Replica, listing, txn, without_version};
+use crate::replica::{Replica, START, id, listing, lookup, txn, without_version};
 
 /// An open transaction, and a way to ask again for what it was told.
 struct Open {
@@ -125,4 +125,65 @@ fn a_transaction_commits_only_if_its_read_would_be_the_same_and_every_replica_ag
         }
     }
     assert!(verdicts.iter().all(|&count| count > 100 * seeds), "{verdicts:?}");
+}
+
+/// A write to one of a few entities, whose arrays and texts lie on both sides of what an index takes.
+fn explosive(rng: &mut Rng) -> pb::Mutation {
+    let path = format!("K/root/K/{}", rng.u8(1..5));
+    let value = |rng: &mut Rng| match rng.u8(..40) {
+        0 => array((0..rng.i64(0..300)).map(int)),
+        1 => text(&"x".repeat(rng.usize(1300..=1500))),
+        _ => array((0..rng.i64(0..7)).map(|_| int(rng.i64(0..9)))),
+    };
+    let padding = filler(rng.usize(..2) * rng.usize(..20_000));
+    let properties = [("a", value(rng)), ("b", value(rng)), ("c", value(rng)), ("padding", padding)];
+    if rng.u8(..4) == 0 { delete(&path) } else { upsert(&path, &properties) }
+}
+
+/// Bugs 820 and 821. A check that failed on sound data would let a client mark its group as damaged at every replica.
+#[test]
+fn no_check_fails_on_sound_data_while_indexes_are_built_given_up_and_dropped() {
+    for seed in 0..std::env::var("QUORATE_SEEDS").map_or(2, |seeds| seeds.parse().unwrap()) {
+        let (mut rng, mut number) = (Rng::with_seed(seed), 0);
+        let mut replica = Replica { catalog: generate::catalog(&mut rng), ..Replica::default() };
+        let mut observed = ReadSet::default();
+        for _ in 0..100 {
+            let mut transaction = |rng: &mut Rng| {
+                let writes = match rng.u8(..100) {
+                    0 => writes(rng, 700),
+                    1..50 => Vec::from_iter((0..rng.u8(..4)).map(|_| explosive(rng))),
+                    _ => Vec::from_iter((0..rng.u8(..4)).map(|_| generate::mutation(rng))),
+                };
+                let parse = |write| Mutation::new(scope(), write, || 77).unwrap();
+                let mutations = Vec::from_iter(writes.into_iter().map(parse));
+                let group = quorate_entity::group_of(&key("K/root")).unwrap();
+                let observed =
+                    if rng.u8(..8) == 0 { std::mem::take(&mut observed) } else { ReadSet::default() };
+                number += 1;
+                let commit = Commit::new(id(number), START + number, START + number, observed, mutations);
+                commit.into_checked_txn(group).expect("the commit is sound")
+            };
+            let mut entry = |rng: &mut Rng| Entry {
+                txns: (0..rng.u8(..4)).map(|_| transaction(rng)).collect(),
+                ..Entry::default()
+            };
+            let entries = Vec::from_iter((0..rng.u8(1..6)).map(|_| entry(&mut rng)));
+            apply_together(&mut replica, &mut Window::default(), &entries);
+            replica.applied = Slot(replica.effects.len() as u64);
+            for read in
+                [listing(&generate::query(&mut rng)), lookup(&["K/root/K/1", &generate::path(&mut rng)])]
+            {
+                let read = read.observing();
+                let sent = replica.read(&postcard::from_bytes(&postcard::to_stdvec(&read).unwrap()).unwrap());
+                let reply: Reply = postcard::from_bytes(&postcard::to_stdvec(&sent).unwrap()).unwrap();
+                assert!(reply.answers(&read), "seed {seed}");
+                observed.merge(reply.observed).unwrap();
+            }
+            if rng.u8(..10) == 0 {
+                replica.catalog = generate::catalog(&mut rng);
+            }
+            (0..rng.u8(..12)).for_each(|_| _ = replica.upkeep(None));
+        }
+        assert_eq!(quorate_entity::wrong_indexes(&replica.rows).unwrap(), [0u32; 0], "seed {seed}");
+    }
 }
