@@ -414,6 +414,9 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [792](bug-792-an-old-entry-counts-as-a-fence-after-a-recovery.md) | An old entry counts as a fence after a recovery |
 | [820](bug-820-a-row-changes-just-before-its-checksum.md) | A row changes just before its checksum |
 | [821](bug-821-a-request-or-a-result-changes-while-it-waits.md) | A request or a result changes while it waits |
+| [822](bug-822-snapshot-reads-go-backwards-after-a-group-is-mended.md) | Snapshot reads go backwards after a group is mended |
+| [823](bug-823-a-snapshot-read-gets-a-view-that-is-too-old.md) | A snapshot read gets a view that is too old |
+| [824](bug-824-a-view-of-the-last-confirmed-state-takes-any-amount-of-memory.md) | A view of the last confirmed state takes any amount of memory |
 | [840](bug-840-threads-keep-large-blocks-that-were-freed.md) | Threads keep large blocks that others have freed |
 | [841](bug-841-one-projects-connections-keep-anothers-waiting.md) | One project's connections keep another's waiting |
 | [850](bug-850-a-lost-disk-retires-a-survivor.md) | A lost disk retires the node that a shard was salvaged from |

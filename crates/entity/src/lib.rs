@@ -80,7 +80,7 @@ pub use meter::{Meter, Signal, Stopped};
 pub use query::{Continuation, CursorNote, Habits, are_the_same_batch};
 pub use read::{Read, Reply, Unanswered, read, read_metered};
 pub use read_set::ReadSet;
-pub use rows::{Changes, MemoryRows, RowChange, Rows, Visit, scan_changed};
+pub use rows::{Changes, MemoryRows, RowChange, Rows, Visit, memory_of_change, scan_changed};
 pub use stored::root_of;
 pub use validate::validate_row;
 pub use value::timestamp;

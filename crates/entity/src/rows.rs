@@ -40,6 +40,11 @@ pub trait Rows {
 /// Rows to put (`Some`) and to delete (`None`), all in one atomic write.
 pub type Changes = BTreeMap<Vec<u8>, Option<Bytes>>;
 
+/// About how much memory one of the [`Changes`] takes, with its place in a tree.
+pub fn memory_of_change(key: &[u8], row: &Option<Bytes>) -> usize {
+    160 + key.len() + row.as_ref().map_or(0, Bytes::len)
+}
+
 /// One of [`Changes`], borrowed.
 pub type RowChange<'a> = (&'a [u8], Option<&'a [u8]>);
 

@@ -78,7 +78,8 @@ impl Store {
     }
 
     /// The newest state of a view's group that is known to be confirmed: by the group's rows, or because it is no later than the
-    /// slot `confirmed`. It reads all that the later slots have replaced. It is `None` if a client may have seen a later state here.
+    /// slot `confirmed`. It reads all that the later slots have replaced. It is `None` if a client may have seen a later state here,
+    /// or if what those slots have replaced is too much to hold in memory.
     pub fn last_confirmed(&self, view: &View, confirmed: Slot) -> Result<Option<View>> {
         undo::earlier::last_confirmed(&self.parts, &view.reaching(Reach::Disk), confirmed)
     }

@@ -162,9 +162,7 @@ impl Worker {
         let (group, driver) = (request.group, self.driver(self.options().partition_of(request.group)));
         let slots = [newest.head().applied, if confirmed.is_empty() { Slot(0) } else { *confirmed.end() }];
         let kept = driver.earlier_views().find(group, confirmed);
-        let made = || {
-            driver.earlier_views().taken_back.get(&group).filter(|it| it.0 == slots).map(|it| it.1.clone())
-        };
+        let made = || driver.earlier_views().made(group, slots);
         let view = match kept.or_else(made) {
             Some(view) => view,
             None => {
@@ -174,8 +172,8 @@ impl Worker {
                     .run_in_background(asked.by(deadline), move |_| store.last_confirmed(&newest, slots[1]));
                 let view =
                     self.or_fail(making.await?)?.ok_or(AttemptError::Elsewhere)?.reaching(Reach::Memory);
-                if is_same_copy() {
-                    driver.earlier_views().taken_back.insert(group, (slots, view.clone()));
+                if !is_same_copy() || !driver.earlier_views().keep_made(&view, slots) {
+                    return Err(AttemptError::Elsewhere);
                 }
                 view
             }

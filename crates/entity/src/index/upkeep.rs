@@ -3,7 +3,7 @@
 use super::{Catalog, GroupIndex, Index, State, has_room_for, row};
 use crate::head::{Head, HeadSummary};
 use crate::ordered::Edge;
-use crate::rows::{continue_if, try_scan};
+use crate::rows::{continue_if, memory_of_change, try_scan};
 use crate::short_bytes::ShortBytes;
 use crate::{Changes, Rows, layout};
 
@@ -45,21 +45,30 @@ pub fn upkeep<R: Rows>(
 }
 
 /// The changes that give another state of a group the complete indexes that it has `now`. That state has the index rows of `now`
-/// so far, and differs only in the rows `changed`.
+/// so far, and differs only in the rows `changed`. If the changes would take more memory than there is `room`, it gets no index.
 pub fn carry_indexes<'a, R: Rows>(
     now: &R,
     other: &impl Rows<Error = R::Error>,
     changed: impl Iterator<Item = &'a Vec<u8>>,
+    mut room: usize,
 ) -> Result<Changes, R::Error> {
     let mut changes = Changes::new();
     let Some(mut head) = Head::load(other)? else { return Ok(changes) };
     head.indexes = HeadSummary::load(now)?.indexes;
     head.indexes.retain(|held| held.state == State::Ready);
-    for key in changed {
+    'rows: for key in changed {
         if row::follows(&head.indexes, key) {
             let (from, to) = (now.get(key)?, other.get(key)?);
             for held in head.indexes.iter_mut().filter(|held| held.follows(key)) {
-                row::replace(held, key, [from.as_deref(), to.as_deref()], &mut changes)?;
+                let mut more = Changes::new();
+                row::replace(held, key, [from.as_deref(), to.as_deref()], &mut more)?;
+                let bytes: usize = more.iter().map(|(key, row)| memory_of_change(key, row)).sum();
+                if bytes > room {
+                    (head.indexes, changes) = Default::default();
+                    break 'rows;
+                }
+                room -= bytes;
+                changes.extend(more);
             }
         }
     }

@@ -68,6 +68,7 @@ fn commit(
     }
     if !is_marked(parts, group) {
         tracing::warn!(%group, "this node's copy of a group is damaged, and will be replaced with a peer's");
+        record.state.replaced = record.state.head.applied;
     }
     record.state.is_damaged = true;
     let (partition, write) = (lock.partition, GroupWrite { record: Some(record), ..GroupWrite::default() });

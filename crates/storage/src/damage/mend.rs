@@ -96,6 +96,8 @@ fn take_step(parts: &Parts, group: GroupId) -> Result<bool> {
     if record.state.pointers == SkipPointers::default() {
         (record.state.pointers, record.state.last_entry) = (marked.pointers, marked.last_entry);
     }
+    // The protocol may forget what was confirmed of this copy, and clients may have read up to there.
+    record.state.replaced = marked.replaced;
     let write = GroupWrite { record: Some(record), ..GroupWrite::default() };
     lock.commit(write, (Class::Ordinary, Duration::ZERO), false, |memory, _| {
         parts.mended.lock().insert(group, memory.cuts);

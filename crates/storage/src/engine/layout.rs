@@ -127,7 +127,8 @@ pub struct State {
     pub last_entry: Position,
     /// The rows cannot be trusted, and neither can the digests. See `damage/`.
     pub is_damaged: bool,
-    /// The head of the copy that the last install has replaced. Clients may have read that here, so no earlier state is shown.
+    /// The head of the copy that the last install has replaced, or that was last marked as damaged. Clients may have read that
+    /// here, so no earlier state is shown.
     pub replaced: Slot,
 }
 

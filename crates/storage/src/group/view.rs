@@ -30,8 +30,8 @@ pub struct View {
     /// Not needed if all rows are in the record.
     overflow: Option<Overflow>,
     reach: Reach,
-    /// It shows an [earlier] state, in which some rows only name the chunks that hold their entities.
-    is_taken_back: bool,
+    /// If it shows an [earlier] state, the memory that the earlier rows take. Some of them only name the chunks that hold their entities.
+    taken_back: Option<u64>,
 }
 
 /// The three layers of a group's overflow rows. They are captured under one lock, because a checkpoint moves rows
@@ -73,7 +73,7 @@ impl Memory {
             changed: self.changed_rows(group, record.state.generation),
             tables: self.tables.clone(),
         });
-        Captured::Warm(View { group, record, overflow, reach: Reach::Memory, is_taken_back: false })
+        Captured::Warm(View { group, record, overflow, reach: Reach::Memory, taken_back: None })
     }
 }
 
@@ -86,7 +86,7 @@ impl Captured {
                 let record = tables.within(reach).record(group)?;
                 let overflow =
                     (!record.overflow().is_empty()).then(|| Overflow { changed: Default::default(), tables });
-                Ok(View { group, record, overflow, reach, is_taken_back: false })
+                Ok(View { group, record, overflow, reach, taken_back: None })
             }
         }
     }
@@ -156,9 +156,15 @@ impl View {
             changed[0].is_cleared = true;
             Overflow { changed, tables: parts.memory_of(self.group).tables.clone() }
         });
-        overflow.changed[0] = overflow.changed[0].after(&write.rows[self.record.state.generation.index()]);
+        let edits = &write.rows[self.record.state.generation.index()];
+        overflow.changed[0] = overflow.changed[0].after(edits);
         let record = write.record.expect("taking steps back changes the record");
-        View { record, overflow: Some(overflow), is_taken_back: true, ..*self }
+        View { record, overflow: Some(overflow), taken_back: Some(edits.bytes()), ..*self }
+    }
+
+    /// The memory that it holds for the rows of an earlier state. The store does not count that, and never asks for it back.
+    pub fn taken_back_bytes(&self) -> u64 {
+        self.taken_back.unwrap_or(0)
     }
 
     /// Whether views keep too much memory alive, and this is among those that keep most. It goes on working, but
@@ -243,7 +249,7 @@ impl View {
         meter: Option<&Meter>,
         visit: &mut Visit<'_>,
     ) -> Result<()> {
-        if !self.is_taken_back {
+        if self.taken_back.is_none() {
             return self.scan_stored(range, reverse, meter, visit);
         }
         let mut result = Ok(());
@@ -352,7 +358,7 @@ impl Rows for View {
             (row, _) => row,
         };
         match &row {
-            Some(value) if self.is_taken_back => Ok(earlier::in_chunk(self, key, value)?.or(row)),
+            Some(value) if self.taken_back.is_some() => Ok(earlier::in_chunk(self, key, value)?.or(row)),
             _ => Ok(row),
         }
     }

@@ -252,6 +252,64 @@ fn the_last_confirmed_state_has_its_indexes() {
     assert!(earlier.body == right.body && earlier.work < 2 * right.work);
 }
 
+/// Bug 824. The store has deleted 40 MB of small entities, in slots that are not confirmed.
+#[test]
+fn a_last_confirmed_state_that_would_take_too_much_memory_is_refused() {
+    let disk = Fixture::new();
+    advance(&disk, &Vec::from_iter((1..=10_000).map(|message| delivery(1, message, 3900))), 10_000);
+    (0..20).for_each(|part| advance(&disk, &[purge(500 * part + 1..=500 * part + 500)], 10_000));
+    let bytes = |slot| {
+        disk.store.last_confirmed(&disk.view(1), Slot(slot)).unwrap().map(|view| view.taken_back_bytes())
+    };
+    assert!(bytes(10_010).is_some_and(|bytes| bytes < 32 << 20));
+    assert_eq!(bytes(10_000), None);
+}
+
+/// Bug 824. The index is built once the entities are gone, and each of them would have 900 rows in it.
+#[test]
+fn the_last_confirmed_state_has_no_index_that_would_take_too_much_memory() {
+    let disk = Fixture::new();
+    let value = |value| pb::Value { value_type: Some(value), ..Default::default() };
+    let values = Vec::from_iter((0..30).map(|number| value(ValueType::IntegerValue(number))));
+    let array = value(ValueType::ArrayValue(pb::ArrayValue { values }));
+    let padding = pb::Value { exclude_from_indexes: true, ..value(ValueType::StringValue(".".repeat(2000))) };
+    let properties = [("a".into(), array.clone()), ("b".into(), array), ("padding".into(), padding)];
+    let upsert = |id| {
+        let entity = pb::Entity { key: Some(key(1, Some(id))), properties: properties.clone().into() };
+        entry_of(pb::mutation::Operation::Upsert(entity))
+    };
+    advance(&disk, &Vec::from_iter((1..=500).map(upsert)), 500);
+    let right = disk.checksum(1);
+    advance(&disk, &[purge(1..=500)], 500);
+    let index = "indexes: [{kind: Message, ancestor: yes, properties: [{name: a}, {name: b}]}]";
+    disk.store.set_catalog(Catalog::from_yaml(index).unwrap()).unwrap();
+    eventually("the index is built", || disk.store.index_progress().is_none());
+    let view = disk.store.last_confirmed(&disk.view(1), Slot(0)).unwrap().unwrap();
+    assert!(view.taken_back_bytes() < 32 << 20, "{} bytes", view.taken_back_bytes());
+    assert_eq!((view.checksum().unwrap(), quorate_entity::wrong_indexes(&view).unwrap()), (right, vec![]));
+}
+
+/// Bug 822. Only the protocol knew slot 3 to be confirmed, so a client may have read it. It forgets that when the copy is mended.
+#[test]
+fn mending_a_group_does_not_make_snapshot_reads_go_backwards() {
+    let disk = Fixture::new();
+    (1..=3).for_each(|message| advance(&disk, &[delivery(1, message, 1_000_000)], message as u64 - 1));
+    disk.store.checkpoint().unwrap();
+    let dir = disk.close();
+    let faults =
+        Vec::from_iter(files(dir.path(), "blob").iter().map(|file| Fault::bad_sector(file, 500_000)));
+    let disk = Fixture::open(dir);
+    let is_damaged = || disk.store.damaged_groups(Default::default()).contains(&group(1));
+    advance(&disk, &[purge(1..=3)], 3);
+    assert!(is_damaged());
+    drop(faults);
+    eventually("the group is mended", || !is_damaged());
+    let shown =
+        |known| disk.store.last_confirmed(&disk.view(1), Slot(known)).unwrap().map(|it| it.head().applied);
+    assert!(matches!(shown(0), None | Some(Slot(3))), "{:?}", shown(0));
+    assert_eq!(shown(3), Some(Slot(3)));
+}
+
 /// A store knows slot 2 to be confirmed, and installs the state of a peer that knows that only of slot 1.
 fn last_confirmed_after_an_install() -> Option<Slot> {
     let (own, peer) = (Fixture::new(), Fixture::new());

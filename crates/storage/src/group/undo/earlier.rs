@@ -5,7 +5,7 @@
 //! checksums, but are never written.
 
 use bytes::Bytes;
-use quorate_entity::{Changes, Overlay};
+use quorate_entity::{Changes, Overlay, memory_of_change};
 use quorate_protocol::Slot;
 
 use super::{Before, Chunk, Queue, Step};
@@ -17,30 +17,45 @@ use crate::{Result, View};
 
 /// An entity that has a chunk of its own stays there. Its row has this byte, with which no entity begins, and the chunk's number.
 const IN_CHUNK: u8 = 0xff;
+/// A view's earlier rows take no more memory than this. A replica that catches up has any number of steps.
+const MAX_BYTES: usize = 32 << 20;
 
 /// The group with all steps taken back that go beyond the slot `confirmed`, and beyond what its own rows say to be confirmed.
 /// It is `None` if that is older than a copy that this replica had before, since its snapshot reads must not go backwards.
+/// It is also `None` if the earlier rows would take too much memory.
 pub fn last_confirmed(parts: &Parts, view: &View, confirmed: Slot) -> Result<Option<View>> {
     let earlier = match seal::twice(|| take_back(view, confirmed))? {
+        None => return Ok(None),
+        Some(GroupWrite { record: None, .. }) => view.clone(),
         Some(write) => view.taken_back(parts, write),
-        None => view.clone(),
     };
     Ok(Some(earlier).filter(|it| it.head().applied >= view.record().state.replaced))
 }
 
+/// The write has no record if no step is to be taken back. There is none if it would be too large.
 fn take_back(view: &View, confirmed: Slot) -> Result<Option<GroupWrite>> {
     let (mut queue, mut state) = (Queue::read(view)?, view.record().state);
     let mut before = Before { view, rows: Overlay::new(view), in_chunks: Default::default() };
+    let held = |rows: &Changes, key: &[u8]| rows.get(key).map_or(0, |row| memory_of_change(key, row));
+    let mut bytes = 0;
     while state.head.applied > confirmed.max(queue.confirmed)
         && let Some(Step { head, log_digest, digest, rows, .. }) = queue.pop_step(view, state.head.applied)?
     {
-        rows.iter().try_for_each(|(key, earlier)| before.take_back(key, earlier))?;
+        for (key, earlier) in &rows {
+            bytes -= held(&before.rows.changes, key);
+            before.take_back(key, earlier)?;
+            bytes += held(&before.rows.changes, key);
+        }
+        if bytes > MAX_BYTES {
+            return Ok(None);
+        }
         state = State { head, log_digest, digest, ..state };
     }
     if state.head.applied == view.head().applied {
-        return Ok(None);
+        return Ok(Some(GroupWrite::default()));
     }
-    let of_indexes = quorate_entity::carry_indexes(view, &before, before.rows.changes.keys())?;
+    let of_indexes =
+        quorate_entity::carry_indexes(view, &before, before.rows.changes.keys(), MAX_BYTES - bytes)?;
     let in_chunk =
         |(key, number): (_, u64)| (key, Some([&[IN_CHUNK][..], &number.to_be_bytes()].concat().into()));
     let mut changes: Changes = before.rows.changes;
