@@ -252,12 +252,26 @@ fn the_last_confirmed_state_has_its_indexes() {
     assert!(earlier.body == right.body && earlier.work < 2 * right.work);
 }
 
-/// Bug 824. The store has deleted 40 MB of small entities, in slots that are not confirmed.
-#[test]
-fn a_last_confirmed_state_that_would_take_too_much_memory_is_refused() {
+/// A store that has deleted 40 MB of small entities, in the 20 slots after the last confirmed one.
+fn after_many_deletions() -> Fixture {
     let disk = Fixture::new();
     advance(&disk, &Vec::from_iter((1..=10_000).map(|message| delivery(1, message, 3900))), 10_000);
     (0..20).for_each(|part| advance(&disk, &[purge(500 * part + 1..=500 * part + 500)], 10_000));
+    disk
+}
+
+#[test]
+#[should_panic(expected = "known issue 505:")]
+fn known_issue_505_a_last_confirmed_state_can_be_too_large_to_read() {
+    let disk = after_many_deletions();
+    let view = disk.store.last_confirmed(&disk.view(1), Slot(0)).unwrap();
+    assert!(view.is_some(), "known issue 505: a snapshot read would be refused");
+}
+
+/// Bug 824.
+#[test]
+fn a_last_confirmed_state_that_would_take_too_much_memory_is_refused() {
+    let disk = after_many_deletions();
     let bytes = |slot| {
         disk.store.last_confirmed(&disk.view(1), Slot(slot)).unwrap().map(|view| view.taken_back_bytes())
     };
