@@ -38,3 +38,4 @@ Three regions that all restart, with one slow clock and the other two regions da
 Stamps then go on from the stored time, and lag by the length of the outage until another region is heard.
 
 Since [bug 125](bug-125-clocks-that-were-fast-close-groups.md), these stamps set only versions and update times, and no longer decide which outcomes are forgotten.
+Since [bug 920](bug-920-stamps-stay-wrong-after-the-clocks-are-put-right.md), they also follow a majority of wrong clocks that is put right.

@@ -45,6 +45,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(200);
 pub struct Reading {
     /// The node's vote on the time: see [`WallClock::own_vote`].
     system: u64,
+    /// What its system clock shows, whether or not it votes with that.
+    shown: u64,
     /// The time that the node stamps with, if a majority has confirmed one.
     confirmed: Option<u64>,
     /// The running time, in microseconds since the cluster was created, unless the node has yet to learn it.
@@ -68,7 +70,8 @@ struct State {
     samples: [Option<Sample>; REGIONS],
     correction: i64,
     confirmed_at: Option<Instant>,
-    /// The offset of the time that was last stored before this process started. The truth is not earlier.
+    /// The offset of the time that was last stored before this process started. The truth is not earlier,
+    /// unless a majority has since agreed that it is.
     remembered: Option<i64>,
     /// Since when a majority has been heard, without a confirmed time.
     undecided_since: Option<Instant>,
@@ -83,6 +86,7 @@ struct State {
 struct Sample {
     taken: Instant,
     system: i64,
+    shown: i64,
     confirmed: Option<i64>,
 }
 
@@ -122,16 +126,23 @@ impl State {
     }
 
     /// The correction that the recent samples justify, if they come from a majority of the regions.
-    /// `own` is the offset of this machine's system clock.
-    fn vote(&mut self, own: i64, now: Instant) -> Option<i64> {
+    /// `own` is this node's vote, and `shown` the offset of its system clock.
+    fn vote(&mut self, own: i64, shown: i64, now: Instant) -> Option<i64> {
         let recent =
             self.samples.iter().flatten().filter(|sample| is_within(VALID_FOR_US, sample.taken, now));
-        let mut offsets: Vec<i64> = recent.clone().map(|sample| sample.system).chain([own]).collect();
+        let mut offsets: Vec<i64> = recent.clone().map(|sample| sample.shown).chain([shown]).collect();
         offsets.sort_unstable();
+        // What the clocks of all regions show is the time, even if most had to jump forwards to show it.
+        if offsets.len() < REGIONS || offsets[REGIONS - 1].saturating_sub(offsets[0]) > AGREEMENT_US {
+            offsets = recent.clone().map(|sample| sample.system).chain([own]).collect();
+            offsets.sort_unstable();
+        }
         // Every majority includes a right clock. So some right clock shows `low` or more, and some `high` or less.
         let (high, low) = (*offsets.get(MAJORITY - 1)?, offsets[offsets.len() - MAJORITY]);
         let offset = if high.saturating_sub(low) <= AGREEMENT_US {
-            0.clamp(offsets[(offsets.len() - 1) / 2], offsets[offsets.len() / 2])
+            let median = 0.clamp(offsets[(offsets.len() - 1) / 2], offsets[offsets.len() / 2]);
+            self.remembered = self.remembered.map(|stored| stored.min(median));
+            median
         } else {
             // The clocks in reach disagree, and most of them may be wrong. Of the times that are
             // known not to be in the future, the latest is the nearest to the truth.
@@ -187,15 +198,21 @@ impl WallClock {
     pub fn reading(&self) -> Reading {
         let state = self.state.lock();
         let system = (self.at_boot + now().0).saturating_add_signed(self.own_vote(&state));
-        Reading { system, confirmed: self.confirmed(), running: state.running_time(now()) }
+        Reading {
+            system,
+            shown: system_time(),
+            confirmed: self.confirmed(),
+            running: state.running_time(now()),
+        }
     }
 
     /// The offset of the system's clock, either as it is now or as it was at the start, whichever is nearer
-    /// to the time that the node goes by. So putting a wrong clock right helps, and spoiling a right one does no harm.
+    /// to the time that the node goes by. So putting a wrong clock right helps, and a right one that jumps ahead does no harm.
+    /// A clock that has been set back always counts, since the time that the node goes by may be ahead, and only that does lasting harm.
     fn own_vote(&self, state: &State) -> i64 {
         let current = self.offset(system_time(), now());
         let is_nearer = current.abs_diff(state.correction) < state.correction.unsigned_abs();
-        if is_nearer || state.confirmed_at.is_none() { current } else { 0 }
+        if is_nearer || current < 0 || state.confirmed_at.is_none() { current } else { 0 }
     }
 
     fn confirmed(&self) -> Option<u64> {
@@ -229,11 +246,11 @@ impl WallClock {
         let own = self.own_vote(&state);
         // The peer read its clock at an unknown moment of the exchange. Our clock is moved only as far
         // as that proves necessary, so an answer that was delayed moves nothing.
-        let (least, most) = (self.offset(theirs.system, received), self.offset(theirs.system, asked));
-        let system = state.correction.max(least).min(most);
+        let [system, shown] = [theirs.system, theirs.shown]
+            .map(|time| state.correction.max(self.offset(time, received)).min(self.offset(time, asked)));
         let confirmed = theirs.confirmed.map(|time| self.offset(time, received));
-        state.samples[region.index()] = Some(Sample { taken: received, system, confirmed });
-        let vote = state.vote(own, received);
+        state.samples[region.index()] = Some(Sample { taken: received, system, shown, confirmed });
+        let vote = state.vote(own, self.offset(system_time(), now()), received);
         let known = state.running_time(received).max(theirs.running);
         let Some(running) = known.or_else(|| (vote.is_some() && state.is_cluster_new(received)).then_some(0))
         else {
@@ -312,7 +329,11 @@ mod tests {
     fn hear(clock: &WallClock, others: &[i64], at: Instant) {
         for (region, hours) in RegionId::ALL[1..].iter().zip(others) {
             let system = (clock.at_boot + at.0).saturating_add_signed(hours * HOUR);
-            clock.observe(*region, Reading { system, confirmed: None, running: Some(0) }, at..=at);
+            clock.observe(
+                *region,
+                Reading { system, shown: system, confirmed: None, running: Some(0) },
+                at..=at,
+            );
         }
     }
 
@@ -350,7 +371,8 @@ mod tests {
         for (late, expected) in [(Some(500 * SECOND), 500), (None, 0)] {
             let clock = WallClock::new();
             let tell = |region: usize, running, at: Instant| {
-                let reading = Reading { system: clock.at_boot + at.0, confirmed: None, running };
+                let system = clock.at_boot + at.0;
+                let reading = Reading { system, shown: system, confirmed: None, running };
                 clock.observe(RegionId::ALL[region], reading, at..=at);
             };
             (1..MAJORITY).for_each(|region| tell(region, None, START));
@@ -406,7 +428,7 @@ mod tests {
         for region in &RegionId::ALL[1..MAJORITY] {
             clock.observe(
                 *region,
-                Reading { system: right, confirmed: Some(right), running: Some(0) },
+                Reading { system: right, shown: right, confirmed: Some(right), running: Some(0) },
                 START..=START,
             );
         }
@@ -428,7 +450,8 @@ mod tests {
         let clock = WallClock::new();
         hear(&clock, &[0, 0, 0, 0], START);
         for pause in [1, 3, 20] {
-            let reading = Reading { system: clock.at_boot + START.0, confirmed: None, running: Some(0) };
+            let system = clock.at_boot + START.0;
+            let reading = Reading { system, shown: system, confirmed: None, running: Some(0) };
             RegionId::ALL[1..]
                 .iter()
                 .for_each(|region| clock.observe(*region, reading, START..=later(pause)));
@@ -458,6 +481,25 @@ mod tests {
         hear(&clock, &[-5, -5, -5, -5], START);
         hear(&clock, &[0, 0, -5, -5], START);
         assert_eq!(hours_of_correction(&clock, START), Some(-5));
+    }
+
+    /// Three regions started with fast clocks. This one is put right, and the other two are not.
+    #[test]
+    fn a_clock_that_is_set_back_ends_a_majority_of_fast_ones() {
+        let mut clock = WallClock::new();
+        hear(&clock, &[0, 0, -5, -5], START);
+        clock.at_boot += 5 * HOUR as u64;
+        hear(&clock, &[0, 0, -5, -5], START);
+        assert_eq!(hours_of_correction(&clock, START), Some(-5));
+    }
+
+    #[test]
+    fn a_time_that_was_stored_under_fast_clocks_does_not_back_one_fast_clock_later() {
+        let clock = WallClock::new();
+        clock.state.lock().remembered = Some(5 * HOUR);
+        hear(&clock, &[0, 0, 0, 0], START);
+        (1..100).for_each(|second| hear(&clock, &[5, 0], later(second)));
+        assert_eq!(hours_of_correction(&clock, later(100)), Some(0));
     }
 
     #[test]

@@ -29,15 +29,19 @@ struct Source {
     snapshot: Option<SnapshotId>,
     /// The snapshot is from before a pause, so it may be older than the query that now reads it.
     has_paused: bool,
-    /// The low bits of the second in which the batch was sent. They last longer than any snapshot.
-    sent: [u8; 2],
+    sent: Seconds,
 }
+
+/// The low bits of a second, by the wall clock and in running time. They last longer than any snapshot. The first can be
+/// set back, and the second stands still without a majority, so either alone could hide a pause.
+type Seconds = [[u8; 2]; 2];
 
 impl Source {
     /// Nodes' clocks may differ, either way. That can only turn an answer from the snapshot into a checked one, or the reverse.
-    fn is_after_a_pause(&self, now: u16) -> bool {
-        self.has_paused
-            || now.wrapping_sub(u16::from_le_bytes(self.sent)).cast_signed().unsigned_abs() >= PAUSE_SECONDS
+    fn is_after_a_pause(&self, now: Seconds) -> bool {
+        let apart =
+            |(now, sent)| u16::from_le_bytes(now).wrapping_sub(u16::from_le_bytes(sent)).cast_signed();
+        self.has_paused || now.into_iter().zip(self.sent).any(|it| apart(it).unsigned_abs() >= PAUSE_SECONDS)
     }
 }
 
@@ -54,7 +58,7 @@ impl Call<'_> {
             (may_lag || !source.may_lag).then(|| {
                 let may_be_new =
                     !may_lag && rest.is_unlimited() && self.caller.library.hands_out_unfinished_cursors();
-                let has_paused = may_be_new && source.is_after_a_pause(self.second());
+                let has_paused = may_be_new && source.is_after_a_pause(self.seconds());
                 (source.snapshot, has_paused, may_be_new && rest.prefers_the_present())
             })
         });
@@ -83,7 +87,7 @@ impl Call<'_> {
             out.extend_from_slice(&reply.body);
             if reply.unfinished.is_some() {
                 let mut note = CursorNote::default();
-                let (has_paused, sent) = (snapshot == from_before_the_pause, self.second().to_le_bytes());
+                let (has_paused, sent) = (snapshot == from_before_the_pause, self.seconds());
                 postcard::to_slice(&Source { may_lag, snapshot, has_paused, sent }, &mut note)
                     .expect("a note has room for a source");
                 reply.write_note(&mut out[start..], &note);
@@ -91,8 +95,8 @@ impl Call<'_> {
         }))
     }
 
-    fn second(&self) -> u16 {
-        (self.node.stamp() / 1_000_000) as u16
+    fn seconds(&self) -> Seconds {
+        [self.node.stamp(), self.node.running_time()].map(|time| ((time / 1_000_000) as u16).to_le_bytes())
     }
 
     /// Reads a batch that is both current and of one state with the earlier ones: the snapshot's, if the present state

@@ -75,6 +75,21 @@ impl Client {
         Ok(reply.found.into_iter().filter_map(|found| found.entity).collect())
     }
 
+    /// One batch of a current query for all of a tally's entities.
+    pub async fn batch(&self, tally: i64, start_cursor: prost::bytes::Bytes) -> Result<pb::QueryResultBatch> {
+        let root = Some(ValueType::KeyValue(key(&[("Tally", tally)])));
+        let filter_type = Some(pb::filter::FilterType::PropertyFilter(pb::PropertyFilter {
+            property: Some(pb::PropertyReference { name: "__key__".into() }),
+            op: pb::property_filter::Operator::HasAncestor.into(),
+            value: Some(pb::Value { value_type: root, ..Default::default() }),
+        }));
+        let query =
+            pb::Query { filter: Some(pb::Filter { filter_type }), start_cursor, ..Default::default() };
+        let query_type = Some(pb::run_query_request::QueryType::Query(query));
+        let request = pb::RunQueryRequest { project_id: PROJECT.into(), query_type, ..Default::default() };
+        Ok(self.0.clone().run_query(request).await?.into_inner().batch.unwrap())
+    }
+
     /// One new id for a mark.
     pub async fn allocate_id(&self) -> Result<pb::Key> {
         let mut incomplete = key(&[("Tally", 1), ("Mark", 1)]);

@@ -172,6 +172,71 @@ async fn wrong_clocks_in_most_regions_close_no_group_and_forget_no_outcome() {
     }
 }
 
+/// Waits until a new group that is written in that region gets a time which is so many seconds ahead of the true one.
+async fn await_stamps(rig: &Rig, region: Region, ahead: i64) {
+    let now = || std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() as i64;
+    eventually(&format!("stamps are {ahead} s ahead"), async || {
+        let (before, new) = (now(), key(&[("Stamp", rand::random_range(1..i64::MAX))]));
+        let reply = rig.client(region).commit(None, vec![upsert(new)]).await;
+        reply.is_ok_and(|it| {
+            (before - 2..=now() + 2).contains(&(it.mutation_results[0].version / 1_000_000 - ahead))
+        })
+    })
+    .await;
+}
+
+const AMERICAN_NODES: [&str; 3] = ["us-east-1", "us-central-1", "us-west-1"];
+
+async fn restart_with_clocks(rig: &Rig, clock: &FakeClock, offset: &str) {
+    for node in AMERICAN_NODES {
+        rig.inject(Fault::Kill { node: node.into() }).await;
+    }
+    clock.set(offset);
+    rig.mend().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn stamps_follow_clocks_that_most_regions_put_right_without_a_restart() {
+    let clock = FakeClock::new();
+    let rig =
+        Rig::start_with(|options| AMERICAN_NODES.iter().for_each(|it| clock.give_to(it, options))).await;
+    for (offset, ahead) in [("+1d", 86_400), ("-1d", -86_400)] {
+        restart_with_clocks(&rig, &clock, offset).await;
+        await_stamps(&rig, UsEast, ahead).await;
+        clock.set("+0");
+        await_stamps(&rig, UsEast, 0).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn clocks_that_go_back_do_not_hide_the_age_of_a_stored_cursor() {
+    let clock = FakeClock::new();
+    let rig =
+        Rig::start_with(|options| AMERICAN_NODES.iter().for_each(|it| clock.give_to(it, options))).await;
+    let region = quorate_lab::Region::EuEast;
+    let client = rig.client(region);
+    let rewrite = async || {
+        let marks = Vec::from_iter((1..=1500).map(|mark| upsert(key(&[("Tally", 1), ("Mark", mark)]))));
+        eventually("all is written", async || client.commit(None, marks.clone()).await.is_ok()).await;
+    };
+    rewrite().await;
+    let mut first = None;
+    eventually("a batch is read", async || {
+        first = client.batch(1, Default::default()).await.ok();
+        first.is_some()
+    })
+    .await;
+    let (first, pause) = (first.unwrap(), tokio::time::sleep(Duration::from_secs(15)));
+
+    restart_with_clocks(&rig, &clock, "-15").await;
+    await_stamps(&rig, region, -15).await;
+    rewrite().await;
+    pause.await;
+    if let Ok(rest) = client.batch(1, first.end_cursor).await {
+        assert!(rest.entity_results[0].version > first.entity_results[0].version, "a stale read");
+    }
+}
+
 /// The second node of us-east shares its shards only with second nodes, and just one of those is left.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_node_whose_own_peers_are_down_has_its_clock_confirmed_by_others() {
