@@ -2,10 +2,9 @@
 
 use quorate_sim::script::Script;
 
-/// A write may wait for such a region once, for one lease. The first two writes are allowed more.
+/// Bug 892. A write may wait for such a region once, for one lease. The first two writes are allowed more.
 #[test]
-#[should_panic(expected = "known issue 892:")]
-fn known_issue_892_a_region_that_gets_no_large_entries_leaves_its_group_to_the_others() {
+fn a_region_that_gets_no_large_entries_leaves_its_group_to_the_others() {
     let script = "cluster large_entry=0
 write a x=1
 run 1500
@@ -23,5 +22,5 @@ ask a y
     let played = Script::play(script).unwrap();
     let last = played.lines().find(|line| line.starts_with("b writes y=3: slot")).unwrap();
     let millis: u32 = last.split_once("(about ").unwrap().1.trim_end_matches(" ms)").parse().unwrap();
-    assert!(millis < 1000, "known issue 892: {last}");
+    assert!(millis < 1000, "{last}");
 }

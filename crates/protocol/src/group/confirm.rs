@@ -50,6 +50,8 @@ pub(super) struct Confirmations {
     ahead: Vec<(RegionId, Testimony)>,
     /// The slot of each peer's last testimony, if that has not matched this copy, and the slot has not been confirmed since.
     contradicted: [Option<Slot>; REGIONS],
+    /// The slot of each peer's last testimony.
+    pub testified: [Slot; REGIONS],
     /// Until when each peer's abstention holds.
     abstains_until: [Instant; REGIONS],
     outcomes: VecDeque<HeldOutcome>,
@@ -273,6 +275,7 @@ impl Group {
     }
 
     pub(super) fn on_testimony(&mut self, cx: &mut Cx, peer: NodeId, testimony: Testimony) {
+        self.confirmations.testified[peer.region.index()] = testimony.slot;
         if testimony.slot <= self.applied() {
             self.compare(cx, peer.region, testimony);
             return self.weigh(cx);

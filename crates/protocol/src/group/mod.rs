@@ -470,6 +470,7 @@ impl Group {
     /// is among them, its status has changed, and it gives up whatever it was doing for clients.
     pub fn forget(&mut self, cx: &mut Cx, regions: RegionSet) {
         self.withheld.clear();
+        regions.iter().for_each(|region| self.confirmations.testified[region.index()] = Slot(0));
         if !Rule::ForgetSuperseded.is_off() {
             self.learner.forget_votes(regions);
             self.proposer.forget_promises(regions);

@@ -4,8 +4,8 @@
 use std::time::Duration;
 
 use super::Group;
-use crate::NodeId;
 use crate::context::Cx;
+use crate::{NodeId, RegionId};
 
 /// A group that gets nowhere for this long is taken over, whatever its leader's health seems to be.
 const STALLED: Duration = Duration::from_secs(2);
@@ -85,6 +85,7 @@ impl Group {
         cx.env.is_well()
             && cx.has_majority()
             && !self.catch_up.is_transferring()
+            && !self.is_merely_behind(cx)
             && self.is_cheap_to_move(cx)
             && self.state.usage.stands_back_until <= cx.now()
     }
@@ -144,7 +145,18 @@ impl Group {
         let is_suspect = self.is_leading(cx) && self.learner.has_own_votes_of(cx.env.settings.large_entry);
         let place = if is_suspect { crate::REGIONS } else { cx.region().index() };
         let timeout = stalled * (1 << self.proposer.attempts.min(4)) + stalled / 10 * place as u32;
-        cx.has_waited(self.progressed, timeout)
+        cx.has_waited(self.progressed, timeout) && !self.is_merely_behind(cx)
+    }
+
+    /// Whether this replica only waits for a slot that it has to fetch. Every majority in reach has a replica that has applied
+    /// the slot, so a campaign could not decide it again, and would only hold up the others' writes (bug 892). A campaign is
+    /// still of use to a transaction that waits here, and for the votes on slots that nobody can send.
+    fn is_merely_behind(&self, cx: &Cx) -> bool {
+        let may_lack =
+            |region: &RegionId| self.confirmations.testified[region.index()] <= self.learner.released.applied;
+        self.queue.is_empty()
+            && self.catch_up.missing.is_none()
+            && cx.reachable().iter().filter(may_lack).count() < crate::MAJORITY
     }
 }
 
