@@ -8,7 +8,7 @@ The lease region then took the group back, by itself or by invitation, and the n
 
 **The fix.** A leader that is replaced uninvited, while it holds a vote on a large entry, stands back for a minute: it does not take that group back, and declines invitations. It still takes over a group whose leader fails or stalls.
 A first version also asked that the leader had waited for a second. On real nodes that took 17 s to take effect, probably because the link held up the leader's campaign, whose end starts that time anew.
-In three of five runs of the case above, the writes then took about 0.5 s, with one of 3 s after a minute. In the other two eu-east fell behind, which led to known issue [892](bug-892-a-region-behind-a-narrow-link-holds-up-its-group.md).
+In three of five runs of the case above, the writes then took about 0.5 s, with one of 3 s after a minute. In the other two eu-east fell behind, which led to bug [892](bug-892-a-region-behind-a-narrow-link-holds-up-its-group.md).
 
 **The test** is the script `placement/a_leader_whose_entries_got_stuck_does_not_come_back_soon`. Without the fix each of its writes takes 2.9 s, and with it 70 to 140 ms.
 

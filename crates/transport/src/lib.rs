@@ -9,6 +9,7 @@
 #![warn(missing_docs)]
 
 mod attempts;
+pub mod bulk;
 mod cert;
 mod company;
 pub mod frame;

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use super::frame::Outbox;
+use crate::bulk::OnTheirWay;
 use crate::redundancy::{COPY_EVERY, Excerpt, Merge, Recent};
 
 /// How many connections a link has for large messages. One connection carries only 4 MiB in each round trip, which is
@@ -20,7 +21,7 @@ const MAX_COPY_BYTES: usize = 128 << 10;
 /// What a link's connections carry.
 #[derive(Serialize, Deserialize)]
 pub enum Frame {
-    /// A message of the protocol. Both ends count those on the stream, so that copies can be matched with them.
+    /// A message of the stream. Both ends count them, so that copies can be matched with them.
     Message(Message),
     /// Keeps a quiet link alive.
     KeepAlive {
@@ -29,6 +30,10 @@ pub enum Frame {
     },
     /// The stream's latest messages again, on a bulk connection. See [`redundancy`](crate::redundancy).
     Copy(Excerpt),
+    /// A message of the bulk lane, with its serial number.
+    Bulk(u64, Message),
+    /// Says, on the stream, that the message with that serial number has arrived. See [`bulk`](crate::bulk).
+    Arrived(u64),
 }
 
 /// One session of a link. When any of its connections ends, the whole session does.
@@ -41,6 +46,8 @@ pub struct Session {
     pub stream: Outbox,
     /// What waits for the connections that carry large messages, in no particular order.
     pub bulk: [Outbox; BULK_CONNECTIONS],
+    /// The messages of the bulk lane that the peer has yet to acknowledge.
+    pub on_their_way: Mutex<OnTheirWay>,
     /// Whether the stream's messages are to be sent again over the bulk connections.
     pub copying: watch::Sender<bool>,
     recent: Mutex<Recent>,
@@ -66,6 +73,7 @@ impl Session {
             peer,
             stream: Outbox::default(),
             bulk: Default::default(),
+            on_their_way: Mutex::default(),
             copying: watch::Sender::new(false),
             recent: Mutex::new(Recent::default()),
             merge: Mutex::new(Merge::default()),
@@ -84,14 +92,13 @@ impl Session {
         self.stream.send(&Frame::Message(message));
     }
 
-    /// Sends a message on the bulk connection that has least waiting. Ties are broken at random, since the kernel
-    /// hides how much each still has to send.
+    /// Sends a message on the bulk connection that has least on its way.
     pub fn send_bulk(&self, message: Message) {
-        let first = rand::random_range(0..BULK_CONNECTIONS);
-        let outboxes = self.bulk.iter().cycle().skip(first).take(BULK_CONNECTIONS);
-        if let Some(outbox) = outboxes.min_by_key(|outbox| outbox.backlog()) {
-            outbox.send(&Frame::Message(message));
-        }
+        let Some((serial, connection)) = self.on_their_way.lock().begin(&message, encoded_size(&message))
+        else {
+            return;
+        };
+        self.bulk[connection].send(&Frame::Bulk(serial, message));
     }
 
     /// Sends copies whenever they are wanted, but never behind bulk data, where they would be late.
@@ -117,6 +124,10 @@ impl Session {
 }
 
 fn is_small(frame: &Frame) -> bool {
-    postcard::serialize_with_flavor(frame, postcard::ser_flavors::Size::default())
-        .is_ok_and(|size| size <= MAX_COPY_BYTES)
+    encoded_size(frame) <= MAX_COPY_BYTES
+}
+
+fn encoded_size(value: &impl Serialize) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
+        .expect("our messages serialize")
 }

@@ -9,6 +9,7 @@ use quorate_protocol::{
     RegionSet, Saved, Seq, Settings, Shard, Ticket,
 };
 use quorate_storage::Reach;
+use quorate_transport::bulk::spare_laggards;
 use quorate_transport::session::Session;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{Notify, oneshot};
@@ -277,6 +278,10 @@ impl Driver {
         let result = act(state, uptime());
         self.run_cached_jobs(state);
         let output = state.host.output();
+        spare_laggards(&mut output.messages, |peer| {
+            let session = state.sessions.get(&peer);
+            session.is_none_or(|session| session.on_their_way.lock().lags())
+        });
         for (peer, lane, message) in output.messages.drain(..) {
             match (state.sessions.get(&peer), lane) {
                 (Some(session), Lane::Stream) => session.send_stream(message),

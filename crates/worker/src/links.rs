@@ -304,9 +304,13 @@ async fn listen(
     loop {
         while let Some(frame) = inbox.pop()? {
             match decode(&frame)? {
-                Frame::Message(message) if is_stream => messages.push(validate(session.peer, message)),
-                Frame::Message(message) => messages
-                    .push(validate_in_background(&links.shared.pools.bulk, session.peer, message).await),
+                Frame::Message(message) => messages.push(validate(session.peer, message)),
+                Frame::Bulk(serial, message) => {
+                    session.stream.send(&Frame::Arrived(serial));
+                    messages
+                        .push(validate_in_background(&links.shared.pools.bulk, session.peer, message).await);
+                }
+                Frame::Arrived(serial) => session.on_their_way.lock().end(serial),
                 Frame::KeepAlive { wanted } if is_stream => session.wanted_by_peer.store(wanted, Relaxed),
                 Frame::KeepAlive { .. } => {}
                 Frame::Copy(copy) => copies.push(copy.map(|message| validate(session.peer, message))),

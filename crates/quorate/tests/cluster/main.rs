@@ -21,6 +21,7 @@ mod load;
 mod machines;
 mod majority;
 mod membership;
+mod narrow_links;
 mod operator;
 mod orders;
 mod overload;

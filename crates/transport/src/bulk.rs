@@ -1,0 +1,186 @@
+//! Keeps large entries from piling up before a narrow link (bug 892).
+//!
+//! Megabytes can wait in the kernel and on the path, where the sender cannot see them. So the receiver acknowledges each
+//! message of the bulk lane. All that is ever left out is a request for a vote, which a leader repeats for as long as it
+//! needs that vote.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use quorate_protocol::{Ballot, GroupId, GroupMessage, Lane, MAJORITY, Message, NodeId, Slot};
+
+use crate::session::BULK_CONNECTIONS;
+
+/// A link lags once a large entry has been on its way for this long.
+const LAGS_AFTER: Duration = Duration::from_secs(1);
+
+/// Names one large entry, since a leader proposes only one in each slot under each ballot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Proposal {
+    group: GroupId,
+    slot: Slot,
+    ballot: Ballot,
+}
+
+impl Proposal {
+    /// The large entry on which the message asks for a vote, if it does.
+    fn of(message: &Message) -> Option<Proposal> {
+        match *message {
+            Message::Group(group, GroupMessage::Accept { slot, ballot, .. }) => {
+                Some(Proposal { group, slot, ballot })
+            }
+            _ => None,
+        }
+    }
+}
+
+/// What one session has sent on its bulk connections and has not arrived, oldest first.
+#[derive(Default)]
+pub struct OnTheirWay {
+    parcels: VecDeque<Parcel>,
+    last_serial: u64,
+    /// The size of each connection's parcels.
+    bytes: [usize; BULK_CONNECTIONS],
+}
+
+struct Parcel {
+    serial: u64,
+    connection: usize,
+    bytes: usize,
+    proposal: Option<Proposal>,
+    sent: Instant,
+}
+
+impl Parcel {
+    /// A second copy would only take the link from the first. Leaders that take turns would also send every undecided entry
+    /// again under each ballot, faster than the link carries them, so a ballot waits for an earlier one's overdue entries.
+    fn holds_back(&self, new: Proposal) -> bool {
+        self.proposal.is_some_and(|old| {
+            old == new || (old.group == new.group && old.ballot < new.ballot && self.is_overdue())
+        })
+    }
+
+    fn is_overdue(&self) -> bool {
+        self.sent.elapsed() > LAGS_AFTER
+    }
+}
+
+impl OnTheirWay {
+    /// Gives a message of that size a serial number, and the connection on which least is ahead of it. A large entry that
+    /// is held back gets neither.
+    pub(crate) fn begin(&mut self, message: &Message, bytes: usize) -> Option<(u64, usize)> {
+        let proposal = Proposal::of(message);
+        if proposal.is_some_and(|proposal| self.parcels.iter().any(|parcel| parcel.holds_back(proposal))) {
+            return None;
+        }
+        self.last_serial += 1;
+        // Idle connections take turns, so that none of them forgets how fast its path is.
+        let connections = (0..BULK_CONNECTIONS).cycle().skip(self.last_serial as usize % BULK_CONNECTIONS);
+        let connection = connections.take(BULK_CONNECTIONS).min_by_key(|&index| self.bytes[index])?;
+        self.bytes[connection] += bytes;
+        self.parcels.push_back(Parcel {
+            serial: self.last_serial,
+            connection,
+            bytes,
+            proposal,
+            sent: Instant::now(),
+        });
+        Some((self.last_serial, connection))
+    }
+
+    /// The peer has acknowledged the message with that serial number.
+    pub fn end(&mut self, serial: u64) {
+        let index = self.parcels.binary_search_by_key(&serial, |parcel| parcel.serial);
+        if let Some(parcel) = index.ok().and_then(|index| self.parcels.remove(index)) {
+            self.bytes[parcel.connection] -= parcel.bytes;
+        }
+    }
+
+    /// Whether a large entry has been on its way for long.
+    pub fn lags(&self) -> bool {
+        let oldest = self.parcels.iter().find(|parcel| parcel.proposal.is_some());
+        oldest.is_some_and(Parcel::is_overdue)
+    }
+}
+
+/// Takes out the large entries for peers that lag, if the others that get them make a majority with the sender. Such a peer
+/// fetches what it has missed at its own pace, and little waits before its link if its vote is ever needed.
+pub fn spare_laggards(messages: &mut Vec<(NodeId, Lane, Message)>, lags: impl Fn(NodeId) -> bool) {
+    let prompt: Vec<(NodeId, Proposal)> = messages
+        .iter()
+        .filter_map(|(peer, _, message)| Some((*peer, Proposal::of(message).filter(|_| !lags(*peer))?)))
+        .collect();
+    if prompt.is_empty() {
+        return;
+    }
+    messages.retain(|(peer, _, message)| {
+        let Some(proposal) = Proposal::of(message).filter(|_| lags(*peer)) else { return true };
+        prompt.iter().filter(|&&(other, it)| other != *peer && it == proposal).count() + 1 < MAJORITY
+    });
+}
+
+#[cfg(test)]
+mod tests {
+    use quorate_protocol::{Entry, RegionId};
+
+    use super::*;
+    use crate::session::Session;
+
+    fn node(region: usize) -> NodeId {
+        NodeId { region: RegionId::ALL[region], number: 0 }
+    }
+
+    fn accept(slot: u64) -> Message {
+        let (slot, ballot, decided, entry) = (Slot(slot), Ballot::default(), Slot(0), Entry::default());
+        Message::Group(GroupId([0; 16]), GroupMessage::Accept { slot, ballot, decided, entry })
+    }
+
+    #[test]
+    fn a_large_entry_is_sent_again_only_after_its_first_copy_has_arrived() {
+        let session = Session::new(1, node(1));
+        let is_sent = |slot| {
+            let backlog = || session.bulk.iter().map(|outbox| outbox.backlog()).sum::<usize>();
+            let before = backlog();
+            session.send_bulk(accept(slot));
+            backlog() > before
+        };
+        assert_eq!([1, 1, 2].map(is_sent), [true, false, true]);
+        session.on_their_way.lock().end(1);
+        assert_eq!([1, 2].map(is_sent), [true, false]);
+    }
+
+    #[test]
+    fn no_entry_is_put_behind_a_large_message_that_has_not_arrived() {
+        let mut on_their_way = OnTheirWay::default();
+        let (_, taken) = on_their_way.begin(&Message::Digests(Vec::new()), 8 << 20).unwrap();
+        for slot in 1..20 {
+            assert_ne!(on_their_way.begin(&accept(slot), 250_000).unwrap().1, taken);
+        }
+    }
+
+    #[test]
+    fn a_new_ballot_waits_for_the_overdue_entries_of_an_old_one() {
+        let mut again = accept(1);
+        if let Message::Group(_, GroupMessage::Accept { ballot, .. }) = &mut again {
+            ballot.round += 1;
+        }
+        let mut on_their_way = OnTheirWay::default();
+        let (serial, _) = on_their_way.begin(&accept(1), 1).unwrap();
+        on_their_way.parcels[0].sent -= 2 * LAGS_AFTER;
+        assert!(on_their_way.lags() && on_their_way.begin(&again, 1).is_none());
+        on_their_way.end(serial);
+        assert!(!on_their_way.lags() && on_their_way.begin(&again, 1).is_some());
+    }
+
+    #[test]
+    fn a_laggard_is_spared_only_while_the_others_make_a_majority() {
+        let sent_to = |asked: &[usize], laggards: &[usize]| {
+            let mut messages = asked.iter().map(|&region| (node(region), Lane::Bulk, accept(1))).collect();
+            spare_laggards(&mut messages, |peer| laggards.contains(&peer.region.index()));
+            messages.iter().map(|(peer, ..)| peer.region.index()).collect::<Vec<_>>()
+        };
+        assert_eq!(sent_to(&[1, 2, 3, 4], &[3, 4]), [1, 2]);
+        assert_eq!(sent_to(&[1, 2, 3, 4], &[2, 3, 4]), [1, 2, 3, 4]);
+        assert_eq!(sent_to(&[1, 4], &[4]), [1, 4]);
+    }
+}
