@@ -449,3 +449,4 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [855](bug-855-a-lost-disks-map-wins-just-after-a-salvage.md) | A lost disk's map wins just after a salvage |
 | [856](bug-856-a-node-that-missed-a-salvage-cannot-follow-the-map.md) | A node that missed a salvage cannot follow the map |
 | [857](bug-857-a-lost-disk-retires-an-empty-node.md) | A lost disk tells an empty node that it is retired |
+| [875](bug-875-cancelled-replies-fill-a-nodes-memory.md) | Cancelled replies fill a node's memory |

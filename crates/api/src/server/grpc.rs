@@ -52,7 +52,7 @@ pub fn unframe(mut body: Bytes) -> Result<Bytes, Status> {
     }
 }
 
-pub fn respond(answer: Result<Bytes, Status>, mut stream: SendResponse<Bytes>) -> Result<(), h2::Error> {
+pub fn respond<B: Buf>(answer: Result<B, Status>, mut stream: SendResponse<B>) -> Result<(), h2::Error> {
     let framed = match answer {
         Ok(framed) => framed,
         Err(status) => return stream.send_response(shortened(status).into_http(), true).map(drop),

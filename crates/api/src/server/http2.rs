@@ -2,12 +2,13 @@
 //! is answered without a hand-over, and the answers to calls that came together leave in one write.
 //! journal/client-port.md compares this with hyper and tonic.
 
+use std::cell::Cell;
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use h2::server::SendResponse;
@@ -39,6 +40,9 @@ const CALLS_ENDED_IN_A_ROUND: usize = 256;
 const CONNECTION_WINDOW: u32 = 512 << 20;
 /// Streams that we have reset, and whose late frames are ignored. Those of the others are answered with another reset.
 const REMEMBERED_RESETS: usize = 1024;
+/// If a call is cancelled while its reply waits for the connection's window, h2 keeps its stream until the connection
+/// ends. After so many, the connection finishes its calls and takes no more, so that its client opens another.
+const MAX_ABANDONED: usize = 4096;
 
 /// Serves a connection whose first bytes may have arrived when it was `opened`.
 pub async fn converse(
@@ -47,7 +51,7 @@ pub async fn converse(
     dispatcher: &Dispatcher,
 ) -> Result<(), h2::Error> {
     dispatcher.arrivals.offer_pings();
-    let ration = Ration::default();
+    let (ration, abandoned, mut is_worn_out) = (Ration::default(), Cell::new(0), false);
     let socket = Gather::new(Backpressure::new(socket, &ration));
     let handshake = h2::server::Builder::new()
         .max_concurrent_streams(MAX_STREAMS)
@@ -67,17 +71,23 @@ pub async fn converse(
     let ended = poll_fn(|cx| {
         ration.fit(dispatcher.credit.is_good(), dispatcher.credit.last_round());
         ration.begin(dispatcher.credit.is_good());
-        if dispatcher.connection.take_request_to_end(cx) {
+        let has_just_worn_out = abandoned.get() > MAX_ABANDONED && !std::mem::replace(&mut is_worn_out, true);
+        if dispatcher.connection.take_request_to_end(cx) || has_just_worn_out {
             connection.graceful_shutdown();
         }
         let before = calls.len();
         // This also writes out the answers so far. Each new answer wakes us to do that.
         while let Poll::Ready(accepted) = connection.poll_accept(cx)? {
-            let Some((request, respond)) = accepted.filter(|_| !dispatcher.connection.is_hopeless()) else {
+            let Some((request, mut respond)) = accepted.filter(|_| !dispatcher.connection.is_hopeless())
+            else {
                 _ = socket.poll_send(cx);
                 return Poll::Ready(Ok(()));
             };
-            calls.push(call(dispatcher, request, respond, dispatcher.arrivals.waited()));
+            if is_worn_out {
+                respond.send_reset(Reason::REFUSED_STREAM);
+                continue;
+            }
+            calls.push(call(dispatcher, request, respond, &abandoned, dispatcher.arrivals.waited()));
         }
         dispatcher.arrivals.note_drained(ration.is_drained());
         pings.poll(cx, &dispatcher.arrivals);
@@ -138,10 +148,11 @@ async fn wind_up(mut calls: FuturesUnordered<impl Future<Output = ()>>) {
     }
 }
 
-async fn call(
+async fn call<'a>(
     dispatcher: &Dispatcher,
     request: Request<RecvStream>,
-    mut respond: SendResponse<Bytes>,
+    mut respond: SendResponse<Reply<'a>>,
+    abandoned: &'a Cell<usize>,
     waited: Option<Duration>,
 ) {
     // Answering fails only if the client has given up on the call.
@@ -153,11 +164,38 @@ async fn call(
             _ = poll_fn(|cx| respond.poll_reset(cx)) => return,
             answer = dispatcher.over_grpc(request.map(|stream| Incoming { stream, promised: None }), waited) => answer,
         };
+        let answer = answer.map(|unsent| Reply { unsent, abandoned });
         _ = grpc::respond(answer.inspect_err(|_| dispatcher.connection.failed()), respond);
     } else {
         // gRPC's refusals say 200, which a health check or a scraper would take for success.
         dispatcher.connection.made_nonsense();
         respond.send_reset(Reason::HTTP_1_1_REQUIRED);
+    }
+}
+
+/// A reply that counts itself as abandoned if h2 drops it before all of it is sent.
+struct Reply<'a> {
+    unsent: Bytes,
+    abandoned: &'a Cell<usize>,
+}
+
+impl Buf for Reply<'_> {
+    fn remaining(&self) -> usize {
+        self.unsent.len()
+    }
+
+    fn chunk(&self) -> &[u8] {
+        &self.unsent
+    }
+
+    fn advance(&mut self, sent: usize) {
+        self.unsent.advance(sent);
+    }
+}
+
+impl Drop for Reply<'_> {
+    fn drop(&mut self) {
+        self.abandoned.set(self.abandoned.get() + usize::from(self.has_remaining()));
     }
 }
 
@@ -195,7 +233,6 @@ impl Body for Incoming {
 
 #[cfg(test)]
 mod tests {
-    use std::cell::Cell;
     use std::pin::pin;
 
     use futures_util::poll;

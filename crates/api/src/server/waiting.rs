@@ -6,6 +6,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use axum::response::IntoResponse;
+use bytes::Bytes;
 use http::{Request, StatusCode};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
@@ -93,7 +94,7 @@ async fn greet(socket: TcpStream, tls: Option<TlsAcceptor>, why: String) -> std:
 async fn answer_grpc(socket: impl AsyncRead + AsyncWrite + Unpin, why: &str) -> Result<(), h2::Error> {
     let mut http2 = h2::server::Builder::new();
     http2.max_header_list_size(MAX_HEADER_BYTES as u32).max_concurrent_streams(MAX_CALLS);
-    let mut connection = http2.handshake(socket).await?;
+    let mut connection = http2.handshake::<_, Bytes>(socket).await?;
     while let Some((request, stream)) = connection.accept().await.transpose()? {
         grpc::respond(Err(failure_of(request.uri().path())(Status::unavailable(why))), stream)?;
         connection.graceful_shutdown();

@@ -26,6 +26,7 @@ const HEADERS: u8 = 1;
 const RESET: u8 = 3;
 const SETTINGS: u8 = 4;
 const PING: u8 = 6;
+const GO_AWAY: u8 = 7;
 const WINDOW_UPDATE: u8 = 8;
 
 fn insert(path: &str) -> pb::Mutation {
@@ -98,14 +99,19 @@ async fn send_commit(node: &NodeInfo, settings: &[u8], stream: u32, behind: &[u8
     socket
 }
 
+/// Reads a frame, and returns its kind and its stream.
+async fn next_frame(socket: &mut TcpStream) -> (u8, u32) {
+    let [a, b, c, kind] = socket.read_u32().await.expect("the node keeps the connection open").to_be_bytes();
+    let (_flags, stream) = (socket.read_u8().await.unwrap(), socket.read_u32().await.unwrap());
+    socket.read_exact(&mut vec![0; u32::from_be_bytes([0, a, b, c]) as usize]).await.unwrap();
+    (kind, stream)
+}
+
 /// Reads until frames of all these kinds have come on these streams.
 async fn await_frames(socket: &mut TcpStream, mut awaited: Vec<(u8, u32)>) {
     while !awaited.is_empty() {
-        let [a, b, c, kind] =
-            socket.read_u32().await.expect("the node keeps the connection open").to_be_bytes();
-        let (_flags, stream) = (socket.read_u8().await.unwrap(), socket.read_u32().await.unwrap());
-        socket.read_exact(&mut vec![0; u32::from_be_bytes([0, a, b, c]) as usize]).await.unwrap();
-        awaited.retain(|&it| it != (kind, stream));
+        let next = next_frame(socket).await;
+        awaited.retain(|&it| it != next);
     }
 }
 
@@ -147,6 +153,41 @@ async fn bad_calls_do_not_break_the_connection_of_a_commit() {
         await_frames(&mut socket, vec![(HEADERS, last)]).await;
     }
     await_frames(&mut socket, vec![(HEADERS, 1)]).await;
+}
+
+/// Bug 875. The client never widens its connection's window, and cancels each read whose reply waits for that.
+#[tokio::test(flavor = "multi_thread")]
+async fn abandoned_replies_retire_their_connection_without_breaking_its_commit() {
+    let running = Running::start(|_| {}).await;
+    let lookup =
+        pb::LookupRequest { project_id: "demo".into(), keys: vec![key("mailbox/a")], ..Default::default() };
+    let body = [&[0][..], &(lookup.encoded_len() as u32).to_be_bytes(), &lookup.encode_to_vec()].concat();
+    let head = grpc_head("/google.datastore.v1.Datastore/Lookup");
+    let call = |id| [frame(HEADERS, 4, id, &head), frame(DATA, 1, id, &body)].concat();
+    // The commit's answer waits for its stream's window, which starts empty.
+    let mut socket = send_commit(&running.nodes[0], &[0, 4, 0, 0, 0, 0], 1, &[]).await;
+    socket.set_nodelay(true).unwrap();
+    await_frames(&mut socket, vec![(HEADERS, 1)]).await;
+    let widen = |id| frame(WINDOW_UPDATE, 0, id, &1000u32.to_be_bytes());
+    let (mut first, mut is_told, mut is_refused) = (3, false, false);
+    while !is_refused {
+        assert!(first < 40_000, "the connection still takes calls, and keeps a stream for each");
+        let streams = (first..first + 400).step_by(2);
+        let calls = Vec::from_iter(streams.clone().flat_map(|id| [call(id), widen(id)].concat()));
+        socket.write_all(&calls).await.unwrap();
+        let mut unanswered = Vec::from_iter(streams.clone());
+        while !unanswered.is_empty() {
+            let (kind, stream) = next_frame(&mut socket).await;
+            is_told |= kind == GO_AWAY;
+            is_refused |= kind == RESET && is_told && unanswered.contains(&stream);
+            unanswered.retain(|&id| id != stream);
+        }
+        let cancellations = Vec::from_iter(streams.flat_map(|id| frame(RESET, 0, id, &[0, 0, 0, 8])));
+        socket.write_all(&cancellations).await.unwrap();
+        first += 400;
+    }
+    socket.write_all(&[widen(0), widen(1)].concat()).await.unwrap();
+    await_frames(&mut socket, vec![(DATA, 1)]).await;
 }
 
 /// Bug 871.
