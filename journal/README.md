@@ -450,3 +450,4 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [856](bug-856-a-node-that-missed-a-salvage-cannot-follow-the-map.md) | A node that missed a salvage cannot follow the map |
 | [857](bug-857-a-lost-disk-retires-an-empty-node.md) | A lost disk tells an empty node that it is retired |
 | [875](bug-875-cancelled-replies-fill-a-nodes-memory.md) | Cancelled replies fill a node's memory |
+| [876](bug-876-idle-connections-keep-the-memory-of-their-bursts.md) | Idle connections keep the memory of their bursts |

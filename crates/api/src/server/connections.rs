@@ -43,6 +43,10 @@ const MAX_NONSENSE: usize = 100;
 /// How many replies may wait for a client that does not read them. A busy connection produces this many in several
 /// rounds.
 const MAX_UNDELIVERED: usize = 4096;
+/// h2's tables never shrink, so a connection keeps about 1 KiB for each stream that it has ever had at once. Each may
+/// keep room for so many, and all together for so many more, which is over twice the calls that a node can hold.
+const RESERVED_STREAMS: usize = 128;
+const SHARED_STREAMS: usize = 1 << 19;
 
 /// All of a node's client connections, and the memory that they hold together.
 pub struct Connections {
@@ -113,9 +117,13 @@ pub struct Connection {
     undelivered: AtomicUsize,
     /// Commits that have arrived whole, and that the node has not answered yet.
     commits: AtomicUsize,
-    /// The node is stopping, and the connection's task has not been told yet.
+    /// It is retired or the node is stopping, and its task has not been told yet.
     is_asked_to_end: AtomicBool,
     task: AtomicWaker,
+    /// The most streams that it has had at once.
+    streams: AtomicUsize,
+    /// It takes no more calls, so that its tables can be freed.
+    is_retired: AtomicBool,
 }
 
 /// A commit that the node is working on. Its client would send it again if the connection were closed, and a commit
@@ -174,6 +182,8 @@ impl Connections {
             commits: AtomicUsize::new(0),
             is_asked_to_end: AtomicBool::new(false),
             task: AtomicWaker::new(),
+            streams: AtomicUsize::new(0),
+            is_retired: AtomicBool::new(false),
         });
         let mut open = self.open.lock();
         if open.by_age.len() >= self.most || !self.has_room_for_reserves(open.by_age.len() + 1) {
@@ -204,12 +214,14 @@ impl Connections {
     fn sweep_at(&self, now: u64) {
         self.now.store(now, Relaxed);
         let short = self.held.load(Relaxed) > SHARED_BYTES as isize / 4;
-        self.open.lock().by_age.retain(|_, (connection, _)| {
-            let held = connection.held.load(Relaxed);
-            if held == 0 || connection.is_committing() {
+        let mut open = self.open.lock();
+        open.retire_largest(now);
+        open.by_age.retain(|_, (connection, _)| {
+            let (held, is_retired) = (connection.held.load(Relaxed), connection.is_retired());
+            if (held == 0 && !is_retired) || connection.is_committing() {
                 connection.moved.store(now, Relaxed);
             }
-            let limit = if short && held > RESERVED_BYTES { STALL_WHEN_SHORT } else { STALL };
+            let limit = if is_retired || (short && held > RESERVED_BYTES) { STALL_WHEN_SHORT } else { STALL };
             now <= connection.moved.load(Relaxed) + limit.as_secs()
         });
     }
@@ -222,8 +234,7 @@ impl Connections {
     /// Asks every connection to take no more calls, and to end when it has sent its last answer.
     pub fn ask_to_end(&self) {
         for (connection, _) in self.open.lock().by_age.values() {
-            connection.is_asked_to_end.store(true, Relaxed);
-            connection.task.wake();
+            connection.ask_to_end();
         }
     }
 
@@ -238,6 +249,24 @@ impl Connections {
 }
 
 impl Open {
+    /// Retires the connections with the largest tables, until the others fit in [`SHARED_STREAMS`].
+    fn retire_largest(&self, now: u64) {
+        let size =
+            |connection: &Connection| connection.streams.load(Relaxed).saturating_sub(RESERVED_STREAMS);
+        let serving = self.by_age.values().map(|(connection, _)| connection).filter(|it| !it.is_retired());
+        let mut sizes = Vec::from_iter(serving.map(|it| (size(it), it)).filter(|&(size, _)| size > 0));
+        sizes.sort_unstable_by_key(|&(size, _)| size);
+        let mut total = 0;
+        for (size, connection) in sizes {
+            total += size;
+            if total > SHARED_STREAMS {
+                connection.moved.store(now, Relaxed);
+                connection.is_retired.store(true, Relaxed);
+                connection.ask_to_end();
+            }
+        }
+    }
+
     fn close_least_useful(&mut self) {
         let worth = |(&age, (connection, _)): (&u64, &(Arc<Connection>, oneshot::Sender<()>))| {
             let proven = connection.proven.load(Relaxed);
@@ -249,7 +278,22 @@ impl Open {
 }
 
 impl Connection {
-    /// Returns true once, after [`Connections::ask_to_end`], which also wakes the task that last asked.
+    fn ask_to_end(&self) {
+        self.is_asked_to_end.store(true, Relaxed);
+        self.task.wake();
+    }
+
+    /// Takes note that it has so many streams, beside those whose replies wait.
+    pub fn note_streams(&self, streams: usize) {
+        self.streams.fetch_max(streams + self.undelivered.load(Relaxed), Relaxed);
+    }
+
+    /// Whether it must take no more calls.
+    pub fn is_retired(&self) -> bool {
+        self.is_retired.load(Relaxed)
+    }
+
+    /// Returns true once, after it has been asked to end, which also wakes the task that last called this.
     pub fn take_request_to_end(&self, cx: &Context<'_>) -> bool {
         self.task.register(cx.waker());
         self.is_asked_to_end.swap(false, Relaxed)
@@ -584,5 +628,30 @@ mod tests {
         assert!(connect(&all).admit_call().unwrap().add(10 << 20).is_ok());
         drop(flood);
         assert_eq!(all.held.load(Relaxed), 0);
+    }
+
+    /// Bug 876.
+    #[test]
+    fn the_connections_with_the_largest_tables_are_retired_and_then_closed() {
+        let all = Connections::new(100, 1);
+        let open = |streams| {
+            let registration = all.open();
+            registration.connection.note_streams(streams);
+            registration
+        };
+        let is_open = |it: &Registration| all.open.lock().by_age.contains_key(&it.age);
+        let modest = [open(1), open(SHARED_STREAMS / 2), open(SHARED_STREAMS / 2)];
+        let (idle, busy) = (open(SHARED_STREAMS), open(SHARED_STREAMS));
+        let commit = busy.connection.begin_commit();
+        all.sweep_at(100);
+        assert!([&idle, &busy].iter().all(|it| it.connection.is_retired() && is_open(it)));
+        all.sweep_at(110);
+        assert!(!is_open(&idle) && is_open(&busy));
+        drop(commit);
+        all.sweep_at(115);
+        assert!(is_open(&busy), "the commit's answer has time to leave");
+        all.sweep_at(116);
+        assert!(!is_open(&busy));
+        assert!(modest.iter().all(|it| !it.connection.is_retired() && is_open(it)));
     }
 }

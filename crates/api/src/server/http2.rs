@@ -83,12 +83,13 @@ pub async fn converse(
                 _ = socket.poll_send(cx);
                 return Poll::Ready(Ok(()));
             };
-            if is_worn_out {
+            if is_worn_out || dispatcher.connection.is_retired() {
                 respond.send_reset(Reason::REFUSED_STREAM);
                 continue;
             }
             calls.push(call(dispatcher, request, respond, &abandoned, dispatcher.arrivals.waited()));
         }
+        dispatcher.connection.note_streams(calls.len() + abandoned.get());
         dispatcher.arrivals.note_drained(ration.is_drained());
         pings.poll(cx, &dispatcher.arrivals);
         if let Poll::Ready(Err(_gone)) = socket.poll_send(cx) {
