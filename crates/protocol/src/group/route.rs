@@ -137,8 +137,12 @@ impl Group {
 
     pub(super) fn is_stalled(&self, cx: &Cx) -> bool {
         // The stall is no longer timed once the last client has given up, so the limit must be shorter than a
-        // client's.
-        let stalled = STALLED.min(cx.env.settings.request_timeout / 2);
+        // client's. But a chosen slot keeps it timed, and may rightly wait for a whole lease.
+        // Script: late/waiting_out_a_lease_is_no_stall
+        let stalled = match self.silent_lease_regions(cx) {
+            Some(_) => STALLED,
+            None => STALLED.min(cx.env.settings.request_timeout / 2),
+        };
         // Each region waits a little longer than the one before it, so that they do not all campaign at once. A leader
         // with large entries comes last: its bulk lanes may be the cause, and its campaign would make the others wait anew.
         // Script: health/a_leader_whose_entries_get_stuck_is_replaced_in_time
