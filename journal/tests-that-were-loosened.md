@@ -170,7 +170,12 @@ An independent review checked these.
 | `an_unconfirmed_state_replaces_no_copy` | Stricter than the script that it replaces, with the same steps. It requires five right copies, where four were only kept aside |
 | The two seeds of bug 791 | **Wrong, before and after.** 28 of their 2,000 other timings need an operator for other reasons, mostly because no copy has a majority. So the old test could not miss its operator, and the new one could not pass. It now forbids only the choice of an unrepeatable copy over a sound one. One timing makes that choice without the fix of 684 |
 
-That review wrote the last of these changes, and that of [bug 812](bug-812-a-write-that-was-given-up-makes-another-look-late.md) to the simulator's check for late writes. Nobody else has checked those two.
+That review wrote the last of these changes, and that of [bug 812](bug-812-a-write-that-was-given-up-makes-another-look-late.md) to the simulator's check for late writes. A second independent review checked those two.
+
+| The change | The verdict |
+|---|---|
+| The check for late writes (bug 812) | As strict as the promise. Without a salvage it computes the same value as before. After one, it forgets only writes that have left the log, and any that comes back passes through the check again. Without the cut, the new script ends with "late write" |
+| The two seeds of bug 791 | **Narrower, and rightly so.** 28 of the 2,002 runs need an operator, so the broader assertion could not pass. The same 28 need one if states give no entries, so that is not what the test is about. Without those entries four more do, and the test fails on one of them. So it does catch the loss of that fix, but by a single timing, which a change of the protocol may move. The script `an_unconfirmed_state_replaces_no_copy` does not depend on chance |
 
 ## A copy of a folder that no crash can leave
 
