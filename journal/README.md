@@ -433,6 +433,7 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [812](bug-812-a-write-that-was-given-up-makes-another-look-late.md) | A write that a salvage has given up makes another look late (a fault of the simulator's check) |
 | [813](bug-813-a-replica-that-has-missed-an-order-loses-its-copy.md) | A replica that has missed an operator's order loses its copy |
 | [814](bug-814-a-leader-that-waits-out-a-lease-takes-it-for-a-stall.md) | A leader that waits out a lease takes it for a stall (only with settings of the simulator) |
+| [815](bug-815-a-late-incarnation-makes-two-lost-disks-need-a-salvage.md) | A late incarnation makes two lost disks need a salvage (open) |
 | [870](bug-870-a-node-breaks-a-connection-and-its-commits-apply-twice.md) | A node breaks a connection, and its commits apply twice |
 | [871](bug-871-a-stopping-node-leaves-a-commit-unanswered.md) | A stopping node leaves a commit unanswered |
 | [890](bug-890-checking-queries-is-charged-to-nobody.md) | Checking queries is charged to nobody |

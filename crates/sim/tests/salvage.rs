@@ -92,3 +92,20 @@ fn the_checks_notice_a_lost_disk_that_is_let_in() {
         |failure: String| ["snapshot", "agreement", "durability"].iter().any(|it| failure.starts_with(it));
     assert!((0..SEEDS).filter_map(failure).any(is_unsafe));
 }
+
+/// A rebooted node draws an incarnation that nobody hears of, and its replica is rebuilt on another node under a lower one. It returns and
+/// displaces that node, just as two other disks have been lost. Every write is still on a node that runs.
+#[test]
+#[should_panic(expected = "known issue 815:")]
+fn known_issue_815_two_lost_disks_need_no_salvage_when_a_late_incarnation_displaces_a_rebuilt_replica() {
+    let script = "cluster readers=none; write a x=1; power_off a; start a; stall a; run 600; disk_delay a 0; until a fences; \
+         isolate a; reset a b; run 100; start a2; rebuild a a2; run 4000; write a2 x=2; destroy bc; time_out; join all all; \
+         run 300; start bc; run 30000; status bc; read d x; ---\n";
+    let played = Script::play(&script.replace("; ", "\n")).unwrap();
+    assert!(played.contains("a2 writes x=2: slot 2"), "{played}");
+    assert!(
+        !played.contains("quorate cluster salvage"),
+        "known issue 815: the shard waits for a salvage\n{played}"
+    );
+    assert!(played.contains("d reads x=2"), "{played}");
+}
