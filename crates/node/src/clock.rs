@@ -70,8 +70,8 @@ struct State {
     samples: [Option<Sample>; REGIONS],
     correction: i64,
     confirmed_at: Option<Instant>,
-    /// The offset of the time that was last stored before this process started. The truth is not earlier,
-    /// unless a majority has since agreed that it is.
+    /// The offset of the last time on which a majority's clocks agreed, or until then of the one that was stored before
+    /// this process started. The truth is not earlier. Unlike a confirmation, it outlasts an outage.
     remembered: Option<i64>,
     /// Since when a majority has been heard, without a confirmed time.
     undecided_since: Option<Instant>,
@@ -141,7 +141,7 @@ impl State {
         let (high, low) = (*offsets.get(MAJORITY - 1)?, offsets[offsets.len() - MAJORITY]);
         let offset = if high.saturating_sub(low) <= AGREEMENT_US {
             let median = 0.clamp(offsets[(offsets.len() - 1) / 2], offsets[offsets.len() / 2]);
-            self.remembered = self.remembered.map(|stored| stored.min(median));
+            self.remembered = Some(median);
             median
         } else {
             // The clocks in reach disagree, and most of them may be wrong. Of the times that are
@@ -500,6 +500,30 @@ mod tests {
         hear(&clock, &[0, 0, 0, 0], START);
         (1..100).for_each(|second| hear(&clock, &[5, 0], later(second)));
         assert_eq!(hours_of_correction(&clock, later(100)), Some(0));
+    }
+
+    /// The node is alone for a minute. Then it hears two regions that were alone too, and one's clock has jumped back.
+    #[test]
+    fn one_clock_that_jumps_back_during_an_outage_does_not_move_the_stamps() {
+        for stored in [None, Some(-2 * HOUR)] {
+            let clock = WallClock::new();
+            clock.state.lock().remembered = stored;
+            hear(&clock, &[0, 0, 0, 0], START);
+            (60..70).for_each(|second| hear(&clock, &[-5, 0], later(second)));
+            assert_eq!(hours_of_correction(&clock, later(70)), Some(0));
+        }
+    }
+
+    /// Three clocks were fast. One of them goes dark, together with a right one, and then another is put right.
+    #[test]
+    #[should_panic(expected = "known issue 923:")]
+    fn known_issue_923_one_fast_clock_does_not_keep_up_the_time_of_a_fast_majority() {
+        let clock = WallClock::new();
+        hear(&clock, &[5, 5, 5, 0], START);
+        (1..60).for_each(|second| hear(&clock, &[5, 5], later(second)));
+        (60..200).for_each(|second| hear(&clock, &[5, 0], later(second)));
+        let ahead = hours_of_correction(&clock, later(200));
+        assert!(ahead.is_none_or(|hours| hours <= 0), "known issue 923: stamps are {ahead:?} hours ahead");
     }
 
     #[test]
