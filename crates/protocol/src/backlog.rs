@@ -13,6 +13,13 @@ const FETCHES_PER_PEER: usize = 16;
 const BURST_MICROS: u64 = 50_000;
 /// A peer that answers no fetch for this long has a stuck bulk lane, however well its stream flows.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
+/// A source is late in each second in which it has owed a reply for this long.
+const LATE_REPLY: Duration = Duration::from_secs(1);
+/// A source is left once its late seconds outnumber its prompt ones by this many. That comes just before
+/// [`GIVE_UP_AFTER`], so a source that hangs also goes last in line.
+const LEAVE_AT_LATENESS: u32 = 8;
+/// Which sources have been left is forgotten when nothing has been fetched in the background for this long.
+const FORGET_AFTER: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Backlog {
@@ -40,6 +47,9 @@ struct Source {
     /// When the peer last replied, or when it was sent a fetch while none was in flight.
     replied: Instant,
     given_up: Option<Instant>,
+    lateness: u32,
+    /// When it was left for being slow. That happens only once, so a copy ends even if all sources are slow.
+    left: Option<Instant>,
 }
 
 impl Backlog {
@@ -99,16 +109,31 @@ impl Backlog {
         self.allowance = self.allowance.saturating_add(bytes as i64);
     }
 
-    /// Drops the fetches of each peer that has answered none for too long, so that their groups ask another
-    /// peer.
-    /// Script: catch_up/a_stuck_transfer_goes_to_another_peer
-    pub fn give_up_on_mute_peers(&mut self, now: Instant) {
+    /// Drops the fetches of each peer that has answered none for too long, or keeps answering late, so that their groups
+    /// ask another peer. It must be called once a second.
+    /// Scripts: catch_up/a_stuck_transfer_goes_to_another_peer, recovery/a_source_that_sends_its_pages_slowly_is_left
+    pub fn review_sources(&mut self, now: Instant) {
+        let is_idle = |it: &Source| it.items.is_empty() && now.since(it.replied) > FORGET_AFTER;
+        let are_idle = self.sources.values().all(is_idle);
         for source in self.sources.values_mut() {
-            if source.in_flight > 0 && now.since(source.replied) > GIVE_UP_AFTER {
-                self.allowance += (source.in_flight * REPLY_BYTES) as i64;
-                *source = Source { given_up: Some(now), ..Source::default() };
+            source.left.take_if(|_| are_idle);
+            let owed = if source.in_flight > 0 { now.since(source.replied) } else { Duration::ZERO };
+            source.lateness = source.lateness.saturating_add_signed(if owed > LATE_REPLY { 1 } else { -1 });
+            if owed > GIVE_UP_AFTER {
+                source.given_up = Some(now);
+            } else if source.lateness >= LEAVE_AT_LATENESS && source.left.is_none() {
+                source.left = Some(now);
+            } else {
+                continue;
             }
+            self.allowance += (source.in_flight * REPLY_BYTES) as i64;
+            *source = Source { items: VecDeque::new(), in_flight: 0, lateness: 0, ..*source };
         }
+    }
+
+    /// When the peer was left for being slow, if it has been. Its queued items were dropped then.
+    pub fn left(&self, peer: NodeId) -> Option<Instant> {
+        self.sources.get(&peer)?.left
     }
 
     /// Whether an item that was queued for `peer` at the time `wanted` has since been dropped.

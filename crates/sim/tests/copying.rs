@@ -44,3 +44,22 @@ count state_installed
     let played = Script::play(script).unwrap();
     assert!(!played.contains("unavailable") && played.ends_with("state_installed: 0\n"), "{played}");
 }
+
+/// Bug 930. Each source is left once, and the copy then stays where it is, although it takes longer than any was given.
+#[test]
+fn a_copy_ends_although_all_its_sources_are_slow() {
+    let slow_pages = "clog abcd e\nrun 4000\njoin abcd e\nrun 5\n".repeat(60);
+    let script = format!(
+        "cluster readers=none
+write a x=1
+load writers=a rounds=60 every=100
+trim all 0
+wipe e
+start e
+{slow_pages}count state_installed
+---
+"
+    );
+    let played = Script::play(&script).unwrap();
+    assert!(played.ends_with("state_installed: 1\n"), "{played}");
+}

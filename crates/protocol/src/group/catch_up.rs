@@ -325,7 +325,8 @@ impl Group {
     /// has no time limit of its own, because the budget may hold it back for long.
     fn is_answer_coming(&mut self, cx: &Cx, background: bool) -> bool {
         let Some(asked) = self.catch_up.asked else { return false };
-        let is_lost = asked.background && cx.env.backlog.has_given_up(asked.peer, asked.at);
+        let is_left = asked.background && cx.env.backlog.left(asked.peer) >= Some(asked.at);
+        let is_lost = is_left || (asked.background && cx.env.backlog.has_given_up(asked.peer, asked.at));
         if is_lost || !cx.env.links.is_up_since(asked.peer, asked.at) || !cx.env.is_reachable(asked.peer) {
             self.catch_up.transfer = None;
         } else if asked.background {
@@ -335,7 +336,8 @@ impl Group {
         }
         (self.catch_up.asked, self.catch_up.has_more_entries) = (None, false);
         self.catch_up.mute = self.catch_up.mute.with(asked.peer.region);
-        self.catch_up.misses += 1;
+        // A source that has been left goes last in line, so the next one takes its place in this turn.
+        self.catch_up.misses += u32::from(!is_left);
         false
     }
 

@@ -435,7 +435,7 @@ impl Host {
             self.resend_missed_digests();
             self.replicas.values_mut().for_each(|replica| replica.review_damage(&mut self.env));
             self.age_cache();
-            self.env.backlog.give_up_on_mute_peers(now);
+            self.env.backlog.review_sources(now);
             self.env.writer.flush(now);
         }
         self.finish();

@@ -200,7 +200,8 @@ impl Replica {
         let mut sources: Vec<_> = claims.filter(|(node, _)| env.is_reachable(**node)).collect();
         sources.sort_by_key(|&(&node, claim)| {
             let round_trip = env.links.get(node).and_then(|link| link.round_trip());
-            (claim.status != ReplicaStatus::Good, !env.is_healthy(node), round_trip)
+            let is_slow = env.backlog.left(node).is_some();
+            (claim.status != ReplicaStatus::Good, !env.is_healthy(node), is_slow, round_trip)
         });
         sources.into_iter().map(|(&node, _)| node).collect()
     }
