@@ -456,3 +456,4 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [857](bug-857-a-lost-disk-retires-an-empty-node.md) | A lost disk tells an empty node that it is retired |
 | [875](bug-875-cancelled-replies-fill-a-nodes-memory.md) | Cancelled replies fill a node's memory |
 | [876](bug-876-idle-connections-keep-the-memory-of-their-bursts.md) | Idle connections keep the memory of their bursts |
+| [858](bug-858-a-lost-map-is-written-to-a-shard-that-has-none.md) | A map that was given up is written to a shard that has none |

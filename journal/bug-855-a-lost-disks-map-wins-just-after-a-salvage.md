@@ -12,7 +12,7 @@ Two simpler rules were rejected, because a salvage that is ordered may never end
 Ignoring all peers' maps from the order on would keep the nodes from learning who holds the returned disks.
 
 **The tests** are `a_lost_disks_map_stays_out_from_the_moment_that_a_salvage_has_ended`, and `a_node_takes_newer_maps_after_a_salvage_that_did_not_end` for the other side. They prepare the nodes' records, since
-the gap is too short to aim at steadily. No test reaches the question that a node asks before it writes.
+the gap is too short to aim at steadily. The question that a node asks before it writes is tested with [bug 858](bug-858-a-lost-map-is-written-to-a-shard-that-has-none.md).
 
 Real nodes were also killed 69 times within 1.2 s of the order, and started again with a lost disk in the place of the first node's new one. About twenty runs fell into the gap, and the map stayed out in each.
 Several of them were left without a majority, since the disk that was overwritten had been one of the few complete copies. In the three that were followed up, `cluster salvage` reported the loss once that folder was emptied.

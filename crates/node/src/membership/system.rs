@@ -137,8 +137,8 @@ impl SystemGroup {
             Some(ValueType::BlobValue(bytes)) => {
                 ClusterMap::decode(&bytes, self.node.config.cluster.shards).map_err(Error::refusal)?
             }
-            // Nobody has changed it yet. If ours has become newer meanwhile, a commit will abort.
-            _ => ClusterMap::clone(&self.node.map()),
+            // The first version is never stored. So nobody has changed the map yet, or every change has been lost.
+            _ => return Ok((ClusterMap::clone(&known), reply.observed, known.version == 0)),
         };
         if map.version < known.version {
             return Ok((ClusterMap::clone(&known), reply.observed, false));

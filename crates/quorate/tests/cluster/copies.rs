@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use nix::sys::signal::Signal;
+use quorate_cluster::ClusterMap;
 use quorate_node::Progress;
+use quorate_protocol::{Batch, Partition, Record, RegionId, Salvage};
 use quorate_storage::{Options, Store};
 
 use crate::identity::{snapshots, stand_in};
@@ -15,6 +17,8 @@ use crate::rig::eventually;
 const REFUSED: &str = "the cluster has refused this node";
 const FORKED: &str = "which has served apart from the other's";
 const LOST: &str = "three of the five are empty or have lost writes";
+/// A node's record of an order to salvage the map's shard: the map must reach version 1,000,000, and no salvage came before.
+const ORDER_TO_SALVAGE: [u8; 4] = [0xc0, 0x84, 0x3d, 0];
 
 fn signal(nodes: &[Machine], signal: Signal) {
     nodes.iter().for_each(|node| node.signal(signal));
@@ -218,13 +222,64 @@ async fn a_lost_disks_map_stays_out_from_the_moment_that_a_salvage_has_ended() {
 #[tokio::test]
 async fn a_node_takes_newer_maps_after_a_salvage_that_did_not_end() {
     let mut nodes = replace_behind_the_fifth_nodes_back(&[2, 3]).await;
-    let (version_1_000_000, no_earlier_salvage) = ([0xc0, 0x84, 0x3d], [0]);
-    let order = [&version_1_000_000[..], &no_earlier_salvage].concat();
-    open_store(&nodes[4]).set_local("salvage of the map", &order).unwrap();
+    open_store(&nodes[4]).set_local("salvage of the map", &ORDER_TO_SALVAGE).unwrap();
     kill(&mut nodes[..2]).await;
     nodes[4].start();
     eventually("the map is written back", async || has_passed_the_lost_maps(&nodes[2]).await).await;
     mark(&nodes[4], 3).await;
+}
+
+/// Prepares the records that five nodes have at the end of a salvage. The first was not told of it, and its map has a join
+/// that the salvage gave up. The others would write their maps back at once, so theirs are given the version that ends that duty.
+async fn assert_that_only_a_map_that_was_kept_is_written_back(mut nodes: Vec<Machine>) {
+    kill(&mut nodes).await;
+    for (index, node) in nodes.iter().enumerate() {
+        let (shards, partitions) = (node.shape.0 as _, node.shape.1 as _);
+        let (store, saved) =
+            Store::open(&node.data(), &Options { shards, partitions, cache_bytes: 8 << 20 }).unwrap();
+        for (partition, mut saved) in (0..).map(Partition).zip(saved) {
+            let records = saved.replicas.drain(..).map(|(shard, mut replica)| {
+                replica.salvage = Some(Salvage { number: 1, name: 1 });
+                Record::Replica(shard, replica.into())
+            });
+            store.append(partition, Batch { records: records.collect(), stamp: saved.stamp });
+        }
+        store.sync().unwrap();
+        let mut map = ClusterMap::decode(&store.local("map").unwrap().unwrap(), shards).unwrap();
+        if index == 0 {
+            map.enrol("eu-west-2", RegionId::ALL[3], &format!("{}:1", new_host())).unwrap();
+            map.version = 9;
+        } else {
+            store.set_local("salvage of the map", &ORDER_TO_SALVAGE).unwrap();
+            map.version = 1_000_000;
+        }
+        store.set_local("map", &map.encode()).unwrap();
+    }
+    start(&mut nodes);
+    all_become_ready(&nodes).await;
+
+    let is_refused = async || {
+        let said = nodes[0].order("cluster rebalance").await;
+        said.expect_err("a map that was given up is written back").contains("yet to be written back")
+    };
+    eventually("the order is refused", is_refused).await;
+    for node in [&nodes[1], &nodes[0]] {
+        eventually("an order is taken", async || node.order("cluster rebalance").await.is_ok()).await;
+    }
+    assert!(has_passed_the_lost_maps(&nodes[1]).await);
+}
+
+/// Bug 855.
+#[tokio::test]
+async fn a_map_that_was_given_up_is_not_written_over_an_older_one() {
+    let (nodes, _spare) = cluster_and_spare().await;
+    assert_that_only_a_map_that_was_kept_is_written_back(nodes).await;
+}
+
+/// Bug 858.
+#[tokio::test]
+async fn a_map_that_was_given_up_is_not_written_to_a_shard_that_has_none() {
+    assert_that_only_a_map_that_was_kept_is_written_back(cluster().await).await;
 }
 
 /// Bug 857. The first founder is the one that an empty node asks first.
