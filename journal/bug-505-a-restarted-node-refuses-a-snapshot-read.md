@@ -20,4 +20,4 @@ longer than a client waits. The view holds the earlier values of up to 4 KiB eac
 **What remains.** A node installs a peer's state, and loses its majority before that is confirmed. If the peer's last confirmed state is older than the copy that the node had before, snapshot reads of that group are still refused.
 Clients may have read that copy there, and snapshot reads at one running node must not go backwards. The node cannot show the old copy either, since the install has deleted it. To keep it would take a second
 copy of each group that is installed. The test is `known_issue_505_an_install_can_leave_no_confirmed_state_to_read`.
-The same holds for a copy that has been mended ([822](bug-822-snapshot-reads-go-backwards-after-a-group-is-mended.md)). A read is also refused if its view would take too much memory ([824](bug-824-a-view-of-the-last-confirmed-state-takes-any-amount-of-memory.md)).
+The same holds for a copy that has been mended ([822](bug-822-snapshot-reads-go-backwards-after-a-group-is-mended.md)), as `known_issue_505_a_mend_can_leave_no_confirmed_state_to_read` shows. A read is also refused if its view would take too much memory ([824](bug-824-a-view-of-the-last-confirmed-state-takes-any-amount-of-memory.md)).

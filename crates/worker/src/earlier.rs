@@ -3,7 +3,7 @@
 //! a restart, the store makes one by taking those applies back.
 
 use std::collections::VecDeque;
-use std::ops::RangeInclusive;
+use std::sync::Weak;
 use std::time::{Duration, Instant};
 
 use quorate_protocol::{GroupId, Host, Slot};
@@ -25,6 +25,12 @@ pub struct EarlierViews {
     kept: FxHashMap<GroupId, (VecDeque<View>, Instant)>,
     /// The views that the store has made, each with the slot that it started from and the one that was known to be confirmed.
     taken_back: FxHashMap<GroupId, ([Slot; 2], View)>,
+    /// The sizes of the large views that the store has made. An unfinished query may hold one long after it has been dropped here.
+    large: Vec<Weak<u64>>,
+}
+
+fn is_small(view: &View) -> bool {
+    view.taken_back_bytes() <= SMALL_BYTES
 }
 
 impl EarlierViews {
@@ -40,34 +46,42 @@ impl EarlierViews {
         }
     }
 
-    /// The view that shows the group after the last of these slots. An older one will not do, since not every state has its view
-    /// kept, and a client may have read one in between.
-    pub fn find(&self, group: GroupId, slots: RangeInclusive<Slot>) -> Option<View> {
-        let last = Some(*slots.end()).filter(|_| !slots.is_empty())?;
-        self.kept.get(&group)?.0.iter().rfind(|view| view.head().applied == last).cloned()
+    /// A view of the last confirmed state, if there is one here and it may be read instead of the `newest`. An older one will not
+    /// do, since not every state has its view kept, and a client may have read one in between.
+    pub fn find(&self, newest: &View, confirmed: Option<Slot>) -> Option<View> {
+        let views = self.kept.get(&newest.group()).map(|it| &it.0);
+        let kept = views.and_then(|views| views.iter().rfind(|it| Some(it.head().applied) == confirmed));
+        let made = || self.made(newest.group(), [newest.head().applied, confirmed.unwrap_or(Slot(0))]);
+        kept.or_else(made).filter(|view| newest.may_go_back_to(view)).cloned()
     }
 
-    /// The view that the store has made for these slots.
-    pub fn made(&self, group: GroupId, slots: [Slot; 2]) -> Option<View> {
-        self.taken_back.get(&group).filter(|it| it.0 == slots).map(|it| it.1.clone())
+    fn made(&self, group: GroupId, slots: [Slot; 2]) -> Option<&View> {
+        self.taken_back.get(&group).filter(|it| it.0 == slots).map(|it| &it.1)
     }
 
-    /// Keeps a view that the store has made, if there is room. Returns whether it may be read. A large one that is not
-    /// kept may not, since each transaction would then hold a copy of its own.
-    pub fn keep_made(&mut self, view: &View, slots: [Slot; 2]) -> bool {
-        let is_small = |view: &View| view.taken_back_bytes() <= SMALL_BYTES;
+    /// Keeps a view that the store has made, if there is room, and returns the view to read. Reads that came together share one.
+    /// A large view for which there is no room may not be read, since each unfinished query would then hold a copy of its own.
+    pub fn keep_made(&mut self, view: View, slots: [Slot; 2]) -> Option<View> {
+        if let Some(same) = self.made(view.group(), slots).filter(|it| it.head() == view.head()) {
+            return Some(same.clone());
+        }
         self.taken_back.remove(&view.group());
+        self.large.retain(|bytes| bytes.strong_count() > 0);
         if !self.has_room() {
             self.taken_back.retain(|_, (_, view)| !is_small(view));
         }
-        let has_room = self.has_room();
-        self.taken_back.extend(has_room.then(|| (view.group(), (slots, view.clone()))));
-        has_room || is_small(view)
+        if !self.has_room() {
+            return Some(view).filter(is_small);
+        }
+        self.large.extend((!is_small(&view)).then(|| view.watch_taken_back_bytes()));
+        self.taken_back.insert(view.group(), (slots, view.clone()));
+        Some(view)
     }
 
     fn has_room(&self) -> bool {
-        let sizes = self.taken_back.values().map(|(_, view)| view.taken_back_bytes().max(SMALL_BYTES));
-        sizes.sum::<u64>() < MAX_MADE_BYTES
+        let small = self.taken_back.values().filter(|(_, view)| is_small(view)).count() as u64;
+        let large: u64 = self.large.iter().filter_map(Weak::upgrade).map(|bytes| *bytes).sum();
+        small * SMALL_BYTES + large < MAX_MADE_BYTES
     }
 
     /// Drops all views of some groups.
@@ -132,7 +146,7 @@ mod tests {
         let (store, last) = (open(&dir), MAX_PER_GROUP as u64);
         (0..last + 2).for_each(|_| views.keep(write(&store, 1, 1), Slot(0), Instant::now()));
         let newest = write(&store, 1, 1);
-        let found = |slot| views.find(newest.group(), Slot(0)..=Slot(slot)).map(|it| it.head().applied.0);
+        let found = |slot| views.find(&newest, Some(Slot(slot))).map(|it| it.head().applied.0);
         assert_eq!((found(last), found(last + 2)), (Some(last), None));
         assert_eq!(
             store.last_confirmed(&newest, Slot(last + 2)).unwrap().unwrap().head().applied.0,
@@ -148,11 +162,61 @@ mod tests {
         let mut may_read = |user, entities| {
             write(&store, user, entities);
             let view = store.last_confirmed(&write(&store, user, entities), slots[1]).unwrap().unwrap();
-            views.keep_made(&view, slots)
+            views.keep_made(view, slots).is_some()
         };
         // Each of these takes 2 MiB.
         assert_eq!((1..=12).filter(|&user| may_read(user, 500)).count(), 8);
         assert!(may_read(13, 1));
         assert_eq!(views.taken_back.len(), 8);
+    }
+
+    /// Keeps 20 views of 2 MiB, all of one state, and holds what may be read as unfinished queries do. Returns how many
+    /// reads are served, and how many different views they hold.
+    fn held_by_queries(between: impl Fn(&mut EarlierViews)) -> (usize, usize) {
+        let (dir, mut views) = (TempDir::new().unwrap(), EarlierViews::default());
+        let store = open(&dir);
+        write(&store, 1, 500);
+        let newest = write(&store, 1, 500);
+        let mut read = || {
+            between(&mut views);
+            views.keep_made(store.last_confirmed(&newest, Slot(1)).unwrap().unwrap(), [Slot(2), Slot(1)])
+        };
+        let mut held = Vec::from_iter((0..20).filter_map(|_| read()));
+        let served = held.len();
+        held.dedup_by_key(|view| view.watch_taken_back_bytes().as_ptr());
+        let different = held.len();
+        drop(held);
+        assert!(read().is_some(), "the memory does not come back when the queries end");
+        (served, different)
+    }
+
+    /// Bug 825. Each of these reads has looked for a view before the first one was made.
+    #[test]
+    fn reads_that_come_together_share_the_view_that_the_store_has_made() {
+        assert_eq!(held_by_queries(|_| {}), (20, 1));
+    }
+
+    /// Bug 825. The worker drops its views whenever the majority is back.
+    #[test]
+    fn a_view_counts_for_as_long_as_a_query_holds_it() {
+        assert_eq!(held_by_queries(|views| views.remove_groups(|_| true)), (8, 8));
+    }
+
+    /// Bug 826. An install stands in for the mend here, since both leave the same note in the group's state.
+    #[test]
+    fn views_from_before_a_mend_do_not_make_snapshot_reads_go_backwards() {
+        let (dirs, mut views) =
+            ([(); 2].map(|()| TempDir::new().unwrap()), [(); 2].map(|()| EarlierViews::default()));
+        let store = open(&dirs[0]);
+        write(&store, 1, 1);
+        let newest = write(&store, 1, 1);
+        let group = newest.group();
+        views[0].keep(open(&dirs[1]).view(group, Reach::Disk).unwrap(), Slot(0), Instant::now());
+        views[1].keep_made(store.last_confirmed(&newest, Slot(0)).unwrap().unwrap(), [Slot(2), Slot(0)]);
+        let found = |newest: &View| views.each_ref().map(|views| views.find(newest, Some(Slot(0))).is_some());
+        assert_eq!(found(&newest), [true; 2]);
+        // A client reads slot 1 once that is confirmed, and the protocol then forgets the confirmation.
+        store.install(group, &store.export(group, None).unwrap().unwrap()).unwrap();
+        assert_eq!(found(&store.view(group, Reach::Disk).unwrap()), [false; 2]);
     }
 }

@@ -159,11 +159,11 @@ impl Worker {
         is_same_copy: impl Fn() -> bool,
         deadline: Instant,
     ) -> Result<(Reply, View), AttemptError> {
-        let (group, driver) = (request.group, self.driver(self.options().partition_of(request.group)));
-        let slots = [newest.head().applied, if confirmed.is_empty() { Slot(0) } else { *confirmed.end() }];
-        let kept = driver.earlier_views().find(group, confirmed);
-        let made = || driver.earlier_views().made(group, slots);
-        let view = match kept.or_else(made) {
+        let driver = self.driver(self.options().partition_of(request.group));
+        let last = Some(*confirmed.end()).filter(|_| !confirmed.is_empty());
+        let slots = [newest.head().applied, last.unwrap_or(Slot(0))];
+        let found = driver.earlier_views().find(&newest, last);
+        let view = match found {
             Some(view) => view,
             None => {
                 let (store, asked) =
@@ -172,10 +172,10 @@ impl Worker {
                     .run_in_background(asked.by(deadline), move |_| store.last_confirmed(&newest, slots[1]));
                 let view =
                     self.or_fail(making.await?)?.ok_or(AttemptError::Elsewhere)?.reaching(Reach::Memory);
-                if !is_same_copy() || !driver.earlier_views().keep_made(&view, slots) {
+                if !is_same_copy() {
                     return Err(AttemptError::Elsewhere);
                 }
-                view
+                driver.earlier_views().keep_made(view, slots).ok_or(AttemptError::Elsewhere)?
             }
         };
         let answer = match self.evaluate(request, Ok(view), deadline)? {

@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 use std::ops::{ControlFlow, Range};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use quorate_entity::{Meter, Rows, Visit, scan_changed};
@@ -31,7 +31,7 @@ pub struct View {
     overflow: Option<Overflow>,
     reach: Reach,
     /// If it shows an [earlier] state, the memory that the earlier rows take. Some of them only name the chunks that hold their entities.
-    taken_back: Option<u64>,
+    taken_back: Option<Arc<u64>>,
 }
 
 /// The three layers of a group's overflow rows. They are captured under one lock, because a checkpoint moves rows
@@ -159,12 +159,23 @@ impl View {
         let edits = &write.rows[self.record.state.generation.index()];
         overflow.changed[0] = overflow.changed[0].after(edits);
         let record = write.record.expect("taking steps back changes the record");
-        View { record, overflow: Some(overflow), taken_back: Some(edits.bytes()), ..*self }
+        View { record, overflow: Some(overflow), taken_back: Some(Arc::new(edits.bytes())), ..*self }
     }
 
     /// The memory that it holds for the rows of an earlier state. The store does not count that, and never asks for it back.
     pub fn taken_back_bytes(&self) -> u64 {
-        self.taken_back.unwrap_or(0)
+        self.taken_back.as_deref().copied().unwrap_or(0)
+    }
+
+    /// [`View::taken_back_bytes`], for as long as anybody holds this view or a clone of it.
+    pub fn watch_taken_back_bytes(&self) -> Weak<u64> {
+        self.taken_back.as_ref().map_or_else(Weak::new, Arc::downgrade)
+    }
+
+    /// Whether snapshot reads may be shown this earlier state of the group. They may not if it is older than a copy that has
+    /// been replaced or damaged here, since clients may have read that.
+    pub fn may_go_back_to(&self, earlier: &View) -> bool {
+        earlier.head().applied >= self.record.state.replaced
     }
 
     /// Whether views keep too much memory alive, and this is among those that keep most. It goes on working, but

@@ -303,9 +303,8 @@ fn the_last_confirmed_state_has_no_index_that_would_take_too_much_memory() {
     assert_eq!((view.checksum().unwrap(), quorate_entity::wrong_indexes(&view).unwrap()), (right, vec![]));
 }
 
-/// Bug 822. Only the protocol knew slot 3 to be confirmed, so a client may have read it. It forgets that when the copy is mended.
-#[test]
-fn mending_a_group_does_not_make_snapshot_reads_go_backwards() {
+/// Only the protocol knew slot 3 to be confirmed, so a client may have read it. It forgets that when the copy is mended.
+fn after_a_mend() -> Fixture {
     let disk = Fixture::new();
     (1..=3).for_each(|message| advance(&disk, &[delivery(1, message, 1_000_000)], message as u64 - 1));
     disk.store.checkpoint().unwrap();
@@ -318,6 +317,21 @@ fn mending_a_group_does_not_make_snapshot_reads_go_backwards() {
     assert!(is_damaged());
     drop(faults);
     eventually("the group is mended", || !is_damaged());
+    disk
+}
+
+#[test]
+#[should_panic(expected = "known issue 505:")]
+fn known_issue_505_a_mend_can_leave_no_confirmed_state_to_read() {
+    let disk = after_a_mend();
+    let view = disk.store.last_confirmed(&disk.view(1), Slot(0)).unwrap();
+    assert!(view.is_some(), "known issue 505: a snapshot read would be refused");
+}
+
+/// Bug 822.
+#[test]
+fn mending_a_group_does_not_make_snapshot_reads_go_backwards() {
+    let disk = after_a_mend();
     let shown =
         |known| disk.store.last_confirmed(&disk.view(1), Slot(known)).unwrap().map(|it| it.head().applied);
     assert!(matches!(shown(0), None | Some(Slot(3))), "{:?}", shown(0));

@@ -29,7 +29,7 @@ pub fn last_confirmed(parts: &Parts, view: &View, confirmed: Slot) -> Result<Opt
         Some(GroupWrite { record: None, .. }) => view.clone(),
         Some(write) => view.taken_back(parts, write),
     };
-    Ok(Some(earlier).filter(|it| it.head().applied >= view.record().state.replaced))
+    Ok(Some(earlier).filter(|it| view.may_go_back_to(it)))
 }
 
 /// The write has no record if no step is to be taken back. There is none if it would be too large.
