@@ -419,6 +419,7 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [824](bug-824-a-view-of-the-last-confirmed-state-takes-any-amount-of-memory.md) | A view of the last confirmed state takes any amount of memory |
 | [825](bug-825-unfinished-queries-hold-views-that-nobody-counts.md) | Unfinished queries hold views that nobody counts |
 | [826](bug-826-a-view-from-before-a-mend-is-read-again.md) | A view from before a mend is read again |
+| [827](bug-827-snapshot-reads-at-one-address-go-backwards.md) | Snapshot reads at one address go backwards |
 | [840](bug-840-threads-keep-large-blocks-that-were-freed.md) | Threads keep large blocks that others have freed |
 | [841](bug-841-one-projects-connections-keep-anothers-waiting.md) | One project's connections keep another's waiting |
 | [850](bug-850-a-lost-disk-retires-a-survivor.md) | A lost disk retires the node that a shard was salvaged from |

@@ -10,7 +10,7 @@ use tonic::codegen::http;
 use tonic::{Code, Status};
 
 use crate::client::pb::read_options::ReadConsistency;
-use crate::client::{pb, put_noise};
+use crate::client::{Client, pb, put_noise};
 use crate::load::Load;
 use crate::rig::{Rig, eventually};
 
@@ -256,4 +256,33 @@ async fn a_read_at_a_node_that_is_starting_ends_in_its_time() {
     assert!(rig.client(UsEast).count(1).await.is_err());
     // A read has 4.5 s, and the rest is for the process to start.
     assert!(began.elapsed().as_millis() < 5500, "the read took {:?}", began.elapsed());
+}
+
+/// The client always asks the same running node, which passes its first read on to another region, and its second to a neighbour.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue 827:")]
+async fn known_issue_827_snapshot_reads_at_one_address_can_go_backwards() {
+    let (rig, holder) = (Rig::with_two_nodes_a_region(&[]).await, || "eu-west-1".to_owned());
+    rig.cluster("drain eu-west-2");
+    let nodes = rig.demo.nodes().await.unwrap();
+    let client = Client::new(&nodes.iter().find(|node| node.name == "eu-west-2").unwrap().endpoint);
+    let read = async || client.count_as(ReadConsistency::Eventual, QUIET).await.ok();
+    rig.inject(Fault::Kill { node: holder() }).await;
+    let mut marks = 0;
+    eventually("a mark is written", async || {
+        marks += 1;
+        rig.client(UsEast).mark(QUIET, marks).await.is_ok()
+    })
+    .await;
+    eventually("another region answers", async || read().await > Some(0)).await;
+    rig.inject(Fault::Dark { region: EuWest }).await;
+    rig.inject(Fault::Start { node: holder() }).await;
+    let mut count = None;
+    eventually("its own region answers", async || {
+        count = read().await;
+        count.is_some()
+    })
+    .await;
+    drop(rig);
+    assert!(count > Some(0), "known issue 827: a snapshot read has gone backwards");
 }
