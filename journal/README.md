@@ -460,3 +460,6 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [875](bug-875-cancelled-replies-fill-a-nodes-memory.md) | Cancelled replies fill a node's memory |
 | [876](bug-876-idle-connections-keep-the-memory-of-their-bursts.md) | Idle connections keep the memory of their bursts |
 | [858](bug-858-a-lost-map-is-written-to-a-shard-that-has-none.md) | A map that was given up is written to a shard that has none |
+| [877](bug-877-streams-that-never-become-calls-take-uncounted-memory.md) | Streams that never become calls take uncounted memory (open) |
+| [878](bug-878-strangers-get-honest-connections-retired.md) | Strangers get honest connections retired |
+| [879](bug-879-a-retirement-fails-pythons-commits.md) | A retirement fails Python's commits |

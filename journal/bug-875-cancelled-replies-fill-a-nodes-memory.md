@@ -22,4 +22,4 @@ which tells a client that they did nothing. So no commit is left unanswered. The
 
 ## The cost
 
-An honest client opens a new connection after 4,096 such cancellations. A call that crosses the `GOAWAY` has to be sent again.
+An honest client opens a new connection after 4,096 such cancellations. Calls that cross the `GOAWAY` are served since [bug 879](bug-879-a-retirement-fails-pythons-commits.md).

@@ -13,13 +13,14 @@ The h2 library keeps a connection's streams and frames in tables that never shri
 ## The fix
 
 Each connection notes the most streams that it has had at once, with those of [bug 875](bug-875-cancelled-replies-fill-a-nodes-memory.md). Every second the node adds up what lies beyond 128 for each,
-and retires the largest connections until the others have at most 524,288 (`retire_largest` in `api/server/connections.rs`). A retired connection gets `GOAWAY` and takes no more calls.
+and retires the largest connections until the others have at most 524,288 (`retire_largest` in `api/server/connections.rs`). A retired connection gets `GOAWAY` and soon takes no more calls
+([bug 879](bug-879-a-retirement-fails-pythons-commits.md)). Strangers give way first ([bug 878](bug-878-strangers-get-honest-connections-retired.md)).
 If its client does not let it end, it is closed five seconds after that or after its last success or commit, and never while a commit is in progress.
 
 With 600 such connections, the node had 945 MiB after the last burst, and 661 MiB eight seconds later. The earlier rate would have given 2.6 GiB.
 
 Streams that never become calls, such as those with a malformed head, are not counted. One round of reading and the 1,024 remembered resets bound them. They took about 0.7 MiB for each of 300
-connections without a token, both before and after the fix of bug 872.
+connections without a token, both before and after the fix of bug 872. That is [bug 877](bug-877-streams-that-never-become-calls-take-uncounted-memory.md).
 
 ## The test
 

@@ -249,15 +249,17 @@ impl Connections {
 }
 
 impl Open {
-    /// Retires the connections with the largest tables, until the others fit in [`SHARED_STREAMS`].
+    /// Retires the connections with the largest tables, until the others fit in [`SHARED_STREAMS`]. Strangers
+    /// give way first, or many of them could fill it and leave no room for a client's burst.
     fn retire_largest(&self, now: u64) {
         let size =
             |connection: &Connection| connection.streams.load(Relaxed).saturating_sub(RESERVED_STREAMS);
         let serving = self.by_age.values().map(|(connection, _)| connection).filter(|it| !it.is_retired());
-        let mut sizes = Vec::from_iter(serving.map(|it| (size(it), it)).filter(|&(size, _)| size > 0));
-        sizes.sort_unstable_by_key(|&(size, _)| size);
+        let sizes = serving.map(|it| (!it.is_proven(), size(it), it));
+        let mut sizes = Vec::from_iter(sizes.filter(|&(_, size, _)| size > 0));
+        sizes.sort_unstable_by_key(|&(is_stranger, size, _)| (is_stranger, size));
         let mut total = 0;
-        for (size, connection) in sizes {
+        for (_, size, connection) in sizes {
             total += size;
             if total > SHARED_STREAMS {
                 connection.moved.store(now, Relaxed);
@@ -642,6 +644,7 @@ mod tests {
         let is_open = |it: &Registration| all.open.lock().by_age.contains_key(&it.age);
         let modest = [open(1), open(SHARED_STREAMS / 2), open(SHARED_STREAMS / 2)];
         let (idle, busy) = (open(SHARED_STREAMS), open(SHARED_STREAMS));
+        modest.iter().for_each(|it| drop(it.connection.begin_commit()));
         let commit = busy.connection.begin_commit();
         all.sweep_at(100);
         assert!([&idle, &busy].iter().all(|it| it.connection.is_retired() && is_open(it)));
@@ -653,5 +656,19 @@ mod tests {
         all.sweep_at(116);
         assert!(!is_open(&busy));
         assert!(modest.iter().all(|it| !it.connection.is_retired() && is_open(it)));
+    }
+
+    /// Bug 878.
+    #[test]
+    fn strangers_cannot_get_a_clients_connection_retired() {
+        let all = Connections::new(2000, 1);
+        let strangers = Vec::from_iter((0..1500).map(|_| connect(&all)));
+        strangers.iter().for_each(|it| it.note_streams(550));
+        let client = connect(&all);
+        client.clone().admit_call().unwrap().succeeded();
+        client.note_streams(1000);
+        all.sweep_at(1);
+        assert!(!client.is_retired());
+        assert!(strangers.iter().any(|it| it.is_retired()));
     }
 }

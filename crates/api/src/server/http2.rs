@@ -43,6 +43,24 @@ const REMEMBERED_RESETS: usize = 1024;
 /// If a call is cancelled while its reply waits for the connection's window, h2 keeps its stream until the connection
 /// ends. After so many, the connection finishes its calls and takes no more, so that its client opens another.
 const MAX_ABANDONED: usize = 4096;
+/// Calls that cross a retired connection's `GOAWAY` are still served, since Python's client fails a refused commit.
+/// A client that ignores the `GOAWAY` gets only so many, and only for so long.
+const LATE_CALLS: usize = 4096;
+const LATE_TIME: Duration = Duration::from_secs(2);
+
+/// What a connection that has been told to go away may still send.
+struct Grace {
+    calls: usize,
+    until: Instant,
+}
+
+impl Grace {
+    fn take_call(&mut self, now: Instant) -> bool {
+        let is_left = self.calls > 0 && now < self.until;
+        self.calls -= usize::from(is_left);
+        is_left
+    }
+}
 
 /// Serves a connection whose first bytes may have arrived when it was `opened`.
 pub async fn converse(
@@ -51,7 +69,7 @@ pub async fn converse(
     dispatcher: &Dispatcher,
 ) -> Result<(), h2::Error> {
     dispatcher.arrivals.offer_pings();
-    let (ration, abandoned, mut is_worn_out) = (Ration::default(), Cell::new(0), false);
+    let (ration, abandoned, mut grace) = (Ration::default(), Cell::new(0), None);
     let socket = Gather::new(Backpressure::new(socket, &ration));
     let handshake = h2::server::Builder::new()
         .max_concurrent_streams(MAX_STREAMS)
@@ -71,8 +89,11 @@ pub async fn converse(
     let ended = poll_fn(|cx| {
         ration.fit(dispatcher.credit.is_good(), dispatcher.credit.last_round());
         ration.begin(dispatcher.credit.is_good());
-        let has_just_worn_out = abandoned.get() > MAX_ABANDONED && !std::mem::replace(&mut is_worn_out, true);
-        if dispatcher.connection.take_request_to_end(cx) || has_just_worn_out {
+        if dispatcher.connection.take_request_to_end(cx) {
+            connection.graceful_shutdown();
+        }
+        if grace.is_none() && (abandoned.get() > MAX_ABANDONED || dispatcher.connection.is_retired()) {
+            grace = Some(Grace { calls: LATE_CALLS, until: uptime() + LATE_TIME });
             connection.graceful_shutdown();
         }
         let before = calls.len();
@@ -83,7 +104,7 @@ pub async fn converse(
                 _ = socket.poll_send(cx);
                 return Poll::Ready(Ok(()));
             };
-            if is_worn_out || dispatcher.connection.is_retired() {
+            if grace.as_mut().is_some_and(|it| !it.take_call(uptime())) {
                 respond.send_reset(Reason::REFUSED_STREAM);
                 continue;
             }

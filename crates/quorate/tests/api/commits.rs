@@ -156,6 +156,7 @@ async fn bad_calls_do_not_break_the_connection_of_a_commit() {
 }
 
 /// Bug 875. The client never widens its connection's window, and cancels each read whose reply waits for that.
+/// It ignores the `GOAWAY`, so its next calls look like those that cross it, which must be served (bug 879).
 #[tokio::test(flavor = "multi_thread")]
 async fn abandoned_replies_retire_their_connection_without_breaking_its_commit() {
     let running = Running::start(|_| {}).await;
@@ -170,6 +171,8 @@ async fn abandoned_replies_retire_their_connection_without_breaking_its_commit()
     await_frames(&mut socket, vec![(HEADERS, 1)]).await;
     let widen = |id| frame(WINDOW_UPDATE, 0, id, &1000u32.to_be_bytes());
     let (mut first, mut is_told, mut is_refused) = (3, false, false);
+    // The node retires the connection after the cancellations of one batch, and at the latest says so during the next.
+    let (mut cancelled_at, mut told_at_stream) = ([Instant::now(); 2], 0);
     while !is_refused {
         assert!(first < 40_000, "the connection still takes calls, and keeps a stream for each");
         let streams = (first..first + 400).step_by(2);
@@ -179,13 +182,21 @@ async fn abandoned_replies_retire_their_connection_without_breaking_its_commit()
         while !unanswered.is_empty() {
             let (kind, stream) = next_frame(&mut socket).await;
             is_told |= kind == GO_AWAY;
+            if kind == GO_AWAY {
+                told_at_stream = first;
+            }
             is_refused |= kind == RESET && is_told && unanswered.contains(&stream);
             unanswered.retain(|&id| id != stream);
         }
         let cancellations = Vec::from_iter(streams.flat_map(|id| frame(RESET, 0, id, &[0, 0, 0, 8])));
+        if !is_told {
+            cancelled_at = [cancelled_at[1], Instant::now()];
+        }
         socket.write_all(&cancellations).await.unwrap();
         first += 400;
     }
+    let has_had_its_grace = first - told_at_stream > 8000 || cancelled_at[0].elapsed().as_secs() >= 2;
+    assert!(has_had_its_grace, "a call that may have crossed the GOAWAY is refused");
     socket.write_all(&[widen(0), widen(1)].concat()).await.unwrap();
     await_frames(&mut socket, vec![(DATA, 1)]).await;
 }

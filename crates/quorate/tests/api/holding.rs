@@ -122,6 +122,27 @@ async fn waiting_calls_take_no_more_memory_than_their_connection_may_hold() {
     assert!(grown <= 128, "{calls} calls take {grown} MiB");
 }
 
+/// Each head lacks a path, so that h2 resets its stream and the node never sees a call. A connection's reserves for
+/// calls and for streams are 256 KiB together. Closing the connections would be right too.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue 877:")]
+async fn known_issue_877_streams_that_never_become_calls_fit_in_their_connections_reserve() {
+    const CONNECTIONS: usize = 200;
+    let running = Running::start(|options| options.settings = vec!["workers=1".into()]).await;
+    let node = &running.nodes[0];
+    let heads = (1..4096).step_by(2).flat_map(|stream| frame(HEADERS, 4, stream, b"\x83"));
+    let burst = Vec::from_iter(heads.chain(frame(PING, 0, 0, &[0; 8])));
+    let (before, mut kept) = (memory(node, "VmRSS"), Vec::new());
+    for _ in 0..CONNECTIONS {
+        let mut raw = Raw::open(node).await;
+        _ = raw.requests.write_all(&burst).await;
+        while raw.frames.recv().await.is_some_and(|kind| kind != PING) {}
+        kept.push(raw);
+    }
+    let grown = memory(node, "VmRSS").saturating_sub(before);
+    assert!(grown <= CONNECTIONS / 4, "known issue 877: {CONNECTIONS} strangers keep {grown} MiB");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_cancelled_read_ends_the_transaction_that_it_has_begun() {
     const CALLS: u64 = 50;
