@@ -448,6 +448,7 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [922](bug-922-one-clock-that-jumps-back-sets-the-stamps-back.md) | One clock that jumps back sets the stamps back |
 | [923](bug-923-one-fast-clock-keeps-up-a-future-time.md) | One fast clock keeps up a future time (open) |
 | [930](bug-930-a-recovery-stays-with-a-slow-disk.md) | A recovery stays with a peer whose disk is slow |
+| [931](bug-931-a-slow-copy-begins-again-with-each-session.md) | A slow copy begins again with each session |
 | [832](bug-832-a-version-that-is-too-old-is-told-to-retry.md) | A base version that is too old is told to retry |
 | [833](bug-833-chosen-keys-share-their-conflicts.md) | Chosen keys share their conflicts |
 | [834](bug-834-a-slow-request-is-as-old-as-its-head.md) | A slow request is taken to be as old as its head |

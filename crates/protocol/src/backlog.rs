@@ -52,6 +52,14 @@ struct Source {
     left: Option<Instant>,
 }
 
+impl Source {
+    /// Returns the budget that was reserved for their replies.
+    fn drop_fetches(&mut self) -> i64 {
+        (self.items, self.lateness) = (VecDeque::new(), 0);
+        (std::mem::take(&mut self.in_flight) * REPLY_BYTES) as i64
+    }
+}
+
 impl Backlog {
     pub fn admit(&mut self, group: GroupId, slot: Slot) {
         let goal = self.admitted.entry(group).or_default();
@@ -126,8 +134,7 @@ impl Backlog {
             } else {
                 continue;
             }
-            self.allowance += (source.in_flight * REPLY_BYTES) as i64;
-            *source = Source { items: VecDeque::new(), in_flight: 0, lateness: 0, ..*source };
+            self.allowance += source.drop_fetches();
         }
     }
 
@@ -141,9 +148,10 @@ impl Backlog {
         self.sources.get(&peer).is_some_and(|source| source.given_up >= Some(wanted))
     }
 
+    /// It is not forgotten that the peer has been left, or each new session would begin a slow copy again (bug 931).
     pub fn link_down(&mut self, peer: NodeId) {
-        if let Some(source) = self.sources.remove(&peer) {
-            self.allowance += (source.in_flight * REPLY_BYTES) as i64;
+        if let Some(source) = self.sources.get_mut(&peer) {
+            self.allowance += source.drop_fetches();
         }
     }
 }

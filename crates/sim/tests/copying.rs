@@ -63,3 +63,23 @@ start e
     let played = Script::play(&script).unwrap();
     assert!(played.ends_with("state_installed: 1\n"), "{played}");
 }
+
+/// Bug 931. A transfer outlasts a new session, so the memory of having left its source must too.
+#[test]
+fn a_copy_ends_although_its_slow_links_are_made_again_and_again() {
+    let session = "clog abcd e\nrun 4000\njoin abcd e\nrun 5\n".repeat(12) + "reset e abcd\n";
+    let script = format!(
+        "cluster readers=none
+write a x=1
+load writers=a rounds=60 every=100
+trim all 0
+wipe e
+start e
+{}count state_installed
+---
+",
+        session.repeat(5)
+    );
+    let played = Script::play(&script).unwrap();
+    assert!(played.ends_with("state_installed: 1\n"), "{played}");
+}
