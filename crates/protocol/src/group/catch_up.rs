@@ -421,6 +421,9 @@ impl Group {
     }
 
     fn on_nothing(&mut self, cx: &mut Cx, peer: NodeId, was_asked: bool) {
+        // A restart can undo the applies to which the peer has testified, and a campaign may then be of use again.
+        // Script: health/testimony_that_a_restart_has_undone_prevents_no_takeover
+        self.confirmations.testified[peer.region.index()] = Slot(0);
         // A peer whose transfer has expired does have a state to send.
         if was_asked && self.catch_up.transfer.is_none() && !self.catch_up.is_repairing() {
             self.try_votes(cx, peer);

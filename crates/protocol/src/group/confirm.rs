@@ -50,7 +50,7 @@ pub(super) struct Confirmations {
     ahead: Vec<(RegionId, Testimony)>,
     /// The slot of each peer's last testimony, if that has not matched this copy, and the slot has not been confirmed since.
     contradicted: [Option<Slot>; REGIONS],
-    /// The slot of each peer's last testimony.
+    /// The slot of each peer's last testimony, unless it has had nothing to send since.
     pub testified: [Slot; REGIONS],
     /// Until when each peer's abstention holds.
     abstains_until: [Instant; REGIONS],
