@@ -442,6 +442,9 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [890](bug-890-checking-queries-is-charged-to-nobody.md) | Checking queries is charged to nobody |
 | [891](bug-891-a-leader-behind-a-narrow-link-keeps-coming-back.md) | A leader behind a narrow link keeps coming back |
 | [892](bug-892-a-region-behind-a-narrow-link-holds-up-its-group.md) | A region behind a narrow link holds up its group (partly open) |
+| [893](bug-893-an-entry-waits-for-a-connection-that-hangs.md) | An entry waits for a connection that hangs |
+| [894](bug-894-stale-testimony-prevents-a-takeover.md) | Stale testimony prevents a takeover |
+| [895](bug-895-a-slow-region-is-sent-no-large-entries.md) | A slow region is sent no large entries |
 | [910](bug-910-a-slow-scrubber-passes-over-files.md) | A slow scrubber passes over files |
 | [920](bug-920-stamps-stay-wrong-after-the-clocks-are-put-right.md) | Stamps stay wrong after the clocks are put right |
 | [921](bug-921-clocks-that-go-back-hide-a-cursors-age.md) | Clocks that go back hide a cursor's age |

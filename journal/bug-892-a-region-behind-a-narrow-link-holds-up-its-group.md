@@ -1,6 +1,6 @@
 # Bug 892: a region behind a narrow link holds up its group
 
-The first part is fixed. The second is fixed for the load that showed it, and is open for heavier ones. No answer was wrong, and no write was lost.
+The first part is fixed. The second is nearly always mended for the load that showed it, and is open for heavier ones. No answer was wrong, and no write was lost.
 
 **How it showed.** An independent review found it beside [bug 891](bug-891-a-leader-behind-a-narrow-link-keeps-coming-back.md). A client in us-east wrote 250 kB to one group up to eight times a second, for 90 s, while eu-east was capped at 8 Mbit/s.
 That region fell hundreds of slots behind. Both parts show with and without the fix of 891.
@@ -22,12 +22,15 @@ the leader added each second. The sender could not see most of that, because it 
 
 - A message takes the connection that has the fewest unacknowledged bytes.
 - A large entry is not sent again while its first copy is on its way, nor while one of the group's entries from an earlier ballot has been on its way for a second.
+  After a second, both rules yield if another connection is prompt ([bug 893](bug-893-an-entry-waits-for-a-connection-that-hangs.md)).
 - A peer to which an entry has been on its way for a second is sent no new ones, if the prompt peers that get them make a majority with the leader. It fetches them later.
+  That holds only while its pings are prompt ([bug 895](bug-895-a-slow-region-is-sent-no-large-entries.md)).
 
 All that is ever left out is a request for a vote, which the leader repeats while it needs that vote. So safety does not depend on any of this.
 The last rule must not be used without the fix of the first part: by itself it made the lagging replica campaign even when nobody read there.
 
 In four runs of the case above, with 50 to 60 s behind the cap, no write failed. While five regions were up, none took more than 0.7 s. With two dark the slowest took 3.8 to 8.1 s.
+An independent review ran it seven more times while it fixed bugs 893 to 895. In six the slowest write took 2.3 to 6.9 s. In one, some twenty seconds after the regions had gone dark, a write failed after ten seconds.
 
 **What remains.** With entries of 500 kB, written twelve times a second before the two regions went dark, no write to that group succeeded in the next minute. Several undecided entries then share the link with catching up, and the first
 takes longer than the two seconds after which a group is taken over. Each new leader sends them all again under its own ballot, and clients add more. Holding back a new ballot's entries bounds what waits, but did not end this.
@@ -38,7 +41,5 @@ What has not been tried is to send a group's entries one at a time over such a l
 **The tests.** `a_region_that_gets_no_large_entries_leaves_its_group_to_the_others` shows the first part, and fails without its fix.
 Each rule of the transport has a unit test. No steady test with real processes was found for the second part: the loads that were tried either passed without the fix too, or ran into what remains.
 `known_issue_892_large_writes_go_on_through_a_narrow_link` shows what remains, and is expected to fail.
-The script `health/a_leader_whose_entries_get_stuck_is_replaced_in_time` has the same commands, and all of its writes still succeed, but they now take eight slots in place of ten.
 
-**The cost.** Links have two new kinds of frame, so the protocol has changed. Each bulk message costs a small acknowledgement. A large entry that is stuck on one connection is no longer tried on another a second later:
-it waits until that connection moves, the link is made again, or another replica leads. A region whose bulk lane is a second late must fetch entries that would have come by themselves.
+**The cost.** Links have two new kinds of frame, so the protocol has changed. Each bulk message costs a small acknowledgement. A region whose bulk lane is a second late must fetch entries that would have come by themselves.

@@ -54,9 +54,13 @@ struct Parcel {
 impl Parcel {
     /// A second copy would only take the link from the first. Leaders that take turns would also send every undecided entry
     /// again under each ballot, faster than the link carries them, so a ballot waits for an earlier one's overdue entries.
-    fn holds_back(&self, new: Proposal) -> bool {
-        self.proposal.is_some_and(|old| {
-            old == new || (old.group == new.group && old.ballot < new.ballot && self.is_overdue())
+    ///
+    /// That holds only if the connection that the new entry would take is late too. If it is not, this parcel's connection
+    /// may be hanging, and ten seconds would pass before the link was made again (bug 893).
+    fn holds_back(&self, new: Proposal, is_connection_late: bool) -> bool {
+        self.proposal.is_some_and(|old| match self.is_overdue() {
+            false => old == new,
+            true => is_connection_late && (old == new || (old.group == new.group && old.ballot < new.ballot)),
         })
     }
 
@@ -69,14 +73,16 @@ impl OnTheirWay {
     /// Gives a message of that size a serial number, and the connection on which least is ahead of it. A large entry that
     /// is held back gets neither.
     pub(crate) fn begin(&mut self, message: &Message, bytes: usize) -> Option<(u64, usize)> {
-        let proposal = Proposal::of(message);
-        if proposal.is_some_and(|proposal| self.parcels.iter().any(|parcel| parcel.holds_back(proposal))) {
-            return None;
-        }
-        self.last_serial += 1;
         // Idle connections take turns, so that none of them forgets how fast its path is.
         let connections = (0..BULK_CONNECTIONS).cycle().skip(self.last_serial as usize % BULK_CONNECTIONS);
         let connection = connections.take(BULK_CONNECTIONS).min_by_key(|&index| self.bytes[index])?;
+        let is_late =
+            self.parcels.iter().any(|parcel| parcel.connection == connection && parcel.is_overdue());
+        let proposal = Proposal::of(message);
+        if proposal.is_some_and(|new| self.parcels.iter().any(|parcel| parcel.holds_back(new, is_late))) {
+            return None;
+        }
+        self.last_serial += 1;
         self.bytes[connection] += bytes;
         self.parcels.push_back(Parcel {
             serial: self.last_serial,
@@ -105,16 +111,26 @@ impl OnTheirWay {
 
 /// Takes out the large entries for peers that lag, if the others that get them make a majority with the sender. Such a peer
 /// fetches what it has missed at its own pace, and little waits before its link if its vote is ever needed.
-pub fn spare_laggards(messages: &mut Vec<(NodeId, Lane, Message)>, lags: impl Fn(NodeId) -> bool) {
+///
+/// A peer whose pings are late too is not spared. Its link may be long and not narrow, and it would then take far longer to
+/// fetch the entries than to be sent them (bug 895).
+pub fn spare_laggards(
+    messages: &mut Vec<(NodeId, Lane, Message)>,
+    lags: impl Fn(NodeId) -> bool,
+    round_trip: impl Fn(NodeId) -> Option<Duration>,
+) {
+    let is_narrow = |peer| lags(peer) && round_trip(peer).is_some_and(|time| time < LAGS_AFTER / 2);
+    // A node whose disk hangs acknowledges entries, but neither votes nor answers pings.
+    let is_prompt = |peer| !lags(peer) && round_trip(peer).is_some();
     let prompt: Vec<(NodeId, Proposal)> = messages
         .iter()
-        .filter_map(|(peer, _, message)| Some((*peer, Proposal::of(message).filter(|_| !lags(*peer))?)))
+        .filter_map(|(peer, _, message)| Some((*peer, Proposal::of(message).filter(|_| is_prompt(*peer))?)))
         .collect();
     if prompt.is_empty() {
         return;
     }
     messages.retain(|(peer, _, message)| {
-        let Some(proposal) = Proposal::of(message).filter(|_| lags(*peer)) else { return true };
+        let Some(proposal) = Proposal::of(message).filter(|_| is_narrow(*peer)) else { return true };
         prompt.iter().filter(|&&(other, it)| other != *peer && it == proposal).count() + 1 < MAJORITY
     });
 }
@@ -158,29 +174,75 @@ mod tests {
         }
     }
 
-    #[test]
-    fn a_new_ballot_waits_for_the_overdue_entries_of_an_old_one() {
-        let mut again = accept(1);
-        if let Message::Group(_, GroupMessage::Accept { ballot, .. }) = &mut again {
+    fn accept_under_next_ballot(slot: u64) -> Message {
+        let mut message = accept(slot);
+        if let Message::Group(_, GroupMessage::Accept { ballot, .. }) = &mut message {
             ballot.round += 1;
         }
+        message
+    }
+
+    fn make_overdue(on_their_way: &mut OnTheirWay) {
+        on_their_way.parcels.iter_mut().for_each(|parcel| parcel.sent -= 2 * LAGS_AFTER);
+    }
+
+    #[test]
+    fn overdue_entries_are_not_sent_again_under_any_ballot_while_every_connection_is_late() {
         let mut on_their_way = OnTheirWay::default();
-        let (serial, _) = on_their_way.begin(&accept(1), 1).unwrap();
-        on_their_way.parcels[0].sent -= 2 * LAGS_AFTER;
+        let slots = 1..=BULK_CONNECTIONS as u64;
+        let serials: Vec<u64> = slots.map(|slot| on_their_way.begin(&accept(slot), 1).unwrap().0).collect();
+        make_overdue(&mut on_their_way);
+        let again = accept_under_next_ballot(1);
         assert!(on_their_way.lags() && on_their_way.begin(&again, 1).is_none());
-        on_their_way.end(serial);
+        assert!(on_their_way.begin(&accept(1), 1).is_none());
+        serials.into_iter().for_each(|serial| on_their_way.end(serial));
         assert!(!on_their_way.lags() && on_their_way.begin(&again, 1).is_some());
+    }
+
+    /// Bug 893.
+    #[test]
+    fn an_entry_that_is_stuck_on_one_connection_is_tried_on_another() {
+        for again in [accept(1), accept_under_next_ballot(1)] {
+            let mut on_their_way = OnTheirWay::default();
+            let (_, stuck) = on_their_way.begin(&accept(1), 1).unwrap();
+            make_overdue(&mut on_their_way);
+            assert!(on_their_way.begin(&again, 1).is_some_and(|(_, connection)| connection != stuck));
+        }
     }
 
     #[test]
     fn a_laggard_is_spared_only_while_the_others_make_a_majority() {
         let sent_to = |asked: &[usize], laggards: &[usize]| {
             let mut messages = asked.iter().map(|&region| (node(region), Lane::Bulk, accept(1))).collect();
-            spare_laggards(&mut messages, |peer| laggards.contains(&peer.region.index()));
+            spare_laggards(
+                &mut messages,
+                |peer| laggards.contains(&peer.region.index()),
+                |_| Some(Duration::ZERO),
+            );
             messages.iter().map(|(peer, ..)| peer.region.index()).collect::<Vec<_>>()
         };
         assert_eq!(sent_to(&[1, 2, 3, 4], &[3, 4]), [1, 2]);
         assert_eq!(sent_to(&[1, 2, 3, 4], &[2, 3, 4]), [1, 2, 3, 4]);
         assert_eq!(sent_to(&[1, 4], &[4]), [1, 4]);
+    }
+
+    /// Bug 895.
+    #[test]
+    fn a_peer_whose_pings_are_late_too_is_not_spared() {
+        for late in [Some(LAGS_AFTER), None] {
+            let mut messages = (1..5).map(|region| (node(region), Lane::Bulk, accept(1))).collect();
+            let round_trip = |peer| if peer == node(4) { late } else { Some(Duration::ZERO) };
+            spare_laggards(&mut messages, |peer| peer == node(4), round_trip);
+            assert_eq!(messages.len(), 4);
+        }
+    }
+
+    /// Bug 895.
+    #[test]
+    fn no_laggard_is_spared_in_favour_of_peers_that_do_not_answer_pings() {
+        let mut messages = (1..5).map(|region| (node(region), Lane::Bulk, accept(1))).collect();
+        let round_trip = |peer| (peer == node(3) || peer == node(4)).then_some(Duration::ZERO);
+        spare_laggards(&mut messages, |peer| peer == node(4), round_trip);
+        assert_eq!(messages.len(), 4);
     }
 }

@@ -277,11 +277,14 @@ impl Driver {
         let state = &mut *self.state.borrow_mut();
         let result = act(state, uptime());
         self.run_cached_jobs(state);
+        let mut messages = std::mem::take(&mut state.host.output().messages);
+        spare_laggards(
+            &mut messages,
+            |peer| state.sessions.get(&peer).is_none_or(|session| session.on_their_way.lock().lags()),
+            |peer| state.host.round_trip(uptime(), peer.region),
+        );
         let output = state.host.output();
-        spare_laggards(&mut output.messages, |peer| {
-            let session = state.sessions.get(&peer);
-            session.is_none_or(|session| session.on_their_way.lock().lags())
-        });
+        output.messages = messages;
         for (peer, lane, message) in output.messages.drain(..) {
             match (state.sessions.get(&peer), lane) {
                 (Some(session), Lane::Stream) => session.send_stream(message),
