@@ -412,23 +412,6 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [790](bug-790-leaders-that-take-turns-never-end-a-read.md) | Leaders that take turns never end a read |
 | [791](bug-791-a-sound-copy-stays-behind-stopped-ones.md) | A sound copy stays behind copies that are damaged or unrepeatable (a fault of the simulator's operator) |
 | [792](bug-792-an-old-entry-counts-as-a-fence-after-a-recovery.md) | An old entry counts as a fence after a recovery |
-| [820](bug-820-a-row-changes-just-before-its-checksum.md) | A row changes just before its checksum |
-| [821](bug-821-a-request-or-a-result-changes-while-it-waits.md) | A request or a result changes while it waits |
-| [822](bug-822-snapshot-reads-go-backwards-after-a-group-is-mended.md) | Snapshot reads go backwards after a group is mended |
-| [823](bug-823-a-snapshot-read-gets-a-view-that-is-too-old.md) | A snapshot read gets a view that is too old |
-| [824](bug-824-a-view-of-the-last-confirmed-state-takes-any-amount-of-memory.md) | A view of the last confirmed state takes any amount of memory |
-| [825](bug-825-unfinished-queries-hold-views-that-nobody-counts.md) | Unfinished queries hold views that nobody counts |
-| [826](bug-826-a-view-from-before-a-mend-is-read-again.md) | A view from before a mend is read again |
-| [827](bug-827-snapshot-reads-at-one-address-go-backwards.md) | Snapshot reads at one address go backwards |
-| [840](bug-840-threads-keep-large-blocks-that-were-freed.md) | Threads keep large blocks that others have freed |
-| [841](bug-841-one-projects-connections-keep-anothers-waiting.md) | One project's connections keep another's waiting |
-| [850](bug-850-a-lost-disk-retires-a-survivor.md) | A lost disk retires the node that a shard was salvaged from |
-| [851](bug-851-a-restart-lets-a-lost-disks-map-win.md) | A restart during a salvage lets a lost disk's map win |
-| [852](bug-852-a-small-unreadable-file-keeps-a-node-out.md) | A small file that cannot be opened keeps a node out for good |
-| [853](bug-853-a-node-refuses-the-only-peers-with-a-newer-map.md) | A node that was away refuses the only peers that have a newer map |
-| [854](bug-854-an-empty-node-takes-a-lost-disks-map.md) | An empty node takes the map of a lost disk |
-| [842](bug-842-projects-beyond-256-starve.md) | The connections of projects beyond 256 starve |
-| [843](bug-843-a-long-vote-log-takes-the-scrubbers-time.md) | A long vote log takes all of the scrubber's time |
 | [800](bug-800-a-loading-peer-tells-a-reader-too-little.md) | A peer that is loading a group tells a reader of too few proposals |
 | [801](bug-801-a-returning-disk-brings-back-a-missed-write.md) | A disk that returns brings back a write that a read has missed |
 | [810](bug-810-replicas-that-catch-up-confirm-a-flipped-bit.md) | Replicas that catch up confirm a bit that has flipped at their source |
@@ -437,8 +420,40 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [813](bug-813-a-replica-that-has-missed-an-order-loses-its-copy.md) | A replica that has missed an operator's order loses its copy |
 | [814](bug-814-a-leader-that-waits-out-a-lease-takes-it-for-a-stall.md) | A leader that waits out a lease takes it for a stall (only with settings of the simulator) |
 | [815](bug-815-a-late-incarnation-makes-two-lost-disks-need-a-salvage.md) | A late incarnation makes two lost disks need a salvage (open) |
+| [820](bug-820-a-row-changes-just-before-its-checksum.md) | A row changes just before its checksum |
+| [821](bug-821-a-request-or-a-result-changes-while-it-waits.md) | A request or a result changes while it waits |
+| [822](bug-822-snapshot-reads-go-backwards-after-a-group-is-mended.md) | Snapshot reads go backwards after a group is mended |
+| [823](bug-823-a-snapshot-read-gets-a-view-that-is-too-old.md) | A snapshot read gets a view that is too old |
+| [824](bug-824-a-view-of-the-last-confirmed-state-takes-any-amount-of-memory.md) | A view of the last confirmed state takes any amount of memory |
+| [825](bug-825-unfinished-queries-hold-views-that-nobody-counts.md) | Unfinished queries hold views that nobody counts |
+| [826](bug-826-a-view-from-before-a-mend-is-read-again.md) | A view from before a mend is read again |
+| [827](bug-827-snapshot-reads-at-one-address-go-backwards.md) | Snapshot reads at one address go backwards |
+| [832](bug-832-a-version-that-is-too-old-is-told-to-retry.md) | A base version that is too old is told to retry |
+| [833](bug-833-chosen-keys-share-their-conflicts.md) | Chosen keys share their conflicts |
+| [834](bug-834-a-slow-request-is-as-old-as-its-head.md) | A slow request is taken to be as old as its head |
+| [840](bug-840-threads-keep-large-blocks-that-were-freed.md) | Threads keep large blocks that others have freed |
+| [841](bug-841-one-projects-connections-keep-anothers-waiting.md) | One project's connections keep another's waiting |
+| [842](bug-842-projects-beyond-256-starve.md) | The connections of projects beyond 256 starve |
+| [843](bug-843-a-long-vote-log-takes-the-scrubbers-time.md) | A long vote log takes all of the scrubber's time |
+| [850](bug-850-a-lost-disk-retires-a-survivor.md) | A lost disk retires the node that a shard was salvaged from |
+| [851](bug-851-a-restart-lets-a-lost-disks-map-win.md) | A restart during a salvage lets a lost disk's map win |
+| [852](bug-852-a-small-unreadable-file-keeps-a-node-out.md) | A small file that cannot be opened keeps a node out for good |
+| [853](bug-853-a-node-refuses-the-only-peers-with-a-newer-map.md) | A node that was away refuses the only peers that have a newer map |
+| [854](bug-854-an-empty-node-takes-a-lost-disks-map.md) | An empty node takes the map of a lost disk |
+| [855](bug-855-a-lost-disks-map-wins-just-after-a-salvage.md) | A lost disk's map wins just after a salvage |
+| [856](bug-856-a-node-that-missed-a-salvage-cannot-follow-the-map.md) | A node that missed a salvage cannot follow the map |
+| [857](bug-857-a-lost-disk-retires-an-empty-node.md) | A lost disk tells an empty node that it is retired |
+| [858](bug-858-a-lost-map-is-written-to-a-shard-that-has-none.md) | A map that was given up is written to a shard that has none |
 | [870](bug-870-a-node-breaks-a-connection-and-its-commits-apply-twice.md) | A node breaks a connection, and its commits apply twice |
 | [871](bug-871-a-stopping-node-leaves-a-commit-unanswered.md) | A stopping node leaves a commit unanswered |
+| [872](bug-872-cancelled-calls-break-a-connection.md) | Cancelled calls break a connection, and its commits apply twice |
+| [873](bug-873-a-stopping-node-ends-before-its-answers-have-left.md) | A stopping node ends before its answers have left |
+| [874](bug-874-bad-calls-break-the-connection-of-a-commit.md) | Bad calls break the connection of a commit |
+| [875](bug-875-cancelled-replies-fill-a-nodes-memory.md) | Cancelled replies fill a node's memory |
+| [876](bug-876-idle-connections-keep-the-memory-of-their-bursts.md) | Idle connections keep the memory of their bursts |
+| [877](bug-877-streams-that-never-become-calls-take-uncounted-memory.md) | Streams that never become calls take uncounted memory (open) |
+| [878](bug-878-strangers-get-honest-connections-retired.md) | Strangers get honest connections retired |
+| [879](bug-879-a-retirement-fails-pythons-commits.md) | A retirement fails Python's commits |
 | [890](bug-890-checking-queries-is-charged-to-nobody.md) | Checking queries is charged to nobody |
 | [891](bug-891-a-leader-behind-a-narrow-link-keeps-coming-back.md) | A leader behind a narrow link keeps coming back |
 | [892](bug-892-a-region-behind-a-narrow-link-holds-up-its-group.md) | A region behind a narrow link holds up its group (partly open) |
@@ -452,18 +467,3 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [923](bug-923-one-fast-clock-keeps-up-a-future-time.md) | One fast clock keeps up a future time (open) |
 | [930](bug-930-a-recovery-stays-with-a-slow-disk.md) | A recovery stays with a peer whose disk is slow |
 | [931](bug-931-a-slow-copy-begins-again-with-each-session.md) | A slow copy begins again with each session |
-| [832](bug-832-a-version-that-is-too-old-is-told-to-retry.md) | A base version that is too old is told to retry |
-| [833](bug-833-chosen-keys-share-their-conflicts.md) | Chosen keys share their conflicts |
-| [834](bug-834-a-slow-request-is-as-old-as-its-head.md) | A slow request is taken to be as old as its head |
-| [872](bug-872-cancelled-calls-break-a-connection.md) | Cancelled calls break a connection, and its commits apply twice |
-| [873](bug-873-a-stopping-node-ends-before-its-answers-have-left.md) | A stopping node ends before its answers have left |
-| [874](bug-874-bad-calls-break-the-connection-of-a-commit.md) | Bad calls break the connection of a commit |
-| [855](bug-855-a-lost-disks-map-wins-just-after-a-salvage.md) | A lost disk's map wins just after a salvage |
-| [856](bug-856-a-node-that-missed-a-salvage-cannot-follow-the-map.md) | A node that missed a salvage cannot follow the map |
-| [857](bug-857-a-lost-disk-retires-an-empty-node.md) | A lost disk tells an empty node that it is retired |
-| [875](bug-875-cancelled-replies-fill-a-nodes-memory.md) | Cancelled replies fill a node's memory |
-| [876](bug-876-idle-connections-keep-the-memory-of-their-bursts.md) | Idle connections keep the memory of their bursts |
-| [858](bug-858-a-lost-map-is-written-to-a-shard-that-has-none.md) | A map that was given up is written to a shard that has none |
-| [877](bug-877-streams-that-never-become-calls-take-uncounted-memory.md) | Streams that never become calls take uncounted memory (open) |
-| [878](bug-878-strangers-get-honest-connections-retired.md) | Strangers get honest connections retired |
-| [879](bug-879-a-retirement-fails-pythons-commits.md) | A retirement fails Python's commits |
