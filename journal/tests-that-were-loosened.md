@@ -190,7 +190,11 @@ An independent review found that **weaker**. It did fail without the fix, but it
 The test now makes one try. Beside the unseen read it sends one that the same worker has seen just before its pause, and the unseen one may take 200 ms longer. On a quiet machine that is the earlier 4.7 s, and a busy one delays both alike.
 Without the fix the two took 4.50 s and 5.10 s. A stall of over 200 ms between the two answers could still fail it, so it is steadier than a fixed bound, but not deterministic.
 Two new tests check the parts, and a stalled process cannot fail them: `the_extra_second_never_outlasts_the_limit_that_is_certain`, which fails without the fix, and `the_sure_wait_is_that_of_the_newest_bytes_however_long_the_connection_was_idle`.
-Nobody else has checked these changes.
+
+A second independent review checked the rewritten test, after the fix of bug 834, which left it unchanged. It is **stricter** about the fix: it has one try, passed three runs of three, and failed both runs with the fix taken out (4.50 s and 5.10 s).
+It is **looser** in one way. Its only fixed bound is 6 s, so it would miss a fault that delayed both reads alike by up to 1.4 s. `the_extra_second_never_outlasts_the_limit_that_is_certain` holds the limit itself to exactly 4.5 s.
+The unseen read always ends 100 ms after the other (`GRACE`), so a stall of 100 ms between the two answers is already enough to fail the test.
+
 ## The floods of bug 841
 
 The fix of [bug 841](bug-841-one-projects-connections-keep-anothers-waiting.md) changed `all_floods_at_once_stay_within_the_memory_and_spare_another_project`. An independent review found that the test became stricter.
@@ -226,3 +230,15 @@ An independent review checked these.
 The review took out each check of 821 and each part of the fix of 505 in turn, and saw their tests fail. The tests of 821 call the checks directly, so none would fail if the router or the API stopped asking for them.
 
 It also looked for a check that fails on sound data, and found none. `no_check_fails_on_sound_data_while_indexes_are_built_given_up_and_dropped` is its random workload.
+
+## The tests that the fixes of bugs 878 and 893 changed
+
+An independent review checked these, by changing each rule in turn.
+
+| The change | The verdict |
+|---|---|
+| `a_new_ballot_waits_for_the_overdue_entries_of_an_old_one` became `overdue_entries_are_not_sent_again_under_any_ballot_while_every_connection_is_late` | Justified, and as strict about the rule that remains. The old test required that one overdue entry holds a new ballot back although two connections are idle, which is bug 893 itself. The new one fails if a new ballot is not held back, if a second copy is not, or if no connection ever counts as late. `an_entry_that_is_stuck_on_one_connection_is_tried_on_another` fails if every connection does |
+| The modest connections of `the_connections_with_the_largest_tables_are_retired_and_then_closed` are clients | Justified, with the same assertions, but **a little weaker.** It still fails if sizes are ignored, if the smallest go first, if no client is ever retired, or if a commit does not keep its connection open. But its idle connection is now retired for being a stranger, so no test noticed when the smallest strangers were made to go first |
+
+The same review read the fixes of bugs 825, 826, 858, 878, 879, 893 to 895 and 931, and found no fault in them. It saw the tests of 878, 893, 894 and 931 fail without their fixes.
+In 200,000 random steps of the bulk lane, no connection carried two copies of an entry at once, and no entry was held back while no other was on its way.
