@@ -238,7 +238,7 @@ An independent review checked these, by changing each rule in turn.
 | The change | The verdict |
 |---|---|
 | `a_new_ballot_waits_for_the_overdue_entries_of_an_old_one` became `overdue_entries_are_not_sent_again_under_any_ballot_while_every_connection_is_late` | Justified, and as strict about the rule that remains. The old test required that one overdue entry holds a new ballot back although two connections are idle, which is bug 893 itself. The new one fails if a new ballot is not held back, if a second copy is not, or if no connection ever counts as late. `an_entry_that_is_stuck_on_one_connection_is_tried_on_another` fails if every connection does |
-| The modest connections of `the_connections_with_the_largest_tables_are_retired_and_then_closed` are clients | Justified, with the same assertions, but **a little weaker.** It still fails if sizes are ignored, if the smallest go first, if no client is ever retired, or if a commit does not keep its connection open. But its idle connection is now retired for being a stranger, so no test noticed when the smallest strangers were made to go first |
+| The modest connections of `the_connections_with_the_largest_tables_are_retired_and_then_closed` are clients | Justified, with the same assertions, but **a little weaker.** It still fails if sizes are ignored, if the smallest go first, if no client is ever retired, or if a commit does not keep its connection open. But its idle connection is now retired for being a stranger, so no test noticed when the smallest strangers were made to go first. The review made that connection a client too, as in bug 876, and added a smaller stranger to the test of bug 878, which now notices |
 
 The same review read the fixes of bugs 825, 826, 858, 878, 879, 893 to 895 and 931, and found no fault in them. It saw the tests of 878, 893, 894 and 931 fail without their fixes.
 In 200,000 random steps of the bulk lane, no connection carried two copies of an entry at once, and no entry was held back while no other was on its way.

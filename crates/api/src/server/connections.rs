@@ -644,7 +644,7 @@ mod tests {
         let is_open = |it: &Registration| all.open.lock().by_age.contains_key(&it.age);
         let modest = [open(1), open(SHARED_STREAMS / 2), open(SHARED_STREAMS / 2)];
         let (idle, busy) = (open(SHARED_STREAMS), open(SHARED_STREAMS));
-        modest.iter().for_each(|it| drop(it.connection.begin_commit()));
+        modest.iter().chain([&idle]).for_each(|it| drop(it.connection.begin_commit()));
         let commit = busy.connection.begin_commit();
         all.sweep_at(100);
         assert!([&idle, &busy].iter().all(|it| it.connection.is_retired() && is_open(it)));
@@ -667,8 +667,10 @@ mod tests {
         let client = connect(&all);
         client.clone().admit_call().unwrap().succeeded();
         client.note_streams(1000);
+        let modest = connect(&all);
+        modest.note_streams(549);
         all.sweep_at(1);
-        assert!(!client.is_retired());
+        assert!(!client.is_retired() && !modest.is_retired());
         assert!(strangers.iter().any(|it| it.is_retired()));
     }
 }
