@@ -54,11 +54,12 @@ impl Node {
         membership::heed_departure(&store, &config, &mut saved)?;
         store.scrub_every(std::time::Duration::from_secs(config.scrub_every_s as u64));
 
-        let ticket = membership::draw_ticket(&store)?;
+        let (ticket, arrival) = (membership::draw_ticket(&store)?, Home::new_arrival(&config));
         let map = match membership::load_map(&store, config.cluster.shards)? {
             Some(map) => map,
             None => {
-                let (map, known) = membership::await_membership(&config, &listener, ticket, waiting).await?;
+                let (map, known) =
+                    membership::await_membership(&config, &listener, ticket, arrival, waiting).await?;
                 store.set_local(OWNER, owner(&config).as_bytes())?;
                 membership::save_addresses(&store, &known)?;
                 map
@@ -72,7 +73,7 @@ impl Node {
         membership::found_replicas(&store, &mut counter, &map, id, ticket, &mut saved)?;
         let provenance = Provenance::load(&store, &saved)?;
         let known = membership::load_addresses(&store)?;
-        let home = Home::load(&store, &config, &saved, known.1.get(&id))?;
+        let home = Home::load(&store, &config, &saved, known.1.get(&id), arrival)?;
 
         let me = identity::MemberInfo { cluster: map.creation.cluster, id, arrival: home.arrival() };
         let (directory, reachability) = (Directory::new(map), Arc::<Reachability>::default());

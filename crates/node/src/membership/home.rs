@@ -57,24 +57,29 @@ impl Home {
         Ok(format!("{} {} {} {machine}", path.display(), about.ino(), born.unwrap_or_default().as_nanos()))
     }
 
+    /// The arrival of a folder that has no past, and is started here and now.
+    pub fn new_arrival(config: &Config) -> Arrival {
+        let time = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_micros() as u64);
+        let digest = blake3::hash(Home::place(config).as_bytes());
+        let place = u64::from_le_bytes(std::array::from_fn(|index| digest.as_bytes()[index]));
+        Arrival { place, time, disk: rand::random(), ..Arrival::default() }
+    }
+
     /// Reads the record, or makes it at a folder's first start, and adds what the freshness counter shows. An empty
-    /// folder continues from where the cluster has `known` its node.
+    /// folder continues from where the cluster has `known` its node. `new` is this start's [`Home::new_arrival`].
     pub fn load(
         store: &Store,
         config: &Config,
         saved: &[Saved],
         known: Option<&Arrival>,
+        new: Arrival,
     ) -> Result<Home, Error> {
         let stored: Option<Home> =
             store.local(STORED_AS)?.and_then(|bytes| postcard::from_bytes(&bytes).ok());
-        let now = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_micros() as u64);
-        let digest = blake3::hash(Home::place(config).as_bytes());
-        let place = u64::from_le_bytes(std::array::from_fn(|index| digest.as_bytes()[index]));
-        let first = known.copied().unwrap_or(Arrival { place, time: now, ..Arrival::default() });
-        let mut home = stored.clone().unwrap_or_else(|| Home::here(config, first));
-        home.arrival = home.arrival.at(place, now);
+        let mut home = stored.clone().unwrap_or_else(|| Home::here(config, known.copied().unwrap_or(new)));
+        home.arrival = home.arrival.at(new.place, new.time);
         if stored.is_none() || !saved.iter().all(Saved::is_fresh) {
-            home.arrival.disk = rand::random();
+            home.arrival.disk = new.disk;
         }
         let is_ahead = |it: &Saved| it.counter.is_some_and(|counter| counter.seq > it.stamp.seq);
         home.is_old |= saved.iter().any(|it| it.is_old || is_ahead(it));

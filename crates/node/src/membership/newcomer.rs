@@ -8,10 +8,10 @@ use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::try_join_all;
 use quorate_cluster::{ClusterMap, CreationAnswer, CreationStep, FounderTicket, Member};
-use quorate_protocol::RegionId;
+use quorate_protocol::{NodeId, RegionId};
 use quorate_transport::frame::Connection;
 use quorate_transport::handshake::{Accepted, Purpose, Transport, refusal};
-use quorate_transport::identity::Refusal;
+use quorate_transport::identity::{Arrival, Refusal};
 use quorate_transport::peers::{Addresses, Arrivals};
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
@@ -34,10 +34,14 @@ const MAX_WAITING_STEPS: usize = 64;
 type Whereabouts = (Addresses, Arrivals);
 
 /// Returns a map in which this node is a member.
+///
+/// If it becomes a founder, the other founders get its `arrival` together with their first map. So no member ever has a
+/// map without knowing where the founders were, which it needs to tell their copies from them.
 pub async fn await_membership(
     config: &Config,
     listener: &TcpListener,
     ticket: FounderTicket,
+    arrival: Arrival,
     waiting: &Waiting,
 ) -> Result<(ClusterMap, Whereabouts), StartError> {
     if config.own_addresses().is_empty() {
@@ -47,7 +51,7 @@ pub async fn await_membership(
         config.cluster.region_id(&config.region)?,
         Arc::new(Transport::new(config.transport_options(), None)?),
     );
-    let newcomer = Newcomer { config, region, ticket, transport: transport.clone(), waiting };
+    let newcomer = Newcomer { config, region, ticket, arrival, transport: transport.clone(), waiting };
     let (sender, steps) = mpsc::channel(MAX_WAITING_STEPS);
     let serve = move |Accepted { mut connection, from, purpose }| match purpose {
         Purpose::Create(step, digest) => _ = sender.try_send((connection, from.name, step, digest)),
@@ -72,8 +76,17 @@ struct Newcomer<'a> {
     config: &'a Config,
     region: RegionId,
     ticket: FounderTicket,
+    arrival: Arrival,
     transport: Arc<Transport>,
     waiting: &'a Waiting,
+}
+
+/// A founder that has handed in its ticket, and waits for the first map.
+struct Enlisted {
+    id: NodeId,
+    ticket: FounderTicket,
+    arrival: Arrival,
+    connection: Connection,
 }
 
 /// A step of a creation: its connection, the caller's name, and the digest of the caller's plan.
@@ -95,13 +108,14 @@ impl Newcomer<'_> {
                 (Ok(_), CreationStep::Survey) => CreationAnswer::Empty(self.ticket),
                 (Ok(_), CreationStep::Enlist) => {
                     _ = connection.send(&CreationAnswer::Empty(self.ticket)).await;
+                    _ = connection.send(&self.arrival).await;
                     asking = self.await_first_map(connection).boxed();
                     continue;
                 }
                 (Ok(plan), CreationStep::Create) => match self.create(&plan).await {
-                    Ok(map) => {
+                    Ok((map, arrivals)) => {
                         _ = connection.send(&CreationAnswer::Created).await;
-                        return Ok((map, Whereabouts::default()));
+                        return Ok((map, (Addresses::new(), arrivals)));
                     }
                     Err(answer) => answer,
                 },
@@ -134,44 +148,43 @@ impl Newcomer<'_> {
         }
     }
 
-    /// The first founder's part: it collects every other founder's ticket, and sends each the first map.
-    async fn create(&self, plan: &Plan) -> Result<Bytes, CreationAnswer> {
-        let others = plan.map.members().skip(1).map(|founder| self.enlist(founder, plan));
-        let (tickets, connections): (Vec<_>, Vec<_>) = try_join_all(others).await?.into_iter().unzip();
-        let map = plan.seal([self.ticket].into_iter().chain(tickets));
-        tracing::info!(founders = connections.len() + 1, "created the cluster");
-        for mut connection in connections {
+    /// The first founder's part: it collects every other founder's ticket and arrival, and sends each the first map
+    /// and the arrivals of the rest.
+    async fn create(&self, plan: &Plan) -> Result<(Bytes, Arrivals), CreationAnswer> {
+        let others = try_join_all(plan.map.members().skip(1).map(|it| self.enlist(it, plan))).await?;
+        let map = plan.seal([self.ticket].into_iter().chain(others.iter().map(|it| it.ticket)));
+        let arrivals: Arrivals = others.iter().map(|it| (it.id, it.arrival)).collect();
+        tracing::info!(founders = others.len() + 1, "created the cluster");
+        for Enlisted { id, mut connection, .. } in others {
+            let mut rest = arrivals.clone();
+            rest.remove(&id);
+            rest.insert(plan.first_founder().id, self.arrival);
             // A founder that this does not reach gets the map by asking, as any empty node does.
-            let map = map.clone();
-            tokio::spawn(timeout(CREATION_TIMEOUT, async move { connection.send(&map).await }));
+            let news = (map.clone(), rest);
+            tokio::spawn(timeout(CREATION_TIMEOUT, async move { connection.send(&news).await }));
         }
-        Ok(map)
+        Ok((map, arrivals))
     }
 
-    async fn enlist(
-        &self,
-        founder: &Member,
-        plan: &Plan,
-    ) -> Result<(FounderTicket, Connection), CreationAnswer> {
+    async fn enlist(&self, founder: &Member, plan: &Plan) -> Result<Enlisted, CreationAnswer> {
         let exchange = async {
             let purpose = Purpose::Create(CreationStep::Enlist, plan.digest);
             let mut connection = self.transport.dial(founder, purpose).await?.connection;
-            let answer = timeout(CREATION_TIMEOUT, connection.inbox.next()).await??;
-            std::io::Result::Ok((answer, connection))
+            let ticket = match timeout(CREATION_TIMEOUT, connection.inbox.next()).await?? {
+                CreationAnswer::Empty(ticket) => ticket,
+                answer => return Ok(Err(answer)),
+            };
+            let arrival = timeout(CREATION_TIMEOUT, connection.inbox.next()).await??;
+            std::io::Result::Ok(Ok(Enlisted { id: founder.id, ticket, arrival, connection }))
         };
-        match exchange.await {
-            Ok((CreationAnswer::Empty(ticket), connection)) => Ok((ticket, connection)),
-            Ok((answer, _)) => Err(answer),
-            Err(error) => Err(CreationAnswer::Later(format!(
-                "cannot ask {} at {}: {error}",
-                founder.name, founder.address
-            ))),
-        }
+        exchange.await.map_err(|error| {
+            CreationAnswer::Later(format!("cannot ask {} at {}: {error}", founder.name, founder.address))
+        })?
     }
 
     async fn await_first_map(&self, mut connection: Connection) -> Result<(Bytes, Whereabouts), StartError> {
         match timeout(CREATION_TIMEOUT, connection.inbox.next()).await {
-            Ok(Ok(map)) => Ok((map, Whereabouts::default())),
+            Ok(Ok((map, arrivals))) => Ok((map, (Addresses::new(), arrivals))),
             _ => self.join().await,
         }
     }
@@ -225,5 +238,56 @@ impl Newcomer<'_> {
             sleep(ASK_EVERY).await;
         }
         std::future::pending().await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+
+    use futures_util::future::join_all;
+
+    use super::*;
+    use crate::membership::{Home, create_cluster};
+
+    const REGIONS: [&str; 5] = ["a", "b", "c", "d", "e"];
+
+    fn config(index: usize, listeners: &[TcpListener]) -> Config {
+        let address = |index: usize| listeners[index].local_addr().unwrap();
+        let founder = |(index, region): (usize, &&str)| {
+            format!("{{ name = '{region}-1', region = '{region}', address = '{}' }}", address(index))
+        };
+        let (region, founders) = (REGIONS[index], Vec::from_iter(REGIONS.iter().enumerate().map(founder)));
+        let text = format!(
+            "name = '{region}-1'\nregion = '{region}'\ndata = 'data'\nclient_listen = '127.0.0.1:1'\npeer_listen = '{}'\n\
+             [cluster]\nid = 'test'\nshards = 4\nregions = {REGIONS:?}\nfounders = [{}]",
+            address(index),
+            founders.join(", "),
+        );
+        Config::parse(&text, Path::new("/nonexistent")).unwrap()
+    }
+
+    /// Bug 1000. What a founder gets here is saved before its map is.
+    #[tokio::test]
+    async fn founders_know_where_all_others_are_before_they_have_met_as_members() {
+        let listeners = try_join_all(REGIONS.map(|_| TcpListener::bind("127.0.0.1:0"))).await.unwrap();
+        let configs = Vec::from_iter((0..REGIONS.len()).map(|index| config(index, &listeners)));
+        let arrivals = Vec::from_iter(configs.iter().map(Home::new_arrival));
+        let (ticket, waiting) = (FounderTicket { disk: 1, process: 1 }, Waiting::default());
+        let founders =
+            join_all(configs.iter().zip(&listeners).zip(&arrivals).map(|((config, listener), &arrival)| {
+                await_membership(config, listener, ticket, arrival, &waiting)
+            }));
+        let creation = async {
+            create_cluster(&configs[0], Duration::from_secs(60), |_| {}).await.unwrap();
+            std::future::pending().await
+        };
+        let founded = tokio::select! { founded = founders => founded, never = creation => never };
+
+        for (me, founded) in configs.iter().zip(founded) {
+            let (map, (_, known)) = founded.unwrap();
+            let others = configs.iter().zip(&arrivals).filter(|(it, _)| it.name != me.name);
+            assert_eq!(known, others.map(|(it, &at)| (map.named(&it.name).unwrap().id, at)).collect());
+        }
     }
 }
