@@ -451,7 +451,7 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [874](bug-874-bad-calls-break-the-connection-of-a-commit.md) | Bad calls break the connection of a commit |
 | [875](bug-875-cancelled-replies-fill-a-nodes-memory.md) | Cancelled replies fill a node's memory |
 | [876](bug-876-idle-connections-keep-the-memory-of-their-bursts.md) | Idle connections keep the memory of their bursts |
-| [877](bug-877-streams-that-never-become-calls-take-uncounted-memory.md) | Streams that never become calls take uncounted memory (open) |
+| [877](bug-877-streams-that-never-become-calls-take-uncounted-memory.md) | Streams that never become calls take uncounted memory |
 | [878](bug-878-strangers-get-honest-connections-retired.md) | Strangers get honest connections retired |
 | [879](bug-879-a-retirement-fails-pythons-commits.md) | A retirement fails Python's commits |
 | [890](bug-890-checking-queries-is-charged-to-nobody.md) | Checking queries is charged to nobody |

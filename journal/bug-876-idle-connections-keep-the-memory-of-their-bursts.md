@@ -19,8 +19,8 @@ If its client does not let it end, it is closed five seconds after that or after
 
 With 600 such connections, the node had 945 MiB after the last burst, and 661 MiB eight seconds later. The earlier rate would have given 2.6 GiB.
 
-Streams that never become calls, such as those with a malformed head, are not counted. One round of reading and the 1,024 remembered resets bound them. They took about 0.7 MiB for each of 300
-connections without a token, both before and after the fix of bug 872. That is [bug 877](bug-877-streams-that-never-become-calls-take-uncounted-memory.md).
+Streams that never become calls, such as those with a malformed head, were not counted at first. They took about 0.7 MiB for each of 300
+connections without a token, both before and after the fix of bug 872. That was [bug 877](bug-877-streams-that-never-become-calls-take-uncounted-memory.md).
 
 ## The test
 

@@ -12,6 +12,8 @@ use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
+use super::frames::Frames;
+
 /// Bytes after which a connection deals with what it has read before it reads on.
 const RATION: usize = 8 << 10;
 /// A connection that cannot catch up reads one ration more in each round, up to this many. Otherwise its
@@ -21,11 +23,16 @@ const MAX_RATIONS: usize = 8;
 /// `SHORT_ROUND`. A ration of tiny frames costs a hundred times what a ration of one large request does.
 const MAX_HALVINGS: usize = 4;
 const SHORT_ROUND: Duration = Duration::from_micros(100);
+/// A stranger's round also ends after so many frames of HTTP/2. Each may leave a stream and a refusal that nobody is
+/// charged for, and 8 KiB hold 900 of them.
+const STRANGERS_FRAMES: usize = 48;
 
 /// What a connection has read in this round. Its task starts each round afresh.
 #[derive(Default)]
 pub struct Ration {
     read: AtomicUsize,
+    frames: AtomicUsize,
+    is_a_strangers: AtomicBool,
     /// How many rounds in a row have ended with more to read.
     behind: AtomicUsize,
     halvings: AtomicUsize,
@@ -36,7 +43,24 @@ impl Ration {
     pub fn begin(&self, may_grow: bool) {
         let behind = if may_grow && self.is_over() { self.behind.load(Relaxed) + 1 } else { 0 };
         self.behind.store(behind.min(MAX_RATIONS - 1), Relaxed);
-        self.read.store(0, Relaxed);
+        if !self.is_cut_short() {
+            self.read.store(0, Relaxed);
+        }
+        self.frames.store(0, Relaxed);
+    }
+
+    /// Says whether [`STRANGERS_FRAMES`] applies from now on.
+    pub fn limit_frames(&self, is_a_strangers: bool) {
+        self.is_a_strangers.store(is_a_strangers, Relaxed);
+    }
+
+    /// How many frames have begun in this round.
+    pub fn frames(&self) -> usize {
+        self.frames.load(Relaxed)
+    }
+
+    fn frames_left(&self) -> Option<usize> {
+        self.is_a_strangers.load(Relaxed).then(|| STRANGERS_FRAMES.saturating_sub(self.frames()))
     }
 
     /// Sizes the ration of a connection by what its last round `took`. It is called before [`Ration::begin`].
@@ -65,17 +89,29 @@ impl Ration {
     pub fn is_over(&self) -> bool {
         self.read.load(Relaxed) >= self.size()
     }
+
+    /// The round has read all the frames that it may, and leaves the rest of its ration to the next.
+    pub fn is_cut_short(&self) -> bool {
+        self.frames_left() == Some(0) && !self.is_over()
+    }
 }
 
 pub struct Backpressure<'a, S> {
     socket: S,
     ration: &'a Ration,
     clogged: bool,
+    /// It is `None` over HTTP/1.1.
+    frames: Option<Frames>,
 }
 
 impl<'a, S> Backpressure<'a, S> {
     pub fn new(socket: S, ration: &'a Ration) -> Self {
-        Backpressure { socket, ration, clogged: false }
+        Backpressure { socket, ration, clogged: false, frames: None }
+    }
+
+    /// For a connection of HTTP/2, of which nothing has been read yet.
+    pub fn counting_frames(socket: S, ration: &'a Ration) -> Self {
+        Backpressure { frames: Some(Frames::from_start()), ..Backpressure::new(socket, ration) }
     }
 }
 
@@ -89,13 +125,16 @@ impl<S: AsyncRead + Unpin> AsyncRead for Backpressure<'_, S> {
             // One task both reads and writes, and the write that is stuck will wake it.
             return Poll::Pending;
         }
-        if self.ration.is_over() {
+        if self.ration.is_over() || self.ration.is_cut_short() {
             cx.waker().wake_by_ref();
             return Poll::Pending;
         }
         let before = into.filled().len();
-        let size = self.ration.size();
-        let read = if size < RATION.min(into.remaining()) {
+        let by_bytes = Some(self.ration.size()).filter(|&size| size < RATION);
+        let by_frames =
+            self.frames.as_ref().zip(self.ration.frames_left()).map(|(it, left)| it.room_for(left));
+        let size = by_bytes.into_iter().chain(by_frames).min();
+        let read = if let Some(size) = size.filter(|&size| size < into.remaining()) {
             let mut part = ReadBuf::new(into.initialize_unfilled_to(size));
             let read = Pin::new(&mut self.socket).poll_read(cx, &mut part);
             let filled = part.filled().len();
@@ -105,6 +144,8 @@ impl<S: AsyncRead + Unpin> AsyncRead for Backpressure<'_, S> {
             Pin::new(&mut self.socket).poll_read(cx, into)
         };
         self.ration.read.fetch_add(into.filled().len() - before, Relaxed);
+        let frames = self.frames.as_mut().map_or(0, |it| it.follow(&into.filled()[before..]));
+        self.ration.frames.fetch_add(frames, Relaxed);
         self.ration.is_drained.store(read.is_pending(), Relaxed);
         read
     }
@@ -146,6 +187,32 @@ mod tests {
     use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex};
 
     use super::*;
+    use crate::server::frames::tests::conversation;
+
+    /// How many frames each round reads, of those that have payloads of these lengths.
+    fn frames_in_rounds(is_a_strangers: bool, lengths: &[usize]) -> Vec<usize> {
+        let (ration, sent, mut received) = (Ration::default(), conversation(lengths), Vec::<u8>::new());
+        let (mut socket, mut rounds) = (Backpressure::counting_frames(&sent[..], &ration), Vec::new());
+        ration.limit_frames(is_a_strangers);
+        while received != sent {
+            ration.begin(false);
+            let mut buffer = [0; RATION];
+            while let Some(Ok(read @ 1..)) = socket.read(&mut buffer).now_or_never() {
+                received.extend(&buffer[..read]);
+            }
+            rounds.push(ration.frames());
+        }
+        rounds
+    }
+
+    /// Bug 877.
+    #[test]
+    fn a_strangers_round_reads_few_frames_but_a_whole_ration_of_a_large_request() {
+        assert_eq!(frames_in_rounds(true, &[0; 3 * STRANGERS_FRAMES]), [STRANGERS_FRAMES; 3]);
+        assert_eq!(frames_in_rounds(false, &[0; 3 * STRANGERS_FRAMES]), [3 * STRANGERS_FRAMES]);
+        let [strangers, clients] = [true, false].map(|it| frames_in_rounds(it, &[16 << 10; 100]).len());
+        assert!(strangers <= clients, "{strangers} rounds against {clients}");
+    }
 
     #[tokio::test]
     async fn requests_wait_until_the_client_takes_its_answers() {

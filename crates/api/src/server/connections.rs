@@ -45,7 +45,7 @@ const MAX_NONSENSE: usize = 100;
 const MAX_UNDELIVERED: usize = 4096;
 /// h2's tables never shrink, so a connection keeps about 1 KiB for each stream that it has ever had at once. Each may
 /// keep room for so many, and all together for so many more, which is over twice the calls that a node can hold.
-const RESERVED_STREAMS: usize = 128;
+pub const RESERVED_STREAMS: usize = 128;
 const SHARED_STREAMS: usize = 1 << 19;
 
 /// All of a node's client connections, and the memory that they hold together.
@@ -285,9 +285,9 @@ impl Connection {
         self.task.wake();
     }
 
-    /// Takes note that it has so many streams, beside those whose replies wait.
+    /// Takes note that it has had so many streams at once.
     pub fn note_streams(&self, streams: usize) {
-        self.streams.fetch_max(streams + self.undelivered.load(Relaxed), Relaxed);
+        self.streams.fetch_max(streams, Relaxed);
     }
 
     /// Whether it must take no more calls.
@@ -332,7 +332,8 @@ impl Connection {
         self.undelivered.load(Relaxed) > MAX_UNDELIVERED
     }
 
-    fn is_proven(&self) -> bool {
+    /// Whether it has had a call succeed, or has sent a commit. Otherwise it is a stranger.
+    pub fn is_proven(&self) -> bool {
         self.proven.load(Relaxed)
     }
 

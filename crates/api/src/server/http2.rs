@@ -23,6 +23,7 @@ use tokio::time::timeout;
 
 use super::arrivals::Arrivals;
 use super::backpressure::{Backpressure, Ration};
+use super::connections::RESERVED_STREAMS;
 use super::dispatch::Dispatcher;
 use super::gather::Gather;
 use super::{HANDSHAKE, MAX_HEADER_BYTES, body, grpc};
@@ -70,7 +71,7 @@ pub async fn converse(
 ) -> Result<(), h2::Error> {
     dispatcher.arrivals.offer_pings();
     let (ration, abandoned, mut grace) = (Ration::default(), Cell::new(0), None);
-    let socket = Gather::new(Backpressure::new(socket, &ration));
+    let socket = Gather::new(Backpressure::counting_frames(socket, &ration));
     let handshake = h2::server::Builder::new()
         .max_concurrent_streams(MAX_STREAMS)
         .max_header_list_size(MAX_HEADER_BYTES as u32)
@@ -86,9 +87,14 @@ pub async fn converse(
     dispatcher.greeting.note(opened);
     let (mut connection, mut calls) = (connection?, FuturesUnordered::new());
     let mut pings = Pings { line: connection.ping_pong().expect("it is taken once"), sent: None };
+    let (mut calls_of_ration, mut most_waiting) = (0, 0);
     let ended = poll_fn(|cx| {
+        if !ration.is_cut_short() {
+            calls_of_ration = 0;
+        }
         ration.fit(dispatcher.credit.is_good(), dispatcher.credit.last_round());
         ration.begin(dispatcher.credit.is_good());
+        ration.limit_frames(!dispatcher.connection.is_proven());
         if dispatcher.connection.take_request_to_end(cx) {
             connection.graceful_shutdown();
         }
@@ -110,14 +116,18 @@ pub async fn converse(
             }
             calls.push(call(dispatcher, request, respond, &abandoned, dispatcher.arrivals.waited()));
         }
-        dispatcher.connection.note_streams(calls.len() + abandoned.get());
+        let streams = connection.num_wired_streams();
+        // Once h2 remembers all the resets that it may, a stream can come and go unseen. That takes a frame.
+        let unseen = if streams >= calls.len() + REMEMBERED_RESETS { ration.frames() } else { 0 };
+        dispatcher.connection.note_streams(streams + unseen);
         dispatcher.arrivals.note_drained(ration.is_drained());
         pings.poll(cx, &dispatcher.arrivals);
         if let Poll::Ready(Err(_gone)) = socket.poll_send(cx) {
             return Poll::Ready(Ok(()));
         }
+        calls_of_ration += calls.len() - before;
         let is_behind =
-            ration.is_over() && calls.len() - before >= MANY_CALLS.min(ration.size() / SMALL_CALL_BYTES);
+            ration.is_over() && calls_of_ration >= MANY_CALLS.min(ration.size() / SMALL_CALL_BYTES);
         let fewest_left = before.saturating_sub(CALLS_ENDED_IN_A_ROUND);
         while let Poll::Ready(Some(())) = calls.poll_next_unpin(cx) {
             if calls.len() < fewest_left {
@@ -126,6 +136,12 @@ pub async fn converse(
             }
         }
         if is_behind && dispatcher.connection.has_only_failed() {
+            return Poll::Ready(Ok(()));
+        }
+        // Calls that wait are charged, and other streams are not. No commit has begun on a stranger's connection, so
+        // none can apply twice if that is closed.
+        most_waiting = calls.len().max(most_waiting);
+        if streams > most_waiting + RESERVED_STREAMS && !dispatcher.connection.is_proven() {
             return Poll::Ready(Ok(()));
         }
         if is_behind {

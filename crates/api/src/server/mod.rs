@@ -6,6 +6,7 @@ mod body;
 mod connections;
 mod credit;
 mod dispatch;
+mod frames;
 mod gather;
 mod grpc;
 mod health;

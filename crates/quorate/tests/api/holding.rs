@@ -122,16 +122,13 @@ async fn waiting_calls_take_no_more_memory_than_their_connection_may_hold() {
     assert!(grown <= 128, "{calls} calls take {grown} MiB");
 }
 
-/// Each head lacks a path, so that h2 resets its stream and the node never sees a call. A connection's reserves for
-/// calls and for streams are 256 KiB together. Closing the connections would be right too.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue 877:")]
-async fn known_issue_877_streams_that_never_become_calls_fit_in_their_connections_reserve() {
+/// Each of many strangers sends this burst, and waits until the node has read it or hung up. A connection's
+/// reserves for calls and for streams are 256 KiB together.
+async fn check_strangers_fit_in_their_reserves(frames: impl Iterator<Item = u8>) {
     const CONNECTIONS: usize = 200;
     let running = Running::start(|options| options.settings = vec!["workers=1".into()]).await;
     let node = &running.nodes[0];
-    let heads = (1..4096).step_by(2).flat_map(|stream| frame(HEADERS, 4, stream, b"\x83"));
-    let burst = Vec::from_iter(heads.chain(frame(PING, 0, 0, &[0; 8])));
+    let burst = Vec::from_iter(frames.chain(frame(PING, 0, 0, &[0; 8])));
     let (before, mut kept) = (memory(node, "VmRSS"), Vec::new());
     for _ in 0..CONNECTIONS {
         let mut raw = Raw::open(node).await;
@@ -140,7 +137,35 @@ async fn known_issue_877_streams_that_never_become_calls_fit_in_their_connection
         kept.push(raw);
     }
     let grown = memory(node, "VmRSS").saturating_sub(before);
-    assert!(grown <= CONNECTIONS / 4, "known issue 877: {CONNECTIONS} strangers keep {grown} MiB");
+    println!("{CONNECTIONS} strangers keep {grown} MiB");
+    assert!(grown <= CONNECTIONS / 4, "{CONNECTIONS} strangers keep {grown} MiB");
+}
+
+/// Bug 877. Each head lacks a path, so that h2 resets its stream and the node never sees a call.
+#[tokio::test(flavor = "multi_thread")]
+async fn streams_that_never_become_calls_fit_in_their_connections_reserve() {
+    let heads = (1..4096).step_by(2).flat_map(|stream| frame(HEADERS, 4, stream, b"\x83"));
+    check_strangers_fit_in_their_reserves(heads).await;
+}
+
+/// Bug 877. The first head enters its path and content type in HPACK's table, so that the burst is less than one ration,
+/// and is not taken for a flood.
+#[tokio::test(flavor = "multi_thread")]
+async fn bursts_of_health_checks_fit_in_their_connections_reserve() {
+    let first = b"\x83\x86\x44\x1c/grpc.health.v1.Health/Check\x5f\x10application/grpc";
+    let others = (3..1100).step_by(2).flat_map(|stream| frame(HEADERS, 5, stream, b"\x83\x86\xbf\xbe"));
+    check_strangers_fit_in_their_reserves(frame(HEADERS, 5, 1, first).into_iter().chain(others)).await;
+}
+
+/// Bug 877. Only streams that nobody is charged for get a stranger's connection closed.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_connection_may_send_many_heads_before_its_first_body() {
+    let running = Running::start(|options| options.settings = vec!["workers=1".into()]).await;
+    let mut raw = Raw::open(&running.nodes[0]).await;
+    let heads = Vec::from_iter((0..400).flat_map(|_| raw.call(None)));
+    raw.send(&heads).await;
+    raw.settle().await;
+    raw.settle().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
