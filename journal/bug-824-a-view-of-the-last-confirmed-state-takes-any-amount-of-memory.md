@@ -15,4 +15,5 @@ and the view held all that they had replaced. Index rows were worked out without
 
 **The tests** are `a_last_confirmed_state_that_would_take_too_much_memory_is_refused`, `the_last_confirmed_state_has_no_index_that_would_take_too_much_memory` and `the_views_that_the_store_has_made_take_bounded_memory`.
 
-**The cost.** Those refusals are a part of known issue 505, and `known_issue_505_a_last_confirmed_state_can_be_too_large_to_read` shows one. A node without a majority may hold 48 MiB of such views for each partition, beside its configured limits, and a few times 32 MiB on each thread that is making one.
+**The cost.** Those refusals are a part of known issue 505, and `known_issue_505_a_last_confirmed_state_can_be_too_large_to_read` shows one. A node without a majority may hold 48 MiB of such views for each partition, and a few times 32 MiB on each thread that is making one.
+Since [bug 993](bug-993-the-views-of-confirmed-states-raise-the-sum-of-the-limits.md), the views that it holds lie within the memory of its snapshots.

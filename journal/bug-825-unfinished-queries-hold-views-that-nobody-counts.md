@@ -10,4 +10,4 @@ At a node without a majority, each such query could hold a view of its own, of u
 **The tests** are `reads_that_come_together_share_the_view_that_the_store_has_made` and `a_view_counts_for_as_long_as_a_query_holds_it`, in `worker/earlier.rs`. The case has not been run with real processes.
 
 **The cost.** An abandoned query can keep new large views out of its partition until it expires, and reads that need one are refused meanwhile. That is a part of known issue 505.
-A smaller view that only a query holds is still counted as 4 KiB, although it may take 16 KiB more.
+A smaller view that only a query holds was still counted as 4 KiB, although it may take 16 KiB more, until [bug 993](bug-993-the-views-of-confirmed-states-raise-the-sum-of-the-limits.md).

@@ -93,7 +93,7 @@ impl Driver {
             deletions: 0,
             stops: [0; 256],
             notices: Vec::new(),
-            earlier: EarlierViews::default(),
+            earlier: EarlierViews::new(shared.made_bytes.clone()),
         };
         end_of_turn.raise();
         Rc::new(Driver {

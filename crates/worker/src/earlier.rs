@@ -3,12 +3,16 @@
 //! a restart, the store makes one by taking those applies back.
 
 use std::collections::VecDeque;
-use std::sync::Weak;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use quorate_protocol::{GroupId, Host, Slot};
 use quorate_storage::View;
 use rustc_hash::FxHashMap;
+
+use crate::snapshots::SNAPSHOT_BYTES;
 
 /// A group that gets further ahead of its confirmations keeps only its oldest views.
 const MAX_PER_GROUP: usize = 256;
@@ -16,6 +20,8 @@ const MAX_PER_GROUP: usize = 256;
 const KEEP_FOR: Duration = Duration::from_secs(5);
 /// Once the views that the store has made for a partition take this much memory, no large one is added.
 const MAX_MADE_BYTES: u64 = 16 << 20;
+/// The most that such views may take in all partitions. It comes out of the snapshots' memory, and leaves a third of that.
+const MAX_MADE_BYTES_OF_NODE: u64 = 128 << 20;
 /// A view of up to this size is small, and counts as this much.
 const SMALL_BYTES: u64 = 16 << 10;
 
@@ -25,8 +31,11 @@ pub struct EarlierViews {
     kept: FxHashMap<GroupId, (VecDeque<View>, Instant)>,
     /// The views that the store has made, each with the slot that it started from and the one that was known to be confirmed.
     taken_back: FxHashMap<GroupId, ([Slot; 2], View)>,
-    /// The sizes of the large views that the store has made. An unfinished query may hold one long after it has been dropped here.
-    large: Vec<Weak<u64>>,
+    /// The sizes of the views that the store has made. An unfinished query may hold one long after it has been dropped here.
+    sizes: Vec<Weak<u64>>,
+    /// What such views take in all partitions, and this one's part of that when it was last counted.
+    of_node: Arc<AtomicU64>,
+    counted: u64,
 }
 
 fn is_small(view: &View) -> bool {
@@ -34,6 +43,11 @@ fn is_small(view: &View) -> bool {
 }
 
 impl EarlierViews {
+    /// The memory of the views that the store makes is counted in `of_node`.
+    pub fn new(of_node: Arc<AtomicU64>) -> EarlierViews {
+        EarlierViews { of_node, ..EarlierViews::default() }
+    }
+
     /// Keeps the view of a group that is about to change, and drops those that a later confirmed one has made useless.
     pub fn keep(&mut self, view: View, confirmed: Slot, now: Instant) {
         let (views, taken) = self.kept.entry(view.group()).or_insert_with(|| (VecDeque::new(), now));
@@ -61,27 +75,48 @@ impl EarlierViews {
 
     /// Keeps a view that the store has made, if there is room, and returns the view to read. Reads that came together share one.
     /// A large view for which there is no room may not be read, since each unfinished query would then hold a copy of its own.
+    /// The caller must then have every worker's snapshots make room.
     pub fn keep_made(&mut self, view: View, slots: [Slot; 2]) -> Option<View> {
         if let Some(same) = self.made(view.group(), slots).filter(|it| it.head() == view.head()) {
             return Some(same.clone());
         }
         self.taken_back.remove(&view.group());
-        self.large.retain(|bytes| bytes.strong_count() > 0);
-        if !self.has_room() {
+        let mut has_room = self.take_room(&view);
+        if !has_room {
             self.taken_back.retain(|_, (_, view)| !is_small(view));
+            has_room = self.take_room(&view);
         }
-        if !self.has_room() {
-            return Some(view).filter(is_small);
+        if has_room {
+            self.taken_back.insert(view.group(), (slots, view.clone()));
         }
-        self.large.extend((!is_small(&view)).then(|| view.watch_taken_back_bytes()));
-        self.taken_back.insert(view.group(), (slots, view.clone()));
-        Some(view)
+        let view = Some(view).filter(|view| has_room || is_small(view));
+        self.sizes.extend(view.as_ref().map(View::watch_taken_back_bytes));
+        self.recount();
+        view
     }
 
-    fn has_room(&self) -> bool {
+    /// Adds a view to the node's count, if it may be kept.
+    fn take_room(&mut self, view: &View) -> bool {
+        self.recount();
         let small = self.taken_back.values().filter(|(_, view)| is_small(view)).count() as u64;
-        let large: u64 = self.large.iter().filter_map(Weak::upgrade).map(|bytes| *bytes).sum();
-        small * SMALL_BYTES + large < MAX_MADE_BYTES
+        let large: u64 = self.held().filter(|&bytes| bytes > SMALL_BYTES).sum();
+        let bytes = view.taken_back_bytes() + SNAPSHOT_BYTES as u64;
+        let add = |all: u64| Some(all + bytes).filter(|&all| all <= MAX_MADE_BYTES_OF_NODE);
+        let has_room = small * SMALL_BYTES + large < MAX_MADE_BYTES
+            && self.of_node.fetch_update(Relaxed, Relaxed, add).is_ok();
+        self.counted += if has_room { bytes } else { 0 };
+        has_room
+    }
+
+    fn held(&self) -> impl Iterator<Item = u64> {
+        self.sizes.iter().filter_map(Weak::upgrade).map(|bytes| *bytes)
+    }
+
+    /// Brings the node's count up to date. Beside its earlier rows, a view that is kept here takes what a snapshot does.
+    fn recount(&mut self) {
+        self.sizes.retain(|bytes| bytes.strong_count() > 0);
+        let bytes = self.held().sum::<u64>() + (self.taken_back.len() * SNAPSHOT_BYTES) as u64;
+        self.of_node.fetch_add(bytes.wrapping_sub(std::mem::replace(&mut self.counted, bytes)), Relaxed);
     }
 
     /// Drops all views of some groups.
@@ -93,6 +128,7 @@ impl EarlierViews {
     /// Drops the views that no read will need, and those whose memory the store wants back.
     pub fn expire(&mut self, host: &mut Host, now: Instant) {
         self.taken_back.retain(|&group, (_, view)| host.is_alone(group) && !view.is_burden());
+        self.recount();
         self.kept.retain(|&group, (views, taken)| {
             let is_overtaken = |slot| views.back().is_none_or(|last| last.head().applied < slot);
             !host.confirmed(group).is_some_and(|(slot, is_head)| is_head && is_overtaken(slot))
@@ -106,11 +142,12 @@ impl EarlierViews {
 mod tests {
     use quorate_entity::pb::key::{PathElement, path_element::IdType};
     use quorate_entity::{Commit, Mutation, ReadSet, Scope, pb};
-    use quorate_protocol::{Advance, Disk, Effort, Entry, TxnId};
+    use quorate_protocol::{Advance, Disk, Effort, Entry, Tenant, TxnId};
     use quorate_storage::{Options, Reach, Store};
     use tempfile::TempDir;
 
     use super::*;
+    use crate::snapshots::{Reader, Snapshots};
 
     fn open(dir: &TempDir) -> Store {
         Store::open(dir.path(), &Options { shards: 4, partitions: 1, cache_bytes: 256 << 20 }).unwrap().0
@@ -168,6 +205,55 @@ mod tests {
         assert_eq!((1..=12).filter(|&user| may_read(user, 500)).count(), 8);
         assert!(may_read(13, 1));
         assert_eq!(views.taken_back.len(), 8);
+    }
+
+    /// Bug 993. Eight workers have all the snapshots that they may, and then each makes views of over 4 MiB while it can.
+    #[test]
+    fn the_views_that_the_store_has_made_and_the_snapshots_take_192_mib_together() {
+        let (dir, of_node) = (TempDir::new().unwrap(), Arc::<AtomicU64>::default());
+        let mut workers =
+            [(); 8].map(|()| (EarlierViews::new(of_node.clone()), Snapshots::new(8, of_node.clone())));
+        let store = open(&dir);
+        let groups = [1, 2, 3, 4].map(|user| [(); 2].map(|()| write(&store, user, 2500))[1].clone());
+        let newest = &groups[0];
+        let fill = |snapshots: &mut Snapshots| {
+            Vec::from_iter((0..6144).map(|_| snapshots.keep(newest.clone(), Tenant(0), Reader::Query)))
+        };
+        let numbers = workers.each_mut().map(|(_, snapshots)| fill(snapshots));
+        let mut made = 0;
+        for (views, _) in &mut workers {
+            for newest in &groups {
+                let view = store.last_confirmed(newest, Slot(1)).unwrap().unwrap();
+                made += views.keep_made(view, [Slot(2), Slot(1)]).map_or(0, |view| view.taken_back_bytes());
+            }
+        }
+        let mut kept = 0;
+        for ((_, snapshots), numbers) in workers.iter_mut().zip(numbers) {
+            snapshots.make_room(0);
+            kept += numbers.into_iter().filter_map(|number| snapshots.view(number, newest.group())).count();
+        }
+        let (made, kept) = (made >> 20, (kept * SNAPSHOT_BYTES) as u64 >> 20);
+        assert!(made + kept <= 192 && made > 100 && kept > 32, "views take {made} MiB, and snapshots {kept}");
+
+        for (views, _) in &mut workers {
+            views.remove_groups(|_| true);
+            views.recount();
+        }
+        assert_eq!(of_node.load(Relaxed), 0);
+    }
+
+    /// Bug 993. The node has no room to keep the small view, so only its query holds it.
+    #[test]
+    fn a_small_view_counts_for_as_long_as_a_query_holds_it() {
+        let (dir, of_node) = (TempDir::new().unwrap(), Arc::new(AtomicU64::new(MAX_MADE_BYTES_OF_NODE)));
+        let (store, mut views) = (open(&dir), EarlierViews::new(of_node.clone()));
+        write(&store, 1, 2);
+        let view = store.last_confirmed(&write(&store, 1, 2), Slot(1)).unwrap().unwrap();
+        let held = views.keep_made(view, [Slot(2), Slot(1)]).unwrap();
+        assert!(views.taken_back.is_empty() && of_node.load(Relaxed) > MAX_MADE_BYTES_OF_NODE + 8000);
+        drop(held);
+        views.recount();
+        assert_eq!(of_node.load(Relaxed), MAX_MADE_BYTES_OF_NODE);
     }
 
     /// Keeps 20 views of 2 MiB, all of one state, and holds what may be read as unfinished queries do. Returns how many

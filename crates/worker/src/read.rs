@@ -175,7 +175,11 @@ impl Worker {
                 if !is_same_copy() {
                     return Err(AttemptError::Elsewhere);
                 }
-                driver.earlier_views().keep_made(view, slots).ok_or(AttemptError::Elsewhere)?
+                let view = driver.earlier_views().keep_made(view, slots).ok_or(AttemptError::Elsewhere)?;
+                for index in 0..self.workers.workers() {
+                    self.workers.post(index, |worker| worker.snapshots.borrow_mut().make_room(0));
+                }
+                view
             }
         };
         let answer = match self.evaluate(request, Ok(view), deadline)? {

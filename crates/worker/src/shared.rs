@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -70,6 +70,8 @@ pub struct Shared {
     pub loads: Vec<Mutex<Load>>,
     /// [`Load::cpu`], in percent.
     pub cpu_percent: AtomicU32,
+    /// The memory of the views of confirmed states that the store has made. The snapshots have that much less.
+    pub made_bytes: Arc<AtomicU64>,
 }
 
 /// The background pools. They are apart so that no kind of work waits behind a slower kind.

@@ -1,21 +1,26 @@
 //! The snapshots that open transactions and unfinished queries read from.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use quorate_protocol::{GroupId, Tenant};
 use quorate_storage::View;
 use rustc_hash::FxHashMap;
 
-/// The memory for snapshots. A worker gets its part of this, but an eighth at least. Beyond that some are dropped, so
-/// that abandoned transactions keep no new ones out.
+/// The memory for snapshots, and for the views that the store makes at a node without a majority. A worker gets its part of
+/// what those leave, but an eighth at least. Beyond that some are dropped, so that abandoned transactions keep no new ones out.
 const BYTES_OF_NODE: usize = 192 << 20;
 /// The most that one snapshot keeps for itself: its group's record of up to 3 KB, and its place in the table.
-const SNAPSHOT_BYTES: usize = 4 << 10;
+pub const SNAPSHOT_BYTES: usize = 4 << 10;
 
 /// The snapshots of one worker's groups.
 pub struct Snapshots {
     kept: FxHashMap<u64, Snapshot>,
-    most: usize,
+    parts: usize,
+    /// What the views take that the store has made, in the whole node.
+    made_bytes: Arc<AtomicU64>,
 }
 
 /// Whom a snapshot is kept for.
@@ -52,18 +57,27 @@ struct Snapshot {
 
 impl Snapshots {
     /// For one of so many workers.
-    pub fn new(workers: usize) -> Snapshots {
-        Snapshots { kept: FxHashMap::default(), most: BYTES_OF_NODE / SNAPSHOT_BYTES / workers.min(8) }
+    pub fn new(workers: usize, made_bytes: Arc<AtomicU64>) -> Snapshots {
+        Snapshots { kept: FxHashMap::default(), parts: workers.min(8), made_bytes }
+    }
+
+    fn most(&self) -> usize {
+        BYTES_OF_NODE.saturating_sub(self.made_bytes.load(Relaxed) as usize) / SNAPSHOT_BYTES / self.parts
+    }
+
+    /// Drops snapshots until the rest fit in this worker's part, with so many more.
+    pub fn make_room(&mut self, more: usize) {
+        while self.kept.len() > self.most().saturating_sub(more) {
+            for number in to_drop(self.kept.iter().map(|(&number, it)| (number, it.tenant, it.used))) {
+                self.kept.remove(&number);
+            }
+        }
     }
 
     /// Keeps a view. Numbers are random, so that one from before a restart finds nothing.
     pub fn keep(&mut self, view: View, tenant: Tenant, reader: Reader) -> u64 {
         let (number, now) = (rand::random(), Instant::now());
-        if self.kept.len() >= self.most {
-            for number in to_drop(self.kept.iter().map(|(&number, it)| (number, it.tenant, it.used))) {
-                self.kept.remove(&number);
-            }
-        }
+        self.make_room(1);
         self.kept.insert(number, Snapshot { reader, view, tenant, taken: now, used: now });
         number
     }
@@ -132,7 +146,7 @@ mod tests {
     #[test]
     fn the_snapshots_of_eight_workers_take_192_mib() {
         let each = 3000 + 2 * size_of::<(u64, Snapshot)>();
-        assert!(8 * Snapshots::new(8).most * each <= 192 << 20, "each takes {each} bytes");
+        assert!(8 * Snapshots::new(8, Arc::default()).most() * each <= 192 << 20, "each takes {each} bytes");
     }
 
     #[test]

@@ -69,7 +69,10 @@ impl Worker {
         let (end_of_turn, now) = (Rc::<Signal>::default(), Instant::now());
         let admission =
             Admission { own: ControllerCell::new(&shared.options.admission), node: shared.admission.clone() };
-        let snapshots = Rc::new(RefCell::new(Snapshots::new(shared.options.admission.workers)));
+        let snapshots = Rc::new(RefCell::new(Snapshots::new(
+            shared.options.admission.workers,
+            shared.made_bytes.clone(),
+        )));
         let mut partitions = vec![None; shared.options.partitions.into()];
         for (partition, saved) in saved {
             let driver = Driver::new(

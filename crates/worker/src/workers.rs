@@ -51,6 +51,7 @@ impl Workers {
             failure: Failure::default(),
             is_stopping: false.into(),
             cpu_percent: 0.into(),
+            made_bytes: Arc::default(),
             options,
             store,
             directory,
