@@ -22,7 +22,11 @@ kernel always has a copy beyond them. Only a checksum from client to client ends
 - The group that a waiting read names, and its options, such as whether it notes what it has seen. The checksum of a read covers only its keys or its query. A restore also copies rows only once.
 - The parts of a commit's reply that the client's node keeps meanwhile: allocated keys, and the results of the groups that have finished first.
 - The program's own bookkeeping, such as pointers, slots, ballots and blocks of ids, and the little that RocksDB holds [outside its cache](bug-451-a-flipped-bit-in-a-cached-key-hides-a-row.md) or on the way into a memtable.
+- A transaction at one replica, before that saves its vote. This is the remainder of [bug 810](bug-810-replicas-that-catch-up-confirm-a-flipped-bit.md). The replica cannot tell that flip from one before the proposal, which all voters share,
+  so it sends the entry to replicas that catch up. If two of them skip the transaction as it did, they outvote those that executed it rightly, and a write is lost that may have been acknowledged.
+  Voters could refuse such entries, but [that can block a slot for good](bug-670-a-commit-that-replaces-very-much-cannot-be-rechecked.md).
 
 Memory with error correction is the remedy for all of these.
 
-**The test** is `known_issue_502_a_request_that_changes_before_it_is_decoded_is_committed`.
+**The tests** are `known_issue_502_a_request_that_changes_before_it_is_decoded_is_committed` and `known_issue_502_a_bit_that_has_flipped_before_a_vote_was_saved_is_not_sent_on`.
+The second shows only that the entry is sent. The lost write follows as in bug 810, and has not been run with real processes.

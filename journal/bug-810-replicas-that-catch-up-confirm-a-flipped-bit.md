@@ -13,7 +13,7 @@ Otherwise it answers as if the log had been trimmed there, and [bug 811](bug-811
 Two tests in `crates/storage/tests/store/rechecks.rs` show that an entry which was proposed with a flipped bit is still sent by its voters.
 
 **The cost.** Each transaction that is sent to a replica that catches up is hashed once more. If a bit had flipped before the entry was proposed, only its voters can send it, and only while it is among the last 4,096 such votes of their partition.
-Other sources send their state. A bit that flips at a replica before it saves its vote cannot be told from one that flipped before the proposal, and is still sent.
+Other sources send their state. A bit that flips at a replica before it saves its vote cannot be told from one that flipped before the proposal, and is still sent. That is a part of [known issue 502](bug-502-a-bit-flips-where-one-node-works-alone.md).
 
 **An independent review** looked for a stop that this fix or that of bug 811 could cause. The simulator's transactions have no checksums, so it changed the simulated disk for one experiment: one transaction in eight failed its checksum everywhere, and only its voters sent or rechecked it.
 Two of 18,000 random runs then ended in a stop. The same two did when every replica sent such entries, as before this fix, so the fix added none. It made replicas install 7% more states in the first 3,000 runs.

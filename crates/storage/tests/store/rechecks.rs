@@ -538,6 +538,15 @@ fn a_log_gives_an_entry_with_a_flipped_bit_only_as_its_replica_has_voted_for_it(
     }
 }
 
+/// The remainder of bug 810. The other voters have the sound entry, and the bit has flipped only here, before the vote was saved.
+#[test]
+#[should_panic(expected = "known issue 502:")]
+fn known_issue_502_a_bit_that_has_flipped_before_a_vote_was_saved_is_not_sent_on() {
+    let entries = [spoiled(&delivery(1, 1, 10), 0)];
+    let (given, _) = entries_given(&voter_with_state(&[(1, &entries[0])], &entries), 0);
+    assert_eq!(given, 0, "known issue 502: replicas that catch up would confirm the flipped bit");
+}
+
 /// Bug 811.
 #[test]
 fn a_state_says_that_it_cannot_read_the_entries_of_its_unconfirmed_slots() {
