@@ -40,8 +40,9 @@ pub enum ControlRequest {
     Manage(Command),
     /// What state are the node's replicas in?
     Holdings,
-    /// An operator accepts the loss that keeps the node's replicas of these shards from recovering.
-    Salvage(Vec<(Shard, Vec<NodeId>)>),
+    /// An operator accepts the loss that keeps the node's replicas of these shards from recovering. If the map is in one
+    /// of them, it must then reach `least_map_version`.
+    Salvage { shards: Vec<(Shard, Vec<NodeId>)>, least_map_version: u64 },
     /// A question for one of the client port's services.
     Call(Service, Bytes),
     /// Which versions of the map has a salvage given up, according to the node's replica of the map's shard?

@@ -30,6 +30,15 @@ struct Order {
     least_version: u64,
     /// The last salvage that this node's replica had been part of until then.
     earlier: Option<Salvage>,
+    /// The versions below this had been given up already.
+    earlier_least_version: u64,
+}
+
+impl Order {
+    /// The versions below this have been given up, if that is the last salvage which this node's replica has been part of.
+    fn given_up_below(self, last: Option<Salvage>) -> u64 {
+        if last > self.earlier { self.least_version } else { self.earlier_least_version }
+    }
 }
 
 /// What this node knows about the versions of the map that a salvage gives up.
@@ -47,13 +56,19 @@ impl LostMaps {
         LostMaps { node, client, order: order.into() }
     }
 
+    /// A version that no lost disk's map has reached. Such a map may have skipped versions in an earlier salvage, of which no
+    /// disk that is left need know. So the version is at least the time, in microseconds since 1970.
+    pub fn version_beyond_the_lost(&self) -> u64 {
+        (self.node.map().version.max(self.least_version()) + VERSIONS_GIVEN_UP)
+            .max(self.node.clock.wall.read())
+    }
+
     /// Every node that is told of the salvage stores that, because any of them may be restarted before the shard is back.
-    pub async fn note_salvage(&self) {
-        let earlier = match self.awaits_writing_back() {
-            true => self.order.lock().earlier,
-            false => self.own_replica().await.and_then(|replica| replica.salvage),
-        };
-        let order = Order { least_version: self.node.map().version + VERSIONS_GIVEN_UP, earlier };
+    pub async fn note_salvage(&self, least_version: u64) {
+        let earlier = self.own_replica().await.and_then(|replica| replica.salvage);
+        let earlier_least_version = self.order.lock().given_up_below(earlier);
+        let least_version = least_version.max(self.node.map().version + VERSIONS_GIVEN_UP);
+        let order = Order { least_version, earlier, earlier_least_version };
         *self.order.lock() = order;
         self.node.peers.set_least_map_version(order.least_version);
         let store = self.node.store.clone();
@@ -75,8 +90,8 @@ impl LostMaps {
 
     /// The versions below this have been given up by a salvage that has ended. `None` without a replica of the map's shard.
     pub async fn given_up_below(&self) -> Option<u64> {
-        let (replica, order) = (self.own_replica().await?, *self.order.lock());
-        Some(if replica.salvage > order.earlier { order.least_version } else { 0 })
+        let last = self.own_replica().await?.salvage;
+        Some(self.order.lock().given_up_below(last))
     }
 
     /// Whether a salvage has given this version up, according to the shard's replicas. A node that has none itself,

@@ -195,8 +195,8 @@ impl Membership {
                 self.copy.adopt_encoded(&map).await;
                 responder.send(success(()));
             }
-            ControlRequest::Salvage(shards) => {
-                self.accept_loss(&shards).await;
+            ControlRequest::Salvage { shards, least_map_version } => {
+                self.accept_loss(&shards, least_map_version).await;
                 responder.send(success(()));
             }
             ControlRequest::VersionsGivenUp => responder.send(success(self.lost_maps.given_up_below().await)),

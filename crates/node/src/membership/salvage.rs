@@ -41,12 +41,14 @@ impl Membership {
         let shards: Vec<_> = lost.iter().map(|it| (Shard(it.shard), it.leftovers.clone())).collect();
         tracing::warn!(?lost, "an operator accepts that these shards may have lost writes");
         let deadline = Instant::now() + SILENT_AFTER;
+        let least_map_version = self.lost_maps.version_beyond_the_lost();
         let tell = async |&node| {
             if node == self.node.id {
-                return self.accept_loss(&shards).await;
+                return self.accept_loss(&shards, least_map_version).await;
             }
+            let order = ControlRequest::Salvage { shards: shards.clone(), least_map_version };
             // A replica that this does not reach goes on refusing, and the operator sees that.
-            let _ = self.ask::<()>(node, ControlRequest::Salvage(shards.clone()), deadline).await;
+            let _ = self.ask::<()>(node, order, deadline).await;
         };
         join_all(census.0.keys().map(tell)).await;
         Ok(lost)
@@ -70,14 +72,14 @@ impl Membership {
     }
 
     /// One node's part in a salvage.
-    pub(super) async fn accept_loss(&self, shards: &[(Shard, Vec<NodeId>)]) {
+    pub(super) async fn accept_loss(&self, shards: &[(Shard, Vec<NodeId>)], least_map_version: u64) {
         // From now on a damaged store may be the only place where the abandoned writes still exist.
         let why = "This store is from before a salvage, and may hold writes that the cluster has given up.\n";
         if let Err(error) = quorate_storage::preserve_kept_stores(&self.node.config.data, why) {
             tracing::warn!(%error, "cannot mark the damaged store, so it will be deleted: copy it away now");
         }
         if shards.iter().any(|(shard, _)| *shard == self.shard_of(SYSTEM_GROUP)) {
-            self.lost_maps.note_salvage().await;
+            self.lost_maps.note_salvage(least_map_version).await;
         }
         for (shard, leftovers) in shards.iter().cloned() {
             if self

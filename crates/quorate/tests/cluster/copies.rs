@@ -18,7 +18,7 @@ const REFUSED: &str = "the cluster has refused this node";
 const FORKED: &str = "which has served apart from the other's";
 const LOST: &str = "three of the five are empty or have lost writes";
 /// A node's record of an order to salvage the map's shard: the map must reach version 1,000,000, and no salvage came before.
-const ORDER_TO_SALVAGE: [u8; 4] = [0xc0, 0x84, 0x3d, 0];
+const ORDER_TO_SALVAGE: [u8; 5] = [0xc0, 0x84, 0x3d, 0, 0];
 
 fn signal(nodes: &[Machine], signal: Signal) {
     nodes.iter().for_each(|node| node.signal(signal));
@@ -107,12 +107,20 @@ async fn a_lost_disk_that_knows_later_incarnations_than_the_salvage_stays_out() 
 /// The fifth node is replaced while it is off. Then all disks that know of that are lost, so that only its own is left.
 /// Returns the nodes, of which the last was the heir, and a lost disk of the first.
 async fn lose_a_retirement() -> (Vec<Machine>, Machine) {
+    lose_a_retirement_in(cluster_with_an_heir().await).await
+}
+
+async fn cluster_with_an_heir() -> Vec<Machine> {
     let mut nodes = cluster().await;
     assert_eq!(nodes[4].count(1).await, 1);
     nodes.push(newcomer("eu-east-2", &nodes));
     nodes[5].start();
     let knows_heir = async || nodes[4].order("cluster list").await.is_ok_and(|it| it.contains("eu-east-2"));
     eventually("the heir has joined", knows_heir).await;
+    nodes
+}
+
+async fn lose_a_retirement_in(mut nodes: Vec<Machine>) -> (Vec<Machine>, Machine) {
     nodes[4].kill().await;
     let replace = async || nodes[0].order("cluster replace eu-east-1 --with eu-east-2").await.is_ok();
     eventually("the node is replaced", replace).await;
@@ -216,6 +224,29 @@ async fn a_lost_disks_map_stays_out_from_the_moment_that_a_salvage_has_ended() {
         eventually("it has the present map", async || has_passed_the_lost_maps(node).await).await;
         assert_eq!(node.count(1).await, count);
     }
+}
+
+/// Bug 960. The survivor is given back the map that it had at the end of the first salvage.
+#[tokio::test]
+async fn a_lost_disks_map_stays_out_although_the_survivor_missed_the_map_of_an_earlier_salvage() {
+    let mut nodes = cluster_with_an_heir().await;
+    kill(&mut nodes[..5]).await;
+    let old_map = open_store(&nodes[4]).local("map").unwrap().unwrap();
+    for node in &mut nodes[..4] {
+        node.wipe().await;
+    }
+    start(&mut nodes[..5]);
+    salvage(&nodes[4]).await;
+    all_become_ready(&nodes).await;
+    eventually("the map is written back", async || has_passed_the_lost_maps(&nodes[0]).await).await;
+    nodes[4].kill().await;
+    open_store(&nodes[4]).set_local("map", &old_map).unwrap();
+
+    let (mut nodes, lost_disk) = lose_a_retirement_in(nodes).await;
+    salvage(&nodes[4]).await;
+    all_become_ready(&nodes).await;
+    eventually("an order is taken", async || nodes[4].order("cluster rebalance").await.is_ok()).await;
+    assert_that_it_retires_nobody(&mut nodes, &lost_disk).await;
 }
 
 /// Bug 855. A salvage that has not ended gives up no map. The fifth node is given the record that the order would have left.
