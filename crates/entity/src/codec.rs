@@ -31,6 +31,12 @@ pub fn checksum(content: &impl Serialize) -> u64 {
     with_encoded(content, xxh3_64)
 }
 
+/// A hash for telling apart things whose bytes clients choose. A [`checksum`] will not do for that, because it is easy to
+/// find two inputs with the same one (bugs 833 and 961).
+pub fn strong_hash<const N: usize>(bytes: &[u8]) -> [u8; N] {
+    *blake3::hash(bytes).as_bytes().first_chunk().expect("a hash has 32 bytes")
+}
+
 #[cold]
 fn encode_long(content: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(content).expect("a vector takes any value")

@@ -129,7 +129,7 @@ pub fn deletions_row(place: u8) -> Vec<u8> {
 /// The hash that stands for an entity's row among the results of a transaction's query, and in the record of deletions.
 /// It is cryptographic, because clients choose the keys, and a collision is a false conflict.
 pub fn row_hash(row: &[u8]) -> [u8; 8] {
-    *blake3::hash(row).as_bytes().first_chunk().expect("a hash has 32 bytes")
+    crate::codec::strong_hash(row)
 }
 
 /// The hash that stands for an entity's row, or for a kind's prefix, in a

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::error::require;
 use crate::head::HeadSummary;
@@ -17,7 +17,7 @@ use crate::meter::{Meter, cost};
 use crate::packed_list::PackedList;
 use crate::read_set::ReadSet;
 use crate::stored::{self, Stored};
-use crate::{Invalid, Reply, Rows, layout};
+use crate::{Invalid, Reply, Rows, codec, layout};
 
 // The fields of `LookupResponse`.
 const FOUND: u32 = 1;
@@ -78,14 +78,14 @@ impl LookupKey<'_> {
 }
 
 /// Where a key with this hash stands among those that the reply with this number defers.
-fn rank(hash: u64, reply: u8) -> u64 {
-    xxh3_64_with_seed(&hash.to_le_bytes(), reply.into())
+fn rank(hash: [u8; 8], reply: u8) -> u64 {
+    xxh3_64_with_seed(&hash, reply.into())
 }
 
 /// Adds deferred keys to an encoded `LookupResponse`, in an order that depends on how many replies came before it.
 pub fn defer<'a>(keys: impl Iterator<Item = LookupKey<'a>>, earlier_replies: u8, response: &mut Vec<u8>) {
     let mut keys = Vec::from_iter(keys);
-    keys.sort_by_cached_key(|sought| rank(xxh3_64(sought.key), earlier_replies.saturating_add(1)));
+    keys.sort_by_cached_key(|sought| rank(codec::strong_hash(sought.key), earlier_replies.saturating_add(1)));
     keys.iter().for_each(|sought| wire::put_bytes(response, DEFERRED, &[sought.key]));
 }
 
@@ -113,7 +113,7 @@ pub fn count_earlier_replies(keys: &[&[u8]]) -> Result<u8, Invalid> {
     if keys.len() <= FEW_KEYS.into() {
         return Ok(0);
     }
-    let hashes = Vec::from_iter(keys.iter().map(|key| xxh3_64(key)));
+    let hashes = Vec::from_iter(keys.iter().map(|key| codec::strong_hash(key)));
     // A key that is repeated is in every order, so it must not be taken for a sign of any.
     if hashes.windows(2).filter(|pair| pair[0] != pair[1]).count() < FEW_KEYS.into() {
         return Ok(0);

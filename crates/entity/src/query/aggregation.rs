@@ -6,7 +6,6 @@ use bytes::Bytes;
 use prost::Message;
 use quorate_protocol::GroupId;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_128;
 
 use super::exact_sum::ExactSum;
 use super::filter::checked_name;
@@ -23,7 +22,7 @@ use crate::pb::value::ValueType;
 use crate::rows::continue_if;
 use crate::stored::Stored;
 use crate::value::{check_property_name, plain};
-use crate::{Corrupt, Invalid, Meter, Rows, Scope, pb};
+use crate::{Corrupt, Invalid, Meter, Rows, Scope, codec, pb};
 
 const MAX_MEASURES: usize = 5;
 /// What it costs to remember that an entity has counted. The rate keeps that memory under 16 MiB.
@@ -123,7 +122,7 @@ impl Aggregation {
             let key = stored.encoded_key()?;
             if *is_first.get_or_insert_with(|| {
                 meter.note(WORK_TO_REMEMBER + key.len());
-                met.insert(xxh3_128(key))
+                met.insert(u128::from_le_bytes(codec::strong_hash(key)))
             }) {
                 total.add(stored.entity, property, meter)?;
             }

@@ -124,10 +124,7 @@ impl QueryFingerprint {
         let order: SmallVec<[_; 4]> = order.collect();
         let essence =
             (FORMAT, group, &query.kind, &query.lineage, &query.clauses, &order[..], query.distinct);
-        QueryFingerprint {
-            hash: codec::with_encoded(&essence, xxhash_rust::xxh3::xxh3_64).to_le_bytes(),
-            descending,
-        }
+        QueryFingerprint { hash: codec::with_encoded(&essence, codec::strong_hash), descending }
     }
 
     /// What comes before the position in a cursor.

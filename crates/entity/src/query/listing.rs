@@ -7,7 +7,7 @@ use bytes::{Buf, Bytes};
 use compact_str::CompactString;
 use prost::Message;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::cursor::{Continuation, HEADER, Past, QueryFingerprint, place_of};
 use super::search::Hit;
@@ -22,7 +22,7 @@ use crate::pb::query_result_batch::MoreResultsType as More;
 use crate::rows::continue_if;
 use crate::short_bytes::ShortBytes;
 use crate::stored::{self, Stored};
-use crate::{Corrupt, Reply, Rows, pb};
+use crate::{Corrupt, Reply, Rows, codec, pb};
 
 /// The most results that one batch returns, and that it skips. Clients ask for the rest by themselves.
 const MAX_RETURNED: usize = 1000;
@@ -115,19 +115,20 @@ impl Listing {
             Query { start: rest.past.start.clone(), end: self.query.start.clone(), ..self.query.clone() };
         let mut digest = 0;
         searcher.each(&earlier, Order::Kept, usize::MAX, &mut |hit| {
-            digest = self.digest_after(digest, &hit);
+            digest = self.digest_after(digest, &hit)?;
             Ok(ControlFlow::Continue(()))
         })?;
         Ok(digest == rest.past.digest)
     }
 
-    /// Adds one result to [`Past::digest`]. A query for keys alone shows nothing of the row.
-    fn digest_after(&self, digest: u64, hit: &Hit) -> u64 {
-        let digest = xxh3_64_with_seed(hit.position, digest);
-        match self.shape.result_type() {
-            ResultType::KeyOnly => digest,
-            _ => xxh3_64_with_seed(hit.row, digest),
-        }
+    /// Adds one result to [`Past::digest`]. A query for keys alone shows nothing of the row. A quick hash will do for
+    /// the row, because every write changes its version.
+    fn digest_after(&self, digest: u64, hit: &Hit) -> Result<u64, Corrupt> {
+        let row = match self.shape.result_type() {
+            ResultType::KeyOnly => None,
+            _ => Some((Stored::parse(hit.row)?.version, xxh3_64(hit.row))),
+        };
+        Ok(u64::from_le_bytes(codec::with_encoded(&(digest, hit.position, row), codec::strong_hash)))
     }
 
     /// Returns a reply that holds an encoded `RunQueryResponse`, and the edge at which it stopped early, if it did.
@@ -174,7 +175,7 @@ impl Listing {
                     wire::put_bytes(&mut batch, SKIPPED_CURSOR, &[&cursor_header, hit.identity]);
                 }
                 seen += 1;
-                digest = self.digest_after(digest, &hit);
+                digest = self.digest_after(digest, &hit)?;
                 edge.at.truncate(0);
                 edge.at.append(hit.identity);
                 edge.past = true;

@@ -6,7 +6,6 @@ use prost::Message;
 use quorate_protocol::{GroupId, Tenant};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::transform::Transform;
 use crate::error::{refuse, require};
@@ -84,8 +83,8 @@ impl Fingerprint {
     }
 
     pub(super) fn of_changes<'a>(changes: impl Iterator<Item = &'a Change<'static>>) -> Fingerprint {
-        let add = |hash, change| codec::with_encoded(change, |encoded| xxh3_64_with_seed(encoded, hash));
-        Fingerprint(changes.fold(0, add).to_le_bytes())
+        let add = |hash, change| codec::with_encoded(&(hash, change), codec::strong_hash);
+        Fingerprint(changes.fold([0; 8], add))
     }
 }
 

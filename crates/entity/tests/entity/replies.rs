@@ -90,7 +90,7 @@ fn a_lookup_of_one_group_is_answered_whole_or_not_at_all() {
 }
 
 /// Follows the deferred keys of a transaction's lookup, and returns how many entities each reply had.
-fn follow_deferred(replica: &Replica, mut keys: Vec<pb::Key>) -> Result<Vec<usize>, String> {
+pub fn follow_deferred(replica: &Replica, mut keys: Vec<pb::Key>) -> Result<Vec<usize>, String> {
     let mut replies = Vec::new();
     while !keys.is_empty() {
         let read = Read::lookups(scope(), keys, None).map_err(|why| why.to_string())?.remove(0).1;
