@@ -8,6 +8,7 @@ use std::ops::Bound::{Included, Unbounded};
 
 use bytes::Bytes;
 use prost::encoding::encode_varint;
+use quorate_protocol::Slot;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::head::HeadSummary;
@@ -73,8 +74,8 @@ impl CachedListing {
         first.is_some_and(|(row, _)| row.starts_with(&self.depends_on))
     }
 
-    /// The answer to its `read`, given the group's present head row. It is `None` if the query has to be run after all.
-    pub fn reply(&mut self, read: &Read, head: Option<&[u8]>) -> Option<Reply> {
+    /// The answer to its `read`, given the group's present head row and last slot. It is `None` if the query has to be run after all.
+    pub fn reply(&mut self, read: &Read, head: Option<&[u8]>, slot: Slot) -> Option<Reply> {
         (self.checksum == self.checksum()).then_some(())?;
         if let Some(old) = self.version {
             let new = HeadSummary::version_in(head?)?;
@@ -90,7 +91,10 @@ impl CachedListing {
                 self.checksum = self.checksum();
             }
         }
-        Some(Reply { body: self.body.clone(), work: self.body.len() as u64, ..Reply::default() }.sealed(read))
+        Some(
+            Reply { body: self.body.clone(), slot, work: self.body.len() as u64, ..Reply::default() }
+                .sealed(read),
+        )
     }
 
     /// About how many bytes it holds.

@@ -256,6 +256,8 @@ pub struct Reply {
     /// If this is set, the body is a batch that says `NOT_FINISHED`, and its end cursor has a blank [`CursorNote`] at
     /// this offset.
     pub unfinished: Option<usize>,
+    /// The last slot of the state that it shows.
+    pub slot: Slot,
     /// The work that the read took, as its [`Meter`] counted it.
     pub work: u64,
     /// What would have shortened the scan, if it was long.
@@ -279,7 +281,7 @@ impl Reply {
     fn checksum(&self) -> u64 {
         xxh3_64_with_seed(
             &self.body,
-            codec::checksum(&(self.needs_room, self.is_other_state, self.unfinished)),
+            codec::checksum(&(self.needs_room, self.is_other_state, self.unfinished, self.slot)),
         )
     }
 
@@ -361,7 +363,8 @@ fn answer<R: Rows>(rows: &R, applied: Slot, read: &Read, meter: &Meter) -> Resul
             })?
         }
     };
-    Ok(Reply { observed: observed.unwrap_or_default(), work: meter.spent(), ..reply }.sealed(read))
+    Ok(Reply { observed: observed.unwrap_or_default(), slot: applied, work: meter.spent(), ..reply }
+        .sealed(read))
 }
 
 /// `run` returns the response, and the edge at which it stopped early, if it did.

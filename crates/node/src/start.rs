@@ -85,9 +85,10 @@ impl Node {
             Workers::start(options, (store.clone(), saved), counter, directory.clone(), transport.clone())?;
         let routers = workers.each().derive({
             let parts = (config.clone(), directory.clone(), reachability.clone(), transport.clone());
+            let floors = Arc::<crate::router::Floors>::default();
             move |worker, _| {
                 let (config, directory, reachability, transport) = parts.clone();
-                Router::start(worker, config, directory, reachability, transport)
+                Router::start(worker, config, directory, reachability, floors.clone(), transport)
             }
         });
         let clock = Clock::start(config.name.clone(), workers.admission().clone(), store.clone());

@@ -84,7 +84,7 @@ impl Worker {
             admission.admit(Request::new(Class::Commit, tenant).costing(crate::commit::FIXED_COST)).await?;
         }
         let freshness = match consistency {
-            Consistency::Current => Some(Freshness::Current),
+            Consistency::Current | Consistency::Newest => Some(Freshness::Current),
             Consistency::ForUpdate => Some(Freshness::ForUpdate),
             Consistency::Snapshot => None,
         };
@@ -93,8 +93,8 @@ impl Worker {
         let answer = match freshness {
             Some(freshness) => {
                 // Later reads may look at anything in a kept snapshot, so it may skip no write in flight.
-                let reads =
-                    if snapshot == SnapshotUse::Keep { Footprint::Everything } else { read.footprint() };
+                let skips_none = snapshot == SnapshotUse::Keep || consistency == Consistency::Newest;
+                let reads = if skips_none { Footprint::Everything } else { read.footprint() };
                 driver.ask(None, |host, now, ticket| host.read(now, ticket, group, freshness, reads)).await
             }
             None if self.holds_data(driver, group) => Answer::Readable,

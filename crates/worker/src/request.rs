@@ -14,6 +14,9 @@ pub enum Consistency {
     ForUpdate,
     /// It shows some committed prefix of the group's log.
     Snapshot,
+    /// It is current, and does not skip the writes in flight that leave its answer as it is. So its slot is no older than
+    /// any that has been shown before.
+    Newest,
 }
 
 /// Names a snapshot of one group, which is held by the worker that served a transaction's first read, or a query's first batch.

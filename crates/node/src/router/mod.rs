@@ -1,5 +1,6 @@
 //! Takes a worker's reads and commits to a replica that can answer them, and serves those of other nodes.
 
+mod floors;
 mod search;
 mod server;
 
@@ -17,8 +18,8 @@ use quorate_protocol::{GroupId, NodeId, Shard};
 use quorate_transport::handshake::{Purpose, Transport};
 use quorate_transport::rpc::Client;
 use quorate_worker::{
-    AttemptError, CommitRequest, Permit, ReadRequest, ReadResult, SnapshotId, SnapshotUse, Worker, attention,
-    in_own_task, uptime,
+    AttemptError, CommitRequest, Consistency, Permit, ReadRequest, ReadResult, SnapshotId, SnapshotUse,
+    Worker, attention, in_own_task, uptime,
 };
 use tokio::task::spawn_local;
 use tokio::time::timeout_at;
@@ -26,6 +27,7 @@ use tokio::time::timeout_at;
 use crate::peer_rpc::WorkerRequest;
 use crate::reachability::{NO_MAJORITY, Reachability};
 use crate::{Config, Error};
+pub(crate) use floors::Floors;
 
 const KEEP_WARM_EVERY: Duration = Duration::from_secs(2);
 
@@ -47,6 +49,7 @@ pub struct Router {
     config: Arc<Config>,
     directory: Arc<Directory>,
     reachability: Arc<Reachability>,
+    floors: Arc<Floors>,
     client: Arc<Client>,
     /// When another region last had no room for this worker's overflow.
     overflow_refused: Cell<Option<Instant>>,
@@ -59,6 +62,7 @@ impl Router {
         config: Arc<Config>,
         directory: Arc<Directory>,
         reachability: Arc<Reachability>,
+        floors: Arc<Floors>,
         transport: Arc<Transport>,
     ) -> Rc<Router> {
         LazyLock::force(&search::OVERFLOWED);
@@ -77,6 +81,7 @@ impl Router {
             config,
             directory,
             reachability,
+            floors,
             client,
             overflow_refused,
             transactions,
@@ -112,11 +117,22 @@ impl Router {
     /// Reads one group. It may be dropped at any time.
     pub async fn read(&self, request: ReadRequest, deadline: Instant) -> Result<ReadResult, Error> {
         let (tenant, request) = (request.read.tenant(), &Arc::new(request));
-        let attempt = |node, is_overflow, deadline| self.read_at(node, request, is_overflow, deadline);
         let SnapshotUse::Reuse(snapshot) = request.snapshot else {
+            let floor =
+                (request.consistency == Consistency::Snapshot).then(|| self.floors.get(request.group));
+            let attempt = |node, is_overflow, deadline| async move {
+                match floor {
+                    Some(floor) => {
+                        Box::pin(self.read_from_floor(node, request, floor, is_overflow, deadline)).await
+                    }
+                    None => self.read_at(node, request, is_overflow, deadline).await,
+                }
+            };
             return self.route(tenant, self.shard_of(request.group), false, deadline, attempt).await;
         };
-        match Box::pin(timeout_at(deadline.into(), attempt(snapshot.node, false, deadline))).await {
+        match Box::pin(timeout_at(deadline.into(), self.read_at(snapshot.node, request, false, deadline)))
+            .await
+        {
             Ok(Err(AttemptError::Refused(rejected))) => Err(self.refusal_by(snapshot.node, rejected, false)),
             Ok(Err(AttemptError::TooMuchWork)) => Err(Error::too_much_work()),
             Ok(result) => result.map_err(|_| Error::SnapshotLost),

@@ -258,15 +258,14 @@ async fn a_read_at_a_node_that_is_starting_ends_in_its_time() {
     assert!(began.elapsed().as_millis() < 5500, "the read took {:?}", began.elapsed());
 }
 
-/// The client always asks the same running node, which passes its first read on to another region, and its second to a neighbour.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue 827:")]
-async fn known_issue_827_snapshot_reads_at_one_address_can_go_backwards() {
+/// A node that holds no copy passes a snapshot read on to another region, since its neighbour is down. The region then goes
+/// dark, and the neighbour comes back without the write that has been read. Returns the client of the first node.
+async fn with_a_region_behind_what_it_has_shown() -> (Rig, Client) {
     let (rig, holder) = (Rig::with_two_nodes_a_region(&[]).await, || "eu-west-1".to_owned());
     rig.cluster("drain eu-west-2");
     let nodes = rig.demo.nodes().await.unwrap();
-    let client = Client::new(&nodes.iter().find(|node| node.name == "eu-west-2").unwrap().endpoint);
-    let read = async || client.count_as(ReadConsistency::Eventual, QUIET).await.ok();
+    let client_of = |name| Client::new(&nodes.iter().find(|node| node.name == name).unwrap().endpoint);
+    let (client, neighbour) = (client_of("eu-west-2"), client_of("eu-west-1"));
     rig.inject(Fault::Kill { node: holder() }).await;
     let mut marks = 0;
     eventually("a mark is written", async || {
@@ -274,15 +273,38 @@ async fn known_issue_827_snapshot_reads_at_one_address_can_go_backwards() {
         rig.client(UsEast).mark(QUIET, marks).await.is_ok()
     })
     .await;
-    eventually("another region answers", async || read().await > Some(0)).await;
+    eventually("another region answers", async || read_snapshot(&client, QUIET).await > Some(0)).await;
     rig.inject(Fault::Dark { region: EuWest }).await;
     rig.inject(Fault::Start { node: holder() }).await;
-    let mut count = None;
-    eventually("its own region answers", async || {
-        count = read().await;
+    eventually("the neighbour shows its copy", async || read_snapshot(&neighbour, QUIET).await == Some(0))
+        .await;
+    eventually("other groups are read", async || read_snapshot(&client, QUIET + 1).await == Some(0)).await;
+    (rig, client)
+}
+
+async fn read_snapshot(client: &Client, tally: i64) -> Option<i64> {
+    client.count_as(ReadConsistency::Eventual, tally).await.ok()
+}
+
+/// Bug 827.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn snapshot_reads_at_one_address_do_not_go_backwards() {
+    let (rig, client) = with_a_region_behind_what_it_has_shown().await;
+    let is_answered = async || {
+        let count = read_snapshot(&client, QUIET).await;
+        assert_ne!(count, Some(0), "a snapshot read has gone backwards");
         count.is_some()
-    })
-    .await;
+    };
+    is_answered().await;
+    rig.inject(Fault::Heal).await;
+    eventually("it is answered again", is_answered).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue 987:")]
+async fn known_issue_987_a_cut_off_node_refuses_a_group_that_it_has_shown_from_elsewhere() {
+    let (rig, client) = with_a_region_behind_what_it_has_shown().await;
+    let count = read_snapshot(&client, QUIET).await;
     drop(rig);
-    assert!(count > Some(0), "known issue 827: a snapshot read has gone backwards");
+    assert!(count.is_some(), "known issue 987: a snapshot read is refused");
 }

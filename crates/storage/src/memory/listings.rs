@@ -63,7 +63,7 @@ pub fn find(parts: &Parts, group: GroupId, read: &Read) -> Option<(Reply, Slot)>
     let (head, slot) = memory.with_record(group, |record| {
         (record.get(HEAD_ROW).filter(|_| record.is_sound()), record.state.head.applied)
     })?;
-    Some((memory.listings.0.get_mut(&group)?[place].reply(read, head.as_deref())?, slot))
+    Some((memory.listings.0.get_mut(&group)?[place].reply(read, head.as_deref(), slot)?, slot))
 }
 
 /// Keeps the answer that `read` got from `view`, unless the group has changed since that was taken.
