@@ -427,7 +427,7 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [824](bug-824-a-view-of-the-last-confirmed-state-takes-any-amount-of-memory.md) | A view of the last confirmed state takes any amount of memory |
 | [825](bug-825-unfinished-queries-hold-views-that-nobody-counts.md) | Unfinished queries hold views that nobody counts |
 | [826](bug-826-a-view-from-before-a-mend-is-read-again.md) | A view from before a mend is read again |
-| [827](bug-827-snapshot-reads-at-one-address-go-backwards.md) | Snapshot reads at one address go backwards |
+| [827](bug-827-snapshot-reads-at-one-address-go-backwards.md) | Snapshot reads at one address go backwards (partly open) |
 | [832](bug-832-a-version-that-is-too-old-is-told-to-retry.md) | A base version that is too old is told to retry |
 | [833](bug-833-chosen-keys-share-their-conflicts.md) | Chosen keys share their conflicts |
 | [834](bug-834-a-slow-request-is-as-old-as-its-head.md) | A slow request is taken to be as old as its head |
@@ -473,3 +473,8 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [993](bug-993-the-views-of-confirmed-states-raise-the-sum-of-the-limits.md) | The views of confirmed states raise the sum of the limits |
 | [960](bug-960-a-second-salvage-skips-too-few-versions.md) | A second salvage skips too few versions of the map |
 | [961](bug-961-chosen-collisions-give-wrong-answers.md) | Keys and values that are chosen to collide give wrong answers |
+| [987](bug-987-a-cut-off-node-refuses-what-it-has-shown-from-elsewhere.md) | A cut-off node refuses a group that it has shown from elsewhere (open) |
+| [988](bug-988-the-group-or-the-options-of-a-waiting-read-change.md) | The group or the options of a waiting read change |
+| [989](bug-989-a-commits-reply-changes-while-it-waits.md) | A commit's reply changes while it waits |
+| [990](bug-990-a-bit-flips-while-a-read-is-evaluated-or-a-commit-encoded.md) | A bit flips while a read is evaluated, or a commit is encoded |
+| [991](bug-991-a-row-changes-in-a-restore.md) | A row changes in a restore |

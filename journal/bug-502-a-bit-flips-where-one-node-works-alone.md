@@ -4,6 +4,8 @@
 
 **What was done.** A transaction has a checksum from its making ([503](bug-503-a-transaction-changes-before-it-is-executed.md)), and so have the keys in RocksDB's memtables ([504](bug-504-a-key-changes-in-a-memtable.md)).
 A row is covered without a gap from its execution on ([820](bug-820-a-row-changes-just-before-its-checksum.md)), and so are requests and results while they wait ([821](bug-821-a-request-or-a-result-changes-while-it-waits.md)).
+That includes the group and the options of a read ([988](bug-988-the-group-or-the-options-of-a-waiting-read-change.md)) and the parts of a commit's reply ([989](bug-989-a-commits-reply-changes-while-it-waits.md)).
+A read is evaluated twice and a commit is decoded again ([990](bug-990-a-bit-flips-while-a-read-is-evaluated-or-a-commit-encoded.md)), and a restore compares its copy ([991](bug-991-a-row-changes-in-a-restore.md)).
 
 **What no server can fix.**
 
@@ -15,16 +17,17 @@ plain copy that the server has. In the other, a client sends "900 euros", and no
 it must commit. The same holds for the last plain copy of a reply, since the client accepts both messages. A server can move its first and last checks outwards, but the TLS library or the
 kernel always has a copy beyond them. Only a checksum from client to client ends this, and an application can keep one in a property.
 
-**What a server could cover, and this one does not.**
+The first window includes the time that a request waits as bytes, and its decoding. The second includes the time that a finished message waits for its connection. A call that is passed to its transaction's home has both windows at two nodes.
+They could be made shorter, but not closed.
 
-- The evaluation of a read, from checked rows to a reply with a checksum, and the encoding of a checked commit. Neither waits for anything, but a long query takes two seconds. A wrong answer to a query
-  can be cached until an entity of its kind changes. To evaluate each read twice would double the cost of reads, and still leave the two windows above.
-- The group that a waiting read names, and its options, such as whether it notes what it has seen. The checksum of a read covers only its keys or its query. A restore also copies rows only once.
-- The parts of a commit's reply that the client's node keeps meanwhile: allocated keys, and the results of the groups that have finished first.
-- The program's own bookkeeping, such as pointers, slots, ballots and blocks of ids, and the little that RocksDB holds [outside its cache](bug-451-a-flipped-bit-in-a-cached-key-hides-a-row.md) or on the way into a memtable.
-- A transaction at one replica, before that saves its vote. This is the remainder of [bug 810](bug-810-replicas-that-catch-up-confirm-a-flipped-bit.md). The replica cannot tell that flip from one before the proposal, which all voters share,
-  so it sends the entry to replicas that catch up. If two of them skip the transaction as it did, they outvote those that executed it rightly, and a write is lost that may have been acknowledged.
-  Voters could refuse such entries, but [that can block a slot for good](bug-670-a-commit-that-replaces-very-much-cannot-be-rechecked.md).
+**The program's own bookkeeping** is not covered either: its code, stacks, pointers and lengths, slots, ballots, the handles of transactions and blocks of ids, and the little that RocksDB holds
+[outside its cache](bug-451-a-flipped-bit-in-a-cached-key-hides-a-row.md) or on the way into a memtable. Single values among these could be given checksums, and that has not been tried. It cannot be done for all, since a check
+is itself code, pointers and a result in the same memory. Each check here also assumes one flip: a cell that is stuck can spoil two evaluations alike.
+
+The program's own bookkeeping, such as pointers, slots, ballots and blocks of ids, and the little that RocksDB holds [outside its cache](bug-451-a-flipped-bit-in-a-cached-key-hides-a-row.md) or on the way into a memtable.
+**A transaction at one replica, before that saves its vote.** This is the remainder of [bug 810](bug-810-replicas-that-catch-up-confirm-a-flipped-bit.md). The replica cannot tell that flip from one before the proposal, which all voters share,
+so it sends the entry to replicas that catch up. If two of them skip the transaction as it did, they outvote those that executed it rightly, and a write is lost that may have been acknowledged.
+Voters could refuse such entries, but [that can block a slot for good](bug-670-a-commit-that-replaces-very-much-cannot-be-rechecked.md).
 
 Memory with error correction is the remedy for all of these.
 

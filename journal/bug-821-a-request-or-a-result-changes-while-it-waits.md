@@ -18,7 +18,8 @@ transaction had read could hide a conflict, and so lose an update.
 
 The snapshots of transactions and of queries needed nothing, since they hold rows with their checksums.
 
-**The tests** are in `crates/entity/tests/entity/bad_memory.rs`, and `a_status_that_has_changed_is_unknown`.
+**The tests** are in `crates/entity/tests/entity/bad_memory.rs`, and `a_status_that_has_changed_is_unknown`. Three more fail if the client port or the router stops making its checks:
+`a_node_does_not_commit_a_transaction_whose_read_set_has_changed` and `a_node_does_not_answer_a_lookup_that_has_changed`, which flip a bit in a real node, and `a_reply_that_has_changed_while_it_waited_for_another_is_not_sent`.
 
 **The cost.** Each mutation and each request for a read is encoded and hashed twice more, and each reply is hashed two or three times. Reads, replies, outcomes and read sets have new formats,
 and are up to 20 bytes longer. None of this has been measured.

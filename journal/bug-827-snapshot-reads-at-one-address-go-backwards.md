@@ -1,16 +1,33 @@
 # Bug 827: snapshot reads at one address go backwards
 
-**This bug is open.**
+**A small part of this bug is open.**
 
 **How it showed.** An independent review ran five real nodes, with six busy groups that were read by lookups and by queries on a composite index. In 59 rounds, one or two regions were cut off, and in half of those a node was killed and restarted.
 Of 288,540 snapshot reads, 55,475 were at a node that was cut off. None of those was refused, and no read showed part of a transaction. But five reads were older than the one that the same client had made
 before at the same running node, by up to 185 commits. None was at a node that was cut off at the time.
 
-**The cause.** A node passes a read on if it cannot answer it soon, as while it takes a peer's state. The peer's answer is fresh. The next read may be answered from the node's own copy, which is still behind.
-In the last of the three runs, each worker also checked the slots of its own answers. They never went backwards, although a client's did once.
-The guarantees say that two snapshot reads may go backwards if they reach different nodes, but a client cannot tell which nodes its reads reach.
+**The cause.** A node passes a read on if it cannot answer it soon, as while it takes a peer's state. Each replica's own answers never went backwards, but nothing compared the answers of two replicas.
 
-**What a fix would take.** None has been tried. The node would have to remember, for each group, the newest slot that it has passed to a client, and refuse older states. It would then refuse snapshot reads that it must serve
-if it were cut off before it had caught up. Or it would never pass such a read on, and refuse it whenever its region's copy cannot answer.
+**What was promised.** The brief says only that a snapshot read may lag, and shows a committed prefix. It promises it no order, and no answer without a majority. The guarantees add both: snapshot reads go
+backwards only between nodes or across a restart, and they go on at a node that is cut off.
 
-**The test** is `known_issue_827_snapshot_reads_at_one_address_can_go_backwards`, with real nodes. There the node that the client asks holds no copy itself, which makes the case steady.
+**The fix** is in `node/router/floors.rs`. Each reply names its slot, and the client's node keeps a *floor* for each group: the newest slot that a snapshot read has shown through it. An answer below the floor is dropped,
+whether it is the node's own or a peer's. The same replica is then asked for a current read that skips no write in flight. That makes it catch up, and it shows every slot that has been released, and so
+every slot that has been shown. If even that is below the floor, an operator has given up a part of the log, and the floor is forgotten. A node without a majority asks the other replicas in reach instead.
+
+| Option | Why not |
+|---|---|
+| Never pass a snapshot read on to another region | It would fail whenever one node is down, overloaded or repairing, although four regions could answer. A shard that moves would still change who answers |
+| Keep floors only for reads that were passed on | A peer that is asked later can be behind what the node's own copy has shown |
+| Serve the older state when no copy in reach is new enough | A client could not tell that it had gone backwards. See [987](bug-987-a-cut-off-node-refuses-what-it-has-shown-from-elsewhere.md) |
+
+**The tests** are `snapshot_reads_at_one_address_do_not_go_backwards` with real nodes, and those in `floors.rs`.
+
+**The cost.** A reply has one more number, and a node has up to 13 MiB of floors, behind one lock. A read that meets a copy below its floor is evaluated again, and takes as long as a current read. If no copy in reach
+is new enough, it is refused, which is known issue 987.
+
+**What remains.** A node's memory is bounded, and the number of groups is not. It keeps a floor that another region has set until other regions have answered its snapshot reads of at least 100,000 other groups, and one that its own
+region has set until that has answered as many. A read can go backwards if its floor has been forgotten, and it then meets a copy that is still behind. To treat every group without a floor as a current read
+would close that, but a node that is cut off could then serve almost no snapshot reads. The test is `known_issue_827_a_floor_is_forgotten_after_very_many_other_groups`.
+
+The later batches of a query belong to the read that began it, so they show its state, whatever has been read since.

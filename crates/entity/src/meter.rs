@@ -64,6 +64,10 @@ pub struct Meter<'a> {
     /// Up to this total, spending needs no further checks.
     checked_until: Cell<u64>,
     hurried: Cell<bool>,
+    /// How often [`Meter::wants_pause`] has said no. Once it says yes, it goes on doing so.
+    went_on: Cell<u64>,
+    /// In a second evaluation, how often it did so in the first.
+    goes_on: Option<u64>,
     stopped: Cell<Option<Stopped>>,
     owner: &'a dyn Fn() -> Signal,
 }
@@ -76,8 +80,14 @@ impl<'a> Meter<'a> {
 
     /// A meter that allows `most` units of work, and consults `owner` at the start and then several times in a millisecond.
     pub fn new(most: u64, owner: &'a dyn Fn() -> Signal) -> Meter<'a> {
-        let checked_until = Cell::new(0);
-        Meter { most, spent: 0.into(), checked_until, hurried: false.into(), stopped: None.into(), owner }
+        let (spent, checked_until, hurried, went_on, goes_on, stopped) = Default::default();
+        Meter { most, spent, checked_until, hurried, went_on, goes_on, stopped, owner }
+    }
+
+    /// A meter for evaluating a finished read again. It ends the batch where this one did, however long that takes. The
+    /// work may differ, since the store can have dropped deleted rows in between.
+    pub(crate) fn again(&self) -> Meter<'a> {
+        Meter { goes_on: Some(self.went_on.get()), ..Meter::new(self.most, self.owner) }
     }
 
     /// A meter that allows `most` units of work, however long they take.
@@ -138,6 +148,11 @@ impl<'a> Meter<'a> {
     /// Whether a read that can return a partial answer should do so.
     #[inline]
     pub(crate) fn wants_pause(&self) -> bool {
-        self.hurried.get() || self.spent() >= Meter::BATCH_WORK
+        let wants_pause = match self.goes_on {
+            Some(times) => self.went_on.get() >= times,
+            None => self.hurried.get() || self.spent() >= Meter::BATCH_WORK,
+        };
+        self.went_on.update(|times| times + u64::from(!wants_pause));
+        wants_pause
     }
 }

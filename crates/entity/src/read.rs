@@ -29,9 +29,17 @@ const MAX_KEYS: usize = 1000;
 pub struct Read {
     /// The request is shared, since a read is handed from thread to thread and can be large.
     request: Arc<Request>,
-    /// Of the request, as it was made.
+    options: Options,
+    /// The checksums of the request and of the options, as those were made, joined by an exclusive or.
     checksum: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct Options {
+    group: GroupId,
     tenant: Tenant,
+    /// The client has asked for a snapshot read.
+    may_lag: bool,
     observing: bool,
     /// The most bytes that a lookup's reply may have.
     room: usize,
@@ -124,43 +132,71 @@ impl Read {
     }
 
     fn of(scope: Scope, group: GroupId, request: Request) -> (GroupId, Read) {
-        let (request, tenant) = (Arc::new(request), scope.tenant());
-        (
+        let (tenant, room) = (scope.tenant(), Reply::MAX_BYTES);
+        let options = Options {
             group,
-            Read {
-                checksum: codec::checksum(&request),
-                request,
-                tenant,
-                observing: false,
-                room: Reply::MAX_BYTES,
-                in_parts: false,
-                in_one_state: false,
-            },
-        )
+            tenant,
+            may_lag: false,
+            observing: false,
+            room,
+            in_parts: false,
+            in_one_state: false,
+        };
+        let read = Read { request: Arc::new(request), options, checksum: 0 };
+        (group, Read { checksum: read.checksum(), ..read })
+    }
+
+    fn checksum(&self) -> u64 {
+        codec::checksum(&self.request) ^ codec::checksum(&self.options)
+    }
+
+    /// Changes the options. If they had changed by themselves before, the checksum stays wrong.
+    fn with(mut self, change: impl FnOnce(&mut Options)) -> Read {
+        self.checksum ^= codec::checksum(&self.options);
+        change(&mut self.options);
+        self.checksum ^= codec::checksum(&self.options);
+        self
+    }
+
+    /// Whether it was made for this group, and if `is_lagging`, for a state that may lag.
+    pub fn is_meant_for(&self, group: GroupId, is_lagging: bool) -> bool {
+        self.options.group == group && (self.options.may_lag || !is_lagging)
+    }
+
+    /// The same read for another group, which is one that no key leads to.
+    #[must_use]
+    pub fn for_group(self, group: GroupId) -> Read {
+        self.with(|options| options.group = group)
+    }
+
+    /// Notes that the client accepts a state that lags.
+    #[must_use]
+    pub fn lagging(self) -> Read {
+        self.with(|options| options.may_lag = true)
     }
 
     /// The project that asks for the read.
     pub fn tenant(&self) -> Tenant {
-        self.tenant
+        self.options.tenant
     }
 
     /// Makes a lookup answer with [`Reply::needs_room`] instead of a body of more than `bytes`.
     #[must_use]
     pub fn within(self, bytes: usize) -> Read {
-        Read { room: bytes.min(Reply::MAX_BYTES), ..self }
+        self.with(|options| options.room = bytes.min(Reply::MAX_BYTES))
     }
 
     /// Lets a lookup defer the keys that do not fit in its reply. That is right only if the client will ask for them in
     /// the same snapshot.
     #[must_use]
     pub fn in_parts(self) -> Read {
-        Read { in_parts: true, ..self }
+        self.with(|options| options.in_parts = true)
     }
 
     /// Makes a query answer with [`Reply::is_other_state`], unless its earlier batches are true of the state that it reads.
     #[must_use]
     pub fn in_one_state(self) -> Read {
-        Read { in_one_state: true, ..self }
+        self.with(|options| options.in_one_state = true)
     }
 
     /// For a query that asks for the rest after an unfinished batch, what that batch's cursor says.
@@ -174,7 +210,7 @@ impl Read {
     /// Asks for [`Reply::observed`], as a read-write transaction needs.
     #[must_use]
     pub fn observing(self) -> Read {
-        Read { observing: true, ..self }
+        self.with(|options| options.observing = true)
     }
 
     /// What the read may look at. It need not wait for a write whose footprint does not overlap this.
@@ -200,7 +236,7 @@ impl Read {
     /// The query of such a read, and whether its response ends with the group's version.
     pub(crate) fn cacheable_query(&self) -> Option<(&Query, bool)> {
         match &*self.request {
-            _ if self.observing || self.continuation().is_some() => None,
+            _ if self.options.observing || self.continuation().is_some() => None,
             Request::Lookup(..) => None,
             Request::Listing(listing) => Some((&listing.query, true)),
             Request::Aggregation(aggregation) => Some((&aggregation.over.query, false)),
@@ -275,7 +311,7 @@ impl Reply {
 
     /// Gives it its checksums, once `read` has been answered.
     pub(crate) fn sealed(self, read: &Read) -> Reply {
-        Reply { request: codec::checksum(&read.request), checksum: self.checksum(), ..self }
+        Reply { request: read.checksum(), checksum: self.checksum(), ..self }
     }
 
     fn checksum(&self) -> u64 {
@@ -288,6 +324,11 @@ impl Reply {
     /// Whether it has not changed since it was made.
     pub fn is_sound(&self) -> bool {
         self.checksum == self.checksum()
+    }
+
+    fn is_same_as(&self, other: &Reply) -> bool {
+        let checksums = |it: &Reply| (it.request, it.checksum, it.observed.checksum());
+        checksums(self) == checksums(other)
     }
 
     /// Whether it is sound, and the request that it answers was still what `read` was made with.
@@ -327,6 +368,9 @@ pub fn read<R: Rows>(rows: &R, applied: Slot, read: &Read) -> Result<Reply, R::E
 }
 
 /// Answers from `rows`, which show the log up to `applied`, unless `meter` stops first.
+///
+/// Nothing has a checksum between the rows and the reply, so the read is evaluated twice. If the two replies differ, the
+/// result is one that is not [sound](Reply::is_sound). The meter counts only the first evaluation.
 pub fn read_metered<R: Rows>(
     rows: &R,
     applied: Slot,
@@ -334,7 +378,16 @@ pub fn read_metered<R: Rows>(
     meter: &Meter,
 ) -> Result<Result<Reply, Unanswered>, R::Error> {
     let reply = answer(rows, applied, read, meter)?;
-    Ok(match meter.stopped() {
+    let mut stopped = meter.stopped();
+    if stopped.is_none() {
+        let meter = meter.again();
+        let second = answer(rows, applied, read, &meter)?;
+        stopped = meter.stopped();
+        if stopped.is_none() && !reply.is_same_as(&second) {
+            return Ok(Ok(Reply { work: reply.work, ..Reply::default() }));
+        }
+    }
+    Ok(match stopped {
         None => Ok(reply),
         Some(why) => Err(Unanswered { why, work: reply.work, wish: reply.wish }),
     })
@@ -342,16 +395,23 @@ pub fn read_metered<R: Rows>(
 
 /// The reply is incomplete if `meter` has stopped.
 fn answer<R: Rows>(rows: &R, applied: Slot, read: &Read, meter: &Meter) -> Result<Reply, R::Error> {
-    let mut observed = read.observing.then(|| ReadSet::at(applied));
+    let mut observed = read.options.observing.then(|| ReadSet::at(applied));
     let reply = match &*read.request {
         Request::Lookup(keys, mask) => {
-            match lookup(rows, keys, mask.as_ref(), (read.room, read.in_parts), meter, observed.as_mut())? {
+            match lookup(
+                rows,
+                keys,
+                mask.as_ref(),
+                (read.options.room, read.options.in_parts),
+                meter,
+                observed.as_mut(),
+            )? {
                 Ok(body) => Reply { body: body.into(), ..Reply::default() },
                 Err(needed) => Reply { needs_room: Some(needed), ..Reply::default() },
             }
         }
         Request::Listing(listing) => search(rows, meter, &mut observed, listing, |searcher, version| {
-            if read.in_one_state && !listing.can_go_on_in(searcher, version)? {
+            if read.options.in_one_state && !listing.can_go_on_in(searcher, version)? {
                 return Ok((Reply { is_other_state: true, ..Reply::default() }, None));
             }
             listing.run(searcher, version)

@@ -93,6 +93,11 @@ impl ReadSet {
         self.account(earlier.map(|earlier| of_entity(row, earlier)), Some(of_entity(row, version)));
     }
 
+    /// The checksum of what was put into it.
+    pub(crate) fn checksum(&self) -> u64 {
+        self.checksum
+    }
+
     /// Brings the checksum up to date. An item that has changed in memory leaves it wrong when it is removed.
     fn account(&mut self, removed: Option<u64>, added: Option<u64>) {
         self.checksum = self.checksum.wrapping_sub(removed.unwrap_or(0)).wrapping_add(added.unwrap_or(0));

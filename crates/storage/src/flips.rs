@@ -8,11 +8,14 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use quorate_entity::pb::key::{PathElement, path_element::IdType};
 use quorate_entity::{Catalog, Commit, Mutation, ReadSet, Scope, pb};
-use quorate_protocol::{Advance, Disk, Effort, Entry, GroupId, TxnId};
+use quorate_protocol::{
+    Advance, Batch, Disk, Effort, Entry, GroupId, NodeId, Record, RegionId, ReplicaRecord, Seq, Stamp, TxnId,
+};
 use tempfile::TempDir;
 
 use crate::{Options, Reach, Store};
 
+const OPTIONS: Options = Options { shards: 4, partitions: 1, cache_bytes: 16 << 20 };
 const BY_TEXT: &str = "indexes: [{kind: Note, ancestor: yes, properties: [{name: text}]}]";
 
 /// A bit is to flip in this word, in the next thing that has it and whose name begins so. Each test has a word of its own.
@@ -40,14 +43,25 @@ fn group() -> GroupId {
 
 struct Replica {
     store: Store,
-    _dir: TempDir,
+    dir: TempDir,
 }
 
 impl Replica {
     fn new() -> Replica {
-        let (dir, options) =
-            (TempDir::new().unwrap(), Options { shards: 4, partitions: 1, cache_bytes: 16 << 20 });
-        Replica { store: Store::open(dir.path(), &options).unwrap().0, _dir: dir }
+        Replica::open(TempDir::new().unwrap())
+    }
+
+    fn open(dir: TempDir) -> Replica {
+        Replica { store: Store::open(dir.path(), &OPTIONS).unwrap().0, dir }
+    }
+
+    /// Gives it a replica of the group's shard, without which a restore would leave the group out.
+    fn seat(&self) {
+        let founding = ReplicaRecord::founding(RegionId::ALL.map(|region| NodeId { region, number: 0 }));
+        let records = vec![Record::Replica(group().shard(OPTIONS.shards), founding.into())];
+        self.store
+            .append(Default::default(), Batch { records, stamp: Stamp { seq: Seq(1), ..Stamp::default() } });
+        self.store.sync().unwrap();
     }
 
     fn build_index(&self) {
@@ -154,4 +168,18 @@ fn an_undo_row_that_changes_before_its_checksum_is_not_stored() {
 fn a_row_that_changes_on_its_way_into_or_out_of_a_page_is_not_stored() {
     makes_no_difference(b"page", "exported", 1200, |replica, _| replica.copy());
     makes_no_difference(b"e", "installed", 1200, |replica, _| replica.copy());
+}
+
+/// Bug 991. The first restore fails and changes nothing, so the operator runs it again.
+#[test]
+fn a_row_that_changes_in_a_restore_is_not_stored() {
+    makes_no_difference(b"e", "restored", 1200, |replica, _| {
+        replica.seat();
+        replica.store.checkpoint().unwrap();
+        drop(replica.store);
+        let kept = crate::set_aside(replica.dir.path()).unwrap();
+        let restore = || crate::restore(replica.dir.path(), &kept, &OPTIONS);
+        restore().or_else(|_| restore()).unwrap();
+        Replica::open(replica.dir)
+    });
 }

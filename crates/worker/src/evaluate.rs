@@ -9,6 +9,8 @@
 //! | The pool for cold reads | the same, from the disk | cold groups |
 //! | The pool for expensive work, as a medium read | about 8 ms | large entities, and full batches |
 //! | The same, as a long read | about 2 s | scans of large groups |
+//!
+//! A read that ends within its budget is evaluated once more as a check, which takes as long again.
 
 use std::pin::Pin;
 use std::rc::Rc;
@@ -31,7 +33,8 @@ const ORDINARY: u64 = 96 << 10;
 const MAX_OVERRUN: u64 = 1 << 20;
 /// The work that a medium read may do. It is enough for a full reply.
 const MEDIUM: u64 = 8 << 20;
-/// A long query returns a partial batch after this time, if it can, so that no other region is asked as well.
+/// A long query returns a partial batch after this time, if it can. With its second evaluation, that is about when another
+/// region would be asked as well.
 const HURRY_AFTER: Duration = Duration::from_millis(500);
 /// An expensive read that has no thread by then is refused, in time for its client to hear why.
 const MAX_WAIT: Duration = Duration::from_secs(3);
@@ -121,7 +124,8 @@ impl Worker {
         let work =
             result.as_ref().map_or_else(|unanswered| unanswered.work.min(MAX_OVERRUN), |reply| reply.work);
         if work > ORDINARY {
-            admission.charge(Class::HeavyRead, tenant, Duration::from_nanos(work));
+            let evaluations = if result.is_ok() { 2 } else { 1 };
+            admission.charge(Class::HeavyRead, tenant, Duration::from_nanos(evaluations * work));
         }
         if let Ok(reply) = result {
             return self.account_for(request, reply, view, Class::HeavyRead).await;

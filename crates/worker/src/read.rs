@@ -24,13 +24,13 @@ impl Worker {
     ) -> Result<ReadResult, AttemptError> {
         let owner = self.options().owner_of(self.options().partition_of(request.group));
         if owner == self.index() {
-            return self.read_own_group(request, deadline).await;
+            return self.read_checked(request, deadline).await;
         }
         let request = request.clone();
         let read = move |worker: Rc<Worker>| async move {
             let handoff = Request::new(Class::Handoff, request.read.tenant()).costing(1).by(deadline);
             drop(worker.admission().admit(handoff).await?);
-            worker.read_own_group(&request, deadline).await
+            worker.read_checked(&request, deadline).await
         };
         self.workers.call(owner, read).await
     }
@@ -56,19 +56,29 @@ impl Worker {
         }
     }
 
+    /// A bit may have flipped in the request while it waited, here or at the node that has sent it.
+    async fn read_checked(
+        &self,
+        request: &Arc<ReadRequest>,
+        deadline: Instant,
+    ) -> Result<ReadResult, AttemptError> {
+        let result = self.read_own_group(request, deadline).await?;
+        request.is_sound().then_some(result).ok_or(AttemptError::Elsewhere)
+    }
+
     async fn read_own_group(
         &self,
         request: &Arc<ReadRequest>,
         deadline: Instant,
     ) -> Result<ReadResult, AttemptError> {
-        let (&ReadRequest { group, consistency, snapshot, ref read }, admission) =
+        let (&ReadRequest { group, ref consistency, ref snapshot, ref read, .. }, admission) =
             (&**request, self.admission());
         let (tenant, partition) = (read.tenant(), self.options().partition_of(group));
         self.meters.borrow_mut().reads += 1;
         if admission.debt(Class::HeavyRead, tenant).is_some() {
             admission.admit(Request::new(Class::HeavyRead, tenant).by(deadline)).await?;
         }
-        if let SnapshotUse::Reuse(id) = snapshot {
+        if let SnapshotUse::Reuse(id) = *snapshot {
             let view =
                 self.snapshots.borrow_mut().view(id.number, group).ok_or(AttemptError::SnapshotLost)?;
             let reply = match self.evaluate(request, Ok(view), deadline)? {
@@ -79,7 +89,7 @@ impl Worker {
             return Ok((reply, Some(id)));
         }
         self.check_in_service()?;
-        if consistency == Consistency::ForUpdate {
+        if *consistency == Consistency::ForUpdate {
             // A refused commit wastes its transaction, so the transaction waits for its commit's admission here.
             admission.admit(Request::new(Class::Commit, tenant).costing(crate::commit::FIXED_COST)).await?;
         }
@@ -93,7 +103,7 @@ impl Worker {
         let answer = match freshness {
             Some(freshness) => {
                 // Later reads may look at anything in a kept snapshot, so it may skip no write in flight.
-                let skips_none = snapshot == SnapshotUse::Keep || consistency == Consistency::Newest;
+                let skips_none = *snapshot == SnapshotUse::Keep || *consistency == Consistency::Newest;
                 let reads = if skips_none { Footprint::Everything } else { read.footprint() };
                 driver.ask(None, |host, now, ticket| host.read(now, ticket, group, freshness, reads)).await
             }
@@ -117,7 +127,7 @@ impl Worker {
             refusal => Err(self.explain(group, refusal)),
         };
         // A transaction needs a view for its later reads, so it takes no answer that the store has kept.
-        if snapshot != SnapshotUse::Keep
+        if *snapshot != SnapshotUse::Keep
             && let Some((mut reply, slot)) = self.shared.store.cached_listing(group, read)
         {
             if reply.body.len() > LARGE_REPLY {
@@ -136,6 +146,9 @@ impl Worker {
             drop(reply);
             (reply, view) =
                 Box::pin(self.read_earlier(request, view, confirmed, is_same_copy, deadline)).await?;
+        }
+        if view.group() != request.group {
+            return Err(AttemptError::Elsewhere);
         }
         let reader = match snapshot {
             SnapshotUse::Keep => Some(Reader::Transaction),

@@ -1,7 +1,7 @@
 //! What can be asked of a replica, and the ways in which that fails.
 
 use quorate_admission::Rejected;
-use quorate_entity::{Read, Reply};
+use quorate_entity::{Read, Reply, checksum};
 use quorate_protocol::{GroupId, NodeId, Partition, RegionSet, Txn};
 use serde::{Deserialize, Serialize};
 
@@ -52,6 +52,31 @@ pub struct ReadRequest {
     pub snapshot: SnapshotUse,
     /// What to read.
     pub read: Read,
+    /// Of the consistency and the snapshot. The read has its own, which covers its group.
+    checksum: u64,
+}
+
+impl ReadRequest {
+    /// A request with these fields.
+    pub fn new(group: GroupId, consistency: Consistency, snapshot: SnapshotUse, read: Read) -> ReadRequest {
+        ReadRequest { group, consistency, snapshot, read, checksum: checksum(&(consistency, snapshot)) }
+    }
+
+    /// A copy that has been changed on purpose. It is sound only if this one is.
+    #[must_use]
+    pub fn with(&self, change: impl FnOnce(&mut ReadRequest)) -> ReadRequest {
+        let mut copy = self.clone();
+        copy.checksum ^= checksum(&(copy.consistency, copy.snapshot));
+        change(&mut copy);
+        copy.checksum ^= checksum(&(copy.consistency, copy.snapshot));
+        copy
+    }
+
+    /// Whether it still asks for the state that its client wanted.
+    pub fn is_sound(&self) -> bool {
+        self.checksum == checksum(&(self.consistency, self.snapshot))
+            && self.read.is_meant_for(self.group, self.consistency == Consistency::Snapshot)
+    }
 }
 
 /// The answer to a [`ReadRequest`], and the snapshot that it has kept or reused.
@@ -105,5 +130,40 @@ impl AttemptError {
 impl From<Rejected> for AttemptError {
     fn from(rejected: Rejected) -> AttemptError {
         AttemptError::Refused(rejected)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quorate_entity::pb::key::{PathElement, path_element::IdType};
+    use quorate_entity::{MemoryRows, Scope, pb};
+    use quorate_protocol::Slot;
+
+    use super::*;
+
+    /// Bug 988.
+    #[test]
+    fn no_bit_of_a_waiting_read_can_flip_unnoticed() {
+        let path = vec![PathElement { kind: "K".into(), id_type: Some(IdType::Id(1)) }];
+        let keys = vec![pb::Key { partition_id: None, path }];
+        let (group, read) = Read::lookups(Scope::new("p", "").unwrap(), keys, None).unwrap().remove(0);
+        let is_answered = |request: &ReadRequest| {
+            let reply = quorate_entity::read(&MemoryRows::default(), Slot(0), &request.read);
+            request.is_sound() && reply.is_ok_and(|reply| reply.answers(&request.read))
+        };
+        let lagging = |read| ReadRequest::new(group, Consistency::Snapshot, SnapshotUse::None, read);
+        assert!(is_answered(&lagging(read.clone().lagging())) && !is_answered(&lagging(read.clone())));
+
+        let request = ReadRequest::new(group, Consistency::Current, SnapshotUse::Keep, read.observing());
+        let again =
+            |it: &mut ReadRequest| (it.snapshot, it.read) = (SnapshotUse::None, it.read.clone().in_parts());
+        assert!(is_answered(&request) && is_answered(&request.with(again)));
+        let encoded = postcard::to_stdvec(&request).unwrap();
+        for bit in 0..8 * encoded.len() {
+            let mut bytes = encoded.clone();
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            let Ok(changed) = postcard::from_bytes::<ReadRequest>(&bytes) else { continue };
+            assert!(!is_answered(&changed) && !is_answered(&changed.with(again)), "bit {bit}");
+        }
     }
 }

@@ -14,6 +14,7 @@ use quorate_worker::{Consistency, ReadRequest, ReadResult, SnapshotId, SnapshotU
 use serde::{Deserialize, Serialize};
 use tonic::Status;
 
+use super::read::join;
 use super::{Call, errors};
 use crate::message::Message;
 
@@ -62,7 +63,7 @@ impl Call<'_> {
                 (source.snapshot, has_paused, may_be_new && rest.prefers_the_present())
             })
         });
-        let request = ReadRequest { group, consistency: how, snapshot: SnapshotUse::KeepIfUnfinished, read };
+        let request = ReadRequest::new(group, how, SnapshotUse::KeepIfUnfinished, read);
         let mut from_before_the_pause = None;
         let answer = match earlier {
             Some((Some(snapshot), true, _)) => {
@@ -82,9 +83,8 @@ impl Call<'_> {
         if reply.needs_room.is_some() {
             return Err(errors::lookup_too_large());
         }
-        Ok(Message::build(reply.body.len(), |out| {
-            let start = out.len();
-            out.extend_from_slice(&reply.body);
+        join(std::slice::from_ref(&reply), reply.body.len(), |out| {
+            let start = out.len() - reply.body.len();
             if reply.unfinished.is_some() {
                 let mut note = CursorNote::default();
                 let (has_paused, sent) = (snapshot == from_before_the_pause, self.seconds());
@@ -92,7 +92,7 @@ impl Call<'_> {
                     .expect("a note has room for a source");
                 reply.write_note(&mut out[start..], &note);
             }
-        }))
+        })
     }
 
     fn seconds(&self) -> Seconds {
@@ -112,8 +112,7 @@ impl Call<'_> {
             // The snapshot is gone, so this is the present state already.
             return Ok(kept);
         }
-        let (present, _) =
-            router.read(ReadRequest { snapshot: SnapshotUse::None, ..request.clone() }, deadline).await?;
+        let (present, _) = router.read(request.with(|it| it.snapshot = SnapshotUse::None), deadline).await?;
         let bodies = [kept.0.body.clone(), present.body];
         let size = bodies.iter().map(|body| body.len()).sum();
         if self.in_proportion(size, move || are_the_same_batch(bodies.each_ref())).await {

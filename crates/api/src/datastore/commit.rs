@@ -17,6 +17,7 @@ use tonic::{Code, Status};
 
 use super::fence::Patience;
 use super::lifecycle::{MAY_STILL_COMMIT, is_read_only};
+use super::results::Results;
 use super::{Call, MAX_INLINE_WEIGHT, PAUSE_AFTER_REFUSAL, errors, in_slices};
 use crate::auth::Pass;
 use crate::message::Message;
@@ -64,6 +65,7 @@ pub struct Writes {
     pub id: TxnId,
     pub transactional: bool,
     pub mutations: Vec<Mutation>,
+    pub results: Results,
 }
 
 /// Checks that a commit's mode fits its transaction, and returns whether it is transactional.
@@ -100,37 +102,33 @@ pub fn check_reply_size(mutations: &[Mutation]) -> Result<(), Status> {
 impl Call<'_> {
     /// `size` is about how many bytes the mutations hold.
     pub(super) async fn commit(&self, writes: Writes, size: usize) -> Result<Message, Status> {
-        let Writes { id, transactional, mutations } = writes;
+        let Writes { id, transactional, mut mutations, mut results } = writes;
         // The commit of a transaction that is not open here sends no mutations, so it has nothing to pay for. And it
         // must never be told that it did nothing: this very call may have reached the home, and lost the answer.
         if self.handle.is_none_or(|handle| self.is_open(handle)) {
             let paid = self.router.worker().pay_for_commit(self.tenant, size, self.deadline).await;
             paid.map_err(|why| self.refusal(why))?;
         }
-        let (destination, allocated) = self.in_proportion(size, || sort(mutations)).await;
-        let (mut results, committed) = match (destination, self.handle) {
+        let sorting = move || {
+            results.take_keys(&mut mutations);
+            (sort(mutations), results)
+        };
+        let (destination, mut results) = self.in_proportion(size, sorting).await;
+        match (destination, self.handle) {
             (Destination::Several(_), _) if transactional => return Err(errors::several_groups()),
-            (Destination::Several(groups), _) => (self.commit_groups(groups, allocated.len()).await?, None),
-            (Destination::One(..), Some(handle)) if handle.read_only => {
-                self.end_read_only(handle)?;
-                (Vec::new(), None)
-            }
+            (Destination::Several(groups), _) => self.commit_groups(groups, &mut results).await?,
+            (Destination::One(..), Some(handle)) if handle.read_only => self.end_read_only(handle)?,
             (Destination::One(group, mutations), Some(handle)) => {
-                (Vec::new(), Some(self.commit_transaction(handle, group, mutations, size).await?))
+                results.add_all(self.commit_transaction(handle, group, mutations, size).await?)
             }
             (Destination::One(Some(group), mutations), None) => {
-                (Vec::new(), Some(self.commit_blind(id, group, mutations).await?))
+                results.add_all(self.commit_blind(id, group, mutations).await?)
             }
-            (Destination::One(None, _), None) => (Vec::new(), None),
-        };
-        let version = committed.as_ref().map_or_else(|| self.node.stamp(), |committed| committed.version);
-        let reply = move || {
-            results.extend(committed.iter().flat_map(Committed::each_result));
-            results.iter_mut().zip(allocated).for_each(|(result, key)| result.key = key);
-            let commit_time = transactional.then(|| quorate_entity::timestamp(version));
-            Message::of(&pb::CommitResponse { mutation_results: results, index_updates: 0, commit_time })
-        };
-        Ok(self.in_proportion(size, reply).await)
+            (Destination::One(None, _), None) => {}
+        }
+        let now = self.node.stamp();
+        let reply = self.in_proportion(size, move || results.into_message(transactional, now)).await;
+        reply.ok_or_else(|| errors::results_changed(self.handle.is_some()))
     }
 
     fn is_open(&self, handle: Handle) -> bool {
@@ -298,12 +296,7 @@ impl Call<'_> {
 
     /// Each group commits or fails on its own. After a failure, no more are begun. Those that have been are awaited,
     /// because the error depends on whether any of them may apply.
-    async fn commit_groups(
-        &self,
-        groups: Groups,
-        mutations: usize,
-    ) -> Result<Vec<pb::MutationResult>, Status> {
-        let mut results = vec![pb::MutationResult::default(); mutations];
+    async fn commit_groups(&self, groups: Groups, results: &mut Results) -> Result<(), Status> {
         let (wanted, is_wide) = (groups.len().min(GROUPS_AT_ONCE), groups.len() > FREE_GROUPS);
         let has_failed = &Cell::new(false);
         let groups = in_slices(groups.into_iter().take_while(|_| !has_failed.get()));
@@ -325,10 +318,7 @@ impl Call<'_> {
         while let Some(ended) = commits.next().await {
             match ended {
                 Ok((places, committed)) => {
-                    places
-                        .into_iter()
-                        .zip(committed.results())
-                        .for_each(|(place, result)| results[place] = result);
+                    results.add(places, committed);
                     any_may_apply = true;
                 }
                 Err(Failure { status, may_apply }) => {
@@ -339,7 +329,7 @@ impl Call<'_> {
             }
         }
         match first_failure {
-            None => Ok(results),
+            None => Ok(()),
             Some(failure) if any_may_apply => Err(errors::partly_done(failure)),
             Some(failure) => Err(failure),
         }
@@ -421,18 +411,16 @@ async fn may_send_again(pass: Option<&Pass>, deadline: Instant) -> bool {
     false
 }
 
-/// Also returns, for each mutation, the key that it was given if its own was incomplete.
-fn sort(mut mutations: Vec<Mutation>) -> (Destination, Vec<Option<pb::Key>>) {
-    let allocated = mutations.iter_mut().map(|mutation| mutation.allocated.take()).collect();
+fn sort(mutations: Vec<Mutation>) -> Destination {
     let first = mutations.first().map(|mutation| mutation.group);
     if mutations.iter().all(|mutation| Some(mutation.group) == first) {
-        return (Destination::One(first, mutations), allocated);
+        return Destination::One(first, mutations);
     }
     let mut groups = Groups::new();
     for (place, mutation) in mutations.into_iter().enumerate() {
         groups.entry(mutation.group).or_default().extend([(place, mutation)]);
     }
-    (Destination::Several(groups), allocated)
+    Destination::Several(groups)
 }
 
 #[cfg(test)]

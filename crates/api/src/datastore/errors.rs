@@ -148,6 +148,15 @@ pub fn in_doubt(failure: Status) -> Status {
     }
 }
 
+/// The error of a commit that has taken effect, and whose reply has failed its checksum.
+pub fn results_changed(has_id: bool) -> Status {
+    let failure = |advice| Status::unavailable(format!("{BAD_MEMORY}. The write has committed. {advice}"));
+    match has_id {
+        true => failure("Send the same commit again for its results; it applies at most once."),
+        false => in_doubt(failure("If you send it again it applies twice.")),
+    }
+}
+
 /// The error of a commit without a transaction id that a stopping node has no time to finish.
 pub fn stopped_in_doubt() -> Status {
     Status::deadline_exceeded(

@@ -15,6 +15,7 @@ use quorate_protocol::GroupId;
 use quorate_worker::{Consistency, LARGE_REPLY};
 use tonic::Status;
 
+use super::read::join;
 use super::{Call, errors, in_slices};
 use crate::message::Message;
 
@@ -129,14 +130,7 @@ impl Call<'_> {
             }
         }
         let deferred = Read::defer_all(pending.iter().map(|one| &one.read));
-        let all = bodies.iter().map(|reply| &reply.body).chain([&deferred]);
-        let message = Message::build(size, |out| all.for_each(|body| out.extend_from_slice(body)));
-        // The first replies have waited for the last.
-        bodies
-            .iter()
-            .all(Reply::is_sound)
-            .then_some(message)
-            .ok_or_else(|| Status::unavailable(errors::BAD_MEMORY))
+        join(&bodies, size, |out| out.extend_from_slice(&deferred))
     }
 }
 

@@ -14,6 +14,7 @@ mod lookup;
 mod prepare;
 mod read;
 mod request;
+mod results;
 
 use std::cell::RefCell;
 use std::rc::Rc;

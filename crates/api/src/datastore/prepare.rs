@@ -15,6 +15,7 @@ use tonic::Status;
 use super::commit::{Writes, check_mode, check_reply_size};
 use super::envelope::{Part, next_field};
 use super::request::{Method, Request};
+use super::results::Results;
 use super::{errors, ids, invalid};
 use crate::auth::{Access, Grant};
 use crate::transaction::{Handle, unguessable};
@@ -128,7 +129,7 @@ fn prepare_encoded(
         check(Access::Write)?;
     }
     let is_snapshot_read = request.is_snapshot_read();
-    let action = match request {
+    let mut action = match request {
         Request::Lookup(request) => {
             let reads = Read::parse_lookups(scope, &bulk, request.property_mask).map_err(invalid)?;
             Action::Read(reads, request.read_options)
@@ -141,6 +142,9 @@ fn prepare_encoded(
         Request::AllocateIds(request) => Action::AllocateIds(writable(scope, request.keys, false)?),
         Request::ReserveIds(request) => writable(scope, request.keys, true).map(|_| Action::ReserveIds)?,
     };
+    if is_snapshot_read && let Action::Read(reads, _) = &mut action {
+        *reads = std::mem::take(reads).into_iter().map(|(group, read)| (group, read.lagging())).collect();
+    }
     Ok(Prepared { database, handle, size: action.size(), action, is_snapshot_read })
 }
 
@@ -209,7 +213,10 @@ fn commit(
     let mutations = Mutation::parse_commit(scope, light, transactional, |place| ids::derive(id, place));
     all_are_light?;
     match mutations {
-        Ok(mutations) => check_reply_size(&mutations).map(|()| Writes { id, transactional, mutations }),
+        Ok(mutations) => {
+            check_reply_size(&mutations)?;
+            Ok(Writes { id, transactional, results: Results::expecting(&mutations), mutations })
+        }
         Err(ParseError::Malformed(error)) => Err(Method::Commit.malformed(error)),
         Err(ParseError::Invalid(why)) => Err(invalid(why)),
     }

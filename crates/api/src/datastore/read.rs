@@ -61,7 +61,7 @@ impl Call<'_> {
         how: Consistency,
         read: Read,
     ) -> Result<Reply, Status> {
-        let request = ReadRequest { group, consistency: how, snapshot: SnapshotUse::None, read };
+        let request = ReadRequest::new(group, how, SnapshotUse::None, read);
         let answer = self.router.read(request, self.deadline).await;
         Ok(answer.map_err(errors::failed_harmlessly)?.0)
     }
@@ -89,7 +89,7 @@ impl Call<'_> {
             (Consistency::ForUpdate, read.observing())
         };
         let snapshot_use = snapshot.map_or(SnapshotUse::Keep, SnapshotUse::Reuse);
-        let request = ReadRequest { group, consistency: how, snapshot: snapshot_use, read };
+        let request = ReadRequest::new(group, how, snapshot_use, read);
         let (reply, taken) = match self.router.read(request, self.deadline).await {
             Ok((reply, taken)) => (reply, taken.filter(|_| snapshot.is_none())),
             Err(Error::SnapshotLost) if !self.close(handle, TxnStatus::Abandoned) => {
@@ -124,6 +124,24 @@ impl Drop for Unannounced<'_> {
     }
 }
 
+/// The message that joins the bodies of these replies, and that `finish` then completes. The replies may have waited for
+/// others, so they are checked once they have been copied.
+pub(super) fn join(
+    replies: &[Reply],
+    size: usize,
+    finish: impl FnOnce(&mut Vec<u8>),
+) -> Result<Message, Status> {
+    let message = Message::build(size, |out| {
+        replies.iter().for_each(|reply| out.extend_from_slice(&reply.body));
+        finish(out);
+    });
+    replies
+        .iter()
+        .all(Reply::is_sound)
+        .then_some(message)
+        .ok_or_else(|| Status::unavailable(errors::BAD_MEMORY))
+}
+
 /// The message that holds an encoded response, and the id of the transaction that the read has begun, if it has begun
 /// one.
 fn splice(body: &[u8], begun: Option<&Bytes>) -> Message {
@@ -133,4 +151,26 @@ fn splice(body: &[u8], begun: Option<&Bytes>) -> Message {
             prost::encoding::bytes::encode(TRANSACTION_FIELD, name, out);
         }
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use quorate_entity::pb::key::{PathElement, path_element::IdType};
+    use quorate_entity::{MemoryRows, Scope};
+    use quorate_protocol::Slot;
+
+    use super::*;
+
+    /// Bug 821.
+    #[test]
+    fn a_reply_that_has_changed_while_it_waited_for_another_is_not_sent() {
+        let path = vec![PathElement { kind: "K".into(), id_type: Some(IdType::Id(1)) }];
+        let keys = vec![pb::Key { partition_id: None, path }];
+        let (_, read) = Read::lookups(Scope::new("p", "").unwrap(), keys, None).unwrap().remove(0);
+        let mut replies =
+            [(); 2].map(|()| quorate_entity::read(&MemoryRows::default(), Slot(0), &read).unwrap());
+        assert!(join(&replies, 0, |_| {}).is_ok());
+        replies[0].body = replies[0].body.iter().map(|byte| byte ^ 1).collect();
+        assert!(join(&replies, 0, |_| {}).is_err());
+    }
 }

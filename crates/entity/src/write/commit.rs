@@ -23,7 +23,7 @@ pub struct Commit {
     referral: Option<GroupId>,
     read_set: ReadSet,
     changes: Vec<Change<'static>>,
-    /// The sum of the mutations' checksums.
+    /// The sum of the mutations' checksums, and of one of the id, the stamps and the read set.
     checksum: u64,
 }
 
@@ -59,7 +59,8 @@ impl Commit {
     /// of one `id`, and its cancellation, must have the same `begun`, because the outcome is filed under both.
     pub fn new(id: TxnId, begun: u64, now: u64, read_set: ReadSet, mutations: Vec<Mutation>) -> Commit {
         let tenant = mutations.first().map(|mutation| mutation.tenant).unwrap_or_default();
-        let checksum = mutations.iter().map(|mutation| mutation.checksum).fold(0, u64::wrapping_add);
+        let rest = codec::checksum(&(id, begun, now, read_set.checksum()));
+        let checksum = mutations.iter().map(|mutation| mutation.checksum).fold(rest, u64::wrapping_add);
         let changes = mutations.into_iter().map(|mutation| mutation.change).collect();
         Commit { id, tenant, begun, now: Some(now), referral: None, read_set, changes, checksum }
     }
@@ -76,22 +77,17 @@ impl Commit {
         Commit { id, tenant, begun, now: None, referral: None, read_set, changes, checksum: 0 }
     }
 
-    /// Does the same as [`Commit::into_txn`], unless the mutations or what the transaction has read have changed while they
-    /// waited in memory, or the mutations are not for this `group`.
+    /// Does the same as [`Commit::into_txn`], and then decodes the result as a replica will. It returns `None` if anything
+    /// has changed in memory, while it waited or while it was encoded, or if the mutations are not for this `group`.
     pub fn into_checked_txn(self, group: GroupId) -> Option<Txn> {
-        let checksums = self.changes.iter().map(|change| codec::checksum(&(group, change)));
-        (checksums.fold(0, u64::wrapping_add) == self.checksum && self.read_set.is_sound())
-            .then(|| self.into_txn())
+        let checksum = self.checksum;
+        Some(self.into_txn()).filter(|txn| checksum_of(txn, group) == Some(checksum))
     }
 
     /// Encodes and compresses the transaction for the log.
     pub fn into_txn(self) -> Txn {
         let Commit { id, tenant, begun, now, referral, read_set, changes, .. } = self;
-        let mut touched = Vec::with_capacity(2 * changes.len());
-        for change in &changes {
-            let kind = layout::split_entity_row(&change.row).map_or(&[][..], |(kind, _)| kind);
-            touched.extend([layout::footprint(&change.row), layout::footprint(kind)]);
-        }
+        let writes = footprint(&changes);
         let size = changes.iter().map(|change| change.row.len() + change.size() + 32).sum::<usize>();
         let fingerprint = Fingerprint::of_changes(changes.iter());
         let plain = codec::with_encoded(&read_set, |read_set| {
@@ -102,8 +98,33 @@ impl Commit {
             let buffer = Vec::with_capacity(size + read_set.len() + 64);
             postcard::to_io(&(FORMAT, body), buffer).expect("a vector takes any value")
         });
-        Txn { id, tenant, writes: Footprint::of(touched), body: seal(id, pack(plain)) }
+        #[cfg(test)]
+        let plain = tests::flip(plain);
+        Txn { id, tenant, writes, body: seal(id, pack(plain)) }
     }
+}
+
+fn footprint(changes: &[Change]) -> Footprint {
+    let mut touched = Vec::with_capacity(2 * changes.len());
+    for change in changes {
+        let kind = layout::split_entity_row(&change.row).map_or(&[][..], |(kind, _)| kind);
+        touched.extend([layout::footprint(&change.row), layout::footprint(kind)]);
+    }
+    Footprint::of(touched)
+}
+
+/// The checksum of the [`Commit`] that an encoded transaction stands for, if its parts fit together.
+fn checksum_of(txn: &Txn, group: GroupId) -> Option<u64> {
+    let unpacked = unpack(unseal(txn)?)?;
+    let Body { begun, proposal } = codec::decode(FORMAT, &unpacked, "a transaction").ok()?;
+    let Proposal { now, referral, fingerprint, read_set, changes } = proposal?;
+    let read_set: ReadSet = postcard::from_bytes(read_set).ok()?;
+    let is_sound = referral.is_none()
+        && read_set.is_sound()
+        && fingerprint == Fingerprint::of_changes(changes.iter())
+        && txn.writes == footprint(&changes);
+    let rest = codec::checksum(&(txn.id, begun, now, read_set.checksum()));
+    is_sound.then(|| changes.iter().map(|it| codec::checksum(&(group, it))).fold(rest, u64::wrapping_add))
 }
 
 /// An encoded `EntityResult` for each mutation of a transaction, whatever came of it. That of a delete has only a key,
@@ -128,5 +149,45 @@ impl<'a> Body<'a> {
 
     fn changes(&self) -> &[Change<'a>] {
         self.proposal.as_ref().map_or(&[], |proposal| &proposal.changes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+    use crate::pb::key::{PathElement, path_element::IdType};
+    use crate::{Scope, pb};
+
+    thread_local!(static BIT: Cell<Option<usize>> = const { Cell::new(None) });
+
+    /// Flips the planned bit of a transaction that is about to be compressed, if it is that long.
+    pub fn flip(mut plain: Vec<u8>) -> Vec<u8> {
+        if let Some(bit) = BIT.get().filter(|bit| bit / 8 < plain.len()) {
+            plain[bit / 8] ^= 1 << (bit % 8);
+            BIT.set(None);
+        }
+        plain
+    }
+
+    /// Bug 990.
+    #[test]
+    fn a_commit_that_changes_while_it_is_encoded_is_not_sent() {
+        let path = vec![PathElement { kind: "K".repeat(40), id_type: Some(IdType::Id(1)) }];
+        let entity = pb::Entity { key: Some(pb::Key { partition_id: None, path }), ..Default::default() };
+        let operation = Some(pb::mutation::Operation::Upsert(entity));
+        let upsert = pb::Mutation { operation, ..Default::default() };
+        let mutation = Mutation::new(Scope::new("p", "").unwrap(), upsert, || unreachable!()).unwrap();
+        let (group, read_set) = (mutation.group, ReadSet::at(quorate_protocol::Slot(3)));
+        let commit = Commit::new(TxnId([1; 16]), 5, 7, read_set, vec![mutation]);
+        for bit in 0.. {
+            BIT.set(Some(bit));
+            let is_sent = commit.clone().into_checked_txn(group).is_some();
+            if BIT.take().is_some() {
+                return assert!(is_sent && bit > 800);
+            }
+            assert!(!is_sent, "bit {bit}");
+        }
     }
 }

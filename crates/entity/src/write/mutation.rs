@@ -82,7 +82,7 @@ impl Fingerprint {
         Fingerprint::of_changes(mutations.iter().map(|mutation| &mutation.change))
     }
 
-    pub(super) fn of_changes<'a>(changes: impl Iterator<Item = &'a Change<'static>>) -> Fingerprint {
+    pub(super) fn of_changes<'a>(changes: impl Iterator<Item = &'a Change<'a>>) -> Fingerprint {
         let add = |hash, change| codec::with_encoded(&(hash, change), codec::strong_hash);
         Fingerprint(changes.fold([0; 8], add))
     }

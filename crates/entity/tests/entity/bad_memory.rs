@@ -1,10 +1,15 @@
 //! A bit that flips in a request or a result while it waits is noticed (bug 821).
 
+use std::cell::Cell;
 use std::fs::File;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
+use bytes::Bytes;
 use prost::Message;
-use quorate_entity::{Commit, Mutation, Outcome, Read, ReadSet, Window};
+use quorate_entity::{
+    Commit, Corrupt, Meter, Mutation, Outcome, Read, ReadSet, Rows, Visit, Window, read_metered,
+};
 use quorate_protocol::{Effort, Entry, Slot};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -95,6 +100,51 @@ fn a_reply_is_refused_if_it_or_its_request_has_changed() {
     let memory = File::options().write(true).open("/proc/self/mem").unwrap();
     memory.write_all_at(&[reply.body[20] ^ 1], reply.body.as_ptr().addr() as u64 + 20).unwrap();
     assert!(!std::hint::black_box(&reply).answers(&read));
+}
+
+/// Rows of which one copy, with this number, changes after its check.
+struct Flipping<'a> {
+    rows: &'a Replica,
+    copies_to_go: Cell<isize>,
+}
+
+impl Flipping<'_> {
+    fn copy(&self, row: &[u8]) -> Vec<u8> {
+        let mut copy = row.to_vec();
+        if let Some(place) = row.windows(3).position(|it| it == b"100")
+            && self.copies_to_go.replace(self.copies_to_go.get() - 1) == 0
+        {
+            copy[place] ^= 8;
+        }
+        copy
+    }
+}
+
+impl Rows for Flipping<'_> {
+    type Error = Corrupt;
+
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Corrupt> {
+        Ok(self.rows.get(key)?.map(|row| self.copy(&row).into()))
+    }
+
+    fn scan(&self, range: Range<&[u8]>, reverse: bool, visit: &mut Visit<'_>) -> Result<(), Corrupt> {
+        self.rows.scan(range, reverse, &mut |key, row| visit(key, &self.copy(row)))
+    }
+}
+
+/// Bug 990.
+#[test]
+fn a_row_that_changes_while_a_read_is_evaluated_is_not_served() {
+    let replica = with_ada();
+    let owing =
+        |amount| listing(&query("User/ada", "User", vec![filter("owes", Op::Equal, text(amount))], &[]));
+    for read in [lookup(&["User/ada"]), owing("100 euros"), owing("900 euros")] {
+        for copy in [0, 1, isize::MAX] {
+            let rows = Flipping { rows: &replica, copies_to_go: Cell::new(copy) };
+            let reply = read_metered(&rows, replica.applied, &read, &Meter::allowing(u64::MAX));
+            assert_eq!(reply.unwrap().unwrap().answers(&read), copy == isize::MAX);
+        }
+    }
 }
 
 /// The changed request is byte for byte one that another client might have sent, so no server can refuse it.

@@ -146,11 +146,16 @@ impl Replica {
         // A replica at another node takes the checksum of what it has decoded.
         let sent = postcard::to_stdvec(read).unwrap();
         assert!(postcard::to_stdvec(&postcard::from_bytes::<Read>(&sent).unwrap()).unwrap() == sent);
+        // Every read of every test must come out the same twice. A copy of the rows leaves the costs as they are.
+        let checked =
+            quorate_entity::read_metered(&self.rows, self.applied, read, &Meter::allowing(u64::MAX));
+        assert!(checked.unwrap().unwrap().is_sound(), "the two evaluations differ");
         quorate_entity::read(self, self.applied, read).unwrap()
     }
 
     pub fn metered(&self, read: &Read, meter: &Meter) -> Result<Reply, Unanswered> {
-        quorate_entity::read_metered(self, self.applied, read, meter).unwrap()
+        let result = quorate_entity::read_metered(self, self.applied, read, meter).unwrap();
+        result.inspect(|reply| assert!(reply.is_sound(), "the two evaluations differ"))
     }
 
     pub fn observe(&self, read: Read) -> ReadSet {

@@ -125,8 +125,8 @@ impl SystemGroup {
     async fn read_map(&self, deadline: Instant) -> Result<(ClusterMap, ReadSet, bool), Error> {
         let known = self.node.map();
         let (_, read) = Read::lookups(scope()?, vec![key()], None)?.remove(0);
-        let (consistency, snapshot) = (Consistency::Current, SnapshotUse::None);
-        let request = ReadRequest { group: SYSTEM_GROUP, consistency, snapshot, read: read.observing() };
+        let read = read.for_group(SYSTEM_GROUP).observing();
+        let request = ReadRequest::new(SYSTEM_GROUP, Consistency::Current, SnapshotUse::None, read);
         let read = move |router: Rc<Router>| async move {
             insist(deadline, || router.read(request.clone(), deadline)).await
         };

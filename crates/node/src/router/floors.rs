@@ -82,7 +82,7 @@ impl Router {
             }
             // This makes the replica catch up. It shows every slot that has been shown anywhere, unless an operator has
             // given that slot up, by a salvage or by choosing another copy.
-            let newest = Arc::new(ReadRequest { consistency: Consistency::Newest, ..(**request).clone() });
+            let newest = Arc::new(request.with(|it| it.consistency = Consistency::Newest));
             answer = Box::pin(self.read_at(node, &newest, is_overflow, deadline)).await?;
             if answer.0.slot < floor {
                 self.floors.forget(request.group);

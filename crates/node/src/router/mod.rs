@@ -177,7 +177,7 @@ impl Router {
         is_present_first: bool,
         deadline: Instant,
     ) -> Result<ReadResult, Error> {
-        let request = ReadRequest { read: request.read.in_one_state(), ..request };
+        let request = request.with(|it| it.read = it.read.clone().in_one_state());
         let (give_up, mut failure) =
             (deadline.min(Instant::now() + search::ROUTE_TIMEOUT), Error::SnapshotLost);
         let out_of_time = || match give_up < deadline {
@@ -200,7 +200,7 @@ impl Router {
                     answer => has_changed = answer.is_ok(),
                 }
             }
-            let again = Arc::new(ReadRequest { snapshot: SnapshotUse::Reuse(snapshot), ..request.clone() });
+            let again = Arc::new(request.with(|it| it.snapshot = SnapshotUse::Reuse(snapshot)));
             let answer =
                 timeout_at(give_up.into(), self.read_at(snapshot.node, &again, false, give_up)).await;
             match answer.map_err(|_| out_of_time())? {

@@ -1,14 +1,15 @@
-//! Bits that flip in the rows of a running node.
+//! Bits that flip in the rows of a running node, and in the calls that wait there.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
+use std::time::Duration;
 
 use quorate_lab::Region::{EuWest, UsEast};
 use quorate_lab::{Fault, Region};
 
 use crate::client::pb::read_options::{ConsistencyType, ReadConsistency};
-use crate::client::{key, pb, write};
+use crate::client::{key, pb, upsert, write};
 use crate::load::Load;
 use crate::rig::{Rig, eventually, metric};
 
@@ -30,15 +31,11 @@ fn victim(group: i64) -> pb::Entity {
     }
 }
 
-/// Flips one bit of each victim, in all its copies in a process that is paused. Returns how many victims it has found.
-fn flip_bits(pid: u32, victims: &[pb::Entity]) -> usize {
+/// Shows `choose` all runs of `length` bytes that begin with `tag` in a process that is paused, and flips the bit that it names.
+fn flip_where(pid: u32, tag: &[u8], length: usize, mut choose: impl FnMut(&[u8]) -> Option<usize>) {
     let open =
         |name| File::options().read(true).write(name == "mem").open(format!("/proc/{pid}/{name}")).unwrap();
-    let (memory, pagemap, mut bits) = (open("mem"), open("pagemap"), BTreeMap::new());
-    let starts = Vec::from_iter(victims.iter().map(|victim| match &victim.properties["body"].value_type {
-        Some(pb::value::ValueType::BlobValue(body)) => body[..TAG.len() + NOISE].to_vec(),
-        _ => unreachable!(),
-    }));
+    let (memory, pagemap) = (open("mem"), open("pagemap"));
     for line in fs::read_to_string(format!("/proc/{pid}/maps")).unwrap().lines() {
         let [span, "rw-p", _, _, "0", ..] = Vec::from_iter(line.split_whitespace())[..] else { continue };
         let [first, end] =
@@ -47,13 +44,12 @@ fn flip_bits(pid: u32, victims: &[pb::Entity]) -> usize {
         pagemap.read_exact_at(&mut present, (first / PAGE * 8) as u64).unwrap();
         for (page, _) in (first..end).step_by(PAGE).zip(present.chunks(8)).filter(|(_, it)| it[7] & 0x80 != 0)
         {
-            let mut bytes = vec![0; (PAGE + TAG.len() + NOISE - 1).min(end - page)];
+            let mut bytes = vec![0; (PAGE + length - 1).min(end - page)];
             memory.read_exact_at(&mut bytes, page as u64).unwrap();
             for (at, found) in
-                bytes.windows(TAG.len() + NOISE).enumerate().filter(|(_, it)| it.starts_with(TAG))
+                bytes.windows(length).enumerate().filter(|(_, it)| it[0] == tag[0] && it.starts_with(tag))
             {
-                if let Some(victim) = starts.iter().position(|start| start == found) {
-                    let bit = *bits.entry(victim).or_insert_with(|| rand::random_range(0..8 * found.len()));
+                if let Some(bit) = choose(found) {
                     memory
                         .write_all_at(&[found[bit / 8] ^ 1 << (bit % 8)], (page + at + bit / 8) as u64)
                         .unwrap();
@@ -61,6 +57,19 @@ fn flip_bits(pid: u32, victims: &[pb::Entity]) -> usize {
             }
         }
     }
+}
+
+/// Flips one bit of each victim, in all its copies in a process that is paused. Returns how many victims it has found.
+fn flip_bits(pid: u32, victims: &[pb::Entity]) -> usize {
+    let starts = Vec::from_iter(victims.iter().map(|victim| match &victim.properties["body"].value_type {
+        Some(pb::value::ValueType::BlobValue(body)) => body[..TAG.len() + NOISE].to_vec(),
+        _ => unreachable!(),
+    }));
+    let mut bits = BTreeMap::new();
+    flip_where(pid, TAG, TAG.len() + NOISE, |found| {
+        let victim = starts.iter().position(|start| start == found)?;
+        Some(*bits.entry(victim).or_insert_with(|| rand::random_range(0..8 * found.len())))
+    });
     bits.len()
 }
 
@@ -130,4 +139,62 @@ async fn flipped_bits_under_load_give_no_wrong_answer_and_are_all_repaired() {
         assert_eq!(metric(rig.node(region), "quorate_groups_diverged_total").await, 0);
     }
     load.finish(&rig).await;
+}
+
+/// The key of an entity that does not exist, or of one that does, which differs from it in one bit.
+fn account(exists: bool) -> pb::Key {
+    key(&[("Tally", 1), (if exists { "SavingsAccount1" } else { "SavingsAccount0" }, 1)])
+}
+
+/// Turns the missing account into the other, wherever the node in eu-west holds it as the key of a row. The bytes of a
+/// request are left alone, since those have no checksum. Returns whether it has found any.
+async fn flip_the_account(rig: &Rig) -> bool {
+    const ROW: &[u8] = b"eSavingsAccount0\0p";
+    let (node, mut has_found) = (|| rig.name(EuWest), false);
+    rig.inject(Fault::Pause { node: node() }).await;
+    tokio::task::block_in_place(|| {
+        flip_where(rig.node(EuWest).pid.unwrap(), ROW, ROW.len(), |_| {
+            has_found = true;
+            Some(8 * (ROW.len() - 3))
+        })
+    });
+    rig.inject(Fault::Resume { node: node() }).await;
+    has_found
+}
+
+/// Bug 821.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_does_not_commit_a_transaction_whose_read_set_has_changed() {
+    let rig = Rig::with_few_shards().await;
+    let client = rig.client(EuWest);
+    eventually("the change is noticed", async || {
+        let Ok(id) = client.begin().await else { return false };
+        if client.lookup(ConsistencyType::Transaction(id.clone()), vec![account(false)]).await.is_err() {
+            return false;
+        }
+        assert!(flip_the_account(&rig).await);
+        let refusal = client.commit(Some(id), vec![upsert(key(&[("Tally", 1)]))]).await.unwrap_err();
+        refusal.message().contains("has changed in the node's memory")
+    })
+    .await;
+}
+
+/// Bug 821. The lookup waits for a majority while it changes. On a slow machine it runs out of time, and so shows nothing.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_does_not_answer_a_lookup_that_has_changed() {
+    let rig = Rig::with_few_shards().await;
+    let client = rig.client(EuWest);
+    eventually("it is written", async || client.commit(None, vec![upsert(account(true))]).await.is_ok())
+        .await;
+    rig.inject(Fault::Dark { region: EuWest }).await;
+    eventually("its lease has run out", async || client.count(1).await.is_err()).await;
+    let lookup =
+        client.lookup(ConsistencyType::ReadConsistency(ReadConsistency::Strong.into()), vec![account(false)]);
+    let flip = async {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        flip_the_account(&rig).await;
+        rig.inject(Fault::Heal).await;
+    };
+    let (found, ()) = tokio::join!(lookup, flip);
+    assert_eq!(found.unwrap_or_default(), [], "it has found an entity that it did not ask for");
 }

@@ -5,17 +5,19 @@
 //! of damage, and the store [brings them forward](crate::damage) once it is opened, if any log still had the entries.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{Hash, Hasher};
 use std::ops::ControlFlow;
 use std::time::Duration;
 
 use quorate_protocol::{AcceptorState, Entry, GroupId, Head, Shard, Slot, Stop};
+use xxhash_rust::xxh3::Xxh3Default;
 
 use super::Restored;
 use super::source::Source;
 use crate::engine::layout::{self, Family, State};
 use crate::group::lock::{GroupLock, GroupWrite};
 use crate::group::record::{ALL_KEYS, GroupRecord};
-use crate::group::{apply, load, scan};
+use crate::group::{apply, load, scan, seal};
 use crate::memory::metadata::LoggedVote;
 use crate::memory::usage::Class;
 use crate::parts::Parts;
@@ -207,7 +209,20 @@ fn copy_rows(view: &View, output: &Parts) -> Result<()> {
     written?;
     // The new store has a log of its own, which has none of the group's history.
     (record.state.pointers, record.state.last_entry) = Default::default();
-    write(output, group, GroupWrite { record: Some(record), ..piece })
+    write(output, group, GroupWrite { record: Some(record), ..piece })?;
+    // Each row has been given a new seal, which says nothing of a bit that had flipped on the way.
+    let captured = output.memory_of(group).capture_beneath_mark(group);
+    let copy = captured.into_view(Reach::Sweep)?;
+    if hash_overflow(&copy)? == hash_overflow(view)? { Ok(()) } else { Err(seal::broken()) }
+}
+
+fn hash_overflow(view: &View) -> Result<u64> {
+    let mut hasher = Xxh3Default::new();
+    view.scan_overflow(ALL_KEYS, false, &mut |row, value| {
+        (row, value).hash(&mut hasher);
+        ControlFlow::Continue(())
+    })?;
+    Ok(hasher.finish())
 }
 
 /// Nothing in the new store counts until it is complete, so its changes are not logged.
