@@ -8,6 +8,7 @@ use std::time::Duration;
 use quorate_lab::Region::{EuWest, UsEast};
 use quorate_lab::{Fault, Region};
 
+use crate::client::pb::key::path_element::IdType;
 use crate::client::pb::read_options::{ConsistencyType, ReadConsistency};
 use crate::client::{key, pb, upsert, write};
 use crate::load::Load;
@@ -143,19 +144,21 @@ async fn flipped_bits_under_load_give_no_wrong_answer_and_are_all_repaired() {
 
 /// The key of an entity that does not exist, or of one that does, which differs from it in one bit.
 fn account(exists: bool) -> pb::Key {
-    key(&[("Tally", 1), (if exists { "SavingsAccount1" } else { "SavingsAccount0" }, 1)])
+    let mut key = key(&[("Tally", 1), ("Account", 1)]);
+    key.path[1].id_type = Some(IdType::Name(if exists { "savings1" } else { "savings0" }.into()));
+    key
 }
 
 /// Turns the missing account into the other, wherever the node in eu-west holds it as the key of a row. The bytes of a
 /// request are left alone, since those have no checksum. Returns whether it has found any.
 async fn flip_the_account(rig: &Rig) -> bool {
-    const ROW: &[u8] = b"eSavingsAccount0\0p";
+    const ROW: &[u8] = b"Account\0\x02savings0";
     let (node, mut has_found) = (|| rig.name(EuWest), false);
     rig.inject(Fault::Pause { node: node() }).await;
     tokio::task::block_in_place(|| {
         flip_where(rig.node(EuWest).pid.unwrap(), ROW, ROW.len(), |_| {
             has_found = true;
-            Some(8 * (ROW.len() - 3))
+            Some(8 * (ROW.len() - 1))
         })
     });
     rig.inject(Fault::Resume { node: node() }).await;
