@@ -467,7 +467,7 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [923](bug-923-one-fast-clock-keeps-up-a-future-time.md) | One fast clock keeps up a future time (open) |
 | [930](bug-930-a-recovery-stays-with-a-slow-disk.md) | A recovery stays with a peer whose disk is slow |
 | [931](bug-931-a-slow-copy-begins-again-with-each-session.md) | A slow copy begins again with each session |
-| [950](bug-950-full-peers-ignore-a-readers-question.md) | Full peers ignore a reader's question (open) |
+| [950](bug-950-full-peers-ignore-a-readers-question.md) | Full peers ignore a reader's question |
 | [951](bug-951-a-crash-at-the-end-of-a-rebuild-counts-as-a-lost-disk.md) | A crash at the end of a rebuild counts as a lost disk (open) |
 | [1000](bug-1000-a-founder-forgets-its-peers-and-takes-a-forks-map.md) | A founder forgets its peers in a crash, and takes a fork's map |
 | [993](bug-993-the-views-of-confirmed-states-raise-the-sum-of-the-limits.md) | The views of confirmed states raise the sum of the limits |

@@ -318,7 +318,12 @@ impl GroupMessage {
         }
     }
 
-    /// Whether the sender may be unable to go on without an answer.
+    /// Whether the message asks what the listener has, and its sender may be unable to go on without the answer.
+    pub(crate) fn is_question(&self) -> bool {
+        matches!(self, GroupMessage::AskProposals { .. } | GroupMessage::AskEntry { .. })
+    }
+
+    /// Whether the message asks the listener to act, and its sender may be unable to go on until it has.
     pub(crate) fn is_request(&self) -> bool {
         use GroupMessage::{Accept, AskTestimony, Fill, Forward, Prepare, Vote};
         matches!(

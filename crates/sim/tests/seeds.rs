@@ -81,11 +81,10 @@ fn sound_copies_get_the_entries_of_an_unrepeatable_one_without_an_operator() {
     }
 }
 
-/// The reader cannot hear the leader, and the peers that can have no room for its questions.
+/// Bug 950. The reader cannot hear the leader, and the peers that can have no room for its questions.
 #[test]
-#[should_panic(expected = "known issue 950: no progress: Read")]
-fn known_issue_950_reads_end_although_the_peers_that_hear_the_leader_are_full() {
-    Plan::draw(100_377_986).run(false).failure.inspect(|why| panic!("known issue 950: {why}"));
+fn reads_end_although_the_peers_that_hear_the_leader_are_full() {
+    assert_eq!(Plan::draw(100_377_986).run(false).failure, None);
 }
 
 /// A rebuilt replica crashes between the sync that ends its recovery and the raise of its counter. Two other disks are lost.

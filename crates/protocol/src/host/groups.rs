@@ -21,7 +21,8 @@ use crate::{
 const SWEEP_SECONDS: usize = 600;
 const MAX_POLLED: usize = 1024;
 /// A host that is full still takes on this many groups in each poll. Otherwise nodes that are full of
-/// different groups could wait for each other for ever.
+/// different groups could wait for each other for ever. It takes on as many again for questions, so that a flood of
+/// reads takes no place from a vote. Script: late/a_full_peer_answers_a_readers_question
 const OVER_LIMIT_PER_POLL: usize = 4;
 /// How many groups' memory is kept for use again.
 const MAX_SPARE: usize = 256;
@@ -41,8 +42,8 @@ pub(super) struct Groups {
     loading_bytes: usize,
     /// The idle groups. It may also hold an outdated copy of a busy group.
     cache: Cache,
-    /// Groups taken on since the last poll, although there was no room.
-    over_limit: usize,
+    /// Groups taken on since the last poll, although there was no room: for requests, and for questions.
+    over_limit: [usize; 2],
 }
 
 /// What waits for a group that is being read from the disk.
@@ -345,8 +346,10 @@ impl Host {
         if has_room || busy.contains_key(&id) || loading.contains_key(&id) {
             return self.enter(id, Input::Message(peer, message));
         }
-        if *over_limit < OVER_LIMIT_PER_POLL && message.is_request() && !self.env.is_disk_late() {
-            *over_limit += 1;
+        let taken = &mut over_limit[usize::from(message.is_question())];
+        let is_awaited = message.is_request() || message.is_question();
+        if *taken < OVER_LIMIT_PER_POLL && is_awaited && !self.env.is_disk_late() {
+            *taken += 1;
             return self.enter(id, Input::Message(peer, message));
         }
         self.env.count(Event::Swamped);
@@ -363,7 +366,7 @@ impl Host {
     /// would leave time for nothing else. A group with clients is polled every time if it waits for a timer or a
     /// link is unhealthy, because clients need a quick failover.
     pub(super) fn poll_groups(&mut self) {
-        self.groups.over_limit = 0;
+        self.groups.over_limit = [0; 2];
         let (mut with_clients, mut without) = (Vec::new(), Vec::new());
         for (&id, &Busy { next_review, has_clients, awaits_timer, .. }) in &self.groups.busy {
             let is_urgent = awaits_timer || (has_clients && !self.env.links.are_healthy);
