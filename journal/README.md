@@ -478,3 +478,4 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [989](bug-989-a-commits-reply-changes-while-it-waits.md) | A commit's reply changes while it waits |
 | [990](bug-990-a-bit-flips-while-a-read-is-evaluated-or-a-commit-encoded.md) | A bit flips while a read is evaluated, or a commit is encoded |
 | [991](bug-991-a-row-changes-in-a-restore.md) | A row changes in a restore |
+| [951](bug-951-a-crash-at-the-end-of-a-rebuild-counts-as-a-lost-disk.md) | A crash at the end of a rebuild counts as a lost disk (a part is open) |

@@ -1,6 +1,6 @@
 # Bug 951: a crash at the end of a rebuild counts as a lost disk
 
-**It is open.** It gives no wrong answer, and loses no write.
+**The case that showed is fixed, and a narrower one is open.** It gives no wrong answer, and loses no write.
 
 **How it showed.** Seed 100128853 ended with "no recovery". Two disks were empty, and a third replica said that it had lost writes, although it had only crashed. So the shard waited for `quorate cluster salvage`.
 The message is that of [bug 815](bug-815-a-late-incarnation-makes-two-lost-disks-need-a-salvage.md), but no replica had changed nodes.
@@ -13,9 +13,23 @@ The floor came from the node's former disk, which had been wiped since. The new 
 It must then crash while that one batch is being synced. The only harm is that its disk counts as lost until it has recovered again, which stops a shard only if two other disks are lost before then.
 The case has not been run with real processes.
 
-**The proposed fix.** If the trail does not list a life that has the bit, but lists it without, `proves_old` should judge the disk by that entry, and not by the floor.
-That leaves other lives that the counter has not seen, such as one whose very first batch is followed by a crash. To cover those too, an empty disk could count its batches from the floor.
-The seed passed in a trial of the first change, which has not been tested otherwise. Either change weakens a proof that protects writes, so it needs a review.
+**The fix.** A disk that is ahead of the counter in the same life has always been fresh, since that is what any crash between a sync and its raise leaves. The same now holds if the life has gained its bit on the way
+(`Stamp::is_ahead_of`). The node raises the counter before it sends anything, and goes on in that life without a recovery.
 
-**The test** is `known_issue_951_a_crash_at_the_end_of_a_rebuild_does_not_count_as_a_lost_disk` in the simulator, which replays the seed and is expected to fail.
-A script cannot place a crash so exactly.
+**Why that spares no old disk.** The rule applies only while the counter's last stamp is of the life without the bit, and has fewer batches than the disk.
+A node acts on a batch only after the raise, so it has not served in that life. Once any other life has been raised, or this one with its bit, no start leads back to the name without the bit:
+a start keeps a name only for a fresh disk, and otherwise draws a new one. So the node has cast no vote since that life began, and the disk has the batch in which its recovery ended.
+If the life began on an old disk, the records of the replicas that have yet to recover still say so. All other disks are judged as before.
+
+| Option | Why not |
+|---|---|
+| Judge the disk by any entry of the trail for its life without the bit | That entry may come from an old copy that the node was once started on. A later copy, which is old too, would then escape the floor |
+| Let every disk count its batches from the floor | The floor would then prove nothing about a disk whose life the counter has missed, even after the node has served from another |
+
+**The tests** are `a_crash_at_the_end_of_a_rebuild_does_not_count_as_a_lost_disk` in the simulator, which replays the seed, and `a_crash_before_the_raise_that_ends_a_rebuild_leaves_the_disk_fresh` in `trail.rs`.
+Beside the latter, `only_a_disk_that_has_gone_on_from_the_last_stamp_is_spared` checks the other side. The fix costs nothing.
+
+**What is open.** The counter also misses a life whose very first batch is followed by a crash. That does harm only to a disk that is below the floor, and is neither fresh, empty nor old at that start.
+So without a reboot, a node must have had its disk replaced, must then have started once without the new disk, and must crash in the first sync after that disk is back.
+`known_issue_951_a_crash_in_the_first_batch_on_a_disk_that_has_returned_does_not_make_it_old` in `trail.rs` shows it, and is expected to fail.
+What is left to try is to tell the counter of a new life before its first batch is written.

@@ -133,7 +133,7 @@ fn read_counter(counter: &mut Counter, saved: &mut [Saved]) -> io::Result<()> {
         (saved.counter, saved.is_old) = (trail.last(), trail.proves_old(saved.stamp));
         trail.start_on(saved.stamp);
         // A crash between a sync and its raise leaves the counter behind votes that may now be sent.
-        if saved.counter.is_some_and(|old| old.life == saved.stamp.life && old.seq < saved.stamp.seq) {
+        if saved.counter.is_some_and(|old| saved.stamp.is_ahead_of(old)) {
             counter.raise(&[(partition, saved.stamp)])?;
         }
     }

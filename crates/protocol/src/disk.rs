@@ -366,6 +366,11 @@ pub struct Stamp {
 impl Stamp {
     /// The bit of a life in which the node may have voted.
     pub const HAS_SERVED: u64 = 1;
+
+    /// Whether a disk with this stamp has gone on from that one in the same life. It may have begun to serve meanwhile.
+    pub fn is_ahead_of(self, earlier: Stamp) -> bool {
+        earlier.seq < self.seq && [earlier.life, earlier.life | Stamp::HAS_SERVED].contains(&self.life)
+    }
 }
 
 /// Records that must become durable together.
@@ -387,7 +392,7 @@ pub struct Saved {
     /// The stamp of the last batch on the disk.
     pub stamp: Stamp,
     /// The freshness counter, if it has survived. To create a cluster, pass `Some(stamp)`.
-    /// If it is of the disk's life but behind it, raise it to `stamp` before the host may send anything.
+    /// If the disk [is ahead of](Stamp::is_ahead_of) it, raise it to `stamp` before the host may send anything.
     pub counter: Option<Stamp>,
     /// Whether the counter [proves](crate::Trail::proves_old) that the disk has lost synced writes.
     pub is_old: bool,
@@ -406,7 +411,7 @@ pub struct Saved {
 impl Saved {
     /// Whether the freshness counter shows that the disk has lost nothing.
     pub fn is_fresh(&self) -> bool {
-        self.counter.is_some_and(|counter| counter.life == self.stamp.life && counter.seq <= self.stamp.seq)
+        self.counter.is_some_and(|counter| self.stamp == counter || self.stamp.is_ahead_of(counter))
     }
 }
 

@@ -65,6 +65,10 @@ impl Trail {
     /// it is new or has been restored.
     /// Script: recovery/a_second_start_does_not_erase_the_proof
     pub fn proves_old(&self, disk: Stamp) -> bool {
+        // A crash between a sync and its raise can hide the batch that has changed the life's name.
+        if self.last.is_some_and(|last| disk.is_ahead_of(last)) {
+            return false;
+        }
         let earlier = self.earlier.iter().filter(|_| !Rule::ProofOutlastsAStart.is_off());
         let mut since = earlier.chain(&self.last).skip_while(|it| it.life != disk.life).peekable();
         let is_old = match since.peek() {
@@ -122,6 +126,61 @@ mod tests {
         let served = Stamp { life: stamp(2, 11).life | Stamp::HAS_SERVED, seq: Seq(11) };
         trail.raise(served);
         assert!(trail.proves_old(stamp(1, 100)) && !trail.proves_old(served));
+    }
+
+    /// The stamp of a life in which the node has served.
+    fn served(life: u64, seq: u64) -> Stamp {
+        Stamp { life: life << 1 | Stamp::HAS_SERVED, seq: Seq(seq) }
+    }
+
+    /// A node has started on a disk with 500 batches, and has since written ten to an empty one, in life 2.
+    fn rebuilding() -> Trail {
+        let mut trail = Trail::default();
+        run(&mut trail, served(9, 500), stamp(1, 510));
+        run(&mut trail, stamp(0, 0), stamp(2, 10));
+        trail
+    }
+
+    fn is_fresh(trail: &Trail, stamp: Stamp) -> bool {
+        crate::Saved { stamp, counter: trail.last(), ..Default::default() }.is_fresh()
+    }
+
+    /// Bug 951.
+    #[test]
+    fn a_crash_before_the_raise_that_ends_a_rebuild_leaves_the_disk_fresh() {
+        let trail = rebuilding();
+        assert!(!trail.proves_old(served(2, 11)) && is_fresh(&trail, served(2, 11)));
+    }
+
+    #[test]
+    fn only_a_disk_that_has_gone_on_from_the_last_stamp_is_spared() {
+        let is_old = |trail: &Trail, disk| trail.proves_old(disk) && !is_fresh(trail, disk);
+        let mut trail = rebuilding();
+        assert!([stamp(2, 9), served(2, 10), served(3, 11)].iter().all(|&disk| is_old(&trail, disk)));
+        // The node has started on that disk, and has gone on.
+        trail.start_on(served(2, 11));
+        [11, 12].into_iter().for_each(|seq| trail.raise(served(2, seq)));
+        assert!([stamp(2, 10), stamp(2, 13), served(2, 11)].iter().all(|&disk| is_old(&trail, disk)));
+        // It has served from another disk instead.
+        let mut trail = rebuilding();
+        run(&mut trail, stamp(0, 0), served(3, 5));
+        assert!(is_old(&trail, served(2, 11)));
+        // The counter has not seen life 2 begin, and knows it only from an old copy that has been started on.
+        let mut trail = Trail::default();
+        run(&mut trail, served(9, 500), stamp(1, 510));
+        run(&mut trail, stamp(2, 10), stamp(3, 15));
+        assert!(is_old(&trail, served(2, 20)));
+    }
+
+    /// The rebuilt disk is not mounted for one start. At the next, the node crashes between its first sync and the raise.
+    #[test]
+    #[should_panic(expected = "known issue 951:")]
+    fn known_issue_951_a_crash_in_the_first_batch_on_a_disk_that_has_returned_does_not_make_it_old() {
+        let mut trail = rebuilding();
+        trail.raise(served(2, 11));
+        run(&mut trail, stamp(0, 0), stamp(3, 5));
+        assert!(!trail.proves_old(served(2, 11)));
+        assert!(!trail.proves_old(stamp(4, 12)), "known issue 951: the disk counts as lost");
     }
 
     #[test]

@@ -87,9 +87,8 @@ fn reads_end_although_the_peers_that_hear_the_leader_are_full() {
     assert_eq!(Plan::draw(100_377_986).run(false).failure, None);
 }
 
-/// A rebuilt replica crashes between the sync that ends its recovery and the raise of its counter. Two other disks are lost.
+/// Bug 951. A rebuilt replica crashes between the sync that ends its recovery and the raise of its counter. Two other disks are lost.
 #[test]
-#[should_panic(expected = "known issue 951: no recovery")]
-fn known_issue_951_a_crash_at_the_end_of_a_rebuild_does_not_count_as_a_lost_disk() {
-    Plan::draw(100_128_853).run(false).failure.inspect(|why| panic!("known issue 951: {why}"));
+fn a_crash_at_the_end_of_a_rebuild_does_not_count_as_a_lost_disk() {
+    assert_eq!(Plan::draw(100_128_853).run(false).failure, None);
 }

@@ -59,8 +59,7 @@ impl World {
     pub(super) fn catch_counter_up(&mut self, node: Node) {
         let machine = self.machine(node);
         let Image { stamp, groups, .. } = &machine.drive.durable;
-        if machine.counter.last().is_some_and(|counter| counter.life == stamp.life && counter.seq < stamp.seq)
-        {
+        if machine.counter.last().is_some_and(|counter| stamp.is_ahead_of(counter)) {
             machine.counter.raise(*stamp);
             for (id, group) in groups.clone() {
                 self.hold_to(node, &Record::AcceptorState(id, group.acceptor));
