@@ -35,6 +35,33 @@ pub struct AcceptorState {
     pub confirmed: Confirmed,
     /// The confirmation of the slots up to here may rest on an operator's choice. That of later ones rests on two executions.
     pub assumed: Slot,
+    /// The last choice of an operator's that this copy goes back to. It is durable before the rows rest on it.
+    pub choice: Choice,
+}
+
+/// Names a state that an operator has chosen. Copies that go back to the same one differ in nothing that a choice has confirmed.
+/// The default stands for no choice. Of two choices in one copy's past, the later is the greater.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Choice {
+    slot: Slot,
+    /// The state's digest, or zero if it is not known which state has been chosen.
+    digest: u64,
+}
+
+impl Choice {
+    pub(crate) fn of(slot: Slot, digest: Digest) -> Choice {
+        Choice { slot, digest: u64::from_be_bytes(digest.0) }
+    }
+
+    /// What to say of a copy that may go back to this choice or to the other.
+    pub(crate) fn or(self, other: Choice) -> Choice {
+        Choice { slot: self.slot.max(other.slot), digest: 0 }
+    }
+
+    /// Whether both are known to be the same choice, or none.
+    pub(crate) fn is_same_as(self, other: Choice) -> bool {
+        self == other && (self.digest != 0 || self.slot == Slot(0))
+    }
 }
 
 /// The last slot up to which answers may rest on a copy, and the copy's digest after it.

@@ -79,6 +79,9 @@ pub(crate) enum Work {
     Install {
         group: GroupId,
         page: Box<Page>,
+        /// The state is to repair a damaged copy, and may be wrong where that is right. So the copy is kept aside if it can be
+        /// read again by now. Script: damage/a_copy_that_is_mended_during_its_repair_is_kept_aside
+        keeps_readable: bool,
         background: bool,
     },
     FetchReply {
@@ -325,7 +328,7 @@ impl Job {
             Work::Apply { advance, .. } => {
                 advance.entries.iter().map(Entry::size).sum::<usize>() <= SMALL_WRITE
             }
-            Work::Install { page, .. } => page.rows.len() <= SMALL_WRITE,
+            Work::Install { page, keeps_readable: false, .. } => page.rows.len() <= SMALL_WRITE,
             _ => false,
         }
     }
@@ -339,7 +342,7 @@ impl Job {
         for job in jobs {
             match job.0 {
                 Work::Apply { advance, .. } => advances.push(advance),
-                Work::Install { group, page, .. } => pages.push((group, page)),
+                Work::Install { group, page, keeps_readable: false, .. } => pages.push((group, page)),
                 _ => done.push(job.run(disk)?),
             }
         }
@@ -430,7 +433,10 @@ impl Job {
                     each.map(|(advance, outcomes)| Written::applied(advance, outcomes)).collect(),
                 )
             }
-            Work::Install { group, page, .. } => {
+            Work::Install { group, page, keeps_readable, .. } => {
+                if keeps_readable && disk.load(group)?.provenance.is_some() {
+                    disk.keep_aside(group)?;
+                }
                 disk.install(group, &page)?;
                 Finished::Written(Written::installed(disk, group, &page)?)
             }
@@ -500,7 +506,7 @@ fn answer_fetch<D: Disk>(
 fn fetch_one<D: Disk>(disk: &D, item: &FetchItem, is_withheld: bool) -> Result<Fetched, D::Error> {
     let Stored { acceptor, head, provenance, .. } = load(disk, item.group)?;
     let confirmed = provenance.map_or(Slot(0), |_| acceptor.confirmed.slot);
-    let testimony = provenance.map(|it| Testimony::new(head.applied, it, confirmed, acceptor.assumed));
+    let testimony = provenance.map(|it| Testimony::new(head.applied, it, confirmed, acceptor));
     let (promise, decided, applied) = (acceptor.promise, acceptor.decided, head.applied);
     let takes_entries = item.page.is_none() && item.need != Need::Repair;
     if takes_entries && applied <= item.after {
@@ -546,7 +552,11 @@ fn fetch_one<D: Disk>(disk: &D, item: &FetchItem, is_withheld: bool) -> Result<F
     let page = if is_withheld { None } else { disk.export(item.group, item.page.as_ref())? };
     // A repair may have put a less confirmed state in the place of the one that was examined.
     let is_replaced = || Ok(disk.digest(item.group, applied)? != provenance.map(|it| it.digest));
+    // The peer must learn of the choice that this very state goes back to.
+    let has_other_choice =
+        || Ok(provenance.is_none() || disk.load(item.group)?.acceptor.choice != acceptor.choice);
     match page {
+        Some(_) if item.page.is_none() && has_other_choice()? => Ok(Fetched::Later),
         Some(_) if takes_entries && item.after > Slot(0) && is_replaced()? => Ok(Fetched::Later),
         Some(page) => {
             // The peer then keeps its own copy aside.

@@ -4,9 +4,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Account, Ballot, Digest, Entry, Fork, GroupId, Handover, Head, Holder, Instant, Landmark, LogDigest,
-    NodeId, Page, Provenance, REGIONS, RegionSet, ReplicaStatus, Salvage, Seq, Shard, Slot, SlotDigest, Stop,
-    Stored, Table, Txn, TxnId, Vote,
+    AcceptorState, Account, Ballot, Choice, Digest, Entry, Fork, GroupId, Handover, Head, Holder, Instant,
+    Landmark, LogDigest, NodeId, Page, Provenance, REGIONS, RegionSet, ReplicaStatus, Salvage, Seq, Shard,
+    Slot, SlotDigest, Stop, Stored, Table, Txn, TxnId, Vote,
 };
 
 /// Anything that a host sends to the host of the same partition on another node.
@@ -269,6 +269,8 @@ pub struct Testimony {
     pub confirmed: Slot,
     /// As in [`AcceptorState::assumed`](crate::AcceptorState::assumed).
     pub assumed: Slot,
+    /// As in [`AcceptorState::choice`](crate::AcceptorState::choice).
+    pub choice: Choice,
 }
 
 impl Testimony {
@@ -276,9 +278,9 @@ impl Testimony {
         slot: Slot,
         Provenance { digest, installed }: Provenance,
         confirmed: Slot,
-        assumed: Slot,
+        AcceptorState { assumed, choice, .. }: AcceptorState,
     ) -> Testimony {
-        Testimony { slot, digest, installed, confirmed, assumed }
+        Testimony { slot, digest, installed, confirmed, assumed, choice }
     }
 }
 

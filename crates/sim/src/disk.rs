@@ -47,6 +47,8 @@ pub struct Undo {
     after: Slot,
     /// The last slot that was executed wrongly.
     erred: Slot,
+    /// The first, if the state is wrong.
+    first_erred: Slot,
     /// The entries of the slots that can be executed again.
     entries: Vec<Entry>,
 }
@@ -149,6 +151,9 @@ impl Image {
                 }
                 if mistake.is_some() {
                     group.undo.erred = group.head.applied.next();
+                    if group.mistake == 0 {
+                        group.undo.first_erred = group.undo.erred;
+                    }
                 }
                 for entry in entries {
                     let slot = group.head.applied.next();
@@ -386,7 +391,8 @@ impl Drive {
             &mistake.to_be_bytes()[..],
             &log_digest.to_be_bytes(),
             &undo.after.0.to_be_bytes(),
-            &undo.erred.0.to_be_bytes(),
+            &(undo.erred.0 as u32).to_be_bytes(),
+            &(undo.first_erred.0 as u32).to_be_bytes(),
             &postcard::to_allocvec(if next.is_none() { &undo.entries[..] } else { &[] })
                 .expect("entries encode"),
             &Rows::encode(&rows.0[start..end]),
@@ -396,20 +402,32 @@ impl Drive {
         Some(Page { head: *head, from: from.cloned(), next, rows })
     }
 
+    /// A right copy that can be read is kept aside before a state replaces it that is wrong in a slot which it has applied.
+    fn check_kept(&self, id: GroupId, arriving: &Undo, mistake: Mistake) {
+        let Some(own) = self.visible.groups.get(&id).filter(|it| it.mistake == 0 && !it.is_damaged) else {
+            return;
+        };
+        let is_lost =
+            mistake != 0 && arriving.first_erred <= own.head.applied && self.kept.last() != Some(&(id, 0));
+        assert!(!is_lost, "repair: a wrong state has replaced a right copy that was not kept aside");
+    }
+
     fn install(&mut self, group: GroupId, page: &Page) {
         let staged = self.staged.remove(&group).filter(|_| page.from.is_some());
         let (mut rows, expected) = staged.unwrap_or_default();
         assert_eq!(page.from, expected, "disk: a page does not follow the one before it");
         let mut content = &page.rows[..];
         let (mistake, log_digest) = (content.get_u32(), content.get_u64());
-        let (after, erred) = (Slot(content.get_u64()), Slot(content.get_u64()));
+        let after = Slot(content.get_u64());
+        let (erred, first_erred) = (Slot(content.get_u32().into()), Slot(content.get_u32().into()));
         let (entries, content) = postcard::take_from_bytes(content).expect("disk: a page has entries");
-        let undo = Undo { after, erred, entries };
+        let undo = Undo { after, erred, first_erred, entries };
         rows.extend_from(content);
         self.pages_installed += 1;
         if page.next.is_some() {
             self.staged.insert(group, (rows, page.next.clone()));
         } else {
+            self.check_kept(group, &undo, mistake);
             self.change(Change::Install(group, rows, page.head, mistake, log_digest, undo));
         }
     }

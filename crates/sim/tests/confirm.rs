@@ -320,19 +320,15 @@ fn three_confirmed_copies_outvote_a_replica_that_stands_by_its_mistake() {
     assert!(played.contains("b reads x=2"), "the group is stopped\n{played}");
 }
 
-/// An operator chooses a wrong copy while two replicas are away. One of them installs that state, and the other, which has the only
+/// Bug 813. An operator chooses a wrong copy while two replicas are away. One of them installs that state, and the other, which has the only
 /// right copy, takes it from there before it is known there to rest on a choice.
 #[test]
-#[should_panic(expected = "known issue 813:")]
-fn known_issue_813_a_copy_is_kept_aside_for_a_chosen_state_that_its_source_has_only_just_installed() {
+fn a_copy_is_kept_aside_for_a_chosen_state_that_its_source_has_only_just_installed() {
     let played = play(
         "cluster readers=none; write a x=1; run 1500; crash b; misapply cde; send a x=2; run 90; isolate a; time_out; run 8000; \
          copies a; overrule e 0; run 5000; write e x=3 x=4; run 1500; crash cde; start cde; trim all 0; start b; until b installs; \
          reset a all; join all all; run 8000; copies a",
     );
     assert!(played.contains("a: right at slot 2\n") && played.contains("a: wrong at slot 4"), "{played}");
-    assert!(
-        played.contains("has kept a right copy aside"),
-        "known issue 813: the right copy is gone\n{played}"
-    );
+    assert!(played.contains("has kept a right copy aside"), "the right copy is gone\n{played}");
 }

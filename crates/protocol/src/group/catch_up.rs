@@ -15,8 +15,8 @@ use crate::job::Work;
 use crate::report::Event;
 use crate::rules::Rule;
 use crate::{
-    Entry, FetchItem, Fetched, Fork, Instant, Message, Need, NodeId, Page, REGIONS, RegionId, RegionSet,
-    Slot, Stop, Testimony,
+    Choice, Entry, FetchItem, Fetched, Fork, Instant, Message, Need, NodeId, Page, REGIONS, RegionId,
+    RegionSet, Slot, Stop, Testimony,
 };
 
 /// A slot that votes have not released after this long is fetched.
@@ -65,8 +65,8 @@ pub(super) struct CatchUp {
     served_by: Option<RegionId>,
     /// The state that is arriving is known to be confirmed up to this slot.
     source_confirmed: Slot,
-    /// Its confirmation may rest on an operator's choice that this replica has missed.
-    may_be_chosen: bool,
+    /// The choice of an operator's that it goes back to.
+    source_choice: Choice,
     /// While this replica's copy is being replaced: the replicas that have a sound one.
     repair_sources: RegionSet,
     /// Set once a peer has said that later slots are decided, and that it cannot send them.
@@ -462,9 +462,10 @@ impl Group {
             let pace = &mut self.catch_up.pace;
             if page.from.is_none() {
                 (pace.paged, pace.lags_since) = (cx.now(), None);
-                self.catch_up.source_confirmed = testimony.map_or(after, |it| it.confirmed.max(after));
-                self.catch_up.may_be_chosen =
-                    testimony.is_some_and(|it| it.assumed > self.state.acceptor.assumed);
+                // Only for a repair does a peer send a state that is not confirmed as far as this replica had got.
+                let least = if self.catch_up.repair_sources == RegionSet::NONE { after } else { Slot(0) };
+                self.catch_up.source_confirmed = testimony.map_or(least, |it| it.confirmed.max(least));
+                self.catch_up.source_choice = testimony.map(|it| it.choice).unwrap_or_default();
             }
             pace.interval = cx.now().since(std::mem::replace(&mut pace.paged, cx.now()));
             self.learner.learn_of(page.head.applied);
@@ -498,7 +499,8 @@ impl Group {
         let has_expired =
             cx.now().since(std::mem::replace(&mut self.catch_up.pace.staged, cx.now())) > PAGES_EXPIRE_AFTER;
         // This replica may have executed more slots since it asked, and the state may be wrong in those. It then asks again.
-        let is_overtaken = self.applied() > self.catch_up.source_confirmed && !self.catch_up.is_repairing();
+        let is_less_confirmed = self.applied() > self.catch_up.source_confirmed;
+        let is_overtaken = is_less_confirmed && !self.catch_up.is_repairing();
         let is_useful = |page: &Page| {
             page.head.applied >= least && !is_overtaken && !(has_expired && page.from.is_some())
         };
@@ -507,20 +509,29 @@ impl Group {
             return None;
         };
         if page.next.is_none() {
+            let choice = self.catch_up.source_choice;
+            if !self.prepare_for_choice(cx, choice) {
+                self.catch_up.page = Some(page);
+                return None;
+            }
+            self.arriving_choice = Some(choice);
             cx.env.count(Event::StateInstalled);
             self.learner.leap(page.head);
             self.catch_up.missing.take_if(|missing| !missing.outlasts(self.learner.released.applied));
-            // Script: divergence/a_replica_that_has_missed_an_order_keeps_its_copy_aside
-            let may_be_overruled = self.catch_up.may_be_chosen && self.applied() > Slot(0);
+            let may_be_overruled = !self.state.acceptor.choice.is_same_as(choice) && self.applied() > Slot(0);
             if may_be_overruled || cx.env.disputes.ruling(self.id).is_some() {
                 return Some(Work::Replace { group: self.id, page });
             }
         }
-        Some(Work::Install { group: self.id, page, background: !self.has_clients() })
+        let keeps_readable = is_less_confirmed && page.next.is_none();
+        Some(Work::Install { group: self.id, page, keeps_readable, background: !self.has_clients() })
     }
 
     /// A stopped replica that now has the copy of a peer that serves the group may serve it too.
     pub(super) fn on_installed(&mut self, cx: &mut Cx) {
+        if let Some(choice) = self.arriving_choice.take() {
+            self.note_choice(cx, choice);
+        }
         cx.env.note_installed(cx.replica, self.id, self.catch_up.served_by);
     }
 }

@@ -26,7 +26,7 @@ use crate::context::Cx;
 use crate::report::Event;
 use crate::rules::Rule;
 use crate::{
-    Answer, Confirmed, Digest, GroupMessage, History, IfAlone, Instant, MAJORITY, NodeId, Provenance,
+    Answer, Choice, Confirmed, Digest, GroupMessage, History, IfAlone, Instant, MAJORITY, NodeId, Provenance,
     REGIONS, Record, RegionId, ReplicaStatus, Slot, Stop, Testimony, Ticket, TxnId,
 };
 
@@ -218,7 +218,7 @@ impl Group {
         if self.state.is_rechecked {
             copy.installed = Slot(0);
         }
-        Some(Testimony::new(self.applied(), copy, self.confirmed(), self.state.acceptor.assumed))
+        Some(Testimony::new(self.applied(), copy, self.confirmed(), self.state.acceptor))
     }
 
     /// This replica's testimony is worth more than when it last gave it.
@@ -338,6 +338,7 @@ impl Group {
         }
         if slot > self.confirmed() {
             self.assume(all().map(|it| it.assumed).fold(Slot(0), Slot::max));
+            self.note_choice(cx, all().map(|it| it.choice).fold(self.state.acceptor.choice, Choice::max));
         }
         self.confirm(cx, slot);
     }
@@ -351,7 +352,8 @@ impl Group {
 
     /// An operator has chosen this copy.
     pub(super) fn on_chosen(&mut self, cx: &mut Cx) {
-        if self.state.provenance.is_some() {
+        if let Some(copy) = self.state.provenance {
+            self.note_choice(cx, Choice::of(self.applied(), copy.digest));
             self.assume(self.applied());
             self.confirm(cx, self.applied());
         }

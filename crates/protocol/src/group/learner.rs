@@ -420,7 +420,8 @@ impl Group {
         let offered = self.learner.ready.iter().take(if is_long { 1 } else { MAX_OFFERED });
         let head = offered.clone().fold(self.state.head, Head::after);
         // A damaged copy may be mended at any moment, and need not turn out to be the confirmed one.
-        let confirmed = self.state.provenance.map_or(Slot(0), |_| self.confirmed());
+        let may_trim = self.state.provenance.is_some() && self.is_choice_saved(cx);
+        let confirmed = if may_trim { self.confirmed() } else { Slot(0) };
         let advance = Advance { group: self.id, entries: offered.cloned().collect(), head, confirmed };
         if is_long {
             cx.env.count(Event::LongApply);

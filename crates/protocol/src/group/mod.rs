@@ -2,6 +2,7 @@
 
 mod acceptor;
 mod catch_up;
+mod choice;
 mod confirm;
 mod fence;
 mod give_way;
@@ -36,9 +37,9 @@ use crate::job::Change;
 use crate::report::Event;
 use crate::rules::Rule;
 use crate::{
-    AcceptorState, Answer, Ballot, Entry, Fetched, Footprint, Freshness, Grants, GroupId, GroupMessage, Head,
-    HotGroup, IfAlone, Instant, NodeId, Provenance, Recheck, RegionSet, ReplicaStatus, Seq, Slot, Stored,
-    Ticket, Txn, Vote,
+    AcceptorState, Answer, Ballot, Choice, Entry, Fetched, Footprint, Freshness, Grants, GroupId,
+    GroupMessage, Head, HotGroup, IfAlone, Instant, NodeId, Provenance, Recheck, RegionSet, ReplicaStatus,
+    Seq, Slot, Stored, Ticket, Txn, Vote,
 };
 
 /// How often everything that waits in a group is checked for having waited too long.
@@ -121,13 +122,15 @@ pub(crate) struct IdleGroup {
     turns: Turns,
     /// The batch that has the group's last record.
     written: Seq,
+    /// The batch that has last changed the acceptor state's `choice`.
+    choice_written: Seq,
 }
 
 impl IdleGroup {
     /// The state of a group that has just been read from the disk.
     pub fn loaded(stored: &Stored) -> IdleGroup {
         let &Stored { acceptor, head, provenance, .. } = stored;
-        let (is_rechecked, usage, turns, written) = Default::default();
+        let (is_rechecked, usage, turns, written, choice_written) = Default::default();
         IdleGroup {
             acceptor,
             head,
@@ -138,6 +141,7 @@ impl IdleGroup {
             usage,
             turns,
             written,
+            choice_written,
         }
     }
 
@@ -175,6 +179,8 @@ pub(crate) struct Group {
     confirmations: Confirmations,
     is_rechecking: bool,
     catch_up: CatchUp,
+    /// While a job installs a state: the choice that the state goes back to.
+    arriving_choice: Option<Choice>,
     /// The votes that wait for the answer to a fetch, in order, each with what its request said to be decided.
     withheld: Vec<(Slot, Ballot, Slot)>,
     /// Set while the repair of this replica's copy is put off, because the group needs its vote.
@@ -196,6 +202,7 @@ impl Group {
             confirmations: Confirmations::default(),
             is_rechecking: false,
             catch_up: CatchUp::default(),
+            arriving_choice: None,
             withheld: Vec::new(),
             given_way: None,
             progressed: now,
@@ -215,6 +222,7 @@ impl Group {
             confirmations,
             is_rechecking,
             catch_up,
+            arriving_choice,
             withheld,
             given_way,
             progressed,
@@ -222,6 +230,7 @@ impl Group {
         } = self;
         (*own_id, *own_state, *progressed, *next_review) = (id, *state, now, now + REVIEW_EVERY);
         learner.reset(state.head);
+        *arriving_choice = None;
         (*proposer, *queue, *reads, *confirmations, *is_rechecking, *catch_up, *withheld, *given_way) =
             Default::default();
     }
