@@ -479,3 +479,4 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [990](bug-990-a-bit-flips-while-a-read-is-evaluated-or-a-commit-encoded.md) | A bit flips while a read is evaluated, or a commit is encoded |
 | [991](bug-991-a-row-changes-in-a-restore.md) | A row changes in a restore |
 | [951](bug-951-a-crash-at-the-end-of-a-rebuild-counts-as-a-lost-disk.md) | A crash at the end of a rebuild counts as a lost disk (a part is open) |
+| [1001](bug-1001-founders-that-crash-and-move-take-each-other-for-a-fork.md) | Founders that crash and move take each other for a fork |

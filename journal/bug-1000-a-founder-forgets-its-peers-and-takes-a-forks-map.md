@@ -9,7 +9,7 @@ A founder that had crashed before it met the others was in the same state, howev
 
 **The fix.** Each founder hands in its arrival with its ticket, and gets those of the others with the first map. It saves them before that map, as a node that joins already did. So no member has a map without knowing where the founders were.
 
-**The tests.** `founders_know_where_all_others_are_before_they_have_met_as_members` fails without the fix. The test that showed the bug is unchanged.
+**The tests.** `founders_know_where_all_are_before_they_have_met_as_members` fails without the fix. The test that showed the bug is unchanged.
 With the fix, the tests of copies also pass if every later save of an arrival is held up for 700 ms.
 
 **The cost.** The messages of a creation have changed.

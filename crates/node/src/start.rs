@@ -72,8 +72,8 @@ impl Node {
         let id = settle_identity(&store, &config, &map)?;
         membership::found_replicas(&store, &mut counter, &map, id, ticket, &mut saved)?;
         let provenance = Provenance::load(&store, &saved)?;
-        let known = membership::load_addresses(&store)?;
-        let home = Home::load(&store, &config, &saved, known.1.get(&id), arrival)?;
+        let mut known = membership::load_addresses(&store)?;
+        let home = Home::load(&store, &config, &saved, known.1.remove(&id), arrival)?;
 
         let me = identity::MemberInfo { cluster: map.creation.cluster, id, arrival: home.arrival() };
         let (directory, reachability) = (Directory::new(map), Arc::<Reachability>::default());

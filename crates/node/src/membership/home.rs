@@ -71,12 +71,12 @@ impl Home {
         store: &Store,
         config: &Config,
         saved: &[Saved],
-        known: Option<&Arrival>,
+        known: Option<Arrival>,
         new: Arrival,
     ) -> Result<Home, Error> {
         let stored: Option<Home> =
             store.local(STORED_AS)?.and_then(|bytes| postcard::from_bytes(&bytes).ok());
-        let mut home = stored.clone().unwrap_or_else(|| Home::here(config, known.copied().unwrap_or(new)));
+        let mut home = stored.clone().unwrap_or_else(|| Home::here(config, known.unwrap_or(new)));
         home.arrival = home.arrival.at(new.place, new.time);
         if stored.is_none() || !saved.iter().all(Saved::is_fresh) {
             home.arrival.disk = new.disk;

@@ -149,18 +149,16 @@ impl Newcomer<'_> {
     }
 
     /// The first founder's part: it collects every other founder's ticket and arrival, and sends each the first map
-    /// and the arrivals of the rest.
+    /// and the arrivals of all. A founder needs its own if it crashes before it has saved its `Home`.
     async fn create(&self, plan: &Plan) -> Result<(Bytes, Arrivals), CreationAnswer> {
         let others = try_join_all(plan.map.members().skip(1).map(|it| self.enlist(it, plan))).await?;
         let map = plan.seal([self.ticket].into_iter().chain(others.iter().map(|it| it.ticket)));
-        let arrivals: Arrivals = others.iter().map(|it| (it.id, it.arrival)).collect();
+        let mut arrivals: Arrivals = others.iter().map(|it| (it.id, it.arrival)).collect();
+        arrivals.insert(plan.first_founder().id, self.arrival);
         tracing::info!(founders = others.len() + 1, "created the cluster");
-        for Enlisted { id, mut connection, .. } in others {
-            let mut rest = arrivals.clone();
-            rest.remove(&id);
-            rest.insert(plan.first_founder().id, self.arrival);
+        for Enlisted { mut connection, .. } in others {
             // A founder that this does not reach gets the map by asking, as any empty node does.
-            let news = (map.clone(), rest);
+            let news = (map.clone(), arrivals.clone());
             tokio::spawn(timeout(CREATION_TIMEOUT, async move { connection.send(&news).await }));
         }
         Ok((map, arrivals))
@@ -267,9 +265,9 @@ mod tests {
         Config::parse(&text, Path::new("/nonexistent")).unwrap()
     }
 
-    /// Bug 1000. What a founder gets here is saved before its map is.
+    /// Bugs 1000 and 1001. What a founder gets here is saved before its map is.
     #[tokio::test]
-    async fn founders_know_where_all_others_are_before_they_have_met_as_members() {
+    async fn founders_know_where_all_are_before_they_have_met_as_members() {
         let listeners = try_join_all(REGIONS.map(|_| TcpListener::bind("127.0.0.1:0"))).await.unwrap();
         let configs = Vec::from_iter((0..REGIONS.len()).map(|index| config(index, &listeners)));
         let arrivals = Vec::from_iter(configs.iter().map(Home::new_arrival));
@@ -284,10 +282,10 @@ mod tests {
         };
         let founded = tokio::select! { founded = founders => founded, never = creation => never };
 
-        for (me, founded) in configs.iter().zip(founded) {
+        for founded in founded {
             let (map, (_, known)) = founded.unwrap();
-            let others = configs.iter().zip(&arrivals).filter(|(it, _)| it.name != me.name);
-            assert_eq!(known, others.map(|(it, &at)| (map.named(&it.name).unwrap().id, at)).collect());
+            let all = configs.iter().zip(&arrivals);
+            assert_eq!(known, all.map(|(it, &at)| (map.named(&it.name).unwrap().id, at)).collect());
         }
     }
 }
