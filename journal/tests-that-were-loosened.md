@@ -242,3 +242,20 @@ An independent review checked these, by changing each rule in turn.
 
 The same review read the fixes of bugs 825, 826, 858, 878, 879, 893 to 895 and 931, and found no fault in them. It saw the tests of 878, 893, 894 and 931 fail without their fixes.
 In 200,000 random steps of the bulk lane, no connection carried two copies of an entry at once, and no entry was held back while no other was on its way.
+
+## Races in the process tests
+
+After [bug 1000](bug-1000-a-founder-forgets-its-peers-and-takes-a-forks-map.md), an independent review read the process tests for races of their own. `Fault::Start` waits only until the node's port is open.
+A node whose start then takes over 3.5 s refuses its clients with "not ready: it is starting", although its peers may hear from it already.
+
+| The change | The verdict |
+|---|---|
+| `lose_disks` in `salvage.rs` waits until the nodes that get the commands have ended their starts | As strict. Both of its tests had failed with that refusal on busy cores. No command is repeated that was not before |
+| `a_node_that_starts_with_a_wrong_clock_stamps_its_first_commit_rightly` sends its commit again after that refusal, and after no other | As strict. The commit is still sent at once, and the first that the node takes must succeed with the right stamp |
+| `deletions_are_remembered_through_a_crash_…` waits until the restarted nodes are ready | As strict about deletions. It repeated only what was refused as unavailable, but a commit at a node that is starting can also end in doubt, or lose its connection |
+| `a_retired_node_is_cut_off_and_can_never_return` copies the spare's folder only once all its threads have stopped | As strict. The copy fails if a file is deleted meanwhile |
+| `a_read_that_has_used_most_of_its_time_unseen_gets_no_more` asks with pings, after 4.7 s, whether the answer has come | As strict on a quiet machine, where the bound was 4.7 s too, and it no longer misses a fault that delays all reads alike. A stall now delays the question with the answer, where one of 100 ms could fail the test. Without the fix of bug 660 it failed both of two runs |
+
+The test of the first commit and `a_salvage_of_the_maps_shard_undoes_no_order` also passed with every node's start held up for six seconds.
+
+One failure of the latter, at a load average of over 200 on 32 cores, changed no test. Links timed out just before the order, so one shard did not count as lost at that moment. The command salvaged the other three, and an operator would have run it again.

@@ -45,6 +45,7 @@ async fn deletions_are_remembered_through_a_crash_and_a_version_before_them_is_a
     for node in &running.nodes {
         running.demo.inject(Fault::Start { node: node.name.clone() }).await.unwrap();
     }
+    running.demo.ready(Duration::from_secs(60)).await.unwrap();
     for client in running.nodes.iter().map(Client::plain) {
         let conflicts = async |version, path| {
             let conflict_detection_strategy = Some(ConflictDetectionStrategy::BaseVersion(version));

@@ -46,25 +46,31 @@ async fn answer(raw: &mut Raw) {
     while raw.frames.recv().await.expect("the node has hung up") != HEADERS {}
 }
 
-/// The node goes on in time to refuse the read. With another second, the read would take half a second longer than one
-/// that the node saw just before its pause. One worker has both, so a busy machine delays them alike.
+/// The node goes on half a second before the reads' limit. With another second, they would still be waiting after 4.7 s.
+/// The test then asks with pings whether the answer has come, so a stall delays that question as much as the answer.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_read_that_has_used_most_of_its_time_unseen_gets_no_more() {
     let (running, client) = with_a_dark_node_of(|it| it.settings = vec!["workers=1".into()]).await;
-    let mut raw = Raw::open(&running.nodes[0]).await;
+    let (mut raw, mut witness) = (Raw::open(&running.nodes[0]).await, Raw::open(&running.nodes[0]).await);
     raw.settle().await;
+    witness.settle().await;
     sleep(Duration::from_secs(1)).await;
-    let (call, sent) = (raw.call(Some(&lookup(&["a"], None))), Instant::now());
-    raw.send(&call).await;
-    assert!(!raw.settle().await);
-    let seen = async {
-        answer(&mut raw).await;
-        sent.elapsed()
+    let unseen = async {
+        let call = raw.call(Some(&lookup(&["a"], None)));
+        raw.send(&call).await;
+        let sent = Instant::now();
+        // A ping behind the unread call would hide its age (known issue 660), so these take another connection.
+        witness.settle().await;
+        witness.settle().await;
+        sleep(Duration::from_millis(4700).saturating_sub(sent.elapsed()).max(Duration::from_millis(200)))
+            .await;
+        // After a stall the node may answer a ping before it runs the calls that are due.
+        assert!(raw.settle().await || raw.settle().await || raw.settle().await, "the read is still waiting");
     };
     let read = async { assert_eq!(code(client.get(None, "a").await), Code::Unavailable) };
-    let (seen, unseen) = tokio::join!(seen, time_after_a_pause(&running, 4, read));
-    println!("the reads took {seen:?} and {unseen:?}");
-    assert!(unseen < seen + Duration::from_millis(200) && unseen.as_millis() < 6000);
+    let took = time_after_a_pause(&running, 4, async { _ = tokio::join!(unseen, read) }).await;
+    // A read has 4.5 s, and the rest is for a busy machine.
+    assert!(took.as_millis() < 6000, "the reads took {took:?}");
 
     let too_late = async { assert_eq!(code(client.get(None, "a").await), Code::Unavailable) };
     time_after_a_pause(&running, 5, too_late).await;

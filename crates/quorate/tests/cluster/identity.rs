@@ -342,6 +342,7 @@ async fn a_retired_node_is_cut_off_and_can_never_return() {
     spare.start();
     assert_eq!(spare.count(1).await, 1);
     spare.signal(Signal::SIGSTOP);
+    crate::rig::eventually("every thread has stopped", async || spare.is_stopped()).await;
     let mut stale = spare.duplicate();
     nodes[0].order("cluster replace eu-east-2").await.unwrap();
     spare.signal(Signal::SIGCONT);

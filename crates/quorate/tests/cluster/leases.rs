@@ -113,8 +113,15 @@ async fn a_node_that_starts_with_a_wrong_clock_stamps_its_first_commit_rightly()
     rig.inject(Fault::Kill { node: rig.name(HOLDER) }).await;
     clock.set("-7h");
     rig.inject(Fault::Start { node: rig.name(HOLDER) }).await;
-    let after = version(HOLDER, 2).await.unwrap();
-    assert!(after > before);
+    eventually("the node takes its first commit", async || match version(HOLDER, 2).await {
+        // A node whose start takes a few seconds says so. Any other failure ends the test.
+        Err(refusal) if refusal.message().contains("not ready: it is starting") => false,
+        after => {
+            assert!(after.unwrap() > before);
+            true
+        }
+    })
+    .await;
 }
 
 /// A stamp from the future would stay in its group's versions.

@@ -61,6 +61,12 @@ impl Rig {
         self.demo.inject(fault).await.unwrap();
     }
 
+    /// Waits until a region's node has ended its start, ready or not. `Fault::Start` only waits for its port to open.
+    pub async fn await_start(&self, region: Region) {
+        let answers = async || quorate_lab::get(&self.node(region).endpoint, "/metrics").await.is_ok();
+        eventually("the node has started", answers).await;
+    }
+
     /// Heals the network, starts every node that is down, and waits until all are ready.
     pub async fn mend(&self) {
         self.inject(Fault::Heal).await;

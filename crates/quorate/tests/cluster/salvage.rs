@@ -23,6 +23,10 @@ impl Rig {
         to_nodes(self, regions, |node| Fault::Wipe { node }).await;
         self.inject(Fault::Heal).await;
         to_nodes(self, regions, |node| Fault::Start { node }).await;
+        // Their peers hear from them before their clients do. The commands go to these nodes too.
+        for &region in regions.iter().chain(&[EuEast]) {
+            self.await_start(region).await;
+        }
         eventually("the shards are lost", async || self.damage().lost.len() == usize::from(shards)).await;
     }
 
