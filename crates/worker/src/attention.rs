@@ -15,7 +15,7 @@ pub const BEAT_EVERY: Duration = Duration::from_millis(100);
 /// A wait that is shorter than this is not noticed. It is part of the margin in `docs/guarantees.md`.
 pub const UNNOTICED: Duration = Duration::from_millis(500);
 /// A thread that is always too busy to catch up must still get on.
-pub const MAX_BEATS_TO_CATCH_UP: usize = 5;
+const MAX_BEATS_TO_CATCH_UP: u64 = 5;
 
 /// The last three times that an event loop's timer has fired, oldest first. A pause can come between a look at the
 /// sockets and the beat that follows it, and a socket's task can run after the next beat, so only the oldest proves
@@ -64,6 +64,8 @@ impl Clocks {
 #[derive(Clone, Copy)]
 struct Watch {
     beats: Beats,
+    /// How many beats there have been.
+    count: u64,
     clocks: Clocks,
     /// How often the machine had been suspended before those clocks were read.
     suspensions: u64,
@@ -82,6 +84,10 @@ impl Attention {
     /// [`Beats::attentive_until`] for that worker.
     pub fn until(&self) -> Instant {
         self.0.lock().map_or_else(uptime, |watch| watch.beats.attentive_until())
+    }
+
+    fn count(&self) -> u64 {
+        self.0.lock().map_or(0, |watch| watch.count)
     }
 
     fn suspensions(&self) -> u64 {
@@ -116,9 +122,9 @@ thread_local! {
 /// Keeps [`attentive_until`] and [`Awake`] up to date on a worker.
 pub async fn keep_watch() {
     let (attention, mut beats) = (Attention::of_this_worker(), Beats::begin());
-    loop {
+    for count in 0.. {
         // The clocks are read first, so that no suspension falls between two beats' accounts.
-        let watch = Watch { beats, clocks: Clocks::read(), suspensions: attention.suspensions() };
+        let watch = Watch { beats, count, clocks: Clocks::read(), suspensions: attention.suspensions() };
         *attention.0.lock() = Some(watch);
         tokio::time::sleep(BEAT_EVERY).await;
         beats.beat();
@@ -132,8 +138,21 @@ pub fn attentive_until() -> Instant {
 
 /// Ends at once, unless the thread has just been held up. It then waits until what arrived meanwhile has been noticed.
 pub async fn caught_up() {
+    wait_a_few_beats(|| uptime().since(attentive_until()) < UNNOTICED).await
+}
+
+/// Waits until `has_caught_up`, or until this worker has had enough beats for that.
+///
+/// It is the worker's beats that count. A call runs only in its connection's rounds, which may be seconds apart on a busy
+/// worker, so it must not wait for a round at each beat (bug 966).
+pub async fn wait_a_few_beats(has_caught_up: impl Fn() -> bool) {
+    let mut first = None;
     for _ in 0..MAX_BEATS_TO_CATCH_UP {
-        if uptime().since(attentive_until()) < UNNOTICED {
+        if has_caught_up() {
+            return;
+        }
+        let count = ATTENTION.with(Attention::count);
+        if count >= *first.get_or_insert(count) + MAX_BEATS_TO_CATCH_UP {
             return;
         }
         tokio::time::sleep(BEAT_EVERY).await;

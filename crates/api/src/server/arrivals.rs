@@ -15,7 +15,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use quorate_node::{WRITE_LIFE, read_silence};
 use quorate_protocol::Instant;
-use quorate_worker::attention::{Attention, BEAT_EVERY, MAX_BEATS_TO_CATCH_UP, UNNOTICED, attentive_until};
+use quorate_worker::attention::{Attention, UNNOTICED, attentive_until, wait_a_few_beats};
 use quorate_worker::uptime;
 use rustix::io::ioctl_fionread;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -143,12 +143,7 @@ impl Arrivals {
     /// Gives a worker that was held up a moment to notice what has arrived, and then returns [`Arrivals::waited`]. It does
     /// not wait for a backlog in the socket, which may never end.
     pub async fn catch_up(&self) -> Option<Duration> {
-        for _ in 0..MAX_BEATS_TO_CATCH_UP {
-            if self.waited().is_none() || self.state.lock().is_behind {
-                break;
-            }
-            tokio::time::sleep(BEAT_EVERY).await;
-        }
+        wait_a_few_beats(|| self.waited().is_none() || self.state.lock().is_behind).await;
         self.waited()
     }
 
@@ -324,6 +319,27 @@ mod tests {
         arrivals.note_drained(true);
         arrivals.begin_round();
         assert!(arrivals.waited().is_some());
+    }
+
+    /// Bug 966. Each poll stands for one round of a connection that waits long for its rounds.
+    #[tokio::test]
+    async fn a_commit_waits_for_the_beats_of_its_worker_and_not_for_a_round_at_each() {
+        tokio::spawn(quorate_worker::attention::keep_watch());
+        let arrivals = Arrivals::default();
+        arrivals.begin_round();
+        while arrivals.waited().is_none() {
+            tokio::time::sleep(UNNOTICED).await;
+        }
+        let mut catching_up = std::pin::pin!(arrivals.catch_up());
+        assert!(catching_up.as_mut().now_or_never().is_none());
+        // What the worker is sure to have noticed lags two beats behind, so each of these takes three.
+        for _ in 0..2 {
+            let began = uptime();
+            while attentive_until() <= began {
+                tokio::time::sleep(UNNOTICED / 10).await;
+            }
+        }
+        assert!(catching_up.now_or_never().is_some_and(|waited| waited.is_some()));
     }
 
     /// A commit goes on in a task of its own, or on another worker, while its connection waits.
