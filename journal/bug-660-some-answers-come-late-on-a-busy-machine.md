@@ -41,8 +41,11 @@ with a limit that was at least 2.5 s too late. The record names no connections, 
 That time is never excused, and the extra second never takes a call beyond the limit that this age gives.
 An independent review moved the reading of the clock behind that question, because a pause between the two would have counted twice. No test can place a pause there.
 
-**What remains** cannot be mended by a node, short of refusing reads that may be fresh.
+**Two more causes** were found at `cd3fcfb`, and are fixed: bugs [965](bug-965-connections-starve-on-a-worker-with-long-turns.md) and [966](bug-966-a-commit-waits-for-a-round-at-each-beat.md).
 
+**What remains** cannot be mended by a node, short of refusing reads that may be fresh, or closing connections unanswered.
+
+- Connections may arrive faster than a starved node can greet them. They then wait ever longer for their rounds, in which their calls' limits run too. Closing the oldest was not tried.
 - A node that does not run cannot answer. If it is paused or starved past a read's limit, the read ends late.
 - The kernel dates only a connection's newest bytes. If other bytes have followed an unread call, the call looks the same as one that came with them, and keeps its extra second. So does a call that has waited at its client for the node's greeting.
 - A call can wait at its client for one connection's handshake, and then be sent over another that has become free or was greeted earlier, as Go's HTTP client does. Nothing in a request says when it was made, so the node sees a new call.

@@ -139,6 +139,8 @@ pub struct Rules {
     pub(crate) waits_for_room: bool,
     /// The cost that may start in one turn of the worker's event loop.
     pub(crate) per_turn: Option<u64>,
+    /// For a class of connections: its rounds may take this much time for each unit that other work has taken.
+    pub(crate) share_of_turn: Option<f64>,
     pub(crate) quota: Option<Quota>,
     pub(crate) max_waiting: Amount,
     /// A request that has waited this long is refused.
@@ -178,6 +180,7 @@ impl Class {
             max_in_progress: UNLIMITED,
             waits_for_room: true,
             per_turn: None,
+            share_of_turn: None,
             quota: None,
             max_waiting: UNLIMITED,
             max_wait: FOR_EVER,
@@ -193,6 +196,7 @@ impl Class {
         let slow_connection = |share: f64| Rules {
             quota: Some(Quota::fixed(share * MICROS_PER_SECOND, millis(200))),
             per_turn: Some(100),
+            share_of_turn: Some(share),
             ..connection.clone()
         };
         let call = Rules {
@@ -221,7 +225,9 @@ impl Class {
         let at_once = |max_in_progress| Rules { max_in_progress, max_wait: Duration::ZERO, ..open.clone() };
 
         match self {
-            Class::Connection | Class::HeavyConnection => Rules { per_turn: Some(2000), ..connection },
+            Class::Connection | Class::HeavyConnection => {
+                Rules { per_turn: Some(2000), share_of_turn: Some(0.25), ..connection }
+            }
             Class::NewConnection => slow_connection(0.3),
             Class::Stranger => slow_connection(0.05),
             Class::Debtor => slow_connection(0.2),

@@ -17,6 +17,10 @@ const CALLS_WHILE_READING: i64 = 2;
 /// A busy worker's turns are long, so the slow classes of connections get this many times their usual part of each.
 /// Otherwise new clients could hardly connect to it.
 const SLOW_WHILE_BUSY: i64 = 5;
+/// Connections get their share of at most this much work in a turn, so that they delay votes only so long.
+const MAX_SHARED_WORK: Duration = Duration::from_millis(100);
+/// A round is reckoned to take at least so many microseconds, since cheap rounds may be followed by costly ones.
+const MIN_ROUND: f64 = 200.0;
 /// Calls that are held beyond their class's usual wait start at no more than this rate. Most of their cost comes
 /// later and on other nodes, so an empty queue does not show that there is room for them.
 const HELD_RATE: Adaptive =
@@ -73,6 +77,9 @@ struct ClassState<W> {
     queue: Queue<W>,
     /// What may still start in this turn.
     left_in_turn: i64,
+    /// For a class of connections: the microseconds that its rounds have taken in this turn, and that one takes lately.
+    rounds_took: u64,
+    usual_round: f64,
     /// How many of the requests that are held may be refused now.
     refusals_left: f64,
     /// How many of them may start before the next tick.
@@ -241,6 +248,26 @@ impl<W> Controller<W> {
         }
     }
 
+    /// Follows [`Controller::next_turn`], with the processor time for which the worker has `worked` in the last turn.
+    ///
+    /// A class's rounds usually start one by one, and each then waits behind all else that the worker has to do. If that
+    /// is much, a class would get one round in a turn, however long the turn is (bug 965). So as many start together as
+    /// make up the class's share of the other work.
+    pub fn share_turn(&mut self, now: Instant, worked: Duration) {
+        for state in &mut self.classes {
+            let Some(share) = state.rules.share_of_turn else { continue };
+            let own = Duration::from_micros(std::mem::take(&mut state.rounds_took));
+            let other_work = worked.saturating_sub(own).min(MAX_SHARED_WORK);
+            let together =
+                (share * other_work.as_micros() as f64 / state.usual_round.max(MIN_ROUND)) as usize;
+            if together > 1 {
+                state.budget.max.requests = Amount::with_room_for_others(together);
+                state.serve(now, &self.neighbours, &mut self.decided);
+                state.budget.max = state.rules.max_in_progress;
+            }
+        }
+    }
+
     /// Starts and refuses what is due. While any request waits, it should be called every few milliseconds.
     pub fn tick(&mut self, now: Instant) {
         let elapsed = now.saturating_duration_since(std::mem::replace(&mut self.ticked, now));
@@ -313,6 +340,8 @@ impl<W> ClassState<W> {
             accounts: rules.quota.map(Accounts::new),
             queue: Queue::new(),
             left_in_turn: rules.per_turn.map_or(i64::MAX, |full| full as i64),
+            rounds_took: 0,
+            usual_round: 0.0,
             refusals_left: 0.0,
             held_starts_left: 0.0,
             rules,
@@ -339,6 +368,10 @@ impl<W> ClassState<W> {
     fn charge(&mut self, now: Instant, tenant: Tenant, cost: u64, neighbours: &Neighbours) {
         if self.rules.per_turn.is_some() {
             self.left_in_turn -= cost as i64;
+        }
+        if self.rules.share_of_turn.is_some() && cost > 0 {
+            self.rounds_took += cost;
+            self.usual_round += (cost as f64 - self.usual_round) / 8.0;
         }
         self.accounts.iter_mut().for_each(|accounts| accounts.charge(now, tenant, cost, neighbours));
     }

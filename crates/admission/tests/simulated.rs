@@ -202,6 +202,47 @@ fn costly_connections_get_one_round_in_a_turn_and_leave_light_ones_theirs() {
     }
 }
 
+/// Keeps 300 connections of a class busy with rounds of 0.5 ms, on a worker that has `other_work` in each turn. A round
+/// that is admitted during a turn runs in the next, behind that work. Returns the longest wait and the longest turn.
+fn beside_other_work(class: Class, other_work: Duration) -> (Duration, Duration) {
+    let (mut rig, round) = (Rig::new(Settings::default()), Request::new(class, Tenant::default()));
+    let (took, end) = (Duration::from_micros(500), rig.now + millis(60_000));
+    let mut admitted = Vec::from_iter(rig.fill(round).into_iter().map(|grant| (rig.now, Ok(grant))));
+    (2..300).for_each(|_| _ = rig.admit(round));
+    let (mut longest_wait, mut longest_turn) = (Duration::ZERO, Duration::ZERO);
+    while rig.now < end {
+        let began = rig.now;
+        rig.now += other_work;
+        for (since, grant) in admitted {
+            (longest_wait, rig.now) = (longest_wait.max(rig.now - since), rig.now + took);
+            rig.controller.charge(rig.now, class, Tenant::default(), took.as_micros() as u64);
+            rig.controller.release(rig.now, grant.unwrap());
+            assert!(matches!(rig.admit(round), Decision::Queued));
+        }
+        rig.controller.next_turn(rig.now);
+        rig.controller.share_turn(rig.now, rig.now - began);
+        (admitted, longest_turn) = (rig.controller.take_decided(), longest_turn.max(rig.now - began));
+    }
+    (longest_wait, longest_turn)
+}
+
+/// Bug 965. With one round in a turn, each connection would wait for 15 s.
+#[test]
+fn connections_keep_their_share_of_a_worker_whose_turns_are_long() {
+    for class in [Class::Connection, Class::HeavyConnection, Class::NewConnection, Class::Debtor] {
+        let (wait, turn) = beside_other_work(class, millis(50));
+        assert!(wait < millis(1200) && turn < millis(100), "{class:?} waited {wait:?}, in turns of {turn:?}");
+    }
+    let (wait, turn) = beside_other_work(Class::Stranger, millis(50));
+    assert!(wait < millis(5000) && turn < millis(60), "strangers waited {wait:?}, in turns of {turn:?}");
+}
+
+#[test]
+fn connections_lengthen_neither_a_short_turn_nor_one_that_follows_a_long_halt() {
+    assert!(beside_other_work(Class::NewConnection, millis(1)).1 <= Duration::from_micros(1500));
+    assert!(beside_other_work(Class::NewConnection, millis(5000)).1 < millis(5100));
+}
+
 #[test]
 fn a_connection_that_waits_for_its_quota_does_not_keep_the_worker_turning() {
     let mut rig = Rig::new(Settings::default());

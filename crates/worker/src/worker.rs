@@ -243,17 +243,23 @@ impl Worker {
     /// Once a turn's share of clients' work has started, this lets the worker look at its sockets before any more
     /// does. So however many calls wait, votes and pings never stand behind more than one turn of them.
     async fn admit_in_turns(self: Rc<Self>) {
-        let cell = &self.admission.own;
+        let (cell, mut used_before) = (&self.admission.own, thread_time());
         loop {
             if cell.look(|controller| Class::ALL.iter().any(|&class| controller.wants_turn(class))) {
                 let began = Instant::now();
                 yield_now().await;
                 self.meters.borrow_mut().turns.observe(began.elapsed());
-                cell.act(|controller, now| controller.next_turn(now));
+                let used = thread_time();
+                let worked = used.saturating_sub(std::mem::replace(&mut used_before, used));
+                cell.act(|controller, now| {
+                    controller.next_turn(now);
+                    controller.share_turn(now, worked);
+                });
             } else if cell.look(|controller| controller.has_waiters()) {
                 _ = timeout(TICK, cell.needs_attention.notified()).await;
             } else {
                 cell.needs_attention.notified().await;
+                used_before = thread_time();
             }
             self.housekeep();
         }

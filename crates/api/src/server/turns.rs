@@ -69,7 +69,7 @@ pub async fn run(
             return;
         }
         let began = Instant::now();
-        let (round, took) = poll_fn(|cx| Poll::Ready(timed(class, || conversation.as_mut().poll(cx)))).await;
+        let (round, took) = poll_fn(|cx| Poll::Ready(timed(|| conversation.as_mut().poll(cx)))).await;
         if round.is_ready() {
             admission.charge(admitted_as, Tenant::default(), took);
             return metrics::flush();
@@ -82,14 +82,9 @@ pub async fn run(
     }
 }
 
-/// Runs a round, and returns the time that it is charged. In the slow classes that is processor time. A busy machine may
-/// take the worker off its core for many times what a connection may owe, and that must neither make an honest newcomer
-/// a stranger nor use up its class's quota. Good connections pay with every call, and are spared the dearer clock.
-fn timed<T>(class: Class, round: impl FnOnce() -> T) -> (T, Duration) {
-    if matches!(class, Class::Connection | Class::HeavyConnection) {
-        let began = Instant::now();
-        return (round(), began.elapsed());
-    }
+/// Runs a round, and returns its processor time. A busy machine may take the worker off its core for many times what a
+/// connection may owe, and that must neither put an honest connection in a slower class nor use up its class's share.
+fn timed<T>(round: impl FnOnce() -> T) -> (T, Duration) {
     let began = thread_time();
     (round(), thread_time().saturating_sub(began))
 }
@@ -107,7 +102,7 @@ mod tests {
 
     fn class_after(first_round: impl FnOnce()) -> Class {
         let credit = Credit::default();
-        credit.end_round(Duration::ZERO, timed(credit.class(), first_round).1);
+        credit.end_round(Duration::ZERO, timed(first_round).1);
         credit.class()
     }
 
@@ -120,6 +115,16 @@ mod tests {
         assert_eq!(promote(2, 0, Class::Stranger), Class::Stranger);
         assert_eq!(promote(0, 1, Class::NewConnection), Class::NewConnection);
         assert_eq!(promote(7, 5, Class::NewConnection), Class::NewConnection);
+    }
+
+    /// Bug 965.
+    #[test]
+    fn a_client_stays_good_although_its_worker_was_off_the_core_during_its_round() {
+        let credit = Credit::default();
+        credit.note_success();
+        credit.end_round(Duration::ZERO, Duration::ZERO);
+        credit.end_round(Duration::ZERO, timed(|| std::thread::sleep(Duration::from_millis(50))).1);
+        assert_eq!(credit.class(), Class::Connection);
     }
 
     #[test]
