@@ -26,6 +26,14 @@ The shares are a quarter for each class of good connections, and their quotas fo
 | With this fix alone, in three | 0, 0, 51 | 40, 0, 119 |
 | Also with that of [bug 966](bug-966-a-commit-waits-for-a-round-at-each-beat.md), in three | 0, 0, 0 | 0, 0, 4 |
 
+We also repeated the round with wrong copies, on cores that compilers were using too, so that all five nodes were often starved. The load of those differed between the runs. **Late answers became fewer, and did not end.**
+
+| | Seconds with a starved node | Reads of over 7 s | Commits with no answer in 15 s | Calls of `Rollback` of over 15 s |
+|---|---|---|---|---|
+| Before, on six cores | 253 | 2,759 | 42 | 6 |
+| With both fixes, on six cores | 163 | 222 | 0 | 0 |
+| With both fixes, on three cores | 123 | 648 | 4 | 21 |
+
 **What was tried.** A new connection that had sent a whole call waited among the good connections, and no longer among the handshakes. That moved the backlog into the good clients' queue,
 and two comparisons were both worse for it, so it was dropped.
 
