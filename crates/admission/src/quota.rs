@@ -14,6 +14,9 @@ const SHARED_FOR: Duration = Duration::from_secs(3);
 const DISCOUNT: f64 = 0.25;
 /// Projects beyond this many share one account, since a client without a token can make up their names.
 const MAX_DIVIDING_ACCOUNTS: usize = 16;
+/// Nothing starts between two turns of a worker. So an adaptive rate lets a project be as far ahead as the last turn was
+/// long, up to this much. Otherwise a slow worker would admit only a part of that rate.
+const LONGEST_TURN: Duration = Duration::from_millis(250);
 
 /// The rule of one class's accounts.
 #[derive(Clone, Copy, Debug)]
@@ -92,6 +95,8 @@ pub fn project_mark(tenant: Tenant) -> u64 {
 pub struct Accounts {
     quota: Quota,
     level: Option<Level>,
+    /// The quota's grace, or more while turns are long.
+    grace: Duration,
     /// For each project, when its rate will have covered all that it has spent.
     paid_until: FxHashMap<Tenant, Instant>,
     /// What all have spent since the last adjustment, and in a second lately.
@@ -102,7 +107,14 @@ pub struct Accounts {
 impl Accounts {
     pub fn new(quota: Quota) -> Accounts {
         let level = if let Kind::Adaptive(rules) = quota.kind { Some(Level::new(rules)) } else { None };
-        Accounts { quota, level, paid_until: FxHashMap::default(), spent: 0, throughput: 0.0 }
+        Accounts {
+            quota,
+            level,
+            grace: quota.grace,
+            paid_until: FxHashMap::default(),
+            spent: 0,
+            throughput: 0.0,
+        }
     }
 
     /// The rate of the class, or of each project if it is a share. It is infinite while nothing is limited.
@@ -126,7 +138,7 @@ impl Accounts {
     /// How long the project has to wait before it spends more, if it has to.
     pub fn debt(&self, now: Instant, tenant: Tenant, neighbours: &Neighbours) -> Option<Duration> {
         let paid_until = self.paid_until.get(&self.account_of(now, tenant, neighbours)?)?;
-        paid_until.checked_duration_since(now + self.quota.grace)
+        paid_until.checked_duration_since(now + self.grace)
     }
 
     pub fn charge(&mut self, now: Instant, tenant: Tenant, cost: u64, neighbours: &Neighbours) {
@@ -159,6 +171,7 @@ impl Accounts {
             let usage =
                 if has_waiters && level.value().is_finite() { level.value() } else { self.throughput };
             level.adjust(pressure, usage, has_waiters, elapsed);
+            self.grace = self.quota.grace.max(elapsed.min(LONGEST_TURN));
         }
     }
 

@@ -393,6 +393,56 @@ fn one_long_delay_is_no_overload() {
     }
 }
 
+/// Offers so many commits in each of some turns of a worker, and returns how many were admitted and refused.
+fn commit_in_turns(
+    rig: &mut Rig,
+    turns: usize,
+    commits: usize,
+    turn: Duration,
+    load: Load,
+) -> (usize, usize) {
+    let mut answers = Vec::new();
+    for _ in 0..turns {
+        for _ in 0..commits {
+            match rig.admit(Request::new(Class::Commit, MODEST).costing(8 << 10)) {
+                Decision::Admitted(grant) => answers.push(Ok(grant)),
+                Decision::Rejected(refusal) => answers.push(Err(refusal)),
+                Decision::Queued => {}
+            }
+        }
+        rig.now += turn;
+        rig.controller.tick(rig.now);
+        rig.controller.adjust(rig.now, &load);
+    }
+    answers.extend(rig.controller.take_decided().into_iter().map(|(_, answer)| answer));
+    let refused = answers.iter().filter(|answer| answer.is_err()).count();
+    (answers.len() - refused, refused)
+}
+
+/// Bug 970. The worker reads nothing while it stalls, so what it has admitted lately says little about what it can do.
+#[test]
+fn a_worker_that_stalls_now_and_then_refuses_no_commit_once_it_runs_again() {
+    let (mut rig, stall) = (Rig::new(Settings::default()), Load { turn: millis(90), ..Load::default() });
+    for _ in 0..10 {
+        assert_eq!(commit_in_turns(&mut rig, 60, 10, millis(50), Load::default()).1, 0);
+        commit_in_turns(&mut rig, 4, 0, millis(90), stall);
+        assert!(rig.controller.is_overloaded());
+        assert_eq!(commit_in_turns(&mut rig, 1, 72, millis(50), Load::default()).1, 0);
+    }
+}
+
+/// Bug 970. The least rate is 50 commits a second.
+#[test]
+fn a_worker_with_long_turns_admits_commits_at_its_whole_rate() {
+    for turn in [100, 200] {
+        let (mut rig, load) = (Rig::new(Settings::default()), Load { turn: millis(turn), ..Load::default() });
+        commit_in_turns(&mut rig, 10, 0, millis(turn), load);
+        let (admitted, _) = commit_in_turns(&mut rig, 100, 20, millis(turn), load);
+        let per_second = admitted as u64 * 10 / turn;
+        assert!((48..=55).contains(&per_second), "{per_second} a second, with turns of {turn} ms");
+    }
+}
+
 /// Commits reach a disk that applies 2,000 in a second one round trip after they were admitted.
 #[test]
 fn commits_settle_at_what_the_disk_can_take_and_the_limit_goes_with_the_overload() {
