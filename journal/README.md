@@ -482,3 +482,6 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [1001](bug-1001-founders-that-crash-and-move-take-each-other-for-a-fork.md) | Founders that crash and move take each other for a fork |
 | [965](bug-965-connections-starve-on-a-worker-with-long-turns.md) | Connections starve on a worker whose turns are long |
 | [966](bug-966-a-commit-waits-for-a-round-at-each-beat.md) | A commit waits for a round of its connection at each beat |
+| [970](bug-970-a-short-stall-makes-a-node-refuse-commits-for-seconds.md) | A short stall makes a node refuse commits for seconds |
+| [971](bug-971-a-busy-worker-takes-new-commits-for-old-ones.md) | A busy worker takes new commits for old ones |
+| [972](bug-972-a-starved-node-refuses-ordinary-commits.md) | A starved node refuses ordinary commits (open) |

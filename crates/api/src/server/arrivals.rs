@@ -50,6 +50,10 @@ struct State {
     unread_since: Option<Instant>,
     /// The same, when this round of the connection began.
     round_since: Instant,
+    /// When the kernel last said that the socket was empty. It is asked only while the worker's beats are late.
+    found_empty: Instant,
+    /// The same, once all that came before has been dealt with. No request of this round arrived before it.
+    arrived_after: Instant,
     /// Every byte that has been read had arrived by then.
     all_arrived_by: Instant,
     /// How many rounds have begun.
@@ -90,7 +94,9 @@ impl Arrivals {
         let state = &mut *self.state.lock();
         (state.rounds, state.awaits_turn) = (state.rounds + 1, true);
         state.dammed_at = state.dammed_at.filter(|&at| state.is_behind || uptime().since(at) < PONG_WITHIN);
-        state.unread_since = state.unread_since.filter(|_| state.may_have_unread());
+        if !state.may_have_unread() {
+            (state.unread_since, state.arrived_after) = (None, state.found_empty);
+        }
         state.round_since = *state.unread_since.get_or_insert_with(attentive_until);
         if state.dammed_at.is_some() && uptime().since(state.round_since) >= WRITE_LIFE {
             self.far_behind.notify_waiters();
@@ -132,7 +138,8 @@ impl Arrivals {
 
     /// How long ago a request that is read in this round may have arrived, unless that is too short to matter.
     pub fn waited(&self) -> Option<Duration> {
-        Some(uptime().since(self.state.lock().round_since)).filter(|&waited| waited >= UNNOTICED)
+        let state = self.state.lock();
+        Some(uptime().since(state.round_since.max(state.arrived_after))).filter(|&waited| waited >= UNNOTICED)
     }
 
     /// How long ago, at the least, all that has been read so far arrived. [`Arrivals::waited`] is the other bound.
@@ -198,9 +205,15 @@ impl Arrivals {
         written
     }
 
-    fn note_empty(&self) {
-        let state = &mut *self.state.lock();
+    /// The runtime says so from memory, and may be behind the times. A busy worker's beats prove little, so it asks the
+    /// kernel. An empty socket says nothing of what waits at the sender, which only pings can rule out.
+    fn note_empty(&self, socket: &TcpStream) {
+        let (state, now) = (&mut *self.state.lock(), uptime());
         (state.is_behind, state.mark) = (false, None);
+        let is_late = now.since(state.round_since) >= MEASURE_AFTER;
+        if is_late && state.can_ping && state.dammed_at.is_none() && ioctl_fionread(socket) == Ok(0) {
+            state.found_empty = now;
+        }
     }
 }
 
@@ -220,7 +233,7 @@ impl AsyncRead for Watched {
         let read = Pin::new(&mut self.socket).poll_read(cx, into);
         match read {
             Poll::Ready(_) => self.arrivals.note_read(&self.socket, into.filled().len() - before),
-            Poll::Pending if has_budget_remaining() => self.arrivals.note_empty(),
+            Poll::Pending if has_budget_remaining() => self.arrivals.note_empty(&self.socket),
             // A task that has spent its budget is told to wait without a look at the socket.
             Poll::Pending => self.arrivals.state.lock().is_behind = true,
         }
@@ -357,6 +370,75 @@ mod tests {
         quorate_worker::attention::keep_watch().now_or_never();
         tokio::time::sleep(UNNOTICED).await;
         assert!(std::thread::spawn(move || arrivals.behind()).join().unwrap().is_some());
+    }
+
+    /// An idle HTTP/2 connection and its client, on a worker whose last beat was long ago.
+    async fn on_a_late_worker() -> (std::net::TcpStream, Watched) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let socket = listener.accept().await.unwrap().0;
+        let arrivals = Arrivals::new(&socket, uptime());
+        arrivals.offer_pings();
+        quorate_worker::attention::keep_watch().now_or_never();
+        tokio::time::sleep(UNNOTICED).await;
+        (client, Watched { socket, arrivals })
+    }
+
+    /// Sends bytes without letting the runtime see them.
+    fn send_unseen(client: &mut std::net::TcpStream, watched: &Watched, bytes: u64) {
+        io::Write::write_all(client, &vec![0; bytes as usize]).unwrap();
+        while ioctl_fionread(&watched.socket).unwrap() < bytes {
+            std::thread::yield_now();
+        }
+    }
+
+    /// Runs a round that reads all that the runtime knows of, and returns the wait of the next round's requests.
+    fn wait_after_a_round(watched: &mut Watched, is_drained: bool) -> Duration {
+        watched.arrivals.begin_round();
+        while watched.read(&mut [0; 64 << 10]).now_or_never().is_some() {}
+        watched.arrivals.note_drained(is_drained);
+        watched.arrivals.begin_round();
+        watched.arrivals.waited().unwrap_or_default()
+    }
+
+    /// Bug 971.
+    #[tokio::test]
+    async fn a_request_is_no_older_than_the_last_time_that_its_socket_was_empty() {
+        let (_client, mut watched) = on_a_late_worker().await;
+        let began = uptime();
+        let waited = wait_after_a_round(&mut watched, true);
+        assert!(waited <= uptime().since(began), "it is said to have waited {waited:?}");
+    }
+
+    #[tokio::test]
+    async fn a_round_that_found_nothing_leaves_unseen_buffered_and_held_up_requests_old() {
+        let (mut client, mut watched) = on_a_late_worker().await;
+        wait_after_a_round(&mut watched, true);
+        send_unseen(&mut client, &watched, 1);
+        std::thread::sleep(UNNOTICED);
+        assert!(wait_after_a_round(&mut watched, true) >= UNNOTICED);
+
+        let (_client, mut watched) = on_a_late_worker().await;
+        assert!(wait_after_a_round(&mut watched, false) >= UNNOTICED);
+
+        let (mut client, mut watched) = on_a_late_worker().await;
+        send_unseen(&mut client, &watched, MAY_BE_FULL);
+        watched.socket.readable().await.unwrap();
+        assert!(wait_after_a_round(&mut watched, true) >= UNNOTICED);
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "known issue 972:")]
+    async fn known_issue_972_a_request_that_comes_as_a_stall_ends_is_known_to_be_new() {
+        let (mut client, mut watched) = on_a_late_worker().await;
+        wait_after_a_round(&mut watched, true);
+        std::thread::sleep(UNNOTICED);
+        let sent = uptime();
+        send_unseen(&mut client, &watched, 1);
+        watched.arrivals.begin_round();
+        watched.read_u8().await.unwrap();
+        let waited = watched.arrivals.waited().unwrap_or_default();
+        assert!(waited <= uptime().since(sent), "known issue 972: it is said to have waited {waited:?}");
     }
 
     /// All was sent at once. The socket is read quickly enough that nothing stays in it for long, but most of the
