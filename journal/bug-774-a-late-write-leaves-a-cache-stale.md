@@ -97,4 +97,4 @@ In `bench grow` no call failed either. Its times varied too much between two run
 ## What the rule does not cover
 
 Snapshot reads, the reads of a read-write transaction, and reads that begin within three seconds of the failure do not count, as [guarantees.md](../docs/guarantees.md#a-write-that-failed) says.
-The rule rests on the replicas' disks as Paxos does, so a salvage voids it. So can a replaced disk that comes back, which is [bug 801](bug-801-a-returning-disk-brings-back-a-missed-write.md).
+The rule rests on the replicas' disks as Paxos does, so a salvage voids it. A replaced disk that came back did so too, which was [bug 801](bug-801-a-returning-disk-brings-back-a-missed-write.md).

@@ -63,7 +63,7 @@ pub struct Lineage([u8; 8]);
 impl Lineage {
     /// The lineage once `slot` has that entry. Entries without an origin all count as the same, and change nothing.
     pub(crate) fn after(self, slot: Slot, entry: &Entry) -> Lineage {
-        let Some(Origin { ballot: Ballot { round, region, incarnation }, .. }) = entry.origin else {
+        let Some(Origin { ballot: Ballot { round, region, incarnation, .. }, .. }) = entry.origin else {
             return self;
         };
         let join = |high: u32, low: u32| u64::from(high) << 32 | u64::from(low);

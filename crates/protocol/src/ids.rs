@@ -8,6 +8,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::context::Random;
+use crate::{Holder, Table};
+
 /// The number of regions. Every shard has one replica in each.
 pub const REGIONS: usize = 5;
 /// The number of replicas that make a majority.
@@ -185,6 +188,21 @@ pub struct Incarnation {
     pub nonce: u32,
 }
 
+/// A hash of the five incarnations in a [`Table`](crate::Table). The default is that of a cluster that has just been created.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Roster(u32);
+
+impl Roster {
+    pub(crate) fn of(table: &Table) -> Roster {
+        let mix = |hash: u64, holder: &Option<Holder>| {
+            let Incarnation { counter, nonce } = holder.map(|it| it.incarnation).unwrap_or_default();
+            let word = hash ^ (u64::from(counter) << 32 | u64::from(nonce));
+            if word == 0 { 0 } else { Random(word).draw() }
+        };
+        Roster(table.iter().fold(0, mix) as u32)
+    }
+}
+
 /// A place in a group's log. The first is 1; 0 means "none yet".
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Slot(pub u64);
@@ -213,6 +231,9 @@ pub struct Ballot {
     /// The candidate's incarnation. It keeps a replica that has lost its disk from using one of its ballots
     /// again.
     pub incarnation: Incarnation,
+    /// The candidate's table when it began. Its majority has heard of those incarnations, so no earlier one can win a higher
+    /// ballot. That tells a read which disks may hold a proposal (`group/fence.rs`).
+    pub roster: Roster,
 }
 
 /// The number of one of a host's [`Batch`](crate::Batch)es. It also orders the votes in that host's streams.

@@ -36,6 +36,8 @@ rules! {
     SameLogBefore,
     /// A current read knows of every old proposal that could still be executed, or has an entry of a higher ballot chosen first.
     FenceAbsentLeaders,
+    /// To have heard all four peers is enough for that only if no replica has had a new incarnation since the head's ballot.
+    FenceReplacedDisks,
     /// A promise goes to every replica, in the stream or in a summary, as a vote does.
     PromisesAreAnnounced,
     /// A summary reports applied slots too, since they stand in for votes that a disk has lost.

@@ -1,10 +1,10 @@
-//! Searches for a write that applies after a read has missed it (bug 774). The scripts in `scripts/late` show the known ways.
+//! Searches for a write that applies after a read has missed it (bugs 774 and 801). The scripts in `scripts/late` show the known ways.
 
 use std::fmt::Write;
 
 use fastrand::Rng;
 use quorate_protocol::rules::{self, Rule};
-use quorate_sim::script::{Script, Shaken};
+use quorate_sim::script::Shaken;
 
 /// A script in which leaders change without writing, and leave votes with a minority for a long time. Random runs seldom
 /// do that, because their clients keep writing.
@@ -65,20 +65,23 @@ fn lone_votes(seed: u64) -> String {
     script + "---\n"
 }
 
-fn failures(seeds: u64) -> impl Iterator<Item = (u64, String)> {
-    (0..seeds).filter_map(|seed| Some((seed, Shaken::play(&lone_votes(seed), seed)?)))
+fn failures(script: fn(u64) -> String, seeds: u64) -> impl Iterator<Item = (u64, String)> {
+    (0..seeds).filter_map(move |seed| Some((seed, Shaken::play(&script(seed), seed)?)))
 }
 
 #[test]
 fn no_lone_vote_applies_after_a_read_has_missed_it() {
-    assert_eq!(Vec::from_iter(failures(1000).take(5)), []);
+    assert_eq!(Vec::from_iter(failures(lone_votes, 1000).take(5)), []);
 }
 
 #[test]
 fn that_search_finds_the_rules_that_it_is_about() {
     for rule in [Rule::FenceAbsentLeaders, Rule::PromisesAreAnnounced] {
         rules::switch_off(Some(rule));
-        assert!(failures(1000).any(|(_, failure)| failure.starts_with("missed write")), "without {rule:?}");
+        assert!(
+            failures(lone_votes, 1000).any(|(_, failure)| failure.starts_with("missed write")),
+            "without {rule:?}"
+        );
     }
 }
 
@@ -126,35 +129,54 @@ fn an_old_entry_does_not_fence_a_leader_that_a_recovery_has_told_of() {
     }
 }
 
-/// Replica a votes alone and dies, and is rebuilt on a2. A read hears all five regions, none of which has the vote. Then a2 dies,
-/// and the replica goes back to the old disk.
-const RETURNING_DISK: &str = "
-cluster
-write a x=1
-run 200
-isolate a
-send a x=2
-run 200
-crash a
-time_out
-start a2
-join all all
-rebuild a a2
-run 9000
-read b x
-crash a2
-start a
-rebuild a2 a
-run 9000
-read b x
----
-";
+/// A script in which a disk with a lone vote is replaced, the group is read, and that disk returns. Other leaders may come
+/// before and after the one that has cast the vote.
+fn returning_disk(seed: u64) -> String {
+    let mut random = Rng::with_seed(seed);
+    let readers = ["", "readers=all", "readers=none"][random.usize(..3)];
+    let mut nodes = ['a', 'b', 'c', 'd', 'e'];
+    random.shuffle(&mut nodes);
+    let [writer, p, q, r, _] = nodes;
+    let stir = |random: &mut Rng| {
+        let node = nodes[random.usize(1..5)];
+        match random.u8(..8) {
+            0 => format!("power_off {node}\nstart {node}\nrun 3000"),
+            1 => format!("crash {node}\nstart {node}\nrun 300"),
+            2 | 3 => format!("read_for_update {node} z\nrun 300"),
+            _ => "run 10".to_owned(),
+        }
+    };
+    let before = match random.u8(..4) {
+        0 => format!("read_for_update {writer} z"),
+        1 => format!("write {writer} y=1"),
+        _ => format!("write {p} y=1\nrun 200\nisolate {p}\nrun 1000\ntime_out\nread_for_update {writer} z"),
+    };
+    let (replace, restore) = if random.bool() {
+        let spare = format!("{writer}2");
+        (
+            format!("crash {writer}\nstart {spare}\nrebuild {writer} {spare}"),
+            format!("crash {spare}\nstart {writer}\nrebuild {spare} {writer}"),
+        )
+    } else {
+        (
+            format!("backup {writer}\nwipe {writer}\nstart {writer}"),
+            format!("restore {writer}\nstart {writer}"),
+        )
+    };
+    let [first, second, third] = [(); 3].map(|()| stir(&mut random));
+    let [reader, away] = [(); 2].map(|()| nodes[random.usize(1..5)]);
+    format!(
+        "cluster {readers}\n{first}\n{before}\nrun 300\nisolate {writer}\nsend {writer} x=2\nrun 200\n\
+         {replace}\ntime_out\njoin {p}{q}{r} {p}{q}{r}\n{second}\njoin all all\nrun 9000\n{third}\nread {reader} x\n\
+         isolate {away}\ntime_out\n{restore}\nrun 9000\nread {writer} x\njoin all all\nrun 3000\nread {reader} x\n---\n"
+    )
+}
 
+/// Bug 801.
 #[test]
-#[should_panic(expected = "known issue 801:")]
-fn known_issue_801_a_disk_that_returns_brings_back_no_write_that_a_read_has_missed() {
-    if let Err(failure) = Script::play(RETURNING_DISK) {
-        assert!(failure.starts_with("missed write"), "{failure}");
-        panic!("known issue 801: {failure}");
-    }
+fn no_disk_that_returns_brings_back_a_write_that_a_read_has_missed() {
+    assert_eq!(Vec::from_iter(failures(returning_disk, 1000).take(5)), []);
+    rules::switch_off(Some(Rule::FenceReplacedDisks));
+    let found = failures(returning_disk, 1000).filter(|(_, failure)| failure.starts_with("missed write"));
+    assert_eq!(found.take(10).count(), 10);
 }

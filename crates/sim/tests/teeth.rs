@@ -29,6 +29,9 @@ fn witness(rule: Rule) -> (&'static str, Option<&'static str>) {
         SlotBeforeDeadline => ("late/a_forward_that_waited_in_a_link_is_dropped", LATE),
         SameLogBefore => ("late/an_old_vote_does_not_undo_a_later_write", LATE),
         FenceAbsentLeaders => ("late/a_write_that_a_read_has_missed_never_applies", Some("missed write")),
+        FenceReplacedDisks => {
+            ("late/a_disk_that_returns_brings_back_no_write_that_a_read_has_missed", Some("missed write"))
+        }
         PromisesAreAnnounced => {
             ("late/a_read_fences_a_leader_whose_prepare_it_has_missed", Some("missed write"))
         }

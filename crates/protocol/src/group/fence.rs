@@ -34,7 +34,14 @@ impl IdleGroup {
         let from_leader = (ballot == self.head.ballot)
             .then(|| cx.replica.votes_known_until(cx.env, ballot.region, ballot.incarnation))
             .flatten();
-        cx.replica.all_votes_known_until(cx.env).max(self.told_until).max(from_leader.unwrap_or_default())
+        let from_all = self.has_same_holders(cx).then(|| cx.replica.all_votes_known_until(cx.env)).flatten();
+        self.told_until.max(from_leader.max(from_all).unwrap_or_default())
+    }
+
+    /// Whether only the five present holders can have led since the head's ballot. Otherwise a disk that has been replaced may
+    /// hold a proposal, and may come back. Script: late/a_disk_that_returns_brings_back_no_write_that_a_read_has_missed
+    fn has_same_holders(&self, cx: &Cx) -> bool {
+        self.head.ballot.roster == cx.replica.roster || Rule::FenceReplacedDisks.is_off()
     }
 
     /// Whether reads will have no doubt for some time yet.
@@ -49,7 +56,7 @@ impl IdleGroup {
         if self.leader == self.head.ballot && incarnation == cx.replica.incarnation(region) {
             is_in_touch(region)
         } else {
-            cx.region().others().all(is_in_touch)
+            self.has_same_holders(cx) && cx.region().others().all(is_in_touch)
         }
     }
 }

@@ -197,6 +197,7 @@ impl Group {
             round: old.round.saturating_add(1),
             region: cx.region(),
             incarnation: cx.replica.incarnation(cx.region()),
+            roster: cx.replica.roster,
         };
         self.follow(ballot);
         self.promise_openly(cx, ballot);

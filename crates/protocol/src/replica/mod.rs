@@ -27,8 +27,8 @@ use crate::writer::AfterSync;
 use crate::{
     Ballot, Claim, Cursor, Farewell, Grants, GroupId, Handover, Holder, Incarnation, Instant, Items,
     LONGEST_LEASE, Lane, ListGroups, MAJORITY, Message, NodeId, Notice, REGIONS, Record, RegionId, RegionSet,
-    ReplicaRecord, ReplicaReport, ReplicaState, ReplicaStatus, Salvage, Scope, Seq, Shard, ShardMessage,
-    Stored, Table, Witnessed,
+    ReplicaRecord, ReplicaReport, ReplicaState, ReplicaStatus, Roster, Salvage, Scope, Seq, Shard,
+    ShardMessage, Stored, Table, Witnessed,
 };
 
 #[derive(Clone, Debug)]
@@ -45,6 +45,8 @@ pub(crate) struct Replica {
     /// What the claims say about damage.
     claims_damage: bool,
     pub table: Table,
+    /// The hash of that table.
+    pub roster: Roster,
     /// As in [`ReplicaRecord::served`].
     served: Table,
     salvage: Option<Salvage>,
@@ -70,9 +72,6 @@ pub(crate) struct Replica {
     /// The latest claim in each session that is up.
     claims: BTreeMap<NodeId, Claim>,
     streams: [Stream; REGIONS],
-    /// When a claim last arrived, and what [`Replica::all_votes_known_until`] said then.
-    last_claim: Instant,
-    known_before_claim: Instant,
     /// A number that rises whenever a peer comes or goes, and so may have missed what was sent.
     pub epoch: u64,
     /// Until when earlier holders of each replica may have a grant from this node.
@@ -112,6 +111,7 @@ impl Replica {
             is_new_holder: record.is_new_holder,
             claims_damage: false,
             table: record.table,
+            roster: Roster::of(&record.table),
             served: record.served,
             salvage: record.salvage,
             enlisted: record.enlisted,
@@ -126,8 +126,6 @@ impl Replica {
             hints: None,
             claims: BTreeMap::new(),
             streams: record.cursors.map(Stream::resuming),
-            last_claim: env.now,
-            known_before_claim: Instant::default(),
             epoch: 0,
             former_grants: Vec::new(),
             touched: env.writer.synced(),
@@ -274,7 +272,6 @@ impl Replica {
     }
 
     fn on_claim(&mut self, env: &mut Env, peer: NodeId, claim: Claim) {
-        self.note_claim(env);
         if !self.shares_history(env, &claim) {
             self.link_down(env, peer);
             // Only the side that knows of the later salvage answers, or the two would never stop.
@@ -355,6 +352,7 @@ impl Replica {
                 witnessed.successor = witnessed.successor.or(table[region.index()]);
             }
         }
+        self.roster = Roster::of(&self.table);
         let is_settled = self.is_good() || self.recovery.as_ref().is_some_and(Recovery::is_ending);
         if is_settled && newer.contains(env.me.region) && !Rule::StopWhenSuperseded.is_off() {
             self.step_down(env);
@@ -410,7 +408,6 @@ impl Replica {
     fn drop_goals(&mut self, env: &mut Env) {
         self.marks.clear();
         self.marked_promises.clear();
-        self.known_before_claim = Instant::default();
         self.copies.clear();
         env.backlog.forget(|group| group.shard(env.settings.shards) == self.shard);
     }

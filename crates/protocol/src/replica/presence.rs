@@ -20,19 +20,10 @@ impl Replica {
         known.filter(|known| known.0 == incarnation).map(|(_, until)| until)
     }
 
-    /// Whatever anybody proposed before this time is known here, or is on no disk that counts.
-    ///
-    /// A proposal can outlive its leader's disk, and a recovery copies it from one replica to another. So the four peers must
-    /// all have been heard since the last claim, which may have told of such a change.
-    pub fn all_votes_known_until(&self, env: &Env) -> Instant {
-        let until = |region: RegionId| Some(self.streams[region.index()].votes_known_until(env)?.1);
-        let least = env.me.region.others().map(until).min().flatten();
-        least.filter(|&least| least > self.last_claim).unwrap_or(self.known_before_claim)
-    }
-
-    /// It must be called before the claim changes anything.
-    pub(super) fn note_claim(&mut self, env: &Env) {
-        (self.known_before_claim, self.last_claim) = (self.all_votes_known_until(env), env.now);
+    /// This replica knows of every vote that the five present holders cast before this time.
+    pub fn all_votes_known_until(&self, env: &Env) -> Option<Instant> {
+        let until = |region| self.votes_known_until(env, region, self.incarnation(region));
+        env.me.region.others().map(until).min().flatten()
     }
 
     /// Keeps word of a promise for a group that is not at hand. The mark sees to it that the group takes it up.

@@ -106,7 +106,6 @@ impl Replica {
             stream.switch(env, stream.source);
             stream.known_earlier = None;
         }
-        self.known_before_claim = Instant::default();
     }
 
     pub fn has_come_since(&self, region: RegionId, epoch: u64) -> bool {
