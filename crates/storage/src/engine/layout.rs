@@ -28,7 +28,7 @@ use serde::{Deserialize, Serialize};
 use crate::vote_log::record::{Position, SkipPointers};
 use crate::{Error, Options, Result};
 
-pub const VERSION: u32 = 10;
+pub const VERSION: u32 = 11;
 pub const GROUP_LEN: usize = size_of::<GroupId>();
 pub const ROW_PREFIX_LEN: usize = GROUP_LEN + 1;
 
