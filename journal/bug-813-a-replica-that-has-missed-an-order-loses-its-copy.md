@@ -32,5 +32,5 @@ The check is now part of every simulated install (`Drive::check_kept`): no state
 It holds in 45,000 shaken runs of the scripts with orders. In 20 of those a right witness is outvoted by a choice and kept aside, as bug 775 describes. The case has not been run with real processes.
 
 **The cost.** The acceptor state and testimony have one more field, of two bytes unless there has been a choice, and a group takes 24 more bytes in memory. The source of a state reads the acceptor state once more.
-An install that changes the name waits for one sync. A crash during it can leave a name that matches no other, and copies are then kept aside for nothing until a peer's testimony brings the real one.
+An install that changes the name waits for one sync. A crash during it can leave a name that matches no other, and copies are then kept aside for nothing until the next writes settle it ([bug 1031](bug-1031-a-doubt-about-a-choice-never-ends.md)).
 A recheck no longer makes anybody keep a copy aside, as it did under the first fix. A copy that cannot be read when its repair ends is still replaced without being saved.

@@ -58,6 +58,12 @@ impl Choice {
         Choice { slot: self.slot.max(other.slot), digest: 0 }
     }
 
+    /// The name for a copy that is confirmed with that digest after that slot. If it is not known which earlier state has been
+    /// chosen, that one stands in for it, since copies that agree there agree in all that came before.
+    pub(crate) fn settled_by(self, slot: Slot, digest: Digest) -> Choice {
+        if self.is_same_as(self) || slot < self.slot { self } else { Choice::of(slot, digest) }
+    }
+
     /// Whether both are known to be the same choice, or none.
     pub(crate) fn is_same_as(self, other: Choice) -> bool {
         self == other && (self.digest != 0 || self.slot == Slot(0))

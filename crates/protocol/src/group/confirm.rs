@@ -338,7 +338,9 @@ impl Group {
         }
         if slot > self.confirmed() {
             self.assume(all().map(|it| it.assumed).fold(Slot(0), Slot::max));
-            self.note_choice(cx, all().map(|it| it.choice).fold(self.state.acceptor.choice, Choice::max));
+            let choice = all().map(|it| it.choice).fold(self.state.acceptor.choice, Choice::max);
+            // Script: divergence/a_doubt_about_a_choice_ends_with_the_next_writes
+            self.note_choice(cx, self.digest_after(slot).map_or(choice, |it| choice.settled_by(slot, it)));
         }
         self.confirm(cx, slot);
     }
