@@ -485,4 +485,5 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [970](bug-970-a-short-stall-makes-a-node-refuse-commits-for-seconds.md) | A short stall makes a node refuse commits for seconds |
 | [971](bug-971-a-busy-worker-takes-new-commits-for-old-ones.md) | A busy worker takes new commits for old ones |
 | [972](bug-972-a-starved-node-refuses-ordinary-commits.md) | A starved node refuses ordinary commits (open) |
+| [1030](bug-1030-a-restore-forgets-an-operators-choice.md) | A restore forgets an operator's choice |
 | [1031](bug-1031-a-doubt-about-a-choice-never-ends.md) | A doubt about a choice never ends |

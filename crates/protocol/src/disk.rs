@@ -49,12 +49,13 @@ pub struct Choice {
 }
 
 impl Choice {
-    pub(crate) fn of(slot: Slot, digest: Digest) -> Choice {
+    /// The choice of the state that has that digest after that slot.
+    pub fn of(slot: Slot, digest: Digest) -> Choice {
         Choice { slot, digest: u64::from_be_bytes(digest.0) }
     }
 
     /// What to say of a copy that may go back to this choice or to the other.
-    pub(crate) fn or(self, other: Choice) -> Choice {
+    pub fn or(self, other: Choice) -> Choice {
         Choice { slot: self.slot.max(other.slot), digest: 0 }
     }
 

@@ -277,5 +277,8 @@ fn merge_votes(group: GroupId, copies: &[Listed], output: &Parts) {
             }
         }
     }
+    // The rows may be those of any of the stores, so the name must be true of all.
+    let choices = copies.iter().filter_map(|copy| Some(copy.acceptor_state?.choice));
+    merged.choice = choices.reduce(|a, b| if a == b { a } else { a.or(b) }).unwrap_or_default();
     new.perform(&Logged::AcceptorState(group, merged), Position::default());
 }

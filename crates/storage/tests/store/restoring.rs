@@ -3,7 +3,9 @@
 use std::fs;
 use std::path::Path;
 
-use quorate_protocol::{AcceptorState, Disk, Entry, Landmark, Record, ReplicaStatus, Shard, Slot};
+use quorate_protocol::{
+    AcceptorState, Choice, Digest, Disk, Entry, Landmark, Record, ReplicaStatus, Shard, Slot,
+};
 use quorate_storage::{Error, Reach, Store, restore, set_aside};
 use tempfile::TempDir;
 
@@ -221,6 +223,17 @@ fn a_store_says_at_once_which_groups_it_lacks_and_so_does_one_that_is_restored()
     let disk = disk.reopen().reopen();
     assert_eq!(disk.saved.left_behind, [group(1)]);
     assert_eq!(set_aside_and_restore(disk.close()).saved.left_behind, [group(1)]);
+}
+
+/// Bug 1030. A replica that has missed the operator's order keeps its copy aside only if it is told of the choice.
+#[test]
+fn restored_rows_still_go_back_to_an_operators_choice() {
+    let disk = in_good_standing(TempDir::new().unwrap());
+    disk.apply(1, delivery(1, 1, 10));
+    let choice = Choice::of(Slot(1), Digest([7; 8]));
+    disk.write(2, vec![Record::AcceptorState(group(1), AcceptorState { choice, ..Default::default() })]);
+    let restored = set_aside_and_restore(disk.close());
+    assert_eq!(restored.store.load(group(1)).unwrap().acceptor.choice, choice);
 }
 
 /// Each trial flips one bit anywhere in one of the store's tables.
