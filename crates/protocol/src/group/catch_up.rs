@@ -529,9 +529,6 @@ impl Group {
 
     /// A stopped replica that now has the copy of a peer that serves the group may serve it too.
     pub(super) fn on_installed(&mut self, cx: &mut Cx) {
-        if let Some(choice) = self.arriving_choice.take() {
-            self.note_choice(cx, choice);
-        }
         cx.env.note_installed(cx.replica, self.id, self.catch_up.served_by);
     }
 }

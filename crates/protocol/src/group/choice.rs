@@ -10,7 +10,7 @@
 
 use super::Group;
 use crate::context::Cx;
-use crate::{Choice, Record};
+use crate::{Choice, Confirmed, Digest, Record, Slot};
 
 impl Group {
     /// Takes note of the choice that the copy goes back to.
@@ -34,5 +34,15 @@ impl Group {
             self.note_choice(cx, own.or(arriving));
         }
         self.is_choice_saved(cx)
+    }
+
+    /// Takes the name of the state that has been installed. If that is the very state which was confirmed here, it stays confirmed,
+    /// and so still rests on this replica's choice, of which its source may know nothing.
+    /// Script: divergence/a_chosen_copy_that_is_repaired_from_its_like_still_names_the_choice
+    pub(super) fn note_arrival(&mut self, cx: &mut Cx, slot: Slot, digest: Option<Digest>) {
+        let Some(arrived) = self.arriving_choice.take() else { return };
+        let own = self.state.acceptor;
+        let stays_confirmed = digest.is_none_or(|digest| own.confirmed == Confirmed { slot, digest });
+        self.note_choice(cx, if stays_confirmed { arrived.max(own.choice) } else { arrived });
     }
 }

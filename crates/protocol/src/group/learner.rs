@@ -454,6 +454,7 @@ impl Group {
                 Vec::new()
             }
             Change::Installed(head, digest) => {
+                self.note_arrival(cx, head.applied, digest);
                 self.on_installed(cx);
                 self.move_head(cx, head);
                 self.note_replaced(cx, digest.map(|digest| Provenance { digest, installed: head.applied }));
