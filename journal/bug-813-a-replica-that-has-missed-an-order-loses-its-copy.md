@@ -31,6 +31,9 @@ A repair also keeps the copy aside if it can be read by then, unless the new sta
 The check is now part of every simulated install (`Drive::check_kept`): no state that is wrong in a slot replaces a right, readable copy of that slot which has not been kept aside.
 It holds in 45,000 shaken runs of the scripts with orders. In 20 of those a right witness is outvoted by a choice and kept aside, as bug 775 describes. The case has not been run with real processes.
 
-**The cost.** The acceptor state and testimony have one more field, of two bytes unless there has been a choice, and a group takes 24 more bytes in memory. The source of a state reads the acceptor state once more.
+An independent review traced those 20. In each, the operator's last accepted order before the verdict had chosen a wrong copy, and the outvoted replica kept its right one aside. The code before this fix does the same in 18 of those runs.
+The review found bugs [1030](bug-1030-a-restore-forgets-an-operators-choice.md), [1031](bug-1031-a-doubt-about-a-choice-never-ends.md) and [1032](bug-1032-a-repair-parts-a-confirmation-from-its-choice.md).
+
+**The cost.** The acceptor state and testimony have one more field, of two bytes unless there has been a choice, and an idle group takes 24 more bytes in memory, and a busy one about 150. The source of a state reads the acceptor state once more.
 An install that changes the name waits for one sync. A crash during it can leave a name that matches no other, and copies are then kept aside for nothing until the next writes settle it ([bug 1031](bug-1031-a-doubt-about-a-choice-never-ends.md)).
-A recheck no longer makes anybody keep a copy aside, as it did under the first fix. A copy that cannot be read when its repair ends is still replaced without being saved.
+A recheck no longer makes anybody keep a copy aside, as it did under the first fix. A mended copy is saved by the thread that installs the state, and not by one of those for long jobs. A copy that cannot be read when its repair ends is still replaced without being saved.
