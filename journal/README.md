@@ -488,3 +488,4 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [1030](bug-1030-a-restore-forgets-an-operators-choice.md) | A restore forgets an operator's choice |
 | [1031](bug-1031-a-doubt-about-a-choice-never-ends.md) | A doubt about a choice never ends |
 | [1032](bug-1032-a-repair-parts-a-confirmation-from-its-choice.md) | A repair parts a confirmation from its choice |
+| [1033](bug-1033-a-state-of-last-resort-hides-its-choice.md) | A state of last resort hides its choice |

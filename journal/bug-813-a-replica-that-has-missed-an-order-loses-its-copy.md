@@ -32,7 +32,8 @@ The check is now part of every simulated install (`Drive::check_kept`): no state
 It holds in 45,000 shaken runs of the scripts with orders. In 20 of those a right witness is outvoted by a choice and kept aside, as bug 775 describes. The case has not been run with real processes.
 
 An independent review traced those 20. In each, the operator's last accepted order before the verdict had chosen a wrong copy, and the outvoted replica kept its right one aside. The code before this fix does the same in 18 of those runs.
-The review found bugs [1030](bug-1030-a-restore-forgets-an-operators-choice.md), [1031](bug-1031-a-doubt-about-a-choice-never-ends.md) and [1032](bug-1032-a-repair-parts-a-confirmation-from-its-choice.md).
+The review found bugs [1030](bug-1030-a-restore-forgets-an-operators-choice.md), [1031](bug-1031-a-doubt-about-a-choice-never-ends.md),
+[1032](bug-1032-a-repair-parts-a-confirmation-from-its-choice.md) and [1033](bug-1033-a-state-of-last-resort-hides-its-choice.md).
 
 **The cost.** The acceptor state and testimony have one more field, of two bytes unless there has been a choice, and an idle group takes 24 more bytes in memory, and a busy one about 150. The source of a state reads the acceptor state once more.
 An install that changes the name waits for one sync. A crash during it can leave a name that matches no other, and copies are then kept aside for nothing until the next writes settle it ([bug 1031](bug-1031-a-doubt-about-a-choice-never-ends.md)).

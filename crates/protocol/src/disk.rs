@@ -54,9 +54,14 @@ impl Choice {
         Choice { slot, digest: u64::from_be_bytes(digest.0) }
     }
 
+    /// What to say of a copy that may go back to any choice up to that slot.
+    pub(crate) fn unknown(slot: Slot) -> Choice {
+        Choice { slot, digest: 0 }
+    }
+
     /// What to say of a copy that may go back to this choice or to the other.
     pub fn or(self, other: Choice) -> Choice {
-        Choice { slot: self.slot.max(other.slot), digest: 0 }
+        Choice::unknown(self.slot.max(other.slot))
     }
 
     /// The name for a copy that is confirmed with that digest after that slot. If it is not known which earlier state has been

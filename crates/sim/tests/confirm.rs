@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use quorate_sim::script::Script;
+use quorate_sim::script::{Script, Shaken};
 
 fn play(commands: &str) -> String {
     let script = format!("{}\n---\n", commands.replace("; ", "\n"));
@@ -331,4 +331,16 @@ fn a_copy_is_kept_aside_for_a_chosen_state_that_its_source_has_only_just_install
     );
     assert!(played.contains("a: right at slot 2\n") && played.contains("a: wrong at slot 4"), "{played}");
     assert!(played.contains("has kept a right copy aside"), "the right copy is gone\n{played}");
+}
+
+/// Bug 1033. With this seed, a recovery takes a chosen state as a last resort, from a replica that is to be repaired and so gives no
+/// testimony. Rechecks confirm that state, and it then reaches the only right copy. The simulator checks that this is kept aside.
+#[test]
+fn a_copy_is_kept_aside_for_a_chosen_state_that_was_taken_as_a_last_resort() {
+    let script = "cluster readers=none; write a x=1; run 1500; misapply e; crash bc; send a x=2; run 130; isolate a; time_out; \
+         damage d 0; run 3000; start bc; isolate a; overrule e 0; run 10; overrule b 0; run 30; damage c 0; run 30; \
+         trim all 0; run 30; send b x=14; run 100; damage e 0; run 30; power_off c; start c; run 5; isolate e; time_out; \
+         run 1000; crash e; start e; run 3000; join bcde bcde; run 3000; send e x=3; run 1000; send d x=4; run 1500; \
+         crash bcde; start bcde; trim all 0; reset a all; join all all; run 8000";
+    assert_eq!(Shaken::play(&format!("{}\n---\n", script.replace("; ", "\n")), 130_013_523), None);
 }

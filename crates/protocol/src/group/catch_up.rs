@@ -465,7 +465,9 @@ impl Group {
                 // Only for a repair does a peer send a state that is not confirmed as far as this replica had got.
                 let least = if self.catch_up.repair_sources == RegionSet::NONE { after } else { Slot(0) };
                 self.catch_up.source_confirmed = testimony.map_or(least, |it| it.confirmed.max(least));
-                self.catch_up.source_choice = testimony.map(|it| it.choice).unwrap_or_default();
+                // A copy that is to be replaced is sent without testimony, and may go back to any choice.
+                self.catch_up.source_choice =
+                    testimony.map_or(Choice::unknown(page.head.applied), |it| it.choice);
             }
             pace.interval = cx.now().since(std::mem::replace(&mut pace.paged, cx.now()));
             self.learner.learn_of(page.head.applied);
