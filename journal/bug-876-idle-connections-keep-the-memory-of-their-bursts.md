@@ -24,7 +24,7 @@ connections without a token, both before and after the fix of bug 872. That was 
 
 ## The test
 
-`the_connections_with_the_largest_tables_are_retired_and_then_closed` tests the rule. The case above was run by hand.
+`the_connections_with_the_largest_tables_are_retired_and_then_closed` tests the rule, and `the_malformed_streams_of_clients_get_their_connections_retired` tests it with real processes. The case above was run by hand.
 
 ## The cost
 

@@ -38,7 +38,7 @@ This is what a node took with 1,400 connections, on three busy cores, in runs of
 
 `streams_that_never_become_calls_fit_in_their_connections_reserve` and `bursts_of_health_checks_fit_in_their_connections_reserve`. Their 200 connections may keep 50 MiB. They kept 142 and 122 MiB before the fix,
 and keep 1 and 20 now. `a_new_connection_may_send_many_heads_before_its_first_body` shows that waiting calls do not get a connection closed, and
-`a_strangers_round_reads_few_frames_but_a_whole_ration_of_a_large_request` tests the rounds. No test covers the count for clients with a token.
+`a_strangers_round_reads_few_frames_but_a_whole_ration_of_a_large_request` tests the rounds. `the_malformed_streams_of_clients_get_their_connections_retired` covers the count for clients with a token.
 
 ## The cost
 

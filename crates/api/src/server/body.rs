@@ -1,5 +1,8 @@
 //! Bodies, charged to their connection from their first byte in until their last byte out.
 
+use std::future::poll_fn;
+use std::pin::pin;
+use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use bytes::{Bytes, BytesMut};
@@ -25,9 +28,16 @@ pub const LARGE: usize = 256 << 10;
 const SILENCE: Duration = Duration::from_secs(10);
 
 /// A request's body, over either version of HTTP.
-pub trait Source: Body<Data = Bytes> + Unpin {}
+pub trait Source: Body<Data = Bytes> + Unpin {
+    /// Packs what has arrived, without letting the client send more, and returns how many bytes that has added. A call must
+    /// do this while it waits with its body unread. h2 would otherwise keep over 200 bytes for each frame, however small,
+    /// in a table that never shrinks.
+    fn set_aside(&mut self, _: &mut Context<'_>) -> usize {
+        0
+    }
+}
 
-impl<B: Body<Data = Bytes> + Unpin> Source for B {}
+impl Source for hyper::body::Incoming {}
 
 impl From<Full> for Status {
     fn from(Full: Full) -> Status {
@@ -39,6 +49,12 @@ impl From<Full> for Status {
             limit.name()
         ))
     }
+}
+
+/// Sets aside and charges what arrives of a body, for as long as it is polled. It ends only if there is no room.
+pub async fn hold(body: &mut impl Source, charge: &Charge) -> Full {
+    let Ok(mut charge) = charge.beside(0) else { return Full };
+    poll_fn(|cx| charge.add(body.set_aside(cx)).err().map_or(Poll::Pending, Poll::Ready)).await
 }
 
 /// Reads a whole body, into memory of its own. The time that it takes to arrive does not count against the `limit`, but
@@ -72,7 +88,8 @@ pub async fn collect(
             return Err(too_large());
         }
         if expected > LARGE && !std::mem::replace(&mut is_admitted, true) {
-            Box::pin(limit.bound(router, await_admission(tenant, expected, charge, router))).await?;
+            Box::pin(limit.bound(router, await_admission(&mut body, tenant, expected, charge, router)))
+                .await?;
         }
         if whole.is_empty() && body.is_end_stream() {
             return Ok(piece);
@@ -84,6 +101,7 @@ pub async fn collect(
 /// Waits until the rest of a large request may be read. Flow control holds it back meanwhile, and lets the
 /// connection's other calls by.
 async fn await_admission(
+    body: &mut impl Source,
     tenant: Tenant,
     bytes: usize,
     charge: &Charge,
@@ -95,9 +113,16 @@ async fn await_admission(
     }
     let _unread = charge.beside(LARGE)?;
     // Without a majority it is read at once, since it may be a snapshot read, which needs none.
-    let admitted =
-        router.admit_unless_cut_off(Request::new(Class::Upload, tenant).costing(bytes as u64)).await;
-    admitted.map(drop).map_err(failed_harmlessly)
+    let mut admitted =
+        pin!(router.admit_unless_cut_off(Request::new(Class::Upload, tenant).costing(bytes as u64)));
+    let admitted = poll_fn(|cx| {
+        let admitted = admitted.as_mut().poll(cx);
+        if admitted.is_pending() {
+            body.set_aside(cx);
+        }
+        admitted
+    });
+    admitted.await.map(drop).map_err(failed_harmlessly)
 }
 
 /// The last piece, which is usually the only one, is copied. It would otherwise keep the whole buffer that it was read into.
@@ -132,6 +157,8 @@ pub fn charged(reply: Vec<u8>, charge: Charge) -> Bytes {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    impl Source for http_body_util::Full<Bytes> {}
 
     #[tokio::test]
     async fn a_request_does_not_keep_the_buffer_that_it_was_read_into() {

@@ -103,7 +103,7 @@ impl Dispatcher {
         request: Request<impl Source>,
         waited: Option<Duration>,
     ) -> Result<Bytes, Status> {
-        let (head, incoming) = request.into_parts();
+        let (head, mut incoming) = request.into_parts();
         let mut limit = self.time_limit(head.uri.path(), waited);
         if head.uri.path() == health::PATH {
             // Decoded headers can take over 100 KiB, which nobody is charged for. So no call waits with them.
@@ -137,7 +137,12 @@ impl Dispatcher {
             grpc::project(&head.headers).filter(|it| it.len() <= MAX_PROJECT_BYTES).map(str::to_owned);
         let (library, pass) = (Library::of(&head.headers), self.guard().for_grpc(&head.headers));
         drop(head);
-        let allowed = limit.bound(self.router(), pass).await.and_then(|pass| Ok((pass, method?)));
+        let judged = tokio::select! {
+            biased;
+            judged = limit.bound(self.router(), pass) => judged,
+            full = body::hold(&mut incoming, &charge) => Err(full.into()),
+        };
+        let allowed = judged.and_then(|pass| Ok((pass, method?)));
         let is_nonsense = |status: &Status| status.code() != Code::Unavailable;
         if allowed.as_ref().is_err_and(is_nonsense) {
             self.connection.made_nonsense();

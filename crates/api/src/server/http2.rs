@@ -8,7 +8,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use bytes::{Buf, Bytes};
+use bytes::{Buf, Bytes, BytesMut};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use h2::server::SendResponse;
@@ -200,7 +200,7 @@ async fn call<'a>(
             // A call stops when its client cancels it, as it does when the connection ends. If it was read together
             // with its cancellation, it must not begin.
             _ = poll_fn(|cx| respond.poll_reset(cx)) => return,
-            answer = dispatcher.over_grpc(request.map(|stream| Incoming { stream, promised: None }), waited) => answer,
+            answer = dispatcher.over_grpc(request.map(Incoming::new), waited) => answer,
         };
         let answer = answer.map(|unsent| Reply { unsent, abandoned });
         _ = grpc::respond(answer.inspect_err(|_| dispatcher.connection.failed()), respond);
@@ -241,6 +241,27 @@ struct Incoming {
     stream: RecvStream,
     /// What is still to come, by the length that the first piece gave. An oversized message need not be read.
     promised: Option<usize>,
+    /// What has been taken from h2 while the call waited. It still counts against the stream's window.
+    aside: BytesMut,
+}
+
+impl Incoming {
+    fn new(stream: RecvStream) -> Incoming {
+        Incoming { stream, promised: None, aside: BytesMut::new() }
+    }
+}
+
+impl body::Source for Incoming {
+    fn set_aside(&mut self, cx: &mut Context<'_>) -> usize {
+        let before = self.aside.len();
+        // h2 tells of an error or of the end again, when the body is read.
+        while let Poll::Ready(Some(Ok(piece))) = self.stream.poll_data(cx) {
+            self.aside.extend_from_slice(&piece);
+        }
+        // Nobody needs trailers, and they can take over 100 KiB.
+        _ = self.stream.poll_trailers(cx);
+        self.aside.len() - before
+    }
 }
 
 impl Body for Incoming {
@@ -251,7 +272,11 @@ impl Body for Incoming {
         mut self: Pin<&mut Self>,
         cx: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, h2::Error>>> {
-        let Some(piece) = ready!(self.stream.poll_data(cx)?) else { return Poll::Ready(None) };
+        let piece = match self.aside.is_empty() {
+            true => ready!(self.stream.poll_data(cx)?),
+            false => Some(std::mem::take(&mut self.aside).freeze()),
+        };
+        let Some(piece) = piece else { return Poll::Ready(None) };
         self.stream.flow_control().release_capacity(piece.len())?;
         let promised = self.promised.or_else(|| grpc::framed_length(&piece)).unwrap_or(0);
         self.promised = Some(promised.saturating_sub(piece.len()));
@@ -265,7 +290,7 @@ impl Body for Incoming {
     }
 
     fn is_end_stream(&self) -> bool {
-        self.stream.is_end_stream()
+        self.aside.is_empty() && self.stream.is_end_stream()
     }
 }
 
@@ -274,8 +299,44 @@ mod tests {
     use std::pin::pin;
 
     use futures_util::poll;
+    use http_body_util::BodyExt;
 
     use super::*;
+    use crate::server::connections::Connections;
+
+    /// Bug 1011. The body is three windows long, and ends with trailers.
+    #[tokio::test]
+    async fn a_body_that_is_held_is_charged_and_gets_no_more_window_and_then_comes_out_whole() {
+        let (ours, theirs) = tokio::io::duplex(1 << 20);
+        let server = h2::server::Builder::new()
+            .initial_window_size(body::LARGE as u32)
+            .initial_connection_window_size(CONNECTION_WINDOW)
+            .handshake::<_, Bytes>(ours);
+        let (mut server, (mut client, driver)) =
+            tokio::try_join!(server, h2::client::handshake(theirs)).unwrap();
+        tokio::spawn(driver);
+        let sent = Bytes::from_iter((0..3 * body::LARGE).map(|n| (n % 251) as u8));
+        let (_answer, mut stream) =
+            client.send_request(Request::post("http://a/").body(()).unwrap(), false).unwrap();
+        stream.send_data(sent.clone(), false).unwrap();
+        stream.send_trailers(Default::default()).unwrap();
+        let (request, _respond) = server.accept().await.unwrap().unwrap();
+        tokio::spawn(async move { while server.accept().await.is_some() {} });
+
+        let (registration, mut incoming) =
+            (Connections::new(8, 1).open(), Incoming::new(request.into_body()));
+        let charge = registration.connection.clone().admit_call().unwrap();
+        let mut holding = Box::pin(body::hold(&mut incoming, &charge));
+        // All tasks run on this thread, and a few turns are enough for them.
+        for _ in 0..1000 {
+            assert!(poll!(&mut holding).is_pending());
+            yield_now().await;
+        }
+        assert!(!registration.connection.is_light());
+        drop(holding);
+        assert_eq!((incoming.aside.len(), registration.connection.is_light()), (body::LARGE, true));
+        assert!(incoming.collect().await.unwrap().to_bytes() == sent);
+    }
 
     #[tokio::test]
     async fn the_calls_of_a_closed_connection_end_a_few_in_each_round() {

@@ -1,26 +1,35 @@
 //! What calls hold while they wait, and what they leave behind when their callers go.
 
+use std::io::{Read, Write};
 use std::time::Duration;
 
 use prost::Message;
 use quorate_entity::pb;
-use quorate_entity::pb::read_options::ConsistencyType;
+use quorate_entity::pb::read_options::{ConsistencyType, ReadConsistency};
 use quorate_lab::{Fault, NodeInfo};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::net::tcp::OwnedWriteHalf;
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use tokio::time::{sleep, timeout};
+use tonic::Code;
 
 use crate::Running;
-use crate::calls::{Client, add, key};
+use crate::calls::{Client, add, code, key};
 use crate::expensive::{blob, patiently, put};
-use crate::hostile::{HTTP2_PREFACE, frame, waste_time, waste_time_in_bursts};
+use crate::hostile::{HTTP2_PREFACE, frame, grpc_head, waste_time, waste_time_in_bursts};
+use crate::security::Secure;
 
 const LOOKUP: &str = "/google.datastore.v1.Datastore/Lookup";
 const PATIENCE: Duration = Duration::from_secs(60);
+const DATA: u8 = 0;
 pub const HEADERS: u8 = 1;
 const PING: u8 = 6;
+const GO_AWAY: u8 = 7;
 
 /// A connection of HTTP/2 that makes lookups frame by frame.
 pub struct Raw {
@@ -166,6 +175,97 @@ async fn a_new_connection_may_send_many_heads_before_its_first_body() {
     raw.send(&heads).await;
     raw.settle().await;
     raw.settle().await;
+}
+
+/// Bugs 876 and 877. Each client makes a good call and then has over 1,024 streams reset, so 600 fill the budget.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_malformed_streams_of_clients_get_their_connections_retired() {
+    let files = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: files, maximum: files }).unwrap();
+    let running = Running::start(|options| options.settings = vec!["workers=1".into()]).await;
+    let (node, mut clients) = (&running.nodes[0], Vec::<Raw>::new());
+    patiently(async || Client::plain(node).get(None, "a").await).await.unwrap();
+    let request = lookup(&["a"], Some(ConsistencyType::ReadConsistency(ReadConsistency::Eventual.into())));
+    let heads = (5..2205).step_by(2).flat_map(|stream| frame(HEADERS, 4, stream, b"\x83"));
+    let burst = Vec::from_iter(heads.chain(frame(PING, 0, 0, &[0; 8])));
+    let is_retired =
+        |raw: &mut Raw| std::iter::from_fn(|| raw.frames.try_recv().ok()).any(|it| it == GO_AWAY);
+    while !clients.iter_mut().any(is_retired) {
+        assert!(clients.len() < 1500, "no client has been retired");
+        if clients.len() > 600 {
+            // The node adds up the streams once a second.
+            sleep(Duration::from_millis(50)).await;
+        }
+        let mut raw = Raw::open(node).await;
+        let call = raw.call(Some(&request));
+        raw.send(&call).await;
+        while raw.frames.recv().await.is_some_and(|kind| kind != HEADERS) {}
+        _ = raw.requests.write_all(&burst).await;
+        while raw.frames.recv().await.is_some_and(|kind| kind != PING) {}
+        clients.push(raw);
+    }
+    println!("{} clients take {} MiB", clients.len(), memory(node, "VmRSS"));
+}
+
+/// Bug 1011. The node has no majority, so a call with an unknown token waits. h2 needs over 200 bytes to keep a frame.
+#[tokio::test(flavor = "multi_thread")]
+async fn bodies_in_tiny_frames_take_little_memory_while_their_tokens_are_judged() {
+    let secure = Secure::start_with(|options| options.settings = vec!["workers=1".into()]).await;
+    let node = &secure.running.nodes[0];
+    secure.running.demo.inject(Fault::Dark { region: node.region }).await.unwrap();
+    while code(secure.client(0, "demo", Some("x")).get(None, "a").await) == Code::Unauthenticated {
+        sleep(Duration::from_millis(200)).await;
+    }
+    let mut roots = RootCertStore::empty();
+    roots.add_parsable_certificates(CertificateDer::pem_slice_iter(&secure.ca).map(Result::unwrap));
+    #[allow(deprecated, reason = "this is the provider that the nodes use")]
+    let config = ClientConfig::builder_with_provider(rustls::crypto::ring::default_provider().into());
+    let config = config.with_safe_default_protocol_versions().unwrap();
+    let mut config = config.with_root_certificates(roots).with_no_client_auth();
+    config.alpn_protocols = vec![b"h2".into()];
+
+    let head = frame(HEADERS, 4, 1, &[&grpc_head(LOOKUP)[..], b"\x0f\x08\x08Bearer x"].concat());
+    let (body, ping) = (frame(DATA, 0, 1, &[0]).repeat(10_000), frame(PING, 0, 0, b"answered"));
+    let burst = [HTTP2_PREFACE, &frame(4, 0, 0, &[]), &head, &body, &ping].concat();
+    let send = |_| {
+        let tls = ClientConnection::new(config.clone().into(), "127.0.0.1".try_into().unwrap()).unwrap();
+        let mut socket = StreamOwned::new(tls, std::net::TcpStream::connect(&node.endpoint).unwrap());
+        socket.write_all(&burst).and_then(|()| socket.flush()).unwrap();
+        let (mut said, mut byte) = (Vec::new(), [0]);
+        while !said.ends_with(b"answered") {
+            socket.read_exact(&mut byte).unwrap();
+            said.extend(byte);
+        }
+        socket
+    };
+    let before = memory(node, "VmRSS");
+    let _kept = Vec::from_iter((0..25).map(send));
+    let grown = memory(node, "VmRSS").saturating_sub(before);
+    println!("the bodies take {grown} MiB");
+    assert!(grown <= 24, "250,000 bytes of bodies take {grown} MiB");
+}
+
+/// Bug 1011. Each call says that it has 10 MB, so the first ones use up the quota for uploads, and the others wait.
+#[tokio::test(flavor = "multi_thread")]
+async fn bodies_in_tiny_frames_take_little_memory_while_they_wait_for_admission() {
+    let running = Running::start(|options| options.settings = vec!["workers=1".into()]).await;
+    let node = &running.nodes[0];
+    patiently(async || Client::plain(node).get(None, "a").await).await.unwrap();
+    let mut raw = Raw::open(node).await;
+    let first = raw.call(Some(&lookup(&["a"], None)));
+    raw.send(&first).await;
+    while raw.frames.recv().await.expect("the node has hung up") != HEADERS {}
+
+    let (before, beginning) = (memory(node, "VmRSS"), [&[0][..], &10_000_000u32.to_be_bytes()].concat());
+    let begin = |_| [raw.call(None), frame(DATA, 0, raw.stream, &beginning)].concat();
+    let calls = Vec::from_iter((0..8).flat_map(begin));
+    raw.send(&calls).await;
+    let bytes = Vec::from_iter((0..8).flat_map(|call| frame(DATA, 0, raw.stream - 2 * call, &[0])));
+    raw.send(&bytes.repeat(50_000)).await;
+    raw.settle().await;
+    let grown = memory(node, "VmRSS").saturating_sub(before);
+    println!("the bodies take {grown} MiB");
+    assert!(grown <= 24, "400,000 bytes of bodies take {grown} MiB");
 }
 
 #[tokio::test(flavor = "multi_thread")]
