@@ -41,6 +41,8 @@ const CALLS_ENDED_IN_A_ROUND: usize = 256;
 const CONNECTION_WINDOW: u32 = 512 << 20;
 /// Streams that we have reset, and whose late frames are ignored. Those of the others are answered with another reset.
 const REMEMBERED_RESETS: usize = 1024;
+/// h2 keeps each frame of a body until its call runs. So many take as much room as a stream does.
+const FRAMES_PER_STREAM: usize = 4;
 /// If a call is cancelled while its reply waits for the connection's window, h2 keeps its stream until the connection
 /// ends. After so many, the connection finishes its calls and takes no more, so that its client opens another.
 const MAX_ABANDONED: usize = 4096;
@@ -117,9 +119,7 @@ pub async fn converse(
             calls.push(call(dispatcher, request, respond, &abandoned, dispatcher.arrivals.waited()));
         }
         let streams = connection.num_wired_streams();
-        // Once h2 remembers all the resets that it may, a stream can come and go unseen. That takes a frame.
-        let unseen = if streams >= calls.len() + REMEMBERED_RESETS { ration.frames() } else { 0 };
-        dispatcher.connection.note_streams(streams + unseen);
+        dispatcher.connection.note_streams(room_taken(streams, calls.len(), ration.frames()));
         dispatcher.arrivals.note_drained(ration.is_drained());
         pings.poll(cx, &dispatcher.arrivals);
         if let Poll::Ready(Err(_gone)) = socket.poll_send(cx) {
@@ -155,6 +155,12 @@ pub async fn converse(
     drop(socket);
     wind_up(calls).await;
     ended
+}
+
+/// The most room that h2's tables may have needed in a round that has read so many frames, counted in streams.
+fn room_taken(streams: usize, calls: usize, frames: usize) -> usize {
+    // Once h2 remembers all the resets that it may, a stream can come and go unseen. That takes a frame.
+    streams + if streams >= calls + REMEMBERED_RESETS { frames } else { frames / FRAMES_PER_STREAM }
 }
 
 /// Finds the end of the requests that a full socket has held up at their client.
@@ -303,6 +309,14 @@ mod tests {
 
     use super::*;
     use crate::server::connections::Connections;
+
+    /// Bug 1012. A round of 6,500 tiny frames has been seen to leave 1.3 MiB, and a stream stands for 1 KiB.
+    #[test]
+    fn the_frames_of_a_round_count_for_the_room_that_they_may_have_taken() {
+        assert!(room_taken(1, 1, 6500) >= 1331);
+        assert!(room_taken(64, 64, 3 * 64) <= RESERVED_STREAMS, "an ordinary burst stays in its reserve");
+        assert_eq!(room_taken(REMEMBERED_RESETS, 0, 900), REMEMBERED_RESETS + 900);
+    }
 
     /// Bug 1011. The body is three windows long, and ends with trailers.
     #[tokio::test]
