@@ -6,6 +6,7 @@
 A row is covered without a gap from its execution on ([820](bug-820-a-row-changes-just-before-its-checksum.md)), and so are requests and results while they wait ([821](bug-821-a-request-or-a-result-changes-while-it-waits.md)).
 That includes the group and the options of a read ([988](bug-988-the-group-or-the-options-of-a-waiting-read-change.md)) and the parts of a commit's reply ([989](bug-989-a-commits-reply-changes-while-it-waits.md)).
 A read is evaluated twice and a commit is decoded again ([990](bug-990-a-bit-flips-while-a-read-is-evaluated-or-a-commit-encoded.md)), and a restore compares its copy ([991](bug-991-a-row-changes-in-a-restore.md)).
+A transaction that has changed is neither saved in a vote nor sent ([1015](bug-1015-a-flipped-bit-in-a-vote-loses-a-write.md)).
 
 **What no server can fix.**
 
@@ -24,12 +25,6 @@ They could be made shorter, but not closed.
 [outside its cache](bug-451-a-flipped-bit-in-a-cached-key-hides-a-row.md) or on the way into a memtable. Single values among these could be given checksums, and that has not been tried. It cannot be done for all, since a check
 is itself code, pointers and a result in the same memory. Each check here also assumes one flip: a cell that is stuck can spoil two evaluations alike.
 
-The program's own bookkeeping, such as pointers, slots, ballots and blocks of ids, and the little that RocksDB holds [outside its cache](bug-451-a-flipped-bit-in-a-cached-key-hides-a-row.md) or on the way into a memtable.
-**A transaction at one replica, before that saves its vote.** This is the remainder of [bug 810](bug-810-replicas-that-catch-up-confirm-a-flipped-bit.md). The replica cannot tell that flip from one before the proposal, which all voters share,
-so it sends the entry to replicas that catch up. If two of them skip the transaction as it did, they outvote those that executed it rightly, and a write is lost that may have been acknowledged.
-Voters could refuse such entries, but [that can block a slot for good](bug-670-a-commit-that-replaces-very-much-cannot-be-rechecked.md).
-
 Memory with error correction is the remedy for all of these.
 
-**The tests** are `known_issue_502_a_request_that_changes_before_it_is_decoded_is_committed` and `known_issue_502_a_bit_that_has_flipped_before_a_vote_was_saved_is_not_sent_on`.
-The second shows only that the entry is sent. The lost write follows as in bug 810, and has not been run with real processes.
+**The test** is `known_issue_502_a_request_that_changes_before_it_is_decoded_is_committed`.

@@ -10,4 +10,4 @@ its entry had no room for. It gets no outcome, because a sound copy may have com
 
 **The test** is `a_transaction_that_has_changed_since_it_was_made_decides_nothing`.
 
-**The cost** is eight bytes and one hash for each transaction at each replica. The format of a transaction has changed. A changed copy is proposed again and again until its deadline.
+**The cost** is eight bytes and one hash for each transaction at each replica. The format of a transaction has changed. Since the fix of [bug 1015](bug-1015-a-flipped-bit-in-a-vote-loses-a-write.md) a changed copy is no longer proposed.

@@ -1,6 +1,6 @@
 # Bug 670: a commit that replaces very much, or has a flipped bit, cannot be rechecked
 
-**The first part is fixed, and the second is fixed for replicas that have voted for the write.** They are what the fix of [bug 506](bug-506-the-only-execution-in-reach-is-wrong.md) left of [bug 501](bug-501-a-group-waits-for-a-second-execution.md). Neither gives a wrong answer.
+**The first part is fixed, and so is the second, unless the bit flips at the replica that executes the write.** They are what the fix of [bug 506](bug-506-the-only-execution-in-reach-is-wrong.md) left of [bug 501](bug-501-a-group-waits-for-a-second-execution.md). Neither gives a wrong answer.
 
 **How it showed.** One entry overwrote or deleted over 32 MiB of entities. Only one replica in reach executed it, and the others in reach took that replica's state before it was confirmed, because they were damaged or behind the trimmed logs.
 The group then answered `UNAVAILABLE` until a second replica executed the slot, or an operator chose a copy with `quorate diverged keep`. It was not listed as stopped meanwhile.
@@ -21,12 +21,11 @@ Five nodes on five busy cores, one of which was killed meanwhile, stored 436 MB 
 | 64 | 1.0 s | 8.1 s | 548 MiB | 775 MiB |
 
 **The flipped bit.** In the same position, a group also waited if a transaction of an unconfirmed slot failed its checksum. A recheck could not tell whether the other replicas had the same bytes, and gave no opinion.
-A store now keeps a fingerprint of each vote for such an entry, which outlasts the vote, the install and restarts (`SpoiledVotes`). A recheck executes the entry if this replica has voted for the very same bytes in that slot, or has executed the slot itself.
-That is the execution which it would have made had it been sound and up to date.
+For a while a store kept a fingerprint of each vote for such an entry, and a recheck executed the entry if its replica had voted for the very same bytes.
+Since the fix of [bug 1015](bug-1015-a-flipped-bit-in-a-vote-loses-a-write.md) no replica votes for such an entry, so none is ever chosen, and those fingerprints are gone.
 
-The tests are `a_transaction_that_was_proposed_with_a_flipped_bit_can_be_rechecked` and `a_vote_for_other_bytes_or_in_another_slot_does_not_vouch_for_a_flipped_bit`. The case has not been run with real processes.
-Each transaction is hashed once more at each voter, under its partition's lock. A partition keeps its last 4,096 fingerprints.
+The test is `a_replica_can_recheck_a_flipped_bit_only_if_it_has_executed_that_itself`.
 
-**What is open.** The group still waits if no replica that has copied the state has voted for that entry. `known_issue_670_a_flipped_bit_can_be_rechecked_by_a_replica_that_has_not_voted_for_it` shows it, and is expected to fail.
-No rule for rechecks can end that. The replicas in reach hold exactly the same if the bit has flipped only at the one that executed the slot. The absent voters may then have committed the sound transaction, and serving this state could lose an acknowledged write.
-So that test has the same steps as `a_recheck_does_not_vouch_for_a_transaction_that_had_changed_in_memory`, which requires the opposite. Voters could refuse such an entry instead, but a spoiled vote in a bare majority would then block its slot for good.
+**What is open.** The group still waits if the bit has flipped at the only replica in reach that has executed the slot, and the others have copied its state. `known_issue_670_a_flipped_bit_can_be_rechecked_by_a_replica_that_has_not_voted_for_it` shows it, and is expected to fail.
+No rule for rechecks can end that. The absent voters may have committed the sound transaction, and serving this state could lose an acknowledged write.
+So that test has the same steps as `a_recheck_does_not_vouch_for_a_transaction_that_had_changed_in_memory`, which requires the opposite.

@@ -10,10 +10,10 @@ But the fix of 684 sent those same entries to peers. They executed the flipped b
 Otherwise it answers as if the log had been trimmed there, and [bug 811](bug-811-a-state-whose-entries-cannot-be-read-replaces-right-copies.md) says when it may then send its state.
 
 **The tests** are `replicas_that_catch_up_do_not_confirm_a_bit_that_has_flipped_at_their_source` and `replicas_that_catch_up_do_not_confirm_a_bit_that_their_source_has_logged`, with real processes. Both read the wrong count without the fix.
-Two tests in `crates/storage/tests/store/rechecks.rs` show that an entry which was proposed with a flipped bit is still sent by its voters.
 
 **The cost.** Each transaction that is sent to a replica that catches up is hashed once more. If a bit had flipped before the entry was proposed, only its voters can send it, and only while it is among the last 4,096 such votes of their partition.
-Other sources send their state. A bit that flips at a replica before it saves its vote cannot be told from one that flipped before the proposal, and is still sent. That is a part of [known issue 502](bug-502-a-bit-flips-where-one-node-works-alone.md).
+Other sources send their state. A bit that flipped at a replica before it saved its vote was still sent, which was [bug 1015](bug-1015-a-flipped-bit-in-a-vote-loses-a-write.md).
+Since that fix no replica votes for such an entry, so none sends one.
 
 **An independent review** looked for a stop that this fix or that of bug 811 could cause. The simulator's transactions have no checksums, so it changed the simulated disk for one experiment: one transaction in eight failed its checksum everywhere, and only its voters sent or rechecked it.
 Two of 18,000 random runs then ended in a stop. The same two did when every replica sent such entries, as before this fix, so the fix added none. It made replicas install 7% more states in the first 3,000 runs.

@@ -86,6 +86,6 @@ pub use stored::root_of;
 pub use validate::validate_row;
 pub use value::timestamp;
 pub use write::{
-    Applied, Commit, Committed, Fingerprint, Mutation, Outcome, Overlay, Window, apply, proposed_entities,
-    seal, unseal,
+    Applied, Commit, Committed, Fingerprint, Mutation, Outcome, Overlay, Window, apply, is_sealed,
+    proposed_entities, seal, unseal,
 };

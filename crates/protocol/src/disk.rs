@@ -567,7 +567,7 @@ pub trait Disk {
 
     /// Executes the group's unconfirmed slots again, from the state before them, and changes nothing. A state that is
     /// exported carries all that this needs, whatever has been trimmed. It is `None` if the group is damaged, or if a
-    /// slot has a spoiled transaction that this replica has neither voted for nor executed (known issue 670).
+    /// slot has a spoiled transaction that this replica has not executed itself (known issue 670).
     fn recheck(&self, _group: GroupId) -> Result<Option<Recheck>, Self::Error> {
         Ok(None)
     }

@@ -28,7 +28,8 @@ use crate::memory::change_set::{ChangeSet, ShardChanges};
 use crate::memory::changed_rows::ChangedRows;
 use crate::memory::metadata::Metadata;
 use crate::parts::Parts;
-use crate::{Result, diverged};
+use crate::vote_log::SPOILED_VOTE;
+use crate::{Error, Result, diverged};
 
 /// Takes a checkpoint of all that has been made visible, and waits until it is durable. If it fails, nothing more is
 /// written to the store.
@@ -60,6 +61,11 @@ pub fn take(parts: &Parts) -> Result<()> {
         // Only a check that comes after the copy speaks for the copy.
         mark_broken_groups(parts, &shards)?;
         saved_metadata.update(frozen.iter().map(|(_, metadata)| metadata), &mut batch);
+        // The log has these votes as they were cast, so a restart from the last checkpoint brings them back.
+        let mut votes = frozen.iter().flat_map(|(_, metadata)| metadata.votes.values().flatten());
+        if !votes.all(|it| quorate_entity::is_sealed(&it.vote.entry)) {
+            return Err(Error::Io(SPOILED_VOTE.into()));
+        }
         batch.put(layout::CUT, layout::encode(&cut));
         Ok(engine.db.write_without_wal(batch)?)
     })?;

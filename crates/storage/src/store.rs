@@ -207,12 +207,6 @@ impl Store {
             ..sizes
         }
     }
-
-    /// Tells whether an entry of the group is sound, or this replica has voted for the very same bytes in that slot.
-    fn admits(&self, group: GroupId) -> impl Fn(Slot, &Entry) -> bool {
-        let votes = self.parts.memory_of(group).metadata.spoiled_votes.clone();
-        move |slot, entry| votes.admit(group, slot, entry)
-    }
 }
 
 impl Disk for Store {
@@ -255,7 +249,7 @@ impl Disk for Store {
     }
 
     fn recheck(&self, group: GroupId) -> Result<Option<Recheck>> {
-        match self.view(group, Reach::Sweep).and_then(|view| undo::recheck(&view, self.admits(group))) {
+        match self.view(group, Reach::Sweep).and_then(|view| undo::recheck(&view)) {
             Err(Error::GroupDamaged(_)) => Ok(None),
             recheck => recheck,
         }
@@ -277,8 +271,7 @@ impl Disk for Store {
         visit: &mut dyn FnMut(Entry) -> ControlFlow<()>,
     ) -> Result<()> {
         // The log too may have an entry as it was executed, and not as it was chosen.
-        let (admits, mut numbers) = (self.admits(group), (slots.start().0..).map(Slot));
-        let mut visit = |entry| match numbers.next().is_some_and(|slot| admits(slot, &entry)) {
+        let mut visit = |entry| match quorate_entity::is_sealed(&entry) {
             true => visit(entry),
             false => ControlFlow::Break(()),
         };
@@ -294,8 +287,7 @@ impl Disk for Store {
         after: Slot,
         visit: &mut dyn FnMut(Entry) -> ControlFlow<()>,
     ) -> Result<bool> {
-        let (admits, view) = (self.admits(group), self.view(group, Reach::Sweep));
-        match view.and_then(|view| undo::visit_entries(&view, after, admits, visit)) {
+        match self.view(group, Reach::Sweep).and_then(|view| undo::visit_entries(&view, after, visit)) {
             Err(Error::GroupDamaged(_)) => Ok(false),
             visited => visited,
         }

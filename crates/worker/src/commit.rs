@@ -59,6 +59,10 @@ impl Worker {
         expires: quorate_protocol::Instant,
     ) -> Result<Bytes, AttemptError> {
         let CommitRequest { group, txn, is_prepaid, max_result_bytes } = request;
+        // It has changed in some node's memory. Each replica that took it would have to restart.
+        if quorate_entity::unseal(&txn).is_none() {
+            return Err(AttemptError::Elsewhere);
+        }
         let (tenant, bytes, admission) = (txn.tenant, txn.body.len(), self.admission());
         if let Some(rejected) =
             self.over_share(tenant, group).filter(|_| group != quorate_cluster::SYSTEM_GROUP)

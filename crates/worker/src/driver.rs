@@ -8,7 +8,7 @@ use quorate_protocol::{
     Answer, Batch, GroupId, Host, Instant, Job, Lane, MAJORITY, Message, NodeId, Notice, Partition, REGIONS,
     RegionSet, Saved, Seq, Settings, Shard, Ticket,
 };
-use quorate_storage::Reach;
+use quorate_storage::{Error, Reach};
 use quorate_transport::bulk::spare_laggards;
 use quorate_transport::session::Session;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -18,6 +18,7 @@ use crate::earlier::EarlierViews;
 use crate::shared::Shared;
 use crate::signal::Signal;
 use crate::snapshots::Snapshots;
+use crate::validate::is_spoiled;
 use crate::{Admission, Permit, uptime};
 
 /// Tells one partition's [`Host`] what has happened and when. The messages and answers that come of it are passed
@@ -286,6 +287,12 @@ impl Driver {
         let output = state.host.output();
         output.messages = messages;
         for (peer, lane, message) in output.messages.drain(..) {
+            if is_spoiled(&message) {
+                // A session may leave out no message, so nothing more is sent. The disk has what is right.
+                state.sessions.clear();
+                let why = "a transaction that this node was to send has changed in its memory";
+                self.shared.failure.report(Error::Io(why.into()));
+            }
             match (state.sessions.get(&peer), lane) {
                 (Some(session), Lane::Stream) => session.send_stream(message),
                 (Some(session), Lane::Bulk) => session.send_bulk(message),

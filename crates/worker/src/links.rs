@@ -23,7 +23,7 @@ use tokio::time::{MissedTickBehavior, timeout};
 
 use crate::Driver;
 use crate::shared::Shared;
-use crate::validate::{validate, validate_in_background};
+use crate::validate::{is_spoiled, validate, validate_in_background};
 
 /// How often the links are inspected. Silence is counted in inspections and not in time, so that this node's own
 /// pause is not held against a peer.
@@ -296,9 +296,13 @@ async fn listen(
 ) -> io::Result<()> {
     let is_stream = bulk.is_none();
     let deliver = |messages: std::vec::Drain<Message>| {
+        if messages.as_slice().iter().any(is_spoiled) {
+            return Err(io::Error::other("a transaction has changed on its way from the peer"));
+        }
         if messages.len() > 0 {
             links.driver.receive(&session, messages);
         }
+        Ok(())
     };
     let (mut messages, mut copies) = (Vec::new(), Vec::new());
     loop {
@@ -320,9 +324,9 @@ async fn listen(
             let mut merge = session.merge.lock();
             messages.extract_if(.., |_| is_stream).for_each(|message| merge.add_original(message));
             copies.drain(..).for_each(|copy| merge.add_copy(copy));
-            deliver(merge.drain());
+            deliver(merge.drain())?;
         }
-        deliver(messages.drain(..));
+        deliver(messages.drain(..))?;
         bulk.inspect(|&index| session.is_digesting[index].store(false, Relaxed));
         inbox.fill_in_turns().await?;
         bulk.inspect(|&index| session.is_digesting[index].store(true, Relaxed));

@@ -4,7 +4,7 @@
 use std::borrow::Cow;
 
 use bytes::Bytes;
-use quorate_protocol::{Txn, TxnId};
+use quorate_protocol::{Entry, Txn, TxnId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::message::wire::{put_varint, varint_size};
@@ -48,6 +48,11 @@ pub fn seal(id: TxnId, mut packed: Vec<u8>) -> Bytes {
 pub fn unseal(txn: &Txn) -> Option<&[u8]> {
     let (packed, found) = txn.body.split_last_chunk()?;
     (*found == checksum(txn.id, packed)).then_some(packed)
+}
+
+/// Whether no transaction of the entry has changed since it was made.
+pub fn is_sealed(entry: &Entry) -> bool {
+    entry.txns.iter().all(|txn| unseal(txn).is_some())
 }
 
 /// The most bytes that [`unpack`] can return, found without unpacking.

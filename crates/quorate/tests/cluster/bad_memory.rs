@@ -1,12 +1,15 @@
-//! Bits that flip in the rows of a running node, and in the calls that wait there.
+//! Bits that flip in the rows and votes of a running node, and in the calls that wait there.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
-use quorate_lab::Region::{EuWest, UsEast};
+use quorate_entity::{Commit, Mutation, ReadSet, Scope};
+use quorate_lab::Region::{EuEast, EuWest, UsCentral, UsEast, UsWest};
 use quorate_lab::{Fault, Region};
+use quorate_protocol::{AcceptorState, Ballot, Batch, Entry, Record, Slot, TxnId, Vote};
+use quorate_storage::{Options, Store};
 
 use crate::client::pb::key::path_element::IdType;
 use crate::client::pb::read_options::{ConsistencyType, ReadConsistency};
@@ -74,6 +77,10 @@ fn flip_bits(pid: u32, victims: &[pb::Entity]) -> usize {
     bits.len()
 }
 
+async fn pid(rig: &Rig, region: Region) -> u32 {
+    rig.demo.nodes().await.unwrap().into_iter().find(|node| node.region == region).unwrap().pid.unwrap()
+}
+
 async fn check(rig: &Rig, region: Region, victims: &[pb::Entity]) {
     for (victim, consistency) in
         victims.iter().zip([ReadConsistency::Strong, ReadConsistency::Eventual].iter().cycle())
@@ -108,18 +115,7 @@ async fn flipped_bits_under_load_give_no_wrong_answer_and_are_all_repaired() {
         }
         eventually("verify passes", async || rig.try_command("verify").status.success()).await;
         check(&rig, EuWest, &victims).await;
-        let pid = async || {
-            rig.demo
-                .nodes()
-                .await
-                .unwrap()
-                .into_iter()
-                .find(|node| node.region == EuWest)
-                .unwrap()
-                .pid
-                .unwrap()
-        };
-        let before = pid().await;
+        let before = pid(&rig, EuWest).await;
         rig.inject(Fault::Pause { node: rig.name(EuWest) }).await;
         let flipped = tokio::task::block_in_place(|| flip_bits(before, &victims));
         rig.inject(Fault::Resume { node: rig.name(EuWest) }).await;
@@ -134,7 +130,7 @@ async fn flipped_bits_under_load_give_no_wrong_answer_and_are_all_repaired() {
         })
         .await;
         check(&rig, EuWest, &victims).await;
-        assert_eq!(pid().await, before, "the node has restarted itself");
+        assert_eq!(pid(&rig, EuWest).await, before, "the node has restarted itself");
     }
     for region in Region::ALL {
         assert_eq!(metric(rig.node(region), "quorate_groups_diverged_total").await, 0);
@@ -200,4 +196,56 @@ async fn a_node_does_not_answer_a_lookup_that_has_changed() {
     };
     let (found, ()) = tokio::join!(lookup, flip);
     assert_eq!(found.unwrap_or_default(), [], "it has found an entity that it did not ask for");
+}
+
+/// Bug 1015. Three regions have voted for a write, so it may have been acknowledged. Two of them are away, and a bit flips
+/// in the vote of the third.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_chosen_write_outlives_a_bit_that_flips_in_its_only_vote_in_reach() {
+    let (rig, victims) = (Rig::with_few_shards().await, [victim(3)]);
+    let mutation =
+        Mutation::new(Scope::new("test", "").unwrap(), write(victims[0].clone()), || unreachable!());
+    let mutation = mutation.unwrap();
+    let (group, ballot) = (mutation.group, Ballot { round: 5, ..Ballot::default() });
+    let txn = Commit::new(TxnId([1; 16]), 1, 1, ReadSet::default(), vec![mutation]).into_txn();
+    let vote = Vote { slot: Slot(1), ballot, entry: Entry { txns: [txn].into(), ..Entry::default() } };
+    for region in Region::ALL {
+        rig.inject(Fault::Kill { node: rig.name(region) }).await;
+    }
+    for region in [UsEast, EuWest, EuEast] {
+        let config = quorate_node::Config::load(&rig.node(region).config).unwrap();
+        let (shards, partitions) = (config.cluster.shards, config.cluster.partitions);
+        let options = Options { shards, partitions, cache_bytes: 16 << 20 };
+        let (store, saved) = Store::open(&config.data, &options).unwrap();
+        let state = AcceptorState { promise: ballot, highest: vote.slot, ..AcceptorState::default() };
+        let records = vec![Record::Vote(group, vote.clone()), Record::AcceptorState(group, state)];
+        let partition = group.shard(shards).partition(partitions);
+        store.append(partition, Batch { records, stamp: saved[partition.index()].stamp });
+        store.sync().unwrap();
+    }
+
+    rig.inject(Fault::Start { node: rig.name(EuWest) }).await;
+    let has_started = async || {
+        let metrics = quorate_lab::get(&rig.node(EuWest).endpoint, "/metrics").await;
+        metrics.is_ok_and(|it| it.contains("quorate_groups_stopped"))
+    };
+    eventually("it has opened its store", has_started).await;
+    let pid = pid(&rig, EuWest).await;
+    rig.inject(Fault::Pause { node: rig.name(EuWest) }).await;
+    assert_eq!(tokio::task::block_in_place(|| flip_bits(pid, &victims)), 1);
+    rig.inject(Fault::Resume { node: rig.name(EuWest) }).await;
+    for region in [UsCentral, UsWest] {
+        rig.inject(Fault::Start { node: rig.name(region) }).await;
+    }
+
+    let other = || vec![upsert(key(&[("Victim", 3)]))];
+    eventually("a later write succeeds", async || rig.client(UsWest).commit(None, other()).await.is_ok())
+        .await;
+    eventually("the chosen write is read", async || {
+        let how = ConsistencyType::ReadConsistency(ReadConsistency::Strong.into());
+        let found = rig.client(UsWest).lookup(how, vec![victims[0].key.clone().unwrap()]).await;
+        found.map(|found| assert_eq!(found.len(), 1, "a chosen write is lost")).is_ok()
+    })
+    .await;
+    check(&rig, UsWest, &victims).await;
 }

@@ -43,7 +43,6 @@ pub const SWEEP: &[u8] = b"node/sweep";
 pub const SCRUBBED: &[u8] = b"node/scrubbed";
 pub const REPLICA: &[u8] = b"replica/";
 pub const VOTE: &[u8] = b"vote/";
-pub const SPOILED: &[u8] = b"spoiled/";
 pub const STAGED: &[u8] = b"staged/";
 pub const DAMAGED: &[u8] = b"damaged/";
 pub const LEFT_BEHIND: &[u8] = b"left/";
@@ -178,10 +177,6 @@ pub fn group_span(first: GroupId, last: GroupId) -> Range<Vec<u8>> {
 
 pub fn replica_key(shard: Shard) -> Vec<u8> {
     [REPLICA, &shard.0.to_be_bytes()].concat()
-}
-
-pub fn spoiled_key(partition: Partition) -> Vec<u8> {
-    [SPOILED, &partition.0.to_be_bytes()].concat()
 }
 
 pub fn stamp_key(partition: Partition) -> Vec<u8> {

@@ -88,7 +88,6 @@ impl Memory {
                 }
             }
             Logged::Vote(group, vote) => {
-                self.metadata.spoiled_votes.note(*group, vote);
                 self.metadata.add_vote(*group, LoggedVote { position, vote: vote.clone() })
             }
             Logged::Replica(shard, replica) => {

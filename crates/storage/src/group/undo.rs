@@ -341,12 +341,11 @@ pub fn clear(parts: &Parts, group: GroupId, confirmed: Confirmed, reach: Reach) 
     Ok(is_left)
 }
 
-/// Visits the entries of the slots that follow `after`, unless the first of those is confirmed. It returns false at one that this replica
-/// does not admit. A step has an entry as it was executed, and peers that executed the same flipped bit would confirm the mistake.
+/// Visits the entries of the slots that follow `after`, unless the first of those is confirmed. It returns false at one that fails
+/// its checksum. A step has an entry as it was executed, and peers that executed the same flipped bit would confirm the mistake.
 pub fn visit_entries(
     view: &View,
     mut after: Slot,
-    admits: impl Fn(Slot, &Entry) -> bool,
     visit: &mut dyn FnMut(Entry) -> ControlFlow<()>,
 ) -> Result<bool> {
     let Queue { first, end, confirmed, .. } = Queue::read(view)?;
@@ -370,7 +369,7 @@ pub fn visit_entries(
         let Some(known) = after.0.checked_sub(step.head.applied.0) else { break };
         for entry in step.entries.into_iter().skip(known as usize) {
             after = after.next();
-            if !admits(after, &entry) {
+            if !quorate_entity::is_sealed(&entry) {
                 return Ok(false);
             }
             if visit(entry).is_break() {
@@ -431,8 +430,8 @@ impl Rows for Before<'_> {
 }
 
 /// Takes the steps back, the newest first, and executes each again. Nothing is written. It is `None` if another replica has executed
-/// an entry that this one does not admit.
-pub fn recheck(view: &View, admits: impl Fn(Slot, &Entry) -> bool) -> Result<Option<Recheck>> {
+/// an entry that fails its checksum.
+pub fn recheck(view: &View) -> Result<Option<Recheck>> {
     let State { head, digest, installed, .. } = view.record().state;
     let mut queue = Queue::read(view)?;
     let mut before = Before { view, rows: Overlay::new(view), in_chunks: BTreeMap::new() };
@@ -442,7 +441,7 @@ pub fn recheck(view: &View, admits: impl Fn(Slot, &Entry) -> bool) -> Result<Opt
         // A transaction that fails its checksum may have changed only at the replica that made this step, and any execution
         // of these bytes would repeat that mistake.
         let mut slots = (step.head.applied.next().0..).map(Slot).zip(&step.entries);
-        if !slots.all(|(slot, entry)| slot > installed || admits(slot, entry)) {
+        if !slots.all(|(slot, entry)| slot > installed || quorate_entity::is_sealed(entry)) {
             return Ok(None);
         }
         step.rows.iter().try_for_each(|(key, earlier)| before.take_back(key, earlier))?;

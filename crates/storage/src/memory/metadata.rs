@@ -1,44 +1,18 @@
 //! The small things that a partition always has in memory, and that each checkpoint saves in the `meta` family.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use quorate_protocol::{Entry, GroupId, Partition, ReplicaRecord, Shard, Slot, Stamp, Stop, Vote};
+use quorate_protocol::{GroupId, Partition, ReplicaRecord, Shard, Slot, Stamp, Stop, Vote};
 use rocksdb::WriteBatch;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::Result;
 use crate::engine::layout::{self, Family, Format, State};
 use crate::engine::reader::Reader;
 use crate::vote_log::record::Position;
-
-/// A spoiled transaction is proposed again and again until its deadline, so it can be in many slots.
-const MAX_SPOILED_VOTES: usize = 4096;
-
-/// Fingerprints of the latest votes for entries with a transaction that fails its checksum. They outlast the votes, and show
-/// a recheck that such an entry had not changed only at the replica that executed it.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct SpoiledVotes(VecDeque<u64>);
-
-impl SpoiledVotes {
-    /// Is `None` for a sound entry.
-    fn fingerprint(group: GroupId, slot: Slot, entry: &Entry) -> Option<u64> {
-        let is_spoiled = entry.txns.iter().any(|txn| quorate_entity::unseal(txn).is_none());
-        is_spoiled.then(|| layout::chain_entry(layout::chain(slot.0, &group.0), entry))
-    }
-
-    pub fn note(&mut self, group: GroupId, vote: &Vote) {
-        self.0.extend(SpoiledVotes::fingerprint(group, vote.slot, &vote.entry));
-        self.0.drain(..self.0.len().saturating_sub(MAX_SPOILED_VOTES));
-    }
-
-    /// Whether the entry is sound, or this replica has voted for the very same bytes in that slot.
-    pub fn admit(&self, group: GroupId, slot: Slot, entry: &Entry) -> bool {
-        SpoiledVotes::fingerprint(group, slot, entry).is_none_or(|it| self.0.contains(&it))
-    }
-}
+use crate::{Error, Result};
 
 /// A vote, and where the log has it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -74,7 +48,6 @@ pub struct Metadata {
     pub replicas: BTreeMap<Shard, ReplicaRecord>,
     /// The votes of slots that have not been applied, in order. Nearly all are applied before a checkpoint sees them.
     pub votes: FxHashMap<GroupId, Vec<LoggedVote>>,
-    pub spoiled_votes: SpoiledVotes,
     pub stopped: BTreeMap<GroupId, Stop>,
     /// The groups whose spare generation has rows.
     pub staged: BTreeMap<GroupId, Staging>,
@@ -141,15 +114,16 @@ impl SavedMetadata {
             if let Some(rest) = key.strip_prefix(layout::STAMP) {
                 let partition = u16::from_be_bytes(layout::field(rest, 0)?) % format.partitions;
                 all[usize::from(partition)].stamp = postcard::from_bytes(value)?;
-            } else if let Some(rest) = key.strip_prefix(layout::SPOILED) {
-                let partition = u16::from_be_bytes(layout::field(rest, 0)?) % format.partitions;
-                all[usize::from(partition)].spoiled_votes = postcard::from_bytes(value)?;
             } else if let Some(rest) = key.strip_prefix(layout::REPLICA) {
                 let shard = Shard(u16::from_be_bytes(layout::field(rest, 0)?));
                 all[of_shard(shard)].replicas.insert(shard, postcard::from_bytes(value)?);
             } else if let Some(rest) = key.strip_prefix(layout::VOTE) {
                 let ((partition, group), logged): (_, LoggedVote) =
                     (of_group(rest)?, postcard::from_bytes(value)?);
+                // It has changed just after the checkpoint's last look at it, and no restart would mend it.
+                if !quorate_entity::is_sealed(&logged.vote.entry) {
+                    return Err(Error::Damaged(format!("a vote in group {group} fails its checksum")));
+                }
                 fingerprint = logged.position.0.into();
                 all[partition].add_vote(group, logged);
             } else if let Some(rest) = key.strip_prefix(layout::STOPPED) {
@@ -194,9 +168,6 @@ impl SavedMetadata {
             }
             let mut save = |key, value: &[u8]| save(key, xxh3_128(value), &|| value.to_vec());
             save(layout::stamp_key(partition), &layout::encode(&metadata.stamp));
-            if !metadata.spoiled_votes.0.is_empty() {
-                save(layout::spoiled_key(partition), &layout::encode(&metadata.spoiled_votes));
-            }
             metadata.replicas.iter().for_each(|(&id, it)| save(layout::replica_key(id), &layout::encode(it)));
             metadata.stopped.iter().for_each(|(&id, it)| save(layout::stopped_key(id), &layout::encode(it)));
             for (&group, staging) in &metadata.staged {

@@ -17,10 +17,11 @@ use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
 use frame::{AlignedBuffer, BLOCK, HEADER_BYTES, Header};
 use parking_lot::Mutex;
+use quorate_entity::is_sealed;
 use quorate_protocol::Partition;
 use record::{Logged, Position};
 use segments::{SegmentLog, SegmentWriter};
@@ -32,6 +33,7 @@ use crate::{Error, Result};
 const USUAL_RECORD_BYTES: u64 = 2048;
 /// Far more than a record holds. It keeps a spoiled length from taking all memory.
 const MAX_RECORD_BYTES: usize = 256 << 20;
+pub const SPOILED_VOTE: &str = "a transaction that this node votes for has changed in its memory";
 
 /// The place in the log at which a checkpoint was taken, and from which a restart replays.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -104,6 +106,9 @@ pub struct VoteLog {
     usual_frame_bytes: AtomicU64,
     /// The size of a segment that has to be begun without preparation.
     segment_bytes: AtomicU64,
+    /// Whether a vote has been appended whose entry had changed in memory. No frame is written from then on, so that
+    /// nobody is ever told of that vote (bug 1015).
+    has_spoiled_vote: AtomicBool,
     queues: Box<[Mutex<Queue>]>,
     /// Held while a frame is written and synced. Nothing that appends or reads ever waits for it.
     writer: Mutex<Writer>,
@@ -121,6 +126,7 @@ impl VoteLog {
             synced: AtomicU64::default(),
             usual_frame_bytes: AtomicU64::default(),
             segment_bytes: segment_bytes.into(),
+            has_spoiled_vote: AtomicBool::default(),
             queues: (0..partitions).map(|_| Mutex::default()).collect(),
             writer: Mutex::default(),
         }
@@ -158,7 +164,14 @@ impl VoteLog {
         for record in records {
             let at = Position(start + length as u64);
             place(record, at);
-            length += record.encode(self.salt, at, &mut bytes[length..]);
+            let rest = &mut bytes[length..];
+            length += record.encode(self.salt, at, rest);
+            // The copy is checked, and only once it has the record's checksum, so no moment is left uncovered.
+            if matches!(record, Logged::Vote(..))
+                && !matches!(Logged::decode(rest, self.salt, at), Some(Logged::Vote(_, vote)) if is_sealed(&vote.entry))
+            {
+                self.has_spoiled_vote.store(true, SeqCst);
+            }
         }
         assert_eq!(length, bytes.len(), "placing a record must not change its size");
         queue.waiting.push_back((start, bytes));
@@ -205,6 +218,9 @@ impl VoteLog {
             }
         }
         assert_eq!(collected as u64, end - start, "a closed frame has all its records");
+        if self.has_spoiled_vote.load(SeqCst) {
+            return Err(io::Error::other(SPOILED_VOTE));
+        }
         frame[collected..].fill(0);
         let header = Header::new(self.run, &frame[HEADER_BYTES as usize..collected]);
         frame[..HEADER_BYTES as usize].copy_from_slice(&header.encode(self.salt, Position(start)));

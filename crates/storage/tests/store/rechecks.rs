@@ -513,38 +513,54 @@ fn entries_given(disk: &Fixture, after: u64) -> (usize, bool) {
 
 /// Bug 810.
 #[test]
-fn a_state_gives_an_entry_with_a_flipped_bit_only_as_its_replica_has_voted_for_it() {
+fn a_state_gives_no_entry_with_a_flipped_bit() {
     let sound = delivery(1, 2, 10);
     let entries = [delivery(1, 1, 10), spoiled(&sound, 0), delivery(1, 3, 10)];
     let copy = voter_with_state(&[(2, &sound)], &entries);
     assert_eq!([0, 1, 2].map(|after| entries_given(&copy, after)), [(1, false), (0, false), (1, true)]);
-    assert_eq!(entries_given(&voter_with_state(&[(2, &entries[1])], &entries), 0), (3, true));
 }
 
 /// Bug 810.
 #[test]
-fn a_log_gives_an_entry_with_a_flipped_bit_only_as_its_replica_has_voted_for_it() {
+fn a_log_gives_no_entry_with_a_flipped_bit() {
     let entries = [delivery(1, 1, 10), spoiled(&delivery(1, 2, 10), 0), delivery(1, 3, 10)];
-    for (voted, expected) in [(&entries[0], 1), (&entries[1], 3)] {
-        let (disk, mut given) = (Fixture::new(), Vec::new());
-        disk.write(1, vote_for(1, 2, voted));
-        advance(&disk, &entries, 0);
-        let mut add = |entry| {
-            given.push(entry);
-            ControlFlow::Continue(())
-        };
-        disk.store.entries(group(1), Slot(1)..=Slot(3), &mut add).unwrap();
-        assert!(given == entries[..expected]);
-    }
+    let (disk, mut given) = (Fixture::new(), Vec::new());
+    disk.write(1, vote_for(1, 2, &entries[0]));
+    advance(&disk, &entries, 0);
+    let mut add = |entry| {
+        given.push(entry);
+        ControlFlow::Continue(())
+    };
+    disk.store.entries(group(1), Slot(1)..=Slot(3), &mut add).unwrap();
+    assert!(given == entries[..1]);
 }
 
-/// The remainder of bug 810. The other voters have the sound entry, and the bit has flipped only here, before the vote was saved.
+/// Bug 1015. The other voters may have the sound entry, and a vote is counted only once it has been synced.
 #[test]
-#[should_panic(expected = "known issue 502:")]
-fn known_issue_502_a_bit_that_has_flipped_before_a_vote_was_saved_is_not_sent_on() {
-    let entries = [spoiled(&delivery(1, 1, 10), 0)];
-    let (given, _) = entries_given(&voter_with_state(&[(1, &entries[0])], &entries), 0);
-    assert_eq!(given, 0, "known issue 502: replicas that catch up would confirm the flipped bit");
+fn a_vote_for_an_entry_with_a_flipped_bit_is_never_saved() {
+    let (disk, sound) = (Fixture::new(), delivery(1, 1, 10));
+    disk.write(1, vote_for(1, 1, &sound));
+    let records = vote_for(1, 2, &spoiled(&delivery(1, 2, 10), 0));
+    disk.store.append(Default::default(), quorate_protocol::Batch { records, stamp: Default::default() });
+    assert!(matches!(disk.store.sync(), Err(quorate_storage::Error::Io(_))));
+    assert!(disk.store.checkpoint().is_err());
+    let votes = disk.reopen().store.load(group(1)).unwrap().votes;
+    assert!(votes.iter().map(|vote| &vote.entry).eq([&sound]));
+}
+
+/// Bug 1015.
+#[test]
+fn a_bit_that_flips_in_a_saved_vote_does_not_get_into_a_checkpoint() {
+    use std::os::unix::fs::FileExt;
+    let (disk, entry) = (Fixture::new(), delivery(1, 1, 10));
+    disk.write(1, vote_for(1, 1, &entry));
+    // The store's vote shares these bytes.
+    let body = &entry.txns[0].body;
+    let memory = std::fs::File::options().write(true).open("/proc/self/mem").unwrap();
+    memory.write_all_at(&[body[0] ^ 1], body.as_ptr().addr() as u64).unwrap();
+    assert!(matches!(disk.store.checkpoint(), Err(quorate_storage::Error::Io(_))));
+    let votes = disk.reopen().store.load(group(1)).unwrap().votes;
+    assert!(votes.len() == 1 && quorate_entity::is_sealed(&votes[0].entry));
 }
 
 /// Bug 811.
@@ -561,37 +577,17 @@ fn a_state_says_that_it_cannot_read_the_entries_of_its_unconfirmed_slots() {
     assert_eq!(entries_given(&copy, 1), (0, false));
 }
 
-/// Bug 670. This replica has voted for the very same bytes, so the bit had flipped before any replica executed them.
+/// Bug 670.
 #[test]
-fn a_transaction_that_was_proposed_with_a_flipped_bit_can_be_rechecked() {
-    let entries = [spoiled(&delivery(1, 1, 10), 0)];
-    let copy = voter_with_state(&[(1, &entries[0])], &entries);
-    assert!(agrees(&copy));
-    copy.write(1, vec![Record::Unvote(group(1), Slot(1))]);
-    let copy = copy.reopen();
-    assert!(agrees(&copy));
-    copy.store.checkpoint().unwrap();
-    let copy = copy.reopen();
-    assert!(agrees(&copy));
-    // What it has executed itself needs no vote.
-    advance(&copy, &[spoiled(&delivery(1, 2, 10), 0)], 0);
-    assert!(agrees(&copy));
-    assert_eq!(copy_of(&copy, |page| page).store.recheck(group(1)).unwrap(), None);
-}
-
-/// A leader may have sent a sound transaction in one slot, and the same with a flipped bit in the next.
-#[test]
-fn a_vote_for_other_bytes_or_in_another_slot_does_not_vouch_for_a_flipped_bit() {
+fn a_replica_can_recheck_a_flipped_bit_only_if_it_has_executed_that_itself() {
     let sound = delivery(1, 1, 10);
-    let entries = [spoiled(&sound, 0), spoiled(&sound, 0)];
-    assert!(agrees(&voter_with_state(&[(1, &entries[0]), (2, &entries[1])], &entries)));
-    for first in [spoiled(&sound, 1), sound] {
-        let copy = voter_with_state(&[(1, &first), (2, &entries[1])], &entries);
-        assert_eq!(copy.store.recheck(group(1)).unwrap(), None);
-    }
+    let (disk, entries) = (Fixture::new(), [spoiled(&sound, 0)]);
+    advance(&disk, &entries, 0);
+    assert!(agrees(&disk));
+    assert_eq!(voter_with_state(&[(1, &sound)], &entries).store.recheck(group(1)).unwrap(), None);
 }
 
-/// The bit had flipped before the entry was proposed, but its other voters are away.
+/// The bit has flipped at the only replica in reach that has executed the entry.
 #[test]
 #[should_panic(expected = "known issue 670:")]
 fn known_issue_670_a_flipped_bit_can_be_rechecked_by_a_replica_that_has_not_voted_for_it() {
