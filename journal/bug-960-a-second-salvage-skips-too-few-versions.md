@@ -11,4 +11,4 @@ To count salvages would not do, because the survivor may be a disk from before t
 **The test** is `a_lost_disks_map_stays_out_although_the_survivor_missed_the_map_of_an_earlier_salvage`. Without the fix the lost disk retires a node.
 
 **The cost.** The order between nodes and its local record each have a new field. After a salvage the map's version has sixteen digits.
-The fix rests on the clocks of most regions, as update times do. If they were further ahead at the first salvage than the time that has passed since, the version rises only by the million, as before.
+The fix rests on the clocks of most regions, as update times do. If they were further ahead at the first salvage than the time that has passed since, the version is high enough only if a disk that is left was told of that salvage ([bug 1016](bug-1016-a-salvage-forgets-how-far-an-earlier-one-went.md)).

@@ -56,18 +56,23 @@ impl LostMaps {
         LostMaps { node, client, order: order.into() }
     }
 
-    /// A version that no lost disk's map has reached. Such a map may have skipped versions in an earlier salvage, of which no
-    /// disk that is left need know. So the version is at least the time, in microseconds since 1970.
-    pub fn version_beyond_the_lost(&self) -> u64 {
-        (self.node.map().version.max(self.least_version()) + VERSIONS_GIVEN_UP)
-            .max(self.node.clock.wall.read())
+    /// A version that no lost disk's map has reached. Such a map may have skipped versions in an earlier salvage. The clocks may
+    /// have been ahead then, so the replicas are asked what that gave up. But no disk that is left need know of it, so the
+    /// version is also at least the time, in microseconds since 1970.
+    pub async fn version_beyond_the_lost(&self) -> u64 {
+        let theirs = self.ask_the_other_replicas().await.into_iter().max().unwrap_or(0);
+        (self.highest_known().max(theirs) + VERSIONS_GIVEN_UP).max(self.node.clock.wall.read())
+    }
+
+    fn highest_known(&self) -> u64 {
+        self.node.map().version.max(self.least_version())
     }
 
     /// Every node that is told of the salvage stores that, because any of them may be restarted before the shard is back.
     pub async fn note_salvage(&self, least_version: u64) {
         let earlier = self.own_replica().await.and_then(|replica| replica.salvage);
         let earlier_least_version = self.order.lock().given_up_below(earlier);
-        let least_version = least_version.max(self.node.map().version + VERSIONS_GIVEN_UP);
+        let least_version = least_version.max(self.highest_known() + VERSIONS_GIVEN_UP);
         let order = Order { least_version, earlier, earlier_least_version };
         *self.order.lock() = order;
         self.node.peers.set_least_map_version(order.least_version);
@@ -97,14 +102,19 @@ impl LostMaps {
     /// Whether a salvage has given this version up, according to the shard's replicas. A node that has none itself,
     /// and hears from too few, assumes so.
     pub async fn is_given_up(&self, version: u64) -> bool {
+        let theirs = self.ask_the_other_replicas().await;
+        let own = self.given_up_below().await;
+        own.iter().chain(&theirs).any(|&least| version < least) || (own.is_none() && theirs.len() < MAJORITY)
+    }
+
+    /// The [`given_up_below`](LostMaps::given_up_below) of each that answers.
+    async fn ask_the_other_replicas(&self) -> Vec<u64> {
         let (map, deadline) = (self.node.map(), Instant::now() + REPLICAS_ANSWER_WITHIN);
         let nodes = RegionId::ALL.into_iter().flat_map(|region| map.occupants(self.shard(), region));
         let ask = async |node| -> Option<u64> {
             ControlRequest::VersionsGivenUp.ask(&self.client, node, deadline).await.ok()?
         };
-        let theirs = join_all(nodes.filter(|&node| node != self.node.id).map(ask)).await;
-        let (own, theirs) = (self.given_up_below().await, Vec::from_iter(theirs.into_iter().flatten()));
-        own.iter().chain(&theirs).any(|&least| version < least) || (own.is_none() && theirs.len() < MAJORITY)
+        join_all(nodes.filter(|&node| node != self.node.id).map(ask)).await.into_iter().flatten().collect()
     }
 
     fn shard(&self) -> Shard {

@@ -40,8 +40,8 @@ impl Membership {
         }
         let shards: Vec<_> = lost.iter().map(|it| (Shard(it.shard), it.leftovers.clone())).collect();
         tracing::warn!(?lost, "an operator accepts that these shards may have lost writes");
+        let least_map_version = self.lost_maps.version_beyond_the_lost().await;
         let deadline = Instant::now() + SILENT_AFTER;
-        let least_map_version = self.lost_maps.version_beyond_the_lost();
         let tell = async |&node| {
             if node == self.node.id {
                 return self.accept_loss(&shards, least_map_version).await;

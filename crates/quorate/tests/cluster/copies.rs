@@ -226,12 +226,27 @@ async fn a_lost_disks_map_stays_out_from_the_moment_that_a_salvage_has_ended() {
     }
 }
 
-/// Bug 960. The survivor is given back the map that it had at the end of the first salvage.
+/// Bug 960.
 #[tokio::test]
 async fn a_lost_disks_map_stays_out_although_the_survivor_missed_the_map_of_an_earlier_salvage() {
+    salvage_twice(0, 4).await;
+}
+
+/// Bug 1016. The first salvage goes to the version that clocks in the year 2112 would give it.
+#[tokio::test]
+async fn a_lost_disks_map_stays_out_although_the_clocks_were_ahead_at_an_earlier_salvage() {
+    salvage_twice(1 << 52, 1).await;
+}
+
+/// The first salvage begins so many versions further on, and the survivor is then given back the map that it had before.
+/// The node with that index takes the second order.
+async fn salvage_twice(further: u64, taker: usize) {
     let mut nodes = cluster_with_an_heir().await;
     kill(&mut nodes[..5]).await;
     let old_map = open_store(&nodes[4]).local("map").unwrap().unwrap();
+    let mut map = ClusterMap::decode(&old_map, nodes[4].shape.0 as _).unwrap();
+    map.version += further;
+    open_store(&nodes[4]).set_local("map", &map.encode()).unwrap();
     for node in &mut nodes[..4] {
         node.wipe().await;
     }
@@ -243,7 +258,7 @@ async fn a_lost_disks_map_stays_out_although_the_survivor_missed_the_map_of_an_e
     open_store(&nodes[4]).set_local("map", &old_map).unwrap();
 
     let (mut nodes, lost_disk) = lose_a_retirement_in(nodes).await;
-    salvage(&nodes[4]).await;
+    salvage(&nodes[taker]).await;
     all_become_ready(&nodes).await;
     eventually("an order is taken", async || nodes[4].order("cluster rebalance").await.is_ok()).await;
     assert_that_it_retires_nobody(&mut nodes, &lost_disk).await;
