@@ -73,8 +73,9 @@ pub struct Change<'a> {
 
 /// A hash of a commit's mutations, which tells a copy of that commit from another commit under the same id. It is
 /// taken of their normal forms, so the order in which a client has encoded an entity's properties does not matter.
+/// With 64 bits, a pair that collides could be found in minutes (bug 1017).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Fingerprint([u8; 8]);
+pub struct Fingerprint([u8; 16]);
 
 impl Fingerprint {
     /// The fingerprint of a commit that has these mutations.
@@ -84,7 +85,7 @@ impl Fingerprint {
 
     pub(super) fn of_changes<'a>(changes: impl Iterator<Item = &'a Change<'a>>) -> Fingerprint {
         let add = |hash, change| codec::with_encoded(&(hash, change), codec::strong_hash);
-        Fingerprint(changes.fold([0; 8], add))
+        Fingerprint(changes.fold([0; 16], add))
     }
 }
 

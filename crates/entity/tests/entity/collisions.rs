@@ -101,3 +101,13 @@ fn a_lookup_ends_within_the_replies_that_every_client_follows_or_is_refused() {
     let refusal = follow_deferred(&replica, keys).map(|replies| replies.len()).unwrap_err();
     assert!(refusal.contains("has taken 112 replies"), "{refusal}");
 }
+
+/// Bug 1017. One core has found these two in half a minute, when a fingerprint had 64 bits.
+#[test]
+fn a_commit_that_a_search_has_found_does_not_pass_for_a_copy() {
+    let [one, other] = ["bapadoamhnnlhpmj", "imoobbemmogalbcm"].map(|body| {
+        let mutation = upsert("U/a", &[("b", text(body))]);
+        Fingerprint::of(&[Mutation::new(scope(), mutation, || unreachable!()).unwrap()])
+    });
+    assert_ne!(one, other);
+}
