@@ -36,8 +36,26 @@ Without the rule, 361 of its 1,000 runs failed. With it, none of 20,000 did. Nor
 ## The cost
 
 - After a reboot, a move or a new disk, each group that the node led gets one empty entry at its first current read, unless it has been written since. In the simulator that read takes 140 ms instead of none
-  (`late/a_recovery_costs_a_group_one_fence`). After a power cut in all regions, that is every group. It has not been measured at scale. A mere restart of the process costs nothing.
+  (`late/a_recovery_costs_a_group_one_fence`). After a power cut in all regions, that is every group. [The review](#the-review) has measured it with 50,000 groups. A mere restart of the process costs nothing.
 - So does a group that has been taken over and not written since, if any of its replicas has recovered since its last writer's campaign.
 - So does a group that a transaction has read but nobody has written, once any replica of its shard has ever recovered.
 - Such a read fails if the regions can answer a barrier but cannot write.
 - The formats of the store and of the messages change. A ballot takes one more byte there in a shard that has had no recovery, and up to five in any other. It takes four more in memory.
+
+## The review
+
+An independent review found no fault in the rule. It generated 18,000 shaken scripts in which the old node stays alive, campaigns and writes while it is replaced, and none broke a promise. Without the rule, 8 of 600 did.
+Nor did 3,000 that aim at two ballots which differ only in their rosters, though only a few runs in a hundred get such a pair. Nor did 53,000 random runs from seed 140,000,000.
+It added `late/an_old_roster_costs_no_fence_after_a_partition` and `late/one_fence_serves_all_readers_after_a_power_cut`, which hold the cost to what is said above.
+
+It also killed five real nodes with 50,000 groups, removed their freshness counters as a reboot does, and began to read a few seconds after they had recovered.
+The nodes and the client shared five cores of a very busy machine, so the figures are rough. The client tries each read again for ten seconds.
+
+| Current reads a second | Before the fix (`cd3fcfb`) | With it |
+|---|---|---|
+| 6,000, mostly at home | None failed. From the tenth to the twentieth second, p99 was 120 ms | None failed. That p99 was 311 ms |
+| 16,000, from any region | In one run of 20 s, 26,000 calls were refused for overload, and no read failed. The longest call took 7.4 s | The cores were saturated. In three runs, 0.6%, 7% and 43% of the reads failed. In the first two that had all but ended after 10 and 20 s, and in the third it had not when the run ended after 20 s |
+
+So **a cluster that gets a heavy load back right after a power cut in all regions can be overloaded by its fences, and fail reads for a while.** No answer was wrong.
+In the run with 7%, there were 46,275 empty entries, and a second client that sent 20 reads a second had each answered within 2.6 s.
+No node was seen with more than 4,000 busy groups, of the 24,576 allowed. A node took up to 580 MiB, against 370 before.

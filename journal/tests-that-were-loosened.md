@@ -259,3 +259,14 @@ A node whose start then takes over 3.5 s refuses its clients with "not ready: it
 The test of the first commit and `a_salvage_of_the_maps_shard_undoes_no_order` also passed with every node's start held up for six seconds.
 
 One failure of the latter, at a load average of over 200 on 32 cores, changed no test. Links timed out just before the order, so one shard did not count as lost at that moment. The command salvaged the other three, and an operator would have run it again.
+
+## The scripts that the fix of bug 801 changed
+
+An independent review played these seven scripts with each safety rule switched off in turn, before the fix and after it. Each still notices every rule that it noticed before, and fails in the same way.
+
+| The change | The verdict |
+|---|---|
+| The last read comes "after a wait" in `recovery/a_move_waits_for_the_other_four`, `recovery/a_replacement_can_be_replaced` and `traps/17_nobody_waits_for_ever` | As strict about their claims. The commands, the statuses and the values are the same, and the wait is the fence. They no longer show that the new holder reads under a lease. `late/a_recovery_costs_a_group_one_fence` shows that for a rebooted one |
+| A write gets slot 3 for slot 2 in `recovery/a_lost_disk_with_later_incarnations_stays_out` and `recovery/salvage_uses_the_copies_that_are_left` | As strict. The read before it has put a fence in slot 2. The lost disk of the first script has other entries in both slots |
+| The log of `recovery/a_write_that_was_given_up_makes_no_other_late` ends with an empty entry | As strict. The write that it is about still applies in slot 2 |
+| In `recovery/a_zombie_stops`, b leads, and every region reads under a lease | Justified, and as strict. Without `StopWhenSuperseded`, or without `TableFirst`, the zombie still gives a stale read. The zombie is no longer the leader, but must still pass on both a read and a write |
