@@ -494,3 +494,4 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [1015](bug-1015-a-flipped-bit-in-a-vote-loses-a-write.md) | A bit that flips in a vote loses a chosen write |
 | [1016](bug-1016-a-salvage-forgets-how-far-an-earlier-one-went.md) | A salvage forgets how far an earlier one went |
 | [1017](bug-1017-two-commits-with-one-fingerprint-are-found-in-a-minute.md) | Two commits with one fingerprint are found in a minute |
+| [1020](bug-1020-a-long-read-runs-out-of-time-in-its-check.md) | A long read runs out of time in its check |

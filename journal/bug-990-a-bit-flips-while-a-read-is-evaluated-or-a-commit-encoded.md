@@ -11,6 +11,7 @@ and also covers its id, its stamps and its footprint.
 
 **The tests** are `a_row_that_changes_while_a_read_is_evaluated_is_not_served` and `a_commit_that_changes_while_it_is_encoded_is_not_sent`. Every read in the entity crate's tests is also checked to come out the same twice.
 
-**The cost.** The evaluation of a read that is not cached takes twice as long, and holds two replies for a moment. The limits on a read's work count one evaluation, so the same reads are allowed. But one of two seconds of work now takes four,
-which is nearly all of a read's time, and can run out of it on a busy node. More reads last for a second, after which another region is asked as well. A project's share of the workers is charged for both evaluations. A commit is decompressed, decoded and hashed once more at the client's node.
+**The cost.** The evaluation of a read that is not cached takes twice as long, and holds two replies for a moment. The limits on a read's work count one evaluation, so the same reads are allowed. One that has no time for its second evaluation
+goes without it ([bug 1020](bug-1020-a-long-read-runs-out-of-time-in-its-check.md)). More reads last for a second, after which another region is asked as well. A project's share of the workers is charged for both evaluations,
+so it pays for half as much scanning. A commit is decompressed, decoded and hashed once more at the client's node.
 The effect on a cluster's throughput has not been measured.

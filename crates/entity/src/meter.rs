@@ -43,6 +43,8 @@ pub enum Signal {
     Proceed,
     /// The read should return a partial batch as soon as it can, and otherwise go on.
     Hurry,
+    /// The read should hurry, and there is no time left to check its answer by a second evaluation.
+    SkipCheck,
     /// Nobody is waiting for the answer any more.
     Abandon,
 }
@@ -84,8 +86,8 @@ impl<'a> Meter<'a> {
         Meter { most, spent, checked_until, hurried, went_on, goes_on, stopped, owner }
     }
 
-    /// A meter for evaluating a finished read again. It ends the batch where this one did, however long that takes. The
-    /// work may differ, since the store can have dropped deleted rows in between.
+    /// A meter for evaluating a finished read again. It ends the batch where this one did, or stops at [`Signal::SkipCheck`].
+    /// The work may differ, since the store steps over more or fewer deleted rows as it is written to and compacted.
     pub(crate) fn again(&self) -> Meter<'a> {
         Meter { goes_on: Some(self.went_on.get()), ..Meter::new(self.most, self.owner) }
     }
@@ -126,7 +128,8 @@ impl<'a> Meter<'a> {
         }
         match (self.owner)() {
             Signal::Proceed => {}
-            Signal::Hurry => self.hurried.set(true),
+            Signal::SkipCheck if self.goes_on.is_some() => return self.stop(Stopped::Abandoned),
+            Signal::Hurry | Signal::SkipCheck => self.hurried.set(true),
             Signal::Abandon => return self.stop(Stopped::Abandoned),
         }
         self.checked_until.set(self.most.min(spent.saturating_add(CONSULT_EVERY)));

@@ -370,7 +370,8 @@ pub fn read<R: Rows>(rows: &R, applied: Slot, read: &Read) -> Result<Reply, R::E
 /// Answers from `rows`, which show the log up to `applied`, unless `meter` stops first.
 ///
 /// Nothing has a checksum between the rows and the reply, so the read is evaluated twice. If the two replies differ, the
-/// result is one that is not [sound](Reply::is_sound). The meter counts only the first evaluation.
+/// result is one that is not [sound](Reply::is_sound). The meter counts only the first evaluation. If its owner stops the
+/// second, the first reply is returned unchecked, since a check must not fail a read that has been answered in time.
 pub fn read_metered<R: Rows>(
     rows: &R,
     applied: Slot,
@@ -378,18 +379,15 @@ pub fn read_metered<R: Rows>(
     meter: &Meter,
 ) -> Result<Result<Reply, Unanswered>, R::Error> {
     let reply = answer(rows, applied, read, meter)?;
-    let mut stopped = meter.stopped();
-    if stopped.is_none() {
-        let meter = meter.again();
-        let second = answer(rows, applied, read, &meter)?;
-        stopped = meter.stopped();
-        if stopped.is_none() && !reply.is_same_as(&second) {
-            return Ok(Ok(Reply { work: reply.work, ..Reply::default() }));
-        }
+    if let Some(why) = meter.stopped() {
+        return Ok(Err(Unanswered { why, work: reply.work, wish: reply.wish }));
     }
-    Ok(match stopped {
-        None => Ok(reply),
-        Some(why) => Err(Unanswered { why, work: reply.work, wish: reply.wish }),
+    let again = meter.again();
+    let second = answer(rows, applied, read, &again)?;
+    Ok(match again.stopped() {
+        None if !reply.is_same_as(&second) => Ok(Reply { work: reply.work, ..Reply::default() }),
+        None | Some(Stopped::Abandoned) => Ok(reply),
+        Some(why @ Stopped::Work) => Err(Unanswered { why, work: reply.work, wish: reply.wish }),
     })
 }
 

@@ -10,7 +10,8 @@
 //! | The pool for expensive work, as a medium read | about 8 ms | large entities, and full batches |
 //! | The same, as a long read | about 2 s | scans of large groups |
 //!
-//! A read that ends within its budget is evaluated once more as a check, which takes as long again.
+//! A read that ends within its budget is evaluated once more as a check, which takes as long again. A long read
+//! goes without that check if it would take too much of its time.
 
 use std::pin::Pin;
 use std::rc::Rc;
@@ -36,6 +37,9 @@ const MEDIUM: u64 = 8 << 20;
 /// A long query returns a partial batch after this time, if it can. With its second evaluation, that is about when another
 /// region would be asked as well.
 const HURRY_AFTER: Duration = Duration::from_millis(500);
+/// A long read gives up its second evaluation after this part of the time that it had when it began. The rest is for its
+/// confirmation and its reply, and for calls that have to read more than once.
+const CHECK_WITHIN: f64 = 1.0 / 3.0;
 /// An expensive read that has no thread by then is refused, in time for its client to hear why.
 const MAX_WAIT: Duration = Duration::from_secs(3);
 /// What sending one byte of a reply costs the workers, in nanoseconds.
@@ -60,6 +64,17 @@ impl Attempt {
             read_metered(&view, view.head().applied, &self.request.read, meter)?,
             view.reaching(Reach::Memory),
         ))
+    }
+}
+
+/// What a long read should do once it has `taken` so much of its `time`.
+fn pace(taken: Duration, time: Duration) -> Signal {
+    if taken >= time.mul_f64(CHECK_WITHIN) {
+        Signal::SkipCheck
+    } else if taken >= HURRY_AFTER {
+        Signal::Hurry
+    } else {
+        Signal::Proceed
     }
 }
 
@@ -185,11 +200,12 @@ impl Worker {
             let attempt = attempt();
             let asked = Request::new(class, request.read.tenant()).holding(request.read.size()).by(start_by);
             let done = self.run_in_background(asked, move |is_abandoned| {
-                let hurry = Instant::now() + HURRY_AFTER;
-                attempt.run(&Meter::new(budget, &|| match is_abandoned() || Instant::now() >= deadline {
-                    true => Signal::Abandon,
-                    false if budget > MEDIUM && Instant::now() >= hurry => Signal::Hurry,
-                    false => Signal::Proceed,
+                let began = Instant::now();
+                let time = deadline.saturating_duration_since(began);
+                attempt.run(&Meter::new(budget, &|| match began.elapsed() {
+                    taken if is_abandoned() || taken >= time => Signal::Abandon,
+                    taken if budget > MEDIUM => pace(taken, time),
+                    _ => Signal::Proceed,
                 }))
             });
             match self.or_fail(done.await?)? {

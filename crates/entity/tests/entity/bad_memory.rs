@@ -8,7 +8,7 @@ use std::os::unix::fs::FileExt;
 use bytes::Bytes;
 use prost::Message;
 use quorate_entity::{
-    Commit, Corrupt, Meter, Mutation, Outcome, Read, ReadSet, Rows, Visit, Window, read_metered,
+    Commit, Corrupt, Meter, Mutation, Outcome, Read, ReadSet, Rows, Signal, Visit, Window, read_metered,
 };
 use quorate_protocol::{Effort, Entry, Slot};
 use serde::Serialize;
@@ -145,6 +145,15 @@ fn a_row_that_changes_while_a_read_is_evaluated_is_not_served() {
             assert_eq!(reply.unwrap().unwrap().answers(&read), copy == isize::MAX);
         }
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue 502:")]
+fn known_issue_502_a_row_that_changes_in_a_read_with_no_time_for_its_check_is_served() {
+    let (replica, read) = (with_ada(), lookup(&["User/ada"]));
+    let rows = Flipping { rows: &replica, copies_to_go: Cell::new(0) };
+    let reply = read_metered(&rows, replica.applied, &read, &Meter::new(u64::MAX, &|| Signal::SkipCheck));
+    assert!(!reply.unwrap().unwrap().answers(&read), "known issue 502: a changed row is served");
 }
 
 /// The changed request is byte for byte one that another client might have sent, so no server can refuse it.

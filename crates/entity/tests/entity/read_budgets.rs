@@ -91,6 +91,29 @@ fn every_kind_of_long_read_is_counted_and_stops_when_it_is_told() {
     }
 }
 
+/// Bug 1020. The owner's time is counted in its looks, and the read has half as much again as one evaluation takes.
+#[test]
+fn a_long_read_is_answered_if_there_is_no_time_for_its_second_evaluation() {
+    let (replica, looks) = (dear_group(8), Cell::new(0));
+    let read = Read::aggregation(scope(), None, aggregation(dear_query(), "tags")).unwrap().1;
+    let answer_with = |signal_at: &dyn Fn(u32) -> Signal| {
+        looks.set(0);
+        let owner = || signal_at(looks.replace(looks.get() + 1));
+        replica.metered(&read, &Meter::new(Meter::MAX_WORK, &owner)).unwrap().body
+    };
+    let (checked, one_evaluation) = (answer_with(&|_| Signal::Proceed), looks.get() / 2);
+    let time = one_evaluation * 3 / 2;
+    for skip_from in [1, one_evaluation + 2] {
+        let signal_at = |look| match look {
+            _ if look >= time => Signal::Abandon,
+            _ if look >= skip_from => Signal::SkipCheck,
+            _ => Signal::Proceed,
+        };
+        assert_eq!(answer_with(&signal_at), checked);
+        assert_eq!(looks.get(), skip_from.max(one_evaluation) + 1, "it has gone on checking");
+    }
+}
+
 /// `cargo test --release -p quorate-entity calibrate -- --ignored --nocapture` shows how true the costs are.
 #[test]
 #[ignore = "it measures time"]
