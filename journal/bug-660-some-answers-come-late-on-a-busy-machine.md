@@ -59,6 +59,7 @@ In runs of 70 s without a majority, 4.9% of the reads that reached their limit t
 Without the second fix, `a_read_that_has_used_most_of_its_time_unseen_gets_no_more` and `a_read_counts_the_time_for_which_its_body_lay_unread_but_not_the_time_until_it_came` fail.
 `a_fresh_read_at_a_node_that_was_paused_for_long_gets_its_second` guards against a guess.
 `known_issue_660_an_unseen_read_that_later_bytes_have_followed_gets_no_more_time` is expected to fail, and shows the extra second that remains.
+So is `known_issue_660_a_connection_waits_only_so_long_for_its_round`, which shows the wait of connections that arrive too fast.
 
 **The cost.** A call that has waited for its node has less time left, and so may fail where it would have succeeded late. A read that has surely waited for 4.5 s is refused unless it can be answered at once.
 A flood of handshakes can take most of a node's time for its first 4.5 s. A connection that is behind makes one more system call for each read of its socket.

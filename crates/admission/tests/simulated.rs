@@ -243,6 +243,32 @@ fn connections_lengthen_neither_a_short_turn_nor_one_that_follows_a_long_halt() 
     assert!(beside_other_work(Class::NewConnection, millis(5000)).1 < millis(5100));
 }
 
+/// Connections arrive a little faster than their class can greet them. Each should be greeted or refused while its first
+/// read may still be answered in time.
+#[test]
+#[should_panic(expected = "known issue 660:")]
+fn known_issue_660_a_connection_waits_only_so_long_for_its_round() {
+    let (mut rig, round) =
+        (Rig::new(Settings::default()), Request::new(Class::NewConnection, Tenant::default()));
+    for _ in 0..30_000 {
+        let mut answers = Vec::new();
+        if let Decision::Admitted(grant) = rig.admit(round) {
+            answers.push((rig.now, Ok(grant)));
+        }
+        rig.now += millis(2);
+        rig.controller.next_turn(rig.now);
+        rig.controller.tick(rig.now);
+        for (since, answer) in answers.into_iter().chain(rig.controller.take_decided()) {
+            let wait = rig.now - since;
+            assert!(wait < millis(4500), "known issue 660: a connection has waited for {wait:?}");
+            if let Ok(grant) = answer {
+                rig.controller.charge(rig.now, Class::NewConnection, Tenant::default(), 1000);
+                rig.controller.release(rig.now, grant);
+            }
+        }
+    }
+}
+
 #[test]
 fn a_connection_that_waits_for_its_quota_does_not_keep_the_worker_turning() {
     let mut rig = Rig::new(Settings::default());
