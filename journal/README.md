@@ -480,6 +480,7 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [991](bug-991-a-row-changes-in-a-restore.md) | A row changes in a restore |
 | [951](bug-951-a-crash-at-the-end-of-a-rebuild-counts-as-a-lost-disk.md) | A crash at the end of a rebuild counts as a lost disk (a part is open) |
 | [1001](bug-1001-founders-that-crash-and-move-take-each-other-for-a-fork.md) | Founders that crash and move take each other for a fork |
+| [1040](bug-1040-a-large-commit-outlives-its-cancellation.md) | A large commit outlives its cancellation while it waits for room |
 | [965](bug-965-connections-starve-on-a-worker-with-long-turns.md) | Connections starve on a worker whose turns are long |
 | [966](bug-966-a-commit-waits-for-a-round-at-each-beat.md) | A commit waits for a round of its connection at each beat |
 | [970](bug-970-a-short-stall-makes-a-node-refuse-commits-for-seconds.md) | A short stall makes a node refuse commits for seconds |

@@ -11,4 +11,6 @@ A limit on the time would have been simpler, but a second pause could have used 
 
 **The test** is `a_commit_waits_for_the_beats_of_its_worker_and_not_for_a_round_at_each`.
 
+[Bug 1040](bug-1040-a-large-commit-outlives-its-cancellation.md) has since taken away the third of those waits.
+
 **The cost.** None is known. A commit still needs several rounds, so it is late if each of them is, which is [known issue 660](bug-660-some-answers-come-late-on-a-busy-machine.md).

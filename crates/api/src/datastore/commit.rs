@@ -161,8 +161,8 @@ impl Call<'_> {
             let (txn, is_prepaid) = (Txn { tenant, ..txn }, source == Source::ReferredTransaction);
             let request = CommitRequest { group, txn, is_prepaid, max_result_bytes: bytes };
             let (router, caller) = (&router, &caller);
-            let send = |request, deadline| async move {
-                router.commit(request, caller.deadline_of_write(deadline).await).await
+            let send = |request, deadline| {
+                router.commit_for_client(request, deadline, |deadline| caller.deadline_of_write(deadline))
             };
             match source {
                 Source::SingleCall => {

@@ -234,6 +234,22 @@ impl Router {
     /// Has a transaction decided. It may be dropped at any time, after which the transaction may still commit.
     /// But it gets its slot by the `deadline`, and within [`WRITE_LIFE`] of being sent, or not at all.
     pub async fn commit(&self, request: CommitRequest, deadline: Instant) -> Result<Outcome, Error> {
+        // The call may have been cancelled while this thread was held up.
+        let once_caught_up = async |deadline| {
+            attention::caught_up().await;
+            deadline
+        };
+        self.commit_for_client(request, deadline, once_caught_up).await
+    }
+
+    /// The same, for a client whose cancellation may be lying unread. `shorten` takes the time for which it may have off the
+    /// deadline. Nothing may wait between that and the start of the write's life, or the wait would go uncounted (bug 1040).
+    pub async fn commit_for_client(
+        &self,
+        request: CommitRequest,
+        deadline: Instant,
+        shorten: impl AsyncFnOnce(Instant) -> Instant,
+    ) -> Result<Outcome, Error> {
         let (tenant, bytes, request) = (request.txn.tenant, request.txn.body.len(), &request);
         let (is_large, mut _permit) = (bytes > self.worker.options().protocol.large_entry, None);
         if is_large {
@@ -243,8 +259,7 @@ impl Router {
                 Box::pin(permit).await?.ok_or(Error::Unavailable { why: NO_MAJORITY.into(), sent: false })?,
             );
         }
-        // The client may have cancelled the call while this thread was held up.
-        attention::caught_up().await;
+        let deadline = shorten(deadline).await;
         let expires = on_boot_clock(deadline.min(Instant::now() + WRITE_LIFE));
         let attempt = |node, is_overflow, _| async move {
             if node == self.me {

@@ -13,7 +13,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::client::pb::read_options::{ConsistencyType, ReadConsistency};
-use crate::client::{Client, key, pb, put_noise, upsert};
+use crate::client::{Client, key, pb, put_noise, upsert, write};
 use crate::machines::{all_become_ready, cluster};
 use crate::rig::{Rig, eventually};
 
@@ -54,9 +54,12 @@ async fn assert_draft_is_gone(client: &Client) {
 
 /// The head and the body of a commit of the draft over HTTP/1.1.
 fn http_commit(endpoint: &str, connection: &str) -> (String, Vec<u8>) {
+    http_commit_of(endpoint, connection, upsert(draft()))
+}
+
+fn http_commit_of(endpoint: &str, connection: &str, mutation: pb::Mutation) -> (String, Vec<u8>) {
     let mode = pb::commit_request::Mode::NonTransactional.into();
-    let body =
-        pb::CommitRequest { mode, mutations: vec![upsert(draft())], ..Default::default() }.encode_to_vec();
+    let body = pb::CommitRequest { mode, mutations: vec![mutation], ..Default::default() }.encode_to_vec();
     let head = format!(
         "POST /v1/projects/test:commit HTTP/1.1\r\nHost: {endpoint}\r\nConnection: {connection}\r\n\
          Content-Type: application/x-protobuf\r\nContent-Length: {}\r\n\r\n",
@@ -161,6 +164,7 @@ const WINDOW_UPDATE: u8 = 8;
 const END_STREAM: u8 = 1;
 const ACK: u8 = 1;
 const END_HEADERS: u8 = 4;
+const MAX_FRAME: usize = 16 << 10;
 
 fn frame(kind: u8, flags: u8, stream: u32, body: &[u8]) -> Vec<u8> {
     [&(body.len() as u32).to_be_bytes()[1..], &[kind, flags], &stream.to_be_bytes(), body].concat()
@@ -173,7 +177,10 @@ fn grpc_call(stream: u32, method: &str, request: impl Message) -> Vec<u8> {
     let text = |text: &str| [&[text.len() as u8], text.as_bytes()].concat();
     let head = fields.map(|(name, value)| [vec![0], text(name), text(value)].concat()).concat();
     let body = [&[0][..], &(request.encoded_len() as u32).to_be_bytes(), &request.encode_to_vec()].concat();
-    [frame(HEADERS, END_HEADERS, stream, &head), frame(DATA, END_STREAM, stream, &body)].concat()
+    let mut pieces = body.chunks(MAX_FRAME);
+    let last = frame(DATA, END_STREAM, stream, pieces.next_back().unwrap());
+    let others = pieces.flat_map(|piece| frame(DATA, 0, stream, piece)).collect();
+    [frame(HEADERS, END_HEADERS, stream, &head), others, last].concat()
 }
 
 fn grpc_commit(stream: u32, mutation: pb::Mutation) -> Vec<u8> {
@@ -244,6 +251,10 @@ async fn commits_that_waited_behind_the_full_socket_of_a_paused_node_do_not_undo
 /// Deletes the draft once the margin has passed, lets the node's commits through, and looks whether the draft is back.
 async fn assert_no_commit_comes_late(rig: &Rig, meanwhile: impl AsyncFnOnce()) {
     sleep(MARGIN).await;
+    assert_no_commit_undoes_a_deletion(rig, meanwhile).await;
+}
+
+async fn assert_no_commit_undoes_a_deletion(rig: &Rig, meanwhile: impl AsyncFnOnce()) {
     delete_draft(rig, EuWest).await;
     rig.inject(Fault::Heal).await;
     meanwhile().await;
@@ -290,10 +301,14 @@ async fn a_commit_whose_end_lies_behind_a_pipelined_request_does_not_undo_a_late
     assert_no_commit_comes_late(&rig, async || {}).await;
 }
 
-/// The client asks for more than the sockets hold, and reads none of it. So the node does not read its cancellation.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_commit_that_was_cancelled_on_a_clogged_connection_does_not_undo_a_later_write() {
-    let rig = Rig::start().await;
+/// The client sends a commit after `before`, asks for more than the sockets hold, and reads none of it. So the node does not
+/// read the cancellation that follows. The connection has first proved itself by a write to the group of that `user`.
+async fn cancel_on_a_clogged_connection(
+    rig: &Rig,
+    user: i64,
+    mutation: pb::Mutation,
+    before: impl AsyncFnOnce(),
+) -> TcpStream {
     let noise = put_noise(1, 1, 900_000);
     let Some(pb::mutation::Operation::Upsert(large)) = noise.operation.clone() else { unreachable!() };
     insist(&rig.client(UsEast), noise).await;
@@ -304,13 +319,15 @@ async fn a_commit_that_was_cancelled_on_a_clogged_connection_does_not_undo_a_lat
     socket.write_all(&[&b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"[..], &windows.concat()].concat()).await.unwrap();
     let mut streams = (1..).step_by(2);
     for stream in &mut streams {
-        socket.write_all(&grpc_commit(stream, upsert(key(&[("User", 1)])))).await.unwrap();
+        socket.write_all(&grpc_commit(stream, upsert(key(&[("User", user)])))).await.unwrap();
         if succeeds(&mut socket, stream).await.unwrap() {
             break;
         }
     }
 
-    rig.inject(Fault::Dark { region: UsEast }).await;
+    // Only now does the node's own window apply, which a large commit needs.
+    socket.write_all(&frame(SETTINGS, ACK, 0, &[])).await.unwrap();
+    before().await;
     let commit = streams.next().unwrap();
     let consistency_type = Some(ConsistencyType::ReadConsistency(ReadConsistency::Eventual.into()));
     let lookup = pb::LookupRequest {
@@ -320,10 +337,61 @@ async fn a_commit_that_was_cancelled_on_a_clogged_connection_does_not_undo_a_lat
         ..Default::default()
     };
     let lookups = streams.take(20).flat_map(|stream| grpc_call(stream, "Lookup", lookup.clone()));
-    socket.write_all(&[grpc_commit(commit, upsert(draft())), lookups.collect()].concat()).await.unwrap();
+    socket.write_all(&[grpc_commit(commit, mutation), lookups.collect()].concat()).await.unwrap();
     sleep(Duration::from_millis(500)).await;
     socket.write_all(&frame(RESET, 0, commit, &8u32.to_be_bytes())).await.unwrap();
+    socket
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_commit_that_was_cancelled_on_a_clogged_connection_does_not_undo_a_later_write() {
+    let rig = Rig::start().await;
+    let go_dark = async || rig.inject(Fault::Dark { region: UsEast }).await;
+    let _socket = cancel_on_a_clogged_connection(&rig, 1, upsert(draft()), go_dark).await;
     assert_no_commit_comes_late(&rig, async || {}).await;
+}
+
+/// Bug 1040. Other large commits, which a narrow link holds up, keep this one waiting for room for three seconds. Every order of
+/// events is right. The times only make it likely that it gets its room late, and just after its region has gone dark.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_large_commit_that_was_cancelled_while_it_waited_for_room_does_not_undo_a_later_write() {
+    let rig = Rig::start_with(|options| options.settings = vec!["workers=1".into()]).await;
+    let mut others = Vec::new();
+    let endpoint = &rig.node(UsEast).endpoint;
+    let large = |key, size| {
+        let Some(pb::mutation::Operation::Upsert(noise)) = put_noise(1, 1, size).operation else {
+            unreachable!()
+        };
+        write(pb::Entity { key: Some(key), ..noise })
+    };
+    let parts = Vec::from_iter((1..=16).map(|part| large(key(&[("User", 1), ("Part", part)]), 900_000)));
+    // All these commits wait on their way to a leader in another region.
+    for _ in 0..3 {
+        insist(&rig.client(EuWest), upsert(key(&[("User", 1)]))).await;
+    }
+    let take_the_room = async || {
+        for part in parts {
+            let mut socket = TcpStream::connect(endpoint).await.unwrap();
+            let (head, body) = http_commit_of(endpoint, "close", part);
+            let (last, most) = body.split_last().unwrap();
+            _ = socket.write_all(&[head.as_bytes(), most].concat()).await;
+            others.push((socket, *last));
+        }
+        // The node reads large requests slowly, and these are to begin together.
+        sleep(Duration::from_secs(4)).await;
+        rig.inject(Fault::Bandwidth { region: UsEast, mbit: 1.0 }).await;
+        for (socket, last) in &mut others {
+            _ = socket.write_u8(*last).await;
+        }
+        sleep(Duration::from_millis(700)).await;
+    };
+    let _socket = cancel_on_a_clogged_connection(&rig, 2, large(draft(), 100_000), take_the_room).await;
+    let margin = sleep(MARGIN);
+    sleep(Duration::from_millis(2500)).await;
+    rig.inject(Fault::Dark { region: UsEast }).await;
+    drop(others);
+    margin.await;
+    assert_no_commit_undoes_a_deletion(&rig, async || {}).await;
 }
 
 /// A suspended machine receives nothing, so the node never hears that the client of its commit has given up. And what
