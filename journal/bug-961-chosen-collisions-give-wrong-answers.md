@@ -18,4 +18,4 @@ The other uses in `crates/entity` are checksums against flipped bits and wrong e
 **The tests** are the five in `crates/entity/tests/entity/collisions.rs`. Each fails without the fix. The cases have not been run with real processes.
 
 **The cost.** Fingerprints and cursors have other values and the same sizes, and deferred keys come in another order. Each commit's mutations take a slower hash at the client's node, as does each key of a lookup of over 16, and each query and each of its results take one short hash more. We have not measured that.
-A commit's fingerprint has 128 bits since [bug 1017](bug-1017-two-commits-with-one-fingerprint-are-found-in-a-minute.md). A query's fingerprint and digest have 64, so somebody who chooses both inputs can still find a pair with about 2^32 hashes. To match somebody else's takes about 2^64.
+A commit's fingerprint has 128 bits since [bug 1017](bug-1017-two-commits-with-one-fingerprint-are-found-in-a-minute.md). So has a query's digest since [bug 1060](bug-1060-two-keys-with-one-digest-let-a-query-show-two-states.md), which also says why 64 are enough for its fingerprint.

@@ -61,8 +61,8 @@ pub struct Continuation {
 pub(super) struct Past {
     /// Where the first batch began.
     pub start: Edge,
-    /// A hash of the results, in their order.
-    pub digest: u64,
+    /// A hash of the results, in their order. With 64 bits, two keys that collide could be found in minutes (bug 1060).
+    pub digest: [u8; 16],
     /// How many batches there have been.
     pub batches: u8,
 }

@@ -113,7 +113,7 @@ impl Listing {
         };
         let earlier =
             Query { start: rest.past.start.clone(), end: self.query.start.clone(), ..self.query.clone() };
-        let mut digest = 0;
+        let mut digest = [0; 16];
         searcher.each(&earlier, Order::Kept, usize::MAX, &mut |hit| {
             digest = self.digest_after(digest, &hit)?;
             Ok(ControlFlow::Continue(()))
@@ -123,12 +123,12 @@ impl Listing {
 
     /// Adds one result to [`Past::digest`]. A query for keys alone shows nothing of the row. A quick hash will do for
     /// the row, because every write changes its version.
-    fn digest_after(&self, digest: u64, hit: &Hit) -> Result<u64, Corrupt> {
+    fn digest_after(&self, digest: [u8; 16], hit: &Hit) -> Result<[u8; 16], Corrupt> {
         let row = match self.shape.result_type() {
             ResultType::KeyOnly => None,
             _ => Some((Stored::parse(hit.row)?.version, xxh3_64(hit.row))),
         };
-        Ok(u64::from_le_bytes(codec::with_encoded(&(digest, hit.position, row), codec::strong_hash)))
+        Ok(codec::with_encoded(&(digest, hit.position, row), codec::strong_hash))
     }
 
     /// Returns a reply that holds an encoded `RunQueryResponse`, and the edge at which it stopped early, if it did.
@@ -149,7 +149,7 @@ impl Listing {
         let (mut seen, mut paused, mut is_full, meter) = (0, None, false, searcher.meter);
         let (start, mut digest, batches) = match &self.continuation {
             Some(Continuation { past, .. }) => (&past.start, past.digest, past.batches),
-            None => (&self.query.start, 0, 0),
+            None => (&self.query.start, [0; 16], 0),
         };
         if most > 0 {
             // A full batch looks for one more result. If it were followed by an empty one, the Go client would give its

@@ -111,3 +111,16 @@ fn a_commit_that_a_search_has_found_does_not_pass_for_a_copy() {
     });
     assert_ne!(one, other);
 }
+
+/// Bug 1060. A search of some seconds has found these two, when the digest of a query's results had 64 bits.
+#[test]
+fn a_query_does_not_go_on_after_a_key_is_replaced_by_one_that_a_search_has_found() {
+    let [one, other] = ["nnnanjpfcdmfgeddoco", "nnnflkklfdbknpobfnl"].map(note);
+    let mut replica = Replica::default();
+    replica.write((0..1001).map(|number| upsert(&note(&format!("z{number}")), &[])));
+    replica.write([upsert(&one, &[])]);
+    let start_cursor = replica.batch(&notes("__key__")).end_cursor;
+    replica.write([delete(&one), upsert(&other, &[])]);
+    let rest = listing(&pb::Query { start_cursor, ..notes("__key__") });
+    assert!(replica.read(&rest.in_one_state()).is_other_state, "the query shows two states");
+}
