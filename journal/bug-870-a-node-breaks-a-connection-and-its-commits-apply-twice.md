@@ -25,7 +25,7 @@ The first rule explains the first run. Either of the first two can explain the s
 The time for which the node works on a commit does not count against its connection, and such a connection is the last to make room. A connection that has sent a whole commit with a good token
 counts as one that has had a success (`begin_commit` in `api/server/connections.rs`). That gives a hostile client nothing new, since any good read did the same.
 
-Connections still break for other reasons, and then known issue 135 applies. The node itself breaks all of them when it restarts after a failure of its disk, when the cluster refuses it,
+Connections still break for other reasons, and then known issue 135 applies. The node itself breaks all of them when the cluster refuses it,
 or when it finds that its machine was suspended. It also breaks the oldest if its table is full and every connection waits for a commit. Bugs [872](bug-872-cancelled-calls-break-a-connection.md)
 and [874](bug-874-bad-calls-break-the-connection-of-a-commit.md) were two more such cases.
 

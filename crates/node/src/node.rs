@@ -336,6 +336,17 @@ impl Node {
     pub async fn stop(&self) {
         self.workers.resign().await;
         sleep(FAREWELL).await;
+        self.drain().await;
+        // A counter that outlives a reboot proves the disk by itself, and then a farewell could only delay the return.
+        if self.config.durable_counter_dir.is_none() {
+            let _ = timeout(FAREWELL, self.workers.bid_farewell()).await;
+        }
+        // The log then says what the last entries did, so the next start notices if they do anything else.
+        let _ = timeout(FAREWELL, self.workers.advance_counter()).await;
+    }
+
+    /// Refuses new calls, and returns once those in progress are answered, or have been told to give up.
+    pub async fn drain(&self) {
         self.is_closed.store(true, Relaxed);
         let drained = async {
             while self.count_requests(Class::Call).await.0 + self.count_requests(Class::Forwarded).await.0 > 0
@@ -345,12 +356,6 @@ impl Node {
         };
         let _ = timeout(MAX_DRAIN, drained).await;
         self.drain_ended.notify_waiters();
-        // A counter that outlives a reboot proves the disk by itself, and then a farewell could only delay the return.
-        if self.config.durable_counter_dir.is_none() {
-            let _ = timeout(FAREWELL, self.workers.bid_farewell()).await;
-        }
-        // The log then says what the last entries did, so the next start notices if they do anything else.
-        let _ = timeout(FAREWELL, self.workers.advance_counter()).await;
     }
 
     /// Returns when the disk has failed and looks usable again. Only a new process can use it:

@@ -125,10 +125,16 @@ async fn serve(config: Config, security: Security) -> Result<()> {
         tracing::info!("stopping");
         node.stop().await;
     };
+    let ended = async {
+        tokio::select! {
+            () = stopped => must_stop.store(true, SeqCst),
+            // Clients send a commit again if its connection breaks, so they are answered first (bug 1061).
+            () = node.needs_restart() => node.drain().await,
+        }
+    };
     let refused = tokio::select! {
-        served = quorate_api::serve(node.clone(), listener, protection, stopped) => return Ok(served?),
+        served = quorate_api::serve(node.clone(), listener, protection, ended) => served.map(|()| None)?,
         refused = node.membership().refused() => Some(refused),
-        () = node.needs_restart() => None,
     };
     is_restarting.store(true, SeqCst);
     if must_stop.load(SeqCst) {

@@ -1,6 +1,7 @@
 //! Lost, old, damaged and full disks, under load. After each, nothing acknowledged is missing, no
 //! answer was wrong, and `quorate verify` finds the five replicas the same.
 
+use std::error::Error;
 use std::fs;
 use std::path::Path;
 use std::process::Command;
@@ -12,7 +13,8 @@ use quorate_lab::{Fault, Region};
 use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
 use tokio::task::{JoinSet, block_in_place};
 
-use crate::client::put_noise;
+use crate::client::pb::read_options::{ConsistencyType, ReadConsistency};
+use crate::client::{key, put_noise, upsert};
 use crate::load::Load;
 use crate::rig::{PATIENCE, Rig, eventually, metric};
 
@@ -244,6 +246,44 @@ async fn no_file_can_grow() {
     let limit = |current| prlimit(pid, Resource::Fsize, Rlimit { current, maximum: None }).map(drop).unwrap();
     limit(Some(0));
     outlasts_a_full_disk(&rig, load, || limit(None)).await;
+}
+
+/// Bug 1061. Clients send a commit again if its connection breaks, so such a commit must have had no effect.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_answers_its_commits_before_it_restarts_itself() {
+    let rig = Rig::with_few_shards().await;
+    rig.inject(Fault::Slow { region: UsEast, ms: 200 }).await;
+    let (client, mut commits) = (rig.client(UsEast), JoinSet::new());
+    let mut send_one = || {
+        let (client, key) = (client.clone(), key(&[("Letter", commits.len() as i64 + 1)]));
+        commits.spawn(async move { (key.clone(), client.commit(None, vec![upsert(key)]).await) });
+    };
+    let pid = Pid::from_raw(rig.node(UsEast).pid.unwrap() as i32);
+    let limit = |current| prlimit(pid, Resource::Fsize, Rlimit { current, maximum: None }).map(drop).unwrap();
+    limit(Some(0));
+    eventually("it finds its disk full", async || {
+        send_one();
+        let readiness = quorate_lab::get(&rig.node(UsEast).endpoint, "/readyz").await;
+        readiness.is_err_and(|why| why.to_string().contains("File too large"))
+    })
+    .await;
+    limit(None);
+    eventually("it restarts", async || {
+        send_one();
+        fs::read_to_string(&rig.node(UsEast).log).unwrap().contains("restarting")
+    })
+    .await;
+
+    // Only an error that the client has made itself has a source.
+    let ended = commits.join_all().await.into_iter();
+    for (key, _) in ended.filter(|(_, result)| result.as_ref().is_err_and(|it| it.source().is_some())) {
+        eventually("it is looked up", async || {
+            let how = ConsistencyType::ReadConsistency(ReadConsistency::Strong.into());
+            let found = rig.client(UsWest).lookup(how, vec![key.clone()]).await;
+            found.map(|found| assert_eq!(found, [], "its client would apply it twice")).is_ok()
+        })
+        .await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
