@@ -496,3 +496,6 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [1016](bug-1016-a-salvage-forgets-how-far-an-earlier-one-went.md) | A salvage forgets how far an earlier one went |
 | [1017](bug-1017-two-commits-with-one-fingerprint-are-found-in-a-minute.md) | Two commits with one fingerprint are found in a minute |
 | [1020](bug-1020-a-long-read-runs-out-of-time-in-its-check.md) | A long read runs out of time in its check |
+| [1060](bug-1060-two-keys-with-one-digest-let-a-query-show-two-states.md) | Two keys with one digest let a query show two states |
+| [1061](bug-1061-a-node-that-restarts-itself-breaks-off-its-commits.md) | A node that restarts itself breaks off its commits |
+| [1062](bug-1062-a-flipped-bit-in-a-queued-commit-restarts-its-node.md) | A flipped bit in a queued commit restarts its node |

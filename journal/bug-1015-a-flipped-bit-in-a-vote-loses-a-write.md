@@ -20,5 +20,5 @@ But that needs a spoiled vote on a disk, and there is none now. Every chosen ent
 `a_bit_that_flips_in_a_saved_vote_does_not_get_into_a_checkpoint` among the store's tests. `a_flipped_bit_is_found_in_each_message_that_carries_entries` tests the check of messages.
 No test reaches the refusals of a session and of a commit, or the check when a store is opened.
 
-**The cost.** A bit that flips in a waiting transaction restarts its node, where it used to cost one commit. A transaction is hashed once more when it is handed to a replica, and each time that it is sent or received.
+**The cost.** A bit that flips in a transaction that a node has voted for, or is about to, can restart that node. In one that is only queued it costs just that commit ([bug 1062](bug-1062-a-flipped-bit-in-a-queued-commit-restarts-its-node.md)). A transaction is hashed once more when it is handed to a replica, and each time that it is sent or received.
 Each vote is decoded once more, under its partition's lock. We have not measured that. The store no longer has the records `spoiled/`.

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Txn;
+
 /// Which regions are a group's lease regions, and so may answer its current reads without a message to
 /// another region.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -68,6 +70,8 @@ pub struct Settings {
     pub catch_up_window: usize,
     /// How many stale groups are fetched for clients at a time. Requests for more go to other regions.
     pub demand_window: usize,
+    /// Whether a transaction is still as it was made. One that has changed in memory is neither proposed nor forwarded.
+    pub is_intact: fn(&Txn) -> bool,
 }
 
 impl Default for Settings {
@@ -94,6 +98,7 @@ impl Default for Settings {
             catch_up_budget: 75_000_000,
             catch_up_window: 8192,
             demand_window: 512,
+            is_intact: |_| true,
         }
     }
 }

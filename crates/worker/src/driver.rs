@@ -83,6 +83,7 @@ impl Driver {
             catch_up_budget: whole.catch_up_budget.div_ceil(options.partitions.into()),
             summary_pages: options.share(whole.summary_pages),
             held_bytes_in_all: options.share(whole.held_bytes_in_all).max(whole.held_bytes),
+            is_intact: |txn| quorate_entity::unseal(txn).is_some(),
             ..whole.clone()
         };
         let state = State {

@@ -122,6 +122,11 @@ impl Pending {
         self.deadline <= now
     }
 
+    /// A transaction that has changed while it waited costs only itself. In a message or a vote it would restart the node.
+    fn may_go(&self, cx: &Cx) -> bool {
+        !self.is_too_late(cx.now()) && (cx.env.settings.is_intact)(&self.txn)
+    }
+
     fn origin(&self, here: RegionId) -> RegionId {
         if let Requester::Peer(peer, _) = self.requesters[0] { peer.region } else { here }
     }
@@ -317,7 +322,7 @@ impl Group {
         let clock = cx.env.links.get(peer).and_then(|link| link.clock);
         while let Some(pending) = self.queue.next_unsent(|_| true) {
             pending.sent = Some((leader, Place::Peer(peer, cx.now())));
-            let Some(clock) = clock.filter(|_| !pending.is_too_late(cx.now())) else { continue };
+            let Some(clock) = clock.filter(|_| pending.may_go(cx)) else { continue };
             cx.env.count(if peer.region == leader.region { Event::Forwarded } else { Event::Relayed });
             pending.copies += 1;
             let lane = cx.env.lane_for(pending.txn.body.len());
@@ -355,7 +360,7 @@ impl Group {
         {
             // Until `seen_in_log` names the slot, this only keeps it from being taken twice.
             pending.sent = Some((self.state.leader, Place::Slot(Slot(0))));
-            if pending.is_too_late(cx.now()) {
+            if !pending.may_go(cx) {
                 cx.env.count(Event::TooLate);
                 too_late.push(pending.txn.id);
                 continue;

@@ -249,3 +249,23 @@ async fn a_chosen_write_outlives_a_bit_that_flips_in_its_only_vote_in_reach() {
     .await;
     check(&rig, UsWest, &victims).await;
 }
+
+/// Bug 1062. The commit waits for a majority while it changes. On a slow machine it runs out of time, and so shows nothing.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_bit_that_flips_in_a_queued_commit_does_not_restart_its_node() {
+    let (rig, victims) = (Rig::with_few_shards().await, [victim(3)]);
+    let client = rig.client(EuWest);
+    rig.inject(Fault::Dark { region: EuWest }).await;
+    eventually("it has no majority", async || client.count(1).await.is_err()).await;
+    let flip = async {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        rig.inject(Fault::Pause { node: rig.name(EuWest) }).await;
+        tokio::task::block_in_place(|| flip_bits(rig.node(EuWest).pid.unwrap(), &victims));
+        rig.inject(Fault::Resume { node: rig.name(EuWest) }).await;
+        rig.inject(Fault::Heal).await;
+    };
+    _ = tokio::join!(client.commit(None, vec![write(victims[0].clone())]), flip);
+    let other = || vec![upsert(key(&[("Victim", 3)]))];
+    eventually("a later write succeeds", async || client.commit(None, other()).await.is_ok()).await;
+    assert!(!fs::read_to_string(&rig.node(EuWest).log).unwrap().contains("has changed in its memory"));
+}

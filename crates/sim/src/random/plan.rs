@@ -88,6 +88,7 @@ pub(crate) fn settings(random: &mut Rng) -> Settings {
         catch_up_budget: random.one_of(&[20_000, usual.catch_up_budget, usual.catch_up_budget]),
         catch_up_window: random.one_of(&[0, 1, usual.catch_up_window, usual.catch_up_window]),
         demand_window: random.one_of(&[1, usual.demand_window]),
+        is_intact: usual.is_intact,
     }
 }
 
