@@ -238,6 +238,29 @@ async fn a_lost_disks_map_stays_out_although_the_clocks_were_ahead_at_an_earlier
     salvage_twice(1 << 52, 1).await;
 }
 
+/// The lost disk is given the version that a salvage in the year 2112 would have left, of which the survivor knows nothing.
+#[tokio::test]
+#[should_panic(expected = "known issue 1016:")]
+async fn known_issue_1016_a_lost_disks_map_stays_out_although_only_lost_disks_knew_of_fast_clocks() {
+    let (mut nodes, lost_disk) = lose_a_retirement().await;
+    salvage(&nodes[4]).await;
+    all_become_ready(&nodes).await;
+    nodes[0].put_back(&lost_disk).await;
+    let store = open_store(&nodes[0]);
+    let mut map = ClusterMap::decode(&store.local("map").unwrap().unwrap(), nodes[0].shape.0 as _).unwrap();
+    map.version += 1 << 52;
+    store.set_local("map", &map.encode()).unwrap();
+    drop(store);
+    nodes[0].start();
+    let is_retired = async {
+        while !nodes[4].readiness().await.is_err_and(|why| why.contains(REFUSED)) {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    let is_retired = tokio::time::timeout(crate::rig::PATIENCE, is_retired).await.is_ok();
+    assert!(!is_retired, "known issue 1016: the lost disk has retired a node");
+}
+
 /// The first salvage begins so many versions further on, and the survivor is then given back the map that it had before.
 /// The node with that index takes the second order.
 async fn salvage_twice(further: u64, taker: usize) {
