@@ -270,3 +270,12 @@ An independent review played these seven scripts with each safety rule switched 
 | A write gets slot 3 for slot 2 in `recovery/a_lost_disk_with_later_incarnations_stays_out` and `recovery/salvage_uses_the_copies_that_are_left` | As strict. The read before it has put a fence in slot 2. The lost disk of the first script has other entries in both slots |
 | The log of `recovery/a_write_that_was_given_up_makes_no_other_late` ends with an empty entry | As strict. The write that it is about still applies in slot 2 |
 | In `recovery/a_zombie_stops`, b leads, and every region reads under a lease | Justified, and as strict. Without `StopWhenSuperseded`, or without `TableFirst`, the zombie still gives a stale read. The zombie is no longer the leader, but must still pass on both a read and a write |
+## The votes with a flipped bit
+
+The fix of [bug 1015](bug-1015-a-flipped-bit-in-a-vote-loses-a-write.md) deleted the record of spoiled votes, and cases of the store's `rechecks.rs` with it. An independent review read them.
+
+| The change | The verdict |
+|---|---|
+| The two tests of bug 810 no longer expect an entry with a flipped bit from a replica that has voted for it | As strict. No store can have such a vote, which `a_vote_for_an_entry_with_a_flipped_bit_is_never_saved` shows. The cases with a sound vote are unchanged |
+| The expected failure of known issue 502 about a vote became that test | Stricter. The vote must not even be saved |
+| Two tests of bug 670 became `a_replica_can_recheck_a_flipped_bit_only_if_it_has_executed_that_itself` | Justified for the cases with spoiled votes, but **a little weaker.** It had lost the case of a replica that copies one slot and executes the next itself, and of a copy of that state. The review put both back |

@@ -585,6 +585,12 @@ fn a_replica_can_recheck_a_flipped_bit_only_if_it_has_executed_that_itself() {
     advance(&disk, &entries, 0);
     assert!(agrees(&disk));
     assert_eq!(voter_with_state(&[(1, &sound)], &entries).store.recheck(group(1)).unwrap(), None);
+
+    // It has copied one slot, and executes the next itself.
+    let copy = voter_with_state(&[], &[sound]);
+    advance(&copy, &[spoiled(&delivery(1, 2, 10), 0)], 0);
+    assert!(agrees(&copy));
+    assert_eq!(copy_of(&copy, |page| page).store.recheck(group(1)).unwrap(), None);
 }
 
 /// The bit has flipped at the only replica in reach that has executed the entry.
