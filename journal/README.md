@@ -470,6 +470,7 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [950](bug-950-full-peers-ignore-a-readers-question.md) | Full peers ignore a reader's question |
 | [951](bug-951-a-crash-at-the-end-of-a-rebuild-counts-as-a-lost-disk.md) | A crash at the end of a rebuild counts as a lost disk (open) |
 | [1000](bug-1000-a-founder-forgets-its-peers-and-takes-a-forks-map.md) | A founder forgets its peers in a crash, and takes a fork's map |
+| [1080](bug-1080-a-question-overtakes-an-operators-order.md) | A question overtakes an operator's order, and the group stays stopped |
 | [993](bug-993-the-views-of-confirmed-states-raise-the-sum-of-the-limits.md) | The views of confirmed states raise the sum of the limits |
 | [960](bug-960-a-second-salvage-skips-too-few-versions.md) | A second salvage skips too few versions of the map |
 | [961](bug-961-chosen-collisions-give-wrong-answers.md) | Keys and values that are chosen to collide give wrong answers |

@@ -32,6 +32,7 @@ use crate::context::Env;
 use crate::job::Work;
 use crate::replica::Replica;
 use crate::report::Event;
+use crate::writer::AfterSync;
 use crate::{
     AcceptorState, Digest, GroupId, Instant, Lane, MAJORITY, Message, NodeId, Notice, REGIONS, Record,
     RegionId, RegionSet, Seq, Slot,
@@ -362,8 +363,13 @@ impl Env {
         match purpose {
             Purpose::Ask { token } => {
                 for peer in replica.peers() {
-                    let account = account.clone();
-                    self.send_on(Lane::Stream, peer, Message::AskHistory { group, token, account });
+                    let question = Message::AskHistory { group, token, account: account.clone() };
+                    // An order leaves only once it is durable, and answers from before it would stop the chosen replica.
+                    // Script: divergence/a_question_does_not_overtake_an_order
+                    match self.has_given_order(group) {
+                        true => self.writer.after_sync(AfterSync::Send(Lane::Stream, peer, question)),
+                        false => self.send_on(Lane::Stream, peer, question),
+                    }
                 }
                 self.on_account(replica, group, self.me, token, account);
             }

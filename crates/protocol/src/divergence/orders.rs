@@ -56,6 +56,11 @@ impl Env {
         self.writer.after_sync(AfterSync::Send(Lane::Stream, peer, Message::Overruled { group, number }));
     }
 
+    /// Whether an operator has lately chosen this replica's copy.
+    pub(super) fn has_given_order(&self, group: GroupId) -> bool {
+        self.disputes.orders.get(&group).is_some_and(|order| order.chosen == self.me.region)
+    }
+
     fn note_order(&mut self, group: GroupId, number: u64, chosen: RegionId) {
         let order = Order { number, chosen, heard: self.now, confirmed: RegionSet::NONE };
         self.disputes.orders.insert(group, order);
