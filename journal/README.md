@@ -472,6 +472,15 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [951](bug-951-a-crash-at-the-end-of-a-rebuild-counts-as-a-lost-disk.md) | A crash at the end of a rebuild counts as a lost disk (a part is open) |
 | [960](bug-960-a-second-salvage-skips-too-few-versions.md) | A second salvage skips too few versions of the map |
 | [961](bug-961-chosen-collisions-give-wrong-answers.md) | Keys and values that are chosen to collide give wrong answers |
+| [987](bug-987-a-cut-off-node-refuses-what-it-has-shown-from-elsewhere.md) | A cut-off node refuses a group that it has shown from elsewhere (open) |
+| [988](bug-988-the-group-or-the-options-of-a-waiting-read-change.md) | The group or the options of a waiting read change |
+| [989](bug-989-a-commits-reply-changes-while-it-waits.md) | A commit's reply changes while it waits |
+| [990](bug-990-a-bit-flips-while-a-read-is-evaluated-or-a-commit-encoded.md) | A bit flips while a read is evaluated, or a commit is encoded |
+| [991](bug-991-a-row-changes-in-a-restore.md) | A row changes in a restore |
+| [951](bug-951-a-crash-at-the-end-of-a-rebuild-counts-as-a-lost-disk.md) | A crash at the end of a rebuild counts as a lost disk (a part is open) |
+| [1001](bug-1001-founders-that-crash-and-move-take-each-other-for-a-fork.md) | Founders that crash and move take each other for a fork |
+| [1040](bug-1040-a-large-commit-outlives-its-cancellation.md) | A large commit outlives its cancellation while it waits for room |
+| [1070](bug-1070-a-pause-just-before-a-write-begins-its-life.md) | A pause just before a write begins its life goes uncounted |
 | [965](bug-965-connections-starve-on-a-worker-with-long-turns.md) | Connections starve on a worker whose turns are long |
 | [966](bug-966-a-commit-waits-for-a-round-at-each-beat.md) | A commit waits for a round of its connection at each beat |
 | [970](bug-970-a-short-stall-makes-a-node-refuse-commits-for-seconds.md) | A short stall makes a node refuse commits for seconds |

@@ -22,6 +22,7 @@ every slot that has been shown. If even that is below the floor, an operator has
 | Serve the older state when no copy in reach is new enough | A client could not tell that it had gone backwards. See [987](bug-987-a-cut-off-node-refuses-what-it-has-shown-from-elsewhere.md) |
 
 **The tests** are `snapshot_reads_at_one_address_do_not_go_backwards` with real nodes, and those in `floors.rs`.
+A trial with real nodes has also salvaged a shard at slot 3 of a group, beside a running node that had shown slot 8. That node forgot its floor at its first read, and served slot 3, also once it was cut off.
 
 **The cost.** A reply has one more number, and a node has up to 13 MiB of floors, behind one lock. A read that meets a copy below its floor is evaluated again, and takes as long as a current read. If no copy in reach
 is new enough, it is refused, which is known issue 987.

@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use quorate_node::WRITE_LIFE;
-use quorate_worker::attention::{Awake, caught_up};
+use quorate_worker::attention::Awake;
 
 use super::Library;
 use crate::server::Arrivals;
@@ -36,12 +36,11 @@ impl Caller {
     }
 
     /// The deadline for a write that is sent now, on behalf of a call that has this `deadline`. Ask for it before each
-    /// copy is sent.
+    /// copy is sent, once the worker has [caught up](quorate_worker::attention::caught_up).
     ///
     /// A write may live for [`WRITE_LIFE`] after its call has ended. So if a cancellation may be lying unread, that time
     /// counts from when it may have arrived. A machine that was suspended has not even received it.
-    pub async fn deadline_of_write(&self, deadline: Instant) -> Instant {
-        caught_up().await;
+    pub fn deadline_of_write(&self, deadline: Instant) -> Instant {
         let now = Instant::now();
         if self.awake.was_interrupted() {
             return deadline.min(now);

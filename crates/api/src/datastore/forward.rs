@@ -9,6 +9,7 @@ use quorate_admission::Priority;
 use quorate_entity::tenant_of;
 use quorate_node::WRITE_LIFE;
 use quorate_protocol::NodeId;
+use quorate_worker::attention::caught_up;
 use quorate_worker::in_own_task;
 use serde::{Deserialize, Serialize};
 use tonic::{Code, Status};
@@ -99,7 +100,10 @@ impl Call<'_> {
         let now = Instant::now();
         let deadline = match method {
             // A commit must not wait for long at a home that may never hear that this call has ended.
-            _ if method.writes() => self.caller.deadline_of_write(self.deadline).await.min(now + WRITE_LIFE),
+            _ if method.writes() => {
+                caught_up().await;
+                self.caller.deadline_of_write(self.deadline).min(now + WRITE_LIFE)
+            }
             // The logs must be left time to answer in the home's place.
             Method::Rollback => now + self.deadline.saturating_duration_since(now) / 2,
             _ => self.deadline,

@@ -35,6 +35,17 @@ const KEEP_WARM_EVERY: Duration = Duration::from_secs(2);
 /// node is lost, nothing else stops it. So this is most of the margin in `docs/guarantees.md`.
 pub const WRITE_LIFE: Duration = search::ROUTE_TIMEOUT;
 
+/// Begins the life of a write, and returns its shortened deadline and when it expires. The life is counted from before `shorten`
+/// looks for an unread cancellation, so a pause of the thread is either seen by that, or is a part of the life (bug 1070).
+fn begin_life(
+    deadline: Instant,
+    shorten: impl FnOnce(Instant) -> Instant,
+) -> (Instant, quorate_protocol::Instant) {
+    let began = uptime();
+    let deadline = shorten(deadline);
+    (deadline, began + WRITE_LIFE.min(deadline.saturating_duration_since(Instant::now())))
+}
+
 /// The boot clock is read first, so that a pause in between can only make the result earlier.
 fn on_boot_clock(deadline: Instant) -> quorate_protocol::Instant {
     uptime() + deadline.saturating_duration_since(Instant::now())
@@ -234,12 +245,7 @@ impl Router {
     /// Has a transaction decided. It may be dropped at any time, after which the transaction may still commit.
     /// But it gets its slot by the `deadline`, and within [`WRITE_LIFE`] of being sent, or not at all.
     pub async fn commit(&self, request: CommitRequest, deadline: Instant) -> Result<Outcome, Error> {
-        // The call may have been cancelled while this thread was held up.
-        let once_caught_up = async |deadline| {
-            attention::caught_up().await;
-            deadline
-        };
-        self.commit_for_client(request, deadline, once_caught_up).await
+        self.commit_for_client(request, deadline, |deadline| deadline).await
     }
 
     /// The same, for a client whose cancellation may be lying unread. `shorten` takes the time for which it may have off the
@@ -248,7 +254,7 @@ impl Router {
         &self,
         request: CommitRequest,
         deadline: Instant,
-        shorten: impl AsyncFnOnce(Instant) -> Instant,
+        shorten: impl FnOnce(Instant) -> Instant,
     ) -> Result<Outcome, Error> {
         let (tenant, bytes, request) = (request.txn.tenant, request.txn.body.len(), &request);
         let (is_large, mut _permit) = (bytes > self.worker.options().protocol.large_entry, None);
@@ -259,8 +265,9 @@ impl Router {
                 Box::pin(permit).await?.ok_or(Error::Unavailable { why: NO_MAJORITY.into(), sent: false })?,
             );
         }
-        let deadline = shorten(deadline).await;
-        let expires = on_boot_clock(deadline.min(Instant::now() + WRITE_LIFE));
+        // The call may have been cancelled while this thread was held up.
+        attention::caught_up().await;
+        let (deadline, expires) = begin_life(deadline, shorten);
         let attempt = |node, is_overflow, _| async move {
             if node == self.me {
                 return self.worker.commit(request.clone(), expires).await;
@@ -342,5 +349,22 @@ impl Router {
 
     fn refusal_by(&self, node: NodeId, rejected: Rejected, sent: bool) -> Error {
         Error::Overloaded { node: self.directory.name(node), rejected, sent }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 1070.
+    #[test]
+    fn a_pause_after_the_last_look_for_a_cancellation_is_a_part_of_the_writes_life() {
+        let mut looked = uptime();
+        let (_, expires) = begin_life(Instant::now() + 100 * WRITE_LIFE, |deadline| {
+            looked = uptime();
+            std::thread::sleep(Duration::from_millis(10));
+            deadline
+        });
+        assert!(expires <= looked + WRITE_LIFE);
     }
 }
