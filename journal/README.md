@@ -470,29 +470,27 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [950](bug-950-full-peers-ignore-a-readers-question.md) | Full peers ignore a reader's question |
 | [951](bug-951-a-crash-at-the-end-of-a-rebuild-counts-as-a-lost-disk.md) | A crash at the end of a rebuild counts as a lost disk (open) |
 | [951](bug-951-a-crash-at-the-end-of-a-rebuild-counts-as-a-lost-disk.md) | A crash at the end of a rebuild counts as a lost disk (a part is open) |
+| [951](bug-951-a-crash-at-the-end-of-a-rebuild-counts-as-a-lost-disk.md) | A crash at the end of a rebuild counts as a lost disk (a part is open) |
 | [960](bug-960-a-second-salvage-skips-too-few-versions.md) | A second salvage skips too few versions of the map |
 | [961](bug-961-chosen-collisions-give-wrong-answers.md) | Keys and values that are chosen to collide give wrong answers |
-| [987](bug-987-a-cut-off-node-refuses-what-it-has-shown-from-elsewhere.md) | A cut-off node refuses a group that it has shown from elsewhere (open) |
-| [988](bug-988-the-group-or-the-options-of-a-waiting-read-change.md) | The group or the options of a waiting read change |
-| [989](bug-989-a-commits-reply-changes-while-it-waits.md) | A commit's reply changes while it waits |
-| [990](bug-990-a-bit-flips-while-a-read-is-evaluated-or-a-commit-encoded.md) | A bit flips while a read is evaluated, or a commit is encoded |
-| [991](bug-991-a-row-changes-in-a-restore.md) | A row changes in a restore |
-| [951](bug-951-a-crash-at-the-end-of-a-rebuild-counts-as-a-lost-disk.md) | A crash at the end of a rebuild counts as a lost disk (a part is open) |
-| [1001](bug-1001-founders-that-crash-and-move-take-each-other-for-a-fork.md) | Founders that crash and move take each other for a fork |
-| [1040](bug-1040-a-large-commit-outlives-its-cancellation.md) | A large commit outlives its cancellation while it waits for room |
-| [1070](bug-1070-a-pause-just-before-a-write-begins-its-life.md) | A pause just before a write begins its life goes uncounted |
 | [965](bug-965-connections-starve-on-a-worker-with-long-turns.md) | Connections starve on a worker whose turns are long |
 | [966](bug-966-a-commit-waits-for-a-round-at-each-beat.md) | A commit waits for a round of its connection at each beat |
 | [970](bug-970-a-short-stall-makes-a-node-refuse-commits-for-seconds.md) | A short stall makes a node refuse commits for seconds |
 | [971](bug-971-a-busy-worker-takes-new-commits-for-old-ones.md) | A busy worker takes new commits for old ones |
 | [972](bug-972-a-starved-node-refuses-ordinary-commits.md) | A starved node refuses ordinary commits (open) |
 | [987](bug-987-a-cut-off-node-refuses-what-it-has-shown-from-elsewhere.md) | A cut-off node refuses a group that it has shown from elsewhere (open) |
+| [987](bug-987-a-cut-off-node-refuses-what-it-has-shown-from-elsewhere.md) | A cut-off node refuses a group that it has shown from elsewhere (open) |
+| [988](bug-988-the-group-or-the-options-of-a-waiting-read-change.md) | The group or the options of a waiting read change |
 | [988](bug-988-the-group-or-the-options-of-a-waiting-read-change.md) | The group or the options of a waiting read change |
 | [989](bug-989-a-commits-reply-changes-while-it-waits.md) | A commit's reply changes while it waits |
+| [989](bug-989-a-commits-reply-changes-while-it-waits.md) | A commit's reply changes while it waits |
 | [990](bug-990-a-bit-flips-while-a-read-is-evaluated-or-a-commit-encoded.md) | A bit flips while a read is evaluated, or a commit is encoded |
+| [990](bug-990-a-bit-flips-while-a-read-is-evaluated-or-a-commit-encoded.md) | A bit flips while a read is evaluated, or a commit is encoded |
+| [991](bug-991-a-row-changes-in-a-restore.md) | A row changes in a restore |
 | [991](bug-991-a-row-changes-in-a-restore.md) | A row changes in a restore |
 | [993](bug-993-the-views-of-confirmed-states-raise-the-sum-of-the-limits.md) | The views of confirmed states raise the sum of the limits |
 | [1000](bug-1000-a-founder-forgets-its-peers-and-takes-a-forks-map.md) | A founder forgets its peers in a crash, and takes a fork's map |
+| [1001](bug-1001-founders-that-crash-and-move-take-each-other-for-a-fork.md) | Founders that crash and move take each other for a fork |
 | [1001](bug-1001-founders-that-crash-and-move-take-each-other-for-a-fork.md) | Founders that crash and move take each other for a fork |
 | [1011](bug-1011-bodies-that-wait-unread-take-uncounted-memory.md) | Bodies that wait unread take uncounted memory |
 | [1012](bug-1012-tiny-frames-of-a-body-take-uncounted-memory.md) | Tiny frames of a body take uncounted memory |
@@ -505,7 +503,10 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [1032](bug-1032-a-repair-parts-a-confirmation-from-its-choice.md) | A repair parts a confirmation from its choice |
 | [1033](bug-1033-a-state-of-last-resort-hides-its-choice.md) | A state of last resort hides its choice |
 | [1040](bug-1040-a-large-commit-outlives-its-cancellation.md) | A large commit outlives its cancellation while it waits for room |
+| [1040](bug-1040-a-large-commit-outlives-its-cancellation.md) | A large commit outlives its cancellation while it waits for room |
 | [1060](bug-1060-two-keys-with-one-digest-let-a-query-show-two-states.md) | Two keys with one digest let a query show two states |
 | [1061](bug-1061-a-node-that-restarts-itself-breaks-off-its-commits.md) | A node that restarts itself breaks off its commits |
 | [1062](bug-1062-a-flipped-bit-in-a-queued-commit-restarts-its-node.md) | A flipped bit in a queued commit restarts its node |
+| [1070](bug-1070-a-pause-just-before-a-write-begins-its-life.md) | A pause just before a write begins its life goes uncounted |
 | [1080](bug-1080-a-question-overtakes-an-operators-order.md) | A question overtakes an operator's order, and the group stays stopped |
+| [1081](bug-1081-a-suspension-goes-uncounted-in-a-forwarded-commit.md) | A suspension goes uncounted in a commit that is passed to its home |

@@ -13,5 +13,4 @@ The look is no longer an asynchronous function, so no wait can come between the 
 
 **The cost.** None is known.
 
-**What was not tried.** A commit that is passed to its transaction's home carries a deadline on the clock that stands still while a machine is suspended. By the code, a suspension would go uncounted if it began
-at the first node between the look and the sending, or at the home between reading the request and beginning the call. A pause is counted in both places.
+The same review found [bug 1081](bug-1081-a-suspension-goes-uncounted-in-a-forwarded-commit.md).

@@ -10,7 +10,7 @@ use quorate_entity::tenant_of;
 use quorate_node::WRITE_LIFE;
 use quorate_protocol::NodeId;
 use quorate_worker::attention::caught_up;
-use quorate_worker::in_own_task;
+use quorate_worker::{in_own_task, uptime};
 use serde::{Deserialize, Serialize};
 use tonic::{Code, Status};
 
@@ -39,16 +39,18 @@ impl Datastore {
     /// From now on, answers the calls that other nodes pass to this worker.
     pub fn answer_other_nodes(self: &Rc<Self>) {
         let datastore = self.clone();
-        self.router.answer_about_transactions(move |question, deadline| {
+        self.router.answer_about_transactions(move |question, expires| {
             let datastore = datastore.clone();
             // An empty answer says that this node could not take the call, and so the asker does without it.
-            async move { datastore.answer(question, deadline).await.unwrap_or_default() }.boxed_local()
+            async move { datastore.answer(question, expires).await.unwrap_or_default() }.boxed_local()
         });
     }
 
-    async fn answer(self: &Rc<Self>, question: Bytes, deadline: Instant) -> Option<Bytes> {
+    async fn answer(self: &Rc<Self>, question: Bytes, expires: quorate_protocol::Instant) -> Option<Bytes> {
         let Question::V1(method, library, request, token) = postcard::from_bytes(&question).ok()?;
+        // The caller notices a suspension of the machine from now on, and the boot clock has counted an earlier one (bug 1081).
         let caller = Caller::new(library, None);
+        let deadline = Instant::now() + expires.since(uptime());
         let answer = match self.pass_of(token).await {
             Ok(pass) => {
                 self.call(method, caller, request.clone(), pass.as_ref(), Priority::Normal, deadline).await
@@ -97,7 +99,8 @@ impl Call<'_> {
     ) -> Option<Result<Message, Status>> {
         let question =
             encode(&Question::V1(method, self.caller.library, request, self.pass.map(|pass| pass.hash)));
-        let now = Instant::now();
+        // The boot clock is read first, so that a suspension after the look for a cancellation is counted too (bug 1081).
+        let (began, now) = (uptime(), Instant::now());
         let deadline = match method {
             // A commit must not wait for long at a home that may never hear that this call has ended.
             _ if method.writes() => {
@@ -108,11 +111,12 @@ impl Call<'_> {
             Method::Rollback => now + self.deadline.saturating_duration_since(now) / 2,
             _ => self.deadline,
         };
+        let expires = began + deadline.saturating_duration_since(now);
         let answer = if method.reads() {
             // The reply must be counted when it arrives, which may be seconds before its connection's task runs.
             let (router, tenant) = (self.datastore.router.clone(), self.tenant);
             let asking = async move {
-                let answer = router.ask_about_transaction(home, question, deadline).await?;
+                let answer = router.ask_about_transaction(home, question, expires).await?;
                 Some(router.worker().count_reply(tenant, answer).await)
             };
             match in_own_task(asking).await? {
@@ -120,7 +124,7 @@ impl Call<'_> {
                 Err(why) => return Some(Err(refusal(self.router, why))),
             }
         } else {
-            self.router.ask_about_transaction(home, question, deadline).await?
+            self.router.ask_about_transaction(home, question, expires).await?
         };
         Some(match postcard::from_bytes(&answer).ok()? {
             Answer::Reply(reply) => Ok(Message::build(reply.len(), |out| out.extend_from_slice(reply))),

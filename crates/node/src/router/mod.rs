@@ -46,12 +46,7 @@ fn begin_life(
     (deadline, began + WRITE_LIFE.min(deadline.saturating_duration_since(Instant::now())))
 }
 
-/// The boot clock is read first, so that a pause in between can only make the result earlier.
-fn on_boot_clock(deadline: Instant) -> quorate_protocol::Instant {
-    uptime() + deadline.saturating_duration_since(Instant::now())
-}
-
-type TransactionHandler = Box<dyn Fn(Bytes, Instant) -> LocalBoxFuture<'static, Bytes>>;
+type TransactionHandler = Box<dyn Fn(Bytes, quorate_protocol::Instant) -> LocalBoxFuture<'static, Bytes>>;
 
 /// One worker's way to every group, wherever its replicas are.
 pub struct Router {
@@ -322,22 +317,23 @@ impl Router {
     }
 
     /// Asks another node about a transaction. It fails within about half a second if that node is dead or paused.
+    /// The question `expires` on the boot clock, which also runs while a machine is suspended.
     pub async fn ask_about_transaction(
         &self,
         to: NodeId,
         question: Bytes,
-        deadline: Instant,
+        expires: quorate_protocol::Instant,
     ) -> Option<Bytes> {
         self.directory.member(to)?;
         let question = WorkerRequest::Transaction(question);
-        let asking = question.ask_until(&self.client, to, on_boot_clock(deadline));
-        timeout_at(deadline.into(), asking).await.ok()?.ok()
+        let asking = question.ask_until(&self.client, to, expires);
+        tokio::time::timeout(expires.since(uptime()), asking).await.ok()?.ok()
     }
 
-    /// Registers what answers [`Router::ask_about_transaction`]. The handler is given the caller's deadline.
+    /// Registers what answers [`Router::ask_about_transaction`]. The handler is told when the question expires on this node's boot clock.
     pub fn answer_about_transactions(
         &self,
-        handler: impl Fn(Bytes, Instant) -> LocalBoxFuture<'static, Bytes> + 'static,
+        handler: impl Fn(Bytes, quorate_protocol::Instant) -> LocalBoxFuture<'static, Bytes> + 'static,
     ) {
         assert!(self.transactions.set(Box::new(handler)).is_ok(), "a worker has one table of transactions");
     }

@@ -61,7 +61,7 @@ impl Router {
             WorkerRequest::Transaction(question) => {
                 let answering = async {
                     let handler = self.transactions.get().ok_or(AttemptError::Elsewhere)?;
-                    Ok::<_, AttemptError>(handler(question, deadline).await)
+                    Ok::<_, AttemptError>(handler(question, expires).await)
                 };
                 if let Some(answer) = responder.unless_abandoned(answering).await {
                     // The call may have taken effect. An asker that gets no answer has the logs settle it.
