@@ -132,7 +132,7 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 |---|---|
 | [13](bug-13-a-lookup-shows-part-of-a-transaction.md) | A lookup shows part of a transaction |
 | [44](bug-44-certificates-expire-without-warning.md) | Certificates expire without a warning |
-| [46](bug-46-deleted-groups-stay-for-good.md) | Deleted groups stay for good |
+| [46](bug-46-deleted-groups-stay-for-good.md) | Deleted groups stay for good (open) |
 | [48](bug-48-a-busy-large-group-never-catches-up.md) | A busy, large group never catches up |
 | [100](bug-100-a-second-commit-is-acknowledged-and-never-written.md) | A second commit is acknowledged and never written |
 | [101](bug-101-optimistic-reads-answer-stale.md) | Optimistic reads answer stale in a dark region |
@@ -147,12 +147,12 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [127](bug-127-one-replica-acknowledges-what-the-others-abort.md) | One replica acknowledges what the others abort |
 | [128](bug-128-a-flipped-bit-in-a-row-spreads-to-all-replicas.md) | A flipped bit in a row spreads to all replicas |
 | [129](bug-129-rollback-fails-for-good-when-a-region-is-dark.md) | Rollback fails for good when a region is dark |
-| [130](bug-130-two-reboots-beside-a-dark-region-stop-four-regions.md) | Two reboots beside a dark region stop four regions |
+| [130](bug-130-two-reboots-beside-a-dark-region-stop-four-regions.md) | Two reboots beside a dark region stop four regions (partly open) |
 | [131](bug-131-a-large-lookup-silently-lacks-entities.md) | A large lookup silently lacks entities |
 | [132](bug-132-a-region-never-gets-through-its-own-redials.md) | A region never gets through its own redials |
 | [133](bug-133-an-old-vote-undoes-a-later-write.md) | An old vote undoes a later write |
 | [134](bug-134-a-paused-node-executes-a-call-that-timed-out.md) | A paused node executes a call that has timed out |
-| [135](bug-135-one-put-delivers-a-message-twice.md) | One put delivers a message twice |
+| [135](bug-135-one-put-delivers-a-message-twice.md) | One put delivers a message twice (open) |
 | [136](bug-136-busy-cores-starve-large-requests.md) | Busy cores starve large requests |
 | [150](bug-150-cached-queries-take-gigabytes.md) | Cached queries take gigabytes |
 | [151](bug-151-deleted-rows-stop-the-workers.md) | Deleted rows stop the workers |
@@ -206,8 +206,8 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [258](bug-258-snapshots-on-running-machines-lose-a-write-silently.md) | Snapshots on running machines lost a write without a warning |
 | [259](bug-259-vouch-accepts-a-copy-of-a-node-that-is-being-drained.md) | `vouch` accepted a moved folder of a node that was being drained |
 | [260](bug-260-a-wrong-number-of-partitions-erases-the-counter.md) | A wrong number of partitions erased the freshness counter |
-| [261](bug-261-a-reboot-beside-two-dark-regions-waits-for-an-operator.md) | A reboot beside two dark regions waits for an operator |
-| [262](bug-262-three-disks-rolled-back-with-a-reboot-lose-a-write-silently.md) | Three disks that are rolled back with a reboot lose a write without a warning |
+| [261](bug-261-a-reboot-beside-two-dark-regions-waits-for-an-operator.md) | A reboot beside two dark regions waits for an operator (open) |
+| [262](bug-262-three-disks-rolled-back-with-a-reboot-lose-a-write-silently.md) | Three disks that are rolled back with a reboot lose a write without a warning (open) |
 | [263](bug-263-a-revoked-token-works-after-a-move.md) | A revoked token works after a move |
 | [264](bug-264-one-handshake-closes-the-peer-port.md) | One handshake from a stranger closes the peer port |
 | [265](bug-265-a-restart-lets-vouch-accept-a-displaced-disk.md) | A restart let `vouch` accept a displaced disk |
@@ -224,9 +224,9 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [302](bug-302-two-first-reads-begin-two-transactions.md) | Two first reads begin two transactions |
 | [303](bug-303-a-query-runs-past-its-end-cursor.md) | A query runs past its end cursor |
 | [304](bug-304-ndb-applies-a-transaction-twice.md) | ndb applies a transaction twice |
-| [305](bug-305-java-applies-a-transaction-twice.md) | Java applies a transaction twice |
+| [305](bug-305-java-applies-a-transaction-twice.md) | Java applies a transaction twice (open) |
 | [306](bug-306-java-reports-a-committed-transaction-as-refused.md) | Java reports a committed transaction as refused |
-| [307](bug-307-an-insert-that-applied-is-told-already-exists.md) | An insert that applied is told ALREADY_EXISTS |
+| [307](bug-307-an-insert-that-applied-is-told-already-exists.md) | An insert that applied is told ALREADY_EXISTS (open) |
 | [308](bug-308-a-commits-reply-is-too-large-for-its-client.md) | A commit's reply is too large for its client |
 | [309](bug-309-ndb-counts-for-ever.md) | ndb counts for ever |
 | [320](bug-320-long-keys-make-a-table-unreadable.md) | Long keys made a table unreadable |
@@ -265,7 +265,7 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [412](bug-412-a-commit-of-the-most-mutations-is-refused.md) | A commit of exactly 100,000 mutations is refused |
 | [413](bug-413-a-batch-with-long-positions-overflows-its-reply.md) | A batch with long positions overflows its reply |
 | [414](bug-414-ndb-hides-a-whole-batch.md) | ndb hides a whole batch, and its query then shows two states |
-| [415](bug-415-a-stored-cursor-is-taken-for-a-continuation.md) | A stored cursor is taken for a continuation |
+| [415](bug-415-a-stored-cursor-is-taken-for-a-continuation.md) | A stored cursor is taken for a continuation (partly open) |
 | [420](bug-420-a-salvage-that-succeeds-reports-a-failure.md) | A salvage that succeeds reports a failure |
 | [430](bug-430-garbage-is-subtracted-twice.md) | Garbage was subtracted twice from the live data |
 | [431](bug-431-a-restore-drops-rows-that-it-can-read.md) | A restore dropped rows that it could read |
@@ -275,17 +275,17 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [450](bug-450-one-replica-acknowledges-a-wrong-execution.md) | One replica acknowledges a wrong execution |
 | [451](bug-451-a-flipped-bit-in-a-cached-key-hides-a-row.md) | A flipped bit in a cached key hides a row |
 | [452](bug-452-a-read-is-answered-in-the-instant-of-a-stop.md) | A read is answered in the instant of a stop |
-| [460](bug-460-a-restart-waits-for-the-witnesses-of-its-stop.md) | A restart waits for the witnesses of its stop |
+| [460](bug-460-a-restart-waits-for-the-witnesses-of-its-stop.md) | A restart waits for the witnesses of its stop (open) |
 | [461](bug-461-a-salvage-reaches-only-some-replicas.md) | A salvage reached only some replicas |
-| [462](bug-462-a-node-that-returns-after-its-clone-is-taken-for-a-fork.md) | A node that returned after its clone was taken for a fork |
-| [463](bug-463-old-machines-that-reach-only-each-other-serve.md) | Old machines that reach only each other serve |
+| [462](bug-462-a-node-that-returns-after-its-clone-is-taken-for-a-fork.md) | A node that returned after its clone was taken for a fork (partly open) |
+| [463](bug-463-old-machines-that-reach-only-each-other-serve.md) | Old machines that reach only each other serve (partly open) |
 | [464](bug-464-a-node-that-joined-later-cannot-recognise-a-fork.md) | A node that joined later cannot recognise a fork |
 | [470](bug-470-an-early-recovery-hides-an-old-list-of-tokens.md) | An early recovery hides an old list of tokens |
 | [471](bug-471-an-orderly-stop-leaves-the-tokens-unconfirmed.md) | An orderly stop beside a dark region leaves the tokens unconfirmed |
 | [480](bug-480-a-page-that-waits-for-half-an-hour-stops-the-node.md) | A page that waits for half an hour stops the node |
 | [481](bug-481-a-vote-far-beyond-the-log-exhausts-the-next-leader.md) | A vote far beyond the log makes the next leader run out of memory |
 | [482](bug-482-a-condemned-copy-withholds-its-log.md) | A condemned copy withholds its log from a replica that has nothing |
-| [483](bug-483-a-group-waits-for-a-long-copy.md) | A group waits for a long copy |
+| [483](bug-483-a-group-waits-for-a-long-copy.md) | A group waits for a long copy (open) |
 | [484](bug-484-a-group-never-reaches-a-distant-vote.md) | A group never reaches a distant vote |
 | [485](bug-485-writes-go-back-and-forth-at-an-unwell-leader.md) | Writes go back and forth at a leader that is not well |
 | [486](bug-486-health-checks-queue-up-on-a-busy-node.md) | Health checks queue up on a busy node |
@@ -310,9 +310,9 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [565](bug-565-a-commit-of-many-long-keys-takes-seconds.md) | A commit of many long keys takes seconds at every replica |
 | [566](bug-566-allocated-keys-are-not-counted.md) | A commit's allocated keys are not counted as memory |
 | [567](bug-567-a-missing-entity-has-a-false-conflict.md) | A missing entity has a false conflict |
-| [568](bug-568-a-displaced-node-serves-a-revoked-token.md) | A displaced node that is cut off serves a revoked token |
+| [568](bug-568-a-displaced-node-serves-a-revoked-token.md) | A displaced node that is cut off serves a revoked token (open) |
 | [569](bug-569-vouch-succeeds-for-an-image-from-before-creation.md) | `vouch` succeeds for an image from before the cluster's creation |
-| [570](bug-570-three-retired-nodes-files-deceive-a-wiped-node.md) | Three retired nodes' files deceive a wiped node |
+| [570](bug-570-three-retired-nodes-files-deceive-a-wiped-node.md) | Three retired nodes' files deceive a wiped node (open) |
 | [571](bug-571-a-displaced-node-confirms-an-old-list-of-tokens.md) | A displaced node confirms an old list of tokens |
 | [572](bug-572-an-unrecovered-copy-makes-a-revocation-final.md) | A copy that has not recovered makes a revocation final |
 | [573](bug-573-an-early-kill-leaves-the-tokens-unconfirmed.md) | A kill early in the start after an orderly stop leaves the tokens unconfirmed |
@@ -323,12 +323,12 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [582](bug-582-slow-disks-leave-the-tokens-unconfirmed.md) | Slow disks leave the tokens unconfirmed for as long as they keep changing |
 | [500](bug-500-a-cut-off-node-serves-an-unconfirmed-snapshot.md) | A cut-off node serves an unconfirmed snapshot |
 | [501](bug-501-a-group-waits-for-a-second-execution.md) | A group waits for a second execution |
-| [502](bug-502-a-bit-flips-where-one-node-works-alone.md) | A bit flips where one node works alone |
+| [502](bug-502-a-bit-flips-where-one-node-works-alone.md) | A bit flips where one node works alone (partly open) |
 | [510](bug-510-a-forks-disk-at-a-live-address-is-let-in.md) | A disk of a fork was let in at its original's address |
 | [511](bug-511-reboots-beside-a-dark-region-leave-the-tokens-unconfirmed.md) | Orderly reboots beside a dark region left the tokens unconfirmed |
 | [512](bug-512-the-old-node-of-a-move-is-retired-with-the-last-copy-of-a-group.md) | The old node of a move could be retired with the last copy of a group |
 | [513](bug-513-a-node-that-stands-by-never-finds-peers-that-have-moved.md) | A node that stood by never found peers that had all moved |
-| [514](bug-514-a-node-that-was-not-copied-follows-a-fork-while-it-is-alone.md) | A node that was not copied follows a fork while it is alone |
+| [514](bug-514-a-node-that-was-not-copied-follows-a-fork-while-it-is-alone.md) | A node that was not copied follows a fork while it is alone (partly open) |
 | [515](bug-515-members-that-move-and-come-back-are-taken-for-a-fork.md) | Members that moved and came back were taken for a fork |
 | [516](bug-516-the-old-machines-of-a-prepared-move-of-all-nodes-serve.md) | The old machines of a prepared move of all nodes served |
 | [517](bug-517-a-node-whose-founders-name-a-fork-joins-it.md) | A node whose `founders` name a fork joins it |
@@ -358,7 +358,7 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [597](bug-597-add-node-returns-before-its-node-serves.md) | `demo add-node` returns before its node serves |
 | [503](bug-503-a-transaction-changes-before-it-is-executed.md) | A transaction changes before it is executed |
 | [504](bug-504-a-key-changes-in-a-memtable.md) | A key changes in a memtable |
-| [505](bug-505-a-restarted-node-refuses-a-snapshot-read.md) | A restarted node refuses a snapshot read |
+| [505](bug-505-a-restarted-node-refuses-a-snapshot-read.md) | A restarted node refuses a snapshot read (partly open) |
 | [506](bug-506-the-only-execution-in-reach-is-wrong.md) | The only execution in reach is wrong |
 | [507](bug-507-forgotten-votes-that-arrive-late-release-their-slot.md) | Forgotten votes that arrive late release their slot |
 | [508](bug-508-a-replica-that-cannot-catch-up-blocks-the-last-resort.md) | A replica that cannot catch up blocks the last resort |
@@ -367,7 +367,7 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [601](bug-601-three-copies-outvote-a-peer-that-has-stopped.md) | Three copies outvote a peer that has stopped the group |
 | [602](bug-602-a-settled-difference-stops-a-group.md) | A difference that has long been settled stops a group |
 | [603](bug-603-a-last-resort-stops-a-group-as-it-answers-a-read.md) | A last resort stops a group in the step that answers a read |
-| [610](bug-610-a-node-on-a-disk-from-before-all-moved-is-taken-for-a-fork.md) | A node on a disk from before all nodes moved is taken for a fork |
+| [610](bug-610-a-node-on-a-disk-from-before-all-moved-is-taken-for-a-fork.md) | A node on a disk from before all nodes moved is taken for a fork (open) |
 | [611](bug-611-a-read-that-waits-for-the-list-of-tokens-outlasts-its-limit.md) | A read that waits for the list of tokens outlasts its limit |
 | [620](bug-620-a-copy-that-has-not-recovered-counts-for-a-new-token.md) | A copy that has not recovered counts for a new token |
 | [621](bug-621-an-abstention-hides-a-stop.md) | An abstention hides a stop |
@@ -376,8 +376,8 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [641](bug-641-a-queue-that-is-never-empty-looks-old.md) | A queue of connections that is never empty looks old, and its commits are refused |
 | [650](bug-650-a-shard-waits-for-an-emptied-node-that-it-has-left.md) | A shard waits for an emptied node that it has left |
 | [651](bug-651-a-group-stalls-beside-a-congested-region.md) | A group stalls beside a congested region and a slow one |
-| [660](bug-660-some-answers-come-late-on-a-busy-machine.md) | Some answers come late on a busy machine |
-| [670](bug-670-a-commit-that-replaces-very-much-cannot-be-rechecked.md) | A commit that replaces very much, or has a flipped bit, cannot be rechecked |
+| [660](bug-660-some-answers-come-late-on-a-busy-machine.md) | Some answers come late on a busy machine (partly open) |
+| [670](bug-670-a-commit-that-replaces-very-much-cannot-be-rechecked.md) | A commit that replaces very much, or has a flipped bit, cannot be rechecked (partly open) |
 | [671](bug-671-a-quiet-group-keeps-what-it-has-deleted.md) | A quiet group keeps what it has deleted |
 | [672](bug-672-one-apply-goes-through-all-the-steps-of-a-long-run.md) | One apply goes through all the undo rows of a long run |
 | [673](bug-673-a-delete-of-very-many-small-entities-is-kept-in-one-step.md) | A delete of very many small entities is kept in one step |
@@ -441,7 +441,7 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [853](bug-853-a-node-refuses-the-only-peers-with-a-newer-map.md) | A node that was away refuses the only peers that have a newer map |
 | [854](bug-854-an-empty-node-takes-a-lost-disks-map.md) | An empty node takes the map of a lost disk |
 | [855](bug-855-a-lost-disks-map-wins-just-after-a-salvage.md) | A lost disk's map wins just after a salvage |
-| [856](bug-856-a-node-that-missed-a-salvage-cannot-follow-the-map.md) | A node that missed a salvage cannot follow the map |
+| [856](bug-856-a-node-that-missed-a-salvage-cannot-follow-the-map.md) | A node that missed a salvage cannot follow the map (open) |
 | [857](bug-857-a-lost-disk-retires-an-empty-node.md) | A lost disk tells an empty node that it is retired |
 | [858](bug-858-a-lost-map-is-written-to-a-shard-that-has-none.md) | A map that was given up is written to a shard that has none |
 | [870](bug-870-a-node-breaks-a-connection-and-its-commits-apply-twice.md) | A node breaks a connection, and its commits apply twice |
@@ -468,9 +468,7 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [930](bug-930-a-recovery-stays-with-a-slow-disk.md) | A recovery stays with a peer whose disk is slow |
 | [931](bug-931-a-slow-copy-begins-again-with-each-session.md) | A slow copy begins again with each session |
 | [950](bug-950-full-peers-ignore-a-readers-question.md) | Full peers ignore a reader's question |
-| [951](bug-951-a-crash-at-the-end-of-a-rebuild-counts-as-a-lost-disk.md) | A crash at the end of a rebuild counts as a lost disk (open) |
-| [951](bug-951-a-crash-at-the-end-of-a-rebuild-counts-as-a-lost-disk.md) | A crash at the end of a rebuild counts as a lost disk (a part is open) |
-| [951](bug-951-a-crash-at-the-end-of-a-rebuild-counts-as-a-lost-disk.md) | A crash at the end of a rebuild counts as a lost disk (a part is open) |
+| [951](bug-951-a-crash-at-the-end-of-a-rebuild-counts-as-a-lost-disk.md) | A crash at the end of a rebuild counts as a lost disk (partly open) |
 | [960](bug-960-a-second-salvage-skips-too-few-versions.md) | A second salvage skips too few versions of the map |
 | [961](bug-961-chosen-collisions-give-wrong-answers.md) | Keys and values that are chosen to collide give wrong answers |
 | [965](bug-965-connections-starve-on-a-worker-with-long-turns.md) | Connections starve on a worker whose turns are long |
@@ -479,30 +477,23 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [971](bug-971-a-busy-worker-takes-new-commits-for-old-ones.md) | A busy worker takes new commits for old ones |
 | [972](bug-972-a-starved-node-refuses-ordinary-commits.md) | A starved node refuses ordinary commits (open) |
 | [987](bug-987-a-cut-off-node-refuses-what-it-has-shown-from-elsewhere.md) | A cut-off node refuses a group that it has shown from elsewhere (open) |
-| [987](bug-987-a-cut-off-node-refuses-what-it-has-shown-from-elsewhere.md) | A cut-off node refuses a group that it has shown from elsewhere (open) |
-| [988](bug-988-the-group-or-the-options-of-a-waiting-read-change.md) | The group or the options of a waiting read change |
 | [988](bug-988-the-group-or-the-options-of-a-waiting-read-change.md) | The group or the options of a waiting read change |
 | [989](bug-989-a-commits-reply-changes-while-it-waits.md) | A commit's reply changes while it waits |
-| [989](bug-989-a-commits-reply-changes-while-it-waits.md) | A commit's reply changes while it waits |
 | [990](bug-990-a-bit-flips-while-a-read-is-evaluated-or-a-commit-encoded.md) | A bit flips while a read is evaluated, or a commit is encoded |
-| [990](bug-990-a-bit-flips-while-a-read-is-evaluated-or-a-commit-encoded.md) | A bit flips while a read is evaluated, or a commit is encoded |
-| [991](bug-991-a-row-changes-in-a-restore.md) | A row changes in a restore |
 | [991](bug-991-a-row-changes-in-a-restore.md) | A row changes in a restore |
 | [993](bug-993-the-views-of-confirmed-states-raise-the-sum-of-the-limits.md) | The views of confirmed states raise the sum of the limits |
 | [1000](bug-1000-a-founder-forgets-its-peers-and-takes-a-forks-map.md) | A founder forgets its peers in a crash, and takes a fork's map |
 | [1001](bug-1001-founders-that-crash-and-move-take-each-other-for-a-fork.md) | Founders that crash and move take each other for a fork |
-| [1001](bug-1001-founders-that-crash-and-move-take-each-other-for-a-fork.md) | Founders that crash and move take each other for a fork |
 | [1011](bug-1011-bodies-that-wait-unread-take-uncounted-memory.md) | Bodies that wait unread take uncounted memory |
 | [1012](bug-1012-tiny-frames-of-a-body-take-uncounted-memory.md) | Tiny frames of a body take uncounted memory |
 | [1015](bug-1015-a-flipped-bit-in-a-vote-loses-a-write.md) | A bit that flips in a vote loses a chosen write |
-| [1016](bug-1016-a-salvage-forgets-how-far-an-earlier-one-went.md) | A salvage forgets how far an earlier one went |
+| [1016](bug-1016-a-salvage-forgets-how-far-an-earlier-one-went.md) | A salvage forgets how far an earlier one went (partly open) |
 | [1017](bug-1017-two-commits-with-one-fingerprint-are-found-in-a-minute.md) | Two commits with one fingerprint are found in a minute |
 | [1020](bug-1020-a-long-read-runs-out-of-time-in-its-check.md) | A long read runs out of time in its check |
 | [1030](bug-1030-a-restore-forgets-an-operators-choice.md) | A restore forgets an operator's choice |
 | [1031](bug-1031-a-doubt-about-a-choice-never-ends.md) | A doubt about a choice never ends |
 | [1032](bug-1032-a-repair-parts-a-confirmation-from-its-choice.md) | A repair parts a confirmation from its choice |
 | [1033](bug-1033-a-state-of-last-resort-hides-its-choice.md) | A state of last resort hides its choice |
-| [1040](bug-1040-a-large-commit-outlives-its-cancellation.md) | A large commit outlives its cancellation while it waits for room |
 | [1040](bug-1040-a-large-commit-outlives-its-cancellation.md) | A large commit outlives its cancellation while it waits for room |
 | [1060](bug-1060-two-keys-with-one-digest-let-a-query-show-two-states.md) | Two keys with one digest let a query show two states |
 | [1061](bug-1061-a-node-that-restarts-itself-breaks-off-its-commits.md) | A node that restarts itself breaks off its commits |

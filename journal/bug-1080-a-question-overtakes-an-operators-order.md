@@ -8,6 +8,7 @@ The answers showed copies that differed and were not overruled, so it stopped. A
 
 **The fix.** A replica that has lately given an order sends its questions about that group behind whatever waits for its disk. So each peer has the order before it answers.
 If a region misses the order altogether, the command says so, and must be given again as before.
+The same holds if the chosen node's disk hangs for over a minute. No region confirms the order in that time, the node forgets that it gave it, and the group stays stopped until it is given again.
 
 **The test** is the script `divergence/a_question_does_not_overtake_an_order`, which ends with five stopped replicas without the fix. The process test is unchanged.
 
