@@ -561,7 +561,9 @@ fn fetch_one<D: Disk>(disk: &D, item: &FetchItem, is_withheld: bool) -> Result<F
         Some(page) => {
             // The peer then keeps its own copy aside.
             let disputed = is_doubtful.get().then_some(Fork { agreed: Slot(0), differed: page.head.applied });
-            Ok(Fetched::Page { promise, after: item.after, page: Box::new(page), disputed, testimony })
+            // A repair is sent any state, and may have ended by the time that this arrives.
+            let after = if item.need == Need::Repair { Slot(0) } else { item.after };
+            Ok(Fetched::Page { promise, after, page: Box::new(page), disputed, testimony })
         }
         None => match entries()? {
             Some(entries) => Ok(entries),
@@ -687,6 +689,13 @@ mod tests {
         assert_eq!(fetch(&source, Need::CatchUp), Fetched::Nothing);
         assert!(matches!(fetch(&source, Need::LastResort), Fetched::Page { disputed: Some(_), .. }));
         assert!(matches!(fetch(&source, Need::Repair), Fetched::Page { disputed: None, .. }));
+    }
+
+    /// Bug 1082.
+    #[test]
+    fn a_state_for_a_repair_does_not_pass_for_one_that_is_confirmed() {
+        assert!(matches!(fetch(&Source::default(), Need::CatchUp), Fetched::Page { after: Slot(2), .. }));
+        assert!(matches!(fetch(&Source::default(), Need::Repair), Fetched::Page { after: Slot(0), .. }));
     }
 
     /// Bug 811.

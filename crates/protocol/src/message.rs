@@ -382,7 +382,7 @@ pub enum Fetched {
     /// A page of the group's state, because the entries are gone or a state was asked for.
     Page {
         promise: Ballot,
-        /// The `after` of the fetch. A first page is sent to a replica that catches up only if it is confirmed up to there.
+        /// The `after` of the fetch, or 0 if that was for a repair. A first page is sent to a replica that catches up only if it is confirmed up to there.
         after: Slot,
         page: Box<Page>,
         /// The sender has stopped the group for this difference, and whoever installs its state must too.

@@ -87,6 +87,12 @@ fn reads_end_although_the_peers_that_hear_the_leader_are_full() {
     assert_eq!(Plan::draw(100_377_986).run(false).failure, None);
 }
 
+/// Bug 1082. A damaged copy asks for a repair, and can be read again before the answer comes.
+#[test]
+fn a_late_answer_to_a_repair_does_not_replace_a_right_copy() {
+    assert_eq!(Plan::draw(160_405_115).run(false).failure, None);
+}
+
 /// Bug 951. A rebuilt replica crashes between the sync that ends its recovery and the raise of its counter. Two other disks are lost.
 #[test]
 fn a_crash_at_the_end_of_a_rebuild_does_not_count_as_a_lost_disk() {
