@@ -11,3 +11,9 @@ The replica went by what it was doing when the answer came, and so took that sta
 **The tests** are `a_state_for_a_repair_does_not_pass_for_one_that_is_confirmed`, and `a_late_answer_to_a_repair_does_not_replace_a_right_copy`, which replays the seed. That seed fails without the fix.
 
 **The cost.** In that rare case one page is fetched for nothing.
+
+**Two suspicions.** An independent review found no fault in the fix, but found two older ways by reading in which a right copy might be replaced without being kept aside. Neither has been reproduced, and the simulator cannot reach them.
+Neither would give a wrong answer.
+
+- A state of several pages is taken as a last resort, and the stop that it causes is lifted before its last page comes. The replica could remember from the first page that it must keep its copy aside.
+- A source's own copy is replaced within the job that answers a repair, and the asker's copy becomes readable as well. The check of bug 811 could be made for repairs too.
