@@ -502,3 +502,4 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [1080](bug-1080-a-question-overtakes-an-operators-order.md) | A question overtakes an operator's order, and the group stays stopped |
 | [1081](bug-1081-a-suspension-goes-uncounted-in-a-forwarded-commit.md) | A suspension goes uncounted in a commit that is passed to its home |
 | [1082](bug-1082-a-late-answer-to-a-repair-replaces-a-right-copy.md) | A late answer to a repair replaces a right copy |
+| [1083](bug-1083-large-groups-stay-behind-under-load.md) | Large groups stay behind under load, and cannot be compared (open) |
