@@ -503,3 +503,4 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [1081](bug-1081-a-suspension-goes-uncounted-in-a-forwarded-commit.md) | A suspension goes uncounted in a commit that is passed to its home |
 | [1082](bug-1082-a-late-answer-to-a-repair-replaces-a-right-copy.md) | A late answer to a repair replaces a right copy |
 | [1083](bug-1083-large-groups-stay-behind-under-load.md) | Large groups stay behind under load, and cannot be compared (open) |
+| [1084](bug-1084-waiting-calls-outgrow-their-charge.md) | Waiting calls outgrow their charge |

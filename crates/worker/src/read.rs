@@ -79,14 +79,8 @@ impl Worker {
             admission.admit(Request::new(Class::HeavyRead, tenant).by(deadline)).await?;
         }
         if let SnapshotUse::Reuse(id) = *snapshot {
-            let view =
-                self.snapshots.borrow_mut().view(id.number, group).ok_or(AttemptError::SnapshotLost)?;
-            let reply = match self.evaluate(request, Ok(view), deadline)? {
-                Evaluation::Done(reply, _) => reply,
-                Evaluation::Pending(pending) => pending.await?.0,
-            };
-            self.snapshots.borrow_mut().note_batch(id.number, reply.unfinished.is_some());
-            return Ok((reply, Some(id)));
+            // Every waiting read would otherwise have room for this, and outgrow its charge (bug 1084).
+            return Box::pin(self.read_kept(request, id, deadline)).await;
         }
         self.check_in_service()?;
         if *consistency == Consistency::ForUpdate {
@@ -161,6 +155,23 @@ impl Worker {
             number: self.snapshots.borrow_mut().keep(view, tenant, reader),
         });
         Ok((reply, kept))
+    }
+
+    /// Reads a snapshot that this worker has kept.
+    async fn read_kept(
+        &self,
+        request: &Arc<ReadRequest>,
+        id: SnapshotId,
+        deadline: Instant,
+    ) -> Result<ReadResult, AttemptError> {
+        let view =
+            self.snapshots.borrow_mut().view(id.number, request.group).ok_or(AttemptError::SnapshotLost)?;
+        let reply = match self.evaluate(request, Ok(view), deadline)? {
+            Evaluation::Done(reply, _) => reply,
+            Evaluation::Pending(pending) => pending.await?.0,
+        };
+        self.snapshots.borrow_mut().note_batch(id.number, reply.unfinished.is_some());
+        Ok((reply, Some(id)))
     }
 
     /// Reads the last confirmed state instead of the `newest`. `confirmed` is what the protocol knows to be confirmed of this copy.
