@@ -2,7 +2,7 @@
 //!
 //! RocksDB has no way to give up part of a file. A compaction that meets a bad block stops all writes, and
 //! meets it again after a restart, even if all its keys have been deleted since. Deleting the whole file
-//! brings back the older versions and the deleted keys that it hid. `journal/a-bad-block-costs-what-it-held.md`
+//! brings back the older versions and the deleted keys that it hid. `journal/storage/a-bad-block-costs-what-it-held.md`
 //! has the experiments.
 //!
 //! So this crate extends RocksDB with a little C++. A compaction that cannot read a part of a table reports

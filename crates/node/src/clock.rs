@@ -2,7 +2,7 @@
 //!
 //! Versions and update times follow the *wall clock*. A stamp from the future stays in a group's versions, so a node
 //! stamps transactions only with a time that a majority of the regions has confirmed recently. See
-//! journal/a-stamp-needs-a-majority.md.
+//! journal/network/a-stamp-needs-a-majority.md.
 //!
 //! A transaction's age, by which groups forget outcomes, follows the *running time*: for how long the cluster has had
 //! a majority. A group refuses whatever is older than something that it has forgotten, so that time must not go back

@@ -2,7 +2,7 @@
 //!
 //! A dark path needs frequent attempts, since TCP backs off. But a peer that takes connections and is slow
 //! to greet them is short of CPU, and each further handshake would make it slower, for good.
-//! journal/a-storm-of-handshakes.md tells how we knew.
+//! journal/network/a-storm-of-handshakes.md tells how we knew.
 //!
 //! The same goes for a gateway that is slow to connect. So the frequent attempts are counted for the whole node, in
 //! one [`Path`] for each peer, and not for each of the partitions and workers that want a connection.

@@ -49,7 +49,7 @@ pub struct TlsFiles {
     pub key: PathBuf,
 }
 
-/// TCP's congestion control. journal/links.md compares the two.
+/// TCP's congestion control. journal/network/links.md compares the two.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Congestion {
@@ -60,7 +60,7 @@ pub enum Congestion {
     Cubic,
 }
 
-/// When votes are sent again over spare connections. journal/lossy-links.md has what that buys.
+/// When votes are sent again over spare connections. journal/network/lossy-links.md has what that buys.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Copies {

@@ -3,7 +3,7 @@
 //! A busy stream that loses one packet in a hundred is nearly always waiting for one, with every
 //! group's votes behind it. So while it loses packets, its latest messages are also sent over the
 //! link's bulk connections, one after another. Both ends count the stream's messages, and the receiver delivers
-//! each one once and in order, from wherever it came first. journal/lossy-links.md has the trials.
+//! each one once and in order, from wherever it came first. journal/network/lossy-links.md has the trials.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;

@@ -8,7 +8,7 @@
 //! - During the **deep** part, nothing does. It begins only when there are many requests to gather, or when the
 //!   worker or the machine is short of time.
 //!
-//! An idle worker has neither, and what arrives after a longer silence never waits. `journal/workers.md` has the trials.
+//! An idle worker has neither, and what arrives after a longer silence never waits. `journal/speed/workers.md` has the trials.
 
 use std::cell::{Cell, OnceCell};
 use std::io;

@@ -14,7 +14,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::oneshot;
 
 /// A thread that has been idle this long ends. It may have filled the store's cache, and the allocator lets no
-/// other thread reuse that memory while it lives. See `journal/coming-back.md`.
+/// other thread reuse that memory while it lives. See `journal/protocol/coming-back.md`.
 const RETIRE_AFTER: Duration = Duration::from_secs(2);
 
 /// A queue is searched for abandoned work when it has grown to this length, and to twice what the last search left.

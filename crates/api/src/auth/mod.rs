@@ -1,4 +1,4 @@
-//! Who may do what. See journal/tokens.md.
+//! Who may do what. See journal/network/tokens.md.
 
 mod awareness;
 mod book;

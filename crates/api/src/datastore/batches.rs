@@ -5,7 +5,7 @@
 //!
 //! Some programs store such a cursor, and begin a new query from it later. Without a limit, that is the same request as
 //! for the next batch. So after a pause, such a request gets only an answer that is right for both, or else an error. See
-//! journal/bug-415-a-stored-cursor-is-taken-for-a-continuation.md.
+//! journal/bugs/bug-415-a-stored-cursor-is-taken-for-a-continuation.md.
 
 use quorate_entity::{CursorNote, Read, are_the_same_batch};
 use quorate_node::Error;

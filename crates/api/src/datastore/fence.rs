@@ -9,7 +9,7 @@
 //! - The home's commit itself, if the transaction has neither read nor written any group.
 //! - Anybody's cancellation, after which the transaction commits nowhere.
 //!
-//! See journal/bug-123-a-committed-transaction-is-rolled-back.md.
+//! See journal/bugs/bug-123-a-committed-transaction-is-rolled-back.md.
 
 use std::time::{Duration, Instant};
 

@@ -2,7 +2,7 @@
 //!
 //! A read may begin a transaction, and its reply then has the id. Most of the libraries can lose that id, and so commit
 //! a transaction that has not made all of the program's reads. The node cannot see that at the commit, so it refuses
-//! the read. See journal/bug-302-two-first-reads-begin-two-transactions.md.
+//! the read. See journal/bugs/bug-302-two-first-reads-begin-two-transactions.md.
 //!
 //! They also differ in how they ask for a query's next batch, and in which cursors they give to their programs.
 

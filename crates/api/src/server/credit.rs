@@ -2,7 +2,7 @@
 //!
 //! There are too many ways to waste a server's time to know them all: handshakes, pings, resets, headers and bodies
 //! without end. So only the time since the last good call is measured, and a connection that has taken too much goes
-//! on in an admission class with a small quota until its next. `journal/hostile-connections.md` has the measurements.
+//! on in an admission class with a small quota until its next. `journal/network/hostile-connections.md` has the measurements.
 
 use std::cell::Cell;
 use std::time::Duration;

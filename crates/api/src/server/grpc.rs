@@ -1,5 +1,5 @@
 //! gRPC's framing. Every Datastore call is one message each way, so this is all of it that we need,
-//! and replies reach the socket as the bytes that storage gave us (journal/client-port.md).
+//! and replies reach the socket as the bytes that storage gave us (journal/network/client-port.md).
 
 use std::time::Duration;
 

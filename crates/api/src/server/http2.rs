@@ -1,6 +1,6 @@
 //! One gRPC connection. Its calls run in its own task, so a read that needs no disk and no other node
 //! is answered without a hand-over, and the answers to calls that came together leave in one write.
-//! journal/client-port.md compares this with hyper and tonic.
+//! journal/network/client-port.md compares this with hyper and tonic.
 
 use std::cell::Cell;
 use std::future::poll_fn;

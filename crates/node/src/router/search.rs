@@ -32,7 +32,7 @@ const FIRST_LOOK: Duration = Duration::from_millis(200);
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(100);
 /// When all regions are overloaded, a second refusal must not add much to the cost of the first. So after
-/// one, nothing overflows for this long. See `journal/the-slowest-of-sixty.md`.
+/// one, nothing overflows for this long. See `journal/speed/the-slowest-of-sixty.md`.
 const NO_OVERFLOW_FOR: Duration = Duration::from_millis(500);
 
 pub static OVERFLOWED: LazyLock<IntCounter> = LazyLock::new(|| {

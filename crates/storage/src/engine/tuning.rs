@@ -1,4 +1,4 @@
-//! The store's limits, and RocksDB's settings. `journal/storage-engine.md` has the measurements behind them.
+//! The store's limits, and RocksDB's settings. `journal/storage/storage-engine.md` has the measurements behind them.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -2,7 +2,7 @@
 //!
 //! A file system may discard a file's blocks the moment that it is gone, and every vote's sync then waits
 //! behind that. So we hold RocksDB's newer files open, and shrink each once RocksDB has deleted it.
-//! journal/a-stall-every-five-seconds.md
+//! journal/storage/a-stall-every-five-seconds.md
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, File};

@@ -32,7 +32,7 @@ const CHECKPOINT_EVERY: Duration = Duration::from_secs(300);
 /// Sizing looks at every table, so for each this many bytes of them it skips one more round.
 const BYTES_PER_ROUND: u64 = 32 << 30;
 /// However small a shard is, freeing it rewrites all that is recent, and votes' syncs wait behind that. So shards
-/// that leave one after another are freed together. journal/moving-shards.md
+/// that leave one after another are freed together. journal/membership/moving-shards.md
 const RECLAIM_EVERY: Duration = Duration::from_secs(60);
 
 /// Wakes one of the threads.

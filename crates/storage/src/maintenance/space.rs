@@ -1,7 +1,7 @@
 //! Sharing out the disk, so that the folder stays under twice the live data.
 //!
 //! Deleted rows count as live until a compaction gets to them, and the estimate then falls. How far
-//! it has fallen of late is how much of it may be garbage now. `journal/disk-space.md` has the trials.
+//! it has fallen of late is how much of it may be garbage now. `journal/storage/disk-space.md` has the trials.
 
 use std::collections::VecDeque;
 

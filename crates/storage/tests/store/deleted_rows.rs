@@ -104,7 +104,7 @@ fn deletions_in_the_tables_are_counted_in_one_long_run_and_in_many_short_ones() 
     }
 }
 
-/// Every recovery copies the groups that a scan lists. See `journal/bug-46-deleted-groups-stay-for-good.md`.
+/// Every recovery copies the groups that a scan lists. See `journal/bugs/bug-46-deleted-groups-stay-for-good.md`.
 #[test]
 #[should_panic(expected = "known issue 46:")]
 fn known_issue_46_a_group_whose_entities_are_all_deleted_leaves_nothing() {

@@ -1,6 +1,6 @@
 //! The part of HTTP/2 that a client needs for unary gRPC calls, on one thread.
 //!
-//! With a general library, HTTP/2 took half of the load generator's CPU (`journal/a-cheaper-load-generator.md`).
+//! With a general library, HTTP/2 took half of the load generator's CPU (`journal/testing/a-cheaper-load-generator.md`).
 //! `streams` holds the protocol's state and does no I/O. This file connects it to a socket.
 
 mod frame;

@@ -1,0 +1,379 @@
+# Bugs
+
+Each file says how a bug showed, what caused it, how it was fixed and what that cost.
+Those that are open are the [known issues](../../docs/known-issues.md). `make journal` writes this page.
+
+- [Bug 13: a lookup shows part of a transaction](bug-13-a-lookup-shows-part-of-a-transaction.md)
+- [Bug 44: certificates expire without a warning](bug-44-certificates-expire-without-warning.md)
+- [Bug 46: deleted groups stay for good](bug-46-deleted-groups-stay-for-good.md)
+- [Bug 48: a busy, large group never catches up](bug-48-a-busy-large-group-never-catches-up.md)
+- [Bug 100: a second commit is acknowledged and never written](bug-100-a-second-commit-is-acknowledged-and-never-written.md)
+- [Bug 101: optimistic reads answer stale in a dark region](bug-101-optimistic-reads-answer-stale.md)
+- [Bug 102: a transaction's reads outlast their limit](bug-102-a-transactions-reads-outlast-their-limit.md)
+- [Bug 120: deferred keys escape their transaction](bug-120-deferred-keys-escape-their-transaction.md)
+- [Bug 121: a failed write returns and undoes a later one](bug-121-a-failed-write-undoes-a-later-one.md)
+- [Bug 122: a query shows part of a transaction](bug-122-a-query-shows-part-of-a-transaction.md)
+- [Bug 123: a committed transaction is rolled back](bug-123-a-committed-transaction-is-rolled-back.md)
+- [Bug 124: a commit is forgotten within ten minutes](bug-124-a-commit-is-forgotten-within-ten-minutes.md)
+- [Bug 125: clocks that were fast close groups and the map](bug-125-clocks-that-were-fast-close-groups.md)
+- [Bug 126: slow clocks fail new writes with `UNKNOWN`](bug-126-slow-clocks-fail-new-writes.md)
+- [Bug 127: one replica acknowledges what the others abort](bug-127-one-replica-acknowledges-what-the-others-abort.md)
+- [Bug 128: a flipped bit in a row spreads to all replicas](bug-128-a-flipped-bit-in-a-row-spreads-to-all-replicas.md)
+- [Bug 129: Rollback fails for good when a region is dark](bug-129-rollback-fails-for-good-when-a-region-is-dark.md)
+- [Bug 130: two reboots beside a dark region stop four regions](bug-130-two-reboots-beside-a-dark-region-stop-four-regions.md)
+- [Bug 131: a large lookup silently lacks entities](bug-131-a-large-lookup-silently-lacks-entities.md)
+- [Bug 132: a region never gets through its own redials](bug-132-a-region-never-gets-through-its-own-redials.md)
+- [Bug 133: an old vote undoes a later write](bug-133-an-old-vote-undoes-a-later-write.md)
+- [Bug 134: a paused node executes a call that has timed out](bug-134-a-paused-node-executes-a-call-that-timed-out.md)
+- [Bug 135: one put delivers a message twice](bug-135-one-put-delivers-a-message-twice.md)
+- [Bug 136: busy cores starve large requests](bug-136-busy-cores-starve-large-requests.md)
+- [Bug 150: cached queries take gigabytes](bug-150-cached-queries-take-gigabytes.md)
+- [Bug 151: deleted rows stop the workers](bug-151-deleted-rows-stop-the-workers.md)
+- [Bug 152: deleted rows block all cold reads](bug-152-deleted-rows-block-all-cold-reads.md)
+- [Bug 153: long keys stayed in memory for good](bug-153-long-keys-stay-in-memory.md)
+- [Bug 170: a restored store lacked rows and said nothing](bug-170-a-restored-store-lacks-rows.md)
+- [Bug 171: bad blocks destroyed groups that they never held](bug-171-bad-blocks-destroy-groups-that-they-never-held.md)
+- [Bug 172: three bad blocks stopped the cluster](bug-172-three-bad-blocks-stop-the-cluster.md)
+- [Bug 173: a refused call makes the sound copies useless](bug-173-a-refused-call-makes-the-sound-copies-useless.md)
+- [Bug 174: one bad block and a power cut stop a shard](bug-174-one-bad-block-and-a-power-cut-stop-a-shard.md)
+- [Bug 175: a lost group keeps its shard from recovering](bug-175-a-lost-group-keeps-its-shard-from-recovering.md)
+- [Bug 176: failed syncs of the folder destroyed the store](bug-176-failed-syncs-of-the-folder-destroy-the-store.md)
+- [Bug 177: a missing segment passed for a power cut](bug-177-a-missing-segment-passes-for-a-power-cut.md)
+- [Bug 178: a restore gave up writes that could be read](bug-178-a-restore-gives-up-readable-writes.md)
+- [Bug 179: a bad record hides entries that the log still has](bug-179-a-bad-record-hides-entries-that-the-log-still-has.md)
+- [Bug 180: a second start erased the proof that a disk was old](bug-180-a-second-start-erases-the-proof-that-a-disk-is-old.md)
+- [Bug 181: `replace` writes off the last sound copy](bug-181-replace-writes-off-the-last-sound-copy.md)
+- [Bug 182: two tests assumed that applies are durable](bug-182-two-tests-assume-that-applies-are-durable.md)
+- [Bug 183: three good regions cannot decide a damaged slot again](bug-183-three-good-regions-cannot-decide-a-damaged-slot-again.md)
+- [Bug 184: a bad sector in the old log cost the disk](bug-184-a-bad-sector-in-the-old-log-costs-the-disk.md)
+- [Bug 190: a hung disk at one peer blocks a recovery](bug-190-a-hung-disk-at-one-peer-blocks-a-recovery.md)
+- [Bug 191: recovery waits for a slot that nobody can decide](bug-191-recovery-waits-for-a-slot-that-nobody-can-decide.md)
+- [Bug 192: one project's backlog stops the votes on another's commits](bug-192-one-projects-backlog-stops-the-votes-of-others.md)
+- [Bug 193: a slow neighbour stops a group](bug-193-a-slow-neighbour-stops-a-group.md)
+- [Bug 194: a stopped copy never catches up](bug-194-a-stopped-copy-never-catches-up.md)
+- [Bug 210: a commit that "did nothing" is applied](bug-210-a-commit-that-did-nothing-is-applied.md)
+- [Bug 211: a projection makes open transactions take gigabytes](bug-211-open-transactions-take-gigabytes.md)
+- [Bug 212: a dark region blocks another's large reads](bug-212-a-dark-region-blocks-anothers-large-reads.md)
+- [Bug 213: a forwarded commit outlives its token](bug-213-a-forwarded-commit-outlives-its-token.md)
+- [Bug 214: wide lookups of small entities take gigabytes](bug-214-wide-lookups-of-small-entities-take-gigabytes.md)
+- [Bug 215: callers that hang up fill the table of transactions](bug-215-callers-that-hang-up-fill-the-table-of-transactions.md)
+- [Bug 216: a burst of expensive commits stops a project's writes](bug-216-a-burst-of-dear-commits-stops-a-projects-writes.md)
+- [Bug 217: cancelled calls use up all ids](bug-217-cancelled-calls-use-up-all-ids.md)
+- [Bug 218: one project's unread replies deny all others their large calls](bug-218-unread-replies-deny-other-projects-large-calls.md)
+- [Bug 230: a key value moves to another database](bug-230-a-key-value-moves-to-another-database.md)
+- [Bug 231: an IN filter repeats projected results](bug-231-an-in-filter-repeats-projected-results.md)
+- [Bug 232: a count differs from its query's results](bug-232-a-count-differs-from-its-querys-results.md)
+- [Bug 233: wide queries make open transactions take gigabytes](bug-233-open-transactions-take-gigabytes.md)
+- [Bug 234: a long cursor is copied thirty times](bug-234-a-long-cursor-is-copied-thirty-times.md)
+- [Bug 235: deferred keys overflow a lookup's reply](bug-235-deferred-keys-overflow-a-lookups-reply.md)
+- [Bug 236: deleted rows hold up the workers](bug-236-deleted-rows-hold-up-the-workers.md)
+- [Bug 237: deleted rows stop all cold reads](bug-237-deleted-rows-stop-all-cold-reads.md)
+- [Bug 250: a retired node's files give a lasting admin token](bug-250-a-retired-nodes-files-give-an-admin-token.md)
+- [Bug 251: a planted token cannot be revoked](bug-251-a-planted-token-cannot-be-revoked.md)
+- [Bug 252: a change of authority cuts clients off](bug-252-a-change-of-authority-cuts-clients-off.md)
+- [Bug 253: a displaced node waited for an operator](bug-253-a-displaced-node-waits-for-an-operator.md)
+- [Bug 254: a wiped node honours a revoked token](bug-254-a-wiped-node-honours-a-revoked-token.md)
+- [Bug 255: after a salvage a write follows a gap](bug-255-after-a-salvage-a-write-follows-a-gap.md)
+- [Bug 256: a disk from before a salvage undid later writes](bug-256-a-disk-from-before-a-salvage-undoes-later-writes.md)
+- [Bug 257: the old machines of three moved nodes formed a second majority](bug-257-old-machines-of-moved-nodes-form-a-second-majority.md)
+- [Bug 258: snapshots on running machines lost a write without a warning](bug-258-snapshots-on-running-machines-lose-a-write-silently.md)
+- [Bug 259: `vouch` accepted a moved folder of a node that was being drained](bug-259-vouch-accepts-a-copy-of-a-node-that-is-being-drained.md)
+- [Bug 260: a wrong number of partitions erased the freshness counter](bug-260-a-wrong-number-of-partitions-erases-the-counter.md)
+- [Bug 261: a reboot beside two dark regions waits for an operator](bug-261-a-reboot-beside-two-dark-regions-waits-for-an-operator.md)
+- [Bug 262: three disks that are rolled back with a reboot lose a write without a warning](bug-262-three-disks-rolled-back-with-a-reboot-lose-a-write-silently.md)
+- [Bug 263: a revoked token works after a move](bug-263-a-revoked-token-works-after-a-move.md)
+- [Bug 264: one handshake from a stranger closes the peer port](bug-264-one-handshake-closes-the-peer-port.md)
+- [Bug 265: a restart let `vouch` accept a displaced disk](bug-265-a-restart-lets-vouch-accept-a-displaced-disk.md)
+- [Bug 266: the remedy for a stolen key misses a token](bug-266-the-remedy-for-a-stolen-key-misses-a-token.md)
+- [Bug 267: strangers' health checks take gigabytes](bug-267-strangers-health-checks-take-gigabytes.md)
+- [Bug 268: after a salvage, ids were allocated twice](bug-268-after-a-salvage-ids-are-allocated-twice.md)
+- [Bug 269: a salvage ignored a copy that it had listed, and the copy was deleted](bug-269-a-salvage-ignores-and-deletes-a-copy-that-it-lists.md)
+- [Bug 270: a copy of the cluster overwrote the live one](bug-270-a-copy-of-the-cluster-overwrites-the-live-one.md)
+- [Bug 271: with tokens, a salvage after a replacement is impossible](bug-271-with-tokens-a-salvage-after-a-replacement-is-impossible.md)
+- [Bug 272: two regions kept a copy, and two the original](bug-272-two-regions-keep-a-copy-and-two-the-original.md)
+- [Bug 280: a stalled upload gets an error that is not retryable](bug-280-a-stalled-upload-is-not-retryable.md)
+- [Bug 300: Node's second batch replaces its transaction](bug-300-nodes-second-batch-replaces-its-transaction.md)
+- [Bug 301: Python's first query is outside its transaction](bug-301-pythons-first-query-is-outside-its-transaction.md)
+- [Bug 302: two first reads begin two transactions](bug-302-two-first-reads-begin-two-transactions.md)
+- [Bug 303: a query runs past its end cursor](bug-303-a-query-runs-past-its-end-cursor.md)
+- [Bug 304: ndb applies a transaction twice](bug-304-ndb-applies-a-transaction-twice.md)
+- [Bug 305: Java applies a transaction twice](bug-305-java-applies-a-transaction-twice.md)
+- [Bug 306: Java reports a committed transaction as refused](bug-306-java-reports-a-committed-transaction-as-refused.md)
+- [Bug 307: an insert that applied is told ALREADY_EXISTS](bug-307-an-insert-that-applied-is-told-already-exists.md)
+- [Bug 308: a commit's reply is too large for its client](bug-308-a-commits-reply-is-too-large-for-its-client.md)
+- [Bug 309: ndb counts for ever](bug-309-ndb-counts-for-ever.md)
+- [Bug 320: long keys made a table unreadable](bug-320-long-keys-make-a-table-unreadable.md)
+- [Bug 321: a forward waits at a paused leader](bug-321-a-forward-waits-at-a-paused-leader.md)
+- [Bug 322: a read error of a moment lost a group](bug-322-a-read-error-of-a-moment-loses-a-group.md)
+- [Bug 323: `restore-store` took the older of two kept stores](bug-323-restore-store-takes-the-older-store.md)
+- [Bug 324: a lost target of a move stopped its shard](bug-324-a-lost-target-of-a-move-stops-its-shard.md)
+- [Bug 325: a repair costs a vote](bug-325-a-repair-costs-a-vote.md)
+- [Bug 326: a replica that is short of memory votes once a second](bug-326-a-replica-that-is-short-of-memory-votes-once-a-second.md)
+- [Bug 327: dark bulk connections stall a recovery](bug-327-dark-bulk-connections-stall-a-recovery.md)
+- [Bug 328: `cluster drain` ended at once behind a balancer](bug-328-drain-ends-at-once-behind-a-balancer.md)
+- [Bug 329: declared indexes filled the map](bug-329-declared-indexes-fill-the-map.md)
+- [Bug 330: a forward waits for a hung disk](bug-330-a-forward-waits-for-a-hung-disk.md)
+- [Bug 331: one shard's stuck groups block another's recovery](bug-331-one-shards-stuck-groups-block-anothers-recovery.md)
+- [Bug 332: restoring one store got two others deleted](bug-332-restoring-one-store-gets-two-others-deleted.md)
+- [Bug 333: clocks that were fast close the counter of ids](bug-333-clocks-that-were-fast-close-the-counter-of-ids.md)
+- [Bug 334: blob files used up the open files](bug-334-blob-files-use-up-the-open-files.md)
+- [Bug 335: a stranger fails a waiting node's liveness](bug-335-a-stranger-fails-a-waiting-nodes-liveness.md)
+- [Bug 336: a node whose clock says 1970 does not start](bug-336-a-node-whose-clock-says-1970-does-not-start.md)
+- [Bug 340: a restart erases a wrong copy before it is saved](bug-340-a-restart-erases-a-wrong-copy-before-it-is-saved.md)
+- [Bug 341: a disk that hangs on reads slows every region's writes](bug-341-a-disk-that-hangs-on-reads-slows-every-regions-writes.md)
+- [Bug 342: a read that hangs fills the node's memory](bug-342-a-read-that-hangs-fills-the-nodes-memory.md)
+- [Bug 343: a slow region keeps serving its wrong copy](bug-343-a-slow-region-keeps-serving-its-wrong-copy.md)
+- [Bug 344: `verify` passes a wrong index](bug-344-verify-passes-a-wrong-index.md)
+- [Bug 345: two keeps stop a group in all regions](bug-345-two-keeps-stop-a-group-in-all-regions.md)
+- [Bug 346: `keep` claims to have told a dark region](bug-346-keep-claims-to-have-told-a-dark-region.md)
+- [Bug 347: a second of silence restarts a repair](bug-347-a-second-of-silence-restarts-a-repair.md)
+- [Bug 348: a restart during a repair condemns the right copies](bug-348-a-restart-during-a-repair-condemns-the-right-copies.md)
+- [Bug 349: a transaction reads the wrong copy after its repair](bug-349-a-transaction-reads-the-wrong-copy-after-its-repair.md)
+- [Bug 400: a commit that wrote some groups says that it did nothing](bug-400-a-commit-that-wrote-some-groups-says-it-did-nothing.md)
+- [Bug 401: a commit is sent again with a revoked token](bug-401-a-commit-is-sent-again-with-a-revoked-token.md)
+- [Bug 402: Rollback fails although a majority can tell](bug-402-rollback-fails-although-a-majority-can-tell.md)
+- [Bug 403: Rollback fails under an overload that lasts](bug-403-rollback-fails-under-an-overload-that-lasts.md)
+- [Bug 410: a masked write drops out of the indexes](bug-410-a-masked-write-drops-out-of-the-indexes.md)
+- [Bug 411: a base version passes after a delete in the same commit](bug-411-a-base-version-passes-after-a-delete.md)
+- [Bug 412: a commit of exactly 100,000 mutations is refused](bug-412-a-commit-of-the-most-mutations-is-refused.md)
+- [Bug 413: a batch with long positions overflows its reply](bug-413-a-batch-with-long-positions-overflows-its-reply.md)
+- [Bug 414: ndb hides a whole batch, and its query then shows two states](bug-414-ndb-hides-a-whole-batch.md)
+- [Bug 415: a stored cursor is taken for a continuation](bug-415-a-stored-cursor-is-taken-for-a-continuation.md)
+- [Bug 420: a salvage that succeeds reports a failure](bug-420-a-salvage-that-succeeds-reports-a-failure.md)
+- [Bug 430: garbage was subtracted twice from the live data](bug-430-garbage-is-subtracted-twice.md)
+- [Bug 431: a restore dropped rows that it could read](bug-431-a-restore-drops-rows-that-it-can-read.md)
+- [Bug 440: a distant replica is never asked again](bug-440-a-distant-replica-is-never-asked-again.md)
+- [Bug 441: a late incarnation hides the holder that served](bug-441-a-late-incarnation-hides-the-holder-that-served.md)
+- [Bug 442: a copy of an outvoted copy is served](bug-442-a-copy-of-an-outvoted-copy-is-served.md)
+- [Bug 450: one replica acknowledges a wrong execution](bug-450-one-replica-acknowledges-a-wrong-execution.md)
+- [Bug 451: a flipped bit in a cached key hides a row](bug-451-a-flipped-bit-in-a-cached-key-hides-a-row.md)
+- [Bug 452: a read is answered in the instant of a stop](bug-452-a-read-is-answered-in-the-instant-of-a-stop.md)
+- [Bug 460: a restart waits for the witnesses of its stop](bug-460-a-restart-waits-for-the-witnesses-of-its-stop.md)
+- [Bug 461: a salvage reached only some replicas](bug-461-a-salvage-reaches-only-some-replicas.md)
+- [Bug 462: a node that returned after its clone was taken for a fork](bug-462-a-node-that-returns-after-its-clone-is-taken-for-a-fork.md)
+- [Bug 463: old machines that reach only each other serve](bug-463-old-machines-that-reach-only-each-other-serve.md)
+- [Bug 464: a node that joined later could not recognise a fork](bug-464-a-node-that-joined-later-cannot-recognise-a-fork.md)
+- [Bug 470: an early recovery hides an old list of tokens](bug-470-an-early-recovery-hides-an-old-list-of-tokens.md)
+- [Bug 471: an orderly stop beside a dark region leaves the tokens unconfirmed](bug-471-an-orderly-stop-leaves-the-tokens-unconfirmed.md)
+- [Bug 480: a page that waits for half an hour stops the node](bug-480-a-page-that-waits-for-half-an-hour-stops-the-node.md)
+- [Bug 481: a vote far beyond the log makes the next leader run out of memory](bug-481-a-vote-far-beyond-the-log-exhausts-the-next-leader.md)
+- [Bug 482: a condemned copy withholds its log from a replica that has nothing](bug-482-a-condemned-copy-withholds-its-log.md)
+- [Bug 483: a group waits for a long copy](bug-483-a-group-waits-for-a-long-copy.md)
+- [Bug 484: a group never reaches a distant vote](bug-484-a-group-never-reaches-a-distant-vote.md)
+- [Bug 485: writes go back and forth at a leader that is not well](bug-485-writes-go-back-and-forth-at-an-unwell-leader.md)
+- [Bug 486: health checks queue up on a busy node](bug-486-health-checks-queue-up-on-a-busy-node.md)
+- [Bug 490: a read at a node that is starting outlasts its limit](bug-490-a-read-at-a-starting-node-outlasts-its-limit.md)
+- [Bug 491: two attempts to keep a copy aside leave an empty file](bug-491-two-attempts-to-keep-a-copy-aside-leave-an-empty-file.md)
+- [Bug 499: a moved node gives way just after it has recovered](bug-499-a-moved-node-gives-way-just-after-it-has-recovered.md)
+- [Bug 500: a cut-off node serves an unconfirmed snapshot](bug-500-a-cut-off-node-serves-an-unconfirmed-snapshot.md)
+- [Bug 501: a group waits for a second execution](bug-501-a-group-waits-for-a-second-execution.md)
+- [Bug 502: a bit flips where one node works alone](bug-502-a-bit-flips-where-one-node-works-alone.md)
+- [Bug 503: a transaction changes before it is executed](bug-503-a-transaction-changes-before-it-is-executed.md)
+- [Bug 504: a key changes in a memtable](bug-504-a-key-changes-in-a-memtable.md)
+- [Bug 505: a restarted node refuses a snapshot read](bug-505-a-restarted-node-refuses-a-snapshot-read.md)
+- [Bug 506: the only execution in reach is wrong](bug-506-the-only-execution-in-reach-is-wrong.md)
+- [Bug 507: forgotten votes that arrive late release their slot](bug-507-forgotten-votes-that-arrive-late-release-their-slot.md)
+- [Bug 508: a replica that cannot catch up blocks the last resort](bug-508-a-replica-that-cannot-catch-up-blocks-the-last-resort.md)
+- [Bug 509: disputed copies count for the last resort](bug-509-disputed-copies-count-for-the-last-resort.md)
+- [Bug 510: a disk of a fork was let in at its original's address](bug-510-a-forks-disk-at-a-live-address-is-let-in.md)
+- [Bug 511: orderly reboots beside a dark region left the tokens unconfirmed](bug-511-reboots-beside-a-dark-region-leave-the-tokens-unconfirmed.md)
+- [Bug 512: the old node of a move could be retired with the last copy of a group](bug-512-the-old-node-of-a-move-is-retired-with-the-last-copy-of-a-group.md)
+- [Bug 513: a node that stood by never found peers that had all moved](bug-513-a-node-that-stands-by-never-finds-peers-that-have-moved.md)
+- [Bug 514: a node that was not copied follows a fork while it is alone](bug-514-a-node-that-was-not-copied-follows-a-fork-while-it-is-alone.md)
+- [Bug 515: members that moved and came back were taken for a fork](bug-515-members-that-move-and-come-back-are-taken-for-a-fork.md)
+- [Bug 516: the old machines of a prepared move of all nodes served](bug-516-the-old-machines-of-a-prepared-move-of-all-nodes-serve.md)
+- [Bug 517: a node whose `founders` name a fork joins it](bug-517-a-node-whose-founders-name-a-fork-joins-it.md)
+- [Bug 518: corrected `founders` did not help a node that knew few places](bug-518-corrected-founders-do-not-help-a-node-that-knows-few-places.md)
+- [Bug 520: a commit that waited for its node to start undoes a later write](bug-520-a-commit-waits-for-its-node-to-start.md)
+- [Bug 521: a commit is sent again while its cancellation lies unread](bug-521-a-cancellation-lies-unread.md)
+- [Bug 522: requests age unnoticed behind a socket that is read steadily](bug-522-requests-age-behind-a-socket-that-is-read-steadily.md)
+- [Bug 523: a machine that was suspended sends commits that have long failed](bug-523-a-suspended-machine-sends-old-commits.md)
+- [Bug 524: ndb is not recognised with TLS](bug-524-ndb-is-not-recognised-with-tls.md)
+- [Bug 525: the generated clients of Node and Java store cursors too](bug-525-generated-clients-store-cursors-too.md)
+- [Bug 530: a restart forgets what a replica lacks](bug-530-a-restart-forgets-what-a-replica-lacks.md)
+- [Bug 532: a segment that is cut short passes for a power cut](bug-532-a-segment-that-is-cut-short-passes-for-a-power-cut.md)
+- [Bug 533: two lost disks take the proof of who served](bug-533-two-lost-disks-take-the-proof-of-who-served.md)
+- [Bug 534: damage hides the verdict on an outvoted copy](bug-534-damage-hides-the-verdict-on-an-outvoted-copy.md)
+- [Bug 535: rows that make no sense stop the node](bug-535-rows-that-make-no-sense-stop-the-node.md)
+- [Bug 536: a client waits for ever for a load that hangs](bug-536-a-client-waits-for-ever-for-a-load-that-hangs.md)
+- [Bug 537: a transfer loses the entries that were voted on before it](bug-537-a-transfer-loses-the-entries-that-were-voted-on-before-it.md)
+- [Bug 538: a small state reads all of the large one that it replaces](bug-538-a-small-state-reads-all-of-a-large-one.md)
+- [Bug 539: a passing read error takes a confirmation](bug-539-a-passing-read-error-takes-a-confirmation.md)
+- [Bug 540: a claim that crosses a salvage allows a stale read](bug-540-a-claim-that-crosses-a-salvage-allows-a-stale-read.md)
+- [Bug 541: waiting calls hold more than they are charged](bug-541-waiting-calls-hold-more-than-they-are-charged.md)
+- [Bug 542: large replies take gigabytes](bug-542-large-replies-take-gigabytes.md)
+- [Bug 544: a paused call keeps its worker's ids](bug-544-a-paused-call-keeps-its-workers-ids.md)
+- [Bug 545: an unwell leader asks only its nearest peer](bug-545-an-unwell-leader-asks-only-its-nearest-peer.md)
+- [Bug 546: a forgotten majority releases its slot](bug-546-a-forgotten-majority-releases-its-slot.md)
+- [Bug 547: replies from other nodes wait uncounted](bug-547-replies-from-other-nodes-wait-uncounted.md)
+- [Bug 548: the limits on memory add up to more than was promised](bug-548-the-limits-on-memory-add-up-to-more-than-was-promised.md)
+- [Bug 550: a busy machine makes an honest newcomer a stranger](bug-550-a-busy-machine-makes-a-newcomer-a-stranger.md)
+- [Bug 551: a deadline hides that there is no majority](bug-551-a-deadline-hides-that-there-is-no-majority.md)
+- [Bug 560: two retired nodes' files plant a token](bug-560-two-retired-nodes-files-plant-a-token.md)
+- [Bug 561: hearsay lifts a provisional revocation](bug-561-hearsay-lifts-a-provisional-revocation.md)
+- [Bug 562: a second start after an orderly stop leaves the tokens unconfirmed](bug-562-a-second-start-after-an-orderly-stop-leaves-the-tokens-unconfirmed.md)
+- [Bug 563: slow histories keep a repair from beginning](bug-563-slow-histories-keep-a-repair-from-beginning.md)
+- [Bug 564: a folder `diverged` that cannot be written stops the node](bug-564-a-folder-that-cannot-be-written-stops-the-node.md)
+- [Bug 565: a commit of many long keys takes seconds at every replica](bug-565-a-commit-of-many-long-keys-takes-seconds.md)
+- [Bug 566: a commit's allocated keys are not counted as memory](bug-566-allocated-keys-are-not-counted.md)
+- [Bug 567: a missing entity has a false conflict](bug-567-a-missing-entity-has-a-false-conflict.md)
+- [Bug 568: a displaced node that is cut off serves a revoked token](bug-568-a-displaced-node-serves-a-revoked-token.md)
+- [Bug 569: `vouch` succeeds for an image from before the cluster's creation](bug-569-vouch-succeeds-for-an-image-from-before-creation.md)
+- [Bug 570: three retired nodes' files deceive a wiped node](bug-570-three-retired-nodes-files-deceive-a-wiped-node.md)
+- [Bug 571: a displaced node confirms an old list of tokens](bug-571-a-displaced-node-confirms-an-old-list-of-tokens.md)
+- [Bug 572: a copy that has not recovered makes a revocation final](bug-572-an-unrecovered-copy-makes-a-revocation-final.md)
+- [Bug 573: a kill early in the start after an orderly stop leaves the tokens unconfirmed](bug-573-an-early-kill-leaves-the-tokens-unconfirmed.md)
+- [Bug 574: a shard that is cut off calls a new token unknown](bug-574-a-shard-that-is-cut-off-calls-a-new-token-unknown.md)
+- [Bug 575: a restart forgets whose lists were confirmed](bug-575-a-restart-forgets-whose-lists-were-confirmed.md)
+- [Bug 576: uncopied nodes of three regions follow a fork](bug-576-uncopied-nodes-of-three-regions-follow-a-fork.md)
+- [Bug 581: a new token is called unknown at a node that has just been cut off](bug-581-a-new-token-is-called-unknown.md)
+- [Bug 582: slow disks leave the tokens unconfirmed](bug-582-slow-disks-leave-the-tokens-unconfirmed.md)
+- [Bug 590: a write stops a group that two regions have yet to fetch](bug-590-a-write-stops-a-group-that-two-regions-have-yet-to-fetch.md)
+- [Bug 591: a snapshot read waits for ever for a load that hangs](bug-591-a-snapshot-read-waits-for-a-load-that-hangs.md)
+- [Bug 592: a snapshot read waits for a transfer](bug-592-a-snapshot-read-waits-for-a-transfer.md)
+- [Bug 593: a lost confirmation outlasts the executions](bug-593-a-lost-confirmation-outlasts-the-executions.md)
+- [Bug 594: an installed state loses its confirmation](bug-594-an-installed-state-loses-its-confirmation.md)
+- [Bug 595: the end of a disk's outage condemns its store](bug-595-the-end-of-an-outage-condemns-a-store.md)
+- [Bug 596: two formats share one number](bug-596-two-formats-share-one-number.md)
+- [Bug 597: `demo add-node` returns before its node serves](bug-597-add-node-returns-before-its-node-serves.md)
+- [Bug 600: a replica that lags overlooks a dispute](bug-600-a-replica-that-lags-overlooks-a-dispute.md)
+- [Bug 601: three copies outvote a peer that has stopped the group](bug-601-three-copies-outvote-a-peer-that-has-stopped.md)
+- [Bug 602: a difference that has long been settled stops a group](bug-602-a-settled-difference-stops-a-group.md)
+- [Bug 603: a last resort stops a group in the step that answers a read](bug-603-a-last-resort-stops-a-group-as-it-answers-a-read.md)
+- [Bug 610: a node on a disk from before all nodes moved is taken for a fork](bug-610-a-node-on-a-disk-from-before-all-moved-is-taken-for-a-fork.md)
+- [Bug 611: a read that waits for the list of tokens outlasts its limit](bug-611-a-read-that-waits-for-the-list-of-tokens-outlasts-its-limit.md)
+- [Bug 620: a copy that has not recovered counts for a new token](bug-620-a-copy-that-has-not-recovered-counts-for-a-new-token.md)
+- [Bug 621: an abstention hides a stop](bug-621-an-abstention-hides-a-stop.md)
+- [Bug 630: a stop goes unheard while a load hangs](bug-630-a-stop-goes-unheard-while-a-load-hangs.md)
+- [Bug 640: a long queue of connections looks new, and its commits undo later writes](bug-640-a-long-queue-of-connections-looks-new.md)
+- [Bug 641: a queue of connections that is never empty looks old, and its commits are refused](bug-641-a-queue-that-is-never-empty-looks-old.md)
+- [Bug 650: a shard waits for an emptied node that it has left](bug-650-a-shard-waits-for-an-emptied-node-that-it-has-left.md)
+- [Bug 651: a group stalls beside a congested region and a slow one](bug-651-a-group-stalls-beside-a-congested-region.md)
+- [Bug 660: some answers come late on a busy machine](bug-660-some-answers-come-late-on-a-busy-machine.md)
+- [Bug 670: a commit that replaces very much, or has a flipped bit, cannot be rechecked](bug-670-a-commit-that-replaces-very-much-cannot-be-rechecked.md)
+- [Bug 671: a quiet group keeps what it has deleted](bug-671-a-quiet-group-keeps-what-it-has-deleted.md)
+- [Bug 672: one apply goes through all the undo rows of a long run](bug-672-one-apply-goes-through-all-the-steps-of-a-long-run.md)
+- [Bug 673: a delete of very many small entities is kept in one step](bug-673-a-delete-of-very-many-small-entities-is-kept-in-one-step.md)
+- [Bug 680: a recheck is forgotten with its client](bug-680-a-recheck-is-forgotten-with-its-client.md)
+- [Bug 681: two executions wait for a load that hangs](bug-681-two-executions-wait-for-a-load-that-hangs.md)
+- [Bug 682: a replica ignores the rechecks that contradict it](bug-682-a-replica-ignores-the-rechecks-that-contradict-it.md)
+- [Bug 683: a leader whose entries get stuck keeps its group](bug-683-a-leader-whose-entries-get-stuck-keeps-its-group.md)
+- [Bug 684: a wrong state replaces confirmed copies](bug-684-a-wrong-state-replaces-confirmed-copies.md)
+- [Bug 685: a region that merely lags fills its folder `diverged`](bug-685-a-region-that-merely-lags-fills-diverged.md)
+- [Bug 690: an outvoted copy keeps a right one from the end of the log](bug-690-an-outvoted-copy-keeps-a-right-one-from-the-end-of-the-log.md)
+- [Bug 691: a node that moves back withholds its votes](bug-691-a-node-that-moves-back-withholds-its-votes.md)
+- [Bug 692: a copy goes back to the slow source that it has left](bug-692-a-copy-goes-back-to-the-slow-source-that-it-has-left.md)
+- [Bug 710: a displaced node makes a revocation final](bug-710-a-displaced-node-makes-a-revocation-final.md)
+- [Bug 711: a retired holder keeps a revocation provisional](bug-711-a-retired-holder-keeps-a-revocation-provisional.md)
+- [Bug 712: a fork that has visited three live machines stops the live cluster](bug-712-a-fork-that-has-visited-three-machines-stops-the-live-cluster.md)
+- [Bug 713: a store with a table that cannot be opened is never set aside](bug-713-a-table-that-cannot-be-opened-is-never-set-aside.md)
+- [Bug 714: a disk whose passing failures are slow condemns its store](bug-714-slow-passing-failures-condemn-a-store.md)
+- [Bug 715: one shard's witnesses let an old list of tokens count in another shard](bug-715-one-shards-witnesses-confirm-an-old-list-of-tokens.md)
+- [Bug 730: projects whose clients send no routing header have one share of the memory for replies](bug-730-projects-without-a-header-have-one-share.md)
+- [Bug 731: idle connections take the room that a project must leave to the others, and close their busy connections](bug-731-idle-connections-take-the-room-of-other-projects.md)
+- [Bug 732: calls that wait for a majority take all of a worker's places](bug-732-stalled-calls-take-all-of-a-workers-places.md)
+- [Bug 733: a wide call that begins narrow stays narrow, and runs out of time](bug-733-a-wide-call-that-begins-narrow-stays-narrow.md)
+- [Bug 750: a new list of `founders` lets a marked folder start on its old machine](bug-750-new-founders-let-a-marked-folder-start.md)
+- [Bug 751: a disk that fails some of its reads condemns its store](bug-751-a-disk-that-fails-some-reads-condemns-its-store.md)
+- [Bug 770: a freshness counter hides in the data folder behind a link](bug-770-a-counter-hides-in-the-data-folder-behind-a-link.md)
+- [Bug 771: a disk that goes on failing ends the node](bug-771-a-failing-disk-ends-the-node.md)
+- [Bug 772: `quorate cert` writes files before it refuses](bug-772-cert-writes-files-before-it-refuses.md)
+- [Bug 773: a refused start rewrites the store's files](bug-773-a-refused-start-rewrites-the-stores-files.md)
+- [Bug 774: a write that applies late leaves a client's cache stale](bug-774-a-late-write-leaves-a-cache-stale.md)
+- [Bug 775: a copy of a repaired mistake stops its group](bug-775-a-copy-of-a-repaired-mistake-stops-its-group.md)
+- [Bug 776: a freshness counter hides behind a second mount](bug-776-a-counter-hides-behind-a-second-mount.md)
+- [Bug 790: leaders that take turns never end a read](bug-790-leaders-that-take-turns-never-end-a-read.md)
+- [Bug 791: a sound copy stays behind copies that are damaged or unrepeatable](bug-791-a-sound-copy-stays-behind-stopped-ones.md)
+- [Bug 792: an old entry counts as a fence after a recovery](bug-792-an-old-entry-counts-as-a-fence-after-a-recovery.md)
+- [Bug 800: a peer that is loading a group tells a reader of too few proposals](bug-800-a-loading-peer-tells-a-reader-too-little.md)
+- [Bug 801: a disk that returns brings back a write that a read has missed](bug-801-a-returning-disk-brings-back-a-missed-write.md)
+- [Bug 810: replicas that catch up confirm a bit that has flipped at their source](bug-810-replicas-that-catch-up-confirm-a-flipped-bit.md)
+- [Bug 811: a state whose entries cannot be read replaces right copies](bug-811-a-state-whose-entries-cannot-be-read-replaces-right-copies.md)
+- [Bug 812: a write that a salvage has given up makes another look late](bug-812-a-write-that-was-given-up-makes-another-look-late.md)
+- [Bug 813: a replica that has missed an operator's order loses its copy](bug-813-a-replica-that-has-missed-an-order-loses-its-copy.md)
+- [Bug 814: a leader that waits out a lease takes it for a stall](bug-814-a-leader-that-waits-out-a-lease-takes-it-for-a-stall.md)
+- [Bug 815: a late incarnation makes two lost disks need a salvage](bug-815-a-late-incarnation-makes-two-lost-disks-need-a-salvage.md)
+- [Bug 820: a row changes just before its checksum](bug-820-a-row-changes-just-before-its-checksum.md)
+- [Bug 821: a request or a result changes while it waits](bug-821-a-request-or-a-result-changes-while-it-waits.md)
+- [Bug 822: snapshot reads go backwards after a group is mended](bug-822-snapshot-reads-go-backwards-after-a-group-is-mended.md)
+- [Bug 823: a snapshot read gets a view that is too old](bug-823-a-snapshot-read-gets-a-view-that-is-too-old.md)
+- [Bug 824: a view of the last confirmed state takes any amount of memory](bug-824-a-view-of-the-last-confirmed-state-takes-any-amount-of-memory.md)
+- [Bug 825: unfinished queries hold views that nobody counts](bug-825-unfinished-queries-hold-views-that-nobody-counts.md)
+- [Bug 826: a view from before a mend is read again](bug-826-a-view-from-before-a-mend-is-read-again.md)
+- [Bug 827: snapshot reads at one address go backwards](bug-827-snapshot-reads-at-one-address-go-backwards.md)
+- [Bug 832: a base version that is too old is told to retry](bug-832-a-version-that-is-too-old-is-told-to-retry.md)
+- [Bug 833: chosen keys share their conflicts](bug-833-chosen-keys-share-their-conflicts.md)
+- [Bug 834: a slow request is taken to be as old as its head](bug-834-a-slow-request-is-as-old-as-its-head.md)
+- [Bug 840: threads keep large blocks that others have freed](bug-840-threads-keep-large-blocks-that-were-freed.md)
+- [Bug 841: one project's connections keep another's waiting](bug-841-one-projects-connections-keep-anothers-waiting.md)
+- [Bug 842: the connections of projects beyond 256 starve](bug-842-projects-beyond-256-starve.md)
+- [Bug 843: a long vote log takes all of the scrubber's time](bug-843-a-long-vote-log-takes-the-scrubbers-time.md)
+- [Bug 850: a lost disk retires the node that a shard was salvaged from](bug-850-a-lost-disk-retires-a-survivor.md)
+- [Bug 851: a restart during a salvage lets a lost disk's map win](bug-851-a-restart-lets-a-lost-disks-map-win.md)
+- [Bug 852: a small file that cannot be opened keeps a node out for good](bug-852-a-small-unreadable-file-keeps-a-node-out.md)
+- [Bug 853: a node that was away refuses the only peers that have a newer map](bug-853-a-node-refuses-the-only-peers-with-a-newer-map.md)
+- [Bug 854: an empty node takes the map of a lost disk](bug-854-an-empty-node-takes-a-lost-disks-map.md)
+- [Bug 855: a lost disk's map wins just after a salvage](bug-855-a-lost-disks-map-wins-just-after-a-salvage.md)
+- [Bug 856: a node that missed a salvage cannot follow the map](bug-856-a-node-that-missed-a-salvage-cannot-follow-the-map.md)
+- [Bug 857: a lost disk tells an empty node that it is retired](bug-857-a-lost-disk-retires-an-empty-node.md)
+- [Bug 858: a map that was given up is written to a shard that has none](bug-858-a-lost-map-is-written-to-a-shard-that-has-none.md)
+- [Bug 870: a node breaks a connection, and its commits apply twice](bug-870-a-node-breaks-a-connection-and-its-commits-apply-twice.md)
+- [Bug 871: a stopping node leaves a commit unanswered](bug-871-a-stopping-node-leaves-a-commit-unanswered.md)
+- [Bug 872: cancelled calls break a connection, and its commits apply twice](bug-872-cancelled-calls-break-a-connection.md)
+- [Bug 873: a stopping node ends before its answers have left](bug-873-a-stopping-node-ends-before-its-answers-have-left.md)
+- [Bug 874: bad calls break the connection of a commit](bug-874-bad-calls-break-the-connection-of-a-commit.md)
+- [Bug 875: cancelled replies fill a node's memory](bug-875-cancelled-replies-fill-a-nodes-memory.md)
+- [Bug 876: idle connections keep the memory of their bursts](bug-876-idle-connections-keep-the-memory-of-their-bursts.md)
+- [Bug 877: streams that never become calls take uncounted memory](bug-877-streams-that-never-become-calls-take-uncounted-memory.md)
+- [Bug 878: strangers get honest connections retired](bug-878-strangers-get-honest-connections-retired.md)
+- [Bug 879: a retirement fails Python's commits](bug-879-a-retirement-fails-pythons-commits.md)
+- [Bug 890: checking queries is charged to nobody](bug-890-checking-queries-is-charged-to-nobody.md)
+- [Bug 891: a leader behind a narrow link keeps coming back](bug-891-a-leader-behind-a-narrow-link-keeps-coming-back.md)
+- [Bug 892: a region behind a narrow link holds up its group](bug-892-a-region-behind-a-narrow-link-holds-up-its-group.md)
+- [Bug 893: an entry waits for a connection that hangs](bug-893-an-entry-waits-for-a-connection-that-hangs.md)
+- [Bug 894: stale testimony prevents a takeover](bug-894-stale-testimony-prevents-a-takeover.md)
+- [Bug 895: a slow region is sent no large entries](bug-895-a-slow-region-is-sent-no-large-entries.md)
+- [Bug 910: a slow scrubber passes over files](bug-910-a-slow-scrubber-passes-over-files.md)
+- [Bug 920: stamps stay wrong after the clocks are put right](bug-920-stamps-stay-wrong-after-the-clocks-are-put-right.md)
+- [Bug 921: clocks that go back hide a cursor's age](bug-921-clocks-that-go-back-hide-a-cursors-age.md)
+- [Bug 922: one clock that jumps back sets the stamps back](bug-922-one-clock-that-jumps-back-sets-the-stamps-back.md)
+- [Bug 923: one fast clock keeps up a future time (open)](bug-923-one-fast-clock-keeps-up-a-future-time.md)
+- [Bug 930: a recovery stays with a peer whose disk is slow](bug-930-a-recovery-stays-with-a-slow-disk.md)
+- [Bug 931: a slow copy begins again with each session](bug-931-a-slow-copy-begins-again-with-each-session.md)
+- [Bug 950: full peers ignore a reader's question](bug-950-full-peers-ignore-a-readers-question.md)
+- [Bug 951: a crash at the end of a rebuild counts as a lost disk](bug-951-a-crash-at-the-end-of-a-rebuild-counts-as-a-lost-disk.md)
+- [Bug 960: a second salvage skips too few versions of the map](bug-960-a-second-salvage-skips-too-few-versions.md)
+- [Bug 961: keys and values that are chosen to collide give wrong answers](bug-961-chosen-collisions-give-wrong-answers.md)
+- [Bug 965: connections starve on a worker whose turns are long](bug-965-connections-starve-on-a-worker-with-long-turns.md)
+- [Bug 966: a commit waits for a round of its connection at each beat](bug-966-a-commit-waits-for-a-round-at-each-beat.md)
+- [Bug 970: a short stall makes a node refuse commits for seconds](bug-970-a-short-stall-makes-a-node-refuse-commits-for-seconds.md)
+- [Bug 971: a busy worker takes new commits for old ones](bug-971-a-busy-worker-takes-new-commits-for-old-ones.md)
+- [Bug 972: a starved node refuses ordinary commits](bug-972-a-starved-node-refuses-ordinary-commits.md)
+- [Bug 987: a cut-off node refuses a group that it has shown from elsewhere](bug-987-a-cut-off-node-refuses-what-it-has-shown-from-elsewhere.md)
+- [Bug 988: the group or the options of a waiting read change](bug-988-the-group-or-the-options-of-a-waiting-read-change.md)
+- [Bug 989: a commit's reply changes while it waits](bug-989-a-commits-reply-changes-while-it-waits.md)
+- [Bug 990: a bit flips while a read is evaluated, or a commit is encoded](bug-990-a-bit-flips-while-a-read-is-evaluated-or-a-commit-encoded.md)
+- [Bug 991: a row changes in a restore](bug-991-a-row-changes-in-a-restore.md)
+- [Bug 993: the views of confirmed states raise the sum of the limits](bug-993-the-views-of-confirmed-states-raise-the-sum-of-the-limits.md)
+- [Bug 1000: a founder forgets its peers in a crash, and takes a fork's map](bug-1000-a-founder-forgets-its-peers-and-takes-a-forks-map.md)
+- [Bug 1001: founders that crash and move take each other for a fork](bug-1001-founders-that-crash-and-move-take-each-other-for-a-fork.md)
+- [Bug 1011: bodies that wait unread take uncounted memory](bug-1011-bodies-that-wait-unread-take-uncounted-memory.md)
+- [Bug 1012: tiny frames of a body take uncounted memory](bug-1012-tiny-frames-of-a-body-take-uncounted-memory.md)
+- [Bug 1015: a bit that flips in a vote loses a chosen write](bug-1015-a-flipped-bit-in-a-vote-loses-a-write.md)
+- [Bug 1016: a salvage forgets how far an earlier one went](bug-1016-a-salvage-forgets-how-far-an-earlier-one-went.md)
+- [Bug 1017: two commits with one fingerprint are found in a minute](bug-1017-two-commits-with-one-fingerprint-are-found-in-a-minute.md)
+- [Bug 1020: a long read runs out of time in its check](bug-1020-a-long-read-runs-out-of-time-in-its-check.md)
+- [Bug 1030: a restore forgets an operator's choice](bug-1030-a-restore-forgets-an-operators-choice.md)
+- [Bug 1031: a doubt about a choice never ends](bug-1031-a-doubt-about-a-choice-never-ends.md)
+- [Bug 1032: a repair parts a confirmation from its choice](bug-1032-a-repair-parts-a-confirmation-from-its-choice.md)
+- [Bug 1033: a state of last resort hides its choice](bug-1033-a-state-of-last-resort-hides-its-choice.md)
+- [Bug 1040: a large commit outlives its cancellation while it waits for room](bug-1040-a-large-commit-outlives-its-cancellation.md)
+- [Bug 1060: two keys with one digest let a query show two states](bug-1060-two-keys-with-one-digest-let-a-query-show-two-states.md)
+- [Bug 1061: a node that restarts itself breaks off its commits](bug-1061-a-node-that-restarts-itself-breaks-off-its-commits.md)
+- [Bug 1062: a flipped bit in a queued commit restarts its node](bug-1062-a-flipped-bit-in-a-queued-commit-restarts-its-node.md)
+- [Bug 1070: a pause just before a write begins its life goes uncounted](bug-1070-a-pause-just-before-a-write-begins-its-life.md)
+- [Bug 1080: a question overtakes an operator's order, and the group stays stopped](bug-1080-a-question-overtakes-an-operators-order.md)
+- [Bug 1081: a suspension goes uncounted in a commit that is passed to its home](bug-1081-a-suspension-goes-uncounted-in-a-forwarded-commit.md)
+- [Bug 1082: a late answer to a repair replaces a right copy](bug-1082-a-late-answer-to-a-repair-replaces-a-right-copy.md)
+- [Bug 1083: large groups stay behind under load, and cannot be compared](bug-1083-large-groups-stay-behind-under-load.md)
+- [Bug 1084: waiting calls outgrow their charge](bug-1084-waiting-calls-outgrow-their-charge.md)

@@ -1,0 +1,36 @@
+# Bug 135: one put delivers a message twice
+
+## How it showed
+
+A region was dark for six seconds. One `Put` of Go's client with an incomplete key returned no error, and stored two messages.
+
+## The cause
+
+After 4.5 s the node answered `UNAVAILABLE`, although the commit might still apply. Clients send a commit again after that code, and a copy
+without a transaction id is a new commit.
+
+## The fix
+
+The node itself sends such a commit again, under the id that it gave it, for up to ten seconds. If the outcome is still open, it answers
+`DEADLINE_EXCEEDED`, which is retryable, but which Go and ndb leave to the program. `UNAVAILABLE` now means that this call did nothing.
+
+**A part stays open, and no server can close it.** A client also sends the commit again when its connection breaks, and Java does after
+`DEADLINE_EXCEEDED`. The copy has the same bytes as a program's second, intended commit: two equal messages, or two increments. A server
+that dropped it would lose an acknowledged write in that case. Java would stop at `CANCELLED` or `UNKNOWN`, but errors of writes must be
+retryable.
+
+An independent review found that the node gave up at once if admission control refused a second way to the log while the first was in doubt. It now
+goes on (`a_refusal_ends_a_commit_without_an_id_only_if_no_copy_may_apply`). It still answers before the ten seconds if the group is stopped, if
+the class `stalled` is full, if the commit has waited in its socket, or if one of several groups is refused after others were written.
+
+The copies keep [promise 15](../../docs/guarantees.md#a-write-that-failed). Each must get its slot within 4.5 s and within the ten, and none is sent once
+the caller has left. The review found no late write over gRPC or HTTP, also with the node paused while its caller left.
+
+## The test
+
+`a_commit_without_an_id_waits_for_its_outcome_and_is_then_not_told_to_come_again`. The open part has
+`known_issue_135_a_commit_without_an_id_whose_answer_is_lost_applies_twice`, which is expected to fail.
+
+## The cost
+
+Without a majority, such a commit fails after ten seconds instead of 4.5, and Go and ndb no longer try again by themselves.
