@@ -9,32 +9,15 @@ import (
 	"testing"
 )
 
-// The guarantees excuse each gap in the check by naming a test. A name that has gone would leave the gap open unseen.
-func TestEveryTestThatTheGuaranteesNameExists(t *testing.T) {
-	checkNamesIn(t, "../docs/guarantees.md", "| The check does not | These tests do |\n|---|---|\n")
-}
-
-func TestEveryAuditedFaultStillHasItsTests(t *testing.T) {
-	checkNamesIn(t, "../docs/testing.md", "| Fault | What happened | Tests |\n|---|---|---|\n")
-}
-
-func TestEveryMistakeNamesItsTests(t *testing.T) {
-	checkNamesIn(t, "../docs/mistakes.md", "| What you do | Shown by |\n|---|---|---|---|\n")
-}
-
-// checkNamesIn fails unless the last cell in each row of the tables with that head names tests, and all of them exist.
-func checkNamesIn(t *testing.T, document, head string) {
-	text, err := os.ReadFile(document)
+// coverage.tsv excuses each gap in the check by naming a test. A name that has gone would leave the gap open unseen.
+func TestEveryCaseThatTheCheckLeavesOutHasItsTests(t *testing.T) {
+	text, err := os.ReadFile("coverage.tsv")
 	if err != nil {
 		t.Fatal(err)
 	}
-	var rows []string
-	for _, rest := range strings.Split(string(text), head)[1:] {
-		table, _, _ := strings.Cut(rest, "\n\n")
-		rows = append(rows, strings.Split(strings.TrimSpace(table), "\n")...)
-	}
+	rows := regexp.MustCompile(`(?m)^[^#\n].*`).FindAllString(string(text), -1)
 	if len(rows) == 0 {
-		t.Fatalf("%s has no such table", document)
+		t.Fatal("coverage.tsv has no cases")
 	}
 
 	exists := map[string]bool{}
@@ -57,14 +40,14 @@ func checkNamesIn(t *testing.T, document, head string) {
 	}
 
 	for _, row := range rows {
-		lastCell := row[strings.LastIndex(row, " | ")+1:]
-		names := regexp.MustCompile("`(\\w+)`").FindAllStringSubmatch(lastCell, -1)
+		_, tests, _ := strings.Cut(row, "\t")
+		names := strings.Fields(tests)
 		if len(names) == 0 {
 			t.Errorf("this row names no test: %q", row)
 		}
 		for _, name := range names {
-			if !exists[name[1]] {
-				t.Errorf("no test or script is named %s", name[1])
+			if !exists[name] {
+				t.Errorf("no test or script is named %s", name)
 			}
 		}
 	}

@@ -103,7 +103,7 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} keeps refusing requests, by the limit {{ $labels.class }}/{{ $labels.limit }}. docs/overload.md explains each limit."
+          summary: "{{ $labels.instance }} keeps refusing requests, by the limit {{ $labels.class }}/{{ $labels.limit }}. docs/limits.md explains each limit."
       - alert: QuorateNodeIsDown
         expr: up{job="quorate"} == 0 or quorate_ready == 0
         for: 5m

@@ -79,6 +79,7 @@ and [the queue that nobody saw](speed/the-queue-that-nobody-saw.md).
 - [One thread until it is busy, and a beat while CPU is short](speed/one-thread-until-it-is-busy.md). Waking fewer threads.
 - [Overload](speed/overload.md). The first design of admission, partly replaced.
 - [Requests and entities are checked without being decoded](speed/requests-are-not-decoded.md). Checking and editing protobuf in its encoded form, with a quarter of the allocations.
+- [Results up to `c64d4c4`](speed/results-up-to-c64d4c4.md). Every benchmark run from the baseline to that commit, with its misses.
 - [The node that outgrew its memory](speed/the-node-that-outgrew-its-memory.md). Why an overloaded node was killed at 1,400 MiB.
 - [The protocol's CPU](speed/the-protocols-cpu.md). Half the instructions for a vote and a read, and fewer pings when idle.
 - [The queue that nobody saw](speed/the-queue-that-nobody-saw.md). Why overload outlasted its cause.
@@ -101,9 +102,12 @@ and [the queue that nobody saw](speed/the-queue-that-nobody-saw.md).
 - [What fuzzing found](testing/fuzzing.md). What spoiled messages did to a node.
 - [Hostile clients: how our checks missed fourteen faults](testing/hostile-clients.md). How our checks missed fourteen faults that need only a request, and what they send now.
 - [The independent check: let the store state its order](testing/independent-check.md). Judging millions of operations from clients' records alone.
+- [Long runs of the simulator and the models, up to `c64d4c4`](testing/long-runs-of-the-simulator.md). How often chance finds each missing rule, the bounds that were searched, and the seeds that failed.
 - [Loose ends of the examination](testing/loose-ends-of-the-examination.md). A verdict on each suspicion and small finding that seven reviews of `ebd6ebc` left without a reproduction.
 - [Making the simulator bite](testing/making-the-simulator-bite.md). Switching off each safety rule, to see if a seed fails.
 - [Measuring without flattering the store](testing/measuring-what-flatters-a-store.md). Full mailboxes beyond memory, two commits under one generator, and a first attempt at a cheap generator.
+- [What Quorate promised at `ebd6ebc`](testing/promises-and-verdicts.md)
+- [Runs of the check up to `ebd6ebc`](testing/runs-of-the-check.md). Seeds, faults and failures, on one machine and on real ones.
 - [Suspicions about the store](testing/suspicions-about-the-store.md). The verdict on each suspicion about bad blocks and the store, and attempts to break six fixes.
 - [Suspicions about waiting and memory](testing/suspicions-about-waiting-and-memory.md). What became of the suspicions that reviews of the protocol and the workers left.
 - [Tests that were loosened, and tests that fail on a busy machine](testing/tests-that-were-loosened.md). What became of each test that was loosened after a failure, and why some fail on a busy machine.

@@ -2,7 +2,7 @@
 
 **This bug is open, its cause is not known, and it has no test.** It gave no wrong answer, and lost no write.
 
-**How it showed.** It was seen once, in [the last 400 s of a run of 30 minutes](../../docs/promises.md#the-runs-of-bc88346) at `bc88346`. The replicas of two groups that took large commits all advanced, but stayed up to 116 slots apart.
+**How it showed.** It was seen once, in [the last 400 s of a run of 30 minutes](../testing/promises-and-verdicts.md#the-runs-of-bc88346) at `bc88346`. The replicas of two groups that took large commits all advanced, but stayed up to 116 slots apart.
 In four rounds in a row, `quorate verify` could not compare those groups within 60 s, where it had taken two seconds before. It found no difference. Each round had made a replica execute wrongly, so the judge could not see that promise G17 held.
 
 **What is known.** The lag began when other work raised the machine's load average from 75 to 130. Workers reported turns of about 100 ms on full cores. But the nodes seldom waited for a core,

@@ -50,4 +50,4 @@ These are medians of 30 transactions of one client in us-east, on the demo:
 In one run of `quorate bench hot --seconds 10`, the median of 80 bookings a second rose from 102 to 143 ms, and their p99 stayed near 300.
 Of 80 conflicting updates a second, 12.5 got done instead of 14.8.
 
-The figures for transactions in [the results](../../docs/results.md) were measured before this change.
+The figures for transactions in [the results](../speed/results-up-to-c64d4c4.md) were measured before this change.

@@ -24,7 +24,7 @@ clients' retries kept the repairs from beginning again. Such repairs are no long
 **The tests** are the scripts in `confirm/`, `a_wrong_execution_is_not_acknowledged` and `a_wrong_execution_is_not_read`. In the simulator a wrong copy now gives wrong outcomes, and
 every answer from one fails the run, unless an operator has chosen that copy.
 
-**The cost.** These are the simulator's times, to the nearest 10 ms, with the round trips of [the benchmarks](../../docs/benchmarks.md).
+**The cost.** These are the simulator's times, to the nearest 10 ms, with the round trips of [the benchmarks](../../docs/performance.md).
 
 | | Before | After |
 |---|---|---|

@@ -25,10 +25,10 @@ is a second execution. If not, it stops the group. The last resort and the rule 
 `rechecks.rs` among the store's tests, and `copies_of_an_execution_that_they_cannot_repeat_stop_their_group` with real nodes.
 The simulator now excuses a wrong answer only if an operator has chosen that copy. Its rechecks can go wrong like any other execution.
 
-**The cost.** The store has format 9, and the protocol has version 9. [docs/results.md](../../docs/results.md#the-later-fixes) has what it cost together with other fixes.
+**The cost.** The store has format 9, and the protocol has version 9. [docs/results.md](../speed/results-up-to-c64d4c4.md#the-later-fixes) has what it cost together with other fixes.
 
 - Each apply reads the rows that it replaces once more, and writes them and its entries a second time. That is usually one more key for RocksDB.
-- Large writes beside open transactions take more memory. In one drill a node's peak rose from 673 to 1,031 MiB ([details](../../docs/promises.md#the-runs-of-eea67d5-and-7751d7f)). Most of that was [bug 840](bug-840-threads-keep-large-blocks-that-were-freed.md), and the peak is now 532.
+- Large writes beside open transactions take more memory. In one drill a node's peak rose from 673 to 1,031 MiB ([details](../testing/promises-and-verdicts.md#the-runs-of-eea67d5-and-7751d7f)). Most of that was [bug 840](bug-840-threads-keep-large-blocks-that-were-freed.md), and the peak is now 532.
 - Undo rows count as changes in memory, so checkpoints come up to twice as often. With `cache_mib = 16` one then came within the first megabyte of writes, and the examination's script for
   bug 177 found only one segment where it needs two. We raised that limit for caches of under 24 MiB from 2 to 3 MiB. With its precondition removed, the script had not shown the bug either.
 - A group keeps its undo rows, with any entities that it has deleted, until it is confirmed ([bug 671](bug-671-a-quiet-group-keeps-what-it-has-deleted.md)).

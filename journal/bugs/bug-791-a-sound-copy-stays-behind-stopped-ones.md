@@ -11,7 +11,7 @@ But `choose_copies` in `random/heal.rs` knew that this copy happened to be the r
 
 **The fix.** The simulator's operator no longer counts an unrepeatable copy as one that could be right. It still does nothing while any other right copy can reach the end of the log, by entries or by votes, or while a majority of witnesses can.
 No check and no limit has changed: after the choice, all five replicas must catch up, agree and serve. In 15,000 other seeds the operator chose 222 times, both before and after the change.
-[operations.md](../../docs/operations.md#when-replicas-differ) now describes the case.
+[operations.md](../../docs/recovery.md#when-replicas-differ) now describes the case.
 
 **The test** is `an_operator_keeps_an_unrepeatable_copy_that_no_sound_one_can_reach`, which runs the plans of both seeds with 1,001 timings each, since any change of the protocol moves the timing of a seed. One of those fails without the change. The case has not been run with real processes.
 

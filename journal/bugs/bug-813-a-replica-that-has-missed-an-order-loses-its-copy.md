@@ -3,7 +3,7 @@
 It gave no wrong answer, other than the copy that the operator has chosen.
 
 **How it showed.** An independent review played 15,000 shaken random scripts with orders for any copy, under a temporary check. In 20 of them a right copy was replaced by a wrong state, and was not kept aside.
-[The guide](../../docs/operations.md#when-replicas-differ) says that the other regions save their copies before they take the chosen one.
+[The guide](../../docs/recovery.md#when-replicas-differ) says that the other regions save their copies before they take the chosen one.
 
 **The cause.** The replica had missed the order, had not noticed the difference, and was behind the logs. The choice had confirmed the wrong state, so the rule of [bug 684](bug-684-a-wrong-state-replaces-confirmed-copies.md) let it be sent.
 

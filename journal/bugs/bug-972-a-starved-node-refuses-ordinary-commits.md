@@ -10,7 +10,7 @@ The checker cannot tell whether those programs or its own expensive requests sta
 
 - A connection that has not been read for some time may hold a commit from any moment of that time. If that time is longer than the commit's deadline, or than 4.5 s, the commit is refused, although it may have come a moment ago.
   The time goes on while the connection works off its backlog, and until a ping has been answered if 16 KiB had piled up. We saw it reach 1.9 s for a commit that had only just arrived.
-- A worker whose turns stay longer than 60 ms is [overloaded](../../docs/overload.md#pressure). It cuts the rate of commits, and refuses those that have waited for half a second. It cannot tell whether shedding will help.
+- A worker whose turns stay longer than 60 ms is [overloaded](../../docs/limits.md). It cuts the rate of commits, and refuses those that have waited for half a second. It cannot tell whether shedding will help.
 
 **What was considered.** The kernel dates only a connection's newest bytes, which gives the least age of a request and not the greatest. A commit carries no time of its own.
 A node that served such a commit could apply it after its deadline, [on top of a later write](../../docs/guarantees.md#a-write-that-failed). That is a wrong answer, and a refusal is not.

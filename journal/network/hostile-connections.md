@@ -20,7 +20,7 @@ A rule for each attack never ends. A low priority for suspects would let one be 
 Fair queueing by time used stops no attack of many fresh connections, and does not bound the CPU. Those three are reasoning only.
 
 What we built knows no attack. It measures how long a connection has run since its last good call (now `api/server/credit.rs`). One that
-has never made one, has made a bad one, or owes 4 ms, takes its turns on a thread that works for only a part of the time (since replaced by [three admission classes](../../docs/overload.md#the-classes)).
+has never made one, has made a bad one, or owes 4 ms, takes its turns on a thread that works for only a part of the time (since replaced by [three admission classes](../../docs/limits.md)).
 An honest connection pays with every call, so a busy one is never slowed. There are three such threads, lest
 old attackers starve newcomers, and one for peers' handshakes. Accepting waits for them, so a flood stays in the kernel's queue.
 

@@ -71,7 +71,7 @@ To make the run fit a disk we tried zstd, which was no smaller than LZ4 on these
 of 16 KB instead of 4 saved a fifth (63 against 80), and stayed. The log's share of a large store went up too: by estimate, it had only just held 20 minutes.
 
 We then tried the opposite, [giving way sooner](returning-to-a-full-load.md#giving-way-before-queues-stand), and ran the full case a third time. us-central's write p99 during
-catch-up fell from 102 to 82, and memory grew by 48 bytes a group until it ended. But it took 134 s, and all five nodes stalled together several times ([results](../../docs/results.md#coming-back)).
+catch-up fell from 102 to 82, and memory grew by 48 bytes a group until it ended. But it took 134 s, and all five nodes stalled together several times ([results](../speed/results-up-to-c64d4c4.md#coming-back)).
 Fetching 25,000 groups a second takes most of an 8-core node, with its compactions, so the 120 s and the other regions' latency pull against each other.
 
 ## Twice more, with the disk watched

@@ -41,7 +41,7 @@ us-west's write / read p99 in ms, and no operation failed. We did not measure th
 | With 1 to 4 | 1,556 / 429 | 4,211 / 4,076 | 636 / 318 |
 | With 5 too | 688 / 340 | 409 / 175 | 264 / 75 |
 
-On real machines, with 1 to 4, no operation failed. [The results](../../docs/results.md#real-machines) have that run. Its first seconds led us to the fifth cause.
+On real machines, with 1 to 4, no operation failed. [The results](../speed/results-up-to-c64d4c4.md#real-machines) have that run. Its first seconds led us to the fifth cause.
 
 ## Giving way before queues stand
 

@@ -22,5 +22,5 @@ To the protocol, a group with no record is a new one: slot 0, and no promise. So
 
 ## The choice
 
-We keep the records, and [say so](../../docs/capacity.md#deleted-groups). Only the last option could be right, and it touches every safety rule, to save a space that is small beside the mail for which
+We keep the records, and [say so](../../docs/operations.md). Only the last option could be right, and it touches every safety rule, to save a space that is small beside the mail for which
 the store is built. Data that is made and deleted at a high rate belongs under a parent that lasts, such as its user, where deleting it leaves no such record.

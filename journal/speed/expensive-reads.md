@@ -112,7 +112,7 @@ The table gives the p99 of `mail`'s writes in ms, against a calm 223 to 257. Eac
 | Short promises | | 265 to 424 in six runs | | | |
 
 Cause 3 shows in reads from home, whose p99 beside the transforms fell from 99 ms to 5. The collapse was rare before the last change, so the runs of index rows without it since then, about fifteen,
-are weak evidence that it is gone. [The benchmarks](../../docs/benchmarks.md#a-noisy-neighbour) have the final figures.
+are weak evidence that it is gone. [The benchmarks](results-up-to-c64d4c4.md#a-noisy-neighbour) have the final figures.
 
 **Wrong guesses.** We blamed the stall on the burst of new groups that each node allows, and expected RocksDB's insert to be most of a long write. We suspected the
 building of indexes, whose thread was never among the busy ones.

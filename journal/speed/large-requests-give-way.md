@@ -51,4 +51,4 @@ Of 40 commits of 1 MB with three regions dark, the last failed after 9.0 s befor
 
 Nothing is done for requests under 256 KiB but the ordinary throttle. A large request may wait 3 s to be read, whatever its deadline, and
 3.5 s more to be routed. That still comes on top of the 4.5 s until a node has noticed that it is cut off, and where the regions answer but their disks hang, or only some shards lack a majority.
-Small writes no longer fail, but their p99 is 1.6 to 6.5 times as high while the flood lasts ([results](../../docs/results.md#overload-and-stalls)).
+Small writes no longer fail, but their p99 is 1.6 to 6.5 times as high while the flood lasts ([results](results-up-to-c64d4c4.md#overload-and-stalls)).

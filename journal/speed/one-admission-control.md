@@ -11,7 +11,7 @@ call, and most could be tested only with real processes and real time. Several t
 
 ## The design
 
-There is one table of classes, one call and one kind of queue, in a crate that takes the time as an argument. [The documentation](../../docs/overload.md) describes it.
+There is one table of classes, one call and one kind of queue, in a crate that takes the time as an argument. [The documentation](../../docs/limits.md) describes it.
 
 **Ordinary calls are limited by turns and not by a rate.** A worker starts 128 calls and then looks at its sockets. That bounds the delay of votes on any machine without a guess at its capacity.
 Commits also have a rate under pressure, because their cost falls on a disk and on other nodes.
@@ -39,6 +39,6 @@ These are single runs of `bench mail --users 60000 --overload`, with two partiti
 | 8, 14,400 | also at a rate | 128 | 6,838 | failures in four of six seconds |
 
 We chose the rate and 64. With ten workers on eight cores no variant recovered in time. Our explanation is that turns are never short there, so a call that once became late was never served.
-We removed the rule about short turns for that reason, but did not run that case again. [The results](../../docs/results.md#the-node-with-workers) have the final runs on 16 cores.
+We removed the rule about short turns for that reason, but did not run that case again. [The results](results-up-to-c64d4c4.md#the-node-with-workers) have the final runs on 16 cores.
 
 We also tried to let catching up ignore full cores. [That ruined the returning region's reads](../testing/the-new-node-on-virtual-machines.md), so full cores still count as pressure.

@@ -2,7 +2,7 @@
 
 *Why an overloaded node was killed at 1,400 MiB.*
 
-Twice, on [real machines](../../docs/results.md#real-machines), a node under overload was killed at its limit of 1,400 MiB. It had taken about 1,050 MiB before the overload, so it had grown by at least 350. No profile was kept.
+Twice, on [real machines](results-up-to-c64d4c4.md#real-machines), a node under overload was killed at its limit of 1,400 MiB. It had taken about 1,050 MiB before the overload, so it had grown by at least 350. No profile was kept.
 
 ## Reproducing it
 
@@ -25,7 +25,7 @@ quorate bench mail --dir DIR --partitions 8 --set workers=8 --seed 7 --mailboxes
 ## The cause
 
 At `ebd6ebc` the node grew by 361 MiB within four seconds, while its store grew by 21. It was holding 123,000 calls, at 3 kB each, and its memory then rose and fell with their number. An overloaded node holds a call until its deadline,
-since [a refusal would only bring the client back](../../docs/overload.md). So it holds its excess of calls for up to ten seconds, and the limit on that was 1 GiB. That alone is enough to have killed those nodes. We cannot prove that nothing else added to it.
+since [a refusal would only bring the client back](../../docs/limits.md). So it holds its excess of calls for up to ten seconds, and the limit on that was 1 GiB. That alone is enough to have killed those nodes. We cannot prove that nothing else added to it.
 
 ## What is left
 

@@ -8,7 +8,7 @@ After twice the saturation load, write p99 was 9.8 s for the *new* operations th
 We had put that down to the clients' retries. And when a dark region healed, its backlog was shed and p99 was seconds.
 
 Trials below are one run each, with five nodes on four or five cores of a busy machine, the generator on others, and the
-data in memory, so only large differences count. [results.md](../../docs/results.md#overload-and-stalls) has the final figures, on a disk.
+data in memory, so only large differences count. [results.md](results-up-to-c64d4c4.md#overload-and-stalls) has the final figures, on a disk.
 
 ## Three causes
 

@@ -52,7 +52,7 @@ sets `max_batch_window_us` lower, and zero turns the window off.
 
 ## What it gave
 
-[The results](../../docs/results.md#the-node-with-workers) have the alternating runs. Reads now grow with the cores. CPU fell far less than those small trials promised: with 840,000 users
+[The results](results-up-to-c64d4c4.md#the-node-with-workers) have the alternating runs. Reads now grow with the cores. CPU fell far less than those small trials promised: with 840,000 users
 in place of 40,000 an operation costs 262 µs and not 177, because groups have to be loaded and rows compacted. We tuned on the small case because it was quick, and that misled us.
 
 Still to try: links that a node's partitions share, one read in place of two for a cold group, and link-time optimisation (7% fewer instructions in the `entity` benchmark).

@@ -36,7 +36,7 @@ machine with more load than cores:
 
 That is a fifth off a write and 44% off a read. **We had aimed at half of each.** The gain is greatest for small groups,
 and 95% of `mail`'s users start small; real mailboxes would not be. With no skew, and data that grows to 30 times the
-cache, one run each ([capacity](../../docs/capacity.md) has the command):
+cache, one run each ([capacity](../../docs/operations.md) has the command):
 
 | | µs a write | µs a read | Bytes written for each stored | Read from disk, p50 |
 |---|---|---|---|---|

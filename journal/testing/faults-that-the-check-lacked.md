@@ -61,7 +61,7 @@ These are all the runs against `ccf67b4`, each limited by `--faults`, at 200 to 
 | `revenant`, `heir`, `moves` | 0 of 1 | | | |
 
 **It did not find 31 or 36.** By our reading of the code, fault 31 needs a flush just after a failed write, which takes far more bytes than the check writes.
-Fault 36 needs one of a few sectors. Both have tests of their own, which [the guarantees](../../docs/guarantees.md#what-it-does-not-cover) name. A Go test now
+Fault 36 needs one of a few sectors. Both have tests of their own, which [the guarantees](../../docs/guarantees.md) name. A Go test now
 fails if a name in that table stops existing.
 
 ## What it found in the fixes

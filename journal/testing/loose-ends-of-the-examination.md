@@ -52,7 +52,7 @@ Each item was held against `ea5301d`, and they are ordered by the worst harm tha
 | Stop | Two wiped nodes once took 36 s to recover, with syncs of 0.5 s | Run. With every sync half a second slower it took 38 s, against 1.3 s. About 33 s passed before the node served at all, which is the time of some 65 syncs in a row, and the recovery itself took 5 s. It is slow, but within the 90 s of promise G14 |
 | Stop | Checking queries and building indexes are charged to nobody, and a large commit delays votes | Run for the last two, and no harm was seen. While eight indexes of 300,000 entities were built, another project's slowest write and read took 0.03 s together, and beside commits of 9 MB 0.09 s. The checking of queries was run later, and was real. Fixed: [890](../bugs/bug-890-checking-queries-is-charged-to-nobody.md) |
 | Stop | An overload outlasts its cause, a flood of handshakes delays newcomers, and a token can fill the disks | The first was run. After the floods above, a light load was never refused, and took under half a second again within 1.2 s. Those clients all left at once, and the README says what happens if they keep trying. The last two were not run, and are stated in [security.md](../../docs/security.md#not-covered) |
-| Stop | A kept store fills the disk during a refill, and a salvage needs a running node for every replica | Run, and both are as [operations.md](../../docs/operations.md#a-damaged-store) says. The full node stayed up, served reads, named the kept store in its log and left it unchanged. It recovered 2 s after it was given room, but it does wait for an operator to make that room. A salvage was refused while a node was off, named it, and worked once an empty node had that name |
+| Stop | A kept store fills the disk during a refill, and a salvage needs a running node for every replica | Run, and both are as [operations.md](../../docs/recovery.md#a-damaged-store) says. The full node stayed up, served reads, named the kept store in its log and left it unchanged. It recovered 2 s after it was given room, but it does wait for an operator to make that room. A salvage was refused while a node was off, named it, and worked once an empty node had that name |
 | Slight | A commit that is sent again after a partition of 20 minutes gets `UNKNOWN` | Fixed earlier, by keeping outcomes for 30 minutes: [124](../bugs/bug-124-a-commit-is-forgotten-within-ten-minutes.md) |
 | Slight | Cancellations, and the outcomes of a silent group, stay until the group's next write | Read, and still so. No answer depends on it. Whoever can make cancellations can write rows anyway, and there are no quotas |
 | Slight | A cluster can make only 100,000 tokens | Read. It is a stated limit with a clear error, and keeps old lists from bringing revoked tokens back |

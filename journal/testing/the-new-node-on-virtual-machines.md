@@ -2,7 +2,7 @@
 
 *Why workers and the vote log saved no CPU there, and why catching up is slow.*
 
-2027-01-02. [The results](../../docs/results.md#full-mailboxes-workers-and-the-vote-log) miss the targets for CPU, for home reads and for a region's return. This is what we found out
+2027-01-02. [The results](../speed/results-up-to-c64d4c4.md#full-mailboxes-workers-and-the-vote-log) miss the targets for CPU, for home reads and for a region's return. This is what we found out
 about the causes. Five servers of 8 cores were in five sites, and their traffic went through tunnels that use their own cores. Unless a commit is named, the trials used
 a development build from just before the new store was merged. Each is one short run, and compaction comes in bursts, so differences under 15% mean little.
 

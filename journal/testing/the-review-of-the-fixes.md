@@ -19,7 +19,7 @@ No assertion of that commit had been weakened without cause. Three of the new ch
 
 Fault 13 had no test, and no test measured the memory of fault 14. Our first test for that, with 32 groups, did not notice a crude removal
 of the bound (452 MiB against 244, with a limit of 600). With 96 groups the node grows by 150 MiB, and the test fails when every group answers in full.
-[testing.md](../../docs/testing.md#the-faults-of-the-outside-audit) now names the tests for each fault.
+[testing.md](../../docs/testing.md) now names the tests for each fault.
 
 Two things that the real shard map allows are not in the simulator's stand-in for it: a rebuild beside the replacement of another seat, and
 the moment between the retirement of a move's target and the holder's new claim. The membership model runs the real rules for claims.
@@ -130,7 +130,7 @@ A node that gives up a seat saves its stopped groups aside on the thread that wr
 ## The closing check (2027-01-01)
 
 An independent check ran `quorate-check` with every fault and every hostile client after the other reviews had ended.
-[The guarantees](../../docs/guarantees.md#results) have its figures. It found two faults in the way that a node restarts itself after a full disk.
+[The guarantees](../../docs/guarantees.md) have its figures. It found two faults in the way that a node restarts itself after a full disk.
 
 - **The node could die of `SIGPIPE`.** Rust's `Command::exec` stops ignoring that signal just before it replaces the process, while other
   threads still write to clients that may have hung up. `strace` shows the order. The node now calls `execve` itself. Ignoring the signal again in

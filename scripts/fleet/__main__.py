@@ -1,4 +1,4 @@
-"""Runs the `mail` benchmark on machines of your own. docs/fleet.md is the guide.
+"""Runs the `mail` benchmark on machines of your own. docs/performance.md is the guide.
 
 Run `plan` once and copy its folder to every machine. Run each later command, up to `stop`, on all machines with the
 same arguments: a machine finds its own lines in the list, and does what their roles call for. Then gather the

@@ -174,7 +174,7 @@ impl Class {
         if (self as usize) <= Class::Stalled as usize { Scope::Worker } else { Scope::Node }
     }
 
-    /// The table. `docs/overload.md` gives the reasons for its figures.
+    /// The table. `docs/limits.md` describes it for operators.
     pub fn rules(self, settings: &Settings) -> Rules {
         let open = Rules {
             max_in_progress: UNLIMITED,

@@ -11,7 +11,7 @@
 //! What cannot start waits in the class's `queue`, or gets a [`Rejected`] that names the limit.
 //!
 //! This crate does no I/O and reads no clock. It is told the time, so its tests simulate minutes of overload in
-//! milliseconds. `docs/overload.md` describes the same table for operators.
+//! milliseconds. `docs/limits.md` describes the same table for operators.
 //!
 //! ```
 //! use std::time::Instant;

@@ -565,7 +565,7 @@ fn a_slight_overload_refuses_quickly_and_a_held_call_hears_before_its_deadline()
 
 #[test]
 fn the_documents_name_every_class() {
-    let page = include_str!("../../../docs/overload.md");
+    let page = include_str!("../../../docs/limits.md");
     for class in Class::ALL {
         assert!(page.contains(&format!("| `{}` |", class.name())), "{}", class.name());
     }

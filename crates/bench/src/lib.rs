@@ -1,4 +1,4 @@
-//! Benchmarks that see only the public API. `docs/benchmarks.md` has their rules.
+//! Benchmarks that see only the public API. `docs/performance.md` has their rules.
 //!
 //! A `scenario` writes a schedule; `load` keeps to it; the `mail` and `hot` workloads turn each
 //! arrival into calls by `client`, and check the answers; `report` says what came of it.

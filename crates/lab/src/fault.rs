@@ -35,7 +35,7 @@ pub enum Fault {
     },
     /// Lose this share of the packets between all regions, each way (0 undoes it)
     Loss {
-        /// From 0 to 100, such as 0.5. docs/emulator.md says how loss is modelled
+        /// From 0 to 100, such as 0.5. docs/demo.md says how loss is modelled
         percent: f64,
     },
     /// Cap what a region sends to the others, and what it receives

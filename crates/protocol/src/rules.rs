@@ -2,7 +2,7 @@
 
 macro_rules! rules {
     ($($(#[$doc:meta])* $name:ident,)*) => {
-        /// One safety rule. `docs/testing.md` says which test fails without it.
+        /// One safety rule. `sim/tests/teeth.rs` says which test fails without it.
         #[derive(Clone, Copy, Debug, PartialEq, Eq)]
         pub enum Rule {
             $($(#[$doc])* $name,)*

@@ -1,5 +1,5 @@
 //! The `mail` workload: the mailboxes of a five-region mail and calendar service.
-//! `docs/benchmarks.md` specifies it.
+//! `docs/performance.md` specifies it.
 
 mod audit;
 mod data;

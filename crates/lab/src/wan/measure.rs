@@ -1,4 +1,4 @@
-//! The figures in `docs/emulator.md`: `cargo test --release -p quorate-lab -- --ignored --nocapture`.
+//! The figures in `journal/testing/wan-emulator.md`: `cargo test --release -p quorate-lab -- --ignored --nocapture`.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};

@@ -1,5 +1,5 @@
 //! The WAN emulator: a SOCKS5 proxy for each region, which holds bytes back as the distance and the
-//! current faults demand. `docs/emulator.md` says what it models and what it does not.
+//! current faults demand. `docs/demo.md` says what it models and what it does not.
 
 mod conditions;
 mod flight;

@@ -1,4 +1,4 @@
-//! The rows of `docs/mistakes.md` that no other test shows.
+//! The mistakes in `check/coverage.tsv` that no other test shows.
 
 use std::collections::BTreeSet;
 use std::fs;

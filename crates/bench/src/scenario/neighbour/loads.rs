@@ -1,4 +1,4 @@
-//! The neighbour's entities, and its requests, each of which is close to a limit in docs/compatibility.md.
+//! The neighbour's entities, and its requests, each of which is close to a limit in docs/limits.md.
 //!
 //! Half of the callers of a load crowd into two large groups, and the others spread over many small ones.
 

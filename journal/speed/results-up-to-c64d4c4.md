@@ -1,12 +1,14 @@
-# Results
+# Results up to `c64d4c4`
 
-What we measured, with the commands, and where it misses the target. [benchmarks.md](benchmarks.md) has the rules.
+*Every benchmark run from the baseline to that commit, with its misses.*
+
+What we measured, with the commands, and where it misses the target. [benchmarks.md](../../docs/performance.md) has the rules.
 Latencies are in ms. No answer was wrong in any of these runs.
 
 ## What the fixes since `ebd6ebc` cost
 
 This compares `ebd6ebc` with `bc88346` in three alternating runs on an idle virtual machine with 32 AMD EPYC cores. Each figure is the median, with the range in brackets. Times are in milliseconds.
-Only the fixes of bugs 1082 and 1084 came later. Nothing was tuned, and the peak throughput was not measured. These workloads have only small reads, so they do not show what [evaluating a large read twice](../journal/bugs/bug-990-a-bit-flips-while-a-read-is-evaluated-or-a-commit-encoded.md) costs.
+Only the fixes of bugs 1082 and 1084 came later. Nothing was tuned, and the peak throughput was not measured. These workloads have only small reads, so they do not show what [evaluating a large read twice](../bugs/bug-990-a-bit-flips-while-a-read-is-evaluated-or-a-commit-encoded.md) costs.
 
     quorate bench mail --users 120000 --writes 2000 --seconds 15
     quorate bench hot --scenario events,counter,contended --seconds 8
@@ -40,14 +42,14 @@ The same comparison was made at four earlier commits, so these medians show whic
 
 | Commit | What it adds | Write transaction, p50 | Read from home, p50 | CPU for an operation, µs | WAN bytes for a write | Conflicting writes done each second |
 |---|---|---|---|---|---|---|
-| `63cf8f9` | The [second round of consensus](../journal/bugs/bug-123-a-committed-transaction-is-rolled-back.md#the-cost) that lets `Rollback` tell the truth | 141 | | 405 | 7,604 | 17.2 |
-| `10093f9` | An answer [waits until other replicas confirm its execution](../journal/bugs/bug-450-one-replica-acknowledges-a-wrong-execution.md) | 165 | 0.82 | 489 | 9,413 | 11.1 |
-| `eea67d5` | The [undo rows](../journal/bugs/bug-506-the-only-execution-in-reach-is-wrong.md), which brought the reads from the disk, and the first [fence](../journal/bugs/bug-774-a-late-write-leaves-a-cache-stale.md) | | | 513 | 9,261 | |
+| `63cf8f9` | The [second round of consensus](../bugs/bug-123-a-committed-transaction-is-rolled-back.md#the-cost) that lets `Rollback` tell the truth | 141 | | 405 | 7,604 | 17.2 |
+| `10093f9` | An answer [waits until other replicas confirm its execution](../bugs/bug-450-one-replica-acknowledges-a-wrong-execution.md) | 165 | 0.82 | 489 | 9,413 | 11.1 |
+| `eea67d5` | The [undo rows](../bugs/bug-506-the-only-execution-in-reach-is-wrong.md), which brought the reads from the disk, and the first [fence](../bugs/bug-774-a-late-write-leaves-a-cache-stale.md) | | | 513 | 9,261 | |
 | `b82ec0b` | The second fence, the checks of rows and of waiting requests, and the record of deletions | 168 | 1.42 | 546 | 9,403 | 11.1 |
 | `bc88346` | The second evaluation of reads, more checks of transactions, stronger hashes, and rosters in ballots | 167 | 1.51 | 548 | 9,553 | 11.2 |
 
 We did not find out which fix slowed the reads from home. A run of `bench neighbour` at `63cf8f9` was ended by a time limit on both commits, so the cost of
-[bug 136](../journal/bugs/bug-136-busy-cores-starve-large-requests.md) to a neighbour is not known. Each bug's file in the journal has its other costs.
+[bug 136](../bugs/bug-136-busy-cores-starve-large-requests.md) to a neighbour is not known. Each bug's file in the journal has its other costs.
 
 ## The node with workers
 
@@ -72,7 +74,7 @@ No operation failed. The runs are short and begin right after the preload, so th
 | `bench idle --seconds 6 --partitions 1`: percent of a core for a node | 1.1, 1.2, 1.2 | 0.8, 1.0, 0.8 | 2 | met |
 | The same with 8 partitions | | 4.9, 5.9, 5.6 | 8 | met |
 
-Reads are slower because of [the batch window](../journal/speed/workers.md), which buys CPU with latency. An idle node has 32 connections to other regions with one partition, and 200 with eight.
+Reads are slower because of [the batch window](workers.md), which buys CPU with latency. An idle node has 32 connections to other regions with one partition, and 200 with eight.
 
 **Overload.** At `1b7b46b`, with the demo on 16 cores and the generator on 16 others: `bench mail --users 60000 --writes 4800 --seconds 6 --overload 4.3`, in three runs. Of 20,600 writes offered
 in a second, 12,756, 14,242 and 13,401 were done. `ccf67b4` was offered 14,400, and did 7,847, 7,868 and 7,231. That is only about 1.5 times what the new node did, and not twice.
@@ -105,12 +107,12 @@ In both versions the measured node keeps only six of its 16 cores busy, and refu
 
 One otherwise idle virtual machine with 32 AMD EPYC cores ran five nodes, the WAN emulator and the load. Each command was
 run once, and briefly, so a p99 near its target could fall on either side of it. The journal compares the [reader
-policies](../journal/protocol/readers.md), and the ways to run [a hot group](../journal/protocol/hot-groups.md).
+policies](../protocol/readers.md), and the ways to run [a hot group](../protocol/hot-groups.md).
 
 ### The main job
 
 At `3f15637`: `quorate bench mail --seconds 14` (480,000 users, 2,000 writes and 16,000 reads a second), and the same with
-`--optimistic-reads --users 120000`. No call failed. Figures are p50 / p99; `baseline` is [the first full run](../journal/speed/baseline.md).
+`--optimistic-reads --users 120000`. No call failed. Figures are p50 / p99; `baseline` is [the first full run](baseline.md).
 
 | | Target | Default | Optimistic | `baseline` | |
 |---|---|---|---|---|---|
@@ -148,11 +150,11 @@ Under more load (`--users 100000 --seconds 7 --writes N`, with eight reads for e
 
 So the machine saturates at about 12,000, where `baseline` did at 5,000 and 513 µs (with 480,000 users). At 8,000, `--costs` gives
 **1,221 µs for a write and 117 for a read, against targets of 600 and 70**. It offers each kind alone, so at a lower load than the mix.
-Storage takes 535 of a write's ([journal](../journal/storage/fewer-keys.md)), and the rest is [spread thin](../journal/speed/one-thread-until-it-is-busy.md).
+Storage takes 535 of a write's ([journal](../storage/fewer-keys.md)), and the rest is [spread thin](one-thread-until-it-is-busy.md).
 At `db85f48`, in three runs on a slower such machine, it gave **1,235 to 1,304 and 105 to 110**. Offered alone and near its own saturation, a write costs about
-**1,100** (15,000 a second) and a read 52 to 56 (250,000). [The journal](../journal/speed/what-is-left-of-the-cpu.md) has those runs, their failed calls, and what else we tried.
+**1,100** (15,000 a second) and a read 52 to 56 (250,000). [The journal](what-is-left-of-the-cpu.md) has those runs, their failed calls, and what else we tried.
 
-The rest of this section is from the earlier commit `3c931e7`, before the [five-second stall](../journal/storage/a-stall-every-five-seconds.md) was cured.
+The rest of this section is from the earlier commit `3c931e7`, before the [five-second stall](../storage/a-stall-every-five-seconds.md) was cured.
 
 A user who moves (`quorate bench travel --every 100`, 200 users) has local reads after 4 requests and commits at the new
 floor after 35, against targets of 10 and 50.
@@ -174,7 +176,7 @@ second. Dark and slow were tried in all five regions, the rest in us-east and eu
 
 The last column misses its target, though in these short windows so does the calm cluster. Its worst figures come in later
 turns, 4 s after another region's fault. The slowest operation beside a dark region belonged to a user with no device there;
-the slowest are aborted and rerun several times, as in calm weather ([journal](../journal/protocol/turns-for-distant-regions.md#in-calm-groups-too)).
+the slowest are aborted and rerun several times, as in calm weather ([journal](../protocol/turns-for-distant-regions.md#in-calm-groups-too)).
 Such users' write p99 was much the same at the fault's onset (223 to 302) as later (223 to 286), so we see no stall in it.
 
 [Overload and stalls](#overload-and-stalls) has later runs with a region dark, and its return.
@@ -211,7 +213,7 @@ Latencies are of the operations that were *due* in each phase, with all their re
 Goodput is 110% of that at saturation, and **83% of the most** that got done (target 85). Five seconds later, write p99 is still 18% high and read p99 44%.
 On four cores, at `ce16bfd`, goodput was above both figures, and latency was normal by then.
 **With the generator on the same 32 cores** (`--users 100000 --writes 8000`), its retries take over half of them. Goodput falls to a quarter, and
-6 to 9% of the operations that are due from 5 s after still fail. [The journal](../journal/speed/the-queue-that-nobody-saw.md) has the causes.
+6 to 9% of the operations that are due from 5 s after still fail. [The journal](the-queue-that-nobody-saw.md) has the causes.
 
 **One node of fifteen.** `quorate bench kill --writes 5000 --users 60000 --seconds 6` at `1f1b138`, on 32 quiet cores, three runs. No write failed.
 An earlier run, on eight cores at 70% of what they carried, gave longest calls of 773 and 734.
@@ -237,13 +239,13 @@ elsewhere while it was dark. Ranges are over the regions that took a turn; each 
 | Write p99 of all regions, in the 4 to 10 s after it returns | | 636 to 1,079 | 925 to 3,305 | **up to 2.5% failed** |
 
 So its groups cost the round trips that they should, and the misses are a tail that all writes have at that load. Here the dark region's
-clients stay with it, so it returns to ten seconds of their retries as well. [One round trip](../journal/protocol/takeover-in-one-round-trip.md) for the first commit proved unsafe.
+clients stay with it, so it returns to ten seconds of their retries as well. [One round trip](../protocol/takeover-in-one-round-trip.md) for the first commit proved unsafe.
 
 **Megabyte writes.** `quorate bench large --writes 2000` adds one in a thousand, in alternate turns. The others' write p99 went from
 269 to 266 on the disk and from 243 to 246 in memory, against a limit of 10 more. In memory, home writes' p99 over the floor went from 29 to 38.
 
 A flood, at `856e2a7`: `quorate bench large --writes 500 --rate 150 --users 20000 --turns 1 --seconds 12`. No small call fails, but **they are slower**.
-Before [large requests gave way](../journal/speed/large-requests-give-way.md), 88% and 94% of small writes failed on the five cores.
+Before [large requests gave way](large-requests-give-way.md), 88% and 94% of small writes failed on the five cores.
 
 | | Write p99, without → with | Read p99 | Megabytes committed |
 |---|---|---|---|
@@ -251,14 +253,14 @@ Before [large requests gave way](../journal/speed/large-requests-give-way.md), 8
 | 32 quiet cores, a real disk | 227 → 596 | 68 → 165 | 93% |
 
 **Growing.** `quorate bench grow --bytes --users 240000 --at-once 32` moved 1.04 times the least data from 2 nodes a region to 8, and 1.12 from
-8 to 4. Counting every WAN byte, it is 1.12 and 1.18. [With less data](../journal/membership/moving-shards.md) it is over the limit of 1.2.
+8 to 4. Counting every WAN byte, it is 1.12 and 1.18. [With less data](../membership/moving-shards.md) it is over the limit of 1.2.
 At `856e2a7`, with another seed, it was 0.88 and 0.87, or 0.98 and 1.00. The least is that of equal shards, so the seed matters.
 Under load at `856e2a7`, on 32 quiet cores (`quorate bench grow --writes 500 --users 60000`), no call failed. Write p99 went from 225 to 256 while
 growing and while shrinking, which is 14% more against a limit of 20%, and read p99 stayed at 67. A run a little earlier gave the same.
-One run of older code gave 43%, and [did not repeat](../journal/membership/moving-shards.md).
+One run of older code gave 43%, and [did not repeat](../membership/moving-shards.md).
 
 **Hostile connections.** `quorate bench hostile --writes 500 --users 20000 --seconds 6` at `856e2a7`, on 32 quiet cores, one run.
-No call failed, and the attacked node's memory peaked at 618 MiB. [The journal](../journal/network/hostile-connections.md) has the design.
+No call failed, and the attacked node's memory peaked at 618 MiB. [The journal](../network/hostile-connections.md) has the design.
 
 | Home read p99 | At the attacked node | At a bystander |
 |---|---|---|
@@ -291,7 +293,7 @@ The last is of `a8f4382` with the changes of `14ef199` and `3213134`, which came
 | the same by region: the median second of catch-up, against that after it | +10% | **+20 to 61%** | **+17 to 52%** | **+31 to 83%** |
 | Memory growth for each stale group, bytes; beyond the store's caches | 64 | **148** | **93; 76** | **97; 67** |
 
-- **When reads stall, other nodes stall too, and wait for the disk that all five share.** It then writes and discards 400 to 800 MB a second. [The journal](../journal/protocol/coming-back.md#twice-more-with-the-disk-watched) has the evidence.
+- **When reads stall, other nodes stall too, and wait for the disk that all five share.** It then writes and discards 400 to 800 MB a second. [The journal](../protocol/coming-back.md#twice-more-with-the-disk-watched) has the evidence.
 - The 15 s before the dark are slowed by the preload's compactions, so the second row for write p99 is the fairer one. The largest rise is in us-central, whose nearest majority needs the busy node's vote.
 - Catch-up used five to six of us-west's eight cores, and gave way so as not to use more.
 - Memory is the peak of resident memory less that at the return, when the cache was already full. A mark takes under 30 bytes. In the last run the node ended with no more than its peers.
@@ -299,20 +301,20 @@ The last is of `a8f4382` with the changes of `14ef199` and `3213134`, which came
   in memory for want of disk. A peer that must read its log from a cold disk will be slower.
 - In the first run, 21,589 writes failed early in the dark, when the other work was heaviest. In the others none did.
 
-[The journal](../journal/protocol/coming-back.md) has two earlier full runs, and catching up at first use, and without pacing.
+[The journal](../protocol/coming-back.md) has two earlier full runs, and catching up at first use, and without pacing.
 
 ## Real machines
 
-Virtual machines in five sites with the round trips of [benchmarks.md](benchmarks.md), which also has the recipe, and TLS between nodes. Their
+Virtual machines in five sites with the round trips of [benchmarks.md](../../docs/performance.md), which also has the recipe, and TLS between nodes. Their
 traffic goes through tunnels, which take a quarter to a half of the CPU that a machine uses. A bare TCP echo within a site takes 2 to 4 ms, and 5 to 10 at p99.
 Some machines lost up to 40% of their CPU time to other tenants, and some were nearly twice as fast as others. Each figure is one run.
-[The journal](../journal/speed/what-virtual-machines-charge-for.md) says where the CPU and the time go.
+[The journal](what-virtual-machines-charge-for.md) says where the CPU and the time go.
 
 ### Full mailboxes: the baseline
 
 This is `ccf67b4` on five servers of 8 cores, one in each region, with five load generators of 2 cores. It is one run. The 50,000 full mailboxes took
 8.3 to 9.9 GiB on each node, and a cgroup held each node to 1,400 MiB with the kernel's cache, so the data was about six times the memory.
-The nodes were restarted after the preload, so the cold phase also begins with empty caches. Clients did not use TLS. [fleet.md](fleet.md) explains the commands.
+The nodes were restarted after the preload, so the cold phase also begins with empty caches. Clients did not use TLS. [fleet.md](../../docs/performance.md) explains the commands.
 
 ```sh
 fleet plan machines.txt --server quorate-ccf67b4 --users 50000 --mailboxes full -- --open-clients
@@ -349,10 +351,10 @@ Other tenants took up to 3.7 cores of a server during these runs. Each turn was
 
 An earlier commit, `aac6a10`, gave 1.30 and 1.06 times on these servers. It carried 6,500 writes a second, with p99s of 307 for writes and 84 for home reads.
 At 8,000 nothing failed, but those were 439 and 143, and at 10,000 operations began to fail. `ccf67b4` failed 1,671 operations at 6,500 there, and 28,348 at 8,000.
-So the new node fails later, but **on these machines it is no cheaper**. [The journal](../journal/testing/the-new-node-on-virtual-machines.md) has the causes.
+So the new node fails later, but **on these machines it is no cheaper**. [The journal](../testing/the-new-node-on-virtual-machines.md) has the causes.
 Under overload, a node of either version once grew beyond its 1,400 MiB and was killed. No profile of that was kept. Such nodes take about 1,050 MiB without overload, and the calls that wait at an overloaded node
-take more than the 350 that were left: [we have reproduced that growth](../journal/speed/the-node-that-outgrew-its-memory.md). The present code grows less, but such a node is still smaller than [its limits](operations.md#sizing) allow.
-[capacity.md](capacity.md) has a longer run with more data.
+take more than the 350 that were left: [we have reproduced that growth](the-node-that-outgrew-its-memory.md). The present code grows less, but such a node is still smaller than [its limits](../../docs/operations.md#sizing) allow.
+[capacity.md](../../docs/operations.md) has a longer run with more data.
 
 ### Power loss everywhere, and two regions destroyed
 
@@ -370,7 +372,7 @@ An earlier run of the same faults, on a development build, lost nothing either.
 
 ### Three million stale groups
 
-Five servers of 8 cores each had their own disk. While us-west was cut off, every one of three million groups was written again, [as fleet.md describes](fleet.md#faults). It then returned to `mail` at 2,500 writes
+Five servers of 8 cores each had their own disk. While us-west was cut off, every one of three million groups was written again, [as fleet.md describes](../../docs/performance.md). It then returned to `mail` at 2,500 writes
 a second, and its clients came back at the same moment. Each column is one run. The first ran on other machines than the rest.
 
 | | Target | `ccf67b4` | `aac6a10` | `aac6a10` | `f021df7` |
@@ -383,7 +385,7 @@ a second, and its clients came back at the same moment. Each column is one run. 
 | Write p99 in us-central: from 1 to 10 s; in the run's last phase | up by 15% at most | 230 (to 30 s); 201 | **287**; 212 | **847**; 208 | **910**; 225 |
 
 **Three of the four targets are missed.** us-central, the nearest region, is the one whose writes suffer most at first. After 10 s, write p99 in the other regions was at most 30% above the last phase's in the third run, which is the only one whose last phase
-followed the catch-up. The returning machine is short of CPU, and [the journal](../journal/testing/the-new-node-on-virtual-machines.md#catching-up) says why.
+followed the catch-up. The returning machine is short of CPU, and [the journal](../testing/the-new-node-on-virtual-machines.md#catching-up) says why.
 
 ### The design peak: a tenth of it
 
@@ -399,7 +401,7 @@ Sixty servers of 8 cores had `cache_mib = 4096`, `cached_groups = 524288`, `max_
 | 55,000 | 22% | 20 s | 119 / **1,253** | 14 / **273** | **0.6%**, all in eu-east | 46% |
 | 70,000 | 28% | 20 s | 127 / failed | 18 / **4,317** | **1.6%**, none in three regions | 51% |
 
-The first row has the changes of `14ef199` and `3213134`; the others are of `a8f4382`. What fails is [the few machines](../journal/speed/the-slowest-of-sixty.md) that lose a quarter or more
+The first row has the changes of `14ef199` and `3213134`; the others are of `a8f4382`. What fails is [the few machines](the-slowest-of-sixty.md) that lose a quarter or more
 of their time to other tenants. **By extrapolation the peak needs 4,800 such cores, or 1,700 if none were that slow,** and would miss both latencies on this network.
 Earlier, 100 servers of 2 cores carried 15,000 for 15 s, with p99 of 301 and 74.
 
@@ -456,7 +458,7 @@ No answer was wrong, and a tenth of the users were read back. It had its leases 
 | us-west's clients | 246 / 17 | 740 / 303 | **2,830 / 1,427** | 392 / 154 | 269 / 23 |
 | us-east's | 194 / 16 | 222 / 19 | 227 / 33 | 219 / 19 | 219 / 16 |
 
-At `59039a2`, most of us-west's writes had failed for half a minute. One more cause has been [cured since](../journal/protocol/returning-to-a-full-load.md) this run, and that was measured only on one machine.
+At `59039a2`, most of us-west's writes had failed for half a minute. One more cause has been [cured since](../protocol/returning-to-a-full-load.md) this run, and that was measured only on one machine.
 
 ### A thousand nodes
 
@@ -479,4 +481,101 @@ failed, no answer was wrong, and a fifth of the users were read back. 572 calls 
 | Current read at home | 16 / 71 | 12 / 119 | 7.8 / 263 | 8.1 / 2,159 | 6.9 / 53 |
 
 The first minute is slower than the last because a region's 200 nodes are still making their 40,000 connections to each other. Before this
-code, such a cluster [drowned in handshakes](../journal/network/a-storm-of-handshakes.md).
+code, such a cluster [drowned in handshakes](../network/a-storm-of-handshakes.md).
+
+## Whole nodes, with a tenth of their data in memory
+
+We wanted 40 GB of mail on a node, but **the machines' disks held only 13.4 GB of it** with room for the log and for compaction. At `aac6a10`, five servers of 8 cores each had
+75,000 full mailboxes and a limit of 1,220 MiB, which includes the kernel's cache. It is one run, and other tenants took up to 2.3 cores of a server. [fleet.md](../../docs/performance.md) explains the commands.
+
+```sh
+fleet plan machines.txt --users 75000 --mailboxes full -- --open-clients
+fleet start; fleet preload; fleet stop; fleet start --memory-mib 1220
+fleet run cold $T1 -- --writes 0 --reads 2000 --warm-up 0 --phases first:10,next:10     # each with --gather-us 1000 --threads 4 --audit-every 5
+fleet run mix $T2 -- --writes 3000 --warm-up 0 --phases 1:60,2:60,3:60,4:60,5:60,6:60
+fleet run writes $T3 -- --writes 4000 --reads 0 --seconds 90
+fleet run reads $T4 -- --writes 0 --reads 40000 --warm-up 10 --seconds 30
+```
+
+| | |
+|---|---|
+| CPU for an operation of the mix, in each of six minutes, for all five nodes | 519, 491, 501, 516, 508, 517 µs |
+| CPU for a write alone, at 4,000 a second | 630 µs on each node, or 3,163 in all |
+| CPU for a read alone, at 8,000 a second on each node | 178 µs |
+| Bytes that a node wrote for a write of about 1,400, in each minute | 15, 12, 12, 15, 14, 15 thousand: an amplification of about 10 |
+| A node's tables, and its vote log, at the end | 10.3 to 10.6 GB, and 1.3 to 2.9 GB. Compaction had no backlog |
+| Home reads in the first 10 s with empty caches, p50 / p99, with 2 ms or more of network | 3.8 / 74 ms, and 3.1 / 43 in the next 10 s |
+| From a start after `kill -9` under load, with an empty kernel cache, to ready (target 10 s) | 0.9, 0.9 and 1.4 s |
+| Resident memory, with `cache_mib = 305` | up to 1,050 MiB |
+
+No operation failed, and no answer was wrong. The CPU figures are those of lightly loaded workers on machines where [waking a thread is expensive](../testing/the-new-node-on-virtual-machines.md), and they fall as the load rises.
+
+## The earlier store alone
+
+This section predates the [vote log and checkpoints](../../docs/storage.md).
+
+    cargo run --release -p quorate-storage --example replica -- DIR --users 2000000 --uniform --deliveries 0.6 \
+        --rate 6000 --reads 2000 --seconds 60 --rounds 8 --hasten 10 --cache-mib 256
+
+That grows one replica to 7.4 GB of mail in two million groups: 29 times its cache, but less than the machine's page
+cache. So cold reads were measured afterwards, with the files dropped from the page cache. Compaction kept up, and
+amplification was level from the second minute, but the store was still growing. The run predates
+[fronts](../storage/fewer-keys.md). The last column is with them, at a fifth of the size, which is again 30 times its cache:
+`--users 400000 --seconds 25 --rounds 4 --cache-mib 48`.
+
+| | 7.4 GB, before fronts | 1.5 GB |
+|---|---|---|
+| Tables and WAL, for each byte stored (text that compresses to half) | 0.77 | 0.68 |
+| The same with the log of recent entries | 1.04 | 0.93 |
+| Bytes written for each byte stored, with the WAL and the log | 7.5 to 9.0 | 6.8 to 9.0 |
+| Storage's CPU for a write / a read, with no skew to help the cache | 220 to 300 µs / 53 to 79 µs | 159 to 245 µs / 34 to 50 µs |
+| A read from disk, p50 / p99 | 0.6 / 2.6 ms | 0.2 / 3.3 ms |
+| Opening the store | 0.65 s | 0.1 s |
+| Scanning groups for a summary | 2.2 million a second | 2.2 million a second |
+
+Under heavy churn of random bytes, the folder levels off at 1.6 times the data, with peaks of 1.9
+([disk space](../storage/disk-space.md)).
+
+And whole nodes of a demo, each given a million groups by the same program's `--fill`, with `cache_mib = 64`. The first three rows are
+of `59039a2`, on a busy machine; the last is from before fronts.
+
+| | empty | a million idle groups |
+|---|---|---|
+| CPU, of one core | 1.7 to 1.8% | 1.5% |
+| Resident memory, the cache included | 37 to 40 MB | 61 to 67 MB |
+| From `kill -9` to ready | | 0.3 s |
+| From an empty disk to ready | | 32 s, after which the process held 330 MB |
+
+## A noisy neighbour
+
+`quorate bench neighbour --seed 1` runs `mail` at 500 writes a second, while another project keeps 120 expensive calls in progress, one kind
+for ten seconds at a time. The aim is that `mail` has no failure, and that the p99 of its writes and of its reads at most doubles.
+
+These are `mail`'s p99s in ms. Each run had a virtual machine with eight AMD EPYC cores to itself, for all five nodes, the emulated WAN and
+both clients. The machines differed in speed. The first three columns give the range of three whole runs. In a whole run, the neighbour is still in debt for its earlier
+loads, and so has more of its later commits refused. The last three columns are therefore the harder test: each load ran on a new cluster, with `--only`.
+
+| The neighbour sends | Writes | Reads | Reads from home | Alone: writes | Alone: reads | Alone: reads from home |
+|---|---|---|---|---|---|---|
+| Nothing | 223-225 | 71 | 1-3 | 223-254 | 71-77 | 1-13 |
+| Queries with 3,000 conditions | 259-265 | 72-73 | 9-11 | 266 | 74 | 12 |
+| Projections of large arrays | 237-256 | 71-75 | 9-16 | 258 | 72 | 10 |
+| Wide lookups | 252-261 | 68-73 | 5-18 | 256 | 72 | 10 |
+| Masks over large entities | 265-329 | 68-73 | 11-15 | 300 | 71 | 19 |
+| Transforms of large entities | 224-253 | 66-68 | 2-5 | 256 | 71 | 8 |
+| Index rows written and deleted | 233-280 | 66-71 | 9-14 | 295, 302, 335, **474** | 76-81 | 31-42 |
+| Transactions with many queries | 259-317 | 68-72 | 6-12 | 265 | 72 | 8 |
+| Commits of ten megabytes | 256-268 | 68-69 | 10-13 | 265 | 74 | 16 |
+| Commits over many groups | 225-234 | 66 | 1-2 | 248 | 69 | 5 |
+| Abandoned reads | 258-266 | 67-69 | 9-13 | 259 | 74 | 11 |
+| Abandoned commits | 226-256 | 66 | 3-9 | 284 | 71 | 16 |
+| Everything at once | 236-256 | 67-68 | 8-17 | 319, 326, 409, **742** | 75, 75, 80, **176** | 29, 29, 39, 142 |
+
+No call of `mail` failed or was refused in any of these runs. The highest peak of any node's memory was 1.8 GiB, and [the documented bound](../../docs/operations.md) is above 4.5 GiB.
+
+**The aim was met in the whole runs, and missed in two of the 18 runs of a single load,** which are in bold. Both were on one machine, and their slowest seconds were in the first half of the load.
+Reads from home with no write in flight are part of all reads, and are not judged by themselves. Their p99 is often ten times the calm one.
+
+The neighbour pays for this: nearly all of its largest commits are refused or time out. In ten seconds its commits over many groups hardly begin,
+because they first wait for their bytes. With `--seconds 40`, the p99s beside them were 228 and 66 ms.
+[The journal](expensive-reads.md) says what limits the result.

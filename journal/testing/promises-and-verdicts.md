@@ -4,8 +4,8 @@ An independent review made this list, so that the system can be checked against 
 correctness in the customer's requirements (the *brief*), and in README.md, CHANGELOG.md and docs/ at commit `ebd6ebc`. It leaves out promises of speed.
 
 **The list is frozen.** It describes that commit, with the exceptions that the documents then made, and a fix does not change a row.
-Ids never change, and a later promise gets a new id. [The verdicts](#verdicts) follow the list. For what holds today, read [the guarantees](guarantees.md) and
-[the known issues](../README.md#known-issues).
+Ids never change, and a later promise gets a new id. [The verdicts](#verdicts) follow the list. For what holds today, read [the guarantees](../../docs/guarantees.md) and
+[the known issues](../../docs/known-issues.md).
 
 **The brief outranks the documents.** Where a document carved an exception out of one of the brief's promises, the row says **Carved out**.
 Behaviour inside such an exception keeps the document's row (G, C, O and so on), but breaks the brief's (B), and is a bug.
@@ -174,7 +174,7 @@ Sixteen promises that the recorder does not reach have their verdicts from [dril
 |---|---|---|
 | Held | 72 | The recorder or a drill exercised it as often as "Cases" says, and no run broke it. A small count is weak evidence |
 | Broken | 3 | A run broke it |
-| Broken by a known issue | 23 | No run broke it, but an [open bug](../README.md#known-issues) does. Each bug is listed under the promises that it breaks most directly |
+| Broken by a known issue | 23 | No run broke it, but an [open bug](../../docs/known-issues.md) does. Each bug is listed under the promises that it breaks most directly |
 
 | Id | Verdict | Cases | Evidence |
 |---|---|---|---|
@@ -295,7 +295,7 @@ It found no difference. That began after the load average had risen, and workers
 **Both runs of `quorate-check` passed,** with 3,967,303 operations and 830 faults together, and so did the drills. Of 164 scripts from outside examinations, 161 found their faults fixed. The other three show known issues 46, 261 and 262. The script for bug 320 was run apart, at `549f0ca`, and found its fault fixed.
 
 **One seed of the simulator failed.** The 500,000 fresh seeds from 150,000,000 had passed shortly before the last fixes. Of the 500,000 from 160,000,000 at `bc88346`, seed 160405115 had a right copy replaced that was not kept aside (G17). No answer was wrong.
-That is [bug 1082](../journal/bugs/bug-1082-a-late-answer-to-a-repair-replaces-a-right-copy.md), which `549f0ca` has fixed.
+That is [bug 1082](../bugs/bug-1082-a-late-answer-to-a-repair-replaces-a-right-copy.md), which `549f0ca` has fixed.
 
 **Commit `549f0ca`,** after which only the small fix of bug 1084 came, passed 500,000 fresh seeds from 170,000,000. The recorder went once through all its rounds there, on ten cores that it shared with the outside scripts. It found no lost write and no wrong answer, **and it failed too.**
 In it, 618 reads took over 7 s (C14), seven commits had no answer in 15 s, and eleven rollbacks took 15 to 20 s (O3). A node's thread mostly waited for a core in 500 of its seconds, so we take this for known issue 660.
@@ -312,9 +312,9 @@ This section describes the code as it was then. The three long runs had 14 cores
 
 **The causes have since been traced to a lack of processor time, together with four bugs that are now fixed.** In the first spell the recorder's nodes were waiting for cores.
 We first reported that the node of the second spell mostly was not, but that was weak evidence: the recorder reports only waits of over 70% of the time, and the four other nodes on the same cores passed that mark again and again.
-The same symptoms appear with no fault at all once a node gets a fifth of a core or less. Bugs [965](../journal/bugs/bug-965-connections-starve-on-a-worker-with-long-turns.md) and [966](../journal/bugs/bug-966-a-commit-waits-for-a-round-at-each-beat.md) made such a node's answers later than they had to be.
-Bugs [970](../journal/bugs/bug-970-a-short-stall-makes-a-node-refuse-commits-for-seconds.md) and [971](../journal/bugs/bug-971-a-busy-worker-takes-new-commits-for-old-ones.md) made it refuse commits that it could have served.
-A starved node still answers late and still refuses commits, which are known issues [660](../journal/bugs/bug-660-some-answers-come-late-on-a-busy-machine.md) and [972](../journal/bugs/bug-972-a-starved-node-refuses-ordinary-commits.md).
+The same symptoms appear with no fault at all once a node gets a fifth of a core or less. Bugs [965](../bugs/bug-965-connections-starve-on-a-worker-with-long-turns.md) and [966](../bugs/bug-966-a-commit-waits-for-a-round-at-each-beat.md) made such a node's answers later than they had to be.
+Bugs [970](../bugs/bug-970-a-short-stall-makes-a-node-refuse-commits-for-seconds.md) and [971](../bugs/bug-971-a-busy-worker-takes-new-commits-for-old-ones.md) made it refuse commits that it could have served.
+A starved node still answers late and still refuses commits, which are known issues [660](../bugs/bug-660-some-answers-come-late-on-a-busy-machine.md) and [972](../bugs/bug-972-a-starved-node-refuses-ordinary-commits.md).
 
 **A second run of the recorder failed too,** at a median load average of 154. It had 549 reads of over 7 s (C14), and nine commits and four reads with no answer within 15 s (O3). It found no lost write and no wrong answer.
 
@@ -325,11 +325,11 @@ It passed, after 114,646 requests with revoked tokens. Of 500,000 fresh seeds of
 
 This section describes the code as it was then. Bug 840 was the true cause of the peak of memory, and is fixed. The recorder had six cores of a machine with 32, whose load average was about 65.
 
-**One late read (C14).** It was sent 0.1 s after all five nodes had been killed and started again, and got its right answer after 7.15 s. That is [known issue 660](../journal/bugs/bug-660-some-answers-come-late-on-a-busy-machine.md).
+**One late read (C14).** It was sent 0.1 s after all five nodes had been killed and started again, and got its right answer after 7.15 s. That is [known issue 660](../bugs/bug-660-some-answers-come-late-on-a-busy-machine.md).
 The judge reports only reads of over 7 s, so others may have taken over 4.5 s. No `Rollback` was late, and no group stayed stopped.
 
 **Memory beside open transactions (L4).** A drill overwrites 4 MB 300 times, keeps a transaction open on each state, and allows the node a peak of 1,000 MiB. The peak was 1,031 MiB, where `1d566e0` had 673, so the drill failed.
-The likely cause is the [undo rows](../journal/bugs/bug-506-the-only-execution-in-reach-is-wrong.md). To see whether memory grows without bound, which is what L4 forbids, we then ran 1,000 rounds. The peak was 930 MiB after 200 rounds and 953 MiB at the end.
+The likely cause is the [undo rows](../bugs/bug-506-the-only-execution-in-reach-is-wrong.md). To see whether memory grows without bound, which is what L4 forbids, we then ran 1,000 rounds. The peak was 930 MiB after 200 rounds and 953 MiB at the end.
 So we count the rise as a cost of that fix. The other fifteen drills passed.
 
 ### The first run of `7fdce1d`
@@ -337,14 +337,14 @@ So we count the rise as a cost of that fix. The other fifteen drills passed.
 This section and the next describe the code as it was then. Bugs 611, 641 and most of 660 and 775 have been fixed since. Each run had four cores of a busy machine with 32, whose load average was about 100.
 
 **Late answers (C14, O3).** The judge found 326 reads that took over 7 s, where C14 allows 4.5 s, and four calls of `Rollback` that took 15 to 20 s. It had found 47 such reads at `1496fd8`, so the fix of bug 640 did not end them.
-[Known issue 611](../journal/bugs/bug-611-a-read-that-waits-for-the-list-of-tokens-outlasts-its-limit.md) accounts for 6.5 s of a read, and the rest may be a lack of processor time:
-in 471 seconds a node's thread mostly waited for a core, against 256 in the earlier run. **The causes were not confirmed,** and what remains is [known issue 660](../journal/bugs/bug-660-some-answers-come-late-on-a-busy-machine.md), which has no test. [The second run](#the-second-run) says more.
+[Known issue 611](../bugs/bug-611-a-read-that-waits-for-the-list-of-tokens-outlasts-its-limit.md) accounts for 6.5 s of a read, and the rest may be a lack of processor time:
+in 471 seconds a node's thread mostly waited for a core, against 256 in the earlier run. **The causes were not confirmed,** and what remains is [known issue 660](../bugs/bug-660-some-answers-come-late-on-a-busy-machine.md), which has no test. [The second run](#the-second-run) says more.
 
-**Undone writes (B16) did not recur.** At `1496fd8`, a separate trial undid acknowledged writes through [bug 640](../journal/bugs/bug-640-a-long-queue-of-connections-looks-new.md).
+**Undone writes (B16) did not recur.** At `1496fd8`, a separate trial undid acknowledged writes through [bug 640](../bugs/bug-640-a-long-queue-of-connections-looks-new.md).
 At `7fdce1d`, ten trials with 300 or 900 connections at a starting or paused node undid none, and the reads of two more ended after about 4.5 s.
-The fix lets a flood of connections have sound commits refused, which is [known issue 641](../journal/bugs/bug-641-a-queue-that-is-never-empty-looks-old.md).
+The fix lets a flood of connections have sound commits refused, which is [known issue 641](../bugs/bug-641-a-queue-that-is-never-empty-looks-old.md).
 
-**False conflicts (C8).** 331 mutations were reported as conflicts although their entities had been missing throughout, which is [known issue 567](../journal/bugs/bug-567-a-missing-entity-has-a-false-conflict.md).
+**False conflicts (C8).** 331 mutations were reported as conflicts although their entities had been missing throughout, which is [known issue 567](../bugs/bug-567-a-missing-entity-has-a-false-conflict.md).
 The judge counts those without failing the run, so the column "Broken" in the list of runs leaves them out.
 
 **What did not recur.** No node stayed out, as one had at `10093f9` through known issue 610.
@@ -356,13 +356,13 @@ The judge does not allow the refusal of known issue 505, but asks for snapshot r
 The recorder ran `7fdce1d` again with the same flags, on eight cores that were busy for 65% of the time. A node's thread mostly waited for a core in only 6 seconds. Drills and tests shared those cores at a low priority.
 
 **A group stayed stopped (B3, B11, G2, G17).** After one node had executed wrongly, all five refused one group for two minutes, although four copies were equal.
-That is [known issue 775](../journal/bugs/bug-775-a-copy-of-a-repaired-mistake-stops-its-group.md). The false conflicts of known issue 567 occurred 300 times.
+That is [known issue 775](../bugs/bug-775-a-copy-of-a-repaired-mistake-stops-its-group.md). The false conflicts of known issue 567 occurred 300 times.
 
 **No read took over 7 s,** which is the judge's limit. C14 allows only 4.5 s, and 101 reads at nodes that were not paused took 5.0 to 6.04 s, which known issue 611 accounts for.
 In the first run's record, the late reads fall into eight episodes, and nearly all went to a node that had just started. The longest took 8.8 s. The recorder was not starved, since it never went 0.15 s without beginning a read.
 So the times of the start, of the new connections and of the wait for the list of tokens seem to add up, and a lack of processor time lengthens the first two.
 
-**23 rollbacks took 16.3 to 17.0 s (O3),** all in the stopped group. The four of the first run took 15.2 to 15.9 s, in one storm. The judge allows 15 s, but [overload.md](overload.md#the-classes) gives a `Rollback` 17 s, so none of them hung.
+**23 rollbacks took 16.3 to 17.0 s (O3),** all in the stopped group. The four of the first run took 15.2 to 15.9 s, in one storm. The judge allows 15 s, but [overload.md](../../docs/limits.md) gives a `Rollback` 17 s, so none of them hung.
 
 ### The drills
 
@@ -371,10 +371,10 @@ They have little load and no random faults, so they are weaker evidence than a r
 
 | Commit | Drills | Broken |
 |---|---|---|
-| `7fdce1d` | Fifteen, for all of the sixteen but L4 | O2 ([bugs 770](../journal/bugs/bug-770-a-counter-hides-in-the-data-folder-behind-a-link.md) and [773](../journal/bugs/bug-773-a-refused-start-rewrites-the-stores-files.md)), D2 and O3 ([bug 771](../journal/bugs/bug-771-a-failing-disk-ends-the-node.md)), S8 ([bug 772](../journal/bugs/bug-772-cert-writes-files-before-it-refuses.md)). Also O18, before the drill was corrected: it took the marker that preserves a kept store for a change. The drill for D9 could not finish, because bug 771 had ended its node |
+| `7fdce1d` | Fifteen, for all of the sixteen but L4 | O2 ([bugs 770](../bugs/bug-770-a-counter-hides-in-the-data-folder-behind-a-link.md) and [773](../bugs/bug-773-a-refused-start-rewrites-the-stores-files.md)), D2 and O3 ([bug 771](../bugs/bug-771-a-failing-disk-ends-the-node.md)), S8 ([bug 772](../bugs/bug-772-cert-writes-files-before-it-refuses.md)). Also O18, before the drill was corrected: it took the marker that preserves a kept store for a change. The drill for D9 could not finish, because bug 771 had ended its node |
 | `7fdce1d` | Planted frames, in another way | D10. The drill was wrong: it erased a frame that was not the last, which is true damage. It was corrected |
-| `7fdce1d` | Late writes, with and without ndb | Nothing in three trials whose leader's peers were killed first. Once they were paused instead, [known issue 774](../journal/bugs/bug-774-a-late-write-leaves-a-cache-stale.md) showed in both |
-| `7fdce1d` | [Loose ends](../journal/testing/loose-ends-of-the-examination.md): slow syncs, a disk that fills during a refill, reboots during a rebuild, a salvage beside a dead node, and a burst of handshakes | The reboots met known issue 130. Of 900 reads at a starting node, the slowest took 6.0 s |
+| `7fdce1d` | Late writes, with and without ndb | Nothing in three trials whose leader's peers were killed first. Once they were paused instead, [known issue 774](../bugs/bug-774-a-late-write-leaves-a-cache-stale.md) showed in both |
+| `7fdce1d` | [Loose ends](loose-ends-of-the-examination.md): slow syncs, a disk that fills during a refill, reboots during a rebuild, a salvage beside a dead node, and a burst of handshakes | The reboots met known issue 130. Of 900 reads at a starting node, the slowest took 6.0 s |
 | Work in progress | The five that had failed | O2 (bug 773) |
 | `1d566e0` | The fifteen again, L4, an overload, and expensive neighbours | O2 (bug 773) |
 | `7751d7f` | The fifteen, and L4 | L4, by a peak of 1,031 MiB |
@@ -394,13 +394,13 @@ Each of these takes the place of a lost update or a wrong answer. The judge allo
 | G7 | `Rollback` gets `UNKNOWN` for a transaction that never commits. The judge requires success in calm rounds, and within 20 s beside one lost region | 1,372 |
 | L1 | A refusal that leaves a write in doubt gets `DEADLINE_EXCEEDED` for a commit without an id, or `UNKNOWN` for `Rollback`, in place of `UNAVAILABLE` | 8 |
 | C10 | A later batch of a query gets `ABORTED` once its snapshot is gone, if its earlier results have changed | 0 |
-| B11, S2 | While a group's leader is away, its first current read has an empty entry chosen, even for a `read` token. That read fails if the regions in reach can answer but cannot write, as with two dark regions and a hung disk in a third ([bug 774](../journal/bugs/bug-774-a-late-write-leaves-a-cache-stale.md#the-cost)) | Not counted |
-| C8 | A `base_version` for a missing entity gets `INVALID_ARGUMENT` if the group has had 2,048 deletions since, and remembers none of that entity ([bug 567](../journal/bugs/bug-567-a-missing-entity-has-a-false-conflict.md)) | Not counted |
-| B11, D1 | After a reboot, a move or a new disk, each group that the node led needs a fence at its first current read, unless it has been written since. After a power cut in all regions that is every group, and a heavy load of reads can then fail for a while: 0.6%, 7% and 43% of them did in three trials on saturated cores ([bug 801](../journal/bugs/bug-801-a-returning-disk-brings-back-a-missed-write.md#the-cost)) | Not counted |
-| C14, L1 | A read is evaluated twice if it has the time, so a project's reads are held back and refused sooner. [The documented rates](compatibility.md#sharing-a-node-with-other-projects) fell from 30 to 20 MB of replies a second, and from 50,000 to 25,000 small entities scanned a second (bugs [990](../journal/bugs/bug-990-a-bit-flips-while-a-read-is-evaluated-or-a-commit-encoded.md) and [1020](../journal/bugs/bug-1020-a-long-read-runs-out-of-time-in-its-check.md)) | Not counted |
-| O3 | A node restarts itself if a bit has flipped in a transaction that it has voted for, or is about to. It first answers the calls in progress, and refuses new ones ([bug 1015](../journal/bugs/bug-1015-a-flipped-bit-in-a-vote-loses-a-write.md)) | Not counted |
+| B11, S2 | While a group's leader is away, its first current read has an empty entry chosen, even for a `read` token. That read fails if the regions in reach can answer but cannot write, as with two dark regions and a hung disk in a third ([bug 774](../bugs/bug-774-a-late-write-leaves-a-cache-stale.md#the-cost)) | Not counted |
+| C8 | A `base_version` for a missing entity gets `INVALID_ARGUMENT` if the group has had 2,048 deletions since, and remembers none of that entity ([bug 567](../bugs/bug-567-a-missing-entity-has-a-false-conflict.md)) | Not counted |
+| B11, D1 | After a reboot, a move or a new disk, each group that the node led needs a fence at its first current read, unless it has been written since. After a power cut in all regions that is every group, and a heavy load of reads can then fail for a while: 0.6%, 7% and 43% of them did in three trials on saturated cores ([bug 801](../bugs/bug-801-a-returning-disk-brings-back-a-missed-write.md#the-cost)) | Not counted |
+| C14, L1 | A read is evaluated twice if it has the time, so a project's reads are held back and refused sooner. [The documented rates](../../docs/limits.md#sharing-a-node-with-other-projects) fell from 30 to 20 MB of replies a second, and from 50,000 to 25,000 small entities scanned a second (bugs [990](../bugs/bug-990-a-bit-flips-while-a-read-is-evaluated-or-a-commit-encoded.md) and [1020](../bugs/bug-1020-a-long-read-runs-out-of-time-in-its-check.md)) | Not counted |
+| O3 | A node restarts itself if a bit has flipped in a transaction that it has voted for, or is about to. It first answers the calls in progress, and refuses new ones ([bug 1015](../bugs/bug-1015-a-flipped-bit-in-a-vote-loses-a-write.md)) | Not counted |
 
-The stated limits on memory (L2) had risen to 5.9 GiB. They add up to 5.5 GiB again ([bug 993](../journal/bugs/bug-993-the-views-of-confirmed-states-raise-the-sum-of-the-limits.md)), so that is no longer a cost.
+The stated limits on memory (L2) had risen to 5.9 GiB. They add up to 5.5 GiB again ([bug 993](../bugs/bug-993-the-views-of-confirmed-states-raise-the-sum-of-the-limits.md)), so that is no longer a cost.
 
 ### All runs since `ebd6ebc`
 
@@ -436,8 +436,8 @@ the copies that one node makes while it executes entries. Rounds were added betw
 
 | Commit | Rounds | Calls | Faults | Broken |
 |---|---|---|---|---|
-| `ea5301d` | The original rounds, and late | 409,711 | 83 | B16, by 21 commits that had waited for a paused node to start ([bug 520](../journal/bugs/bug-520-a-commit-waits-for-its-node-to-start.md)) |
-| `ea5301d` | Calm, wrong, bits, greedy clients and a storm, secure | 225,488 | 49 | 19 promises through bug 450. G7 ([bug 581](../journal/bugs/bug-581-a-new-token-is-called-unknown.md)). Also D1, D2 and S5, before the judge was corrected |
+| `ea5301d` | The original rounds, and late | 409,711 | 83 | B16, by 21 commits that had waited for a paused node to start ([bug 520](../bugs/bug-520-a-commit-waits-for-its-node-to-start.md)) |
+| `ea5301d` | Calm, wrong, bits, greedy clients and a storm, secure | 225,488 | 49 | 19 promises through bug 450. G7 ([bug 581](../bugs/bug-581-a-new-token-is-called-unknown.md)). Also D1, D2 and S5, before the judge was corrected |
 | `ea5301d` | Calm, and bits in tables | 31,245 | 14 | Nothing |
 | `ea5301d` | **All,** secure, with two nodes in each region | 632,748 | 148 | 21 promises through bug 450. G7 (bug 581). C14, by 16 reads, of which 13 had reached a node as it started (bug 490) |
 | `ea5301d` | **All** | 754,458 | 141 | 23 promises through bug 450. B16 (bug 520). C14 and O3, by 200 reads and 17 commits in one storm, probably because compilers shared the cores |
@@ -463,7 +463,7 @@ the copies that one node makes while it executes entries. Rounds were added betw
 | `e18725a` | **All,** secure, on cores that other work shared | 969,982 | 166 | C14, by reads of up to 9.1 s while the nodes waited for cores |
 | `cd3fcfb` | **All,** about three times over, secure | 3,011,512 | 420 | C14, by 166 reads. O3, by ten commits and a `Rollback` |
 | `cd3fcfb` | The same, at a median load average of 154 | 2,872,504 | 392 | C14, by 549 reads. O3, by nine commits and four reads |
-| `cd3fcfb`, and work in progress | Twelve short trials with one starved node, and trials of the round in which a node replays its log wrongly, mostly on starved cores | | | C14 or O3 in ten of the fifteen that were tabulated, by up to 2,759 late reads in one trial. [Bug 965](../journal/bugs/bug-965-connections-starve-on-a-worker-with-long-turns.md) has the figures from before and after its fix |
+| `cd3fcfb`, and work in progress | Twelve short trials with one starved node, and trials of the round in which a node replays its log wrongly, mostly on starved cores | | | C14 or O3 in ten of the fifteen that were tabulated, by up to 2,759 late reads in one trial. [Bug 965](../bugs/bug-965-connections-starve-on-a-worker-with-long-turns.md) has the figures from before and after its fix |
 | Work in progress | Sixteen rounds and a salvage, with the fixes of bugs 827 and 988 to 991 | 464,283 | 72 | Nothing |
 | `bc88346` | **All,** between two and three times over, secure | 3,057,362 | 407 | [G17, C14, O3](#the-runs-of-bc88346) |
 | `549f0ca` | **All,** secure, on cores that other work shared | 1,302,349 | 167 | [C14, O3](#the-runs-of-bc88346) |
@@ -478,8 +478,8 @@ None of the four lost a write or had a wrong answer.
 
 | Run | Failure | Cause |
 |---|---|---|
-| Seed 814425554 with `--secure`, and seed 669111692, both before `2073ca9` | A node that a clone had displaced did not return (G14) | Probably [bug 253](../journal/bugs/bug-253-a-displaced-node-waits-for-an-operator.md). The seeds were not run again |
-| One of three runs at `c2c72f5` | A node that returned after its clone was taken for a fork (G14) | [Bug 462](../journal/bugs/bug-462-a-node-that-returns-after-its-clone-is-taken-for-a-fork.md) |
+| Seed 814425554 with `--secure`, and seed 669111692, both before `2073ca9` | A node that a clone had displaced did not return (G14) | Probably [bug 253](../bugs/bug-253-a-displaced-node-waits-for-an-operator.md). The seeds were not run again |
+| One of three runs at `c2c72f5` | A node that returned after its clone was taken for a fork (G14) | [Bug 462](../bugs/bug-462-a-node-that-returns-after-its-clone-is-taken-for-a-fork.md) |
 | Seed 362904852, before `362e81c` | The check reported a wrong result of a long read | The check was wrong, and `362e81c` corrected it. The seed was not run again |
 
 Independent reviews then ran `quorate-check --rate 1000` on four to six cores, for 30 minutes unless the table says otherwise. **Six of these fifteen runs failed.** None reported a lost write or a wrong answer.
@@ -490,7 +490,7 @@ Independent reviews then ran `quorate-check --rate 1000` on four to six cores, f
 | `e152f0f` | 298510467, `--secure` | | | **Failed** in the same way, under the same load. The logs are lost |
 | `10093f9` | 835595974 | 2,061,904 | 483 | Passed, in 38 rounds |
 | `10093f9` | 298510467, `--secure` | 137,400 | 41 | **Failed** after 194 s, because the check could not inject a fault. Its first three rounds had passed |
-| `10093f9` | 756547742, `--secure`, planned for 8 minutes | 155,308 | 117 | **Failed** in round 5: a node with an old disk was taken for a fork (G14), which is [known issue 610](../journal/bugs/bug-610-a-node-on-a-disk-from-before-all-moved-is-taken-for-a-fork.md) |
+| `10093f9` | 756547742, `--secure`, planned for 8 minutes | 155,308 | 117 | **Failed** in round 5: a node with an old disk was taken for a fork (G14), which is [known issue 610](../bugs/bug-610-a-node-on-a-disk-from-before-all-moved-is-taken-for-a-fork.md) |
 | `1496fd8` | 120080556 | 1,991,079 | 491 | Passed, in 37 rounds |
 | `1496fd8` | 298510467, `--secure` | 1,983,361 | 425 | Passed, in 33 rounds |
 | `7fdce1d` | 1045981135 | 2,085,242 | 503 | Passed, in 37 rounds |
@@ -505,7 +505,7 @@ Independent reviews then ran `quorate-check --rate 1000` on four to six cores, f
 In the failure of seed 298510467 at `10093f9`, the check paused nodes in two regions and replaced one of them. A node of a third region had been retired earlier. `cluster replace` took the order, but then said that the other paused node had not heard of it,
 and asked for the order to be given again. That is a stated cost of the fixes for bugs 250 and 560, and the check took it for fatal. The refusal was more cautious than it had to be: the paused node had joined after the earlier retirement,
 but the node that took the order had just restarted, and keeps only in memory what its peers have heard.
-The check [has been corrected](../journal/testing/tests-that-were-loosened.md). The same seed did not draw that pair of faults at `1496fd8`, so its pass does not test the correction.
+The check [has been corrected](tests-that-were-loosened.md). The same seed did not draw that pair of faults at `1496fd8`, so its pass does not test the correction.
 
 After `cd3fcfb`, the authors and reviewers of the fixes made at least 87 short runs of `quorate-check`, of that commit and of work in progress, mostly on cores that were starved. **At least 19 of them failed,** all on G19 (known issue 972).
 In six of those, calls of `Rollback` also outlasted their deadlines (known issue 660), and some hostile clients could not finish a trial. None reported a lost write or a wrong answer.
