@@ -31,6 +31,7 @@ pub use peer_rpc::Service;
 pub use quorate_cluster::{
     ClusterMap, Command, Damage, LostShard, Member, Place, Progress, Role, SYSTEM_GROUP, Share,
 };
+pub use quorate_storage::unprivileged_owner;
 pub use quorate_transport::{
     TlsFiles, check_certificate, check_certificate_request, create_authority, earliest_expiry,
     issue_certificate, issue_certificate_for_clients, read_backlog, read_silence,

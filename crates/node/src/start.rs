@@ -43,6 +43,7 @@ impl Node {
     /// an empty disk it waits until a cluster says who it is, and reports that in `waiting`. The error
     /// may be a [`Refused`]. It must be called on the [`control_runtime`].
     pub async fn start(config: Config, waiting: &Waiting) -> Result<Arc<Node>, StartError> {
+        quorate_storage::check_user(&config.data)?;
         let mut counter = lock_counter(&config, waiting).await?;
         let listener =
             listen(config.peer_listen).map_err(|error| format!("cannot listen for peers: {error}"))?;

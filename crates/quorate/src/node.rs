@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use anyhow::{Context, Result, anyhow};
+use nix::sys::signal::{SigSet, Signal};
 use quorate_api::{Protection, Security};
 use quorate_node::{Config, Node, Refused, Standby, StartError, Waiting};
 use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
@@ -72,16 +73,41 @@ fn start_logging(json: bool) {
     if json { logger.json().init() } else { logger.init() }
 }
 
+/// What SIGINT and SIGTERM do. Process 1 of a container never gets a signal that it has no handler for.
+///
+/// A new process knows nothing of a signal that this one has caught. So a signal that comes before a restart cancels it,
+/// and one that comes during it ends the process at once.
+struct StopSignals {
+    must_stop: Arc<AtomicBool>,
+    /// Set whenever the node serves no client, and so has nothing to finish.
+    end_at_once: Arc<AtomicBool>,
+}
+
+impl StopSignals {
+    fn both() -> SigSet {
+        Signal::SIGINT | Signal::SIGTERM
+    }
+
+    fn catch() -> Result<StopSignals> {
+        let signals = StopSignals { must_stop: Arc::default(), end_at_once: Arc::new(true.into()) };
+        for signal in [SIGINT, SIGTERM] {
+            signal_hook::flag::register(signal, signals.must_stop.clone())?;
+            signal_hook::flag::register_conditional_shutdown(signal, 0, signals.end_at_once.clone())?;
+        }
+        StopSignals::both().thread_unblock()?;
+        Ok(signals)
+    }
+}
+
 async fn serve(config: Config, security: Security) -> Result<()> {
+    let signals = StopSignals::catch()?;
     let listener = quorate_api::Listener::bind(config.client_listen).context("cannot listen for clients")?;
     if let Ok(why) = std::env::var(REFUSED) {
         // Exiting would make a supervisor start the node again, and a copy must not keep trying.
         tracing::error!("the cluster has refused this node, so it serves nobody: {why}");
         let why = Waiting::new(Some(format!("the cluster has refused this node: {why}")));
-        let stop = crate::stop_signal()?;
         let _explaining = quorate_api::explain_wait(listener, &security, why.subscribe());
-        stop.await;
-        return Ok(());
+        return std::future::pending().await;
     }
     let waiting = Waiting::new(None);
     let explaining = quorate_api::explain_wait(listener, &security, waiting.subscribe());
@@ -110,13 +136,7 @@ async fn serve(config: Config, security: Security) -> Result<()> {
         Err(error) => anyhow!(error),
     })?;
     let stop = crate::stop_signal()?;
-    // A new process knows nothing of a signal that this one has caught. So a signal that comes before a
-    // restart cancels it, and one that comes during it ends the process at once.
-    let (must_stop, is_restarting) = (Arc::<AtomicBool>::default(), Arc::<AtomicBool>::default());
-    for signal in [SIGINT, SIGTERM] {
-        signal_hook::flag::register(signal, must_stop.clone())?;
-        signal_hook::flag::register_conditional_shutdown(signal, 0, is_restarting.clone())?;
-    }
+    signals.end_at_once.store(false, SeqCst);
     let Config { name, region, client_listen, peer_listen, .. } = node.config();
     tracing::info!(name, region, %client_listen, %peer_listen, "serving");
 
@@ -127,7 +147,7 @@ async fn serve(config: Config, security: Security) -> Result<()> {
     };
     let ended = async {
         tokio::select! {
-            () = stopped => must_stop.store(true, SeqCst),
+            () = stopped => signals.must_stop.store(true, SeqCst),
             // Clients send a commit again if its connection breaks, so they are answered first (bug 1061).
             () = node.needs_restart() => node.drain().await,
         }
@@ -136,8 +156,8 @@ async fn serve(config: Config, security: Security) -> Result<()> {
         served = quorate_api::serve(node.clone(), listener, protection, ended) => served.map(|()| None)?,
         refused = node.membership().refused() => Some(refused),
     };
-    is_restarting.store(true, SeqCst);
-    if must_stop.load(SeqCst) {
+    signals.end_at_once.store(true, SeqCst);
+    if signals.must_stop.load(SeqCst) {
         return Ok(());
     }
     if refused.is_none() {
@@ -184,5 +204,7 @@ fn execute(
     let arguments: Vec<_> = arguments.map(to_c).collect::<Result<_, _>>()?;
     let assignments = variables.into_iter().map(|(name, value)| [name, value].join(OsStr::new("=")));
     let environment: Vec<_> = assignments.map(to_c).collect::<Result<_, _>>()?;
+    // A signal waits until the new program has its handlers.
+    StopSignals::both().thread_block()?;
     Ok(nix::unistd::execve(&to_c(program.into())?, &arguments, &environment)?)
 }

@@ -51,6 +51,7 @@ impl Folder {
 
     /// Creates the folder if need be, and keeps other processes out until the result is dropped.
     pub fn lock(&self) -> Result<File> {
+        check_user(&self.0)?;
         fs::create_dir_all(&self.0)?;
         let folder = File::open(&self.0)?;
         let began = Instant::now();
@@ -264,6 +265,23 @@ pub fn set_aside(dir: &Path) -> Result<PathBuf> {
     let folder = Folder(dir.to_owned());
     let _lock = folder.lock()?;
     folder.set_aside()
+}
+
+/// The user and the group that own the folder's data, if this process is root and they are not. The node's own user could
+/// not use the files that root would make there.
+pub fn unprivileged_owner(dir: &Path) -> Option<(u32, u32)> {
+    let about = [dir.join(STATE), dir.join(KEPT), dir.into()].iter().find_map(|it| it.metadata().ok())?;
+    (rustix::process::geteuid().is_root() && about.uid() != 0).then(|| (about.uid(), about.gid()))
+}
+
+/// Refuses a folder that has an [`unprivileged_owner`].
+pub fn check_user(dir: &Path) -> Result<()> {
+    let Some((user, _)) = unprivileged_owner(dir) else { return Ok(()) };
+    Err(Error::Incompatible(format!(
+        "{} belongs to user {user}, who could not use the files that root would make there. Nothing was changed. \
+         Run this as that user (sudo -u '#{user}'), or give the folder to root with chown -R",
+        dir.display()
+    )))
 }
 
 /// What [`write_label`] has put on the folder's store, unless that is missing or damaged. It changes no file.

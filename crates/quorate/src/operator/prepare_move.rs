@@ -3,14 +3,13 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, anyhow};
-use quorate_node::Config;
 
 use crate::output::say;
 
 /// Mark a stopped node's data folder before it is copied to another machine.
 ///
 /// If the old machine is started again by mistake, its node then refuses to start. Stop the node, and run this on
-/// its machine, as its user. It deletes nothing.
+/// its machine, as its user or as root. It deletes nothing.
 #[derive(clap::Args)]
 pub struct Args {
     /// The node's configuration
@@ -22,7 +21,7 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> Result<()> {
-    let config = Config::load(&args.config)?;
+    let config = super::load_as_owner(&args.config)?;
     quorate_node::prepare_move(&config, args.cancel).map_err(|error| {
         anyhow!("{error}.\nThe folder has not been changed. The node must be stopped first.")
     })?;

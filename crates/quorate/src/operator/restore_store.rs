@@ -3,7 +3,6 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, anyhow};
-use quorate_node::Config;
 
 use crate::output::say;
 
@@ -13,7 +12,7 @@ const MAX_LOSSES_SHOWN: usize = 20;
 ///
 /// A node normally recovers from the other regions, and then deletes the damaged store. You need this
 /// only if it cannot, because too many of them have lost their stores too. Stop the node, and run this on
-/// its machine, as its user. It needs room for a copy of the store, and deletes nothing. The node then
+/// its machine, as its user or as root. It needs room for a copy of the store, and deletes nothing. The node then
 /// counts as one with an old disk: it compares all that it has with its peers before it votes.
 #[derive(clap::Args)]
 pub struct Args {
@@ -26,7 +25,7 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> Result<()> {
-    let config = Config::load(&args.config)?;
+    let config = super::load_as_owner(&args.config)?;
     let restored = quorate_node::restore_store(&config, args.from.as_deref()).map_err(|error| {
         anyhow!(
             "{}.\nNo store was restored, and none was deleted. If this one cannot be read, run the \

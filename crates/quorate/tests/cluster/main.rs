@@ -31,4 +31,5 @@ mod retiring;
 mod rig;
 mod salvage;
 mod slips;
+mod surroundings;
 mod workers;
