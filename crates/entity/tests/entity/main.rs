@@ -18,6 +18,7 @@ mod naive;
 mod once;
 mod queries;
 mod read_budgets;
+mod released_log;
 mod replica;
 mod replies;
 mod scramble;

@@ -26,6 +26,7 @@ mod operator;
 mod orders;
 mod overload;
 mod recovery;
+mod released;
 mod restoring;
 mod retiring;
 mod rig;
