@@ -24,17 +24,18 @@ mod start;
 
 pub use config::{ClientSecurity, ClusterConfig, Config, ConfigError, Founder, default_partitions};
 pub use disk::{outwait_disk, restore_store};
-pub use error::{Error, Refused, Standby, StartError, Waiting};
+pub use error::{Refused, Standby, StartError, Waiting};
 pub use membership::{Created, Membership, Provenance, await_vacancy, create_cluster, prepare_move};
 pub use node::Node;
 pub use peer_rpc::Service;
 pub use quorate_cluster::{
     ClusterMap, Command, Damage, LostShard, Member, Place, Progress, Role, SYSTEM_GROUP, Share,
 };
+pub use quorate_route::{Error, WRITE_LIFE};
 pub use quorate_storage::unprivileged_owner;
 pub use quorate_transport::{
     TlsFiles, check_certificate, check_certificate_request, create_authority, earliest_expiry,
     issue_certificate, issue_certificate_for_clients, read_backlog, read_silence,
 };
-pub use router::{Router, WRITE_LIFE};
+pub use router::Router;
 pub use start::{control_runtime, listen};

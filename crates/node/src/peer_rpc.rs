@@ -7,6 +7,7 @@ use bytes::Bytes;
 use quorate_admission::{Class, Limit, Rejected};
 use quorate_cluster::Command;
 use quorate_protocol::{NodeId, Shard};
+use quorate_route::WriteLife;
 use quorate_transport::rpc::{Client, Failure};
 use quorate_worker::{AttemptError, CommitRequest, ReadRequest, SnapshotId, count_refusal};
 use serde::de::DeserializeOwned;
@@ -69,14 +70,14 @@ impl WorkerRequest {
         client.call(peer, self, self.size(), deadline).await.map_err(attempt_error)?
     }
 
-    /// Asks a peer for something that may write. It will not do that once this node's boot clock shows `expires`.
+    /// Asks a peer for something that may write. It will not do that after the write's `life`.
     pub async fn ask_until<A: DeserializeOwned>(
         &self,
         client: &Arc<Client>,
         peer: NodeId,
-        expires: quorate_protocol::Instant,
+        life: WriteLife,
     ) -> Result<A, AttemptError> {
-        client.call_until(peer, self, self.size(), expires).await.map_err(attempt_error)?
+        client.call_until(peer, self, self.size(), life.expires()).await.map_err(attempt_error)?
     }
 
     fn size(&self) -> usize {

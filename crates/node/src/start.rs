@@ -86,7 +86,7 @@ impl Node {
             Workers::start(options, (store.clone(), saved), counter, directory.clone(), transport.clone())?;
         let routers = workers.each().derive({
             let parts = (config.clone(), directory.clone(), reachability.clone(), transport.clone());
-            let floors = Arc::<crate::router::Floors>::default();
+            let floors = Arc::<quorate_route::Floors>::default();
             move |worker, _| {
                 let (config, directory, reachability, transport) = parts.clone();
                 Router::start(worker, config, directory, reachability, floors.clone(), transport)

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use quorate_admission::{Class, Limit, Priority, Rejected, Request};
 use quorate_entity::Outcome;
 use quorate_protocol::{Answer, GroupId, Tenant};
+use quorate_route::WriteLife;
 use tokio::time::sleep;
 
 use crate::{AttemptError, CommitRequest, Worker, count_refusal};
@@ -36,18 +37,13 @@ fn cost_of(bytes: usize) -> Duration {
 impl Worker {
     /// Puts a transaction in its group's log at this node's replica, on whichever worker owns the group, and returns
     /// the encoded outcome. It may be dropped at any time, after which the transaction may still commit, but only in
-    /// a slot that it gets before [`uptime`](crate::uptime) shows `expires`.
-    pub async fn commit(
-        &self,
-        request: CommitRequest,
-        expires: quorate_protocol::Instant,
-    ) -> Result<Bytes, AttemptError> {
+    /// a slot that it gets within its `life`.
+    pub async fn commit(&self, request: CommitRequest, life: WriteLife) -> Result<Bytes, AttemptError> {
         match self.options().owner_of(self.options().partition_of(request.group)) {
-            owner if owner == self.index() => self.commit_to_own_group(request, expires).await,
+            owner if owner == self.index() => self.commit_to_own_group(request, life).await,
             owner => {
-                let commit = move |worker: Rc<Worker>| async move {
-                    worker.commit_to_own_group(request, expires).await
-                };
+                let commit =
+                    move |worker: Rc<Worker>| async move { worker.commit_to_own_group(request, life).await };
                 self.workers.call(owner, commit).await
             }
         }
@@ -56,7 +52,7 @@ impl Worker {
     async fn commit_to_own_group(
         &self,
         request: CommitRequest,
-        expires: quorate_protocol::Instant,
+        life: WriteLife,
     ) -> Result<Bytes, AttemptError> {
         let CommitRequest { group, txn, is_prepaid, max_result_bytes } = request;
         // It has changed in some node's memory. Each replica that took it would have to restart.
@@ -84,7 +80,7 @@ impl Worker {
         }
         let driver = self.driver(self.options().partition_of(group));
         match driver
-            .ask(Some(permit), |host, now, ticket| host.commit(now, ticket, group, txn, expires))
+            .ask(Some(permit), |host, now, ticket| host.commit(now, ticket, group, txn, life.expires()))
             .await
         {
             Answer::Decided(outcome) => {

@@ -35,7 +35,6 @@ mod links;
 mod mailbox;
 mod pool;
 mod read;
-mod request;
 mod shared;
 mod signal;
 mod snapshots;
@@ -52,10 +51,10 @@ pub use evaluate::LARGE_REPLY;
 pub use failure::Failure;
 pub use mailbox::PerWorker;
 pub use pool::Pool;
-pub use quorate_transport::uptime;
-pub use request::{
+pub use quorate_route::{
     AttemptError, CommitRequest, Consistency, ReadRequest, ReadResult, SnapshotId, SnapshotUse,
 };
+pub use quorate_transport::uptime;
 pub use shared::Options;
 pub use worker::Worker;
 pub use workers::Workers;

@@ -2,8 +2,8 @@
 
 use std::time::Instant;
 
-use quorate_node::WRITE_LIFE;
-use quorate_worker::attention::Awake;
+use quorate_route::{WRITE_LIFE, WriteLife};
+use quorate_worker::attention::{Awake, caught_up};
 
 use super::Library;
 use crate::server::Arrivals;
@@ -35,12 +35,16 @@ impl Caller {
         self.time_limit.map_or(deadline, |limit| limit.min(deadline))
     }
 
-    /// The deadline for a write that is sent now, on behalf of a call that has this `deadline`. Ask for it before each
-    /// copy is sent, once the worker has [caught up](quorate_worker::attention::caught_up).
-    ///
+    /// Begins the life of one copy of a write, on behalf of a call that has this `deadline`.
+    pub async fn begin_write(&self, deadline: Instant) -> WriteLife {
+        // The call may have been cancelled while this thread was held up.
+        caught_up().await;
+        WriteLife::begin(|| self.deadline_of_write(deadline))
+    }
+
     /// A write may live for [`WRITE_LIFE`] after its call has ended. So if a cancellation may be lying unread, that time
     /// counts from when it may have arrived. A machine that was suspended has not even received it.
-    pub fn deadline_of_write(&self, deadline: Instant) -> Instant {
+    fn deadline_of_write(&self, deadline: Instant) -> Instant {
         let now = Instant::now();
         if self.awake.was_interrupted() {
             return deadline.min(now);

@@ -161,9 +161,8 @@ impl Call<'_> {
             let (txn, is_prepaid) = (Txn { tenant, ..txn }, source == Source::ReferredTransaction);
             let request = CommitRequest { group, txn, is_prepaid, max_result_bytes: bytes };
             let (router, caller) = (&router, &caller);
-            let send = |request, deadline| {
-                router.commit_for_client(request, deadline, |deadline| caller.deadline_of_write(deadline))
-            };
+            let send =
+                |request, deadline| router.commit_for_client(request, deadline, caller.begin_write(deadline));
             match source {
                 Source::SingleCall => {
                     commit_patiently(|deadline| send(request.clone(), deadline), pass.as_ref(), deadline)
@@ -203,7 +202,7 @@ impl Call<'_> {
             return self.commit_again(handle, written, mutations, size).await;
         };
         let abandon = || self.transactions.borrow_mut().record(handle.id, TxnStatus::Abandoned);
-        match open.snapshot.filter(|_| !mutations.is_empty()) {
+        match open.held.snapshot.filter(|_| !mutations.is_empty()) {
             Some(snapshot) => {
                 let taken = self.router.take_snapshot(snapshot, self.deadline).await;
                 taken.map_err(errors::failed_harmlessly).inspect_err(|_| abandon())?;
@@ -212,7 +211,7 @@ impl Call<'_> {
         }
         let (group, source) = match written.or(open.group) {
             Some(group) => {
-                self.pass_fence(handle, group, open.referral).await.inspect_err(|_| abandon())?;
+                self.pass_fence(handle, group, open.held.referral).await.inspect_err(|_| abandon())?;
                 (group, Source::ReferredTransaction)
             }
             None => (self.fence_group(handle), Source::EmptyTransaction),

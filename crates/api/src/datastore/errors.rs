@@ -35,6 +35,20 @@ pub fn ended(how: &str) -> Status {
     Status::invalid_argument(format!("the transaction has already been {how}. Begin a new one."))
 }
 
+pub fn table_full() -> Status {
+    Status::unavailable(
+        "this project has too many transactions open at this node. Nothing was written. \
+         Commit or roll back the ones that you have begun, and try again.",
+    )
+}
+
+pub fn no_such_transaction() -> Status {
+    Status::invalid_argument(
+        "this is not a transaction of this project and database. Nothing was done. \
+         Use the id that BeginTransaction gave you.",
+    )
+}
+
 pub fn several_groups() -> Status {
     Status::unimplemented(
         "a transaction over several entity groups is not supported yet. Nothing was written. \

@@ -9,7 +9,6 @@ use quorate_admission::Priority;
 use quorate_entity::tenant_of;
 use quorate_node::WRITE_LIFE;
 use quorate_protocol::NodeId;
-use quorate_worker::attention::caught_up;
 use quorate_worker::{in_own_task, uptime};
 use serde::{Deserialize, Serialize};
 use tonic::{Code, Status};
@@ -99,19 +98,18 @@ impl Call<'_> {
     ) -> Option<Result<Message, Status>> {
         let question =
             encode(&Question::V1(method, self.caller.library, request, self.pass.map(|pass| pass.hash)));
-        // The boot clock is read first, so that a suspension after the look for a cancellation is counted too (bug 1081).
         let (began, now) = (uptime(), Instant::now());
-        let deadline = match method {
+        let left = self.deadline.saturating_duration_since(now);
+        let (deadline, expires) = match method {
             // A commit must not wait for long at a home that may never hear that this call has ended.
             _ if method.writes() => {
-                caught_up().await;
-                self.caller.deadline_of_write(self.deadline).min(now + WRITE_LIFE)
+                let life = self.caller.begin_write(self.deadline.min(now + WRITE_LIFE)).await;
+                (life.deadline(), life.expires())
             }
             // The logs must be left time to answer in the home's place.
-            Method::Rollback => now + self.deadline.saturating_duration_since(now) / 2,
-            _ => self.deadline,
+            Method::Rollback => (now + left / 2, began + left / 2),
+            _ => (self.deadline, began + left),
         };
-        let expires = began + deadline.saturating_duration_since(now);
         let answer = if method.reads() {
             // The reply must be counted when it arrives, which may be seconds before its connection's task runs.
             let (router, tenant) = (self.datastore.router.clone(), self.tenant);

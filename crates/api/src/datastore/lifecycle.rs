@@ -9,7 +9,7 @@ use tonic::Status;
 use super::fence::Patience;
 use super::{Call, errors};
 use crate::auth::Access;
-use crate::transaction::{Handle, Open, TxnStatus};
+use crate::transaction::{Handle, Open, TxnStatus, unguessable};
 
 /// The advice for a commit whose outcome is not known.
 pub const MAY_STILL_COMMIT: &str =
@@ -34,7 +34,8 @@ impl Call<'_> {
         }
         let begun = self.node.running_time();
         let partition = self.router.worker().first_partition();
-        let (handle, bytes) = Handle::issue(self.database, self.node.id(), partition, begun, read_only);
+        let (handle, bytes) =
+            Handle::issue(self.database, self.node.id(), partition, begun, read_only, unguessable());
         self.transactions.borrow_mut().begin(handle.id, self.tenant, uptime());
         Ok((handle, bytes))
     }
@@ -47,7 +48,7 @@ impl Call<'_> {
 
     /// Lets go of the snapshot of a transaction that has ended.
     pub(super) fn drop_snapshot(&self, open: &Open) {
-        if let Some(snapshot) = open.snapshot {
+        if let Some(snapshot) = open.held.snapshot {
             self.router.drop_snapshot(snapshot);
         }
     }

@@ -139,8 +139,10 @@ impl Datastore {
     async fn keep_expiring(self: Rc<Self>) {
         loop {
             tokio::time::sleep(EXPIRE_EVERY).await;
-            let snapshots = self.transactions.borrow_mut().expire(uptime());
-            snapshots.into_iter().for_each(|snapshot| self.router.drop_snapshot(snapshot));
+            let held = self.transactions.borrow_mut().expire(uptime());
+            held.into_iter()
+                .filter_map(|it| it.snapshot)
+                .for_each(|snapshot| self.router.drop_snapshot(snapshot));
             let worker = self.router.worker().index().to_string();
             OPEN_TRANSACTIONS
                 .with_label_values(&[worker])

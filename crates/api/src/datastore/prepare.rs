@@ -123,8 +123,10 @@ fn prepare_encoded(
         || matches!(method, Method::AllocateIds | Method::ReserveIds);
     check(if writes { Access::Write } else { Access::Read })?;
     let scope = Scope::new(&database[0], &database[1]).map_err(invalid)?;
-    let handle =
-        request.transaction().map(|name| Handle::parse([&database[0], &database[1]], name)).transpose()?;
+    let handle = request
+        .transaction()
+        .map(|name| Handle::parse([&database[0], &database[1]], name).ok_or_else(errors::no_such_transaction))
+        .transpose()?;
     if handle.is_some_and(|handle| !handle.read_only) {
         check(Access::Write)?;
     }

@@ -72,15 +72,15 @@ impl Call<'_> {
         let open = self.transactions.borrow_mut().touch(handle.id, uptime()).map(|open| {
             if reads.is_empty() && open.group.is_none() {
                 open.group = Some(group);
-                open.referral = (!handle.read_only).then(|| self.refer(handle, group, false));
+                open.held.referral = (!handle.read_only).then(|| self.refer(handle, group, false));
             }
-            (reads.is_empty() && open.group == Some(group)).then(|| open.first_read.clone())
+            (reads.is_empty() && open.group == Some(group)).then(|| open.held.first_read.clone())
         });
         let Some(first_read) = open else { return Err(self.refuse_read(handle).await) };
         let first_read = first_read.ok_or_else(errors::several_groups)?;
         let lock = first_read.lock().await;
         let snapshot =
-            self.transactions.borrow_mut().touch(handle.id, uptime()).and_then(|open| open.snapshot);
+            self.transactions.borrow_mut().touch(handle.id, uptime()).and_then(|open| open.held.snapshot);
         let _lock = snapshot.is_none().then_some(lock);
 
         let (how, read) = if handle.read_only {
@@ -100,11 +100,14 @@ impl Call<'_> {
         {
             let mut transactions = self.transactions.borrow_mut();
             if let Some(open) = transactions.touch(handle.id, uptime()) {
-                open.snapshot = open.snapshot.or(taken);
+                open.held.snapshot = open.held.snapshot.or(taken);
                 if reply.needs_room.is_some() {
                     return Err(errors::lookup_too_large());
                 }
-                transactions.observe(handle.id, reply.observed)?.map_err(errors::invalid)?;
+                transactions
+                    .observe(handle.id, reply.observed)
+                    .map_err(|_| errors::table_full())?
+                    .map_err(errors::invalid)?;
                 return Ok(reply.body);
             }
         }

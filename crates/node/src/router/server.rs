@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use quorate_admission::{Class, Limit, Priority, Rejected, Request};
-
+use quorate_route::WriteLife;
 use quorate_transport::frame::Connection;
 use quorate_transport::rpc::{self, Responder};
 use quorate_worker::{AttemptError, Permit, count_refusal};
@@ -24,7 +24,7 @@ impl Router {
     pub(crate) fn accept(self: Rc<Self>, mut connection: Connection) {
         connection.socket.take().into_iter().for_each(quorate_worker::wake_for);
         spawn_local(rpc::serve(connection, move |request, responder| match request {
-            WorkerRequest::DropSnapshot(snapshot) => self.worker.drop_snapshot(snapshot),
+            WorkerRequest::DropSnapshot(snapshot) => self.worker().drop_snapshot(snapshot),
             request => drop(spawn_local(self.clone().answer(request, responder))),
         }));
     }
@@ -43,7 +43,7 @@ impl Router {
                 let mut _permit = None;
                 let reading = async {
                     _permit = Some(self.admit(forwarded(request.read.tenant()), is_overflow).await?);
-                    self.worker.read(&request, deadline).await
+                    self.worker().read(&request, deadline).await
                 };
                 if let Some(answer) = responder.unless_abandoned(reading).await {
                     let bytes = answer.as_ref().map_or(0, |(reply, _)| reply.body.len());
@@ -53,7 +53,9 @@ impl Router {
             WorkerRequest::Commit { request, is_overflow } => {
                 // Commits are paced by a class of their own, at their replica.
                 match self.admit(forwarded(request.txn.tenant).with(Priority::Prepaid), is_overflow).await {
-                    Ok(_permit) => responder.send(self.worker.commit(request, expires).await),
+                    Ok(_permit) => {
+                        responder.send(self.worker().commit(request, WriteLife::received(expires)).await)
+                    }
                     Err(rejected) => responder.send(failure(rejected.into())),
                 }
             }
@@ -70,14 +72,14 @@ impl Router {
                 }
             }
             WorkerRequest::TakeSnapshot(snapshot) => {
-                responder.send(Ok::<_, AttemptError>(self.worker.take_snapshot(snapshot).await))
+                responder.send(Ok::<_, AttemptError>(self.worker().take_snapshot(snapshot).await))
             }
             WorkerRequest::DropSnapshot(_) => unreachable!("it is handled as it arrives"),
         }
     }
 
     async fn admit(&self, request: Request, is_overflow: bool) -> Result<Permit, Rejected> {
-        let admission = self.worker.admission();
+        let admission = self.worker().admission();
         if is_overflow && admission.is_overloaded() {
             return Err(count_refusal(Rejected::new(Class::Forwarded, Limit::Turn)));
         }

@@ -13,16 +13,14 @@ use futures_util::future::LocalBoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use prometheus::{IntCounter, register_int_counter};
-use quorate_admission::{Class, Rejected, Request};
+use quorate_admission::Rejected;
 use quorate_protocol::{MAJORITY, NodeId, REGIONS, RegionId, RegionSet, Shard, Tenant};
-use quorate_worker::AttemptError;
 use tokio::time::{sleep_until, timeout_at};
 
-use super::Router;
-use crate::Error;
+use crate::{AttemptError, Error, Router, Vantage};
 
 /// Long enough for any failover, and short enough for a client to hear within five seconds.
-pub(super) const ROUTE_TIMEOUT: Duration = Duration::from_millis(4500);
+pub const ROUTE_TIMEOUT: Duration = Duration::from_millis(4500);
 /// A node that shows signs of life, but has not answered by now, is hedged.
 const HEDGE_AFTER: Duration = Duration::from_secs(1);
 /// A large commit is slow by nature, and each hedge puts another copy of it on every link and every disk.
@@ -65,9 +63,9 @@ struct Search<'a, T> {
     refusal: Option<(NodeId, Rejected)>,
 }
 
-impl Router {
+impl<R: Vantage> Router<R> {
     /// `attempt` is given a node to ask, whether this is overflow, and the time after which nobody waits for its answer.
-    pub(super) async fn route<T, F: Future<Output = Result<T, AttemptError>>>(
+    pub async fn route<T, F: Future<Output = Result<T, AttemptError>>>(
         &self,
         tenant: Tenant,
         shard: Shard,
@@ -79,8 +77,7 @@ impl Router {
         if began >= deadline {
             return Err(Error::Deadline { sent: false });
         }
-        let (first, give_up) =
-            (self.directory.first_choice(shard, self.me), deadline.min(began + ROUTE_TIMEOUT));
+        let (first, give_up) = (self.replicas.first_choice(shard), deadline.min(began + ROUTE_TIMEOUT));
         let hedge_after = if is_large { HEDGE_LARGE_AFTER } else { HEDGE_AFTER };
         let plan = Plan { tenant, shard, first, began, hedge_after, give_up, deadline };
         let mut opening = pin!(attempt(first, false, give_up));
@@ -92,7 +89,7 @@ impl Router {
                     return Box::pin(self.overflow(plan, rejected, attempt)).await;
                 }
                 Ok(Err(error)) => break Some(error),
-                Err(_) if look >= hedge || self.client.is_quiet(first) => break None,
+                Err(_) if look >= hedge || self.replicas.is_quiet(first) => break None,
                 Err(_) => look = Instant::now() + LOOK_EVERY,
             }
         };
@@ -116,13 +113,13 @@ impl Router {
         while Instant::now() < give_up {
             // Requests that cannot succeed must leave room for those that can, such as snapshot reads.
             if stalled.is_none() && began.elapsed() >= HEDGE_AFTER {
-                let permit = self.worker.admission().admit(Request::new(Class::Stalled, tenant)).await;
-                stalled = Some(permit.map_err(|_| self.unavailable(&search))?);
+                let permit = self.replicas.admit_stalled(tenant).await;
+                stalled = Some(permit.ok_or_else(|| self.unavailable(&search))?);
             }
             let mut wait = hedge_after;
             match untried.pop() {
                 // When nodes are slow because they are busy, hedges only make them slower.
-                Some(node) if self.worker.admission().is_overloaded() && !search.running.is_empty() => {
+                Some(node) if self.replicas.is_overloaded() && !search.running.is_empty() => {
                     untried.push(node)
                 }
                 Some(node) if search.asked.contains(&node) => continue,
@@ -173,20 +170,12 @@ impl Router {
 
     /// The nodes that may hold the shard, with the best last.
     fn candidates(&self, shard: Shard) -> Vec<NodeId> {
-        let (map, mut regions) = (self.directory.map(), RegionId::ALL);
-        regions.sort_by_cached_key(|&region| self.round_trip(region).unwrap_or(Duration::MAX));
+        let (map, mut regions) = (self.replicas.directory().map(), RegionId::ALL);
+        regions.sort_by_cached_key(|&region| self.replicas.round_trip(region).unwrap_or(Duration::MAX));
         let mut nodes: Vec<NodeId> =
             regions.into_iter().flat_map(|region| map.occupants(shard, region)).collect();
         nodes.reverse();
         nodes
-    }
-
-    /// The round trip to a region, if it is in reach.
-    fn round_trip(&self, region: RegionId) -> Option<Duration> {
-        if region == self.me.region {
-            return Some(Duration::ZERO);
-        }
-        self.worker.round_trip(region).or_else(|| self.reachability.round_trip(region))
     }
 
     /// A refusal ends the search, since asking every region in turn would only spread the overload.
@@ -221,8 +210,8 @@ impl Router {
     /// The names of the regions that have not answered.
     fn silent<T>(&self, search: &Search<T>) -> Vec<&str> {
         let is_silent =
-            |&region: &RegionId| search.silent.contains(region) || self.round_trip(region).is_none();
-        let name = |region: RegionId| self.config.cluster.regions[region.index()].as_str();
+            |&region: &RegionId| search.silent.contains(region) || self.replicas.round_trip(region).is_none();
+        let name = |region: RegionId| self.replicas.region_name(region);
         RegionId::ALL.into_iter().filter(is_silent).map(name).collect()
     }
 

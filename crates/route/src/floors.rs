@@ -8,9 +8,8 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 use quorate_protocol::{GroupId, NodeId, Slot};
-use quorate_worker::{AttemptError, Consistency, ReadRequest, ReadResult};
 
-use super::Router;
+use crate::{AttemptError, Consistency, ReadRequest, ReadResult, Replicas, Router};
 
 /// A floor is kept until at least so many other groups have been read in the same way. All floors then take under 16 MiB.
 const GROUPS: usize = 100_000;
@@ -63,7 +62,7 @@ impl Floors {
     }
 }
 
-impl Router {
+impl<R: Replicas> Router<R> {
     /// One attempt at a snapshot read, which began when its group had this `floor`.
     pub(super) async fn read_from_floor(
         &self,
@@ -88,7 +87,7 @@ impl Router {
                 self.floors.forget(request.group);
             }
         }
-        self.floors.raise(request.group, answer.0.slot, node.region != self.me.region);
+        self.floors.raise(request.group, answer.0.slot, node.region != self.replicas.region());
         Ok(answer)
     }
 }

@@ -3,7 +3,6 @@
 use bytes::Bytes;
 use quorate_protocol::{NodeId, Partition, TxnId};
 use serde::{Deserialize, Serialize};
-use tonic::Status;
 
 const VERSION: u8 = 3;
 const CHECK_BYTES: usize = 8;
@@ -35,11 +34,6 @@ pub struct Handle {
     pub read_only: bool,
 }
 
-/// Sixteen bytes from a generator that is fit for secrets.
-pub fn unguessable() -> [u8; 16] {
-    rand::random()
-}
-
 impl Handle {
     /// Makes the handle of a new transaction, and the bytes for its client.
     pub fn issue(
@@ -48,9 +42,9 @@ impl Handle {
         partition: Partition,
         begun: u64,
         read_only: bool,
+        secret: [u8; 16],
     ) -> (Handle, Bytes) {
-        let contents =
-            Contents { version: VERSION, home, partition, begun, read_only, secret: unguessable() };
+        let contents = Contents { version: VERSION, home, partition, begun, read_only, secret };
         let mut bytes = postcard::to_extend(&contents, Vec::with_capacity(48)).expect("a vector grows");
         let (id, check) = digest(database, &bytes);
         bytes.extend(check);
@@ -58,8 +52,8 @@ impl Handle {
     }
 
     /// Reads the bytes that a client has sent, which must be those of a transaction of this project and database.
-    pub fn parse(database: [&str; 2], bytes: &[u8]) -> Result<Handle, Status> {
-        let parsed = bytes.split_last_chunk().and_then(|(encoded, given)| {
+    pub fn parse(database: [&str; 2], bytes: &[u8]) -> Option<Handle> {
+        bytes.split_last_chunk().and_then(|(encoded, given)| {
             let Contents { version, home, partition, begun, read_only, .. } =
                 postcard::from_bytes(encoded).ok()?;
             let (id, check) = digest(database, encoded);
@@ -70,12 +64,6 @@ impl Handle {
                 begun,
                 read_only,
             })
-        });
-        parsed.ok_or_else(|| {
-            Status::invalid_argument(
-                "this is not a transaction of this project and database. Nothing was done. \
-                 Use the id that BeginTransaction gave you.",
-            )
         })
     }
 }
@@ -106,16 +94,17 @@ mod tests {
             Partition(2),
             99,
             true,
+            [7; 16],
         );
         assert_eq!(Handle::parse(["mail", ""], &bytes).unwrap(), handle);
         for other in [["chat", ""], ["mail", "archive"], ["mai", "l"]] {
-            assert!(Handle::parse(other, &bytes).is_err());
+            assert!(Handle::parse(other, &bytes).is_none());
         }
         for at in 0..bytes.len() {
             let mut damaged = bytes.to_vec();
             damaged[at] ^= 1;
-            assert!(Handle::parse(["mail", ""], &damaged).is_err());
-            assert!(Handle::parse(["mail", ""], &bytes[..at]).is_err());
+            assert!(Handle::parse(["mail", ""], &damaged).is_none());
+            assert!(Handle::parse(["mail", ""], &bytes[..at]).is_none());
         }
     }
 }

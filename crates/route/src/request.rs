@@ -24,8 +24,10 @@ pub enum Consistency {
 pub struct SnapshotId {
     /// The node that holds it.
     pub node: NodeId,
-    pub(crate) partition: Partition,
-    pub(crate) number: u64,
+    /// The partition whose worker holds it there.
+    pub partition: Partition,
+    /// The random number under which that worker keeps it.
+    pub number: u64,
 }
 
 /// What a read has to do with a snapshot that outlives it.

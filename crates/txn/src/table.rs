@@ -4,15 +4,10 @@
 //! Only its own reads are refused instead, while it holds most of the memory for what has been read.
 
 use std::mem;
-use std::rc::Rc;
 
-use quorate_entity::{Invalid, Outcome, ReadSet};
-use quorate_node::Error;
+use quorate_entity::{Invalid, ReadSet};
 use quorate_protocol::{GroupId, Instant, Tenant, TxnId};
-use quorate_worker::SnapshotId;
 use rustc_hash::FxHashMap;
-use tokio_util::task::AbortOnDropHandle;
-use tonic::Status;
 
 /// Datastore's limits, in microseconds.
 const LIFETIME: u64 = 270_000_000;
@@ -31,22 +26,21 @@ const MIN_OBSERVED_BYTES: usize = 32 << 20;
 const MIN_STATUSES: usize = 100_000;
 
 /// A transaction that may still read, and has sent no mutations to any log.
-pub struct Open {
+pub struct Open<H> {
     tenant: Tenant,
     begun: Instant,
     used: Instant,
     /// Fixed by its first read.
     pub group: Option<GroupId>,
-    /// The referral to that group, which the first read has sent to the transaction's fence.
-    pub referral: Option<Referral>,
-    pub snapshot: Option<SnapshotId>,
-    /// Held by the read that takes the snapshot, so that reads made at the same time see one state.
-    pub first_read: Rc<tokio::sync::Mutex<()>>,
+    /// What the table's owner keeps for it, such as its snapshot.
+    pub held: H,
+    /// What its reads have shown.
     pub observed: ReadSet,
 }
 
-/// A referral on its way, and then what the fence has made of it.
-pub type Referral = AbortOnDropHandle<Result<Outcome, Error>>;
+/// The table has no room for what a project has read.
+#[derive(Debug)]
+pub struct Full;
 
 /// What the table has only so much of.
 #[derive(Clone, Copy)]
@@ -56,7 +50,7 @@ enum Resource {
 }
 
 impl Resource {
-    fn held_by(self, open: &Open) -> usize {
+    fn held_by<H>(self, open: &Open<H>) -> usize {
         match self {
             Resource::Places => 1,
             Resource::ObservedBytes => open.observed.memory(),
@@ -87,23 +81,23 @@ impl TxnStatus {
 
 /// One worker's open transactions, and the statuses of those that have ended lately.
 #[derive(Default)]
-pub struct Table {
-    open: FxHashMap<TxnId, Open>,
+pub struct Table<H> {
+    open: FxHashMap<TxnId, Open<H>>,
     observed_bytes: usize,
     max_observed_bytes: usize,
     max_open: usize,
     /// How much of each [`Resource`] each project holds.
     shares: FxHashMap<Tenant, [usize; 2]>,
-    /// The snapshots of transactions that had to give way, until [`Table::expire`] hands them over.
-    loose_snapshots: Vec<SnapshotId>,
+    /// What was held for transactions that had to give way, until [`Table::expire`] hands it over.
+    loose: Vec<H>,
     /// Each status is there twice, so that a flipped bit makes it unknown, and never another one.
     newer_statuses: FxHashMap<TxnId, u8>,
     older_statuses: FxHashMap<TxnId, u8>,
 }
 
-impl Table {
+impl<H: Default> Table<H> {
     /// The table of one of so many workers.
-    pub fn new(workers: usize) -> Table {
+    pub fn new(workers: usize) -> Table<H> {
         let max_observed_bytes = (OBSERVED_BYTES_OF_NODE / workers).max(MIN_OBSERVED_BYTES);
         Table {
             max_observed_bytes,
@@ -120,8 +114,8 @@ impl Table {
         {
             self.make_room(Resource::Places, tenant, held);
         }
-        let (group, referral, snapshot, first_read, observed) = Default::default();
-        let open = Open { tenant, begun: now, used: now, group, referral, snapshot, first_read, observed };
+        let (group, held, observed) = Default::default();
+        let open = Open { tenant, begun: now, used: now, group, held, observed };
         self.observed_bytes += open.observed.memory();
         let share = self.shares.entry(tenant).or_default();
         *share = [share[0] + 1, share[1] + open.observed.memory()];
@@ -142,8 +136,8 @@ impl Table {
         let mut freed = 0;
         for (_, id) in theirs {
             let open = self.close(id, TxnStatus::Abandoned).expect("it was just seen to be open");
-            self.loose_snapshots.extend(open.snapshot);
             freed += resource.held_by(&open);
+            self.loose.extend(open.group.map(|_| open.held));
             if freed > held / 8 {
                 break;
             }
@@ -156,7 +150,7 @@ impl Table {
     }
 
     /// Finds an open transaction, which counts as using it.
-    pub fn touch(&mut self, id: TxnId, now: Instant) -> Option<&mut Open> {
+    pub fn touch(&mut self, id: TxnId, now: Instant) -> Option<&mut Open<H>> {
         let open = self.open.get_mut(&id)?;
         open.used = now;
         Some(open)
@@ -164,13 +158,13 @@ impl Table {
 
     /// Adds to what an open transaction has read. The outer error says that the table has no room, and the inner
     /// one that the transaction has read too much. After either, the read must not be shown.
-    pub fn observe(&mut self, id: TxnId, observed: ReadSet) -> Result<Result<(), Invalid>, Status> {
+    pub fn observe(&mut self, id: TxnId, observed: ReadSet) -> Result<Result<(), Invalid>, Full> {
         let Some(tenant) = self.open.get(&id).map(|open| open.tenant) else { return Ok(Ok(())) };
         let wanted = observed.memory();
         while self.observed_bytes + wanted > self.max_observed_bytes {
             let would_hold = self.shares[&tenant][Resource::ObservedBytes as usize] + wanted;
             let largest = self.largest_share(Resource::ObservedBytes).filter(|&(_, held)| held > would_hold);
-            let (other, held) = largest.ok_or_else(full)?;
+            let (other, held) = largest.ok_or(Full)?;
             self.make_room(Resource::ObservedBytes, other, held);
         }
         let open = self.open.get_mut(&id).expect("only other projects give way");
@@ -184,7 +178,7 @@ impl Table {
     }
 
     /// Ends a transaction, if it is open. The caller lets go of its snapshot.
-    pub fn close(&mut self, id: TxnId, status: TxnStatus) -> Option<Open> {
+    pub fn close(&mut self, id: TxnId, status: TxnStatus) -> Option<Open<H>> {
         let open = self.open.remove(&id)?;
         self.observed_bytes -= open.observed.memory();
         let share = self.shares.entry(open.tenant).or_default();
@@ -212,27 +206,25 @@ impl Table {
         [Sent, Committed, Refused, Abandoned, RolledBack].into_iter().find(|status| status.doubled() == kept)
     }
 
-    /// Abandons what is too old or too idle, and returns the snapshots to let go of.
-    pub fn expire(&mut self, now: Instant) -> Vec<SnapshotId> {
-        let is_over = |open: &Open| now.0 > (open.begun.0 + LIFETIME).min(open.used.0 + IDLE);
+    /// Abandons what is too old or too idle, and returns what was held for it.
+    pub fn expire(&mut self, now: Instant) -> Vec<H> {
+        let is_over = |open: &Open<H>| now.0 > (open.begun.0 + LIFETIME).min(open.used.0 + IDLE);
         let over: Vec<TxnId> =
             self.open.iter().filter(|(_, open)| is_over(open)).map(|(&id, _)| id).collect();
-        let mut snapshots = mem::take(&mut self.loose_snapshots);
-        snapshots.extend(over.into_iter().filter_map(|id| self.close(id, TxnStatus::Abandoned)?.snapshot));
-        snapshots
+        let mut loose = mem::take(&mut self.loose);
+        loose.extend(over.into_iter().filter_map(|id| Some(self.close(id, TxnStatus::Abandoned)?.held)));
+        loose
     }
-}
-
-fn full() -> Status {
-    Status::unavailable(
-        "this project has too many transactions open at this node. Nothing was written. \
-         Commit or roll back the ones that you have begun, and try again.",
-    )
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// As large as what a node holds for a transaction in its table, and beside it. `api` asserts both.
+    type Held = [u64; 5];
+    const LOCK_BYTES: usize = 56;
+    type Table = super::Table<Held>;
 
     fn id(number: usize) -> TxnId {
         TxnId((number as u128).to_le_bytes())
@@ -285,8 +277,8 @@ mod tests {
         }
         // A map has eight places for seven entries, and a byte more for each place.
         let map = |capacity: usize, entry: usize| capacity * 8 / 7 * (size_of::<TxnId>() + entry + 1);
-        let bytes = map(table.open.capacity(), size_of::<Open>())
-            + table.open.len() * (16 + size_of::<tokio::sync::Mutex<()>>())
+        let bytes = map(table.open.capacity(), size_of::<Open<Held>>())
+            + table.open.len() * LOCK_BYTES
             + map(table.newer_statuses.capacity().max(table.older_statuses.capacity()), 1) * 2;
         assert!(8 * bytes <= 96 << 20, "each table takes {bytes} bytes");
     }

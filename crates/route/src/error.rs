@@ -1,0 +1,64 @@
+//! The ways in which a request to the cluster fails.
+
+use quorate_admission::Rejected;
+use quorate_entity::Invalid;
+use serde::{Deserialize, Serialize};
+
+/// Says what happened to a request. [`Error::may_take_effect`] says what that means for a write.
+#[derive(Clone, Debug, thiserror::Error, Serialize, Deserialize)]
+pub enum Error {
+    /// The request could never succeed.
+    #[error("{0}")]
+    Invalid(#[from] Invalid),
+    /// A transaction cannot go on reading.
+    #[error("the transaction's snapshot has expired, or the node that held it is gone")]
+    SnapshotLost,
+    /// Some node's admission control has refused it.
+    #[error("{node} refused this call because {rejected}")]
+    Overloaded {
+        /// The name of that node.
+        node: String,
+        /// The limit that refused it.
+        rejected: Rejected,
+        /// Whether another copy of the request may have had an effect.
+        sent: bool,
+    },
+    /// No replica could answer in time.
+    #[error("{why}")]
+    Unavailable {
+        /// The reason, in words.
+        why: String,
+        /// Whether the request may have had an effect.
+        sent: bool,
+    },
+    /// The caller's time ran out.
+    #[error("the request's deadline passed")]
+    Deadline {
+        /// Whether the request may have had an effect.
+        sent: bool,
+    },
+}
+
+impl Error {
+    /// The error of a request that could never succeed, for this reason.
+    pub fn refusal(why: impl ToString) -> Error {
+        Error::Invalid(Invalid::Argument(why.to_string()))
+    }
+
+    pub(crate) fn too_much_work() -> Error {
+        Error::refusal(
+            "the read exceeds the limit on the work of one request, which is about two seconds of one core, or \
+             1 GB of entities scanned. Nothing was read. Narrow it with filters or cursors, or declare an index for it",
+        )
+    }
+
+    /// Whether a commit or a call that ended so may have taken effect, or still may.
+    pub fn may_take_effect(&self) -> bool {
+        match self {
+            Error::Invalid(_) | Error::SnapshotLost => false,
+            Error::Overloaded { sent, .. } | Error::Unavailable { sent, .. } | Error::Deadline { sent } => {
+                *sent
+            }
+        }
+    }
+}

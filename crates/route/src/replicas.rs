@@ -1,0 +1,70 @@
+//! What a [`Router`](crate::Router) needs from the process that it runs in.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use quorate_cluster::Directory;
+use quorate_protocol::{GroupId, NodeId, RegionId, Shard, Tenant};
+
+use crate::{AttemptError, CommitRequest, ReadRequest, ReadResult, SnapshotId, WriteLife};
+
+/// How the cluster looks from where requests are sent.
+pub trait Vantage {
+    /// What a stalled request holds until it ends.
+    type Permit;
+
+    /// The newest map that the sender has heard of.
+    fn directory(&self) -> &Directory;
+
+    /// The sender's own region.
+    fn region(&self) -> RegionId;
+
+    /// A region's name, for messages.
+    fn region_name(&self, region: RegionId) -> &str;
+
+    /// The shard that holds a group.
+    fn shard_of(&self, group: GroupId) -> Shard;
+
+    /// The node that is asked first.
+    fn first_choice(&self, shard: Shard) -> NodeId;
+
+    /// The round trip to a region, if it is in reach.
+    fn round_trip(&self, region: RegionId) -> Option<Duration>;
+
+    /// Whether a node that has been asked shows no signs of life.
+    fn is_quiet(&self, node: NodeId) -> bool;
+
+    /// Whether no majority of the regions is in reach.
+    fn is_cut_off(&self) -> bool;
+
+    /// Whether the sender has so much work that hedges would only add to it.
+    fn is_overloaded(&self) -> bool;
+
+    /// Takes room for a request that has had no answer for long, if there is any.
+    fn admit_stalled(&self, tenant: Tenant) -> impl Future<Output = Option<Self::Permit>>;
+}
+
+/// Single attempts, each at one node. With `is_overflow`, the node serves the request only if it has room to spare.
+pub trait Replicas: Vantage {
+    /// Reads at one node.
+    fn read(
+        &self,
+        node: NodeId,
+        request: &Arc<ReadRequest>,
+        is_overflow: bool,
+        deadline: Instant,
+    ) -> impl Future<Output = Result<ReadResult, AttemptError>>;
+
+    /// Has one node put a transaction in its log, and returns the encoded outcome.
+    fn commit(
+        &self,
+        node: NodeId,
+        request: &CommitRequest,
+        is_overflow: bool,
+        life: WriteLife,
+    ) -> impl Future<Output = Result<Bytes, AttemptError>>;
+
+    /// Tells the node that holds a snapshot to let it go.
+    fn drop_snapshot(&self, snapshot: SnapshotId);
+}
