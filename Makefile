@@ -3,9 +3,16 @@
 # Everything uses the release profile, so that RocksDB is compiled once. The simulator is kept
 # apart from the rest: it turns on the protocol's planted bugs, which no binary of ours may have.
 
-.PHONY: build demo test lint test-rust test-sim test-console test-clients checker check test-check
-# The steps share one target folder, and some start clusters of their own.
-.NOTPARALLEL:
+.PHONY: build demo quick test soak journal checker check setup-lint setup-test compile-tests install-clients
+.PHONY: lint lint-rust lint-scripts test-go test-rust test-crashes test-floods test-sim test-check test-console test-clients
+
+export PATH := $(CURDIR)/target/tools/bin:$(PATH)
+PRODUCT := --release --locked --workspace --exclude quorate-sim
+SIM := --release --locked -p quorate-sim
+LINTERS := target/tools/python/bin
+# Steps that start no cluster run side by side. Those that do run alone, so that none starves another.
+TOGETHER = $(MAKE) --no-print-directory --jobs --output-sync
+IN_TURN = $(MAKE) --no-print-directory --jobs=1
 
 build: ## target/release/quorate
 	scripts/setup build
@@ -14,26 +21,73 @@ build: ## target/release/quorate
 demo: build ## five regions on this machine; pass flags as DEMO="--port 9000"
 	exec target/release/quorate demo $(DEMO)
 
-test: setup-test lint test-rust test-sim test-check test-console test-clients test-compare ## all that CI runs
+quick: setup-lint ## lints, unit tests and the simulator's scripts
+	$(TOGETHER) lint
+	cargo nextest run $(PRODUCT) --lib --test entity --test simulated --status-level fail
+	cargo test $(SIM) --test scripts --test teeth
 
-.PHONY: setup-test
-setup-test:
-	scripts/setup test
+test: setup-test ## all that CI runs
+	$(TOGETHER) lint compile-tests install-clients test-go
+	$(IN_TURN) --keep-going test-rust test-crashes test-sim test-check test-console test-clients
 
-lint: build
+soak: setup-test ## long runs, which take about an hour
+	cargo run $(SIM) -- seeds 500000 --first $$(date +%s)000 --threads $$(nproc)
+	cargo run $(SIM) -- models --long
+	$(IN_TURN) test-floods check CHECK="--length 15m"
+	cargo test $(PRODUCT) --test cluster -- --ignored twenty_thousand
+	@# Four times as many tests at once as the cores can carry.
+	cargo nextest run $(PRODUCT) --test cluster --test api --test-threads $$((4 * $$(nproc)))
+
+journal: ## the journal's index
+	scripts/journal_index.py
+
+setup-lint setup-test: setup-%:
+	scripts/setup $*
+
+compile-tests: build
+	cargo test $(PRODUCT) --no-run
+	cargo test $(SIM) --no-run
+
+install-clients:
+	npm ci --prefix tests/console --no-audit --no-fund --ignore-scripts
+	ONLY_INSTALL=1 tests/clients/run
+
+lint: lint-rust lint-scripts
+
+lint-rust:
 	cargo fmt --all --check
 	cargo clippy --release --locked --workspace --all-targets -- -D warnings
-	cargo check --locked --manifest-path fuzz/Cargo.toml --target-dir target/fuzz
+	@# A check links nothing, so naming any folder for RocksDB saves compiling it again.
+	ROCKSDB_LIB_DIR=/usr/lib cargo check --locked --manifest-path fuzz/Cargo.toml --target-dir target/fuzz
 
-test-rust: build
-	cargo test --release --locked --workspace --exclude quorate-sim
-	unshare --map-root-user --mount cargo test --release --locked --workspace --exclude quorate-sim --test cluster -- --ignored a_disk_fills counter_dir_is_full a_second_mount
+lint-scripts: setup-lint
+	$(LINTERS)/ruff check
+	$(LINTERS)/mypy --strict --cache-dir target/mypy --follow-imports silent --ignore-missing-imports \
+		$$($(LINTERS)/ruff check --show-files --extend-exclude tests | grep '\.py$$')
+
+test-go:
+	cd check && test -z "$$(gofmt -l .)" && go vet ./... && go test ./...
+	cd compare && test -z "$$(gofmt -l *.go */*.go)" && go vet ./... && go test ./...
+
+# A test keeps its data in memory, if there is room, unless it is about disks.
+ABOUT_DISKS := not package(quorate) | test(/^(bad_blocks|copies|decay|disks|identity|restoring|slips)::/)
+IN_MEMORY = $(shell df --output=avail /dev/shm | awk 'NR == 2 && $$1 > 16e6 { print "TMPDIR=/dev/shm" }')
+
+test-rust: setup-lint build
+	cargo nextest run $(PRODUCT) -E '($(ABOUT_DISKS)) - binary(crash)'
+	$(IN_MEMORY) cargo nextest run $(PRODUCT) -E 'not ($(ABOUT_DISKS))'
+	cargo test $(PRODUCT) --doc
+	unshare --map-root-user --mount cargo test $(PRODUCT) --test cluster -- --ignored a_disk_fills counter_dir_is_full a_second_mount
+
+# These share out the cores among themselves, so they need to be in one process.
+test-crashes:
+	cargo test $(PRODUCT) --test crash
 
 test-floods: build ## every request that once exhausted a node, all at once; takes minutes
-	cargo test --release --locked --workspace --exclude quorate-sim --test cluster -- --ignored --nocapture all_floods_at_once
+	cargo test $(PRODUCT) --test cluster -- --ignored --nocapture all_floods_at_once
 
-test-sim:
-	cargo test --release --locked -p quorate-sim
+test-sim: setup-lint
+	cargo nextest run $(SIM)
 
 checker: ## target/release/quorate-check, one static binary; needs Go
 	cd check && CGO_ENABLED=0 go build -o ../target/release/quorate-check .
@@ -42,7 +96,6 @@ check: build checker ## try to break the promises of docs/guarantees.md; pass fl
 	target/release/quorate-check $(CHECK)
 
 test-check: build checker
-	cd check && test -z "$$(gofmt -l .)" && go vet ./... && go test ./...
 	target/release/quorate-check --length 45s --storm 10s --rate 400
 	target/release/quorate-check --length 25s --storm 8s --rate 400 --secure --hostile "" --calm 0 \
 		--faults full-disk,power-cut,damage,clone,readdress,clock,tokens,cut
@@ -63,9 +116,6 @@ fuzz: ## not part of CI; needs cargo-fuzz and a nightly compiler (fuzz/README.md
 		cargo +nightly fuzz run -s none -a $$target -- -max_total_time=$(FUZZ_SECONDS) -len_control=0 -timeout=20 || exit; \
 	done
 
-.PHONY: compare test-compare
+.PHONY: compare
 compare: build ## etcd, Cassandra, the baseline and this commit side by side: 35 minutes, as root (compare/README.md)
 	compare/run.sh
-
-test-compare:
-	cd compare && test -z "$$(gofmt -l *.go */*.go)" && go vet ./... && go test ./...

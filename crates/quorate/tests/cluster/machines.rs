@@ -2,9 +2,10 @@
 
 use std::fs::{self, File};
 use std::net::Ipv4Addr;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net as unix;
 use std::path::{Path, PathBuf};
 use std::process::{Output, Stdio};
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
@@ -37,11 +38,15 @@ pub struct Machine {
 
 /// An address that no other test uses. Demos have 127.0.0.1 and short prefixes of their own, on other ports.
 pub fn new_host() -> Ipv4Addr {
-    static NEXT: AtomicU32 = AtomicU32::new(0);
-    let [_, _, high, low] = std::process::id().to_be_bytes();
-    let number = NEXT.fetch_add(1, Relaxed);
-    assert!(number < 1250, "the tests have used up their addresses");
-    Ipv4Addr::new(127, 1 + high % 50 + 50 * (number / 250) as u8, low, 2 + (number % 250) as u8)
+    loop {
+        let host = Ipv4Addr::new(127, fastrand::u8(1..251), fastrand::u8(..), fastrand::u8(2..252));
+        // A name in the kernel keeps other tests' processes from the address, until this one ends.
+        let name = unix::SocketAddr::from_abstract_name(format!("quorate-test-{host}")).unwrap();
+        if let Ok(claim) = unix::UnixDatagram::bind_addr(&name) {
+            std::mem::forget(claim);
+            return host;
+        }
+    }
 }
 
 impl Machine {
