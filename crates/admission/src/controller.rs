@@ -34,6 +34,10 @@ const MAX_TICK: Duration = Duration::from_millis(20);
 const BEHIND: Amount = Amount { requests: 16, bytes: 16 << 20 };
 const FAR_BEHIND: Amount = Amount { requests: 512, bytes: 64 << 20 };
 const BEHIND_AFTER: Duration = Duration::from_secs(1);
+/// A commit that waited behind a longer pause would probably be given up, and sent again.
+const LONG_PAUSE: Duration = Duration::from_secs(2);
+/// A project that owes more than this for its long applies is charged for no more.
+const MAX_DEBT: Duration = Duration::from_secs(20);
 /// What a long apply writes is flushed and compacted later, on other threads, so it is charged twice.
 const MIN_SURCHARGE: f64 = 2.0;
 /// An apply is written in one piece, and a longer write delays more votes, each for longer. So an apply is
@@ -175,7 +179,11 @@ impl<W> Controller<W> {
     /// its commits refused, until the node is overloaded.
     pub fn charge_long_apply(&mut self, now: Instant, tenant: Tenant, took: Duration) {
         let class = Class::LongApply;
-        let clears_backlog = (self.pressure < STRAINED && self.is_behind(now, class, tenant))
+        // A replica that follows a quicker peer does not pause, and must not run up a debt of hours meanwhile.
+        if self.debt(now, class, tenant) > Some(MAX_DEBT) {
+            return;
+        }
+        let clears_backlog = (self.pressure < STRAINED && self.has_backlog(now, class, tenant))
             || (self.pressure < OVERLOADED && self.is_far_behind(now, class, tenant));
         let surcharge = (MIN_SURCHARGE + took.div_duration_f64(SURCHARGE_STEP)).min(MAX_SURCHARGE);
         let cost = took.mul_f64(if clears_backlog { CLEARANCE } else { surcharge });
@@ -192,9 +200,13 @@ impl<W> Controller<W> {
         self.classes[class as usize].accounts.as_ref()?.debt(now, tenant, &self.neighbours)
     }
 
-    /// Whether a project has a backlog in that class. Where work cannot be refused, this is the
-    /// reason to refuse what is sure to add to it.
+    /// Whether a project has a backlog in that class, or a long pause before it. Where work cannot be refused, this is the
+    /// reason to refuse what is sure to add to it. A group offers one entry at a time, so its backlog shows only as a pause.
     pub fn is_behind(&self, now: Instant, class: Class, tenant: Tenant) -> bool {
+        self.has_backlog(now, class, tenant) || self.debt(now, class, tenant) > Some(LONG_PAUSE)
+    }
+
+    fn has_backlog(&self, now: Instant, class: Class, tenant: Tenant) -> bool {
         self.behind(now, class, BEHIND).any(|behind| behind == tenant)
     }
 

@@ -634,3 +634,16 @@ fn calls_that_wait_for_a_majority_or_for_a_replica_leave_most_places_to_others()
         assert_eq!((stalled, commits), (places.div_ceil(4), places.div_ceil(3)), "{workers} workers");
     }
 }
+
+/// Bug 1250. One group's entries reach the queue one at a time, however many wait.
+#[test]
+fn a_project_is_behind_while_its_pause_is_long_and_following_a_peer_leaves_no_endless_debt() {
+    let mut rig = Rig::new(Settings::default());
+    [GREEDY, MODEST].into_iter().for_each(|tenant| rig.note(tenant));
+    let mut after = |applies| {
+        (0..applies).for_each(|_| rig.controller.charge_long_apply(rig.now, GREEDY, millis(100)));
+        let debt = rig.controller.debt(rig.now, Class::LongApply, GREEDY);
+        (rig.controller.is_behind(rig.now, Class::LongApply, GREEDY), debt < Some(millis(30_000)))
+    };
+    assert_eq!([1, 1, 10_000].map(&mut after), [(false, true), (true, true), (true, true)]);
+}

@@ -289,6 +289,11 @@ impl Job {
         }
     }
 
+    /// The group of a long apply.
+    pub fn long_apply_to(&self) -> Option<GroupId> {
+        if let Work::ApplyAtLength { advance, .. } = &self.0 { Some(advance.group) } else { None }
+    }
+
     /// About how many bytes of entries a long apply holds.
     pub fn long_bytes(&self) -> usize {
         match &self.0 {

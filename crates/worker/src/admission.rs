@@ -17,6 +17,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 /// A worker tells the node that a project is using it at most this often.
 const NOTE_PROJECTS_EVERY: Duration = Duration::from_millis(250);
+/// A long apply that waits for its share looks this often whether a peer has gone ahead.
+const LOOK_AT_PEERS_EVERY: Duration = Duration::from_millis(100);
 
 static REFUSALS: LazyLock<IntCounterVec> = LazyLock::new(|| {
     let help = "Requests that admission control has refused, by the class and the limit that refused them.";
@@ -163,6 +165,27 @@ impl Admission {
         });
     }
 
+    /// Waits for a thread for a long job, and for its project's share. The second wait ends once the replica `is_outpaced`.
+    /// Each node has neighbours of its own, so a group goes at the pace of the replica that holds it back least (bug 1250).
+    pub(crate) async fn admit_long_job(
+        &self,
+        tenant: Tenant,
+        bytes: usize,
+        is_outpaced: impl Fn() -> bool,
+    ) -> Result<Permit, Rejected> {
+        let admit = |tenant| self.admit(Request::new(Class::LongApply, tenant).holding(bytes));
+        let outpaced = async {
+            while !is_outpaced() {
+                tokio::time::sleep(LOOK_AT_PEERS_EVERY).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = outpaced => admit(Tenant::default()).await,
+            permit = admit(tenant) => permit,
+        }
+    }
+
     /// Counts the time that a long apply took.
     pub(crate) fn charge_long_apply(&self, tenant: Tenant, took: Duration) {
         self.spend(Class::LongApply, tenant, |controller, now| {
@@ -244,4 +267,23 @@ impl Admission {
 /// classes. Work that takes a permit of the whole node must not keep it meanwhile, so it goes through here.
 pub async fn in_own_task<T: 'static>(work: impl Future<Output = T> + 'static) -> T {
     AbortOnDropHandle::new(spawn_local(work)).await.expect("only its handle can end the task")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    /// Bug 1250.
+    #[tokio::test]
+    async fn a_long_apply_waits_for_its_share_only_until_a_peer_has_gone_ahead() {
+        let [own, node] = [(); 2].map(|()| ControllerCell::new(&Settings::default()));
+        let (admission, importer, looks) = (Admission { own, node }, Tenant(1), Cell::new(0));
+        [importer, Tenant(2)].into_iter().for_each(|tenant| admission.note_project(tenant));
+        admission.charge_long_apply(importer, Duration::from_secs(3600));
+        let admitting = admission.admit_long_job(importer, 0, || looks.replace(looks.get() + 1) == 2);
+        assert!(tokio::time::timeout(Duration::from_secs(30), admitting).await.unwrap().is_ok());
+        assert_eq!(looks.get(), 3, "it did not wait for its share");
+    }
 }

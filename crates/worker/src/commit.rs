@@ -98,8 +98,8 @@ impl Worker {
     /// A chosen entry must be applied and answered, so the only way to bound what a project's entries cost is to
     /// refuse its next commits. While the backlog is small, that is only those which would wait behind it.
     fn over_share(&self, tenant: Tenant, group: GroupId) -> Option<Rejected> {
-        let would_wait =
-            || self.driver(self.options().partition_of(group)).look(|host, _| host.awaits_long_apply(group));
+        let driver = self.driver(self.options().partition_of(group));
+        let would_wait = || driver.look(|host, _| host.awaits_long_apply(group) && !host.is_outpaced(group));
         if self.admission().is_behind(Class::LongApply, tenant)
             && (would_wait() || self.admission().is_far_behind(Class::LongApply, tenant))
         {

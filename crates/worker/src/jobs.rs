@@ -3,7 +3,6 @@
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use quorate_admission::{Class, Request};
 use quorate_protocol::{Job, Partition, Tenant};
 use tokio::task::spawn_local;
 
@@ -63,8 +62,9 @@ impl Worker {
     /// Projects take turns at expensive applies. So an expensive transaction delays its own group, and a flood
     /// of them delays its own project, and neither delays anybody else.
     async fn run_long_job(self: Rc<Self>, partition: Partition, tenant: Tenant, job: Job) {
-        let _permit =
-            self.admission().admit(Request::new(Class::LongApply, tenant).holding(job.long_bytes())).await;
+        let (driver, group) = (self.driver(partition), job.long_apply_to());
+        let is_outpaced = || group.is_some_and(|group| driver.look(|host, _| host.is_outpaced(group)));
+        let _permit = self.admission().admit_long_job(tenant, job.long_bytes(), is_outpaced).await;
         let shared = self.shared.clone();
         let run = move || {
             let began = thread_time();

@@ -136,6 +136,13 @@ impl Group {
         self.state.acceptor.confirmed.slot
     }
 
+    /// Whether a peer is known to have applied the next slot.
+    pub fn is_outpaced(&self) -> bool {
+        let Confirmations { testified, ahead, .. } = &self.confirmations;
+        let mut slots = testified.iter().copied().chain(ahead.iter().map(|(_, it)| it.slot));
+        slots.any(|slot| slot > self.applied()) || self.catch_up.is_transferring()
+    }
+
     pub(super) fn digest_after(&self, slot: Slot) -> Option<Digest> {
         match self.applied().0.checked_sub(slot.0)? {
             0 => Some(self.state.provenance?.digest),

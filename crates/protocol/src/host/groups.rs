@@ -183,6 +183,13 @@ impl Host {
         }
     }
 
+    /// Whether another replica has applied an entry of the group that this one has yet to. Holding that entry back
+    /// would slow no writer, and only leave this replica further and further behind.
+    /// Script: catch_up/a_paced_replica_notices_that_it_is_outpaced
+    pub fn is_outpaced(&self, id: GroupId) -> bool {
+        self.groups.busy.get(&id).is_some_and(|busy| busy.group.is_outpaced())
+    }
+
     /// If the group is in memory: the last slot that is confirmed, and whether that is the last that has been applied.
     pub fn confirmed(&mut self, id: GroupId) -> Option<(Slot, bool)> {
         let Groups { busy, cache, .. } = &mut self.groups;

@@ -79,6 +79,8 @@ pub enum Command {
     Copies(Nodes),
     /// Whether each node would answer a snapshot read of the group, and says that it has all of the shard's groups.
     Offers(Nodes),
+    /// Which of these nodes know that a peer has applied more of the group, and so would not pace its long applies.
+    Outpaced(Nodes),
     /// The regions that have confirmed to this node that they follow the last order.
     Confirmed(Node),
     /// How often these paths have been taken.
@@ -243,6 +245,11 @@ impl Stage {
             Command::Status(nodes) => return Ok(nodes.iter().filter_map(|node| self.status(node)).collect()),
             Command::Copies(nodes) => return Ok(nodes.iter().map(|node| self.copy(node)).collect()),
             Command::Offers(nodes) => return Ok(nodes.iter().filter_map(|node| self.offer(node)).collect()),
+            Command::Outpaced(nodes) => {
+                let knows = |&node: &Node| self.world.host(node).is_some_and(|it| it.is_outpaced(self.group));
+                let regions = nodes.iter().filter(knows).map(Node::region).collect();
+                return Ok(format!("outpaced: {}", letters(regions)));
+            }
             Command::Confirmed(node) => {
                 let order = self.world.host(node).zip(self.world.last_order);
                 let confirmed = order.and_then(|(host, number)| host.overruled(self.group, number));
