@@ -18,7 +18,7 @@ use tonic::{Code, Status};
 use super::fence::Patience;
 use super::lifecycle::{MAY_STILL_COMMIT, is_read_only};
 use super::results::Results;
-use super::{Call, MAX_INLINE_WEIGHT, PAUSE_AFTER_REFUSAL, errors, in_slices};
+use super::{Call, Library, MAX_INLINE_WEIGHT, PAUSE_AFTER_REFUSAL, errors, in_slices};
 use crate::auth::Pass;
 use crate::message::Message;
 use crate::transaction::{Handle, Open, TxnStatus, unguessable};
@@ -128,7 +128,7 @@ impl Call<'_> {
         }
         let now = self.node.stamp();
         let reply = self.in_proportion(size, move || results.into_message(transactional, now)).await;
-        reply.ok_or_else(|| errors::results_changed(self.handle.is_some()))
+        reply.ok_or_else(|| errors::results_changed(self.caller.library, self.handle.is_some()))
     }
 
     fn is_open(&self, handle: Handle) -> bool {
@@ -283,11 +283,10 @@ impl Call<'_> {
         let bytes = mutations.iter().map(Mutation::size).sum();
         let commit = Commit::new(id, self.node.running_time(), now, ReadSet::default(), mutations);
         match self.send(group, commit, bytes, Source::SingleCall).await {
-            Ok(Outcome::Forgotten) => Err(Failure { status: errors::forgotten(), may_apply: true }),
+            Ok(Outcome::Forgotten) => Err(Failure::in_doubt(self.caller.library, errors::forgotten())),
             Ok(outcome) => errors::verdict(outcome).map_err(Failure::certain),
             Err(error) if error.may_take_effect() => {
-                let advice = "The write may still commit, and if you send it again it may apply twice.";
-                Err(Failure { status: errors::in_doubt(errors::failed(error, advice)), may_apply: true })
+                Err(Failure::in_doubt(self.caller.library, errors::failed(error, errors::MAY_APPLY_TWICE)))
             }
             Err(error) => Err(Failure::certain(errors::failed_harmlessly(error))),
         }
@@ -329,7 +328,7 @@ impl Call<'_> {
         }
         match first_failure {
             None => Ok(()),
-            Some(failure) if any_may_apply => Err(errors::partly_done(failure)),
+            Some(failure) if any_may_apply => Err(errors::partly_done(self.caller.library, failure)),
             Some(failure) => Err(failure),
         }
     }
@@ -365,6 +364,10 @@ struct Failure {
 impl Failure {
     fn certain(status: Status) -> Failure {
         Failure { status, may_apply: false }
+    }
+
+    fn in_doubt(library: Library, status: Status) -> Failure {
+        Failure { status: errors::in_doubt(library, status), may_apply: true }
     }
 }
 

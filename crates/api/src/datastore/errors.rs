@@ -3,14 +3,19 @@
 //! They run a transaction again on `ABORTED`, so that is only for one that certainly never commits.
 //! They send a call again on `UNAVAILABLE`, and not on `RESOURCE_EXHAUSTED`, so shed load is the former.
 //! A commit without a transaction id applies each time that it is sent, so one that may have applied gets
-//! `DEADLINE_EXCEEDED`, which is retryable too, but which all of them except Java's leave to the program.
+//! a code that its caller's library leaves to the program: see [`Library::code_for_doubt`].
 
 use quorate_entity::{Committed, Invalid, Outcome};
 use quorate_node::Error;
 use tonic::{Code, Status};
 
+use super::Library;
+
 /// Why a request fails whose mutations, reads or results have failed their checksums.
 pub const BAD_MEMORY: &str = "a part of this call has changed in the node's memory, which may be faulty";
+
+/// The advice for a commit without a transaction id whose outcome is not known.
+pub const MAY_APPLY_TWICE: &str = "The write may still commit, and if you send it again it may apply twice.";
 
 /// The error of a request that could never succeed.
 pub fn invalid(invalid: Invalid) -> Status {
@@ -155,25 +160,28 @@ pub fn begin_first(why: &str) -> Status {
 }
 
 /// The error of a commit without a transaction id, of which some or all may have applied, or still may.
-pub fn in_doubt(failure: Status) -> Status {
+pub fn in_doubt(library: Library, failure: Status) -> Status {
     match failure.code() {
-        Code::Unavailable => Status::deadline_exceeded(failure.message()),
+        Code::Unavailable | Code::DeadlineExceeded | Code::Aborted | Code::Unknown => {
+            Status::new(library.code_for_doubt(), failure.message())
+        }
         _ => failure,
     }
 }
 
 /// The error of a commit that has taken effect, and whose reply has failed its checksum.
-pub fn results_changed(has_id: bool) -> Status {
+pub fn results_changed(library: Library, has_id: bool) -> Status {
     let failure = |advice| Status::unavailable(format!("{BAD_MEMORY}. The write has committed. {advice}"));
     match has_id {
         true => failure("Send the same commit again for its results; it applies at most once."),
-        false => in_doubt(failure("If you send it again it applies twice.")),
+        false => in_doubt(library, failure("If you send it again it applies twice.")),
     }
 }
 
 /// The error of a commit without a transaction id that a stopping node has no time to finish.
-pub fn stopped_in_doubt() -> Status {
-    Status::deadline_exceeded(
+pub fn stopped_in_doubt(library: Library) -> Status {
+    Status::new(
+        library.code_for_doubt(),
         "this node is stopping, and has not finished the commit. Some or all of it may have been written, or still \
          may be, and if you send it again it may apply twice.",
     )
@@ -181,7 +189,7 @@ pub fn stopped_in_doubt() -> Status {
 
 /// The error of a commit over several groups, of which one has met `failure`, and others may have been written.
 /// It must not have the words by which a program knows that a commit has had no effect.
-pub fn partly_done(failure: Status) -> Status {
+pub fn partly_done(library: Library, failure: Status) -> Status {
     let mut why = failure.message().to_owned();
     for words in ["Nothing was written", "nothing was written", "This call did nothing"] {
         why = why.replace(words, "That group is unchanged");
@@ -189,5 +197,23 @@ pub fn partly_done(failure: Status) -> Status {
     let message = format!(
         "this commit spans entity groups, and the others may have been written, or still may be. In one of them: {why}"
     );
-    in_doubt(Status::new(failure.code(), message))
+    in_doubt(library, Status::new(failure.code(), message))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 1520.
+    #[test]
+    fn a_commit_that_is_partly_done_gets_no_code_after_which_its_library_sends_it_again() {
+        use Code::{Aborted, DeadlineExceeded, Unavailable, Unknown};
+        for code in [Unavailable, Aborted, DeadlineExceeded, Unknown] {
+            let told = |library| partly_done(library, Status::new(code, "")).code();
+            assert_eq!(
+                [Library::Java, Library::Ndb, Library::Go].map(told),
+                [Unknown, DeadlineExceeded, DeadlineExceeded]
+            );
+        }
+    }
 }

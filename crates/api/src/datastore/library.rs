@@ -6,11 +6,13 @@
 //!
 //! They also differ in how they ask for a query's next batch, and in which cursors they give to their programs.
 
+use std::time::{Duration, Instant};
+
 use http::HeaderMap;
 use http::header::USER_AGENT;
 use quorate_entity::Habits;
 use serde::{Deserialize, Serialize};
-use tonic::Status;
+use tonic::{Code, Status};
 
 use super::{Method, errors};
 
@@ -19,6 +21,10 @@ use super::{Method, errors};
 const HEADER: &str = "x-goog-api-client";
 /// Every official client over gRPC sends this, for Google's load balancers.
 const ROUTING_HEADER: &str = "x-goog-request-params";
+/// Over HTTP, Java's client waits for 20 s, and does not say so. A call may have spent a part of that in the socket.
+const JAVA_OVER_HTTP: Duration = Duration::from_secs(18);
+/// The most time that is left for an answer to reach Java's client before its deadline.
+const JAVA_MARGIN: Duration = Duration::from_secs(1);
 
 /// The library that has sent a call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,8 +37,10 @@ pub enum Library {
     Ndb,
     /// Go's, which begins two transactions for two first reads at once.
     Go,
-    /// Node's, which does that too, or Java's, which never begins one with a read.
-    NodeOrJava,
+    /// Node's, which does that too.
+    Node,
+    /// Java's, which never begins a transaction with a read, and sends a commit again after `DEADLINE_EXCEEDED`.
+    Java,
     /// One that has not been examined, or the bare generated client that lies beneath Node's or Java's.
     Other,
 }
@@ -56,9 +64,8 @@ impl Library {
             false => Library::None,
             true if has(HEADER, "gl-python/") => Library::Python,
             true if has(HEADER, "gl-go/") => Library::Go,
-            true if (has(HEADER, "gl-node/") || has(HEADER, "gl-java/")) && !is_generated() => {
-                Library::NodeOrJava
-            }
+            true if has(HEADER, "gl-node/") && !is_generated() => Library::Node,
+            true if has(HEADER, "gl-java/") && !is_generated() => Library::Java,
             true => Library::Other,
         }
     }
@@ -70,7 +77,29 @@ impl Library {
 
     /// Whether its programs can get hold of the cursor of an unfinished batch, and begin a new query from it.
     pub fn hands_out_unfinished_cursors(self) -> bool {
-        !matches!(self, Library::Ndb | Library::NodeOrJava)
+        !matches!(self, Library::Ndb | Library::Node | Library::Java)
+    }
+
+    /// The code for a commit that must not come again. Java's client sends it again after `DEADLINE_EXCEEDED`, ndb after
+    /// `UNKNOWN`, both after `ABORTED`, and Go's too after `UNAVAILABLE`.
+    pub fn code_for_doubt(self) -> Code {
+        if self.resends_when_late() { Code::Unknown } else { Code::DeadlineExceeded }
+    }
+
+    /// Whether it sends a commit again that has had no answer by its deadline.
+    pub fn resends_when_late(self) -> bool {
+        self == Library::Java
+    }
+
+    /// How long a call over HTTP, which names no deadline, may take, if this library sets a limit.
+    pub fn time_over_http(self, method: Method) -> Option<Duration> {
+        (self.resends_when_late() && method.writes()).then_some(JAVA_OVER_HTTP)
+    }
+
+    /// When a commit without a transaction id must end, so that the library hears of it before its own `deadline`.
+    pub fn end_without_id(self, deadline: Instant) -> Instant {
+        let margin = JAVA_MARGIN.min(deadline.saturating_duration_since(Instant::now()) / 4);
+        if self.resends_when_late() { deadline - margin } else { deadline }
     }
 
     /// Fails unless the library is sure to commit the transaction that a read of this method begins.
@@ -80,7 +109,7 @@ impl Library {
             (Library::Python, _) => {
                 Err(errors::begin_first("Python's client would leave a first query out of its transaction"))
             }
-            (Library::Go | Library::NodeOrJava | Library::Other, _) => Err(errors::begin_first(
+            (Library::Go | Library::Node | Library::Java | Library::Other, _) => Err(errors::begin_first(
                 "this client can leave a first read out of its transaction, and so lose updates",
             )),
         }

@@ -178,6 +178,8 @@ impl Datastore {
             let is_rollback = method == Method::Rollback && bytes.len() <= MAX_ROLLBACK_BYTES;
             // A read keeps its client's deadline, since only that makes it fail with `DEADLINE_EXCEEDED`.
             let end = caller.end_of_call(deadline);
+            let (library, has_no_id) = (caller.library, method.writes() && !ends_a_transaction);
+            let end = if has_no_id { library.end_without_id(end) } else { end };
             let deadline = if method.reads() { deadline } else { end };
             let reserved = is_rollback.then(|| self.places_for_rollbacks.try_acquire().ok()).flatten();
             let (_reserved, permit) = match reserved {
@@ -194,14 +196,14 @@ impl Datastore {
             self.node.check_open().map_err(failed_harmlessly)?;
             let serving =
                 Box::pin(self.serve(Incoming { method, caller, bytes, tenant, deadline }, pass, permit));
-            if !method.writes() || ends_a_transaction {
+            if !has_no_id {
                 return serving.await;
             }
             // After a broken connection, its client would send it again, and the copy would be another commit.
             tokio::select! {
                 biased;
                 answer = serving => answer,
-                () = self.node.end_of_drain() => Err(errors::stopped_in_doubt()),
+                () = self.node.end_of_drain() => Err(errors::stopped_in_doubt(library)),
             }
         };
         watch.stop(answer.await)

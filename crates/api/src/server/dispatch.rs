@@ -189,10 +189,12 @@ impl Dispatcher {
         let deadline =
             if method.writes() { self.deadline_of_write(deadline, waited).await? } else { deadline };
         let priority = if self.connection.is_light() { Priority::Normal } else { Priority::Bulk };
+        let code_for_doubt = caller.library.code_for_doubt();
         let answer = tokio::select! {
             biased;
             // Its client may have cancelled it long ago.
-            () = self.arrivals.far_behind(), if method.writes() => Err(Status::deadline_exceeded(
+            () = self.arrivals.far_behind(), if method.writes() => Err(Status::new(
+                code_for_doubt,
                 "this node was paused or busy, and cannot tell whether the call has been cancelled meanwhile. The write may have committed.",
             )),
             answer = self.services.datastore.call(method, caller, request, pass.as_ref(), priority, deadline) => answer,
@@ -273,7 +275,8 @@ impl Dispatcher {
         // The path names the project. Of two values for a field, protobuf keeps the last.
         string::encode(PROJECT_FIELD, &project, &mut request);
         self.credit.note_call(tenant);
-        let (library, deadline) = (Library::of(&head.headers), Instant::now() + MAX_CALL_TIME);
+        let library = Library::of(&head.headers);
+        let deadline = Instant::now() + library.time_over_http(method).unwrap_or(MAX_CALL_TIME);
         let call =
             self.call(method, self.caller(method, library, limit), request.into(), pass, deadline, waited);
         deliver(method, limit.bound(self.router(), call).await?, charge)

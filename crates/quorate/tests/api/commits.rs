@@ -29,7 +29,7 @@ const PING: u8 = 6;
 const GO_AWAY: u8 = 7;
 const WINDOW_UPDATE: u8 = 8;
 
-fn insert(path: &str) -> pb::Mutation {
+pub fn insert(path: &str) -> pb::Mutation {
     let entity = pb::Entity { key: Some(key(path)), ..Default::default() };
     pb::Mutation { operation: Some(Operation::Insert(entity)), ..Default::default() }
 }
@@ -39,7 +39,7 @@ fn deletes(root: &str, count: usize) -> Vec<pb::Mutation> {
     (0..count).map(|number| pb::Mutation { operation: delete(number), ..Default::default() }).collect()
 }
 
-fn says_nothing_happened(refusal: &Status) -> bool {
+pub fn says_nothing_happened(refusal: &Status) -> bool {
     ["Nothing was written", "This call did nothing"].iter().any(|words| refusal.message().contains(words))
 }
 
@@ -54,6 +54,30 @@ async fn a_commit_without_an_id_waits_for_its_outcome_and_is_then_not_told_to_co
     let (one, several) = tokio::join!(client.commit(None, &one), client.commit(None, &several));
     assert_eq!([code(one), code(several)], [Code::DeadlineExceeded; 2]);
     assert!(began.elapsed() > Duration::from_secs(8), "it gave up after {:?}", began.elapsed());
+}
+
+pub const JAVA: &str = "gl-java/17.0.15 gccl/2.37.0 gax/2.76.0";
+
+pub fn without_id(mutations: Vec<pb::Mutation>) -> pb::CommitRequest {
+    let mode = pb::commit_request::Mode::NonTransactional.into();
+    pb::CommitRequest { project_id: "demo".into(), mode, mutations, ..Default::default() }
+}
+
+/// Bug 1520. Java's client sends a commit again after `DEADLINE_EXCEEDED`, whether that is ours or its own.
+#[tokio::test(flavor = "multi_thread")]
+async fn javas_commit_in_doubt_gets_unknown_before_its_deadline() {
+    let running = Running::start(|_| {}).await;
+    let (node, commit) = (&running.nodes[0], without_id(vec![insert("mailbox/?")]));
+    Client::plain(node).commit(None, &[add("mailbox", 1)]).await.unwrap();
+    running.demo.inject(Fault::Dark { region: node.region }).await.unwrap();
+    let channel =
+        tonic::transport::Endpoint::try_from(format!("http://{}", node.endpoint)).unwrap().connect_lazy();
+    let (mut stub, body) = (pb::datastore_client::DatastoreClient::new(channel), commit.encode_to_vec());
+    let mut request = tonic::Request::new(commit);
+    request.metadata_mut().insert("x-goog-api-client", JAVA.parse().unwrap());
+    request.set_timeout(Duration::from_secs(4));
+    let (over_grpc, over_http) = tokio::join!(stub.commit(request), post(node, "commit", JAVA, &body));
+    assert_eq!([code(over_grpc), code(over_http)], [Code::Unknown; 2]);
 }
 
 /// Fails if a client would send the commit again, although it may have applied.
