@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use quorate_node::{ClientSecurity, Config, check_certificate, earliest_expiry};
+use quorate_node::{ClientSecurity, Config, check_certificate, earliest_expiry, read_text};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -54,7 +54,8 @@ pub fn reload(config: &Config) -> io::Result<Option<TlsAcceptor>> {
 }
 
 fn configure(files: &ClientSecurity) -> Result<ServerConfig, Box<dyn Error>> {
-    let chain = CertificateDer::pem_file_iter(&files.cert)?.collect::<Result<_, _>>()?;
+    let chain =
+        CertificateDer::pem_slice_iter(read_text(&files.cert)?.as_bytes()).collect::<Result<_, _>>()?;
     #[allow(deprecated, reason = "the alternative takes minutes to build, and needs more tools")]
     let mut provider = crypto::ring::default_provider();
     // The cheapest suite first: servers have AES in hardware.
@@ -64,7 +65,7 @@ fn configure(files: &ClientSecurity) -> Result<ServerConfig, Box<dyn Error>> {
     let mut config = ServerConfig::builder_with_provider(provider.into())
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
-        .with_single_cert(chain, PrivateKeyDer::from_pem_file(&files.key)?)?;
+        .with_single_cert(chain, PrivateKeyDer::from_pem_slice(read_text(&files.key)?.as_bytes())?)?;
     config.ignore_client_order = true;
     // gRPC offers only HTTP/2. Browsers and scrapers offer both, and must get the first.
     config.alpn_protocols = vec![b"http/1.1".into(), HTTP2.into()];

@@ -25,7 +25,7 @@ pub struct Credentials {
 impl Credentials {
     /// `None` if the demo in `dir` is not a secure one.
     pub fn of_demo(dir: &Path) -> Option<Credentials> {
-        let token = fs::read_to_string(dir.join(TOKEN)).ok()?.trim().to_owned();
+        let token = quorate_transport::read_text(dir.join(TOKEN)).ok()?.trim().to_owned();
         Some(Credentials { ca: dir.join(CERTS).join("ca.pem"), token })
     }
 }

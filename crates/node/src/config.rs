@@ -180,7 +180,7 @@ impl Config {
     /// Reads and checks a configuration file.
     pub fn load(path: &Path) -> Result<Config, ConfigError> {
         let fail = |problem| ConfigError { path: path.to_owned(), problem };
-        let text = std::fs::read_to_string(path).map_err(|error| fail(error.to_string()))?;
+        let text = crate::read_text(path).map_err(|error| fail(error.to_string()))?;
         let config = Config::parse(&text, path.parent().unwrap_or(Path::new("."))).map_err(fail)?;
         Ok(Config { file: Some(path.to_owned()), ..config })
     }

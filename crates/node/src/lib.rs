@@ -34,8 +34,8 @@ pub use quorate_cluster::{
 pub use quorate_route::{Error, WRITE_LIFE};
 pub use quorate_storage::unprivileged_owner;
 pub use quorate_transport::{
-    TlsFiles, check_certificate, check_certificate_request, create_authority, earliest_expiry,
-    issue_certificate, issue_certificate_for_clients, read_backlog, read_silence,
+    TlsFiles, check_certificate, check_certificate_request, clean_token, create_authority, earliest_expiry,
+    issue_certificate, issue_certificate_for_clients, read_backlog, read_silence, read_text,
 };
 pub use router::Router;
 pub use start::{control_runtime, listen};

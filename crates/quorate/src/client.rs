@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use quorate_lab::{Credentials, DEFAULT_DIR, NodeInfo, NodeState};
+use quorate_node::{clean_token, read_text};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use ureq::Agent;
@@ -51,7 +52,8 @@ impl Target {
     }
 
     pub fn connect(&self) -> Result<Client> {
-        let (mut token, mut ca) = (self.token.clone(), self.ca.clone());
+        let (mut token, mut ca) =
+            (self.token.as_deref().map(|it| clean_token(it).to_owned()), self.ca.clone());
         let endpoint = match &self.endpoint {
             Some(endpoint) => endpoint.clone(),
             None => {
@@ -97,10 +99,10 @@ impl Target {
 }
 
 fn trusting(ca: &Path) -> Result<TlsConfig> {
-    let pem = std::fs::read(ca).with_context(|| format!("cannot read {}", ca.display()))?;
+    let pem = read_text(ca).with_context(|| format!("cannot read {}", ca.display()))?;
     // While a cluster changes authorities, the file holds both.
     let certificate = |item| if let Ok(PemItem::Certificate(it)) = item { Some(it) } else { None };
-    let roots: Vec<_> = parse_pem(&pem).filter_map(certificate).collect();
+    let roots: Vec<_> = parse_pem(pem.as_bytes()).filter_map(certificate).collect();
     ensure!(!roots.is_empty(), "{} is no certificate", ca.display());
     Ok(TlsConfig::builder().root_certs(RootCerts::new_with_certs(&roots)).build())
 }

@@ -16,6 +16,7 @@ use rustls::pki_types::pem::PemObject;
 use super::tls::{check_issuer, check_owner, cluster_subject, node_subject};
 use crate::TlsFiles;
 use crate::check_name;
+use crate::read_text;
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 
@@ -68,7 +69,8 @@ pub fn check_certificate_request(
     CertificateParams::new(hosts).map_err(io::Error::other)?;
     let file = dir.join(format!("{node}.pem"));
     let is_a_nodes = |earlier| check_owner(&earlier, cluster, node).is_ok();
-    if is_for_clients && CertificateDer::from_pem_file(&file).is_ok_and(is_a_nodes) {
+    let earlier = read_text(&file).unwrap_or_default();
+    if is_for_clients && CertificateDer::from_pem_slice(earlier.as_bytes()).is_ok_and(is_a_nodes) {
         return Err(io::Error::other(format!(
             "{} is a node's certificate, which one for clients cannot replace. Nothing was written. Choose \
              another name",
@@ -95,7 +97,7 @@ fn issue(
 ) -> io::Result<TlsFiles> {
     check_certificate_request(dir, cluster, node, hosts, bearer == Bearer::Endpoint)?;
     let read = |name: &str| {
-        fs::read_to_string(dir.join(name)).map_err(|error| {
+        read_text(dir.join(name)).map_err(|error| {
             io::Error::other(format!(
                 "cannot read {}: {error}. Nothing was written. Give --dir the folder that holds the cluster's \
                  ca.key, with a copy of ca.pem from any node. Only a new cluster needs --new-authority",
@@ -167,7 +169,9 @@ pub fn earliest_expiry(file: &Path) -> io::Result<SystemTime> {
         let certificate = certificate.map_err(io::Error::other)?;
         expiry_of(&certificate).map_err(io::Error::other)
     };
-    let all = CertificateDer::pem_slice_iter(&fs::read(file)?).map(expiry).collect::<io::Result<Vec<_>>>()?;
+    let all = CertificateDer::pem_slice_iter(read_text(file)?.as_bytes())
+        .map(expiry)
+        .collect::<io::Result<Vec<_>>>()?;
     all.into_iter().min().ok_or_else(|| io::Error::other("the file holds no certificate"))
 }
 

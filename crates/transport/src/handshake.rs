@@ -399,7 +399,7 @@ impl Transport {
             Purpose::Bulk { .. } => Congestion::Bbr,
             _ => return,
         };
-        socket::set_congestion(&(&opened.socket).into(), algorithm);
+        crate::congestion::set_congestion(&(&opened.socket).into(), algorithm);
     }
 
     fn check(&self, frame: &[u8]) -> io::Result<Hello> {

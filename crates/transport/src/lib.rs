@@ -12,16 +12,19 @@ mod attempts;
 pub mod bulk;
 mod cert;
 mod company;
+mod congestion;
 pub mod frame;
 pub mod handshake;
 pub mod identity;
 mod options;
 pub mod peers;
 pub mod redundancy;
+mod resolver;
 pub mod rpc;
 pub mod session;
 mod short_chains;
 mod socket;
+mod text;
 mod tls;
 mod tripwire;
 mod uptime;
@@ -32,6 +35,8 @@ pub use cert::{
     issue_certificate_for_clients,
 };
 pub use options::{Congestion, Copies, Options, Shape, TlsFiles, check_address, check_name};
+pub use resolver::connect_to;
 pub use socket::{Backlog, read_backlog, read_path, read_silence};
+pub use text::{clean_token, read_text};
 pub use tls::check_certificate;
 pub use uptime::uptime;

@@ -14,7 +14,7 @@ use tokio::net::TcpStream;
 use tokio::runtime::{Handle, Id};
 use tokio_socks::tcp::Socks5Stream;
 
-use crate::Congestion;
+use crate::connect_to;
 
 /// A socket that registers itself with whichever runtime uses it, so that a connection can move to a worker after
 /// its handshake. It must not be moved while a read or a write is waiting, which would never be woken.
@@ -75,7 +75,7 @@ impl AsyncWrite for MovableSocket {
 
 /// Dials an address, through a SOCKS5 proxy if one is given.
 pub async fn connect(address: &str, proxy: Option<SocketAddr>) -> io::Result<TcpStream> {
-    let Some(proxy) = proxy else { return tune(TcpStream::connect(address).await?) };
+    let Some(proxy) = proxy else { return tune(connect_to(address).await?) };
     let socket = tune(TcpStream::connect(proxy).await?)?;
     Ok(Socks5Stream::connect_with_socket(socket, address).await.map_err(io::Error::other)?.into_inner())
 }
@@ -93,17 +93,6 @@ pub fn tune(socket: TcpStream) -> io::Result<TcpStream> {
 pub fn has_hung_up(socket: &TcpStream) -> bool {
     let mut events = [PollFd::new(socket, PollFlags::RDHUP)];
     poll(&mut events, Some(&Timespec::default())).is_ok_and(|ready| ready > 0)
-}
-
-/// A kernel that lacks the algorithm keeps its default, and so does loopback, which loses nothing.
-pub fn set_congestion(socket: &SockRef, algorithm: Congestion) {
-    let remote = socket.peer_addr().ok().and_then(|address| address.as_socket());
-    if remote.is_some_and(|address| !address.ip().is_loopback()) {
-        let _ = socket.set_tcp_congestion(match algorithm {
-            Congestion::Bbr => b"bbr",
-            Congestion::Cubic => b"cubic",
-        });
-    }
 }
 
 /// What the kernel knows of a connection's path.

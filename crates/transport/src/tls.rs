@@ -13,9 +13,9 @@ use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-use crate::TlsFiles;
 use crate::short_chains::ShortChains;
 use crate::socket::MovableSocket;
+use crate::{TlsFiles, read_text};
 
 type Problem = Box<dyn std::error::Error + Send + Sync>;
 
@@ -132,7 +132,8 @@ fn server_name(name: String) -> io::Result<ServerName<'static>> {
 
 fn read(files: &TlsFiles) -> io::Result<Arc<[Vec<u8>; 3]>> {
     let [ca, cert, key] = [&files.ca, &files.cert, &files.key].map(|path| {
-        std::fs::read(path)
+        read_text(path)
+            .map(String::into_bytes)
             .map_err(|error| io::Error::other(format!("cannot read {}: {error}", path.display())))
     });
     Ok(Arc::new([ca?, cert?, key?]))

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use http::{HeaderValue, uri::Authority};
+use quorate_transport::{clean_token, read_text};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -38,7 +39,7 @@ impl Credentials {
     pub fn load(authority: Option<&Path>, token: Option<&str>) -> Result<Credentials> {
         let trust = |path: &Path| trust(path).with_context(|| format!("cannot use {}", path.display()));
         let bearer = |token: &str| {
-            let value = format!("Bearer {}", token.trim());
+            let value = format!("Bearer {}", clean_token(token));
             HeaderValue::try_from(&value).map(|_| value)
         };
         Ok(Credentials {
@@ -50,7 +51,7 @@ impl Credentials {
 
 fn trust(authority: &Path) -> Result<TlsConnector> {
     let mut roots = RootCertStore::empty();
-    for certificate in CertificateDer::pem_file_iter(authority)? {
+    for certificate in CertificateDer::pem_slice_iter(read_text(authority)?.as_bytes()) {
         roots.add(certificate?)?;
     }
     Ok(Arc::new(tls_config(roots)?).into())

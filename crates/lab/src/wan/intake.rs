@@ -45,7 +45,9 @@ fn receive(socket: &TcpStream, most: usize) -> io::Result<(Bytes, Instant)> {
         let mut space = [IoSliceMut::new(&mut data[..most])];
         let message = recvmsg::<()>(socket.as_raw_fd(), &mut space, Some(notes), MsgFlags::empty())?;
         let age = message.cmsgs()?.find_map(|note| match note {
-            ControlMessageOwned::ScmTimestampns(at) => (SystemTime::UNIX_EPOCH + at.into()).elapsed().ok(),
+            ControlMessageOwned::ScmTimestampns(at) => {
+                (SystemTime::UNIX_EPOCH + Duration::from(at)).elapsed().ok()
+            }
             _ => None::<Duration>,
         });
         let (length, now) = (message.bytes, Instant::now());
