@@ -40,6 +40,9 @@ enum Action {
         /// Make it good for every project
         #[arg(long, conflicts_with = "projects")]
         all_projects: bool,
+        /// Let it make snapshot reads at a node that reaches no majority. Such a node cannot hear of its revocation
+        #[arg(long)]
+        reads_without_majority: bool,
     },
     /// List the tokens, revoked ones too
     List,
@@ -63,12 +66,14 @@ pub fn run(Args { action, json, target }: Args) -> Result<()> {
     let changed: ChangedToken = match action {
         Action::Root => return root(json),
         Action::List => return list(&target, json),
-        Action::Create { name, access, projects, all_projects } => {
+        Action::Create { name, access, projects, all_projects, reads_without_majority } => {
             let access = [Access::Read, Access::Write, Access::Admin][access as usize];
-            let grant = Grant { access, projects: (!all_projects).then_some(projects) };
+            let grant =
+                Grant { access, projects: (!all_projects).then_some(projects), reads_without_majority };
             target.connect()?.post("/admin/tokens", &NewToken { name, grant })?
         }
         Action::Revoke { id } => {
+            let id = quorate_node::clean_token(&id).to_owned();
             let id = if id.starts_with(Hash::SECRET_PREFIX) { Hash::of(id.as_bytes()).to_hex() } else { id };
             target.connect()?.post("/admin/tokens/revoke", &id)?
         }
@@ -121,7 +126,8 @@ fn list(target: &Target, json: bool) -> Result<()> {
         return say!("{}", json!(tokens));
     }
     let line = |ListedToken { id, name, grant, made_by, revoked }| {
-        let access = if revoked { "revoked".into() } else { grant.access.to_string() };
+        let right = if grant.reads_without_majority { ",reads-without-majority" } else { "" };
+        let access = if revoked { "revoked".into() } else { format!("{}{right}", grant.access) };
         let projects = grant.projects.map_or("all".into(), |projects| projects.join(","));
         let made_by = made_by.unwrap_or("-".into());
         format!("{id}\t{access}\t{}\t{made_by}\t{}", show_name(&projects), show_name(&name))

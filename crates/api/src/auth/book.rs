@@ -15,6 +15,7 @@ const REVOKED_NAME_BYTES: usize = 32;
 pub struct Token {
     pub hash: Hash,
     pub name: String,
+    #[serde(with = "super::stored_grant")]
     pub grant: Arc<Grant>,
     /// The token that this one was made with. One from a configuration file has none.
     pub made_by: Option<Hash>,
@@ -34,7 +35,8 @@ impl Token {
     /// The small record that is kept for ever, so that no old copy of the book can bring the token back.
     pub fn to_revoked(&self) -> Token {
         let name = &self.name[..self.name.floor_char_boundary(REVOKED_NAME_BYTES)];
-        let nothing = Grant { access: self.grant.access, projects: Some(Vec::new()) };
+        let nothing =
+            Grant { access: self.grant.access, projects: Some(Vec::new()), reads_without_majority: false };
         Token { revoked: true, ..Token::new(self.hash, name, nothing, self.made_by) }
     }
 }

@@ -13,7 +13,8 @@ use quorate_node::Node;
 use tonic::Status;
 
 use super::{Access, Hash, Keeper, Pass, unauthenticated};
-use crate::admin::VOUCH;
+use crate::admin::{REVOKE, VOUCH};
+use crate::console;
 
 /// How a connection's requests are checked.
 #[derive(Clone)]
@@ -82,6 +83,16 @@ impl Guard {
         };
         pass.grant.check(access, None)?;
         Ok(Some(pass))
+    }
+
+    /// Whether such a request needs a confirmed list of tokens, as all do that are not named here. The exceptions show
+    /// no data, and are wanted most when there is no majority: the cluster's health, and the means to revoke a token.
+    pub fn needs_majority(head: &Parts) -> bool {
+        match head.uri.path() {
+            REVOKE | VOUCH => false,
+            "/metrics" | "/admin/status" | "/admin/tokens" => !head.method.is_safe(),
+            path => !console::is_file(path),
+        }
     }
 
     /// The hash of the token that a request shows, and who judges it. `None` if there are no tokens.

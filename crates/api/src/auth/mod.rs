@@ -7,6 +7,7 @@ mod keeper;
 mod ledger;
 mod pass;
 mod security;
+mod stored_grant;
 mod token;
 
 pub use book::{Book, Token};

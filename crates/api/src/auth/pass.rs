@@ -65,7 +65,8 @@ impl Pass {
         self.keeper.read(|book| book.grant(self.hash).is_some()).then_some(()).ok_or_else(unauthenticated)
     }
 
-    /// Checks the token against a book that a majority has confirmed. Whatever needs a majority anyway does this.
+    /// Checks the token against a book that a majority has confirmed. Every request does this, but for the
+    /// three kinds below.
     pub async fn confirm(&self, deadline: Instant) -> Result<(), Status> {
         let look = || self.keeper.is_confirmed().then_some(());
         let confirmed = self.keeper.node.wait_briefly_for(look, deadline).await;
@@ -96,10 +97,26 @@ impl Pass {
         false
     }
 
+    /// Checks the token for a snapshot read, which needs a confirmed book unless the token was made to do without.
+    pub async fn confirm_for_snapshot(&self, deadline: Instant) -> Result<(), Status> {
+        match self.grant.reads_without_majority {
+            true => self.confirm_unless_cut_off(deadline).await,
+            false => self.confirm(deadline).await,
+        }
+    }
+
+    /// Checks the token once more before a read's result leaves. The read may have waited for seconds, and what it
+    /// found may be newer than a revocation.
+    pub fn recheck_for_result(&self, is_snapshot_read: bool) -> Result<(), Status> {
+        let can_tell = self.keeper.is_confirmed() || (is_snapshot_read && self.grant.reads_without_majority);
+        self.recheck()?;
+        can_tell.then_some(()).ok_or_else(unconfirmed)
+    }
+
     /// Checks the token for a request that must also work without a majority. A node that has just
     /// started or been paused first gets a chance to bring its book up to date. One whose disk may be
     /// empty or an older copy must have it confirmed.
-    pub async fn confirm_if_possible(&self, deadline: Instant) -> Result<(), Status> {
+    pub async fn confirm_unless_cut_off(&self, deadline: Instant) -> Result<(), Status> {
         let keeper = &self.keeper;
         let is_cut_off = || keeper.has_failed_to_confirm() && keeper.is_usable();
         keeper

@@ -32,11 +32,15 @@ pub struct Grant {
     pub access: Access,
     /// The projects, or `None` for all of them.
     pub projects: Option<Vec<String>>,
+    /// Whether it may make snapshot reads at a node that reaches no majority, and so cannot know that it is revoked.
+    #[serde(default)]
+    pub reads_without_majority: bool,
 }
 
 impl Grant {
     /// The grant of a root token.
-    pub const EVERYTHING: Grant = Grant { access: Access::Admin, projects: None };
+    pub const EVERYTHING: Grant =
+        Grant { access: Access::Admin, projects: None, reads_without_majority: false };
 
     /// Fails unless this grant gives that access to the project. `project` is `None` for what concerns the whole
     /// cluster, and so every project.

@@ -33,6 +33,11 @@ const FILES: [(&str, &str, &str); 8] = [
 /// No script but ours runs, and no other page may frame this one to steal a click on a button.
 const POLICY: &str = "default-src 'self'; img-src data:; base-uri 'none'; frame-ancestors 'none'";
 
+/// Whether the path is that of one of the page's own files, which are the same in every cluster.
+pub fn is_file(path: &str) -> bool {
+    FILES.iter().any(|file| file.0 == path)
+}
+
 pub fn routes() -> Router<Arc<Node>> {
     let routes =
         Router::new().route("/console/group", get(find_group)).route("/console/demo", post(tell_demo));

@@ -244,8 +244,9 @@ impl Datastore {
             permit.grow(prepared.size).map_err(|why| refusal(&self.router, why))?;
         }
         // The body may have taken minutes to arrive, and the call may have waited to be admitted since.
+        let is_snapshot_read = prepared.is_snapshot_read;
         match pass {
-            Some(pass) if prepared.is_snapshot_read => pass.confirm_if_possible(deadline).await?,
+            Some(pass) if is_snapshot_read => pass.confirm_for_snapshot(deadline).await?,
             Some(pass) => pass.confirm(deadline).await?,
             None => {}
         }
@@ -267,8 +268,7 @@ impl Datastore {
             }
             _ => self.execute(call, prepared, pass, permit).await?,
         };
-        // A read may have waited for seconds, and what it found may be newer than a revocation.
-        pass.filter(|_| method.reads()).map_or(Ok(()), Pass::recheck)?;
+        pass.filter(|_| method.reads()).map_or(Ok(()), |pass| pass.recheck_for_result(is_snapshot_read))?;
         Ok(reply)
     }
 

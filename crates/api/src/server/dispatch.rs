@@ -28,7 +28,7 @@ use super::connections::{Charge, Connection};
 use super::credit::Credit;
 use super::time_limit::{Greeting, TimeLimit};
 use super::{body, grpc, health, rest};
-use crate::admin::{REVOKE, VOUCH};
+use crate::admin::VOUCH;
 use crate::auth::{Access, Grant, Guard, Pass};
 use crate::datastore::{Caller, Datastore, Library, Method, PROJECT_FIELD, failed_harmlessly, project_of};
 use crate::message::Message;
@@ -304,8 +304,7 @@ impl Dispatcher {
             )
             .await?,
         );
-        // Looking at the cluster, and revoking a token, are wanted most when there is no majority.
-        let needs_majority = !head.method.is_safe() && ![REVOKE, VOUCH].contains(&head.uri.path());
+        let needs_majority = Guard::needs_majority(&head);
         if let Some(pass) = &pass {
             // The body may have taken minutes to arrive.
             match needs_majority {
@@ -313,7 +312,7 @@ impl Dispatcher {
                 false if head.uri.path() == VOUCH => {
                     pass.confirm_for_vouching(Instant::now() + MAX_CALL_TIME).await?
                 }
-                false => pass.confirm_if_possible(Instant::now() + MAX_CALL_TIME).await?,
+                false => pass.confirm_unless_cut_off(Instant::now() + MAX_CALL_TIME).await?,
             }
             head.extensions.insert(pass.clone());
         }

@@ -146,9 +146,10 @@ async fn a_held_request_does_not_outlive_its_token() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_node_that_missed_a_revocation_serves_only_snapshots_until_it_knows() {
+async fn a_node_that_missed_a_revocation_serves_no_data_until_it_knows() {
     let secure = &Secure::start().await;
     let (leaked, bystander, away) = (&secure.token(ADMIN), &secure.token(ADMIN), &secure.running.nodes[4]);
+    let entitled = &secure.token("--access read --project mail --reads-without-majority");
     inject(secure, Fault::Dark { region: away.region }).await;
     assert!(secure.running.command(&format!("token revoke {leaked} --json")).contains(&away.name));
 
@@ -159,7 +160,12 @@ async fn a_node_that_missed_a_revocation_serves_only_snapshots_until_it_knows() 
             .encode_to_vec()
     };
     let snapshot = lookup(pb::read_options::ReadConsistency::Eventual);
-    assert_eq!(post(secure, 4, bystander, "/v1/projects/mail:lookup", &snapshot), 200);
+    let read = |token, request| post(secure, 4, token, "/v1/projects/mail:lookup", request);
+    assert_eq!([leaked, bystander, entitled].map(|token| read(token, &snapshot)), [503, 503, 200]);
+    let current = lookup(pb::read_options::ReadConsistency::Strong);
+    assert_eq!(read(entitled, &current), 503);
+    let works = |line| secure.running.try_command(&format!("{line} --via {} --token {leaked}", away.name));
+    assert_eq!(["log User/ada", "status"].map(|line| works(line).status.success()), [false, true]);
     assert_eq!(post(secure, 4, leaked, "/admin/tokens", NEW_ADMIN), 503);
     assert_eq!(post(secure, 4, leaked, "/admin/vouch", b""), 503);
     let victim = format!("{:?}", Hash::of(bystander.as_bytes()).id());
@@ -742,10 +748,9 @@ async fn a_node_with_a_slow_disk_is_confirmed_while_tokens_keep_changing() {
     assert!(is_served.load(Relaxed), "the node stayed unconfirmed for as long as tokens changed");
 }
 
-/// The copy answers under the original's name, so the command takes that node for told.
+/// Bug 568. The copy answers under the original's name, so the command takes that node for told.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue 568:")]
-async fn known_issue_568_a_displaced_node_that_is_cut_off_refuses_a_revoked_token() {
+async fn a_displaced_node_that_is_cut_off_refuses_a_revoked_token() {
     let secure = &with_few_shards().await;
     let (leaked, node) = (&secure.token(ADMIN), &secure.running.nodes[0]);
     let (name, original) = (|| node.name.clone(), node.data.with_extension("original"));
@@ -766,7 +771,7 @@ async fn known_issue_568_a_displaced_node_that_is_cut_off_refuses_a_revoked_toke
     until(|| try_post(secure, 0, leaked, "/admin/tokens", NEW_ADMIN).is_some()).await;
     assert_ne!(post(secure, 0, leaked, "/admin/tokens", NEW_ADMIN), 200);
     let status = secure.status("GET", "/admin/cluster", Some(leaked), None);
-    assert_ne!(status, 200, "known issue 568: a node that the command did not name has served the token");
+    assert_ne!(status, 200, "a node that the command did not name has served the token");
 }
 
 /// Stops a node in an orderly way, and takes its freshness counter away.

@@ -377,3 +377,24 @@ async fn after_the_remedy_for_a_stolen_key_no_node_accepts_the_thiefs_token_or_c
         assert!(!accepts(&nodes[node], both, &thiefs_certificate));
     }
 }
+
+/// Bug 1356.
+#[tokio::test(flavor = "multi_thread")]
+async fn tokens_certificates_and_keys_that_were_saved_on_windows_work() {
+    let secure = &with_few_shards().await;
+    let (node, certs) = (&secure.running.nodes[0], secure.running.dir.path().join("certs"));
+    let from_a_shell = |token| format!("\u{feff}{token}\r");
+    let [root, other] = [root_token(secure), secure.token("--access read --all-projects")].map(from_a_shell);
+    kill(secure, node).await;
+    for path in fs::read_dir(&certs).unwrap().map(|it| it.unwrap().path()).chain([node.config.clone()]) {
+        let text = fs::read_to_string(&path).unwrap().replace('\n', "\r\n");
+        fs::write(path, format!("\u{feff}{text}")).unwrap();
+    }
+    start(secure, node).await;
+    heal(secure).await;
+    certify(secure, &certs, &["balancer", "--clients-only"]);
+    let mut revoke = Command::new(BINARY);
+    revoke.args(["token", "revoke", &other, "--endpoint", &node.endpoint]);
+    let output = revoke.env("QUORATE_TOKEN", root).env("QUORATE_CA", certs.join("ca.pem")).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}

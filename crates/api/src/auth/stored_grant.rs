@@ -1,0 +1,69 @@
+//! A grant as it is stored and sent to peers. A stored struct can get no new field, so the right to read without a
+//! majority is part of the access level here.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use super::Access::{Admin, Read, Write};
+
+#[derive(Serialize, Deserialize)]
+enum Access {
+    Read,
+    Write,
+    Admin,
+    ReadWithoutMajority,
+    WriteAndReadWithoutMajority,
+    AdminAndReadWithoutMajority,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Grant {
+    access: Access,
+    projects: Option<Vec<String>>,
+}
+
+pub fn serialize<S: Serializer>(grant: &super::Grant, serializer: S) -> Result<S::Ok, S::Error> {
+    let access = match (grant.access, grant.reads_without_majority) {
+        (Read, false) => Access::Read,
+        (Write, false) => Access::Write,
+        (Admin, false) => Access::Admin,
+        (Read, true) => Access::ReadWithoutMajority,
+        (Write, true) => Access::WriteAndReadWithoutMajority,
+        (Admin, true) => Access::AdminAndReadWithoutMajority,
+    };
+    Grant { access, projects: grant.projects.clone() }.serialize(serializer)
+}
+
+pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Arc<super::Grant>, D::Error> {
+    let Grant { access, projects } = Grant::deserialize(deserializer)?;
+    let (access, reads_without_majority) = match access {
+        Access::Read => (Read, false),
+        Access::Write => (Write, false),
+        Access::Admin => (Admin, false),
+        Access::ReadWithoutMajority => (Read, true),
+        Access::WriteAndReadWithoutMajority => (Write, true),
+        Access::AdminAndReadWithoutMajority => (Admin, true),
+    };
+    Ok(Arc::new(super::Grant { access, projects, reads_without_majority }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Stored(#[serde(with = "super")] Arc<crate::Grant>);
+
+    #[test]
+    fn every_grant_keeps_its_bytes() {
+        let kinds =
+            [false, true].into_iter().flat_map(|right| [Read, Write, Admin].map(|access| (access, right)));
+        for (byte, (access, reads_without_majority)) in (0..).zip(kinds) {
+            let grant = crate::Grant { access, projects: Some(vec!["p".into()]), reads_without_majority };
+            let (grant, bytes) = (Stored(grant.into()), [byte, 1, 1, 1, b'p']);
+            assert_eq!(postcard::to_stdvec(&grant).unwrap(), bytes);
+            assert_eq!(postcard::from_bytes(&bytes), Ok(grant));
+        }
+    }
+}
