@@ -32,13 +32,13 @@ struct Cluster {
 }
 
 fn node(place: usize) -> NodeId {
-    NodeId { region: RegionId::ALL[place], number: 1 }
+    NodeId { region: RegionId::new(place), number: 1 }
 }
 
 impl Cluster {
     fn new() -> Cluster {
         let host = |place: usize| {
-            let replicas = vec![(Shard(0), ReplicaRecord::founding([0, 1, 2, 3, 4].map(node)))];
+            let replicas = vec![(Shard(0), ReplicaRecord::founding([0, 1, 2, 3, 4].map(node).into()))];
             // The last has no proof that its disk is fresh, and so recovers.
             let saved = Saved { replicas, counter: (place < 4).then(Stamp::default), ..Saved::default() };
             let settings = Settings { shards: 1, large_entry: 200, page: 1, ..Settings::default() };
@@ -177,7 +177,11 @@ impl Disk for Heads {
         Ok(())
     }
 
-    fn advance(&self, Advance { group, entries, head, .. }: &Advance, _: Effort) -> Result<Advanced, Infallible> {
+    fn advance(
+        &self,
+        Advance { group, entries, head, .. }: &Advance,
+        _: Effort,
+    ) -> Result<Advanced, Infallible> {
         self.set_head(*group, *head);
         let outcomes = entries.iter().flat_map(|entry| entry.txns.iter()).map(|_| Some(Bytes::new()));
         Ok(Advanced {

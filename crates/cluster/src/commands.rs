@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::num::NonZeroU16;
 
-use quorate_protocol::{Handover, MAJORITY, NodeId, REGIONS, RegionId, ReplicaState};
+use quorate_protocol::{Handover, NodeId, RegionId, ReplicaState};
 use serde::{Deserialize, Serialize};
 
 use crate::map::gentle_pace;
@@ -84,7 +84,7 @@ impl ClusterMap {
             Command::Drain { nodes } => self.assign(nodes, Role::Spare)?,
             Command::Replace { node, with } => [self.replace(node, with.as_deref())?].into(),
             Command::Rebuild { node } => self.assign(std::slice::from_ref(node), Role::Absent)?,
-            Command::Rebalance => RegionId::ALL.into(),
+            Command::Rebalance => self.quorum().regions().collect(),
             Command::Pace { at_once } => {
                 self.moves_at_once = at_once.map_or(gentle_pace(self.places.len() as u16), NonZeroU16::get);
                 BTreeSet::new()
@@ -198,13 +198,16 @@ impl ClusterMap {
                 && !is_succeeded
                 && (is_named(shard) || census.replicas(shard).any(is_relied_on));
 
-            let doubtful: Vec<RegionId> =
-                id.region.others().filter(|&region| !census.is_whole(self, shard, region)).collect();
+            let doubtful: Vec<RegionId> = self
+                .quorum()
+                .others(id.region)
+                .filter(|&region| !census.is_whole(self, shard, region))
+                .collect();
             // A node keeps its copy after a move while its successor lacks a group, and a silent one may be such a node.
             let has_kept_a_copy = !census.has_answered(id)
                 || census.replica(id, shard).and_then(|it| it.handover).is_some_and(Handover::has_votes);
             let is_damaged = |node| census.replica(node, shard).is_some_and(|it| it.has_damage);
-            let may_lack_a_group = doubtful.len() == REGIONS - 1
+            let may_lack_a_group = doubtful.len() == self.quorum().peers()
                 && self.occupants(shard, id.region).any(|node| node != id && is_damaged(node));
             if has_kept_a_copy && may_lack_a_group {
                 return Err(format!(
@@ -214,7 +217,7 @@ impl ClusterMap {
                     shard.0
                 ));
             }
-            if counts && doubtful.len() >= REGIONS - MAJORITY {
+            if counts && doubtful.len() >= self.quorum().spare() {
                 let holders =
                     doubtful.iter().filter_map(|region| self.member(self.holders(shard)[region.index()]));
                 let holders: Vec<&str> = holders.map(|member| member.name.as_str()).collect();
@@ -277,7 +280,7 @@ mod tests {
     /// Bug 512. The move has ended, and every replica lacks a group that the old node may still have.
     #[test]
     fn the_old_node_of_a_move_is_not_retired_while_it_may_have_the_last_copy_of_a_group() {
-        let (mut map, region) = (cluster(1, 1), RegionId::ALL[0]);
+        let (mut map, region) = (cluster(1, 1), RegionId::new(0));
         enrol(&mut map, &[region], 1..2);
         map.place_mut(Shard(0), region).holder = 1;
         map.place_mut(Shard(0), region).wanted = 1;

@@ -1,6 +1,6 @@
 //! What the founders of a cluster exchange when it is created, and what the map records of that.
 
-use quorate_protocol::REGIONS;
+use quorate_protocol::PerRegion;
 use serde::{Deserialize, Serialize};
 
 /// Two random numbers that name one data folder, and one process that has opened it.
@@ -13,12 +13,12 @@ pub struct FounderTicket {
 }
 
 /// What was fixed when the cluster was created.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Creation {
     /// Random, so that two clusters that are created from the same files never mix.
     pub cluster: u128,
     /// The founders' tickets, by region and then by number.
-    pub tickets: [Vec<FounderTicket>; REGIONS],
+    pub tickets: PerRegion<Vec<FounderTicket>>,
 }
 
 /// What a node can be asked while a cluster is created.

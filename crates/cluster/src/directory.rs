@@ -56,7 +56,7 @@ impl ClusterMap {
 
 #[cfg(test)]
 mod tests {
-    use quorate_protocol::RegionId;
+    use quorate_protocol::Quorum;
 
     use crate::Role;
     use crate::testing::{cluster, enrol};
@@ -70,7 +70,7 @@ mod tests {
             change(&mut later);
             later.can_follow(&ours)
         };
-        assert!(follows(|map| drop(enrol(map, &RegionId::ALL, 2..3))));
+        assert!(follows(|map| drop(enrol(map, &Quorum::FIVE.each(|region| region), 2..3))));
         assert!(!follows(|map| map.members[0][1].role = Role::Spare));
         assert!(!follows(|map| map.members[0][1].name = "another".into()));
         assert!(!follows(|map| drop(map.members[0].pop())));

@@ -10,6 +10,7 @@ mod census;
 mod commands;
 mod creation;
 mod directory;
+mod format;
 mod map;
 #[cfg(test)]
 mod model;

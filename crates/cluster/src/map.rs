@@ -2,14 +2,14 @@
 
 use bytes::Bytes;
 use quorate_entity::Catalog;
-use quorate_protocol::{GroupId, NodeId, REGIONS, RegionId, Shard};
+use quorate_protocol::{GroupId, NodeId, PerRegion, Quorum, RegionId, Shard};
 use serde::{Deserialize, Serialize};
 
 use crate::creation::Creation;
+use crate::format;
 
 /// The group that holds the map. No key hashes to this, so no client can reach it.
 pub const SYSTEM_GROUP: GroupId = GroupId([0; 16]);
-const FORMAT: u8 = 2;
 /// The map is one entity of at most 1 MiB. The indexes may take a quarter, which leaves room for members and moves.
 const MAX_CATALOG_BYTES: usize = 256 << 10;
 
@@ -26,9 +26,9 @@ pub struct ClusterMap {
     /// for about a lease, so this decides how much of the region's traffic notices.
     pub moves_at_once: u16,
     /// The members, by region and then by number. Nobody is ever removed, so a number keeps its meaning.
-    pub members: [Vec<Member>; REGIONS],
+    pub members: PerRegion<Vec<Member>>,
     /// Where each replica is, by shard and then by region.
-    pub places: Vec<[Place; REGIONS]>,
+    pub places: Vec<PerRegion<Place>>,
 }
 
 /// A node that has joined the cluster.
@@ -96,15 +96,21 @@ impl Place {
 impl ClusterMap {
     /// The map of a new cluster. Every region must have a member. Each node gets an equal range of shards, so in
     /// regions of the same size the same nodes share all their shards.
-    pub fn new(members: [Vec<Member>; REGIONS], shards: u16, catalog: Catalog) -> ClusterMap {
+    pub fn new(members: PerRegion<Vec<Member>>, shards: u16, catalog: Catalog) -> ClusterMap {
         let place = |shard: u16, nodes: usize| {
             let holder = first_holder(Shard(shard), shards, nodes);
             Place { holder, incoming: None, wanted: holder }
         };
-        let places =
-            (0..shards).map(|shard| members.each_ref().map(|region| place(shard, region.len()))).collect();
-        let creation = Creation::default();
+        let places = (0..shards)
+            .map(|shard| members.quorum().each(|region| place(shard, members[region.index()].len())))
+            .collect();
+        let creation = Creation { cluster: 0, tickets: members.quorum().each(|_| Vec::new()) };
         ClusterMap { version: 0, creation, catalog, moves_at_once: gentle_pace(shards), members, places }
+    }
+
+    /// How many regions the cluster has.
+    pub fn quorum(&self) -> Quorum {
+        self.members.quorum()
     }
 
     /// Every member, the retired ones too.
@@ -114,7 +120,7 @@ impl ClusterMap {
 
     /// The members of one region, by number.
     pub fn region(&self, region: RegionId) -> &[Member] {
-        &self.members[region.index()]
+        self.members.get(region.index()).map_or(&[], Vec::as_slice)
     }
 
     /// The member with that number, if there is one.
@@ -138,8 +144,8 @@ impl ClusterMap {
     }
 
     /// The node that holds the shard in each region.
-    pub fn holders(&self, shard: Shard) -> [NodeId; REGIONS] {
-        RegionId::ALL.map(|region| NodeId { region, number: self.place(shard, region).holder })
+    pub fn holders(&self, shard: Shard) -> PerRegion<NodeId> {
+        self.quorum().each(|region| NodeId { region, number: self.place(shard, region).holder })
     }
 
     /// The nodes that may be able to serve the shard in a region, the likelier first.
@@ -185,28 +191,29 @@ impl ClusterMap {
 
     /// The map as it is stored and sent.
     pub fn encode(&self) -> Bytes {
-        postcard::to_stdvec(&(FORMAT, self)).expect("a map serializes").into()
+        format::encode(self).into()
     }
 
     /// Decodes and checks the map of a cluster with so many shards. A map that passes can be indexed without a panic.
     pub fn decode(bytes: &[u8], shards: u16) -> Result<ClusterMap, String> {
-        let decoded =
-            bytes.strip_prefix(&[FORMAT]).and_then(|rest| postcard::from_bytes::<ClusterMap>(rest).ok());
-        let map = decoded.filter(|map| map.places.len() == usize::from(shards) && map.is_coherent());
+        let map =
+            format::decode(bytes).filter(|map| map.places.len() == usize::from(shards) && map.is_coherent());
         map.ok_or("the cluster's map is damaged, or was written by a newer release".into())
     }
 
     fn is_coherent(&self) -> bool {
-        RegionId::ALL.into_iter().all(|region| {
-            let members = self.region(region);
-            let known = |number: u16| usize::from(number) < members.len();
-            let numbered = |(number, member): (usize, &Member)| {
-                member.id.region == region && usize::from(member.id.number) == number
-            };
-            members.iter().enumerate().all(numbered)
-                && self.shards().map(|shard| self.place(shard, region)).all(|place| {
-                    known(place.holder) && known(place.wanted) && place.incoming.is_none_or(known)
-                })
-        })
+        let mut quorums = self.places.iter().map(PerRegion::quorum).chain([self.creation.tickets.quorum()]);
+        quorums.all(|quorum| quorum == self.quorum())
+            && self.quorum().regions().all(|region| {
+                let members = self.region(region);
+                let known = |number: u16| usize::from(number) < members.len();
+                let numbered = |(number, member): (usize, &Member)| {
+                    member.id.region == region && usize::from(member.id.number) == number
+                };
+                members.iter().enumerate().all(numbered)
+                    && self.shards().map(|shard| self.place(shard, region)).all(|place| {
+                        known(place.holder) && known(place.wanted) && place.incoming.is_none_or(known)
+                    })
+            })
     }
 }

@@ -6,12 +6,9 @@
 //! in good standing, so a majority of replicas that moved at once would wait for each other for ever. Claims
 //! are transactions, and [`ClusterMap::claimable`] keeps their number below that.
 
-use quorate_protocol::{MAJORITY, Mandate, NodeId, REGIONS, RegionId, ReplicaState, ReplicaStatus, Shard};
+use quorate_protocol::{Mandate, NodeId, PerRegion, RegionId, ReplicaState, ReplicaStatus, Shard};
 
 use crate::{ClusterMap, Role};
-
-/// How many of a shard's replicas may be moving in at once, so that the others still make a majority.
-const MAX_MOVING_IN: usize = REGIONS - MAJORITY;
 
 /// What a node should do next about one shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,6 +39,11 @@ pub fn has_been_succeeded(own: &ReplicaState, holder: &ReplicaState) -> bool {
 }
 
 impl ClusterMap {
+    /// How many of a shard's replicas may be moving in at once, so that the others still make a majority.
+    fn most_moving_in(&self) -> usize {
+        self.quorum().spare()
+    }
+
     /// What the node `me` should do next about a shard. `replica` is `None` if it has nothing of the shard.
     pub fn step(&self, shard: Shard, me: NodeId, replica: Option<&ReplicaState>) -> Step {
         let place = self.place(shard, me.region);
@@ -112,7 +114,7 @@ impl ClusterMap {
     }
 
     /// The nodes that a replica should ask for its peers. Two heirs of retired nodes are in no table yet, and may need each other.
-    pub fn contacts(&self, shard: Shard) -> [NodeId; REGIONS] {
+    pub fn contacts(&self, shard: Shard) -> PerRegion<NodeId> {
         self.holders(shard)
             .map(|holder| if self.is_retired(holder) { self.heir(shard, holder.region) } else { holder })
     }
@@ -145,15 +147,19 @@ impl ClusterMap {
 
         let may_claim = |&shard: &Shard| {
             let place = self.place(shard, me.region);
-            let claimed = || RegionId::ALL.into_iter().filter(|&region| has_claim(shard, region));
+            let claimed = || self.quorum().regions().filter(|&region| has_claim(shard, region));
             let is_replacement = |region: RegionId| self.is_retired(self.holders(shard)[region.index()]);
             match (place.incoming, role(place.holder)) {
                 // The absent node may have taken the replica, so the claim passes on and never lapses.
-                (Some(incoming), _) => role(incoming) == Role::Absent && claimed().count() <= MAX_MOVING_IN,
+                (Some(incoming), _) => {
+                    role(incoming) == Role::Absent && claimed().count() <= self.most_moving_in()
+                }
                 (None, _) if place.holder == me.number => false,
                 // A replacement does not move in: it can recover from peers in any state, and waits for nothing.
                 (None, Role::Retired) => true,
-                (None, Role::Absent) => claimed().all(is_replacement) && claimed().count() < MAX_MOVING_IN,
+                (None, Role::Absent) => {
+                    claimed().all(is_replacement) && claimed().count() < self.most_moving_in()
+                }
                 (None, Role::Active | Role::Spare) => {
                     let is_allowed = room > 0 && claimed().next().is_none() && !self.lacks_a_holder(shard);
                     room -= usize::from(is_allowed);
@@ -168,6 +174,7 @@ impl ClusterMap {
 
 #[cfg(test)]
 mod tests {
+    use quorate_protocol::Quorum;
     use rand::seq::IndexedRandom;
     use rand::{SeedableRng, rngs::SmallRng};
 
@@ -176,12 +183,12 @@ mod tests {
     use crate::testing::{cluster, enrol, healthy_but_for, name};
 
     fn incoming(map: &ClusterMap, shard: Shard) -> usize {
-        RegionId::ALL.into_iter().filter(|&region| map.place(shard, region).incoming.is_some()).count()
+        Quorum::FIVE.regions().filter(|&region| map.place(shard, region).incoming.is_some()).count()
     }
 
     #[test]
     fn a_copy_is_kept_while_its_successor_lacks_a_group() {
-        let me = NodeId { region: RegionId::ALL[0], number: 0 };
+        let me = NodeId { region: RegionId::new(0), number: 0 };
         let whole = *healthy_but_for(&cluster(1, 1), &[]).replica(me, Shard(0)).unwrap();
         let handover = Some(quorate_protocol::Handover::Left);
         let left = ReplicaState { status: ReplicaStatus::Superseded, handover, ..whole };
@@ -195,7 +202,7 @@ mod tests {
     fn in_whatever_order_nodes_act_one_replica_of_a_shard_moves_at_a_time() {
         for seed in 0..50 {
             let (mut map, mut random) = (cluster(2, 24), SmallRng::seed_from_u64(seed));
-            let nodes = enrol(&mut map, &RegionId::ALL, 2..6);
+            let nodes = enrol(&mut map, &Quorum::FIVE.each(|region| region), 2..6);
             map.obey(&Command::Add { nodes }).unwrap();
             map.moves_at_once = 5;
             let members: Vec<NodeId> = map.members().map(|member| member.id).collect();
@@ -212,8 +219,8 @@ mod tests {
 
     #[test]
     fn a_replacement_waits_for_no_move_and_moves_wait_for_it() {
-        let (mut map, [a, b, c, ..]) = (cluster(1, 1), RegionId::ALL);
-        enrol(&mut map, &RegionId::ALL, 1..2);
+        let (mut map, [a, b, c]) = (cluster(1, 1), [0, 1, 2].map(RegionId::new));
+        enrol(&mut map, &Quorum::FIVE.each(|region| region), 1..2);
         for region in [a, c] {
             map.obey(&Command::Add { nodes: vec![name(region, 1)] }).unwrap();
             map.obey(&Command::Drain { nodes: vec![name(region, 0)] }).unwrap();

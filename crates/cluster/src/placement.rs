@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use quorate_protocol::{REGIONS, RegionId, Shard};
+use quorate_protocol::{PerRegion, RegionId, Shard};
 
 use crate::{ClusterMap, Role};
 
@@ -41,9 +41,9 @@ impl ClusterMap {
     /// Last come the shards that have not arrived yet, and those that alone need some peer.
     fn sort_by_attachment(&self, share: &mut [Shard], region: RegionId, like: &ClusterMap) {
         let peers = |shard| {
-            RegionId::ALL.map(|other| if other == region { 0 } else { like.place(shard, other).wanted })
+            self.quorum().each(|other| if other == region { 0 } else { like.place(shard, other).wanted })
         };
-        let mut sharing = BTreeMap::<[u16; REGIONS], usize>::new();
+        let mut sharing = BTreeMap::<PerRegion<u16>, usize>::new();
         share.iter().for_each(|&shard| *sharing.entry(peers(shard)).or_default() += 1);
         share.sort_by_cached_key(|&shard| {
             let place = self.place(shard, region);
@@ -56,7 +56,7 @@ impl ClusterMap {
 mod tests {
     use std::collections::BTreeSet;
 
-    use quorate_protocol::NodeId;
+    use quorate_protocol::{NodeId, Quorum};
 
     use super::*;
     use crate::Command;
@@ -80,10 +80,10 @@ mod tests {
     #[test]
     fn growing_and_shrinking_move_the_least_possible_and_stay_aligned() {
         let mut map = cluster(2, 256);
-        let nodes = enrol(&mut map, &RegionId::ALL, 2..8);
+        let nodes = enrol(&mut map, &Quorum::FIVE.each(|region| region), 2..8);
         assert_eq!(run(&mut map, Command::Add { nodes }), 5 * 192);
         assert_eq!(most_peers(&map), 4);
-        let nodes = enrol(&mut map, &RegionId::ALL, 1..5);
+        let nodes = enrol(&mut map, &Quorum::FIVE.each(|region| region), 1..5);
         assert_eq!(run(&mut map, Command::Drain { nodes }), 5 * 128);
         assert_eq!(most_peers(&map), 4);
         assert_eq!(run(&mut map, Command::Rebalance), 0);
@@ -93,7 +93,7 @@ mod tests {
     fn growing_one_node_and_one_region_at_a_time_stays_aligned() {
         let mut map = cluster(1, 1024);
         for number in 1..40 {
-            for region in RegionId::ALL {
+            for region in Quorum::FIVE.regions() {
                 let nodes = enrol(&mut map, &[region], number..number + 1);
                 assert_eq!(run(&mut map, Command::Add { nodes }), 1024 / (usize::from(number) + 1));
             }
@@ -103,7 +103,7 @@ mod tests {
 
     #[test]
     fn a_new_node_takes_back_what_a_dead_one_scattered() {
-        let (mut map, region) = (cluster(200, 4000), RegionId::ALL[2]);
+        let (mut map, region) = (cluster(200, 4000), RegionId::new(2));
         assert_eq!(run(&mut map, Command::Replace { node: name(region, 77), with: None }), 20);
         assert_eq!(most_peers(&map), 3 + 20);
         let nodes = enrol(&mut map, &[region], 200..201);
@@ -114,13 +114,13 @@ mod tests {
     #[test]
     fn what_would_endanger_data_is_refused() {
         let mut map = cluster(2, 16);
-        let nodes = enrol(&mut map, &RegionId::ALL[..1], 0..2);
+        let nodes = enrol(&mut map, &Quorum::FIVE.each(|region| region)[..1], 0..2);
         assert!(map.clone().obey(&Command::Drain { nodes }).unwrap_err().contains("no other active node"));
 
         // Every node is in good standing, but for the first nodes of three regions, which are silent.
-        let silent = [0, 1, 2].map(|region| NodeId { region: RegionId::ALL[region], number: 0 });
+        let silent = [0, 1, 2].map(|region| NodeId { region: RegionId::new(region), number: 0 });
         let mut replace = |region: usize, silent: &[NodeId]| {
-            let command = Command::Replace { node: name(RegionId::ALL[region], 0), with: None };
+            let command = Command::Replace { node: name(RegionId::new(region), 0), with: None };
             map.validate(&command, &healthy_but_for(&map, silent)).and_then(|()| map.obey(&command))
         };
         assert!(replace(0, &silent).unwrap_err().contains("last copy"));
@@ -132,7 +132,7 @@ mod tests {
     #[test]
     fn a_replica_with_a_damaged_group_does_not_count_as_a_copy() {
         let map = cluster(2, 16);
-        let [silent, one, other, ..] = RegionId::ALL.map(|region| NodeId { region, number: 0 });
+        let [silent, one, other] = [0, 1, 2].map(RegionId::new).map(|region| NodeId { region, number: 0 });
         let replace = |damaged: &[NodeId]| {
             let mut census = healthy_but_for(&map, &[silent]);
             for node in damaged {

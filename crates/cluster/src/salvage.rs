@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use quorate_protocol::{Handover, MAJORITY, NodeId, RegionId, ReplicaState, ReplicaStatus, Shard};
+use quorate_protocol::{Handover, NodeId, ReplicaState, ReplicaStatus, Shard};
 use serde::{Deserialize, Serialize};
 
 use crate::{Census, ClusterMap};
@@ -45,8 +45,7 @@ impl ClusterMap {
         let name = |id: NodeId| self.region(id.region)[usize::from(id.number)].name.clone();
         let mut damage = Damage::default();
         for shard in self.shards() {
-            let good =
-                RegionId::ALL.into_iter().filter(|&region| census.is_good(self, shard, region)).count();
+            let good = self.quorum().regions().filter(|&region| census.is_good(self, shard, region)).count();
             let named = self.contacts(shard).into_iter();
             let silent: Vec<NodeId> = named.filter(|&node| !census.has_answered(node)).collect();
             let replicas = || census.replicas(shard).filter(|&(node, _)| self.member(node).is_some());
@@ -56,10 +55,10 @@ impl ClusterMap {
             // A replica that lacked a link when the consent came goes on refusing, but may not be needed.
             let is_refused =
                 replicas().any(|(_, it)| it.needs_salvage) && !replicas().any(|(_, it)| it.is_salvaging);
-            if good < MAJORITY && !silent.is_empty() {
+            if good < self.quorum().majority() && !silent.is_empty() {
                 damage.waiting.push(shard.0);
                 damage.silent.extend(silent.into_iter().map(name));
-            } else if good < MAJORITY && is_refused {
+            } else if good < self.quorum().majority() && is_refused {
                 let (leftovers, unused) = sort_leftovers(census, shard);
                 let is_unproven = |&(node, replica): &(NodeId, &ReplicaState)| {
                     replica.status == ReplicaStatus::Recovering { blank: false } || leftovers.contains(&node)
@@ -76,7 +75,7 @@ impl ClusterMap {
                     unused: unused.into_iter().map(name).collect(),
                     leftovers,
                 });
-            } else if good + silent.len() < RegionId::ALL.len() {
+            } else if good + silent.len() < self.quorum().count() {
                 damage.recovering.push(shard.0);
             }
         }
@@ -103,7 +102,7 @@ fn sort_leftovers(census: &Census, shard: Shard) -> (Vec<NodeId>, Vec<NodeId>) {
 
 #[cfg(test)]
 mod tests {
-    use quorate_protocol::Salvage;
+    use quorate_protocol::{Quorum, RegionId, Salvage};
 
     use super::*;
     use crate::testing::{cluster, enrol};
@@ -143,11 +142,11 @@ mod tests {
     #[test]
     fn a_superseded_copy_is_listed_only_if_the_salvage_will_use_it() {
         let mut map = cluster(1, 1);
-        enrol(&mut map, &RegionId::ALL, 1..2);
+        enrol(&mut map, &Quorum::FIVE.each(|region| region), 1..2);
         let holding = |replica| Holdings { replicas: [(Shard(0), replica)].into(), ..Holdings::default() };
         for (superseded, used) in [(2, 2), (3, 2)] {
             let holders = map.holders(Shard(0)).into_iter().zip([EMPTY, EMPTY, EMPTY, GOOD, GOOD]);
-            let others = RegionId::ALL.map(|region| (NodeId { region, number: 1 }, LEFT));
+            let others = Quorum::FIVE.each(|region| (NodeId { region, number: 1 }, LEFT));
             let all = holders.chain(others.into_iter().take(superseded));
             let census = Census(all.map(|(node, replica)| (node, holding(replica))).collect());
             let lost = map.damage(&census, Shard(0)).lost.remove(0);
@@ -162,9 +161,9 @@ mod tests {
     #[test]
     fn a_superseded_copy_that_had_no_part_in_a_salvage_is_kept() {
         let mut map = cluster(1, 1);
-        enrol(&mut map, &RegionId::ALL, 1..2);
+        enrol(&mut map, &Quorum::FIVE.each(|region| region), 1..2);
         let (me, obsolete) =
-            (NodeId { region: RegionId::ALL[0], number: 1 }, ReplicaState { is_obsolete: true, ..LEFT });
+            (NodeId { region: RegionId::new(0), number: 1 }, ReplicaState { is_obsolete: true, ..LEFT });
         assert!(!has_been_succeeded(
             &LEFT,
             &ReplicaState { salvage: Some(Salvage { number: 1, name: 7 }), ..GOOD }

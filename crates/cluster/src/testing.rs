@@ -1,6 +1,6 @@
 //! Maps for tests.
 
-use quorate_protocol::{NodeId, RegionId, ReplicaState, ReplicaStatus};
+use quorate_protocol::{NodeId, Quorum, RegionId, ReplicaState, ReplicaStatus};
 
 use crate::census::{Census, Holdings};
 use crate::{ClusterMap, Member, Role};
@@ -18,7 +18,7 @@ pub fn cluster(nodes: u16, shards: u16) -> ClusterMap {
         address: "h:1".into(),
         role: Role::Active,
     };
-    let members = RegionId::ALL.map(|region| (0..nodes).map(|number| member(region, number)).collect());
+    let members = Quorum::FIVE.each(|region| (0..nodes).map(|number| member(region, number)).collect());
     ClusterMap::new(members, shards, Default::default())
 }
 

@@ -16,7 +16,7 @@ use std::sync::atomic::{AtomicI64, AtomicU64};
 use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
-use quorate_protocol::{Instant, MAJORITY, REGIONS, RegionId};
+use quorate_protocol::{Instant, PerRegion, Quorum, RegionId};
 use quorate_storage::Store;
 use quorate_worker::{Admission, uptime as now};
 use serde::{Deserialize, Serialize};
@@ -57,6 +57,7 @@ pub struct Reading {
 /// itself: each region's system clock has one vote on the correction.
 pub struct WallClock {
     at_boot: u64,
+    quorum: Quorum,
     state: Mutex<State>,
     /// Copies of those three fields of the state, which requests read without its lock. Zero stands for never.
     correction: AtomicI64,
@@ -64,10 +65,9 @@ pub struct WallClock {
     confirmed_at: AtomicU64,
 }
 
-#[derive(Default)]
 struct State {
     /// The latest reading from each other region.
-    samples: [Option<Sample>; REGIONS],
+    samples: PerRegion<Option<Sample>>,
     correction: i64,
     confirmed_at: Option<Instant>,
     /// The offset of the last time on which a majority's clocks agreed, or until then of the one that was stored before
@@ -117,7 +117,7 @@ impl State {
     /// Whether the running time may begin at zero, now that a majority knows none. Those may be empty nodes of an old
     /// cluster, so the other regions are given a moment.
     fn is_cluster_new(&mut self, now: Instant) -> bool {
-        self.samples.iter().flatten().count() + 1 == REGIONS
+        self.samples.iter().flatten().count() + 1 == self.samples.len()
             || !is_within(WAIT_FOR_MORE_US, *self.ignorant_since.get_or_insert(now), now)
     }
 
@@ -128,17 +128,20 @@ impl State {
     /// The correction that the recent samples justify, if they come from a majority of the regions.
     /// `own` is this node's vote, and `shown` the offset of its system clock.
     fn vote(&mut self, own: i64, shown: i64, now: Instant) -> Option<i64> {
+        let quorum = self.samples.quorum();
         let recent =
             self.samples.iter().flatten().filter(|sample| is_within(VALID_FOR_US, sample.taken, now));
         let mut offsets: Vec<i64> = recent.clone().map(|sample| sample.shown).chain([shown]).collect();
         offsets.sort_unstable();
         // What the clocks of all regions show is the time, even if most had to jump forwards to show it.
-        if offsets.len() < REGIONS || offsets[REGIONS - 1].saturating_sub(offsets[0]) > AGREEMENT_US {
+        if offsets.len() < quorum.count()
+            || offsets[offsets.len() - 1].saturating_sub(offsets[0]) > AGREEMENT_US
+        {
             offsets = recent.clone().map(|sample| sample.system).chain([own]).collect();
             offsets.sort_unstable();
         }
         // Every majority includes a right clock. So some right clock shows `low` or more, and some `high` or less.
-        let (high, low) = (*offsets.get(MAJORITY - 1)?, offsets[offsets.len() - MAJORITY]);
+        let (high, low) = (*offsets.get(quorum.spare())?, offsets[offsets.len() - quorum.majority()]);
         let offset = if high.saturating_sub(low) <= AGREEMENT_US {
             let median = 0.clamp(offsets[(offsets.len() - 1) / 2], offsets[offsets.len() / 2]);
             self.remembered = Some(median);
@@ -166,10 +169,19 @@ fn system_time() -> u64 {
 
 impl WallClock {
     /// Reads the system's clock. The result is not confirmed until other regions have been heard.
-    pub fn new() -> WallClock {
-        let (state, correction, running_offset, confirmed_at) = Default::default();
+    pub fn new(quorum: Quorum) -> WallClock {
+        let state = Mutex::new(State {
+            samples: quorum.each(|_| None),
+            correction: 0,
+            confirmed_at: None,
+            remembered: None,
+            undecided_since: None,
+            running_offset: None,
+            ignorant_since: None,
+        });
+        let (correction, running_offset, confirmed_at) = Default::default();
         let at_boot = system_time().saturating_sub(now().0);
-        WallClock { at_boot, state, correction, running_offset, confirmed_at }
+        WallClock { at_boot, quorum, state, correction, running_offset, confirmed_at }
     }
 
     /// Goes on from the times that the node had stored.
@@ -219,7 +231,7 @@ impl WallClock {
         let confirmed_at = Instant(self.confirmed_at.load(SeqCst));
         let is_recent = confirmed_at.0 > 0 && is_within(VALID_FOR_US, confirmed_at, now());
         // A cluster of one region is its own majority.
-        (is_recent || MAJORITY == 1).then(|| self.read())
+        (is_recent || self.quorum == Quorum::ONE).then(|| self.read())
     }
 
     /// Whether a majority of the regions has confirmed the time recently.
@@ -232,7 +244,7 @@ impl WallClock {
         let (state, now) = (self.state.lock(), now());
         let fresh =
             state.samples.iter().flatten().filter(|sample| is_within(VALID_FOR_US / 3, sample.taken, now));
-        fresh.count() + 1 < MAJORITY
+        fresh.count() + 1 < self.quorum.majority()
     }
 
     /// Takes note of another region's reading, which was requested at the start of `exchange` and
@@ -276,8 +288,8 @@ pub struct Clock {
 
 impl Clock {
     /// Recalls the times that this node last stored, and from then on keeps storing them.
-    pub fn start(node_name: String, admission: Admission, store: Arc<Store>) -> Arc<Clock> {
-        let clock = Arc::new(Clock { wall: WallClock::new(), node_name, admission });
+    pub fn start(quorum: Quorum, node_name: String, admission: Admission, store: Arc<Store>) -> Arc<Clock> {
+        let clock = Arc::new(Clock { wall: WallClock::new(quorum), node_name, admission });
         // The other regions have these too, so the node does without them if the disk fails.
         let stored = store.local(STORED_AS).ok().flatten();
         if let Some(times) = stored.and_then(|bytes| postcard::from_bytes(&bytes).ok()) {
@@ -327,7 +339,7 @@ mod tests {
 
     /// Lets the clock hear the first few other regions, whose clocks are so many hours ahead of it.
     fn hear(clock: &WallClock, others: &[i64], at: Instant) {
-        for (region, hours) in RegionId::ALL[1..].iter().zip(others) {
+        for (region, hours) in Quorum::FIVE.each(|region| region)[1..].iter().zip(others) {
             let system = (clock.at_boot + at.0).saturating_add_signed(hours * HOUR);
             clock.observe(
                 *region,
@@ -343,7 +355,7 @@ mod tests {
     }
 
     fn after_hearing(others: &[i64]) -> Option<i64> {
-        let clock = WallClock::new();
+        let clock = WallClock::new(Quorum::FIVE);
         hear(&clock, others, START);
         hear(&clock, others, later(4));
         hours_of_correction(&clock, later(4))
@@ -355,7 +367,7 @@ mod tests {
 
     #[test]
     fn the_running_time_follows_neither_wall_clocks_nor_a_jump_of_the_boot_clock() {
-        let clock = WallClock::new();
+        let clock = WallClock::new(Quorum::FIVE);
         clock.resume([clock.at_boot + START.0, 500 * SECOND], START);
         for (second, hours) in [(0, 0), (10, 9000), (20, -9000), (30, 0)] {
             hear(&clock, &[hours; 4], later(second));
@@ -369,15 +381,15 @@ mod tests {
     #[test]
     fn empty_nodes_take_the_running_time_of_a_late_region_or_else_begin_it() {
         for (late, expected) in [(Some(500 * SECOND), 500), (None, 0)] {
-            let clock = WallClock::new();
+            let clock = WallClock::new(Quorum::FIVE);
             let tell = |region: usize, running, at: Instant| {
                 let system = clock.at_boot + at.0;
                 let reading = Reading { system, shown: system, confirmed: None, running };
-                clock.observe(RegionId::ALL[region], reading, at..=at);
+                clock.observe(RegionId::new(region), reading, at..=at);
             };
-            (1..MAJORITY).for_each(|region| tell(region, None, START));
+            (1..Quorum::FIVE.majority()).for_each(|region| tell(region, None, START));
             assert_eq!(hours_of_correction(&clock, START), None);
-            tell(MAJORITY, late, later(4));
+            tell(Quorum::FIVE.majority(), late, later(4));
             assert_eq!(hours_of_correction(&clock, later(4)), Some(0));
             assert_eq!(running_seconds(&clock, later(4)), Some(expected));
         }
@@ -394,17 +406,17 @@ mod tests {
     /// Every region's clock is slow, right or fast, in every combination that leaves a majority right.
     #[test]
     fn a_minority_of_wrong_clocks_never_confirms_a_time_in_the_future() {
-        for combination in 0..3_usize.pow(REGIONS as u32) {
+        for combination in 0..3_usize.pow(Quorum::FIVE.count() as u32) {
             let error = |region| (combination / 3_usize.pow(region as u32) % 3) as i64 - 1;
-            let errors: Vec<i64> = (0..REGIONS).map(error).collect();
-            if errors.iter().filter(|&&error| error == 0).count() < MAJORITY {
+            let errors: Vec<i64> = (0..Quorum::FIVE.count()).map(error).collect();
+            if errors.iter().filter(|&&error| error == 0).count() < Quorum::FIVE.majority() {
                 continue;
             }
-            for heard in MAJORITY..=REGIONS {
+            for heard in Quorum::FIVE.majority()..=Quorum::FIVE.count() {
                 let others: Vec<i64> = errors[1..heard].iter().map(|error| error - errors[0]).collect();
                 let left = errors[0] + after_hearing(&others).expect("a majority was heard");
                 assert!(
-                    left == 0 || (left < 0 && heard < REGIONS),
+                    left == 0 || (left < 0 && heard < Quorum::FIVE.count()),
                     "{errors:?}, of which {heard} were heard"
                 );
             }
@@ -414,7 +426,7 @@ mod tests {
     #[test]
     fn a_confirmed_time_outlasts_the_right_clocks_that_confirmed_it() {
         for wrong in [-5, 5] {
-            let clock = WallClock::new();
+            let clock = WallClock::new(Quorum::FIVE);
             hear(&clock, &[wrong, wrong, 0, 0], START);
             (1..100).for_each(|second| hear(&clock, &[wrong, wrong], later(second)));
             assert_eq!(hours_of_correction(&clock, later(100)), Some(0));
@@ -423,9 +435,9 @@ mod tests {
 
     #[test]
     fn a_slow_node_in_a_bare_majority_takes_its_peers_confirmed_time() {
-        let clock = WallClock::new();
+        let clock = WallClock::new(Quorum::FIVE);
         let right = clock.at_boot + START.0 + 7 * HOUR as u64;
-        for region in &RegionId::ALL[1..MAJORITY] {
+        for region in &Quorum::FIVE.each(|region| region)[1..Quorum::FIVE.majority()] {
             clock.observe(
                 *region,
                 Reading { system: right, shown: right, confirmed: Some(right), running: Some(0) },
@@ -438,7 +450,7 @@ mod tests {
     #[test]
     fn a_jump_in_either_direction_ends_the_confirmation() {
         for jumped in [later(365 * 86_400), Instant(SECOND)] {
-            let clock = WallClock::new();
+            let clock = WallClock::new(Quorum::FIVE);
             hear(&clock, &[0, 0, 0, 0], START);
             hear(&clock, &[0], jumped);
             assert_eq!(hours_of_correction(&clock, jumped), None);
@@ -447,12 +459,12 @@ mod tests {
 
     #[test]
     fn answers_that_waited_out_a_pause_do_not_move_the_clock() {
-        let clock = WallClock::new();
+        let clock = WallClock::new(Quorum::FIVE);
         hear(&clock, &[0, 0, 0, 0], START);
         for pause in [1, 3, 20] {
             let system = clock.at_boot + START.0;
             let reading = Reading { system, shown: system, confirmed: None, running: Some(0) };
-            RegionId::ALL[1..]
+            Quorum::FIVE.each(|region| region)[1..]
                 .iter()
                 .for_each(|region| clock.observe(*region, reading, START..=later(pause)));
             assert_eq!(clock.state.lock().correction, 0);
@@ -461,13 +473,13 @@ mod tests {
 
     #[test]
     fn slow_clocks_are_outvoted_by_a_late_region_or_else_by_the_stored_time() {
-        let clock = WallClock::new();
+        let clock = WallClock::new(Quorum::FIVE);
         hear(&clock, &[-6, -3], START);
         assert_eq!(hours_of_correction(&clock, START), None);
         hear(&clock, &[-6, -3, 0, 0], later(1));
         assert_eq!(hours_of_correction(&clock, later(1)), Some(0));
 
-        let clock = WallClock::new();
+        let clock = WallClock::new(Quorum::FIVE);
         clock.state.lock().remembered = Some(-HOUR / 60);
         [START, later(4)].into_iter().for_each(|at| hear(&clock, &[-6, -3], at));
         assert_eq!(clock.state.lock().correction, -HOUR / 60);
@@ -476,7 +488,7 @@ mod tests {
     /// Otherwise each node that once started with a wrong clock would vote wrongly until its next start.
     #[test]
     fn a_system_clock_that_has_been_put_right_votes_rightly() {
-        let mut clock = WallClock::new();
+        let mut clock = WallClock::new(Quorum::FIVE);
         clock.at_boot += 5 * HOUR as u64;
         hear(&clock, &[-5, -5, -5, -5], START);
         hear(&clock, &[0, 0, -5, -5], START);
@@ -486,7 +498,7 @@ mod tests {
     /// Three regions started with fast clocks. This one is put right, and the other two are not.
     #[test]
     fn a_clock_that_is_set_back_ends_a_majority_of_fast_ones() {
-        let mut clock = WallClock::new();
+        let mut clock = WallClock::new(Quorum::FIVE);
         hear(&clock, &[0, 0, -5, -5], START);
         clock.at_boot += 5 * HOUR as u64;
         hear(&clock, &[0, 0, -5, -5], START);
@@ -495,7 +507,7 @@ mod tests {
 
     #[test]
     fn a_time_that_was_stored_under_fast_clocks_does_not_back_one_fast_clock_later() {
-        let clock = WallClock::new();
+        let clock = WallClock::new(Quorum::FIVE);
         clock.state.lock().remembered = Some(5 * HOUR);
         hear(&clock, &[0, 0, 0, 0], START);
         (1..100).for_each(|second| hear(&clock, &[5, 0], later(second)));
@@ -506,7 +518,7 @@ mod tests {
     #[test]
     fn one_clock_that_jumps_back_during_an_outage_does_not_move_the_stamps() {
         for stored in [None, Some(-2 * HOUR)] {
-            let clock = WallClock::new();
+            let clock = WallClock::new(Quorum::FIVE);
             clock.state.lock().remembered = stored;
             hear(&clock, &[0, 0, 0, 0], START);
             (60..70).for_each(|second| hear(&clock, &[-5, 0], later(second)));
@@ -518,7 +530,7 @@ mod tests {
     #[test]
     #[should_panic(expected = "known issue 923:")]
     fn known_issue_923_one_fast_clock_does_not_keep_up_the_time_of_a_fast_majority() {
-        let clock = WallClock::new();
+        let clock = WallClock::new(Quorum::FIVE);
         hear(&clock, &[5, 5, 5, 0], START);
         (1..60).for_each(|second| hear(&clock, &[5, 5], later(second)));
         (60..200).for_each(|second| hear(&clock, &[5, 0], later(second)));
@@ -528,7 +540,7 @@ mod tests {
 
     #[test]
     fn a_system_clock_that_is_spoiled_after_the_start_does_not_vote() {
-        let mut clock = WallClock::new();
+        let mut clock = WallClock::new(Quorum::FIVE);
         hear(&clock, &[0, 0, 0, 0], START);
         clock.at_boot -= 5 * HOUR as u64;
         hear(&clock, &[5, 5, 0, 0], START);

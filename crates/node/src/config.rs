@@ -7,7 +7,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
 use std::time::Duration;
 
-use quorate_protocol::{LeasePolicy, NodeId, REGIONS, RegionId, Settings};
+use quorate_protocol::{LeasePolicy, NodeId, PerRegion, Quorum, RegionId, Settings};
 use quorate_transport::{Congestion, Copies, Shape, TlsFiles, check_address, check_name};
 use serde::{Deserialize, Serialize};
 
@@ -109,7 +109,7 @@ pub struct ClusterConfig {
     /// The cluster's name.
     pub id: String,
     /// The regions' names. Their order gives them their numbers, so it never changes.
-    pub regions: [String; REGIONS],
+    pub regions: PerRegion<String>,
     /// The number of shards, which never changes.
     #[serde(default = "default_shards")]
     pub shards: u16,
@@ -301,6 +301,7 @@ impl Config {
     pub(crate) fn settings(&self) -> Settings {
         let usual = Settings::default();
         Settings {
+            quorum: self.cluster.quorum(),
             catch_up_window: self.catch_up_window.unwrap_or(usual.catch_up_window),
             demand_window: self.demand_window.map_or(usual.demand_window, usize::from),
             pipeline: self.pipeline.map_or(usual.pipeline, |slots| slots as u64),
@@ -345,16 +346,21 @@ impl Config {
 }
 
 impl ClusterConfig {
+    /// How many regions the cluster has.
+    pub fn quorum(&self) -> Quorum {
+        self.regions.quorum()
+    }
+
     /// The number of the region with this name.
     pub fn region_id(&self, name: &str) -> Result<RegionId, String> {
-        let id = RegionId::ALL.into_iter().find(|id| self.regions[id.index()] == name);
+        let id = self.quorum().regions().find(|id| self.regions[id.index()] == name);
         id.ok_or_else(|| format!("{name} is not one of the regions ({})", self.regions.join(", ")))
     }
 
     fn check(&self) -> Result<(), String> {
         check_name("the cluster's id", &self.id)?;
         self.regions.iter().try_for_each(|region| check_name("a region's name", region))?;
-        if self.regions.iter().collect::<BTreeSet<_>>().len() < REGIONS {
+        if self.regions.iter().collect::<BTreeSet<_>>().len() < self.quorum().count() {
             return Err("the five regions need five different names".into());
         }
         if !(1..=MAX_SHARDS).contains(&self.shards) {

@@ -11,7 +11,7 @@ use futures_util::future::BoxFuture;
 use parking_lot::RwLock;
 use quorate_admission::Class;
 use quorate_cluster::ClusterMap;
-use quorate_protocol::{GroupId, NodeId, RegionSet, ReplicaStatus, Shard, Table};
+use quorate_protocol::{GroupId, NodeId, Quorum, RegionSet, ReplicaStatus, Shard, Table};
 use quorate_storage::Store;
 use quorate_transport::handshake::{Accepted, Purpose};
 use quorate_transport::rpc::{self, Responder};
@@ -78,6 +78,11 @@ impl Node {
     /// The configuration that it was started with.
     pub fn config(&self) -> &Config {
         &self.config
+    }
+
+    /// How many regions the cluster has.
+    pub fn quorum(&self) -> Quorum {
+        self.config.cluster.quorum()
     }
 
     /// Its number in the cluster's map.
@@ -243,7 +248,9 @@ impl Node {
     /// held its own. Both are of one moment.
     pub async fn known_holders(&self, shard: Shard) -> (Table, bool) {
         let look = move |driver: &quorate_worker::Driver| {
-            driver.look(|host, _| (host.table(shard).unwrap_or_default(), host.has_been_doubled_in(shard)))
+            driver.look(|host, _| {
+                (host.table(shard).unwrap_or(host.quorum().each(|_| None)), host.has_been_doubled_in(shard))
+            })
         };
         self.workers.on_shard(shard, look).await
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use quorate_protocol::{REGIONS, RegionId};
+use quorate_protocol::{MAX_REGIONS, RegionId};
 use tokio::sync::watch;
 
 /// What a node says when it is cut off.
@@ -12,7 +12,7 @@ pub const NO_MAJORITY: &str = "no majority of the regions is in reach";
 /// Gossip writes it, and routers read it when their first choice has failed.
 #[derive(Default)]
 pub struct Reachability {
-    round_trips: Mutex<[Option<Duration>; REGIONS]>,
+    round_trips: Mutex<[Option<Duration>; MAX_REGIONS]>,
     is_cut_off: watch::Sender<bool>,
 }
 
@@ -22,7 +22,7 @@ impl Reachability {
         self.round_trips.lock()[region.index()]
     }
 
-    pub fn set_round_trips(&self, round_trips: [Option<Duration>; REGIONS]) {
+    pub fn set_round_trips(&self, round_trips: [Option<Duration>; MAX_REGIONS]) {
         *self.round_trips.lock() = round_trips;
     }
 

@@ -92,7 +92,12 @@ impl Node {
                 Router::start(worker, config, directory, reachability, floors.clone(), transport)
             }
         });
-        let clock = Clock::start(config.name.clone(), workers.admission().clone(), store.clone());
+        let clock = Clock::start(
+            config.cluster.quorum(),
+            config.name.clone(),
+            workers.admission().clone(),
+            store.clone(),
+        );
         tokio::spawn(notices::keep_logging(workers.clone(), directory.clone()));
         let parts = Parts {
             id,
@@ -170,7 +175,8 @@ async fn await_confirmed_time(clock: &Clock) {
 /// moment to refuse it before it serves.
 async fn await_verdicts(peers: &Peers, me: NodeId) {
     let give_up = Instant::now() + MAX_WAIT_FOR_VERDICTS;
-    while !me.region.others().all(|region| peers.has_tried(region)) && Instant::now() < give_up {
+    while !peers.quorum().others(me.region).all(|region| peers.has_tried(region)) && Instant::now() < give_up
+    {
         tokio::time::sleep(POLL_EVERY).await;
     }
 }

@@ -19,6 +19,7 @@ use rustc_hash::FxHashMap;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+const REGIONS: usize = Quorum::FIVE.count();
 const USERS: u64 = 100_000;
 const SHARDS: u16 = 32;
 const ONE_WAY_MS: [[u64; 5]; 5] =
@@ -108,7 +109,7 @@ fn group_of(user: u64) -> GroupId {
 }
 
 fn node(region: usize) -> NodeId {
-    NodeId { region: RegionId::ALL[region], number: 0 }
+    NodeId { region: RegionId::new(region), number: 0 }
 }
 
 struct Machine {
@@ -134,7 +135,7 @@ struct Cluster {
 impl Cluster {
     fn new() -> Cluster {
         let machine = |region| {
-            let record = ReplicaRecord::founding(std::array::from_fn(node));
+            let record = ReplicaRecord::founding(Quorum::FIVE.each(|region| node(region.index())));
             let replicas = (0..SHARDS).map(|shard| (Shard(shard), record.clone())).collect();
             let saved = Saved { counter: Some(Stamp::default()), replicas, ..Saved::default() };
             let settings = Settings { shards: SHARDS, ..Settings::default() };

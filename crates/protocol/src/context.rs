@@ -10,7 +10,7 @@ use crate::replica::Replica;
 use crate::report::{Counts, Event};
 use crate::writer::Writer;
 use crate::{
-    Answer, GroupId, GroupMessage, Instant, Lane, MAJORITY, Message, NodeId, Output, RegionId, RegionSet,
+    Answer, GroupId, GroupMessage, Instant, Lane, Message, NodeId, Output, Quorum, RegionId, RegionSet,
     Settings, Ticket,
 };
 
@@ -45,6 +45,10 @@ pub(crate) struct UnappliedShares {
 }
 
 impl Env {
+    pub fn quorum(&self) -> Quorum {
+        self.settings.quorum
+    }
+
     pub fn send(&mut self, peer: NodeId, message: Message) {
         self.send_on(Lane::Stream, peer, message);
     }
@@ -94,6 +98,10 @@ pub(crate) struct Cx<'a> {
 }
 
 impl Cx<'_> {
+    pub fn quorum(&self) -> Quorum {
+        self.env.quorum()
+    }
+
     pub fn now(&self) -> Instant {
         self.env.now
     }
@@ -119,19 +127,19 @@ impl Cx<'_> {
     }
 
     pub fn has_majority(&self) -> bool {
-        self.reachable().count() >= MAJORITY
+        self.reachable().count() >= self.quorum().majority()
     }
 
     /// Whether no majority can be heard, with this replica or, if it is not in good standing, without it.
     pub fn is_alone(&self) -> bool {
         let others = self.replica.good_claimants().filter(|&peer| self.env.is_reachable(peer)).count();
-        others + usize::from(self.replica.is_good()) < MAJORITY
+        others + usize::from(self.replica.is_good()) < self.quorum().majority()
     }
 
     /// Whether this replica is one of a bare majority: of the replicas that can be heard, or of those that are healthy.
     pub fn has_none_to_spare(&self) -> bool {
         let healthy = self.replica.peers().filter(|&peer| self.env.is_healthy(peer)).count();
-        healthy + 1 == MAJORITY || self.reachable().count() == MAJORITY
+        healthy + 1 == self.quorum().majority() || self.reachable().count() == self.quorum().majority()
     }
 
     /// For how long after `then` the peer is known to have been answering. Time-outs are measured by this and
@@ -144,13 +152,13 @@ impl Cx<'_> {
     /// Whether a majority has been heard for longer than `span` after `then`.
     pub fn has_waited(&self, then: Instant, span: Duration) -> bool {
         let heard = self.replica.peers().filter(|&peer| self.heard_since(peer, then) > span);
-        self.now().since(then) > span && heard.count() + 1 >= MAJORITY
+        self.now().since(then) > span && heard.count() + 1 >= self.quorum().majority()
     }
 
     pub fn unavailable(&self) -> Answer {
         let reachable = self.reachable();
         Answer::Unavailable {
-            silent: RegionSet::ALL.iter().filter(|&region| !reachable.contains(region)).collect(),
+            silent: self.quorum().regions().filter(|&region| !reachable.contains(region)).collect(),
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::ops::Index;
 
-use crate::{NodeId, REGIONS, Shard};
+use crate::{MAX_REGIONS, NodeId, Shard};
 
 /// A key that has a place of its own in a list.
 pub(crate) trait DenseKey: Copy {
@@ -17,7 +17,7 @@ impl DenseKey for Shard {
 
 impl DenseKey for NodeId {
     fn place(self) -> usize {
-        usize::from(self.number) * REGIONS + self.region.index()
+        usize::from(self.number) * MAX_REGIONS + self.region.index()
     }
 }
 

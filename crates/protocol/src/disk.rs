@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::rules::Rule;
 use crate::{
-    Ballot, Entry, GroupId, History, Incarnation, Lineage, NodeId, REGIONS, RegionSet, Seq, Shard, Slot, Stop,
+    Ballot, Entry, GroupId, History, Incarnation, Lineage, NodeId, PerRegion, Quorum, RegionSet, Seq, Shard,
+    Slot, Stop, stored_options,
 };
 
 /// The Paxos acceptor state of one group at one replica, apart from the votes themselves.
@@ -235,7 +236,7 @@ pub struct Holder {
 }
 
 /// The newest known holder of each of a shard's replicas. Tables merge by maximum.
-pub type Table = [Option<Holder>; REGIONS];
+pub type Table = PerRegion<Option<Holder>>;
 
 /// Whether a node may vote and serve as its region's replica of a shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -330,8 +331,10 @@ pub struct ReplicaRecord {
     /// This node has taken the replica from another, and its peers may not have saved that yet. Nobody can vouch for it.
     pub is_new_holder: bool,
     /// The newest holder of each region's replica that this node has heard of.
+    #[serde(with = "stored_options")]
     pub table: Table,
     /// The newest holder of each region's replica that is known to have been in good standing.
+    #[serde(with = "stored_options")]
     pub served: Table,
     /// The last salvage that this copy of the shard was part of, or has been made since.
     pub salvage: Option<Salvage>,
@@ -343,19 +346,25 @@ pub struct ReplicaRecord {
     pub borne_out: Option<u64>,
     /// How far each peer's stream has been followed. A cursor never passes a slot that has not been applied
     /// here.
-    pub cursors: [Option<Cursor>; REGIONS],
+    #[serde(with = "stored_options")]
+    pub cursors: PerRegion<Option<Cursor>>,
 }
 
 impl ReplicaRecord {
     /// The record of a replica in a cluster that is being created on `nodes`. It is in good standing from the
     /// start.
-    pub fn founding(nodes: [NodeId; REGIONS]) -> ReplicaRecord {
+    pub fn founding(nodes: PerRegion<NodeId>) -> ReplicaRecord {
         let table = nodes.map(|node| Some(Holder { incarnation: Incarnation::default(), node }));
-        ReplicaRecord { status: ReplicaStatus::Good, table, served: table, ..ReplicaRecord::blank() }
+        ReplicaRecord {
+            status: ReplicaStatus::Good,
+            table,
+            served: table,
+            ..ReplicaRecord::blank(nodes.quorum())
+        }
     }
 
     /// The record of a replica that has nothing of its shard yet.
-    pub(crate) fn blank() -> ReplicaRecord {
+    pub(crate) fn blank(quorum: Quorum) -> ReplicaRecord {
         ReplicaRecord {
             status: ReplicaStatus::Recovering { blank: true },
             handover: None,
@@ -363,13 +372,13 @@ impl ReplicaRecord {
             has_lost_writes: false,
             has_been_doubled: false,
             is_new_holder: false,
-            table: [None; REGIONS],
-            served: [None; REGIONS],
+            table: quorum.each(|_| None),
+            served: quorum.each(|_| None),
             salvage: None,
             enlisted: Vec::new(),
             farewell: None,
             borne_out: None,
-            cursors: [None; REGIONS],
+            cursors: quorum.each(|_| None),
         }
     }
 }

@@ -9,12 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::context::Random;
-use crate::{Holder, Table};
-
-/// The number of regions. Every shard has one replica in each.
-pub const REGIONS: usize = 5;
-/// The number of replicas that make a majority.
-pub const MAJORITY: usize = REGIONS / 2 + 1;
+use crate::{Holder, RegionId, Table};
 
 /// An entity group, named by a collision-resistant hash of its root key.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -97,78 +92,6 @@ impl Shard {
     }
 }
 
-/// A region, by its number. It also names that region's replica of any shard.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(try_from = "u8")]
-pub struct RegionId(u8);
-
-impl RegionId {
-    /// Every region, in order.
-    pub const ALL: [RegionId; REGIONS] = [RegionId(0), RegionId(1), RegionId(2), RegionId(3), RegionId(4)];
-
-    /// The region's place in a list that has an item for each.
-    pub fn index(self) -> usize {
-        usize::from(self.0)
-    }
-
-    /// Every region but this one.
-    pub fn others(self) -> impl Iterator<Item = RegionId> + Clone {
-        RegionId::ALL.into_iter().filter(move |&region| region != self)
-    }
-}
-
-impl TryFrom<u8> for RegionId {
-    type Error = &'static str;
-
-    fn try_from(index: u8) -> Result<RegionId, Self::Error> {
-        RegionId::ALL.get(usize::from(index)).copied().ok_or("there are only five regions")
-    }
-}
-
-/// A set of regions.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct RegionSet(u8);
-
-impl RegionSet {
-    /// The empty set.
-    pub const NONE: RegionSet = RegionSet(0);
-    /// The set of all regions.
-    pub const ALL: RegionSet = RegionSet((1 << REGIONS) - 1);
-
-    /// Whether the region is in the set.
-    pub fn contains(self, region: RegionId) -> bool {
-        self.0 & (1 << region.0) != 0
-    }
-
-    /// The set with that region added.
-    #[must_use]
-    pub fn with(self, region: RegionId) -> RegionSet {
-        RegionSet(self.0 | (1 << region.0))
-    }
-
-    /// The set with that region taken out.
-    #[must_use]
-    pub fn without(self, region: RegionId) -> RegionSet {
-        RegionSet(self.0 & !(1 << region.0))
-    }
-
-    /// The regions of the set, in order.
-    pub fn iter(self) -> impl Iterator<Item = RegionId> + Clone {
-        RegionId::ALL.into_iter().filter(move |&region| self.contains(region))
-    }
-
-    /// How many regions the set has.
-    pub fn count(self) -> usize {
-        (self.0 & RegionSet::ALL.0).count_ones() as usize
-    }
-}
-
-impl FromIterator<RegionId> for RegionSet {
-    fn from_iter<I: IntoIterator<Item = RegionId>>(regions: I) -> RegionSet {
-        regions.into_iter().fold(RegionSet::NONE, RegionSet::with)
-    }
-}
-
 /// A node. It holds replicas only for its own region.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeId {
@@ -188,7 +111,7 @@ pub struct Incarnation {
     pub nonce: u32,
 }
 
-/// A hash of the five incarnations in a [`Table`](crate::Table). The default is that of a cluster that has just been created.
+/// A hash of the incarnations in a [`Table`](crate::Table). The default is that of a cluster that has just been created.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Roster(u32);
 

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use crate::{Grants, Instant, RegionId};
+use crate::{Grants, Instant, Quorum, RegionId};
 
 /// The longest that any node grants for. A node that restarts assumes that it has just given grants of this
 /// length.
@@ -104,11 +104,13 @@ impl Grants {
     /// The unit of a grant's length, in milliseconds.
     pub const UNIT_MS: u64 = 5;
 
-    pub(crate) fn new(now: Instant, until: impl Fn(RegionId) -> Instant) -> Grants {
-        Grants(RegionId::ALL.map(|region| {
+    pub(crate) fn new(quorum: Quorum, now: Instant, until: impl Fn(RegionId) -> Instant) -> Grants {
+        let mut grants = Grants::default();
+        for (region, grant) in quorum.regions().zip(&mut grants.0) {
             let units = until(region).0.saturating_sub(now.0).div_ceil(Self::UNIT_MS * 1000);
-            u8::try_from(units).expect("no grant outlasts the longest lease")
-        }))
+            *grant = u8::try_from(units).expect("no grant outlasts the longest lease");
+        }
+        grants
     }
 
     /// When the grant to that region will have run out, on the clock of a learner that heard of it at `heard`.

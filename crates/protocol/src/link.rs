@@ -7,7 +7,7 @@ use crate::dense_map::DenseMap;
 use crate::lease::{Lease, with_margin};
 use crate::rules::Rule;
 use crate::{
-    Health, Instant, LeasePolicy, MAJORITY, Message, NodeId, Notice, PeerClock, Ping, Pong, REGIONS,
+    Health, Instant, LeasePolicy, MAX_REGIONS, Message, NodeId, Notice, PeerClock, PerRegion, Ping, Pong,
     RegionId, RegionSet, Seq,
 };
 
@@ -97,7 +97,7 @@ pub(crate) struct Links {
     /// No ping is due before this.
     next_ping: Instant,
     /// The round trip to each region that could be heard at the last pong or tick.
-    round_trips: [Option<Duration>; REGIONS],
+    round_trips: [Option<Duration>; MAX_REGIONS],
     /// Whether every link was up and healthy at the last tick, and this node well.
     pub are_healthy: bool,
     activity: Activity,
@@ -146,7 +146,7 @@ impl Links {
     }
 
     fn measure_round_trips(&mut self, now: Instant) {
-        self.round_trips = [None; REGIONS];
+        self.round_trips = [None; MAX_REGIONS];
         for (peer, link) in self.all.iter().filter(|(_, link)| link.is_reachable(now)) {
             let shortest = &mut self.round_trips[peer.region.index()];
             *shortest = Some(shortest.unwrap_or(Duration::MAX).min(link.round_trip));
@@ -233,13 +233,13 @@ impl Env {
         let mut prompt = self.links.all.iter().filter(|(_, link)| link.is_prompt(self.now, within));
         let has_majority = prompt.any(|(peer, _)| {
             heard = heard.with(peer.region);
-            heard.count() >= MAJORITY
+            heard.count() >= self.quorum().majority()
         });
         has_majority && self.writer.delay(self.now) < within && !self.is_disk_late() && !self.links.resigned
     }
 
-    pub fn round_trips_ms(&self) -> [u16; REGIONS] {
-        RegionId::ALL.map(|region| match self.links.round_trips[region.index()] {
+    pub fn round_trips_ms(&self) -> PerRegion<u16> {
+        self.quorum().each(|region| match self.links.round_trips[region.index()] {
             _ if region == self.me.region => 0,
             Some(span) => u16::try_from(span.as_millis()).unwrap_or(u16::MAX),
             None => u16::MAX,
@@ -316,9 +316,9 @@ impl Env {
 
     /// Whether only this node's link to the peer is bad.
     pub fn is_cut_from(&self, peer: NodeId) -> bool {
-        let mut witnesses =
+        let witnesses =
             self.links.all.iter().filter(|&(witness, link)| link.trusts(peer) && self.is_healthy(witness));
-        !self.is_healthy(peer) && witnesses.nth(MAJORITY - 2).is_some()
+        !self.is_healthy(peer) && witnesses.take(self.quorum().spare()).count() == self.quorum().spare()
     }
 
     /// Takes note that a slot of this node's has had to wait for that peer, and usually stops granting to it.
@@ -366,7 +366,7 @@ mod tests {
 
     #[test]
     fn a_pong_to_a_ping_from_the_future_is_ignored() {
-        let (peer, now) = (NodeId { region: RegionId::ALL[1], number: 1 }, Instant(1000));
+        let (peer, now) = (NodeId { region: RegionId::new(1), number: 1 }, Instant(1000));
         for (sent, believed) in [(now, true), (Instant(1 << 42), false)] {
             let mut links = Links::default();
             links.up(now, peer);
@@ -380,7 +380,12 @@ mod tests {
                     unsynced_ms: 0,
                     grant_ms: 500,
                     sent,
-                    health: Health::default(),
+                    health: Health {
+                        well: false,
+                        trusted: Vec::new(),
+                        suspended: Vec::new(),
+                        round_trips_ms: [0; 5].into(),
+                    },
                 },
             );
             assert_eq!(links.get(peer).is_some_and(|link| link.lease.is_held(now)), believed);

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AcceptorState, Account, Ballot, Choice, Digest, Entry, Fork, GroupId, Handover, Head, Holder, Instant,
-    Landmark, LogDigest, NodeId, Page, Provenance, REGIONS, RegionSet, ReplicaStatus, Salvage, Seq, Shard,
-    Slot, SlotDigest, Stop, Stored, Table, Txn, TxnId, Vote,
+    Landmark, LogDigest, MAX_REGIONS, NodeId, Page, PerRegion, Provenance, Quorum, RegionSet, ReplicaStatus,
+    Salvage, Seq, Shard, Slot, SlotDigest, Stop, Stored, Table, Txn, TxnId, Vote,
 };
 
 /// Anything that a host sends to the host of the same partition on another node.
@@ -66,7 +66,7 @@ pub struct Pong {
 }
 
 /// How a node sees itself and its peers.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Health {
     /// Whether the node hears promptly from a majority, and its disk is not stalled.
     pub well: bool,
@@ -75,7 +75,7 @@ pub struct Health {
     /// The peers that it has had to wait out, and that should get no grants.
     pub suspended: Vec<NodeId>,
     /// Its round trip to each region in milliseconds, or `u16::MAX` for one that it cannot reach.
-    pub round_trips_ms: [u16; REGIONS],
+    pub round_trips_ms: PerRegion<u16>,
 }
 
 /// A message about who holds a shard's replicas, and which groups they have.
@@ -123,10 +123,19 @@ pub struct Claim {
     /// As in [`ReplicaRecord::enlisted`](crate::ReplicaRecord::enlisted).
     pub enlisted: Vec<u64>,
     /// The farewell that the sender holds of each region's replica.
-    pub witnessed: [Option<Witnessed>; REGIONS],
+    pub witnessed: PerRegion<Option<Witnessed>>,
     /// A random number that is drawn whenever the node starts or enters recovery. While it stays the same,
     /// the disk loses nothing.
     pub life: u64,
+}
+
+impl Claim {
+    /// Whether it speaks of just the regions that the cluster has, so that its tables can be indexed.
+    pub(crate) fn fits(&self, quorum: Quorum) -> bool {
+        let mut holders = self.table.iter().chain(&self.served).flatten();
+        [self.table.quorum(), self.served.quorum(), self.witnessed.quorum()] == [quorum; 3]
+            && holders.all(|holder| quorum.all().contains(holder.node.region))
+    }
 }
 
 /// An operator's acceptance of one loss of a majority of a shard's disks.
@@ -194,7 +203,22 @@ impl Items {
 
 /// How much longer the voter's grant to each region lasts, in units of [`Grants::UNIT_MS`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Grants(pub [u8; REGIONS]);
+#[serde(from = "u64", into = "u64")]
+pub struct Grants(pub [u8; MAX_REGIONS]);
+
+// Grants are sent as one number, so that the regions which a cluster lacks take no bytes.
+impl From<Grants> for u64 {
+    fn from(grants: Grants) -> u64 {
+        grants.0.iter().rfold(0, |number, &units| number << 8 | u64::from(units))
+    }
+}
+
+impl From<u64> for Grants {
+    fn from(number: u64) -> Grants {
+        let [units @ .., _] = number.to_le_bytes();
+        Grants(units)
+    }
+}
 
 /// A message about one group: Paxos itself, transactions on their way to the leader, and the choice of that
 /// leader.

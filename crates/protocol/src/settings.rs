@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Txn;
+use crate::{Quorum, Txn};
 
 /// Which regions are a group's lease regions, and so may answer its current reads without a message to
 /// another region.
@@ -23,6 +23,8 @@ pub enum LeasePolicy {
 /// The limits and intervals of one host.
 #[derive(Clone, Debug)]
 pub struct Settings {
+    /// The number of regions, which is fixed when the cluster is created.
+    pub quorum: Quorum,
     /// The number of shards, which is fixed when the cluster is created.
     pub shards: u16,
     /// How each group's lease regions are chosen.
@@ -77,6 +79,7 @@ pub struct Settings {
 impl Default for Settings {
     fn default() -> Settings {
         Settings {
+            quorum: Quorum::FIVE,
             shards: 256,
             lease_policy: LeasePolicy::default(),
             lease: Duration::from_millis(500),

@@ -14,7 +14,7 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use prometheus::{IntCounter, register_int_counter};
 use quorate_admission::Rejected;
-use quorate_protocol::{MAJORITY, NodeId, REGIONS, RegionId, RegionSet, Shard, Tenant};
+use quorate_protocol::{NodeId, Quorum, RegionId, RegionSet, Shard, Tenant};
 use tokio::time::{sleep_until, timeout_at};
 
 use crate::{AttemptError, Error, Router, Vantage};
@@ -135,11 +135,15 @@ impl<R: Vantage> Router<R> {
             }
         }
         // A busy node may itself have cut the deadline short, and its client must still hear that there is no majority.
-        Err(if give_up < deadline || REGIONS - self.silent(&search).len() < MAJORITY {
-            self.unavailable(&search)
-        } else {
-            Error::Deadline { sent: search.may_take_effect() }
-        })
+        Err(
+            if give_up < deadline
+                || self.quorum().count() - self.silent(&search).len() < self.quorum().majority()
+            {
+                self.unavailable(&search)
+            } else {
+                Error::Deadline { sent: search.may_take_effect() }
+            },
+        )
     }
 
     /// The first choice has refused the request, and done nothing. Of many machines, some are always slow, and
@@ -168,9 +172,13 @@ impl<R: Vantage> Router<R> {
         Err(self.refusal_by(first, rejected, sent))
     }
 
+    fn quorum(&self) -> Quorum {
+        self.replicas.directory().map().quorum()
+    }
+
     /// The nodes that may hold the shard, with the best last.
     fn candidates(&self, shard: Shard) -> Vec<NodeId> {
-        let (map, mut regions) = (self.replicas.directory().map(), RegionId::ALL);
+        let (map, mut regions) = (self.replicas.directory().map(), self.quorum().each(|region| region));
         regions.sort_by_cached_key(|&region| self.replicas.round_trip(region).unwrap_or(Duration::MAX));
         let mut nodes: Vec<NodeId> =
             regions.into_iter().flat_map(|region| map.occupants(shard, region)).collect();
@@ -193,7 +201,7 @@ impl<R: Vantage> Router<R> {
             AttemptError::TooMuchWork => return Err(Error::too_much_work()),
             AttemptError::Stopped => {
                 search.stopped = search.stopped.with(node.region);
-                if search.stopped.count() >= MAJORITY {
+                if search.stopped.count() >= self.quorum().majority() {
                     let why = "this group is stopped, because its replicas differ and no majority of them agrees: \
                                an operator must look at `quorate status`";
                     return Err(Error::Unavailable { why: why.into(), sent: search.may_take_effect() });
@@ -212,7 +220,7 @@ impl<R: Vantage> Router<R> {
         let is_silent =
             |&region: &RegionId| search.silent.contains(region) || self.replicas.round_trip(region).is_none();
         let name = |region: RegionId| self.replicas.region_name(region);
-        RegionId::ALL.into_iter().filter(is_silent).map(name).collect()
+        self.quorum().regions().filter(is_silent).map(name).collect()
     }
 
     /// The error for a call that is stopped at its limit, wherever it was waiting.
@@ -223,23 +231,26 @@ impl<R: Vantage> Router<R> {
     fn unavailable<T>(&self, search: &Search<T>) -> Error {
         let silent = self.silent(search);
         match search.refusal {
-            Some((node, rejected)) if REGIONS - silent.len() >= MAJORITY => {
+            Some((node, rejected)) if self.quorum().count() - silent.len() >= self.quorum().majority() => {
                 self.refusal_by(node, rejected, search.may_take_effect())
             }
-            _ => Error::Unavailable { why: why_unserved(&silent), sent: search.may_take_effect() },
+            _ => Error::Unavailable {
+                why: why_unserved(self.quorum(), &silent),
+                sent: search.may_take_effect(),
+            },
         }
     }
 }
 
 /// Why a search has failed. The silent regions are to blame only if the others are no majority.
-fn why_unserved(silent: &[&str]) -> String {
+fn why_unserved(quorum: Quorum, silent: &[&str]) -> String {
     const TOO_SLOW: &str =
         "no region could serve this group in time: `quorate status` shows what they wait for";
-    let count = REGIONS - silent.len();
-    let answered = format!("{count} of {REGIONS} regions answered (silent: {})", silent.join(", "));
+    let count = quorum.count() - silent.len();
+    let answered = format!("{count} of {} regions answered (silent: {})", quorum.count(), silent.join(", "));
     match count {
-        REGIONS => TOO_SLOW.into(),
-        MAJORITY.. => format!("{answered}, which is a majority, but {TOO_SLOW}"),
+        _ if silent.is_empty() => TOO_SLOW.into(),
+        _ if count >= quorum.majority() => format!("{answered}, which is a majority, but {TOO_SLOW}"),
         _ => format!("only {answered}"),
     }
 }
@@ -268,7 +279,7 @@ mod tests {
     fn a_refusal_blames_the_silent_regions_only_if_the_others_are_no_majority() {
         let regions = ["a", "b", "c", "d"];
         for silent in 0..=regions.len() {
-            let why = why_unserved(&regions[..silent]);
+            let why = why_unserved(Quorum::FIVE, &regions[..silent]);
             assert_eq!(why.starts_with("only"), silent > 2, "{why}");
             assert_eq!(why.contains("in time"), silent <= 2, "{why}");
         }

@@ -1,10 +1,10 @@
-//! Short names, for scripts and traces. Regions are `a` to `e`; their nodes are `a`, `a2`, `a3`, `a4`.
+//! Short names, for scripts and traces. Regions are `a` to `g`; their nodes are `a`, `a2`, `a3`, `a4`.
 
 use std::fmt;
 use std::ops::{BitAnd, BitOr, Not};
 use std::str::FromStr;
 
-use quorate_protocol::{GroupId, NodeId, REGIONS, RegionId, RegionSet};
+use quorate_protocol::{GroupId, MAX_REGIONS, NodeId, RegionId, RegionSet};
 
 /// A machine of the simulated world, in use or not.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -12,11 +12,11 @@ pub struct Node(u8);
 
 impl Node {
     pub const PER_REGION: usize = 4;
-    pub const COUNT: usize = REGIONS * Node::PER_REGION;
+    pub const COUNT: usize = MAX_REGIONS * Node::PER_REGION;
 
     pub fn new(region: RegionId, number: usize) -> Node {
         assert!(number < Node::PER_REGION);
-        Node((number * REGIONS + region.index()) as u8)
+        Node((number * MAX_REGIONS + region.index()) as u8)
     }
 
     pub fn index(self) -> usize {
@@ -24,11 +24,11 @@ impl Node {
     }
 
     pub fn region(self) -> RegionId {
-        RegionId::ALL[self.index() % REGIONS]
+        RegionId::new(self.index() % MAX_REGIONS)
     }
 
     pub fn id(self) -> NodeId {
-        NodeId { region: self.region(), number: (self.index() / REGIONS) as u16 }
+        NodeId { region: self.region(), number: (self.index() / MAX_REGIONS) as u16 }
     }
 }
 

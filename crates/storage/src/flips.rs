@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use quorate_entity::pb::key::{PathElement, path_element::IdType};
 use quorate_entity::{Catalog, Commit, Mutation, ReadSet, Scope, pb};
 use quorate_protocol::{
-    Advance, Batch, Disk, Effort, Entry, GroupId, NodeId, Record, RegionId, ReplicaRecord, Seq, Stamp, TxnId,
+    Advance, Batch, Disk, Effort, Entry, GroupId, NodeId, Quorum, Record, ReplicaRecord, Seq, Stamp, TxnId,
 };
 use tempfile::TempDir;
 
@@ -57,7 +57,7 @@ impl Replica {
 
     /// Gives it a replica of the group's shard, without which a restore would leave the group out.
     fn seat(&self) {
-        let founding = ReplicaRecord::founding(RegionId::ALL.map(|region| NodeId { region, number: 0 }));
+        let founding = ReplicaRecord::founding(Quorum::FIVE.each(|region| NodeId { region, number: 0 }));
         let records = vec![Record::Replica(group().shard(OPTIONS.shards), founding.into())];
         self.store
             .append(Default::default(), Batch { records, stamp: Stamp { seq: Seq(1), ..Stamp::default() } });

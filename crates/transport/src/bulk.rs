@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use quorate_protocol::{Ballot, GroupId, GroupMessage, Lane, MAJORITY, Message, NodeId, Slot};
+use quorate_protocol::{Ballot, GroupId, GroupMessage, Lane, Message, NodeId, Quorum, Slot};
 
 use crate::session::BULK_CONNECTIONS;
 
@@ -115,6 +115,7 @@ impl OnTheirWay {
 /// A peer whose pings are late too is not spared. Its link may be long and not narrow, and it would then take far longer to
 /// fetch the entries than to be sent them (bug 895).
 pub fn spare_laggards(
+    quorum: Quorum,
     messages: &mut Vec<(NodeId, Lane, Message)>,
     lags: impl Fn(NodeId) -> bool,
     round_trip: impl Fn(NodeId) -> Option<Duration>,
@@ -131,7 +132,7 @@ pub fn spare_laggards(
     }
     messages.retain(|(peer, _, message)| {
         let Some(proposal) = Proposal::of(message).filter(|_| is_narrow(*peer)) else { return true };
-        prompt.iter().filter(|&&(other, it)| other != *peer && it == proposal).count() + 1 < MAJORITY
+        prompt.iter().filter(|&&(other, it)| other != *peer && it == proposal).count() + 1 < quorum.majority()
     });
 }
 
@@ -143,7 +144,7 @@ mod tests {
     use crate::session::Session;
 
     fn node(region: usize) -> NodeId {
-        NodeId { region: RegionId::ALL[region], number: 0 }
+        NodeId { region: RegionId::new(region), number: 0 }
     }
 
     fn accept(slot: u64) -> Message {
@@ -215,6 +216,7 @@ mod tests {
         let sent_to = |asked: &[usize], laggards: &[usize]| {
             let mut messages = asked.iter().map(|&region| (node(region), Lane::Bulk, accept(1))).collect();
             spare_laggards(
+                Quorum::FIVE,
                 &mut messages,
                 |peer| laggards.contains(&peer.region.index()),
                 |_| Some(Duration::ZERO),
@@ -232,7 +234,7 @@ mod tests {
         for late in [Some(LAGS_AFTER), None] {
             let mut messages = (1..5).map(|region| (node(region), Lane::Bulk, accept(1))).collect();
             let round_trip = |peer| if peer == node(4) { late } else { Some(Duration::ZERO) };
-            spare_laggards(&mut messages, |peer| peer == node(4), round_trip);
+            spare_laggards(Quorum::FIVE, &mut messages, |peer| peer == node(4), round_trip);
             assert_eq!(messages.len(), 4);
         }
     }
@@ -242,7 +244,7 @@ mod tests {
     fn no_laggard_is_spared_in_favour_of_peers_that_do_not_answer_pings() {
         let mut messages = (1..5).map(|region| (node(region), Lane::Bulk, accept(1))).collect();
         let round_trip = |peer| (peer == node(3) || peer == node(4)).then_some(Duration::ZERO);
-        spare_laggards(&mut messages, |peer| peer == node(4), round_trip);
+        spare_laggards(Quorum::FIVE, &mut messages, |peer| peer == node(4), round_trip);
         assert_eq!(messages.len(), 4);
     }
 }

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use quorate_cluster::ClusterMap;
-use quorate_protocol::{MAJORITY, NodeId, REGIONS, RegionId, RegionSet};
+use quorate_protocol::{NodeId, Quorum, RegionSet};
 use serde::{Deserialize, Serialize};
 
 use crate::identity::{Arrival, MemberInfo};
@@ -19,7 +19,7 @@ const MOVES_PER_REGION: usize = 3;
 /// The last few arrivals in each region, of members that have moved.
 pub(crate) fn latest_moves(known: &Arrivals) -> Arrivals {
     let mut arrivals = Arrivals::new();
-    for region in RegionId::ALL {
+    for region in known.keys().map(|id| id.region).collect::<RegionSet>().iter() {
         let mut moved = Vec::from_iter(known.iter().filter(|(id, it)| id.region == region && it.has_moved()));
         moved.sort_by_key(|(_, arrival)| std::cmp::Reverse(arrival.time));
         arrivals.extend(moved.into_iter().take(MOVES_PER_REGION));
@@ -39,7 +39,7 @@ pub(crate) enum Backing {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Company {
     /// How many members each region has in its map. Numbers are given out in order, and never taken back.
-    members: [usize; REGIONS],
+    members: Vec<usize>,
     /// Where it knows the members to be that have moved last, and the node that it speaks to.
     arrivals: Arrivals,
 }
@@ -48,7 +48,7 @@ impl Company {
     pub(crate) fn new(map: &ClusterMap, known: &Arrivals, listener: Option<NodeId>) -> Company {
         let mut arrivals = latest_moves(known);
         arrivals.extend(listener.and_then(|id| Some((id, *known.get(&id)?))));
-        Company { members: RegionId::ALL.map(|region| map.region(region).len()), arrivals }
+        Company { members: map.members.iter().map(Vec::len).collect(), arrivals }
     }
 
     /// Whether `peer`, who keeps this company, belongs to another history than `me`. This node has `known` the members in
@@ -59,6 +59,7 @@ impl Company {
     /// Copies cannot recover without moves in every region, so news of that many needs `backing`.
     pub(crate) fn is_of_a_fork(
         &self,
+        quorum: Quorum,
         peer: MemberInfo,
         me: MemberInfo,
         known: &Arrivals,
@@ -77,9 +78,10 @@ impl Company {
         if known.contains_key(&peer.id) && !news.contains_key(&peer.id) {
             // The peer is no copy, and its word is what lets this node believe in moves. But it may have been misled,
             // and a fork's copy of the peer itself is not among the moves that it tells of.
-            return regions.with(peer.id.region).count() == REGIONS && is_contradicted;
+            return regions.with(peer.id.region).count() == quorum.count() && is_contradicted;
         }
-        let is_left_out = usize::from(me.id.number) >= self.members[me.id.region.index()];
+        let is_left_out =
+            usize::from(me.id.number) >= self.members.get(me.id.region.index()).copied().unwrap_or(0);
         let is_left_behind = news.contains_key(&me.id);
         let is_backed = |id: &NodeId| match backing {
             Backing::Address => true,
@@ -88,15 +90,16 @@ impl Company {
         let unbacked: RegionSet = news.keys().filter(|id| !is_backed(id)).map(|id| id.region).collect();
         // A peer that has been away may still know two nodes by clones that stood in for them, so a contradiction
         // takes one region more.
-        (regions.count() >= MAJORITY && (is_left_out || is_left_behind))
-            || (regions.count() > MAJORITY && is_contradicted)
-            || (unbacked.count() == REGIONS && !(news.contains_key(&peer.id) && is_backed(&peer.id)))
+        (regions.count() >= quorum.majority() && (is_left_out || is_left_behind))
+            || (regions.count() > quorum.majority() && is_contradicted)
+            || (unbacked.count() == quorum.count() && !(news.contains_key(&peer.id) && is_backed(&peer.id)))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use quorate_cluster::testing::{cluster, enrol};
+    use quorate_protocol::RegionId;
 
     use super::*;
 
@@ -108,7 +111,7 @@ mod tests {
     }
 
     fn id(region: usize, number: u16) -> NodeId {
-        NodeId { region: RegionId::ALL[region], number }
+        NodeId { region: RegionId::new(region), number }
     }
 
     fn new_place() -> Arrival {
@@ -142,6 +145,7 @@ mod tests {
             let (company, connected) =
                 (Company::new(&other.map, &other.known, Some(me)), connected.iter().copied().collect());
             company.is_of_a_fork(
+                Quorum::FIVE,
                 info(other, peer),
                 info(self, me),
                 &self.known,
@@ -173,7 +177,7 @@ mod tests {
     fn a_fork_is_refused_however_many_places_of_its_originals_it_has_come_to() {
         let live = View::new(1);
         let visit = |fork: View, region| fork.with_move(id(region, 0), live.known[&id(region, 0)].place);
-        for visited in 1..=REGIONS {
+        for visited in 1..=Quorum::FIVE.count() {
             let fork = (0..visited).fold(live.with_moves(0..5), visit);
             assert!([1, 4].iter().all(|&peer| live.refuses(id(0, 0), &fork, id(peer, 0), &[])));
         }

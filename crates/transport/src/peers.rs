@@ -11,7 +11,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use quorate_protocol::{MAJORITY, NodeId, REGIONS, RegionId, RegionSet};
+use quorate_protocol::{NodeId, Quorum, RegionId, RegionSet};
 use tokio::sync::{Notify, watch};
 
 use super::company::{Backing, Company, latest_moves};
@@ -172,7 +172,9 @@ impl Peers {
             let Some(&arrival) = arrivals.get(&id) else { continue };
             peer.reported.insert(witness, arrival);
             let witnesses = peer.reported.values().filter(|&&reported| reported == arrival).count();
-            if (witnesses + 1 >= MAJORITY || moved.count() >= MAJORITY) && has_moved(id, peer) {
+            if (witnesses + 1 >= self.quorum().majority() || moved.count() >= self.quorum().majority())
+                && has_moved(id, peer)
+            {
                 peer.arrived = Some(arrival);
             }
         }
@@ -242,7 +244,8 @@ impl Peers {
 
     /// Whether this node and the members that run where it knows them are a minority of the regions.
     pub(super) fn is_alone(&self, me: NodeId) -> bool {
-        self.connected().iter().chain([&me]).map(|id| id.region).collect::<RegionSet>().count() < MAJORITY
+        self.connected().iter().chain([&me]).map(|id| id.region).collect::<RegionSet>().count()
+            < self.quorum().majority()
     }
 
     /// See [`Company::is_of_a_fork`]. A peer has backing if it was `reached_at` an address where this node expects its cluster.
@@ -257,7 +260,7 @@ impl Peers {
             false if self.is_alone(me.id) => Backing::Moves(Arrivals::new()),
             false => Backing::Moves(self.seen_moves()),
         };
-        identity.company.is_of_a_fork(peer, me, &self.arrivals(), &self.connected(), &backing)
+        identity.company.is_of_a_fork(self.quorum(), peer, me, &self.arrivals(), &self.connected(), &backing)
     }
 
     pub(super) fn arrival(&self, id: NodeId) -> Option<Arrival> {
@@ -388,19 +391,29 @@ impl Peers {
         self.note_attempt(from);
     }
 
+    /// How many regions the cluster has.
+    pub fn quorum(&self) -> Quorum {
+        self.directory.map().quorum()
+    }
+
     fn is_decisive(&self, from: NodeId, refusal: &Refusal, has_moved_on: bool) -> bool {
         let mut refusals = self.refusals.lock();
         refusals.retain(|_, (at, _)| at.elapsed() < REFUSAL_LASTS);
         refusals.insert(from, (Instant::now(), refusal.clone()));
         let alike = refusals.iter().filter(|(_, (_, why))| discriminant(why) == discriminant(refusal));
         let regions: BTreeSet<_> = alike.map(|(id, _)| id.region).collect();
-        let enough = if self.is_in_good_standing.load(Relaxed) { MAJORITY } else { REGIONS - MAJORITY };
+        let enough = if self.is_in_good_standing.load(Relaxed) {
+            self.quorum().majority()
+        } else {
+            self.quorum().spare()
+        };
         match refusal {
             // An older map can retire a node that this one does not only if a salvage has given that order up.
             // So can a newer one, until the map has been written back, so that takes the word of a majority.
             Refusal::Retired { map_version, .. } => {
                 *map_version > self.directory.map().version
-                    && (*map_version >= self.least_map_version.load(Relaxed) || regions.len() >= MAJORITY)
+                    && (*map_version >= self.least_map_version.load(Relaxed)
+                        || regions.len() >= self.quorum().majority())
             }
             Refusal::Duplicate { is_serving, .. } => regions.len() >= enough || (*is_serving && has_moved_on),
             _ => false,

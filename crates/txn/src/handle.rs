@@ -90,7 +90,7 @@ mod tests {
     fn a_handle_is_good_only_whole_and_in_its_own_database() {
         let (handle, bytes) = Handle::issue(
             ["mail", ""],
-            NodeId { region: RegionId::ALL[3], number: 7 },
+            NodeId { region: RegionId::new(3), number: 7 },
             Partition(2),
             99,
             true,

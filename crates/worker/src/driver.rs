@@ -5,8 +5,8 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use quorate_protocol::{
-    Answer, Batch, GroupId, Host, Instant, Job, Lane, MAJORITY, Message, NodeId, Notice, Partition, REGIONS,
-    RegionSet, Saved, Seq, Settings, Shard, Ticket,
+    Answer, Batch, GroupId, Host, Instant, Job, Lane, Message, NodeId, Notice, Partition, RegionSet, Saved,
+    Seq, Settings, Shard, Ticket,
 };
 use quorate_storage::{Error, Reach};
 use quorate_transport::bulk::spare_laggards;
@@ -251,13 +251,14 @@ impl Driver {
 
     /// Bytes that wait to be sent, to the region that completes the least congested majority.
     pub(crate) fn majority_backlog(&self) -> usize {
-        let mut backlogs = [None; REGIONS];
+        let quorum = self.state.borrow().host.quorum();
+        let mut backlogs = quorum.each(|_| None);
         for session in self.state.borrow().sessions.values() {
             let backlog = &mut backlogs[session.peer.region.index()];
             *backlog = Some(session.stream.backlog()).max(*backlog);
         }
         backlogs.sort_unstable();
-        backlogs.into_iter().flatten().nth(MAJORITY - 2).unwrap_or(0)
+        backlogs.iter().flatten().copied().nth(quorum.spare().saturating_sub(1)).unwrap_or(0)
     }
 
     /// Gives up on the requests that are waiting, after the disk has failed.
@@ -281,6 +282,7 @@ impl Driver {
         self.run_cached_jobs(state);
         let mut messages = std::mem::take(&mut state.host.output().messages);
         spare_laggards(
+            state.host.quorum(),
             &mut messages,
             |peer| state.sessions.get(&peer).is_none_or(|session| session.on_their_way.lock().lags()),
             |peer| state.host.round_trip(uptime(), peer.region),

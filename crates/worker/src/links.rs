@@ -342,7 +342,7 @@ mod tests {
 
     #[test]
     fn a_link_ends_when_one_of_its_bulk_connections_is_dark() {
-        let session = Arc::new(Session::new(1, NodeId { region: RegionId::ALL[0], number: 0 }));
+        let session = Arc::new(Session::new(1, NodeId { region: RegionId::new(0), number: 0 }));
         let mut link = Link::new(session.clone(), None);
         let mut ends_while_hearing = |connections: usize| {
             (0..BULK_DEAD_AFTER).any(|_| {

@@ -8,7 +8,7 @@ use axum::extract::{Path, State};
 use futures_util::future::join_all;
 use http::StatusCode;
 use quorate_node::Node;
-use quorate_protocol::{GroupId, REGIONS, Report, Stop};
+use quorate_protocol::{GroupId, Report, Stop};
 use quorate_storage::Reach;
 use serde::{Deserialize, Serialize};
 
@@ -107,7 +107,7 @@ pub async fn overrule(node: &Arc<Node>, group: GroupId) -> Answer<Vec<String>> {
     let began = Instant::now();
     loop {
         let confirmed = node.overruled(group, number).await.ok_or("a later command has chosen a copy")?;
-        if confirmed.count() == REGIONS - 1 || began.elapsed() > CONFIRM_WITHIN {
+        if confirmed.count() == node.quorum().peers() || began.elapsed() > CONFIRM_WITHIN {
             return Ok(confirmed.iter().map(|region| region_of(node, region)).collect());
         }
         tokio::time::sleep(Duration::from_millis(20)).await;

@@ -150,7 +150,7 @@ pub async fn of_cluster(State(node): State<Arc<Node>>) -> Json<ClusterStatus> {
     });
     let mut members: Vec<_> =
         stream::iter(asking.collect::<Vec<_>>()).buffered(NODES_AT_ONCE).collect().await;
-    let regions = RegionId::ALL.map(|region| {
+    let regions = node.quorum().each(|region| {
         let nodes: Vec<_> =
             members.extract_if(.., |(of, _)| *of == region).map(|(_, member)| member).collect();
         let sum =
@@ -167,7 +167,7 @@ pub async fn of_cluster(State(node): State<Arc<Node>>) -> Json<ClusterStatus> {
     Json(ClusterStatus {
         via: config.name.clone(),
         shards: config.cluster.shards,
-        regions: regions.into(),
+        regions: Vec::from_iter(regions),
         buckets_ms: BUCKETS_MS.into(),
     })
 }
@@ -205,7 +205,7 @@ pub async fn of_node(node: &Arc<Node>) -> NodeStatus {
         stopped_groups: super::diverged::stopped_groups(node, &report),
         damage: store.damage(),
         catch_up,
-        links: node.id().region.others().map(|region| link(node, &report, region)).collect(),
+        links: node.quorum().others(node.id().region).map(|region| link(node, &report, region)).collect(),
         disk_bytes: tokio::task::spawn_blocking(move || store.folder_bytes()).await.unwrap_or_default(),
         indexes,
         calls: Calls::so_far(),

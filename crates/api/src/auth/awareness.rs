@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use quorate_node::{ClusterMap, Role};
-use quorate_protocol::{MAJORITY, NodeId};
+use quorate_protocol::NodeId;
 
 /// What a keeper has learned of its peers' maps since its node started.
 #[derive(Default)]
@@ -43,7 +43,7 @@ impl Awareness {
         unaware.iter().any(|&victim| {
             let trusted = retired.iter().filter(|&&node| !self.has_heard(victim, node));
             let partners = unaware.iter().chain(trusted).chain([&retiree]);
-            BTreeSet::from_iter(partners.map(|node| node.region)).len() >= MAJORITY
+            BTreeSet::from_iter(partners.map(|node| node.region)).len() >= map.quorum().majority()
         })
     }
 }
@@ -52,15 +52,15 @@ impl Awareness {
 mod tests {
     use quorate_cluster::Command;
     use quorate_cluster::testing::{cluster, name};
-    use quorate_protocol::RegionId;
+    use quorate_protocol::{Quorum, RegionId};
 
     use super::*;
 
     #[test]
     fn a_retirement_is_incomplete_while_any_shard_has_too_many_nodes_that_have_not_heard() {
         // The second node of each region holds none of the shards of the first.
-        let (map, retiree) = (cluster(2, 2), NodeId { region: RegionId::ALL[0], number: 0 });
-        let silent = RegionId::ALL.map(|region| name(region, 1));
+        let (map, retiree) = (cluster(2, 2), NodeId { region: RegionId::new(0), number: 0 });
+        let silent = Quorum::FIVE.each(|region| name(region, 1));
         let could_be_deceived = |silent| Awareness::default().could_be_deceived(&map, retiree, silent);
         assert!(could_be_deceived(&silent[2..]));
         assert!(could_be_deceived(&silent[3..]));
@@ -69,7 +69,8 @@ mod tests {
 
     #[test]
     fn an_earlier_retirement_counts_until_the_silent_node_is_known_to_have_heard_of_it() {
-        let [earlier, retiree, silent, ..] = RegionId::ALL.map(|region| NodeId { region, number: 0 });
+        let [earlier, retiree, silent] =
+            [0, 1, 2].map(RegionId::new).map(|region| NodeId { region, number: 0 });
         let (mut map, mut awareness) = (cluster(2, 2), Awareness::default());
         for (version, node) in [(10, earlier), (20, retiree)] {
             let (node, with) = (name(node.region, 0), name(node.region, 1));

@@ -23,7 +23,7 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, stream};
 use parking_lot::{Mutex, MutexGuard};
 use quorate_node::{ClusterMap, Node, Role, Service};
-use quorate_protocol::{self as protocol, MAJORITY, NodeId, REGIONS, RegionId, Shard, Table};
+use quorate_protocol::{self as protocol, NodeId, Quorum, RegionId, Shard, Table};
 use quorate_worker::uptime;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
@@ -128,13 +128,14 @@ impl Spread {
     pub(crate) fn lets_a_secret_be_shown(&self, map: &ClusterMap) -> bool {
         map.shards().all(|shard| {
             let have_all = self.have_all_members(map, shard);
-            self.has_good_majority(map, shard) || (have_all && self.regions(map, shard).count() >= MAJORITY)
+            self.has_good_majority(map, shard)
+                || (have_all && self.regions(map, shard).count() >= map.quorum().majority())
         })
     }
 
     /// Whether every node of the shard has the change, apart from those that are retired.
     fn have_all_members(&self, map: &ClusterMap, shard: Shard) -> bool {
-        let mut nodes = RegionId::ALL.into_iter().flat_map(|region| map.occupants(shard, region));
+        let mut nodes = map.quorum().regions().flat_map(|region| map.occupants(shard, region));
         nodes.all(|node| map.is_retired(node) || self.entered_at.contains(&node))
     }
 
@@ -145,7 +146,7 @@ impl Spread {
             let others = tables.into_iter().flatten();
             tables[region.index()].is_some_and(|own| !is_displaced(holders[region.index()], own, others))
         };
-        self.regions(map, shard).filter(is_good).count() >= MAJORITY
+        self.regions(map, shard).filter(is_good).count() >= map.quorum().majority()
     }
 
     /// The regions in which the shard's node has the change. A replica that is changing hands counts only if both
@@ -154,7 +155,7 @@ impl Spread {
         let has_it = move |&region: &RegionId| {
             map.occupants(shard, region).all(|node| self.entered_at.contains(&node))
         };
-        RegionId::ALL.into_iter().filter(has_it)
+        map.quorum().regions().filter(has_it)
     }
 }
 
@@ -479,11 +480,14 @@ impl Keeper {
             answers.extend(answer);
             // An answer may have brought a newer map, in which an earlier one no longer counts.
             tally = Tally::of(&self.node.map(), question.shard, &answers);
-            if tally.answers >= MAJORITY {
+            if tally.answers >= map.quorum().majority() {
                 self.update(|state| state.compared_at = state.compared_at.max(Some(began)));
             }
             // The lease must not wait for a region that is dark.
-            if tally.confirms() && !has_confirmed && self.confirm(began, &map, doubts).await.is_some() {
+            if tally.confirms(self.node.quorum())
+                && !has_confirmed
+                && self.confirm(began, &map, doubts).await.is_some()
+            {
                 has_confirmed = true;
                 _ = confirmed.take().map(|confirmed| confirmed.send(()));
             }
@@ -685,8 +689,8 @@ impl Tally {
     }
 
     /// Whether one of those that answered must know of any revocation that a majority has ever stored.
-    fn confirms(self) -> bool {
-        self.reliable >= MAJORITY || (self.answers == REGIONS && self.empty < REGIONS)
+    fn confirms(self, quorum: Quorum) -> bool {
+        self.reliable >= quorum.majority() || (self.answers == quorum.count() && self.empty < quorum.count())
     }
 }
 
@@ -715,14 +719,14 @@ async fn follow(keeper: Arc<Keeper>) {
         };
         // Only in a new cluster do the nodes of all regions have no token.
         if let Some(Configured { root, .. }) =
-            keeper.configured.filter(|_| knows_none && tally.empty == REGIONS)
+            keeper.configured.filter(|_| knows_none && tally.empty == keeper.node.quorum().count())
         {
             let first = vec![Token::new(root, "root", Grant::EVERYTHING, None)];
             if let Ok(first) = keeper.change(|_| io::Result::Ok(first)).await {
                 keeper.spread(first).await;
             }
         }
-        let is_confirmed = tally.confirms();
+        let is_confirmed = tally.confirms(keeper.node.quorum());
         // While no majority answers, other partners are tried much sooner.
         keep_partners = !rand::random_ratio(1, if is_confirmed { ROUNDS_WITH_ONE_SHARD } else { 4 });
         tokio::time::sleep_until(began + if is_confirmed { COMPARE_EVERY } else { RETRY_EVERY }).await;
@@ -732,6 +736,7 @@ async fn follow(keeper: Arc<Keeper>) {
 #[cfg(test)]
 mod tests {
     use futures_util::FutureExt;
+    use quorate_protocol::Quorum;
 
     use super::*;
 
@@ -739,9 +744,9 @@ mod tests {
     fn a_revocation_that_missed_the_target_of_a_move_does_not_count_that_region() {
         let mut map = quorate_cluster::testing::cluster(2, 1);
         let holders = map.holders(Shard(0));
-        let entered_at = holders[..MAJORITY].iter().copied().collect();
+        let entered_at = holders[..Quorum::FIVE.majority()].iter().copied().collect();
         let good_shards =
-            holders.into_iter().map(|node| (node, [(Shard(0), Table::default())].into())).collect();
+            holders.into_iter().map(|node| (node, [(Shard(0), Table::from([None; 5]))].into())).collect();
         let mut spread = Spread { entered_at, good_shards, ..Spread::default() };
         assert!(spread.has_reached_majorities(&map));
 
@@ -759,8 +764,10 @@ mod tests {
         let holders = map.holders(Shard(0));
         let is_final = |stored: usize, good: usize| {
             let entered_at = holders[..stored].iter().copied().collect();
-            let good_shards =
-                holders[..good].iter().map(|&node| (node, [(Shard(0), Table::default())].into())).collect();
+            let good_shards = holders[..good]
+                .iter()
+                .map(|&node| (node, [(Shard(0), Table::from([None; 5]))].into()))
+                .collect();
             Spread { entered_at, good_shards, ..Spread::default() }.has_reached_majorities(&map)
         };
         assert!(!is_final(3, 2) && !is_final(4, 2));
@@ -805,11 +812,12 @@ mod tests {
         let map = quorate_cluster::testing::cluster(1, 1);
         let holders = map.holders(Shard(0));
         let table = holders.map(|node| Some(protocol::Holder { incarnation: Default::default(), node }));
-        let mut answers =
-            BTreeMap::from_iter(holders[..MAJORITY].iter().map(|&node| (node, (Holding::Reliable, table))));
-        assert!(Tally::of(&map, Shard(0), &answers).confirms());
+        let mut answers = BTreeMap::from_iter(
+            holders[..Quorum::FIVE.majority()].iter().map(|&node| (node, (Holding::Reliable, table))),
+        );
+        assert!(Tally::of(&map, Shard(0), &answers).confirms(Quorum::FIVE));
         answers.get_mut(&holders[2]).unwrap().1[0].as_mut().unwrap().incarnation.counter += 1;
-        assert!(!Tally::of(&map, Shard(0), &answers).confirms());
+        assert!(!Tally::of(&map, Shard(0), &answers).confirms(Quorum::FIVE));
     }
 
     #[test]
@@ -832,8 +840,9 @@ mod tests {
         let confirms = |ledger: &Ledger| {
             [Shard(0), Shard(1)].map(|shard| {
                 let holdings = [Holding::of(ledger, shard, true), Holding::Reliable, Holding::Reliable];
-                let answers = map.holders(shard).into_iter().zip(holdings.map(|it| (it, Table::default())));
-                Tally::of(&map, shard, &answers.collect()).confirms()
+                let answers =
+                    map.holders(shard).into_iter().zip(holdings.map(|it| (it, Table::from([None; 5]))));
+                Tally::of(&map, shard, &answers.collect()).confirms(Quorum::FIVE)
             })
         };
         ledger.excuse(&(0..1), &[Shard(1)].into());
@@ -851,11 +860,13 @@ mod tests {
     fn an_answer_stops_counting_when_a_newer_map_has_moved_that_replica() {
         let mut map = quorate_cluster::testing::cluster(2, 1);
         let holders = map.holders(Shard(0));
-        let answers =
-            holders[..MAJORITY].iter().map(|&node| (node, (Holding::Reliable, Table::default()))).collect();
-        assert!(Tally::of(&map, Shard(0), &answers).confirms());
+        let answers = holders[..Quorum::FIVE.majority()]
+            .iter()
+            .map(|&node| (node, (Holding::Reliable, Table::from([None; 5]))))
+            .collect();
+        assert!(Tally::of(&map, Shard(0), &answers).confirms(Quorum::FIVE));
         map.place_mut(Shard(0), holders[0].region).holder = 1;
-        assert!(!Tally::of(&map, Shard(0), &answers).confirms());
+        assert!(!Tally::of(&map, Shard(0), &answers).confirms(Quorum::FIVE));
     }
 
     /// A node's map. Unless it `is_able`, it cannot take a newer one.
@@ -888,7 +899,8 @@ mod tests {
             let question: Question = postcard::from_bytes(&question).unwrap();
             peer.adopt(&question.map).await;
             let (map_version, map) = (peer.current().version, question.newer(&peer.current()));
-            let (holding, (holders, good_shards, leases)) = (Holding::Reliable, Default::default());
+            let (holding, holders, (good_shards, leases)) =
+                (Holding::Reliable, Table::from([None; 5]), Default::default());
             Some(Answer {
                 tokens: None,
                 holding,

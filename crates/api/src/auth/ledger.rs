@@ -111,7 +111,7 @@ mod tests {
     fn a_retired_node_can_neither_grant_nor_revoke_a_token_for_good() {
         let [honest, planted, late] =
             [(); 3].map(|()| Token::new(Hash::draw().1, "", Grant::EVERYTHING, None));
-        let [member, retired, ..] = RegionId::ALL.map(|region| NodeId { region, number: 0 });
+        let [member, retired] = [0, 1].map(RegionId::new).map(|region| NodeId { region, number: 0 });
         let mut ledger = Ledger::default();
         ledger.book.merge(vec![honest.clone()]);
         ledger.hear(retired, vec![planted.clone(), honest.to_revoked()]);
@@ -129,7 +129,7 @@ mod tests {
         let [honest, leaked] = [(); 2].map(|()| Token::new(Hash::draw().1, "", Grant::EVERYTHING, None));
         let mut ledger = Ledger::default();
         ledger.book.merge(vec![honest.clone(), leaked.clone()]);
-        ledger.hear(NodeId { region: RegionId::ALL[0], number: 0 }, vec![honest.to_revoked()]);
+        ledger.hear(NodeId { region: RegionId::new(0), number: 0 }, vec![honest.to_revoked()]);
         ledger.book.merge(ledger.revocations(&honest.hash.id(), Some(leaked.hash)));
 
         ledger.settle(|_| false);
@@ -143,7 +143,7 @@ mod tests {
         let mut ledger = Ledger::default();
         ledger.book.merge(vec![operator.clone(), leaked.clone()]);
         ledger.book.merge(ledger.revocations(&leaked.hash.id(), Some(operator.hash)));
-        ledger.hear(NodeId { region: RegionId::ALL[0], number: 0 }, vec![operator.to_revoked()]);
+        ledger.hear(NodeId { region: RegionId::new(0), number: 0 }, vec![operator.to_revoked()]);
         assert!(ledger.in_force().grant(leaked.hash).is_none());
 
         // If a member has said it, the suspension lapses.

@@ -15,7 +15,7 @@ pub use calls::{BUCKETS_MS, CallKind, Calls, Stopwatch, flush};
 use http::header::CONTENT_TYPE;
 use quorate_admission::Class;
 use quorate_node::Node;
-use quorate_protocol::{LinkReport, MAJORITY, RegionId, ReplicaReport, ReplicaStatus, Report};
+use quorate_protocol::{LinkReport, RegionId, ReplicaReport, ReplicaStatus, Report};
 use quorate_storage::DamageReport;
 
 pub async fn scrape(State(node): State<Arc<Node>>) -> impl IntoResponse {
@@ -128,9 +128,8 @@ impl Page {
         let name = |region: RegionId| &node.config().cluster.regions[region.index()];
         let links = |region| report.links.iter().filter(move |link| link.peer.region == region);
         let count = |is: fn(&LinkReport) -> bool| {
-            node.id()
-                .region
-                .others()
+            node.quorum()
+                .others(node.id().region)
                 .map(move |region| (name(region), links(region).filter(|link| is(link)).count()))
         };
         let by = "peer_region";
@@ -145,12 +144,19 @@ impl Page {
 
         let round_trip =
             |region| links(region).filter(|link| link.up).filter_map(|link| link.round_trip).min();
-        let mut trips: Vec<(Duration, RegionId)> =
-            node.id().region.others().filter_map(|region| Some((round_trip(region)?, region))).collect();
+        let mut trips: Vec<(Duration, RegionId)> = node
+            .quorum()
+            .others(node.id().region)
+            .filter_map(|region| Some((round_trip(region)?, region)))
+            .collect();
         trips.sort();
         let seconds = trips.iter().map(|&(trip, region)| (name(region), trip.as_secs_f64()));
         self.by("round_trip_seconds", "Absent while the region is out of reach.", by, seconds);
-        let floor = trips.get(MAJORITY - 2).map_or(f64::NAN, |(trip, _)| trip.as_secs_f64());
+        let floor = node
+            .quorum()
+            .spare()
+            .checked_sub(1)
+            .map_or(0.0, |last| trips.get(last).map_or(f64::NAN, |(trip, _)| trip.as_secs_f64()));
         self.one("floor_seconds", "The round trip to the nearest majority: no write can beat it.", floor);
     }
 

@@ -7,7 +7,7 @@ use super::Event::*;
 use super::{ARRIVES_TRULY, Bug, COMES_TO_REST, DELETES_LAST, KEEPS_THE_WRITE, Membership};
 
 const fn node(region: usize, number: u16) -> NodeId {
-    NodeId { region: RegionId::ALL[region], number }
+    NodeId { region: RegionId::new(region), number }
 }
 
 // The first nodes of regions a, b and c have the write. Those with a number have only joined.

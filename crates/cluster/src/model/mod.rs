@@ -8,7 +8,7 @@
 mod checks;
 mod replicas;
 
-use quorate_protocol::{MAJORITY, NodeId, REGIONS, RegionId, ReplicaStatus, Shard};
+use quorate_protocol::{NodeId, PerRegion, Quorum, ReplicaStatus, Shard};
 use stateright::{Model, Property};
 
 use self::replicas::{Copy, PER_REGION, Replicas, nodes_of};
@@ -62,11 +62,11 @@ struct Membership {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct State {
-    roles: [[Role; PER_REGION]; REGIONS],
-    places: [Place; REGIONS],
+    roles: PerRegion<[Role; PER_REGION]>,
+    places: PerRegion<Place>,
     replicas: Replicas,
     /// The regions that have lost a disk, or had one written off by an operator, and have not recovered since.
-    lost: [bool; REGIONS],
+    lost: PerRegion<bool>,
     events: u8,
     further_events: u8,
     broken: Option<&'static str>,
@@ -85,9 +85,9 @@ enum Action {
 
 impl Membership {
     /// `sizes` are the regions' numbers of nodes.
-    fn new(sizes: [u16; REGIONS], events: &[Event], further_events: u8) -> Membership {
+    fn new(sizes: [u16; 5], events: &[Event], further_events: u8) -> Membership {
         let mut first_map = cluster(1, 1);
-        for region in RegionId::ALL {
+        for region in Quorum::FIVE.regions() {
             enrol(&mut first_map, &[region], 1..sizes[region.index()]);
         }
         Membership { first_map, events: events.to_vec(), further_events, bug: None }
@@ -151,7 +151,7 @@ impl Membership {
                 let is_restored = event == Event::Restore(node) && node.number == 0;
                 state.replicas.machine_mut(node).copy = is_restored.then(|| Copy::first(node.region));
                 state.replicas.stop(node, true);
-                (state.lost.iter().filter(|&&lost| lost).count() < MAJORITY).then_some(())?;
+                (state.lost.iter().filter(|&&lost| lost).count() < Quorum::FIVE.majority()).then_some(())?;
             }
             Event::Add(node) => {
                 if self.bug == Some(Bug::RetirementCanBeUndone) {
@@ -254,10 +254,10 @@ impl Model for Membership {
 
     fn init_states(&self) -> Vec<State> {
         let mut state = State {
-            roles: [[Role::Retired; PER_REGION]; REGIONS],
+            roles: Quorum::FIVE.each(|_| [Role::Retired; PER_REGION]),
             places: self.first_map.places[0],
             replicas: Replicas::new(),
-            lost: [false; REGIONS],
+            lost: Quorum::FIVE.each(|_| false),
             events: 0,
             further_events: 0,
             broken: None,
@@ -321,7 +321,7 @@ impl Model for Membership {
             Property::always(COMES_TO_REST, |model: &Membership, state| !model.is_stuck(state)),
             // A model in which nothing could move would keep every promise.
             Property::sometimes("a replica has moved", |model: &Membership, state: &State| {
-                let has_moved = RegionId::ALL.into_iter().any(|region| {
+                let has_moved = Quorum::FIVE.regions().any(|region| {
                     nodes_of(region).skip(1).any(|node| state.replicas.occupant(region) == node)
                 });
                 has_moved && usize::from(state.events) == model.events.len() && model.is_at_rest(state)

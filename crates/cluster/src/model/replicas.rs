@@ -6,7 +6,7 @@
 //! The simulator checks the real protocol.
 
 use quorate_protocol::{
-    Handover, Holder, Incarnation, MAJORITY, Mandate, NodeId, REGIONS, RegionId, ReplicaState, ReplicaStatus,
+    Handover, Holder, Incarnation, Mandate, NodeId, PerRegion, Quorum, RegionId, ReplicaState, ReplicaStatus,
 };
 
 /// How many nodes a region can have.
@@ -33,8 +33,8 @@ pub struct Machine {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Replicas {
-    machines: [[Machine; PER_REGION]; REGIONS],
-    table: [Holder; REGIONS],
+    machines: PerRegion<[Machine; PER_REGION]>,
+    table: PerRegion<Holder>,
 }
 
 pub fn nodes_of(region: RegionId) -> impl Iterator<Item = NodeId> {
@@ -59,13 +59,14 @@ impl Replicas {
     pub fn new() -> Replicas {
         let machine = |region: RegionId, number| Machine {
             is_up: true,
-            copy: (number == 0).then(|| Copy { has_write: region.index() < MAJORITY, ..Copy::first(region) }),
+            copy: (number == 0)
+                .then(|| Copy { has_write: region.index() < Quorum::FIVE.majority(), ..Copy::first(region) }),
             mandate: Mandate::Resume,
             is_fencing: false,
         };
         Replicas {
-            machines: RegionId::ALL.map(|region| std::array::from_fn(|number| machine(region, number))),
-            table: RegionId::ALL.map(|region| Copy::first(region).occupant.unwrap()),
+            machines: Quorum::FIVE.each(|region| std::array::from_fn(|number| machine(region, number))),
+            table: Quorum::FIVE.each(|region| Copy::first(region).occupant.unwrap()),
         }
     }
 
@@ -94,7 +95,7 @@ impl Replicas {
     }
 
     fn good_peers(&self, me: NodeId) -> Vec<Copy> {
-        let peers = me.region.others().filter_map(|region| self.linked(self.occupant(region)));
+        let peers = Quorum::FIVE.others(me.region).filter_map(|region| self.linked(self.occupant(region)));
         peers.filter(|copy| copy.status == ReplicaStatus::Good).collect()
     }
 
@@ -102,7 +103,7 @@ impl Replicas {
     pub fn state(&self, node: NodeId) -> Option<ReplicaState> {
         let Copy { status, handover, occupant, .. } = self.machine(node).copy?;
         let is_good = status == ReplicaStatus::Good && self.linked(node).is_some();
-        let is_confirmed = is_good && self.good_peers(node).len() + 1 >= MAJORITY;
+        let is_confirmed = is_good && self.good_peers(node).len() + 1 >= Quorum::FIVE.majority();
         Some(ReplicaState {
             status,
             handover,
@@ -212,10 +213,11 @@ impl Replicas {
         let answers = |node| self.linked(node).is_some_and(|copy| copy.status != ReplicaStatus::Superseded);
         match mandate {
             Mandate::Resume => false,
-            Mandate::Move(_) => good == REGIONS - 1,
-            Mandate::Rebuild(_) => good >= MAJORITY,
+            Mandate::Move(_) => good == Quorum::FIVE.peers(),
+            Mandate::Rebuild(_) => good >= Quorum::FIVE.majority(),
             Mandate::Replace(_) => {
-                good >= MAJORITY || me.region.others().all(|region| nodes_of(region).any(answers))
+                good >= Quorum::FIVE.majority()
+                    || Quorum::FIVE.others(me.region).all(|region| nodes_of(region).any(answers))
             }
         }
     }
@@ -223,13 +225,13 @@ impl Replicas {
     /// Whether the worst choice of peers has the write, or `None` if there are not enough of them.
     fn copy_from_peers(&self, me: NodeId, own: Copy) -> Option<bool> {
         let good = self.good_peers(me);
-        if good.len() >= MAJORITY {
-            return Some(good.iter().filter(|copy| !copy.has_write).count() < MAJORITY);
+        if good.len() >= Quorum::FIVE.majority() {
+            return Some(good.iter().filter(|copy| !copy.has_write).count() < Quorum::FIVE.majority());
         } else if own.predecessor().is_some() {
             return None;
         }
         let (mut has_write, mut empty) = (false, usize::from(own.status == BLANK));
-        for region in me.region.others() {
+        for region in Quorum::FIVE.others(me.region) {
             let mut chain = vec![self.occupant(region)];
             let mut copy = self.linked(chain[0]).filter(|copy| copy.status != ReplicaStatus::Superseded)?;
             let mut is_whole = copy.status != BLANK;
@@ -248,6 +250,6 @@ impl Replicas {
             }
             empty += usize::from(!is_whole);
         }
-        (empty < MAJORITY).then_some(has_write)
+        (empty < Quorum::FIVE.majority()).then_some(has_write)
     }
 }

@@ -10,7 +10,7 @@
 use bytes::Bytes;
 use quorate_cluster::{ClusterMap, FounderTicket, Member, Role, first_holder};
 use quorate_entity::Catalog;
-use quorate_protocol::{Batch, NodeId, Partition, REGIONS, Record, RegionId, ReplicaRecord, Saved, Stamp};
+use quorate_protocol::{Batch, NodeId, Partition, Record, RegionId, ReplicaRecord, Saved, Stamp};
 use quorate_storage::{Error, Store};
 use quorate_worker::Counter;
 
@@ -42,7 +42,7 @@ impl Plan {
         if cluster.founders.is_empty() {
             return Err(format!("the configuration of {} lists no `founders`", config.name));
         }
-        let mut members: [Vec<Member>; REGIONS] = Default::default();
+        let mut members = cluster.quorum().each(|_| Vec::new());
         for founder in &cluster.founders {
             let region = cluster.region_id(&founder.region)?;
             let neighbours = &mut members[region.index()];
@@ -103,7 +103,7 @@ pub fn found_replicas(
         saved.is_old |= has_lost_writes;
         for shard in map.shards().filter(|shard| shard.partition(partitions) == partition) {
             let holder = |region: RegionId| first_holder(shard, shards, founders[region.index()].len());
-            let holders = RegionId::ALL.map(|region| NodeId { region, number: holder(region) });
+            let holders = map.quorum().each(|region| NodeId { region, number: holder(region) });
             if holders.contains(&me) {
                 saved
                     .replicas

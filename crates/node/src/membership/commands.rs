@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Instant;
 
 use quorate_cluster::{Census, Command, Progress, Share};
-use quorate_protocol::{NodeId, RegionId};
+use quorate_protocol::NodeId;
 
 use super::Membership;
 use super::census::SILENT_AFTER;
@@ -51,7 +51,7 @@ impl Membership {
         let mut nodes: BTreeMap<NodeId, Share> =
             map.members().map(|member| (member.id, share(member))).collect();
         let mut moves_left = 0;
-        for (shard, region) in map.shards().flat_map(|shard| RegionId::ALL.map(|region| (shard, region))) {
+        for (shard, region) in map.shards().flat_map(|shard| map.quorum().each(|region| (shard, region))) {
             let place = map.place(shard, region);
             let id = |number| NodeId { region, number };
             nodes.entry(id(place.holder)).and_modify(|share| share.held += 1);

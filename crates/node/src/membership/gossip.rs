@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures_util::future::join_all;
 use quorate_cluster::{ClusterMap, Command, Progress, Role};
-use quorate_protocol::{NodeId, REGIONS, RegionId};
+use quorate_protocol::{MAX_REGIONS, NodeId, RegionId};
 use quorate_transport::identity::Arrival;
 use quorate_transport::peers::Arrivals;
 use quorate_worker::uptime;
@@ -67,7 +67,7 @@ impl Membership {
                 self.neighbours(&map).await.chain(watched.iter().copied()).collect();
             let round_trips = join_all(neighbours.iter().map(|&peer| self.exchange_news(peer))).await;
 
-            let (mut distances, mut silent) = ([None; REGIONS], Silence::new());
+            let (mut distances, mut silent) = ([None; MAX_REGIONS], Silence::new());
             let second_passed = counted.elapsed() >= GOSSIP_EVERY;
             for (peer, round_trip) in neighbours.into_iter().zip(round_trips) {
                 match round_trip {
@@ -96,7 +96,7 @@ impl Membership {
             tokio::time::sleep(GOSSIP_EVERY).await;
             if self.node.clock.wall.lacks_readings() {
                 let map = self.map();
-                for region in self.node.id.region.others() {
+                for region in self.node.quorum().others(self.node.id.region) {
                     let (node, peer) =
                         (self.clone(), active(&map, region).into_iter().choose(&mut rand::rng()));
                     tokio::spawn(async move { node.exchange_news(peer?).await });
@@ -138,7 +138,7 @@ impl Membership {
             home.binary_search(&self.node.id).unwrap_or(usize::from(self.node.id.number) % home.len().max(1));
         let tree = [rank, rank.saturating_sub(1) / 2, 2 * rank + 1, 2 * rank + 2];
         neighbours.extend(tree.iter().filter_map(|&rank| home.get(rank)));
-        for region in self.node.id.region.others() {
+        for region in self.node.quorum().others(self.node.id.region) {
             if !neighbours.iter().any(|peer| peer.region == region && !map.is_gone(*peer)) {
                 let abroad = active(map, region);
                 neighbours.extend(abroad.get(rank % abroad.len().max(1)));

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use quorate_cluster::SYSTEM_GROUP;
-use quorate_protocol::{MAJORITY, RegionId, ReplicaState, Salvage, Shard};
+use quorate_protocol::{ReplicaState, Salvage, Shard};
 use quorate_transport::rpc::Client;
 use quorate_worker::Driver;
 use serde::{Deserialize, Serialize};
@@ -104,13 +104,14 @@ impl LostMaps {
     pub async fn is_given_up(&self, version: u64) -> bool {
         let theirs = self.ask_the_other_replicas().await;
         let own = self.given_up_below().await;
-        own.iter().chain(&theirs).any(|&least| version < least) || (own.is_none() && theirs.len() < MAJORITY)
+        own.iter().chain(&theirs).any(|&least| version < least)
+            || (own.is_none() && theirs.len() < self.node.quorum().majority())
     }
 
     /// The [`given_up_below`](LostMaps::given_up_below) of each that answers.
     async fn ask_the_other_replicas(&self) -> Vec<u64> {
         let (map, deadline) = (self.node.map(), Instant::now() + REPLICAS_ANSWER_WITHIN);
-        let nodes = RegionId::ALL.into_iter().flat_map(|region| map.occupants(self.shard(), region));
+        let nodes = self.node.quorum().regions().flat_map(|region| map.occupants(self.shard(), region));
         let ask = async |node| -> Option<u64> {
             ControlRequest::VersionsGivenUp.ask(&self.client, node, deadline).await.ok()?
         };

@@ -35,7 +35,7 @@ pub use newcomer::await_membership;
 pub use provenance::Provenance;
 use quorate_cluster::{ClusterMap, CreationAnswer, Directory};
 use quorate_entity::Catalog;
-use quorate_protocol::{GroupId, NodeId, Shard};
+use quorate_protocol::{GroupId, NodeId, Quorum, Shard};
 use quorate_storage::Store;
 use quorate_transport::handshake::{Accepted, Purpose, Transport};
 use quorate_transport::identity::Refusal;
@@ -91,6 +91,12 @@ pub struct Membership {
     system: SystemGroup,
     readiness: Arc<Readiness>,
     home: Arc<HomeKeeper>,
+}
+
+impl Parts {
+    fn quorum(&self) -> Quorum {
+        self.config.cluster.quorum()
+    }
 }
 
 impl Membership {

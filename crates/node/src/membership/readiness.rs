@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use quorate_protocol::{MAJORITY, RegionId, RegionSet, ReplicaStatus, Report, Shard};
+use quorate_protocol::{RegionId, RegionSet, ReplicaStatus, Report, Shard};
 use quorate_worker::Driver;
 
 use super::Parts;
@@ -75,7 +75,7 @@ impl Readiness {
                 let why = replicas.get(&shard).and_then(|replica| replica.waiting_for.as_deref());
                 return Err(format!("shard {} is recovering: {}", shard.0, why.unwrap_or("copying")));
             };
-            if replica.good_peers.without(self.node.id.region).count() + 1 < MAJORITY {
+            if replica.good_peers.without(self.node.id.region).count() + 1 < self.node.quorum().majority() {
                 return Err(format!("shard {} has no majority in reach", shard.0));
             }
         }
@@ -90,7 +90,7 @@ impl Readiness {
     pub async fn reaches_majority(&self) -> bool {
         let linked = |driver: &Driver| -> RegionSet {
             driver.look(|host, now| {
-                RegionId::ALL.into_iter().filter(|&it| host.round_trip(now, it).is_some()).collect()
+                host.quorum().regions().filter(|&it| host.round_trip(now, it).is_some()).collect()
             })
         };
         let linked = self.node.workers.on_all(linked).await;
@@ -98,7 +98,8 @@ impl Readiness {
             linked.iter().any(|heard| heard.contains(region))
                 || self.node.reachability.round_trip(region).is_some()
         };
-        self.node.id.region.others().filter(is_heard).count() + 1 >= MAJORITY
+        self.node.quorum().others(self.node.id.region).filter(is_heard).count() + 1
+            >= self.node.quorum().majority()
     }
 }
 

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::{join_all, select_all};
 use quorate_cluster::{Census, Damage, LostShard, SYSTEM_GROUP};
-use quorate_protocol::{NodeId, RegionId, Salvage, Shard};
+use quorate_protocol::{NodeId, Salvage, Shard};
 
 use super::Membership;
 use super::census::SILENT_AFTER;
@@ -64,7 +64,7 @@ impl Membership {
             }
             tokio::time::sleep(TRY_AGAIN_AFTER).await;
         };
-        let nodes = RegionId::ALL.into_iter().flat_map(|region| map.occupants(shard, region));
+        let nodes = map.quorum().regions().flat_map(|region| map.occupants(shard, region));
         let first = select_all(nodes.map(|node| Box::pin(ask(node))));
         let why = || format!("no replica of shard {} is in good standing with a majority", shard.0);
         let answer = tokio::time::timeout_at(deadline.into(), first).await;

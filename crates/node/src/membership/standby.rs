@@ -11,8 +11,7 @@ use std::time::{Duration, Instant};
 
 use quorate_cluster::{Census, ClusterMap, Role};
 use quorate_protocol::{
-    Batch, Holder, MAJORITY, NodeId, Partition, REGIONS, Record, RegionId, ReplicaRecord, ReplicaStatus,
-    Saved, Shard,
+    Batch, Holder, NodeId, Partition, Quorum, Record, RegionId, ReplicaRecord, ReplicaStatus, Saved, Shard,
 };
 use quorate_storage::Store;
 use quorate_transport::frame::Connection;
@@ -56,7 +55,7 @@ impl Testimony {
                 .replica(node, shard)
                 .is_some_and(|it| it.status != ReplicaStatus::Recovering { blank: true })
         };
-        let others = || displaced.region.others();
+        let others = || map.quorum().others(displaced.region);
         let tables = census.0.values().filter_map(|holdings| holdings.tables.get(&shard));
         Testimony {
             shard,
@@ -68,8 +67,8 @@ impl Testimony {
 
     /// Whether the other process has never voted in the shard, given the incarnation on this node's own disk.
     /// Before it could, it had to record a newer one at a majority of replicas, and one of the witnesses is among those.
-    fn shows_no_votes(&self, own: Option<Holder>) -> bool {
-        self.witnesses >= REGIONS - MAJORITY && self.newest <= own
+    fn shows_no_votes(&self, quorum: Quorum, own: Option<Holder>) -> bool {
+        self.witnesses >= quorum.spare() && self.newest <= own
     }
 }
 
@@ -82,8 +81,9 @@ impl Membership {
         if self.node.transport.check_sole(member, &self.address_of(member), caller.process).await.is_ok() {
             let is_named = |&shard: &Shard| map.occupants(shard, member.id.region).any(|it| it == member.id);
             let shards: Vec<Shard> = map.shards().filter(is_named).collect();
-            let replicas =
-                shards.iter().flat_map(|&shard| member.id.region.others().map(move |it| (shard, it)));
+            let replicas = shards
+                .iter()
+                .flat_map(|&shard| map.quorum().others(member.id.region).map(move |it| (shard, it)));
             let nodes = replicas.flat_map(|(shard, region)| map.occupants(shard, region));
             let nodes: BTreeSet<NodeId> = nodes.filter(|&node| !map.is_retired(node)).collect();
             let census = self.census(nodes, SILENT_AFTER).await;
@@ -141,11 +141,13 @@ pub async fn await_vacancy(
                 // A copy has the incarnations of the folder that it was made from, so they tell it nothing.
                 let own =
                     |shard| own_incarnation(&saved, shard, own_region).filter(|_| standby == Standby::AtHome);
-                shards.retain(|it| !it.shows_no_votes(own(it.shard)));
+                shards.retain(|it| !it.shows_no_votes(config.cluster.quorum(), own(it.shard)));
                 let has_never_served = holds_shards && shards.is_empty();
                 let courtesy = if standby == Standby::AtHome { Duration::ZERO } else { COURTESY };
                 // Without three other disks the shard could not recover, and only the other process can be of use.
-                if let Some(risk) = shards.iter().find(|it| it.good.max(it.witnesses) < MAJORITY) {
+                if let Some(risk) =
+                    shards.iter().find(|it| it.good.max(it.witnesses) < config.cluster.quorum().majority())
+                {
                     report(&format!(
                         "The other process is gone, but its disk may have the last copy of a write in shard {}. \
                          Start it again, or bring the shard's other nodes back. If its disk is lost, restart \

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::group::EXECUTIONS;
 use crate::rules::Rule;
-use crate::{Digest, Incarnation, MAJORITY, REGIONS, RegionId, RegionSet, Slot};
+use crate::{Digest, Incarnation, PerRegion, RegionId, RegionSet, Slot};
 
 /// What one replica knows about how its copy of a group came to be.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -114,14 +114,16 @@ impl History {
 }
 
 /// The accounts that one round of questions has gathered, by region. Silence counts for nothing.
-#[derive(Clone, Debug, Default)]
-pub(super) struct Accounts(pub [Option<Account>; REGIONS]);
+#[derive(Clone, Debug)]
+pub(super) struct Accounts(pub PerRegion<Option<Account>>);
 
 impl Accounts {
     /// A copy that an operator has overruled is no evidence any more.
     fn all(&self) -> impl Iterator<Item = (RegionId, &Account)> {
-        let all = RegionId::ALL
-            .into_iter()
+        let all = self
+            .0
+            .quorum()
+            .regions()
             .zip(&self.0)
             .filter_map(|(region, account)| Some((region, account.as_ref()?)));
         all.filter(|(_, account)| !matches!(account.stop, Some(Stop::Overruled(..))))
@@ -130,7 +132,7 @@ impl Accounts {
     /// Whether `side` is proved right up to the end of the fork.
     /// Script: divergence/copies_do_not_outvote_the_truth
     pub fn confirm(&self, side: &History, fork: Fork) -> bool {
-        self.witnesses(side, fork) >= MAJORITY || self.hold_confirmed(side, fork.differed)
+        self.witnesses(side, fork) >= self.0.quorum().majority() || self.hold_confirmed(side, fork.differed)
     }
 
     /// Whether a majority has what `side` has after that slot, and that has been confirmed. If a copy that differs has been
@@ -141,7 +143,9 @@ impl Accounts {
         let equal = || standing().filter(|it| it.history.agrees_from(side, slot));
         let is_rival =
             |it: &Account| side.fork(&it.history).is_some_and(|fork| fork.differed <= it.confirmed);
-        equal().count() >= MAJORITY && equal().any(|it| it.confirmed >= slot) && !standing().any(is_rival)
+        equal().count() >= self.0.quorum().majority()
+            && equal().any(|it| it.confirmed >= slot)
+            && !standing().any(is_rival)
     }
 
     /// How many replicas executed the slots of the fork themselves, and got what `side` has.
@@ -231,12 +235,12 @@ impl Accounts {
         let agrees = |Account { history, stop, .. }: &Account| {
             !stop.is_some_and(Stop::is_condemned) && own.agrees_from(history, own.applied)
         };
-        self.all().filter(|(_, account)| agrees(account)).count() == REGIONS
+        self.all().filter(|(_, account)| agrees(account)).count() == self.0.quorum().count()
     }
 
     /// The regions that have answered.
     pub fn answered(&self) -> RegionSet {
-        RegionId::ALL.into_iter().filter(|region| self.0[region.index()].is_some()).collect()
+        self.0.quorum().regions().filter(|region| self.0[region.index()].is_some()).collect()
     }
 
     /// The replicas that serve the group from a copy which nothing speaks against.

@@ -34,7 +34,7 @@ use crate::replica::Replica;
 use crate::report::Event;
 use crate::writer::AfterSync;
 use crate::{
-    AcceptorState, Digest, GroupId, Instant, Lane, MAJORITY, Message, NodeId, Notice, REGIONS, Record,
+    AcceptorState, Digest, GroupId, Instant, Lane, MAX_REGIONS, Message, NodeId, Notice, Quorum, Record,
     RegionId, RegionSet, Seq, Slot,
 };
 
@@ -75,10 +75,10 @@ struct Dispute {
     /// The replicas that this replica may take a state from, in place of its own.
     sources: RegionSet,
     /// When each replica was last found sound.
-    found_sound: [Instant; REGIONS],
+    found_sound: [Instant; MAX_REGIONS],
     round: Option<Round>,
     /// For each replica that answered the last round, how far its readable state goes. It is 0 for a damaged copy.
-    readable: [Option<Slot>; REGIONS],
+    readable: [Option<Slot>; MAX_REGIONS],
     /// When the last round began, or was last prolonged.
     asked: Instant,
     /// A difference has been reported since then, which that round's answers may be too old to show.
@@ -190,8 +190,8 @@ impl Disputes {
     pub fn unreadable_beyond(&self, group: GroupId, slot: Slot) -> Option<RegionSet> {
         let readable = self.open.get(&group).filter(|dispute| dispute.is_damaged)?.readable;
         Some(
-            RegionSet::ALL
-                .iter()
+            Quorum::SEVEN
+                .regions()
                 .filter(|it| readable[it.index()].is_some_and(|last| last <= slot))
                 .collect(),
         )
@@ -317,7 +317,12 @@ impl Env {
             return;
         }
         let token = self.random.draw();
-        dispute.round = Some(Round { token, began: self.now, accounts: Accounts::default(), may_repair });
+        dispute.round = Some(Round {
+            token,
+            began: self.now,
+            accounts: Accounts(self.settings.quorum.each(|_| None)),
+            may_repair,
+        });
         self.disputes.rounds_this_second += 1;
         self.start(Work::ReadHistory { group, purpose: Purpose::Ask { token } });
     }
@@ -424,7 +429,7 @@ impl Env {
                     let last = |it: &Account| {
                         if it.history.digests.is_empty() { Slot(0) } else { it.history.applied }
                     };
-                    dispute.readable = accounts.0.each_ref().map(|account| account.as_ref().map(last));
+                    dispute.readable = std::array::from_fn(|index| accounts.0.get(index)?.as_ref().map(last));
                     dispute.choose_sources(self.now, accounts.sound(), accounts.answered());
                 }
                 return;
@@ -442,7 +447,7 @@ impl Env {
             (_, None) => match open_fork() {
                 Some(fork) => Some(Stop::Undecided(fork)),
                 // A difference was reported, and silence does not take that back.
-                None if is_awaited || accounts.answered().count() < MAJORITY => return,
+                None if is_awaited || accounts.answered().count() < self.settings.quorum.majority() => return,
                 None => None,
             },
         };

@@ -15,8 +15,8 @@ use crate::job::Work;
 use crate::report::Event;
 use crate::rules::Rule;
 use crate::{
-    Choice, Entry, FetchItem, Fetched, Fork, Instant, Message, Need, NodeId, Page, REGIONS, RegionId,
-    RegionSet, Slot, Stop, Testimony,
+    Choice, Entry, FetchItem, Fetched, Fork, Instant, Message, Need, NodeId, Page, RegionId, RegionSet, Slot,
+    Stop, Testimony,
 };
 
 /// A slot that votes have not released after this long is fetched.
@@ -28,7 +28,6 @@ const PAUSE: Duration = Duration::from_millis(200);
 /// A transfer waits this long for a source that has fallen silent. A large state takes minutes, and would never arrive if
 /// each moment of silence began it again.
 const OUTLAST_SILENCE: Duration = Duration::from_secs(10);
-const PEERS: u32 = REGIONS as u32 - 1;
 /// A transfer leaves a source that has lagged for this long while another was healthy. It waits longer if the group can
 /// be written meanwhile, because the next source begins again with the first page.
 const LEAVE_AFTER: Duration = Duration::from_secs(10);
@@ -37,11 +36,11 @@ const LEAVE_IF_NEEDED_AFTER: Duration = Duration::from_secs(3);
 const SLOW_PAGE: Duration = Duration::from_secs(1);
 /// A store discards the pages of a transfer that has stood still for half an hour, and then refuses the next one.
 const PAGES_EXPIRE_AFTER: Duration = Duration::from_secs(10 * 60);
-/// After this many fetches in vain, a recovering replica has asked every peer several times, and takes any
+/// After this many fetches in vain for each peer, a recovering replica has asked every peer several times, and takes any
 /// state.
-const LAST_RESORT_AFTER: u32 = 4 * PEERS;
+const LAST_RESORT_AFTER: u32 = 4;
 /// After this many, it has asked every peer for any state too. A group that lacks decided slots is then stranded.
-const STRANDED_AFTER: u32 = LAST_RESORT_AFTER + PEERS;
+const STRANDED_AFTER: u32 = LAST_RESORT_AFTER + 1;
 /// The fetches of a stranded group are at least this far apart.
 const STRANDED_PAUSE: Duration = Duration::from_millis(600);
 
@@ -106,6 +105,10 @@ struct Transfer {
     silent_since: Option<Instant>,
 }
 
+fn peers(cx: &Cx) -> u32 {
+    cx.quorum().peers() as u32
+}
+
 impl CatchUp {
     /// Whether catching up takes several replies, of pages or of entries. Clients are then sent to another
     /// region, and the rest is fetched in the background.
@@ -118,13 +121,13 @@ impl CatchUp {
     }
 
     /// Whether the group lacks decided slots, and has asked every peer for them several times.
-    pub fn is_stranded(&self) -> bool {
-        self.missing.is_some() && self.misses >= STRANDED_AFTER && !self.is_repairing()
+    pub fn is_stranded(&self, cx: &Cx) -> bool {
+        self.missing.is_some() && self.misses >= STRANDED_AFTER * peers(cx) && !self.is_repairing()
     }
 
     /// Whether a repair has asked its sources as often, and has had nothing of use.
-    pub fn is_repair_in_vain(&self) -> bool {
-        self.is_repairing() && self.misses >= STRANDED_AFTER
+    pub fn is_repair_in_vain(&self, cx: &Cx) -> bool {
+        self.is_repairing() && self.misses >= STRANDED_AFTER * peers(cx)
     }
 
     /// Begins, changes or ends a repair. It drops whatever is under way, because a repair takes pages that
@@ -177,7 +180,7 @@ impl Group {
     /// Whether the group is only part of the backlog, with no client waiting for it, here or at a peer.
     pub(super) fn is_background(&self, cx: &Cx) -> bool {
         let is_wanted = self.has_clients() || cx.now() < self.confirmations.wanted_until;
-        !is_wanted && (cx.env.backlog.admitted.contains_key(&self.id) || self.catch_up.is_stranded())
+        !is_wanted && (cx.env.backlog.admitted.contains_key(&self.id) || self.catch_up.is_stranded(cx))
     }
 
     /// Whether a vote in that slot waits until a peer has begun to send what this replica lacks. In a bare majority, that
@@ -194,7 +197,7 @@ impl Group {
             && !catch_up.is_transferring()
             && !catch_up.is_repairing()
             && catch_up.missing.is_none()
-            && catch_up.misses < PEERS
+            && catch_up.misses < peers(cx)
     }
 
     pub(super) fn fetch_if_behind(&mut self, cx: &mut Cx) {
@@ -230,7 +233,7 @@ impl Group {
         }
         // If no peer has the slot either, then it is undecided, and only a leader can end that.
         let misses = self.catch_up.misses;
-        if misses >= PEERS || (self.reads.are_blocked() && (is_stuck || misses > 0)) {
+        if misses >= peers(cx) || (self.reads.are_blocked() && (is_stuck || misses > 0)) {
             self.want_filled(cx, self.learner.heard);
         }
         // Before the summaries are in, most of the votes that a returning replica hears are in stale groups.
@@ -268,7 +271,7 @@ impl Group {
             if is_needed { LEAVE_IF_NEEDED_AFTER } else { LEAVE_AFTER } * (1 << catch_up.pace.left.min(10));
         if now.since(*catch_up.pace.lags_since.get_or_insert(now)) > patience {
             catch_up.pace.left += 1;
-            catch_up.pace.passed_over = Some((source, PEERS));
+            catch_up.pace.passed_over = Some((source, peers(cx)));
             catch_up.mute = catch_up.mute.with(source.region).without(other.region);
             (catch_up.transfer, catch_up.page, catch_up.asked, catch_up.hint) =
                 (None, None, None, Some(other));
@@ -293,7 +296,7 @@ impl Group {
         let page = self.catch_up.transfer.as_ref().map(|transfer| transfer.next.clone());
         let need = match self.catch_up.misses {
             _ if is_repair => Need::Repair,
-            misses if misses >= LAST_RESORT_AFTER && !cx.replica.is_good() => Need::LastResort,
+            misses if misses >= LAST_RESORT_AFTER * peers(cx) && !cx.replica.is_good() => Need::LastResort,
             _ if background && self.catch_up.has_more_entries => Need::MoreEntries,
             _ => Need::CatchUp,
         };
@@ -361,7 +364,7 @@ impl Group {
             // A recovery may wait until the group is stranded, and each fetch from a mute peer would delay that by seconds.
             // Script: damage/a_mute_peer_does_not_keep_a_recovery_waiting_for_a_lost_group
             let answers = |peer: &NodeId| !catch_up.mute.contains(peer.region);
-            if catch_up.missing.is_some() && !catch_up.is_stranded() && sources.iter().any(answers) {
+            if catch_up.missing.is_some() && !catch_up.is_stranded(cx) && sources.iter().any(answers) {
                 sources.retain(answers);
             }
             sources.get(catch_up.misses as usize % sources.len().max(1)).copied()
@@ -423,7 +426,7 @@ impl Group {
     fn on_nothing(&mut self, cx: &mut Cx, peer: NodeId, was_asked: bool) {
         // A restart can undo the applies to which the peer has testified, and a campaign may then be of use again.
         // Script: health/testimony_that_a_restart_has_undone_prevents_no_takeover
-        self.confirmations.testified[peer.region.index()] = Slot(0);
+        self.confirmations.set_testified(peer.region, Slot(0));
         // A peer whose transfer has expired does have a state to send.
         if was_asked && self.catch_up.transfer.is_none() && !self.catch_up.is_repairing() {
             self.try_votes(cx, peer);
@@ -436,8 +439,8 @@ impl Group {
             let catch_up = &mut self.catch_up;
             (catch_up.transfer, catch_up.has_more_entries) = (None, false);
             catch_up.misses += 1;
-            let pause = if catch_up.is_stranded() { STRANDED_PAUSE } else { PAUSE };
-            catch_up.not_before = if catch_up.misses >= PEERS { cx.now() + pause } else { cx.now() };
+            let pause = if catch_up.is_stranded(cx) { STRANDED_PAUSE } else { PAUSE };
+            catch_up.not_before = if catch_up.misses >= peers(cx) { cx.now() + pause } else { cx.now() };
         }
     }
 

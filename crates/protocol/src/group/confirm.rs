@@ -19,6 +19,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 
 use super::queue::Requesters;
 use super::{Group, IdleGroup};
@@ -26,8 +27,8 @@ use crate::context::Cx;
 use crate::report::Event;
 use crate::rules::Rule;
 use crate::{
-    Answer, Choice, Confirmed, Digest, GroupMessage, History, IfAlone, Instant, MAJORITY, NodeId, Provenance,
-    REGIONS, Record, RegionId, ReplicaStatus, Slot, Stop, Testimony, Ticket, TxnId,
+    Answer, Choice, Confirmed, Digest, GroupMessage, History, IfAlone, Instant, MAX_REGIONS, NodeId,
+    Provenance, Record, RegionId, ReplicaStatus, Slot, Stop, Testimony, Ticket, TxnId,
 };
 
 /// How many independent executions must agree.
@@ -44,16 +45,10 @@ const MAX_AHEAD: usize = 512;
 pub(super) struct Confirmations {
     /// The digest before each of the last slots that were applied, oldest first.
     digests_before: VecDeque<Digest>,
-    /// The newest testimony of each peer that has matched this copy.
-    agreed: [Option<Testimony>; REGIONS],
+    /// The peers that have testified or abstained.
+    witnesses: SmallVec<[Witness; 4]>,
     /// Testimony on a state that this replica has yet to reach.
     ahead: Vec<(RegionId, Testimony)>,
-    /// The slot of each peer's last testimony, if that has not matched this copy, and the slot has not been confirmed since.
-    contradicted: [Option<Slot>; REGIONS],
-    /// The slot of each peer's last testimony, unless it has had nothing to send since.
-    pub testified: [Slot; REGIONS],
-    /// Until when each peer's abstention holds.
-    abstains_until: [Instant; REGIONS],
     outcomes: VecDeque<HeldOutcome>,
     reads: Vec<HeldRead>,
     ask_at: Instant,
@@ -65,6 +60,20 @@ pub(super) struct Confirmations {
     is_to_be_shared: bool,
     /// Until then a peer's client waits for this replica to catch up.
     pub wanted_until: Instant,
+}
+
+/// What one peer has said.
+#[derive(Clone, Debug, Default)]
+struct Witness {
+    region: RegionId,
+    /// Its newest testimony that has matched this copy.
+    agreed: Option<Testimony>,
+    /// The slot of its last testimony, if that has not matched this copy, and the slot has not been confirmed since.
+    contradicted: Option<Slot>,
+    /// The slot of its last testimony, unless it has had nothing to send since.
+    testified: Slot,
+    /// Until when its abstention holds.
+    abstains_until: Instant,
 }
 
 #[derive(Clone, Debug)]
@@ -98,7 +107,24 @@ impl Confirmations {
     }
 
     fn is_contradicted(&self) -> bool {
-        self.contradicted.iter().any(Option::is_some)
+        self.witnesses.iter().any(|it| it.contradicted.is_some())
+    }
+
+    fn witness(&mut self, region: RegionId) -> &mut Witness {
+        let index = self.witnesses.iter().position(|it| it.region == region).unwrap_or_else(|| {
+            self.witnesses.push(Witness { region, ..Witness::default() });
+            self.witnesses.len() - 1
+        });
+        &mut self.witnesses[index]
+    }
+
+    /// The slot of that peer's last testimony, unless it has had nothing to send since.
+    pub fn testified(&self, region: RegionId) -> Slot {
+        self.witnesses.iter().find(|it| it.region == region).map_or(Slot(0), |it| it.testified)
+    }
+
+    pub fn set_testified(&mut self, region: RegionId, slot: Slot) {
+        self.witness(region).testified = slot;
     }
 
     pub fn note_wanted(&mut self, now: Instant) {
@@ -138,8 +164,8 @@ impl Group {
 
     /// Whether a peer is known to have applied the next slot.
     pub fn is_outpaced(&self) -> bool {
-        let Confirmations { testified, ahead, .. } = &self.confirmations;
-        let mut slots = testified.iter().copied().chain(ahead.iter().map(|(_, it)| it.slot));
+        let Confirmations { witnesses, ahead, .. } = &self.confirmations;
+        let mut slots = witnesses.iter().map(|it| it.testified).chain(ahead.iter().map(|(_, it)| it.slot));
         slots.any(|slot| slot > self.applied()) || self.catch_up.is_transferring()
     }
 
@@ -191,7 +217,8 @@ impl Group {
             self.state.acceptor.confirmed = Confirmed::default();
         }
         let it = &mut self.confirmations;
-        (it.agreed, it.contradicted, it.ask_at, self.state.is_rechecked) = Default::default();
+        it.witnesses.iter_mut().for_each(|it| (it.agreed, it.contradicted) = (None, None));
+        (it.ask_at, self.state.is_rechecked) = Default::default();
         it.digests_before.clear();
         cx.env.disputes.forget_failed_recheck(self.id);
         self.drop_held(cx);
@@ -242,7 +269,7 @@ impl Group {
             self.confirmations.note_wanted(cx.now());
         }
         // Script: confirm/two_executions_are_enough_while_a_third_copy_is_repaired
-        let is_out = self.catch_up.is_transferring() || self.catch_up.is_stranded();
+        let is_out = self.catch_up.is_transferring() || self.catch_up.is_stranded(cx);
         let own = self.testimony_for_peers(cx).filter(|it| it.slot >= slot || !is_out);
         cx.tell(peer, self.id, own.map_or(GroupMessage::Abstain, GroupMessage::Testimony));
         if own.is_some() {
@@ -277,12 +304,12 @@ impl Group {
     }
 
     pub(super) fn on_abstain(&mut self, cx: &mut Cx, peer: NodeId) {
-        self.confirmations.abstains_until[peer.region.index()] = cx.now() + PATIENCE;
+        self.confirmations.witness(peer.region).abstains_until = cx.now() + PATIENCE;
         self.weigh(cx);
     }
 
     pub(super) fn on_testimony(&mut self, cx: &mut Cx, peer: NodeId, testimony: Testimony) {
-        self.confirmations.testified[peer.region.index()] = testimony.slot;
+        self.confirmations.set_testified(peer.region, testimony.slot);
         if testimony.slot <= self.applied() {
             self.compare(cx, peer.region, testimony);
             return self.weigh(cx);
@@ -308,10 +335,9 @@ impl Group {
 
     fn compare(&mut self, cx: &mut Cx, region: RegionId, testimony: Testimony) {
         let Some(own) = self.digest_after(testimony.slot) else { return };
-        let contradicted = &mut self.confirmations.contradicted[region.index()];
+        let Witness { agreed, contradicted, .. } = self.confirmations.witness(region);
         if own == testimony.digest {
             *contradicted = None;
-            let agreed = &mut self.confirmations.agreed[region.index()];
             *agreed = Some(agreed.filter(|it| it.slot > testimony.slot).unwrap_or(testimony));
             return;
         }
@@ -325,18 +351,19 @@ impl Group {
     /// Confirms as much as the evidence allows.
     fn weigh(&mut self, cx: &mut Cx) {
         let it = &self.confirmations;
-        let mut agreed = it.agreed;
-        agreed[cx.region().index()] = self.testimony();
-        let all = || agreed.iter().flatten();
+        let (own, region) = (self.testimony(), cx.region());
+        let peers = it.witnesses.iter().filter(|it| it.region != region);
+        let all = || peers.clone().filter_map(|it| it.agreed.as_ref()).chain(&own);
         // The last slot on which so many of the replicas agree that executed all after `executed`, if that is given.
         let reached = |count: usize, executed: Option<Slot>| {
-            let counts = |it: &Testimony| executed.is_none_or(|slot| it.installed <= slot);
-            let mut slots = agreed.map(|it| it.filter(counts).map_or(Slot(0), |it| it.slot));
+            let counts = |it: &&Testimony| executed.is_none_or(|slot| it.installed <= slot);
+            let mut slots: SmallVec<[Slot; MAX_REGIONS]> = all().filter(counts).map(|it| it.slot).collect();
             slots.sort_unstable();
-            slots[REGIONS - count]
+            slots.len().checked_sub(count).map_or(Slot(0), |index| slots[index])
         };
-        let has_abstention = it.abstains_until.iter().any(|&until| cx.now() < until) && !it.is_contradicted();
-        let held = reached(MAJORITY - usize::from(has_abstention), None);
+        let has_abstention =
+            it.witnesses.iter().any(|it| cx.now() < it.abstains_until) && !it.is_contradicted();
+        let held = reached(cx.quorum().majority() - usize::from(has_abstention), None);
         let mut slot = all().map(|it| it.confirmed).fold(Slot(0), Slot::max);
         // Script: confirm/copies_confirm_nothing
         let witnessed = |slot| reached(EXECUTIONS, Some(slot).filter(|_| !Rule::CopiesDoNotConfirm.is_off()));
@@ -344,8 +371,9 @@ impl Group {
             slot = held.min(witnessed(slot));
         }
         if slot > self.confirmed() {
-            self.assume(all().map(|it| it.assumed).fold(Slot(0), Slot::max));
+            let assumed = all().map(|it| it.assumed).fold(Slot(0), Slot::max);
             let choice = all().map(|it| it.choice).fold(self.state.acceptor.choice, Choice::max);
+            self.assume(assumed);
             // Script: divergence/a_doubt_about_a_choice_ends_with_the_next_writes
             self.note_choice(cx, self.digest_after(slot).map_or(choice, |it| choice.settled_by(slot, it)));
         }
@@ -380,7 +408,7 @@ impl Group {
             cx.env.disputes.forget_failed_recheck(self.id);
         }
         // A peer that has differed from what is now confirmed has said nothing about later slots.
-        self.confirmations.contradicted.iter_mut().for_each(|it| _ = it.take_if(|it| *it <= slot));
+        self.confirmations.witnesses.iter_mut().for_each(|it| _ = it.contradicted.take_if(|it| *it <= slot));
         self.state.written = cx.env.writer.open();
         cx.env.writer.write_lazily(Record::AcceptorState(self.id, self.state.acceptor));
         if std::mem::take(&mut self.confirmations.is_to_be_shared)

@@ -56,7 +56,7 @@ impl IdleGroup {
         if self.leader == self.head.ballot && incarnation == cx.replica.incarnation(region) {
             is_in_touch(region)
         } else {
-            self.has_same_holders(cx) && cx.region().others().all(is_in_touch)
+            self.has_same_holders(cx) && cx.quorum().others(cx.region()).all(is_in_touch)
         }
     }
 }

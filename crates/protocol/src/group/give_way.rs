@@ -62,7 +62,7 @@ impl Group {
         let patience = GIVE_WAY_AFTER + STAGGER * cx.region().index() as u32;
         // A repair whose sources are all too far behind must not keep this copy from the head either. An operator can choose
         // only a copy that is there. Script: damage/a_repair_in_vain_does_not_hold_entries_back_for_ever
-        let is_in_vain = self.catch_up.is_repair_in_vain() && heard > self.applied();
+        let is_in_vain = self.catch_up.is_repair_in_vain(cx) && heard > self.applied();
         // With only one sound copy no write can be confirmed, so the group needs this repair more than the vote.
         // Test: repairs_from_the_only_sound_copy_do_not_give_way
         let do_votes_help = sources.count() >= EXECUTIONS;

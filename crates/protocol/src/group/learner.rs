@@ -11,8 +11,8 @@ use crate::job::{Change, Work};
 use crate::report::Event;
 use crate::rules::Rule;
 use crate::{
-    Advance, Ballot, Entry, Footprint, Grants, GroupMessage, Head, MAJORITY, Message, Provenance, Record,
-    RegionId, RegionSet, Slot, Vote,
+    Advance, Ballot, Entry, Footprint, Grants, GroupMessage, Head, Message, Provenance, Record, RegionId,
+    RegionSet, Slot, Vote,
 };
 
 /// A replica that is far behind keeps no more undecided slots than this, and votes on no others.
@@ -85,9 +85,11 @@ impl Learner {
     }
 
     /// Whether votes on the next slot are coming in, none has been missed, and they are not yet a majority.
-    pub fn lacks_a_majority(&self) -> bool {
+    pub fn lacks_a_majority(&self, cx: &Cx) -> bool {
         let next = self.slots.get(self.released.applied.next()).filter(|next| next.slot > self.unseen_until);
-        next.is_some_and(|next| next.tallies.iter().all(|tally| tally.voters.count() < MAJORITY))
+        next.is_some_and(|next| {
+            next.tallies.iter().all(|tally| tally.voters.count() < cx.quorum().majority())
+        })
     }
 
     /// Whether the next slot has a majority, and waits for a lease region's vote or for its lease to run out.
@@ -335,8 +337,9 @@ impl Group {
     /// either voted with them or can no longer hold a lease that knows nothing of it.
     fn try_release(&mut self, cx: &mut Cx) -> Option<(Ballot, Entry)> {
         let Head { applied, lease_regions, .. } = self.learner.released;
+        let majority = cx.quorum().majority();
         let tallies = &mut self.learner.slots.get_mut(applied.next())?.tallies;
-        tallies.iter_mut().filter(|tally| tally.voters.count() >= MAJORITY).find_map(|tally| {
+        tallies.iter_mut().filter(|tally| tally.voters.count() >= majority).find_map(|tally| {
             let entry = tally.entry.as_ref()?;
             let lease_regions = entry
                 .lease_regions
@@ -344,7 +347,7 @@ impl Group {
                 .unwrap_or(lease_regions);
             let mut absent =
                 lease_regions.without(cx.region()).iter().filter(|&region| !tally.voters.contains(region));
-            if !absent.clone().all(|lease_region| tally.has_outlasted(lease_region, cx.now()))
+            if !absent.clone().all(|lease_region| tally.has_outlasted(cx.quorum(), lease_region, cx.now()))
                 && !Rule::WaitOut.is_off()
             {
                 tally.waiting_since.get_or_insert(cx.now());

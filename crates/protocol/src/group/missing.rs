@@ -128,10 +128,10 @@ impl Group {
             cx.replica.left_behind.remove(&self.id);
             self.save_acceptor_state(cx);
         }
-        let Some(missing) = self.catch_up.missing.as_ref().filter(|_| self.catch_up.is_stranded()) else {
+        let Some(missing) = self.catch_up.missing.as_ref().filter(|_| self.catch_up.is_stranded(cx)) else {
             cx.env.backlog.stranded.remove(&self.id);
             // A repair that finds no state far enough on holds its entries back, so it would keep its place for ever too.
-            if self.catch_up.is_repair_in_vain() && cx.replica.is_good() {
+            if self.catch_up.is_repair_in_vain(cx) && cx.replica.is_good() {
                 cx.env.backlog.note_applied(self.id, self.learner.heard);
             }
             return;

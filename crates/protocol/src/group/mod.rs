@@ -413,7 +413,7 @@ impl Group {
 
     /// Whether an ordinary vote has left nothing for [`Group::advance`] to do, as most of a slot's votes do.
     pub fn awaits_more_votes(&self, cx: &Cx) -> bool {
-        self.learner.lacks_a_majority()
+        self.learner.lacks_a_majority(cx)
             && !self.queue.has_unsent()
             && !self.state.usage.has_changed
             && cx.now() < self.next_review
@@ -479,7 +479,7 @@ impl Group {
     /// is among them, its status has changed, and it gives up whatever it was doing for clients.
     pub fn forget(&mut self, cx: &mut Cx, regions: RegionSet) {
         self.withheld.clear();
-        regions.iter().for_each(|region| self.confirmations.testified[region.index()] = Slot(0));
+        regions.iter().for_each(|region| self.confirmations.set_testified(region, Slot(0)));
         if !Rule::ForgetSuperseded.is_off() {
             self.learner.forget_votes(regions);
             self.proposer.forget_promises(regions);

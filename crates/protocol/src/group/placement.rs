@@ -11,7 +11,7 @@ use crate::context::Cx;
 use crate::report::Event;
 use crate::writer::AfterSync;
 use crate::{
-    Ballot, Freshness, GroupMessage, Instant, Lane, LeasePolicy, MAJORITY, Message, REGIONS, RegionId,
+    Ballot, Freshness, GroupMessage, Instant, Lane, LeasePolicy, MAX_REGIONS, Message, PerRegion, RegionId,
     RegionSet,
 };
 
@@ -35,10 +35,10 @@ pub(super) struct Usage {
     unreported: (u8, u8),
     /// For each region: the time that its reads would have saved as a lease region, less the time that writes
     /// would have lost by waiting for it.
-    credit_ms: [i16; REGIONS],
-    silence: [u8; REGIONS],
+    credit_ms: [i16; MAX_REGIONS],
+    silence: [u8; MAX_REGIONS],
     /// Where recent writes came from.
-    writes: [u32; REGIONS],
+    writes: [u16; MAX_REGIONS],
     halved: Instant,
     /// The region and the length of the latest unbroken run of reads for update from outside the lease
     /// regions.
@@ -89,13 +89,13 @@ impl Usage {
 }
 
 /// The round trip to the nearest majority.
-fn floor_ms(mut round_trips: [u16; REGIONS]) -> u16 {
+fn floor_ms(mut round_trips: PerRegion<u16>) -> u16 {
     round_trips.sort_unstable();
-    round_trips[MAJORITY - 1]
+    round_trips[round_trips.quorum().spare()]
 }
 
 /// The round trips from that region to every region, if its replica is healthy.
-fn round_trips_of(cx: &Cx, region: RegionId) -> Option<[u16; REGIONS]> {
+fn round_trips_of(cx: &Cx, region: RegionId) -> Option<PerRegion<u16>> {
     if region == cx.region() {
         return Some(cx.env.round_trips_ms());
     }
@@ -150,18 +150,19 @@ impl Group {
         let lease_regions = self.planned_lease_regions();
         let usage = &mut self.state.usage;
         // Retries come in bursts from one region, so a hot group's last few writes say little.
-        if usage.writes.iter().sum::<u32>() >= 64 && cx.now().since(usage.halved) > HOT_WINDOW {
+        if usage.writes.map(u32::from).iter().sum::<u32>() >= 64 && cx.now().since(usage.halved) > HOT_WINDOW
+        {
             usage.halved = cx.now();
             usage.writes = usage.writes.map(|writes| writes / 2);
         }
-        usage.writes[origin.index()] += 1;
+        usage.writes[origin.index()] = usage.writes[origin.index()].saturating_add(1);
         usage.has_changed = true;
         if usage.streak.0 != origin {
             usage.streak.1 = 0;
         }
         let round_trips = cx.env.round_trips_ms();
         let majority_ms = floor_ms(round_trips);
-        for region in cx.region().others().filter(|&region| cx.healthy_peer(region).is_some()) {
+        for region in cx.quorum().others(cx.region()).filter(|&region| cx.healthy_peer(region).is_some()) {
             let lost_ms = round_trips[region.index()].saturating_sub(majority_ms);
             // A region that is not yet a lease region builds up no debt in a calm group, so that a user who
             // travels there is served at once.
@@ -195,7 +196,7 @@ impl Group {
     pub(super) fn first_lease_regions(&self, cx: &Cx, origin: RegionId) -> RegionSet {
         match cx.env.settings.lease_policy {
             LeasePolicy::Adaptive => RegionSet::NONE.with(origin),
-            LeasePolicy::All => RegionSet::ALL,
+            LeasePolicy::All => cx.quorum().all(),
             LeasePolicy::None => RegionSet::NONE,
         }
     }
@@ -218,7 +219,7 @@ impl Group {
             (pays && usage.silence[region.index()] < silent)
                 || (region == cx.region() && usage.is_hot(cx.now()))
         };
-        RegionSet::ALL.iter().filter(is_wanted).collect()
+        cx.quorum().regions().filter(is_wanted).collect()
     }
 
     /// A calm group is led by the lease region that writes most.
@@ -226,7 +227,7 @@ impl Group {
         let usage = &self.state.usage;
         let lease_regions = Some(self.planned_lease_regions())
             .filter(|&lease_regions| lease_regions != RegionSet::NONE)
-            .unwrap_or(RegionSet::ALL);
+            .unwrap_or(cx.quorum().all());
         let writes = |region: RegionId| usage.writes[region.index()];
         let is_clearly_ahead =
             |region: RegionId| writes(region) >= 12 && writes(region) >= writes(cx.region()) * 3 / 2 + 4;
@@ -250,7 +251,8 @@ impl Group {
                 to_leader + total * u64::from(floor_ms(trips))
             })
         };
-        let (least, best) = cx.region().others().filter_map(|region| Some((cost(region)?, region))).min()?;
+        let (least, best) =
+            cx.quorum().others(cx.region()).filter_map(|region| Some((cost(region)?, region))).min()?;
         (least < cost(cx.region())? / 8 * 7).then_some(best)
     }
 

@@ -9,8 +9,8 @@ use crate::context::Cx;
 use crate::report::Event;
 use crate::rules::Rule;
 use crate::{
-    Ballot, Entry, GroupMessage, Head, Instant, Lineage, MAJORITY, NodeId, Origin, PromisedVote, REGIONS,
-    RegionId, RegionSet, Settings, Slot, Vote,
+    Ballot, Entry, GroupMessage, Head, Instant, Lineage, NodeId, Origin, PerRegion, PromisedVote, RegionId,
+    RegionSet, Settings, Slot, Vote,
 };
 
 /// A request is repeated after this long. A link loses nothing while it is up, but a peer may have declined
@@ -49,9 +49,9 @@ pub(super) struct Proposer {
 #[derive(Clone, Debug)]
 struct Campaign {
     ballot: Ballot,
-    promises: [Option<Promised>; REGIONS],
+    promises: PerRegion<Option<Promised>>,
     /// Promises that name entries which this replica lacks. They count only once it has those.
-    incomplete: [Option<Promised>; REGIONS],
+    incomplete: PerRegion<Option<Promised>>,
     began: Instant,
     sent: Option<Sent>,
     /// The group has stalled, perhaps because a peer reports a slot as applied and cannot send it. See
@@ -65,8 +65,8 @@ impl Campaign {
     /// Script: health/a_slot_that_cannot_be_fetched_is_decided_again
     fn is_won(&mut self, cx: &Cx) -> bool {
         let count = self.promises.iter().flatten().count() + 1;
-        if count < MAJORITY || !self.prefers_laggards {
-            return count >= MAJORITY;
+        if count < cx.quorum().majority() || !self.prefers_laggards {
+            return count >= cx.quorum().majority();
         }
         // A replica whose disk hangs still promises, though it counts as out of reach.
         // Script: health/a_campaign_waits_for_each_replica_in_reach
@@ -76,7 +76,7 @@ impl Campaign {
         {
             return false;
         }
-        for _ in MAJORITY..count {
+        for _ in cx.quorum().majority()..count {
             let applied =
                 |promised: &&mut Option<Promised>| promised.as_ref().map(|promised| promised.head.applied);
             self.promises.iter_mut().max_by_key(applied).and_then(Option::take);
@@ -119,7 +119,7 @@ impl Sent {
 /// The regions that may lack a request, because their link has come up since it was sent, or they have long
 /// had time to answer.
 fn due(sent: Option<Sent>, cx: &Cx) -> RegionSet {
-    let Some(Sent { at, epoch }) = sent else { return RegionSet::ALL };
+    let Some(Sent { at, epoch }) = sent else { return cx.quorum().all() };
     // The time starts anew for all once any is due, and the nearest peer always is first. So the others are due with it,
     // unless they lag far behind. Script: health/a_distant_replica_is_asked_again_too
     let has_waited = |span| move |peer: NodeId| cx.heard_since(peer, at) > span;
@@ -206,8 +206,8 @@ impl Group {
         (self.proposer.doubts_since, self.learner.heard_in_campaign) = Default::default();
         self.proposer.campaign = Some(Box::new(Campaign {
             ballot,
-            promises: Default::default(),
-            incomplete: Default::default(),
+            promises: cx.quorum().each(|_| None),
+            incomplete: cx.quorum().each(|_| None),
             began: cx.now(),
             sent: None,
             prefers_laggards,
@@ -375,7 +375,7 @@ impl Group {
             self.proposer.last_lease_regions = (slot, lease_regions);
         }
         self.queue.seen_in_log(slot, ballot, &entry);
-        self.vote(cx, Vote { slot, ballot, entry }, self.known_decided(), Some(RegionSet::ALL));
+        self.vote(cx, Vote { slot, ballot, entry }, self.known_decided(), Some(cx.quorum().all()));
     }
 
     /// The last slot that this leader knows to be decided. Each of its requests says so.

@@ -125,7 +125,7 @@ impl Group {
         }
         let trusts = |peer: NodeId| cx.env.links.get(peer).is_some_and(|link| link.trusts(holder));
         let doubters = cx.replica.peers().filter(|&peer| cx.env.is_healthy(peer) && !trusts(peer)).count();
-        if is_well && doubters + 1 >= crate::MAJORITY {
+        if is_well && doubters + 1 >= cx.quorum().majority() {
             return None;
         }
         let relay = nearest(cx, |peer| cx.env.is_healthy(peer) && (trusts(peer) || !is_well));
@@ -147,7 +147,7 @@ impl Group {
         // with large entries comes last: its bulk lanes may be the cause, and its campaign would make the others wait anew.
         // Script: health/a_leader_whose_entries_get_stuck_is_replaced_in_time
         let is_suspect = self.is_leading(cx) && self.learner.has_own_votes_of(cx.env.settings.large_entry);
-        let place = if is_suspect { crate::REGIONS } else { cx.region().index() };
+        let place = if is_suspect { cx.quorum().count() } else { cx.region().index() };
         let timeout = stalled * (1 << self.proposer.attempts.min(4)) + stalled / 10 * place as u32;
         cx.has_waited(self.progressed, timeout) && !self.is_merely_behind(cx)
     }
@@ -157,10 +157,10 @@ impl Group {
     /// still of use to a transaction that waits here, and for the votes on slots that nobody can send.
     fn is_merely_behind(&self, cx: &Cx) -> bool {
         let may_lack =
-            |region: &RegionId| self.confirmations.testified[region.index()] <= self.learner.released.applied;
+            |region: &RegionId| self.confirmations.testified(*region) <= self.learner.released.applied;
         self.queue.is_empty()
             && self.catch_up.missing.is_none()
-            && cx.reachable().iter().filter(may_lack).count() < crate::MAJORITY
+            && cx.reachable().iter().filter(may_lack).count() < cx.quorum().majority()
     }
 }
 
@@ -169,7 +169,7 @@ impl Group {
 /// Scripts: health/an_unwell_leader_goes_on_if_nobody_can_replace_it, health/an_unwell_leader_looks_beyond_its_nearest_peer
 fn could_take_over(cx: &Cx, peer: NodeId) -> bool {
     let is_trusted = |&witness: &NodeId| cx.env.links.get(peer).is_some_and(|link| link.trusts(witness));
-    cx.replica.peers().filter(is_trusted).count() + 1 >= crate::MAJORITY
+    cx.replica.peers().filter(is_trusted).count() + 1 >= cx.quorum().majority()
 }
 
 fn nearest(cx: &Cx, is_fit: impl Fn(NodeId) -> bool) -> Option<NodeId> {

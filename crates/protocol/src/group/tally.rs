@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use smallvec::SmallVec;
 
-use crate::{Ballot, Entry, Grants, Instant, MAJORITY, REGIONS, RegionId, RegionSet, Slot};
+use crate::{Ballot, Entry, Grants, Instant, MAX_REGIONS, Quorum, RegionId, RegionSet, Slot};
 
 /// What is known of one slot, which is one instance of Paxos.
 #[derive(Clone, Debug)]
@@ -23,8 +23,8 @@ pub(super) struct Tally {
     pub entry: Option<Entry>,
     pub voters: RegionSet,
     /// For each of the voters: the grants that its vote reported, and when that arrived.
-    grants: [Grants; REGIONS],
-    heard: [Instant; REGIONS],
+    grants: [Grants; MAX_REGIONS],
+    heard: [Instant; MAX_REGIONS],
     /// Since when the ballot has had a majority, and has been waiting for a lease region.
     pub waiting_since: Option<Instant>,
 }
@@ -101,11 +101,11 @@ impl Tally {
     }
 
     /// Whether any lease that `lease_region` held without knowing of this slot has run out. A lease needs
-    /// grants from two of that region's four peers, so it cannot outlast the grants of any three. A grant
+    /// grants from f of that region's 2f peers, so it cannot outlast the grants of any f + 1. A grant
     /// that a peer gave after voting arrived behind that vote.
-    pub fn has_outlasted(&self, lease_region: RegionId, now: Instant) -> bool {
+    pub fn has_outlasted(&self, quorum: Quorum, lease_region: RegionId, now: Instant) -> bool {
         let expiry =
             |voter: RegionId| self.grants[voter.index()].expiry(lease_region, self.heard[voter.index()]);
-        self.voters.iter().filter(|&voter| expiry(voter) <= now).count() >= MAJORITY
+        self.voters.iter().filter(|&voter| expiry(voter) <= now).count() >= quorum.majority()
     }
 }

@@ -8,8 +8,8 @@ use crate::group::Input;
 use crate::replica::{PageBudget, Replica};
 use crate::rules::Rule;
 use crate::{
-    Claim, GroupId, Instant, Mandate, NodeId, REGIONS, Record, ReplicaRecord, ReplicaState, ReplicaStatus,
-    Shard, Slot, Table,
+    Claim, GroupId, Instant, Mandate, NodeId, PerRegion, Quorum, Record, ReplicaRecord, ReplicaState,
+    ReplicaStatus, Shard, Slot, Table,
 };
 
 /// At most this many stale groups are brought into memory in one poll, which keeps the call short however
@@ -19,6 +19,11 @@ const ADMITTED_PER_POLL: usize = 1024;
 pub(super) const MIN_WINDOW: usize = 16;
 
 impl Host {
+    /// How many replicas each shard has.
+    pub fn quorum(&self) -> Quorum {
+        self.env.quorum()
+    }
+
     /// The status of this node's replica of the shard, or `None` if it has none.
     pub fn status(&self, shard: Shard) -> Option<ReplicaStatus> {
         self.replicas.get(shard).map(|replica| replica.status)
@@ -36,7 +41,7 @@ impl Host {
     }
 
     /// Makes a replica that this node has, in any status, known to the nodes that the shard map names.
-    pub fn introduce(&mut self, now: Instant, shard: Shard, nodes: [NodeId; REGIONS]) {
+    pub fn introduce(&mut self, now: Instant, shard: Shard, nodes: PerRegion<NodeId>) {
         self.begin(now);
         if let Some(replica) = self.replicas.get_mut(shard) {
             replica.introduce(&mut self.env, nodes);
@@ -92,9 +97,9 @@ impl Host {
 
     /// Makes this node the holder of its region's replica of a shard, by recovery, unless it is in good
     /// standing there already. `nodes` is the shard map's row, and says whom to ask.
-    pub fn acquire(&mut self, now: Instant, shard: Shard, nodes: [NodeId; REGIONS], mandate: Mandate) {
+    pub fn acquire(&mut self, now: Instant, shard: Shard, nodes: PerRegion<NodeId>, mandate: Mandate) {
         self.begin(now);
-        let blank = ReplicaRecord::blank();
+        let blank = ReplicaRecord::blank(self.env.quorum());
         self.replicas.get_or_insert_with(shard, || Replica::new(&mut self.env, shard, blank));
         self.with_replica(shard, |replica, env| replica.acquire(env, nodes, mandate));
         self.finish();

@@ -14,7 +14,8 @@
 //! The last is the price. A node that has only been restarted must now wait for those witnesses, which matters if they go
 //! dark while it is down. That is why there is a farewell only in this one case. Beside two dark regions it would keep the
 //! three from serving that are left when the witnesses are destroyed.
-//! `sim/src/model/farewell.rs` checks these rules exhaustively.
+//! `sim/src/model/farewell.rs` checks these rules exhaustively. The argument is made for five regions, so clusters of other
+//! sizes have no farewells.
 
 use super::Replica;
 use super::quorum::Counted;
@@ -23,12 +24,11 @@ use crate::context::Env;
 use crate::rules::Rule;
 use crate::writer::AfterSync;
 use crate::{
-    Farewell, Holder, Lane, MAJORITY, Message, NodeId, REGIONS, RegionSet, ReplicaStatus, ShardMessage,
-    Witnessed,
+    Farewell, Holder, Lane, Message, NodeId, Quorum, RegionSet, ReplicaStatus, ShardMessage, Witnessed,
 };
 
 /// So many witnesses meet the peers of any ordinary recovery, and any other two of three.
-const QUORUM: usize = REGIONS - MAJORITY;
+const WITNESSES: usize = Quorum::FIVE.spare();
 
 impl Replica {
     /// Script: recovery/two_orderly_reboots_beside_a_dark_region
@@ -37,9 +37,10 @@ impl Replica {
         let peers = Vec::from_iter(self.peers().filter(|&peer| !has_resigned(peer)));
         let witnesses: RegionSet = peers.iter().map(|peer| peer.region).collect();
         let is_dark = |region| !self.holder(region).is_some_and(|it| has_resigned(it) || self.knows(it));
-        let dark = env.me.region.others().filter(|&region| is_dark(region)).count();
+        let dark = env.quorum().others(env.me.region).filter(|&region| is_dark(region)).count();
         // Script: recovery/a_restart_needs_no_witness_of_a_single_stop
-        let is_of_use = self.is_good() && peers.len() == QUORUM && dark == 1;
+        let is_of_use =
+            env.quorum() == Quorum::FIVE && self.is_good() && peers.len() == WITNESSES && dark == 1;
         let Some(holder) = self.table[env.me.region.index()].filter(|_| is_of_use) else { return };
 
         let token = env.random.draw();
@@ -101,7 +102,7 @@ impl Replica {
         let is_usable = |peer: NodeId| self.bears_out(peer, env.me, None);
         let farewell =
             self.open_farewell(env.me).or(self.farewell.filter(|_| Rule::FarewellCountsOnce.is_off()));
-        self.count_witnesses(env, farewell?, QUORUM, is_usable)
+        self.count_witnesses(env, farewell?, WITNESSES, is_usable)
     }
 
     /// The witnesses that a fresh disk must take its farewell back from, if there are enough.
@@ -109,7 +110,7 @@ impl Replica {
     pub(super) fn choose_to_take_back_from(&self, env: &Env) -> Option<Vec<Counted>> {
         let farewell = self.open_farewell(env.me).filter(|farewell| farewell.is_fresh)?;
         let needed =
-            if Rule::FarewellIsTakenBack.is_off() { 0 } else { farewell.witnesses.count() + 1 - QUORUM };
+            if Rule::FarewellIsTakenBack.is_off() { 0 } else { farewell.witnesses.count() + 1 - WITNESSES };
         self.count_witnesses(env, farewell, needed, |_| true)
     }
 

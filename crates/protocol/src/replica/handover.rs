@@ -7,7 +7,7 @@ use super::quorum::{Counted, Obstacle};
 use super::{Mandate, Replica};
 use crate::context::Env;
 use crate::rules::Rule;
-use crate::{Claim, Handover, Holder, NodeId, REGIONS, ReplicaStatus};
+use crate::{Claim, Handover, Holder, NodeId, PerRegion, ReplicaStatus};
 
 impl Claim {
     /// The holders that the sender has displaced while it was moving in, oldest first.
@@ -44,7 +44,7 @@ impl Replica {
 
     /// Forgets a predecessor that nobody must wait for any more: one that has been written off, or one that
     /// only a disk from before the end of the move remembers. A rebuild never forgets one.
-    pub(super) fn review_predecessor(&mut self, env: &mut Env, nodes: [NodeId; REGIONS], mandate: Mandate) {
+    pub(super) fn review_predecessor(&mut self, env: &mut Env, nodes: PerRegion<NodeId>, mandate: Mandate) {
         if self.handover == Some(Handover::Left) && matches!(mandate, Mandate::Replace(_)) {
             // The replica counts as a lost disk from now on, and this node is to fill it.
             self.set_handover(env, None);

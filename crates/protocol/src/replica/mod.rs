@@ -26,7 +26,7 @@ use crate::rules::Rule;
 use crate::writer::AfterSync;
 use crate::{
     Ballot, Claim, Cursor, Farewell, Grants, GroupId, Handover, Holder, Incarnation, Instant, Items,
-    LONGEST_LEASE, Lane, ListGroups, MAJORITY, Message, NodeId, Notice, REGIONS, Record, RegionId, RegionSet,
+    LONGEST_LEASE, Lane, ListGroups, Message, NodeId, Notice, PerRegion, Record, RegionId, RegionSet,
     ReplicaRecord, ReplicaReport, ReplicaState, ReplicaStatus, Roster, Salvage, Scope, Seq, Shard,
     ShardMessage, Stored, Table, Witnessed,
 };
@@ -61,24 +61,24 @@ pub(crate) struct Replica {
     /// As in [`ReplicaRecord::borne_out`].
     pub borne_out: Option<u64>,
     /// As in [`Claim::witnessed`].
-    witnessed: [Option<Witnessed>; REGIONS],
+    witnessed: PerRegion<Option<Witnessed>>,
     /// A peer has told of a salvage that this copy had no part in. After a restart, a peer will do so again.
     is_obsolete: bool,
     /// As in [`ReplicaRecord::has_been_doubled`]. No rule of the protocol depends on it.
     pub has_been_doubled: bool,
     life: u64,
     /// The nodes that the shard map names. They are asked while the table is empty or out of date.
-    hints: Option<[NodeId; REGIONS]>,
+    hints: Option<PerRegion<NodeId>>,
     /// The latest claim in each session that is up.
     claims: BTreeMap<NodeId, Claim>,
-    streams: [Stream; REGIONS],
+    streams: PerRegion<Stream>,
     /// A number that rises whenever a peer comes or goes, and so may have missed what was sent.
     pub epoch: u64,
     /// Until when earlier holders of each replica may have a grant from this node.
     former_grants: Vec<(NodeId, Instant)>,
     /// The last write that recorded a vote or a promise here.
     pub touched: Seq,
-    saved_cursors: [Option<Cursor>; REGIONS],
+    saved_cursors: PerRegion<Option<Cursor>>,
     checkpoint: Option<Checkpoint>,
     /// Whether a vote or a summary has come since the cursors were last made ready for saving.
     pub heard_news: bool,
@@ -119,7 +119,7 @@ impl Replica {
             fetches_after: Seq::default(),
             farewell: record.farewell,
             borne_out: record.borne_out,
-            witnessed: [None; REGIONS],
+            witnessed: env.quorum().each(|_| None),
             is_obsolete: false,
             has_been_doubled: record.has_been_doubled,
             life: env.random.draw(),
@@ -154,16 +154,19 @@ impl Replica {
 
     /// The incarnation of that region's replica, as far as this node knows.
     pub fn incarnation(&self, region: RegionId) -> Incarnation {
-        self.table[region.index()].map(|holder| holder.incarnation).unwrap_or_default()
+        self.table
+            .get(region.index())
+            .and_then(|holder| Some(holder.as_ref()?.incarnation))
+            .unwrap_or_default()
     }
 
     pub fn holder(&self, region: RegionId) -> Option<NodeId> {
-        self.table[region.index()].map(|holder| holder.node)
+        self.table.get(region.index())?.map(|holder| holder.node)
     }
 
     /// The node whose votes count for that region: it is linked, in good standing and not superseded.
     pub fn peer(&self, region: RegionId) -> Option<NodeId> {
-        self.streams[region.index()].peer()
+        self.streams.get(region.index())?.peer()
     }
 
     pub fn peers(&self) -> impl Iterator<Item = NodeId> + '_ {
@@ -208,7 +211,7 @@ impl Replica {
     pub fn grants(&self, env: &Env, now: Instant) -> Grants {
         let forgotten =
             if Rule::RestartAssumesGrants.is_off() { env.started } else { env.started + LONGEST_LEASE };
-        Grants::new(now, |region| self.granted_until(env, region).max(forgotten))
+        Grants::new(env.quorum(), now, |region| self.granted_until(env, region).max(forgotten))
     }
 
     fn granted_until(&self, env: &Env, region: RegionId) -> Instant {
@@ -272,6 +275,9 @@ impl Replica {
     }
 
     fn on_claim(&mut self, env: &mut Env, peer: NodeId, claim: Claim) {
+        if !claim.fits(env.quorum()) {
+            return;
+        }
         if !self.shares_history(env, &claim) {
             self.link_down(env, peer);
             // Only the side that knows of the later salvage answers, or the two would never stop.
@@ -302,7 +308,7 @@ impl Replica {
     /// proof outlasts a reboot.
     /// Script: recovery/peers_prove_a_disk_old
     fn merge_served(&mut self, env: &mut Env, served: Table) {
-        let merged: Table = std::array::from_fn(|region| self.served[region].max(served[region]));
+        let merged = env.quorum().each(|region| self.served[region.index()].max(served[region.index()]));
         let before = std::mem::replace(&mut self.served, merged);
         let has_votes = self.is_whole() || self.handover.is_some_and(Handover::has_votes);
         if has_votes && self.has_served_since(env.me, &before) {
@@ -336,8 +342,9 @@ impl Replica {
     /// Takes the newer holder of each region's replica from a peer's table. Any change is announced ahead of
     /// all later messages.
     fn merge(&mut self, env: &mut Env, table: Table) {
-        let newer: RegionSet = RegionSet::ALL
-            .iter()
+        let newer: RegionSet = env
+            .quorum()
+            .regions()
             .filter(|region| table[region.index()] > self.table[region.index()])
             .collect();
         if newer == RegionSet::NONE {
@@ -378,14 +385,14 @@ impl Replica {
         if status == ReplicaStatus::Superseded {
             env.count(Event::Superseded);
             self.recovery = None;
-            self.streams = Default::default();
-            self.saved_cursors = [None; REGIONS];
+            self.streams.fill_with(Stream::default);
+            self.saved_cursors = env.quorum().each(|_| None);
             self.checkpoint = None;
             self.barriers.clear();
             self.drop_goals(env);
         }
         self.status = status;
-        self.witnessed = [None; REGIONS];
+        self.witnessed = env.quorum().each(|_| None);
         self.farewell.take_if(|_| status != ReplicaStatus::Recovering { blank: false });
         self.has_lost_writes &= status != ReplicaStatus::Good;
         self.is_new_holder &= status != ReplicaStatus::Good;
@@ -455,7 +462,7 @@ impl Replica {
 
     fn record(&self) -> Record {
         let &Replica { table, served, salvage, saved_cursors: cursors, .. } = self;
-        let (enlisted, blank) = (self.enlisted.clone(), ReplicaRecord::blank());
+        let (enlisted, blank) = (self.enlisted.clone(), ReplicaRecord::blank(table.quorum()));
         let mut record = ReplicaRecord { table, served, salvage, enlisted, cursors, ..blank };
         (record.is_new_holder, record.borne_out) = (self.is_new_holder, self.borne_out);
         if let Some(recovery) = &self.recovery
@@ -569,7 +576,7 @@ impl Replica {
     }
 
     fn is_confirmed(&self) -> bool {
-        self.is_good() && self.peers().count() + 1 >= MAJORITY
+        self.is_good() && self.peers().count() + 1 >= self.table.quorum().majority()
     }
 
     pub fn state(&self, env: &Env) -> ReplicaState {

@@ -15,15 +15,15 @@ impl Replica {
         let known = if region == env.me.region {
             Some((self.incarnation(region), env.now))
         } else {
-            self.streams[region.index()].votes_known_until(env)
+            self.streams.get(region.index())?.votes_known_until(env)
         };
         known.filter(|known| known.0 == incarnation).map(|(_, until)| until)
     }
 
-    /// This replica knows of every vote that the five present holders cast before this time.
+    /// This replica knows of every vote that the present holders cast before this time.
     pub fn all_votes_known_until(&self, env: &Env) -> Option<Instant> {
         let until = |region| self.votes_known_until(env, region, self.incarnation(region));
-        env.me.region.others().map(until).min().flatten()
+        env.quorum().others(env.me.region).map(until).min().flatten()
     }
 
     /// Keeps word of a promise for a group that is not at hand. The mark sees to it that the group takes it up.

@@ -8,9 +8,7 @@ use crate::context::Env;
 use crate::job::Work;
 use crate::link::Link;
 use crate::report::Event;
-use crate::{
-    GroupId, Instant, Items, ListGroups, MAJORITY, Message, NodeId, Scope, Settings, Shard, ShardMessage,
-};
+use crate::{GroupId, Instant, Items, ListGroups, Message, NodeId, Scope, Settings, Shard, ShardMessage};
 
 /// A page is asked for again after this long. A link loses nothing, but a peer ignores a request that crosses
 /// a change of its status.
@@ -142,7 +140,7 @@ impl Replica {
     /// Asks for the summaries of the nearest peers, ahead of all other pulls, because reads need two
     /// summaries.
     pub fn advance_urgent_pulls(&mut self, env: &mut Env, budget: &mut PageBudget) {
-        let lacking = (MAJORITY - 1).saturating_sub(self.gapless().count());
+        let lacking = (env.quorum().spare()).saturating_sub(self.gapless().count());
         if lacking > 0 && self.copies.is_empty() {
             let mut gaps: Vec<_> = self.streams.iter_mut().filter_map(|stream| stream.gap.as_mut()).collect();
             gaps.sort_by_key(|pull| {

@@ -10,7 +10,7 @@ use super::recovery::Recovery;
 use super::{Mandate, Replica};
 use crate::context::Env;
 use crate::rules::Rule;
-use crate::{Claim, Consent, Handover, Instant, MAJORITY, NodeId, REGIONS, RegionId, ReplicaStatus};
+use crate::{Claim, Consent, Handover, Instant, NodeId, RegionId, ReplicaStatus};
 
 /// A peer that one attempt at recovery relies on.
 #[derive(Clone, Copy, Debug)]
@@ -101,7 +101,7 @@ impl Replica {
 
     /// The candidate of every other region that has one.
     pub(super) fn candidates(&self, env: &Env) -> Vec<Counted> {
-        let candidates = env.me.region.others().filter_map(|region| self.candidate(env, region));
+        let candidates = env.quorum().others(env.me.region).filter_map(|region| self.candidate(env, region));
         candidates.map(|(node, claim)| Counted::new(node, claim)).collect()
     }
 
@@ -113,9 +113,9 @@ impl Replica {
             matches!(recovery.mandate, Mandate::Move(node) if self.holder(env.me.region) == Some(node));
         let is_rebuild =
             matches!(recovery.mandate, Mandate::Rebuild(_)) && self.holder(env.me.region) != Some(env.me);
-        if is_fencing_a_live_node && good.len() < REGIONS - 1 && !Rule::MoveNeedsFourGood.is_off() {
+        if is_fencing_a_live_node && good.len() < env.quorum().peers() && !Rule::MoveNeedsFourGood.is_off() {
             Err(Obstacle::MoveLacksPeers { good: good.len() })
-        } else if good.len() >= MAJORITY {
+        } else if good.len() >= env.quorum().majority() {
             good.sort_by_key(|peer| {
                 (
                     recovery.stalls[peer.node.region.index()],
@@ -123,15 +123,15 @@ impl Replica {
                     env.links.round_trip(env.now, peer.node.region),
                 )
             });
-            good.truncate(MAJORITY);
+            good.truncate(env.quorum().majority());
             Ok(good)
         } else if let Some(witnesses) = self.choose_witnesses(env) {
             Ok(witnesses)
-        } else if Rule::ThreeGoodOrAllFour.is_off() && all.len() >= MAJORITY - 1 {
+        } else if Rule::ThreeGoodOrAllFour.is_off() && all.len() >= env.quorum().spare() {
             Ok(all)
         } else if is_rebuild {
             Err(Obstacle::MovingIn { good: good.len() })
-        } else if all.len() < REGIONS - 1 {
+        } else if all.len() < env.quorum().peers() {
             Err(Obstacle::TooFewPeers { answering: all.len(), good: good.len() })
         } else if self.is_moving_in() {
             Err(Obstacle::MovingIn { good: good.len() })
@@ -184,7 +184,7 @@ impl Replica {
                     || !self.was_last_to_serve(peer)
             });
         }
-        Ok(lost >= MAJORITY && !Rule::RefuseThreeBlank.is_off())
+        Ok(lost >= env.quorum().majority() && !Rule::RefuseThreeBlank.is_off())
     }
 
     /// Whether the replica refuses to recover for no other reason than that a majority of the disks is lost.

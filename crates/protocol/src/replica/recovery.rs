@@ -16,8 +16,8 @@ use crate::report::Event;
 use crate::rules::Rule;
 use crate::writer::AfterSync;
 use crate::{
-    Claim, Consent, Grants, Holder, Incarnation, Instant, LONGEST_LEASE, MAJORITY, NodeId, REGIONS, RegionId,
-    ReplicaStatus, Scope, Seq, ShardMessage, Table,
+    Claim, Consent, Grants, Holder, Incarnation, Instant, LONGEST_LEASE, NodeId, PerRegion, ReplicaStatus,
+    Scope, Seq, ShardMessage, Table,
 };
 
 /// A peer that holds an attempt up for this long is passed over, if another can take its place. A new attempt lists every
@@ -38,7 +38,7 @@ pub(super) struct Recovery {
     /// Whether a replica that is to displace another node has also compared its copy with enough peers' inventories.
     has_surveyed: bool,
     /// How often each region's replica has held an attempt up. Those that have done so least are chosen first.
-    pub stalls: [u8; REGIONS],
+    pub stalls: PerRegion<u8>,
     /// Whether this attempt relies on the witnesses of a farewell.
     has_witnesses: bool,
     /// A random number that names this attempt.
@@ -84,7 +84,7 @@ impl Recovery {
             begins_after: env.writer.open(),
             warm: false,
             has_surveyed: false,
-            stalls: [0; REGIONS],
+            stalls: env.quorum().each(|_| 0),
             has_witnesses: false,
             token: env.random.draw(),
             counted: Vec::new(),
@@ -139,7 +139,7 @@ impl Recovery {
 }
 
 impl Replica {
-    pub fn acquire(&mut self, env: &mut Env, nodes: [NodeId; REGIONS], mandate: Mandate) {
+    pub fn acquire(&mut self, env: &mut Env, nodes: PerRegion<NodeId>, mandate: Mandate) {
         let has_new_hints = self.hints.replace(nodes) != Some(nodes);
         // Script: recovery/a_rebuild_does_not_write_off_the_last_copy
         let mandate = match mandate {
@@ -162,7 +162,7 @@ impl Replica {
 
     /// Sends this replica's claim to the nodes that the shard map names. Their answers tell a node that has
     /// been away that it is superseded, even if all the peers that it remembers have gone.
-    pub fn introduce(&mut self, env: &mut Env, nodes: [NodeId; REGIONS]) {
+    pub fn introduce(&mut self, env: &mut Env, nodes: PerRegion<NodeId>) {
         if self.hints.replace(nodes) != Some(nodes) {
             self.announce(env);
         }
@@ -216,8 +216,9 @@ impl Replica {
     }
 
     pub(super) fn on_recorded(&mut self, env: &Env, peer: NodeId, token: u64, grants: Grants) {
-        let regions = RegionId::ALL
-            .into_iter()
+        let regions = env
+            .quorum()
+            .regions()
             .filter(|&region| region == env.me.region || !Rule::RecoveryWaitsOutAllRegions.is_off());
         let last = regions.map(|region| grants.expiry(region, env.now)).max();
         let attempt = self.recovery.iter_mut().filter(|recovery| recovery.token == token);
@@ -321,7 +322,7 @@ impl Replica {
     /// Script: recovery/a_witness_whose_disk_hangs_is_passed_over
     fn passes_over(&self, env: &Env, recovery: &Recovery, witnesses: &[Counted]) -> bool {
         witnesses.iter().any(|peer| recovery.stalls[peer.node.region.index()] > 0)
-            && self.candidates(env).iter().filter(|peer| peer.good).count() > MAJORITY
+            && self.candidates(env).iter().filter(|peer| peer.good).count() > env.quorum().majority()
     }
 
     fn begin_warming(&mut self, env: &mut Env, recovery: &mut Recovery) {
@@ -382,7 +383,8 @@ impl Replica {
         recovery.drawn = Some(Holder { incarnation: Incarnation { counter, nonce }, node: env.me });
         table[env.me.region.index()] = recovery.drawn;
         self.merge(env, table);
-        recovery.has_witnesses = counted.len() < MAJORITY && !Rule::ThreeGoodOrAllFour.is_off();
+        recovery.has_witnesses =
+            counted.len() < env.quorum().majority() && !Rule::ThreeGoodOrAllFour.is_off();
         recovery.salvage = self.salvage_to_make(env, recovery, &counted);
         if let Some(name) = recovery.salvage {
             self.enlist(env, name);
@@ -443,10 +445,10 @@ impl Replica {
     /// disk or bulk lane hangs keeps its link and its claim, so nothing else would end the attempt.
     /// Script: recovery/a_peer_whose_disk_hangs_is_passed_over
     fn is_held_up(&self, env: &mut Env, recovery: &mut Recovery) -> bool {
-        let candidates = env.me.region.others().filter_map(|region| self.candidate(env, region));
+        let candidates = env.quorum().others(env.me.region).filter_map(|region| self.candidate(env, region));
         let good = candidates.filter(|(_, claim)| claim.status == ReplicaStatus::Good).map(|(node, _)| node);
         let good: Vec<NodeId> = good.collect();
-        let needed = if recovery.warm { MAJORITY } else { 1 };
+        let needed = if recovery.warm { env.quorum().majority() } else { 1 };
         let mut is_held_up = false;
         for peer in &mut recovery.counted {
             let others = good.iter().filter(|&&node| node != peer.node);

@@ -10,7 +10,7 @@ use super::quorum::{Counted, Obstacle};
 use super::recovery::Recovery;
 use crate::context::{Env, Random};
 use crate::rules::Rule;
-use crate::{Claim, Consent, NodeId, REGIONS, ReplicaStatus, Salvage};
+use crate::{Claim, Consent, NodeId, ReplicaStatus, Salvage};
 
 /// What an obsolete replica waits for.
 pub(super) const OBSOLETE: &str = "an empty disk: this one is from before a salvage, and may have writes that \
@@ -78,7 +78,7 @@ impl Replica {
     pub(super) fn salvage_to_make(&self, env: &Env, recovery: &Recovery, counted: &[Counted]) -> Option<u64> {
         let name =
             recovery.accepted.as_ref().map(|consent| consent.name).filter(|&name| !self.has_had(name))?;
-        let gives_up = counted.len() >= REGIONS - 1
+        let gives_up = counted.len() >= self.table.quorum().peers()
             && self.has_lost_a_majority(env, &mut counted.to_vec()).unwrap_or(true);
         gives_up.then_some(name)
     }
@@ -108,7 +108,7 @@ impl Replica {
     /// replica is about to take in. Such a salvage has either failed, or has ended without this replica's knowledge.
     /// Script: recovery/a_survivor_that_meets_a_lost_disk_first_stays_out
     pub(super) fn review_enlistment(&mut self, env: &mut Env, peer: NodeId, claim: &Claim) {
-        if claim.table == [None; REGIONS] && !self.enlisted.is_empty() {
+        if claim.table.iter().all(Option::is_none) && !self.enlisted.is_empty() {
             // The disk has just been emptied.
             return self.enlisted_among.push(claim.life);
         }
@@ -140,7 +140,7 @@ impl Replica {
             return true;
         }
         if let Some(theirs) = claim.salvage.filter(|&it| Some(it) != self.salvage && !self.is_obsolete) {
-            if self.table == [None; REGIONS] || self.enlisted.contains(&theirs.name) {
+            if self.table.iter().all(Option::is_none) || self.enlisted.contains(&theirs.name) {
                 self.salvage = Some(theirs);
                 self.enlisted.clear();
                 self.save(env);

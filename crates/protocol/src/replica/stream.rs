@@ -6,7 +6,7 @@ use crate::context::Env;
 use crate::link::Link;
 use crate::report::Event;
 use crate::rules::Rule;
-use crate::{Cursor, GroupId, Incarnation, Instant, MAJORITY, NodeId, REGIONS, RegionId, Scope, Slot};
+use crate::{Cursor, GroupId, Incarnation, Instant, NodeId, PerRegion, RegionId, Scope, Slot};
 
 /// What this replica has heard from one peer.
 #[derive(Clone, Debug, Default)]
@@ -32,7 +32,7 @@ struct Source {
 /// Cursors that may be saved once these groups have applied these slots.
 #[derive(Clone, Debug)]
 pub(super) struct Checkpoint {
-    cursors: [Option<Cursor>; REGIONS],
+    cursors: PerRegion<Option<Cursor>>,
     goals: Vec<(GroupId, Slot)>,
 }
 
@@ -81,7 +81,7 @@ impl Stream {
 impl Replica {
     /// Decides, from the claims and the table, whose stream counts for each region.
     pub(super) fn choose_peers(&mut self, env: &Env) {
-        for region in env.me.region.others() {
+        for region in env.quorum().others(env.me.region) {
             let mut claims = self.claims.iter().filter(|(node, _)| node.region == region && self.is_good());
             let source =
                 claims.find(|(node, claim)| self.is_good_peer(**node, claim)).map(|(&node, claim)| Source {
@@ -122,7 +122,7 @@ impl Replica {
     /// Every chosen slot has a vote from some member of any majority.
     fn has_gapless_majority(&self, env: &Env, counts: impl Fn(&Link) -> bool) -> bool {
         let links = self.gapless().filter_map(|peer| env.links.get(peer));
-        links.filter(|link| counts(link)).take(MAJORITY - 1).count() + 1 >= MAJORITY
+        links.filter(|link| counts(link)).take(env.quorum().spare()).count() + 1 >= env.quorum().majority()
     }
 
     /// Whether a barrier could pass now.
@@ -132,7 +132,7 @@ impl Replica {
 
     /// Whether the replica has a majority again, and does not know yet what it has missed.
     pub fn awaits_summaries(&self, env: &Env) -> bool {
-        !self.can_read(env) && self.peers().count() + 1 >= MAJORITY
+        !self.can_read(env) && self.peers().count() + 1 >= env.quorum().majority()
     }
 
     /// Whether this replica knows of every slot that was chosen before that round of pings was sent.
@@ -166,7 +166,7 @@ impl Replica {
         }
         if self.checkpoint.is_none() && self.is_good() && (self.marks.is_empty() || careless) {
             self.streams.iter_mut().for_each(|stream| stream.advance_cursor(env));
-            let cursors = std::array::from_fn(|region| self.streams[region].cursor);
+            let cursors = env.quorum().each(|region| self.streams[region.index()].cursor);
             // Saving cursors moves this node's own position. Without the test for news, idle peers would keep
             // each other saving for ever.
             if cursors != self.saved_cursors && std::mem::take(&mut self.heard_news) {

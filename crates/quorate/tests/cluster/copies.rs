@@ -316,7 +316,7 @@ async fn assert_that_only_a_map_that_was_kept_is_written_back(mut nodes: Vec<Mac
         store.sync().unwrap();
         let mut map = ClusterMap::decode(&store.local("map").unwrap().unwrap(), shards).unwrap();
         if index == 0 {
-            map.enrol("eu-west-2", RegionId::ALL[3], &format!("{}:1", new_host())).unwrap();
+            map.enrol("eu-west-2", RegionId::new(3), &format!("{}:1", new_host())).unwrap();
             map.version = 9;
         } else {
             store.set_local("salvage of the map", &ORDER_TO_SALVAGE).unwrap();

@@ -4,8 +4,8 @@
 //! Each ballot has a value of its own, and its leader stands outside the five replicas. A request and
 //! its answer are one step, since a late answer is the same as a leader that is late to act on it.
 
+use super::{MAJORITY, REGIONS};
 use quorate_protocol::rules::Rule;
-use quorate_protocol::{MAJORITY, REGIONS};
 use stateright::{Model, Property};
 
 const MAX_SLOTS: usize = 2;

@@ -5,8 +5,8 @@
 //! and its pong take no time, since delay only shortens a lease. The lease region hears of a vote as late
 //! as it can: with the next pong, or with the summary after a gap.
 
+use super::{MAJORITY, REGIONS};
 use quorate_protocol::rules::Rule;
-use quorate_protocol::{MAJORITY, REGIONS};
 use stateright::{Model, Property};
 
 const LEASE: u8 = 2;

@@ -123,3 +123,6 @@ where
         counterexample: path.map(|path| format!("{:?}", path.into_actions())),
     }
 }
+
+const REGIONS: usize = quorate_protocol::Quorum::FIVE.count();
+const MAJORITY: usize = quorate_protocol::Quorum::FIVE.majority();

@@ -8,8 +8,8 @@
 //! learns tables only from answers. Delay and gossip would only make it discard more. A page of an
 //! inventory brings no table, since it may overtake one. Any node may try to take its replica at any time.
 
+use super::{MAJORITY, REGIONS};
 use quorate_protocol::rules::Rule;
-use quorate_protocol::{MAJORITY, REGIONS};
 use stateright::{Model, Property};
 
 pub struct Recovery {

@@ -1,7 +1,7 @@
 //! Distributions that the parts of a random run share.
 
 use fastrand::Rng;
-use quorate_protocol::{RegionId, RegionSet};
+use quorate_protocol::{Quorum, RegionId, RegionSet};
 
 use crate::world::Micros;
 
@@ -10,8 +10,9 @@ pub trait Draw {
     fn percent(&mut self, chance: u32) -> bool;
     /// Each order of magnitude is about as likely as any other.
     fn span(&mut self, least: Micros, most: Micros) -> Micros;
-    /// From one to four regions.
-    fn regions(&mut self) -> RegionSet;
+    fn region(&mut self, quorum: Quorum) -> RegionId;
+    /// At least one region, and not all.
+    fn regions(&mut self, quorum: Quorum) -> RegionSet;
 }
 
 impl Draw for Rng {
@@ -28,8 +29,12 @@ impl Draw for Rng {
         self.u64(top / 2..=top)
     }
 
-    fn regions(&mut self) -> RegionSet {
-        let mut regions = RegionId::ALL;
+    fn region(&mut self, quorum: Quorum) -> RegionId {
+        RegionId::new(self.usize(..quorum.count()))
+    }
+
+    fn regions(&mut self, quorum: Quorum) -> RegionSet {
+        let mut regions = quorum.each(|region| region);
         self.shuffle(&mut regions);
         regions[..self.usize(1..regions.len())].iter().copied().collect()
     }

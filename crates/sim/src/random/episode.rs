@@ -1,7 +1,7 @@
 //! An episode is a few faults that belong together, and usually their repair.
 
 use fastrand::Rng;
-use quorate_protocol::{RegionId, RegionSet, Shard};
+use quorate_protocol::{Quorum, RegionSet, Shard};
 
 use super::draw::Draw;
 use crate::names::{Node, Nodes};
@@ -11,7 +11,7 @@ listed! {
     Kind:
     Isolate,
     Split,
-    /// Leaves three regions joined, and few other links, until the next of its kind.
+    /// Leaves a bare majority of the regions joined, and few other links, until the next of its kind.
     BareMajority,
     Cut,
     Mute,
@@ -58,10 +58,11 @@ impl Episode {
     pub fn faults(self, world: &World, cued: Option<Node>) -> Vec<(Micros, Fault)> {
         use Fault::*;
         let random = &mut Rng::with_seed(self.seed);
+        let quorum = world.quorum();
         let shard = Shard(random.u16(..world.setup.settings.shards));
-        let drawn = world.node_for(shard, random.one_of(&RegionId::ALL));
+        let drawn = world.node_for(shard, random.region(quorum));
         let node = cued.filter(|_| random.percent(70)).unwrap_or(drawn);
-        let (one, some, all) = (Nodes::from(node), Nodes::of_regions(random.regions()), Nodes::ALL);
+        let (one, some, all) = (Nodes::from(node), Nodes::of_regions(random.regions(quorum)), Nodes::ALL);
         let victims = random.one_of(&[one, one, one, one | drawn.into(), one | some, all]);
         let running = victims & (world.awake() | world.mapped());
         let start = if random.bool() { 0 } else { random.span(50, 50 * MILLIS) };
@@ -70,7 +71,9 @@ impl Episode {
         match self.kind {
             Kind::Isolate => between(Isolate(one), Join(one, all)),
             Kind::Split => between(Isolate(some), Join(some, !some)),
-            Kind::BareMajority => bare_majority(random).into_iter().map(|fault| (start, fault)).collect(),
+            Kind::BareMajority => {
+                bare_majority(random, quorum).into_iter().map(|fault| (start, fault)).collect()
+            }
             Kind::Cut => between(Cut(one, some), Join(one, some)),
             Kind::Mute => between(Mute(one, some), Join(one, some)),
             Kind::Deafen => between(Mute(some, one), Join(one, some)),
@@ -91,7 +94,7 @@ impl Episode {
                 vec![(start, Trim(all, random.usize(..3))), (end, Trim(all, 0)), (end, Expire(victims))]
             }
             Kind::Restart => between(Crash(running), Start(running)),
-            Kind::Stop => stop(random, node, start, end),
+            Kind::Stop => stop(random, quorum, node, start, end),
             Kind::Reboot => {
                 let mut faults = between(PowerOff(running), Start(running));
                 faults.extend(
@@ -104,8 +107,8 @@ impl Episode {
                 vec![(0, Backup(one)), (end, lost), (end, Restore(node)), (end + start, Start(one))]
             }
             Kind::Wipe => between(Wipe(node), Start(one)),
-            Kind::Replace => displace(random, node, Replace, start, end),
-            Kind::Rebuild => displace(random, node, Rebuild, start, end),
+            Kind::Replace => displace(random, quorum, node, Replace, start, end),
+            Kind::Rebuild => displace(random, quorum, node, Rebuild, start, end),
             Kind::Move => {
                 let to = neighbour(random, node);
                 vec![(0, Start(to.into())), (0, Move(shard.0, to))]
@@ -116,7 +119,7 @@ impl Episode {
 
 /// An orderly stop, often while one region is dark and another is stopping too. The node comes back on its own disk, and may
 /// then be given a copy from the moment of the stop.
-fn stop(random: &mut Rng, node: Node, start: Micros, end: Micros) -> Vec<(Micros, Fault)> {
+fn stop(random: &mut Rng, quorum: Quorum, node: Node, start: Micros, end: Micros) -> Vec<(Micros, Fault)> {
     use Fault::*;
     let (one, back) = (Nodes::from(node), end + end / 4);
     let mut faults = vec![(start, Resign(one)), (end, Crash(one)), (back, Start(one))];
@@ -124,7 +127,8 @@ fn stop(random: &mut Rng, node: Node, start: Micros, end: Micros) -> Vec<(Micros
         faults.extend([((start + end) / 2, BidFarewell(one)), (end, Backup(one))]);
         faults.extend(random.bool().then_some((end, PowerOff(one))));
         if random.percent(75) {
-            let others = node.region().others().map(|region| Nodes::of_regions(RegionSet::NONE.with(region)));
+            let others =
+                quorum.others(node.region()).map(|region| Nodes::of_regions(RegionSet::NONE.with(region)));
             let mut others = Vec::from_iter(others);
             random.shuffle(&mut others);
             let (away, first) = (others[0], others[1]);
@@ -144,17 +148,14 @@ fn stop(random: &mut Rng, node: Node, start: Micros, end: Micros) -> Vec<(Micros
     faults
 }
 
-fn bare_majority(random: &mut Rng) -> Vec<Fault> {
-    let mut regions = RegionId::ALL.map(|region| Nodes::of_regions(RegionSet::NONE.with(region)));
+fn bare_majority(random: &mut Rng, quorum: Quorum) -> Vec<Fault> {
+    let mut regions = quorum.each(|region| Nodes::of_regions(RegionSet::NONE.with(region)));
     random.shuffle(&mut regions);
     let mut faults = Vec::from_iter(random.percent(75).then_some(Fault::TimeOut));
-    faults.extend([
-        Fault::Join(Nodes::ALL, Nodes::ALL),
-        Fault::Isolate(regions[0]),
-        Fault::Isolate(regions[1]),
-    ]);
+    faults.push(Fault::Join(Nodes::ALL, Nodes::ALL));
+    faults.extend(regions[..quorum.spare()].iter().copied().map(Fault::Isolate));
     for _ in 0..random.usize(..4) {
-        faults.push(Fault::Join(regions[random.usize(..2)], random.one_of(&regions)));
+        faults.push(Fault::Join(regions[random.usize(..quorum.spare())], random.one_of(&regions)));
     }
     faults
 }
@@ -162,6 +163,7 @@ fn bare_majority(random: &mut Rng) -> Vec<Fault> {
 /// The old node is dead, or only seems so: cut off with a friend, paused, or not even that.
 fn displace(
     random: &mut Rng,
+    quorum: Quorum,
     old: Node,
     order: fn(Node, Node) -> Fault,
     start: Micros,
@@ -170,7 +172,7 @@ fn displace(
     use Fault::*;
     let new = neighbour(random, old);
     let zombie = Nodes::from(old);
-    let island = zombie | Node::new(random.one_of(&RegionId::ALL), 0).into();
+    let island = zombie | Node::new(random.region(quorum), 0).into();
     let (fall, rise) = random.one_of(&[
         (Crash(zombie), Start(zombie)),
         (Pause(zombie), Resume(zombie)),

@@ -4,8 +4,8 @@ use std::mem;
 
 use fastrand::Rng;
 use quorate_protocol::{
-    Answer, Freshness, GroupId, Host, LeasePolicy, MAJORITY, REGIONS, RegionId, RegionSet, ReplicaStatus,
-    Report, Settings, Shard, Slot, Stop,
+    Answer, Freshness, GroupId, Host, LeasePolicy, RegionSet, ReplicaStatus, Report, Settings, Shard, Slot,
+    Stop,
 };
 
 use super::Plan;
@@ -60,9 +60,12 @@ pub fn heal(world: &mut World, plan: &Plan, last_value: u32) {
         operator_due: None,
     };
     if plan.heal_majority_first {
-        let mut regions = RegionId::ALL;
+        let mut regions = plan.quorum().each(|region| region);
         random.shuffle(&mut regions);
-        healing.majority(regions[..MAJORITY].iter().copied().collect(), "run: progress with three regions");
+        healing.majority(
+            regions[..plan.quorum().majority()].iter().copied().collect(),
+            "run: progress with three regions",
+        );
     }
     if random.u8(..3) == 0 {
         healing.four_regions(&mut random);
@@ -93,9 +96,9 @@ impl Healing<'_> {
     /// The fifth region stays as broken as it is, and may get worse. A replica whose three other peers are in good
     /// standing must recover all the same.
     fn four_regions(&mut self, random: &mut Rng) {
-        let mut regions = RegionId::ALL;
+        let mut regions = self.world.quorum().each(|region| region);
         random.shuffle(&mut regions);
-        let four = RegionSet::ALL.without(regions[0]);
+        let four = self.world.quorum().all().without(regions[0]);
         let (sound, rebooted) = (Nodes::of_regions(four), self.world.node_for(Shard(0), regions[1]).into());
         self.repair(sound);
         let worse = [Fault::Stall(!sound), Fault::Congest(!sound), Fault::Slow(!sound, sound, 700)];
@@ -112,18 +115,18 @@ impl Healing<'_> {
     /// All regions come back, and two of them then become slow, or their disks hang. That is harder on the other three than
     /// darkness, because those two still answer, and may be leading or sending a state.
     fn two_ailing_regions(&mut self, random: &mut Rng) {
-        let mut regions = RegionId::ALL;
+        let mut regions = self.world.quorum().each(|region| region);
         random.shuffle(&mut regions);
         self.repair(Nodes::ALL);
         (0..random.u8(..20)).for_each(|_| self.pass_time());
-        for &region in &regions[MAJORITY..] {
+        for &region in &regions[self.world.quorum().majority()..] {
             let nodes = Nodes::of_regions(RegionSet::NONE.with(region));
             let slow = Fault::Slow(nodes, !nodes, random.u64(200..2500));
             let ailments = [slow, slow, Fault::Stall(nodes), Fault::Congest(nodes), Fault::HangLoads(nodes)];
             self.world.inject(ailments[random.usize(..ailments.len())]);
         }
         self.majority(
-            regions[..MAJORITY].iter().copied().collect(),
+            regions[..self.world.quorum().majority()].iter().copied().collect(),
             "run: progress beside two ailing regions",
         );
     }
@@ -140,21 +143,22 @@ impl Healing<'_> {
 
     /// False if late news, of a broken session or a forgotten incarnation, has opened another gap.
     fn settle(&mut self) -> bool {
-        self.wait("recovery", |world| unsettled(world, RegionSet::ALL).or_else(|| gap(world)));
+        self.wait("recovery", |world| unsettled(world, world.quorum().all()).or_else(|| gap(world)));
         let settled = self.world.last_list_request;
         let groups = self.groups.clone();
         if self.world.setup.settings.catch_up_window > 0 {
             self.wait("catch-up", |world| behind(world, &groups));
         }
-        if !self.serve(RegionSet::ALL, |world, group| is_lost(world, group, RegionSet::ALL)) {
+        if !self.serve(self.world.quorum().all(), |world, group| is_lost(world, group, world.quorum().all()))
+        {
             self.world.count("run: damage took the last copy");
         }
         let unrest = |world: &World| {
             let mut left = groups.clone();
-            left.retain(|&group| !is_lost(world, group, RegionSet::ALL));
+            left.retain(|&group| !is_lost(world, group, world.quorum().all()));
             let unequal = || stopped(world, &left).or_else(|| different(world, &left));
             // The replicas of a lost group never stop looking for it.
-            unsettled(world, RegionSet::ALL)
+            unsettled(world, world.quorum().all())
                 .or_else(|| behind(world, &left))
                 .or_else(unequal)
                 .or_else(|| busy(world).filter(|_| left == groups))
@@ -188,8 +192,9 @@ impl Healing<'_> {
     fn choose_copies(&mut self) {
         for group in self.groups.clone() {
             // Until a move has fenced the old node, it is that node's copy which an operator sees and can choose.
-            let mapped = RegionId::ALL.map(|region| self.world.node_for(self.world.shard_of(group), region));
-            let keepers = keepers(self.world, group, RegionSet::ALL);
+            let mapped =
+                self.world.quorum().each(|region| self.world.node_for(self.world.shard_of(group), region));
+            let keepers = keepers(self.world, group, self.world.quorum().all());
             let old =
                 |new: Node| keepers.iter().copied().find(|&old| old != new && old.region() == new.region());
             let holders = mapped.map(|new| old(new).unwrap_or(new));
@@ -201,7 +206,7 @@ impl Healing<'_> {
             let can_catch_up = |node: Node| can_catch_up(self.world, group, node, &holders, votes_count);
             let serves = |node: Node| self.world.host(node).is_some_and(|host| host.stop(group).is_none());
             let is_readable = |node: Node| !self.world.disk(node).is_damaged(group);
-            if is_lost(self.world, group, RegionSet::ALL) {
+            if is_lost(self.world, group, self.world.quorum().all()) {
                 // A move waits for as long as the old node has a better copy than the new one can get, however useless.
                 let last = holders.into_iter().find(|&old| {
                     let new = mapped[old.region().index()];
@@ -239,7 +244,7 @@ impl Healing<'_> {
                     && can_catch_up(**node)
                     && is_readable(**node)
             };
-            if holders.iter().filter(is_witness).count() >= MAJORITY {
+            if holders.iter().filter(is_witness).count() >= self.world.quorum().majority() {
                 continue;
             }
             if stops.iter().any(|stop| !stop.is_condemned() || !has_source) {
@@ -380,7 +385,8 @@ fn gap(world: &World) -> Option<String> {
     world.mapped().iter().find_map(|node| {
         let mut replicas = world.report(node)?.replicas.into_iter();
         let replica = replicas.find(|replica| {
-            world.node_for(replica.shard, node.region()) == node && replica.gapless.count() < REGIONS - 1
+            world.node_for(replica.shard, node.region()) == node
+                && replica.gapless.count() < world.quorum().peers()
         })?;
         Some(format!("{node} has a gap in {:?}", replica.shard))
     })
@@ -403,10 +409,10 @@ fn unleased(world: &World) -> Option<String> {
 
 fn behind(world: &World, groups: &[GroupId]) -> Option<String> {
     let holders =
-        |group: GroupId| RegionId::ALL.map(|region| (group, world.node_for(world.shard_of(group), region)));
+        |group: GroupId| world.quorum().each(|region| (group, world.node_for(world.shard_of(group), region)));
     let is_behind =
         |(group, node): &(GroupId, Node)| world.disk(*node).applied(*group) < world.oracle.end(*group);
-    let left = groups.iter().copied().filter(|&group| !is_lost(world, group, RegionSet::ALL));
+    let left = groups.iter().copied().filter(|&group| !is_lost(world, group, world.quorum().all()));
     let (group, node) = left.flat_map(holders).find(is_behind)?;
     Some(format!("{node} is behind in group {}", group_number(group)))
 }
@@ -429,8 +435,9 @@ fn stopped(world: &World, groups: &[GroupId]) -> Option<String> {
 fn different(world: &World, groups: &[GroupId]) -> Option<String> {
     let is_split = |group: &&GroupId| {
         let copy = |region| world.disk(world.node_for(world.shard_of(**group), region)).groups.get(group);
-        RegionId::ALL
-            .map(|region| copy(region).map(|copy| copy.mistake))
+        world
+            .quorum()
+            .each(|region| copy(region).map(|copy| copy.mistake))
             .windows(2)
             .any(|pair| pair[0] != pair[1])
     };

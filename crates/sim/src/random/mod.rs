@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::panic::{self, AssertUnwindSafe};
 
-use quorate_protocol::{REGIONS, RegionId, Shard};
+use quorate_protocol::{Quorum, Shard};
 
 use self::draw::Draw;
 use self::episode::Episode;
@@ -50,6 +50,14 @@ impl Plan {
         }
     }
 
+    fn quorum(&self) -> Quorum {
+        self.setup.settings.quorum
+    }
+
+    fn founder(&self, random: &mut fastrand::Rng) -> Node {
+        Node::new(random.region(self.quorum()), random.usize(..self.setup.nodes))
+    }
+
     /// The faults that strike one copy of one group. They are drawn apart from the episodes.
     fn flaws(&self) -> BTreeMap<Micros, Vec<Fault>> {
         self.mistakes()
@@ -65,7 +73,7 @@ impl Plan {
         let mut random = fastrand::Rng::with_seed(self.setup.seed.rotate_left(17));
         let count = if random.u8(..20) == 0 { random.usize(1..4) } else { 0 };
         let mut far_vote = |_| {
-            let node = Node::new(RegionId::ALL[random.usize(..REGIONS)], random.usize(..self.setup.nodes));
+            let node = self.founder(&mut random);
             (random.u64(..=self.length), vec![Fault::Misvote(node, 1 << random.u8(14..64))])
         };
         (0..count).map(&mut far_vote).collect()
@@ -78,7 +86,7 @@ impl Plan {
         if random.u8(..6) != 0 {
             return BTreeMap::new();
         }
-        let node = Node::new(RegionId::ALL[random.usize(..REGIONS)], random.usize(..self.setup.nodes)).into();
+        let node = self.founder(&mut random).into();
         let mut at = random.u64(..=self.length / 2);
         let mut faults = BTreeMap::from([(at, vec![Fault::Glitch(node)])]);
         for _ in 0..random.u8(1..3) {
@@ -94,19 +102,17 @@ impl Plan {
         let count = if random.u8(..3) == 0 { random.usize(1..7) } else { 0 };
         let mut bad_block = |_| {
             let (at, group, nodes) = (random.u64(..=self.length), random.u8(..self.groups), random.u8(1..4));
-            let mut node =
-                || Node::new(RegionId::ALL[random.usize(..REGIONS)], random.usize(..self.setup.nodes));
+            let mut node = || self.founder(&mut random);
             (at, (0..nodes).map(|_| Fault::Damage(node().into(), group)).collect())
         };
         let mut all: BTreeMap<_, _> = (0..count).map(&mut bad_block).collect();
         // In some of those, most copies of a group go at once, just after the logs.
         if count > 0 && random.u8(..4) == 0 {
-            let spared: Nodes = (0..random.usize(..3))
-                .map(|_| Node::new(RegionId::ALL[random.usize(..REGIONS)], 0))
-                .collect();
+            let spared: Nodes =
+                (0..random.usize(..3)).map(|_| Node::new(random.region(self.quorum()), 0)).collect();
             let faults = vec![
                 Fault::Trim(Nodes::ALL, random.usize(..2)),
-                Fault::Damage(!spared, random.u8(..self.groups)),
+                Fault::Damage(!spared & Nodes::of_regions(self.quorum().all()), random.u8(..self.groups)),
             ];
             all.insert(random.u64(..=self.length), faults);
         }
@@ -120,7 +126,7 @@ impl Plan {
                     let mended = at + random.u64(1..3_000_000);
                     all.entry(mended).or_default().push(Fault::Mend(nodes, group));
                     if random.u8(..4) == 0 {
-                        let nodes = nodes & Nodes::of_regions(random.regions());
+                        let nodes = nodes & Nodes::of_regions(random.regions(self.quorum()));
                         let again = [Fault::Crash(nodes), Fault::Start(nodes), Fault::Damage(nodes, group)];
                         all.entry(mended + random.u64(1..1_000_000)).or_default().extend(again);
                     }
@@ -135,7 +141,7 @@ impl Plan {
         let mut random = fastrand::Rng::with_seed(self.setup.seed.rotate_left(2));
         let count = if random.u8(..4) == 0 { random.usize(1..4) } else { 0 };
         let mut mistake = |_| {
-            let node = Node::new(RegionId::ALL[random.usize(..REGIONS)], random.usize(..self.setup.nodes));
+            let node = self.founder(&mut random);
             (random.u64(..=self.length), vec![Fault::Misapply([node].into_iter().collect())])
         };
         (0..count).map(&mut mistake).collect()

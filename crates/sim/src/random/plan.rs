@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use fastrand::Rng;
-use quorate_protocol::{LeasePolicy, REGIONS, Settings};
+use quorate_protocol::{LeasePolicy, Quorum, Settings};
 
 use super::draw::Draw;
 use super::episode::{Episode, Kind};
@@ -43,9 +43,9 @@ impl Plan {
         }
         let nodes = if settings.shards > 1 && random.percent(30) { 2 } else { 1 };
         let setup = Setup {
+            pace: pace(random, settings.quorum),
             settings,
             nodes,
-            pace: pace(random),
             rows_per_page: random.one_of(&[2, 8, 1000]),
             link_timeout: random.one_of(&[100 * MILLIS, SECOND, 60 * SECOND]),
             conflicts: seed.is_multiple_of(5),
@@ -63,6 +63,7 @@ pub(crate) fn settings(random: &mut Rng) -> Settings {
     let (lease, ping_every) =
         random.one_of(&[(500, 50), (500, 100), (500, 100), (300, 100), (100, 50), (1000, 150)]);
     Settings {
+        quorum: usual.quorum,
         shards: random.one_of(&[1, 1, 1, 2, 3]),
         lease_policy: random.one_of(&[Adaptive, Adaptive, Adaptive, All, All, None]),
         lease: Duration::from_millis(lease),
@@ -92,11 +93,13 @@ pub(crate) fn settings(random: &mut Rng) -> Settings {
     }
 }
 
-fn pace(random: &mut Rng) -> Pace {
+fn pace(random: &mut Rng, quorum: Quorum) -> Pace {
     let mut one_way = Pace::steady().one_way;
     if random.percent(60) {
         let most = random.one_of(&[4 * MILLIS, 30 * MILLIS, 80 * MILLIS]);
-        one_way = [(); REGIONS].map(|()| [(); REGIONS].map(|()| random.span(most / 16, most)));
+        for row in &mut one_way[..quorum.count()] {
+            row[..quorum.count()].fill_with(|| random.span(most / 16, most));
+        }
     }
     let (sync, job) = (random.span(200, 20 * MILLIS), random.span(20, 5 * MILLIS));
     Pace { one_way, sync, job, outliers: Some(random.one_of(&[0, 2, 10, 40])) }

@@ -4,7 +4,7 @@
 use std::mem;
 
 use fastrand::Rng;
-use quorate_protocol::{Answer, Freshness, GroupId, RegionId, RegionSet};
+use quorate_protocol::{Answer, Freshness, GroupId, RegionSet};
 
 use super::Plan;
 use super::draw::Draw;
@@ -41,13 +41,13 @@ impl Users {
     pub fn new(plan: &Plan) -> Users {
         let mut random = Rng::with_seed(!plan.setup.seed);
         let crowd = |number| {
-            let home = RegionSet::NONE.with(random.one_of(&RegionId::ALL));
-            let (some, others) = (random.regions(), random.regions());
-            let writers = random.one_of(&[home, home, some, RegionSet::ALL]);
+            let home = RegionSet::NONE.with(random.region(plan.quorum()));
+            let (some, others) = (random.regions(plan.quorum()), random.regions(plan.quorum()));
+            let writers = random.one_of(&[home, home, some, plan.quorum().all()]);
             Crowd {
                 group: names::group(number),
                 writers,
-                readers: random.one_of(&[writers, others, RegionSet::ALL]),
+                readers: random.one_of(&[writers, others, plan.quorum().all()]),
                 gap: random.span(15 * MILLIS, 1000 * MILLIS) * u64::from(plan.groups),
                 write_percent: random.one_of(&[15, 30, 50, 80]),
                 travel_percent: random.one_of(&[0, 0, 3, 10]),
@@ -79,7 +79,7 @@ impl Users {
             (0..self.crowds.len()).for_each(|index| self.ambush(world, Nodes::ALL, self.crowds[index].group));
         }
         for (_, group, ask) in self.resends.extract_if(.., |(due, ..)| *due <= now).collect::<Vec<_>>() {
-            self.send(world, RegionSet::ALL, group, ask);
+            self.send(world, world.quorum().all(), group, ask);
         }
         for reply in mem::take(&mut world.replies) {
             let Request { node, group, ask } = reply.request;
@@ -99,7 +99,7 @@ impl Users {
         crowd.due = world.now()
             + if random.percent(25) { random.span(10, MILLIS) } else { random.u64(1..3 * crowd.gap) };
         if random.percent(crowd.travel_percent) {
-            crowd.writers = RegionSet::NONE.with(random.one_of(&RegionId::ALL));
+            crowd.writers = RegionSet::NONE.with(random.region(world.quorum()));
             crowd.readers = crowd.writers;
         }
         let Crowd { group, writers, readers, .. } = *crowd;

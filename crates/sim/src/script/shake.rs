@@ -8,7 +8,7 @@ use std::panic;
 
 use fastrand::Rng;
 use goldenscript::Context;
-use quorate_protocol::Freshness;
+use quorate_protocol::{Freshness, Quorum};
 
 use super::{Command, Stage, setup};
 use crate::names::{Node, Nodes};
@@ -63,7 +63,7 @@ fn disturb(stage: &mut Stage, random: &mut Rng) {
     let faults = match random.u8(..16) {
         0 => vec![Crash(one), Start(one)],
         1 => vec![random.one_of(&[PowerOff(one), Wipe(node)]), Start(one)],
-        2 => vec![Reset(one, Nodes::of_regions(random.regions()))],
+        2 => vec![Reset(one, Nodes::of_regions(random.regions(Quorum::FIVE)))],
         3 => vec![Trim(Nodes::ALL, 0)],
         4..8 => return stage.pass(random.span(MILLIS, 500 * MILLIS)),
         8..11 => {

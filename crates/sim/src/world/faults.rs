@@ -151,6 +151,11 @@ impl World {
     }
 
     fn cause(&mut self, fault: Fault) {
+        let all = self.nodes;
+        let pairs = |from: Nodes, to: Nodes| {
+            (from & all).iter().flat_map(move |from| (to & all).iter().map(move |to| (from, to)))
+        };
+        let both_ways = |one, other| pairs(one, other).chain(pairs(other, one));
         match fault {
             Fault::Cut(one, other) => {
                 both_ways(one, other).for_each(|(from, to)| self.network.pipe(from, to).cut = true)
@@ -178,7 +183,7 @@ impl World {
             Fault::Pause(nodes) => {
                 (nodes & self.awake()).iter().for_each(|node| self.process(node).paused = true)
             }
-            Fault::Resume(nodes) => nodes.iter().for_each(|node| self.resume(node)),
+            Fault::Resume(nodes) => (nodes & all).iter().for_each(|node| self.resume(node)),
             Fault::Hurry(nodes, fast) => {
                 let (now, rate) = (self.now(), Clock::RATES[usize::from(fast)]);
                 nodes.iter().for_each(|node| self.machine(node).clock.set_rate(now, rate));
@@ -187,20 +192,22 @@ impl World {
             Fault::Congest(nodes) => nodes.iter().for_each(|node| self.machine(node).congested = true),
             Fault::HangLoads(nodes) => nodes.iter().for_each(|node| self.machine(node).hangs_on_loads = true),
             Fault::Pace(nodes) => nodes.iter().for_each(|node| self.machine(node).paced = true),
-            Fault::DiskDelay(nodes, millis) => nodes.iter().for_each(|node| self.delay_disk(node, millis)),
+            Fault::DiskDelay(nodes, millis) => {
+                (nodes & all).iter().for_each(|node| self.delay_disk(node, millis))
+            }
             Fault::HistoryDelay(nodes, millis) => {
                 nodes.iter().for_each(|node| self.machine(node).history_delay = millis * MILLIS)
             }
             Fault::Trim(nodes, keep) => nodes.iter().for_each(|node| self.machine(node).drive.trim(keep)),
             Fault::Expire(nodes) => nodes.iter().for_each(|node| self.machine(node).drive.expire_exports()),
-            Fault::Crash(nodes) => nodes.iter().for_each(|node| self.crash(node)),
+            Fault::Crash(nodes) => (nodes & all).iter().for_each(|node| self.crash(node)),
             Fault::Resign(nodes) => (nodes & self.awake()).iter().for_each(|node| self.resign(node)),
             Fault::BidFarewell(nodes) => {
                 self.cause(Fault::Resign(nodes));
                 (nodes & self.awake()).iter().for_each(|node| self.call(node, Host::bid_farewell));
             }
-            Fault::PowerOff(nodes) => nodes.iter().for_each(|node| self.power_off(node)),
-            Fault::Start(nodes) => nodes.iter().for_each(|node| self.start(node)),
+            Fault::PowerOff(nodes) => (nodes & all).iter().for_each(|node| self.power_off(node)),
+            Fault::Start(nodes) => (nodes & all).iter().for_each(|node| self.start(node)),
             Fault::Backup(nodes) => nodes.iter().for_each(|node| self.back_up(node)),
             Fault::Restore(node) => self.swap_disk(node, self.machines[node.index()].backup.clone()),
             Fault::RestoreRows(node, group) => {
@@ -217,7 +224,7 @@ impl World {
             Fault::Vouch(node) => drop(self.call(node, |host, now| host.vouch(now))),
             Fault::Replace(old, new) => self.reassign_all(old, new, Mandate::Replace),
             Fault::Rebuild(old, new) => self.reassign_all(old, new, Mandate::Rebuild),
-            Fault::Destroy(nodes) => nodes.iter().for_each(|node| self.swap_disk(node, None)),
+            Fault::Destroy(nodes) => (nodes & all).iter().for_each(|node| self.swap_disk(node, None)),
             Fault::RollBack(nodes) => {
                 for node in nodes.iter() {
                     self.cause(Fault::Restore(node));
@@ -248,7 +255,7 @@ impl World {
             }
             Fault::Misapply(nodes) | Fault::Glitch(nodes) => {
                 let kind = if matches!(fault, Fault::Glitch(_)) { PASSING } else { 0 };
-                for node in nodes.iter() {
+                for node in (nodes & all).iter() {
                     self.machine(node).drive.next_mistake = Some(self.random.u32(1..PASSING) | kind);
                 }
             }
@@ -345,12 +352,4 @@ impl World {
         self.lose_disk(node);
         self.machine(node).drive.restore(image.unwrap_or_default());
     }
-}
-
-fn pairs(from: Nodes, to: Nodes) -> impl Iterator<Item = (Node, Node)> {
-    from.iter().flat_map(move |from| to.iter().map(move |to| (from, to)))
-}
-
-fn both_ways(one: Nodes, other: Nodes) -> impl Iterator<Item = (Node, Node)> {
-    pairs(one, other).chain(pairs(other, one))
 }

@@ -119,7 +119,7 @@ impl World {
     }
 
     pub fn awake(&self) -> Nodes {
-        Nodes::ALL.iter().filter(|&node| self.is_awake(node)).collect()
+        self.nodes.iter().filter(|&node| self.is_awake(node)).collect()
     }
 
     /// Those that have been asked to stop, and still run.
@@ -127,7 +127,7 @@ impl World {
         let resigned = |node: &Node| {
             self.machines[node.index()].process.as_ref().is_some_and(|process| process.resigned)
         };
-        Nodes::ALL.iter().filter(resigned).collect()
+        self.nodes.iter().filter(resigned).collect()
     }
 
     pub(super) fn resign(&mut self, node: Node) {
@@ -184,7 +184,7 @@ impl World {
         for local in mem::take(&mut process.deferred) {
             self.schedule(node, 100, local);
         }
-        Nodes::ALL.iter().for_each(|peer| self.unblock(peer, node));
+        self.nodes.iter().for_each(|peer| self.unblock(peer, node));
     }
 
     /// Calls the host, and carries out what it asks for.

@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use quorate_protocol::{
-    Done, GroupId, Job, NodeId, Notice, REGIONS, ReplicaRecord, Settings, Shard, Slot, Stop,
+    Done, GroupId, Job, NodeId, Notice, PerRegion, Quorum, ReplicaRecord, Settings, Shard, Slot, Stop,
 };
 
 pub use self::clients::{Ask, Reply, Request};
@@ -84,10 +84,11 @@ pub struct World {
     pub last_order: Option<u64>,
     agenda: Agenda<Event>,
     random: fastrand::Rng,
+    nodes: Nodes,
     machines: Vec<Machine>,
     network: Network,
     /// The shard map, and who really has each replica.
-    placements: Vec<[Placement; REGIONS]>,
+    placements: Vec<PerRegion<Placement>>,
     next_ticket: u64,
     /// Paths taken, by the world and by processes that have ended.
     counts: BTreeMap<String, u64>,
@@ -97,8 +98,8 @@ impl World {
     pub fn new(setup: Setup, trace: bool) -> World {
         let founder = |shard: u16, region| Node::new(region, usize::from(shard) % setup.nodes);
         let rows = (0..setup.settings.shards)
-            .map(|shard| quorate_protocol::RegionId::ALL.map(|region| founder(shard, region)));
-        let rows: Vec<[Node; REGIONS]> = rows.collect();
+            .map(|shard| setup.settings.quorum.each(|region| founder(shard, region)));
+        let rows: Vec<PerRegion<Node>> = rows.collect();
         let mut world = World {
             oracle: Oracle::default(),
             replies: Vec::new(),
@@ -109,6 +110,7 @@ impl World {
             last_order: None,
             agenda: Agenda::default(),
             random: fastrand::Rng::with_seed(setup.seed),
+            nodes: Nodes::of_regions(setup.settings.quorum.all()),
             machines: Vec::new(),
             network: Network::new(),
             placements: rows.iter().map(|row| row.map(Placement::founding)).collect(),
@@ -120,7 +122,9 @@ impl World {
             let held = (0..).map(Shard).zip(&rows).filter(|(_, row)| row.contains(&node));
             let replicas =
                 held.map(|(shard, row)| (shard, ReplicaRecord::founding(row.map(Node::id)))).collect();
-            let clock = world.setup.pace.clock(&mut world.random);
+            let random =
+                if world.nodes().contains(node) { &mut world.random } else { &mut world.random.clone() };
+            let clock = world.setup.pace.clock(random);
             world.machines.push(Machine::new(
                 node,
                 Image { replicas, ..Image::default() },
@@ -131,6 +135,15 @@ impl World {
         world.mapped().iter().for_each(|node| world.start(node));
         world.agenda.add(0, Event::Housekeeping);
         world
+    }
+
+    pub fn quorum(&self) -> Quorum {
+        self.setup.settings.quorum
+    }
+
+    /// The machines of the cluster's regions. The others never run.
+    pub fn nodes(&self) -> Nodes {
+        self.nodes
     }
 
     pub fn now(&self) -> Micros {
@@ -213,8 +226,8 @@ impl World {
         }
     }
 
-    fn ids(&self, shard: Shard) -> [NodeId; REGIONS] {
-        self.placements[usize::from(shard.0)].each_ref().map(|placement| placement.mapped.id())
+    fn ids(&self, shard: Shard) -> PerRegion<NodeId> {
+        self.quorum().each(|region| self.node_for(shard, region).id())
     }
 }
 

@@ -188,7 +188,7 @@ impl World {
     }
 
     pub(super) fn drop_links(&mut self, node: Node) {
-        for peer in Nodes::ALL.iter() {
+        for peer in self.nodes.iter() {
             self.reset(node, peer);
             let pipe = self.network.pipe(node, peer);
             (pipe.known, pipe.up) = (pipe.session, false);
@@ -198,7 +198,7 @@ impl World {
 
     /// Dials the peers that hosts want, and ends sessions that are stuck or that neither end wants.
     pub(super) fn tend_links(&mut self) {
-        let running: Nodes = Nodes::ALL.iter().filter(|&node| self.host(node).is_some()).collect();
+        let running: Nodes = self.nodes.iter().filter(|&node| self.host(node).is_some()).collect();
         let mut wanted = [Nodes::default(); Node::COUNT];
         for node in running.iter() {
             wanted[node.index()] = self.process(node).host.peers().into_iter().map(Node::from).collect();

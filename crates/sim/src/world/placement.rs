@@ -3,8 +3,8 @@
 use std::fmt::Debug;
 
 use quorate_protocol::{
-    GroupId, Handover, Holder, Incarnation, MAJORITY, Mandate, NodeId, REGIONS, Record, RegionId,
-    ReplicaRecord, ReplicaStatus, Shard, Slot, Table,
+    GroupId, Handover, Holder, Incarnation, Mandate, NodeId, Record, RegionId, ReplicaRecord, ReplicaStatus,
+    Shard, Slot, Table,
 };
 
 use super::{Cue, World};
@@ -152,12 +152,14 @@ impl World {
 
     /// Whether a shard would be left with at most two lost disks if this replica's were lost too.
     fn can_spare(&self, shard: Shard, region: RegionId) -> bool {
-        region.others().filter(|other| self.is_lost(shard, *other)).count() < REGIONS - MAJORITY
+        self.quorum().others(region).filter(|other| self.is_lost(shard, *other)).count()
+            < self.quorum().spare()
     }
 
     /// The map lets a shard move one replica at a time.
     pub fn may_move(&self, shard: Shard, region: RegionId) -> bool {
-        self.can_spare(shard, region) && !region.others().any(|other| self.is_claimed(shard, other))
+        self.can_spare(shard, region)
+            && !self.quorum().others(region).any(|other| self.is_claimed(shard, other))
     }
 
     /// A rebuild waits for other moves, but may be ordered however many disks are lost. Only a replica that
@@ -165,7 +167,7 @@ impl World {
     pub(super) fn may_rebuild(&self, node: Node) -> bool {
         let region = node.region();
         self.shards().filter(|&shard| self.node_for(shard, region) == node).all(|shard| {
-            !region.others().any(|other| self.is_claimed(shard, other))
+            !self.quorum().others(region).any(|other| self.is_claimed(shard, other))
                 && (!self.is_lost(shard, region) || self.can_spare(shard, region))
         })
     }
@@ -397,7 +399,7 @@ impl World {
             });
             self.oracle.give_up(group, Slot(held.count() as u64));
         }
-        for region in RegionId::ALL {
+        for region in self.quorum().regions() {
             let known = left.iter().filter_map(|node| self.host(node)?.table(shard)?[region.index()]).max();
             let placement = self.placement(shard, region);
             if !placement.intact {
@@ -439,7 +441,7 @@ impl World {
         let holders: Nodes = holders.map(|placement| placement.last_holder).collect();
         let group = group_number(group);
         assert!(
-            holders.iter().count() >= MAJORITY,
+            holders.iter().count() >= self.quorum().majority(),
             "durability: {what:?} of group {group} is only on {holders:?}"
         );
     }

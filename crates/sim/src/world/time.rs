@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use fastrand::Rng;
-use quorate_protocol::{Instant, REGIONS};
+use quorate_protocol::{Instant, MAX_REGIONS};
 
 pub type Micros = u64;
 pub const MILLIS: Micros = 1000;
@@ -85,7 +85,7 @@ impl Clock {
 /// How long things usually take, and how much that varies.
 #[derive(Clone, Debug)]
 pub struct Pace {
-    pub one_way: [[Micros; REGIONS]; REGIONS],
+    pub one_way: [[Micros; MAX_REGIONS]; MAX_REGIONS],
     pub sync: Micros,
     pub job: Micros,
     /// How many delays in a thousand are far longer than usual. With `None`, nothing varies at all.
@@ -93,14 +93,16 @@ pub struct Pace {
 }
 
 impl Pace {
-    /// The round trips of the benchmarks, from us-east (`a`) to eu-east (`e`), and no chance.
+    /// The round trips of the benchmarks, from us-east (`a`) to eu-east (`e`), then us-south and eu-north, and no chance.
     pub fn steady() -> Pace {
         let round_trips = [
-            [0, 30, 65, 70, 95],
-            [30, 0, 40, 95, 120],
-            [65, 40, 0, 125, 150],
-            [70, 95, 125, 0, 35],
-            [95, 120, 150, 35, 0],
+            [0, 30, 65, 70, 95, 35, 90],
+            [30, 0, 40, 95, 120, 30, 115],
+            [65, 40, 0, 125, 150, 45, 145],
+            [70, 95, 125, 0, 35, 100, 30],
+            [95, 120, 150, 35, 0, 125, 30],
+            [35, 30, 45, 100, 125, 0, 120],
+            [90, 115, 145, 30, 30, 120, 0],
         ];
         let one_way = round_trips.map(|row| row.map(|millis| millis * MILLIS / 2));
         Pace { one_way, sync: MILLIS, job: 100, outliers: None }

@@ -186,11 +186,14 @@ fn choose_replicas(stores: &[Option<Source>]) -> BTreeMap<Shard, Chosen<'_>> {
             chosen.sources.extend((newer.salvage == chosen.replica.salvage).then_some(source));
             chosen.replica.has_been_doubled = older.has_been_doubled || newer.has_been_doubled;
             // Peers may rely on an incarnation that any of the stores has recorded.
-            chosen.replica.table = std::array::from_fn(|region| older.table[region].max(newer.table[region]));
+            chosen.replica.table = newer
+                .table
+                .quorum()
+                .each(|region| older.table[region.index()].max(newer.table[region.index()]));
         }
     }
     for Chosen { replica, .. } in replicas.values_mut() {
-        replica.cursors = Default::default();
+        replica.cursors.fill(None);
         if replica.status == ReplicaStatus::Good {
             replica.status = ReplicaStatus::Recovering { blank: false };
         }

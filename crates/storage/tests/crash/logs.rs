@@ -13,7 +13,7 @@ use quorate_entity::pb::key::{PathElement, path_element::IdType};
 use quorate_entity::pb::mutation::Operation;
 use quorate_entity::pb::value::ValueType;
 use quorate_entity::{Catalog, Commit, MemoryRows, Mutation, ReadSet, Rows, Scope, Window, pb};
-use quorate_protocol::{Digest, Effort, Entry, GroupId, Head, RegionId, Shard, Slot, Txn, TxnId};
+use quorate_protocol::{Digest, Effort, Entry, GroupId, Head, Quorum, Shard, Slot, Txn, TxnId};
 use quorate_storage::Error;
 
 /// Two shards for each of two partitions.
@@ -153,7 +153,7 @@ impl Mailbox {
             _ => vec![txn(&mut random)],
         };
         let readers =
-            (random.u8(..8) == 0).then(|| RegionId::ALL.into_iter().filter(|_| random.bool()).collect());
+            (random.u8(..8) == 0).then(|| Quorum::FIVE.regions().filter(|_| random.bool()).collect());
         let chosen = Entry { txns: txns.into(), lease_regions: readers, origin: None };
         let other = upsert(self.id, 9, noise(random.usize(..2000), &mut random), &mut random);
         [

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Result, ensure};
 use fastrand::Rng;
 use quorate_protocol::{
-    Advance, Advanced, Ballot, Cursor, Disk, Effort, Incarnation, NodeId, Page, Partition, Record, RegionId,
+    Advance, Advanced, Ballot, Cursor, Disk, Effort, Incarnation, NodeId, Page, Partition, Quorum, Record,
     ReplicaRecord, Seq, Shard, Slot, Stop, Vote,
 };
 use quorate_storage::Error;
@@ -108,7 +108,7 @@ impl<'a> Replica<'a> {
         let shard = self.shard;
         self.append(|records| {
             let mut record =
-                ReplicaRecord::founding(RegionId::ALL.map(|region| NodeId { region, number: 0 }));
+                ReplicaRecord::founding(Quorum::FIVE.each(|region| NodeId { region, number: 0 }));
             record.cursors[0] = Some(Cursor { incarnation: Incarnation::default(), seq: records.stamp.seq });
             records.replicas.insert(shard, record.clone());
             vec![Record::Replica(shard, record.into())]

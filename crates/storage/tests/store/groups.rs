@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 
 use quorate_protocol::{
-    AcceptorState, Advance, Ballot, Disk, Entry, GroupId, Head, NodeId, Origin, Provenance, Record, RegionId,
+    AcceptorState, Advance, Ballot, Disk, Entry, GroupId, Head, NodeId, Origin, Provenance, Quorum, Record,
     ReplicaRecord, Seq, Shard, Slot, Stored, Vote,
 };
 use quorate_storage::{Error, Options, Reach, Store};
@@ -35,7 +35,7 @@ fn scan(
 #[test]
 fn a_restart_finds_the_stamp_the_seats_and_only_unapplied_votes() {
     let (disk, ada) = (Fixture::new(), group(1));
-    let seat = ReplicaRecord::founding(RegionId::ALL.map(|seat| NodeId { region: seat, number: 1 }));
+    let seat = ReplicaRecord::founding(Quorum::FIVE.each(|seat| NodeId { region: seat, number: 1 }));
     let mut records =
         vec![Record::AcceptorState(ada, pledge(4)), Record::Replica(Shard(3), seat.clone().into())];
     records.extend((1..=4).map(|slot| Record::Vote(ada, vote(slot))));

@@ -5,7 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use quorate_protocol::{
-    Ballot, Disk, GroupId, NodeId, Record, RegionId, ReplicaRecord, ReplicaStatus, Shard, Slot, Stored, Vote,
+    Ballot, Disk, GroupId, NodeId, Quorum, Record, ReplicaRecord, ReplicaStatus, Shard, Slot, Stored, Vote,
 };
 use quorate_storage::{Checksum, Error, Reach, Result, Store};
 use tempfile::TempDir;
@@ -78,7 +78,7 @@ impl History {
 }
 
 pub fn seat(shard: Shard, standing: ReplicaStatus) -> Record {
-    let founding = ReplicaRecord::founding(RegionId::ALL.map(|seat| NodeId { region: seat, number: 0 }));
+    let founding = ReplicaRecord::founding(Quorum::FIVE.each(|seat| NodeId { region: seat, number: 0 }));
     Record::Replica(shard, ReplicaRecord { status: standing, ..founding }.into())
 }
 

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 
+use quorate_protocol::RegionId;
 use tokio::sync::mpsc;
 
 use super::*;
@@ -9,7 +10,7 @@ use crate::{TlsFiles, issue_certificate};
 use quorate_cluster::{ClusterMap, Directory, Role};
 
 const CLUSTER: &str = "ours";
-const ID: NodeId = NodeId { region: RegionId::ALL[0], number: 0 };
+const ID: NodeId = NodeId { region: RegionId::new(0), number: 0 };
 
 fn certify(dir: &Path, cluster: &str, node: &str) -> TlsFiles {
     if !dir.join("ca.key").exists() {
@@ -210,7 +211,7 @@ fn member(map: &ClusterMap, name: &str, id: NodeId) -> Arc<Transport> {
 #[tokio::test]
 async fn only_members_may_call_and_a_retirement_ends_the_connections_that_are_open() {
     let map = quorate_cluster::testing::cluster(1, 1);
-    let [a, b, ..] = RegionId::ALL.map(|region| map.region(region)[0].clone());
+    let [a, b] = [0, 1].map(RegionId::new).map(|region| map.region(region)[0].clone());
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
     let (server, (admit, mut admitted)) = (member(&map, &a.name, a.id), mpsc::unbounded_channel());
@@ -235,7 +236,7 @@ async fn only_members_may_call_and_a_retirement_ends_the_connections_that_are_op
 #[tokio::test]
 async fn a_retired_name_is_refused_for_every_purpose_whatever_its_own_map_says() {
     let stale = quorate_cluster::testing::cluster(1, 1);
-    let [a, b, ..] = RegionId::ALL.map(|region| stale.region(region)[0].clone());
+    let [a, b] = [0, 1].map(RegionId::new).map(|region| stale.region(region)[0].clone());
     let server = member(&quorate_cluster::testing::with_retired(stale.clone(), b.id), &a.name, a.id);
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();

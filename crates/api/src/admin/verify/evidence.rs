@@ -90,13 +90,13 @@ mod tests {
     fn conclude(sightings: &[(usize, u64, u64, u64)]) -> Conclusion {
         let mut evidence = Evidence::default();
         for &(region, slot, log, rows) in sightings {
-            evidence.add(RegionId::ALL[region], Checksum { applied: Slot(slot), log, rows });
+            evidence.add(RegionId::new(region), Checksum { applied: Slot(slot), log, rows });
         }
         evidence.conclusion(regions(&[0, 1, 2]))
     }
 
     fn regions(numbers: &[usize]) -> RegionSet {
-        numbers.iter().map(|&number| RegionId::ALL[number]).collect()
+        numbers.iter().map(|&number| RegionId::new(number)).collect()
     }
 
     #[test]
@@ -111,9 +111,9 @@ mod tests {
         let (mut evidence, all) = (Evidence::default(), regions(&[0, 1, 2]));
         let checksum = Checksum { applied: Slot(9), log: 1, rows: 1 };
         let sighting = |is_stopped| Sighting { group: Default::default(), checksum, is_stopped };
-        all.iter().for_each(|region| evidence.note(region, sighting(region == RegionId::ALL[1])));
+        all.iter().for_each(|region| evidence.note(region, sighting(region == RegionId::new(1))));
         assert_eq!(evidence.conclusion(all), Conclusion::Open);
-        evidence.note(RegionId::ALL[1], sighting(false));
+        evidence.note(RegionId::new(1), sighting(false));
         assert_eq!(evidence.conclusion(all), Conclusion::Same);
         evidence.misindexed = regions(&[2]);
         assert_eq!(evidence.conclusion(all), Conclusion::Misindexed(regions(&[2])));

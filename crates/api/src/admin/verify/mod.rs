@@ -14,7 +14,7 @@ use axum::Json;
 use axum::extract::{Path, State};
 use futures_util::future::join_all;
 use quorate_node::Node;
-use quorate_protocol::{GroupId, NodeId, REGIONS, RegionId, RegionSet, Shard};
+use quorate_protocol::{GroupId, NodeId, PerRegion, RegionId, RegionSet, Shard};
 use quorate_storage::Reach;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -85,7 +85,8 @@ pub async fn shard(State(node): State<Arc<Node>>, Path(shard): Path<u16>) -> Res
         return Err(bad_request(format!("this cluster has only {shards} shards")));
     }
     let holders = node.map().holders(Shard(shard));
-    let mut inquiry = Inquiry { node, holders, replicas: RegionSet::ALL, verdict: Verdict::default() };
+    let mut inquiry =
+        Inquiry { node, holders, replicas: holders.quorum().all(), verdict: Verdict::default() };
     let (mut first, last) = Shard(shard).bounds(shards);
     loop {
         let through = inquiry.compare_some(first, last).await;
@@ -98,7 +99,7 @@ pub async fn shard(State(node): State<Arc<Node>>, Path(shard): Path<u16>) -> Res
 
 struct Inquiry {
     node: Arc<Node>,
-    holders: [NodeId; REGIONS],
+    holders: PerRegion<NodeId>,
     /// Those that have answered every question so far.
     replicas: RegionSet,
     verdict: Verdict,

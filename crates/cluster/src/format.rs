@@ -1,0 +1,66 @@
+//! The map's bytes. The first names the format of the rest.
+
+use quorate_entity::Catalog;
+use quorate_protocol::PerRegion;
+use serde::{Deserialize, Serialize};
+
+use crate::creation::{Creation, FounderTicket};
+use crate::map::{ClusterMap, Member, Place};
+
+/// A [`FiveRegions`] follows.
+const FIVE_REGIONS: u8 = 2;
+/// A [`ClusterMap`] follows.
+const CURRENT: u8 = 3;
+
+/// The map as format 2 has it, which stores no number of regions. It must never change.
+#[derive(Serialize, Deserialize)]
+struct FiveRegions {
+    version: u64,
+    cluster: u128,
+    tickets: [Vec<FounderTicket>; 5],
+    catalog: Catalog,
+    moves_at_once: u16,
+    members: [Vec<Member>; 5],
+    places: Vec<[Place; 5]>,
+}
+
+impl FiveRegions {
+    fn of(map: ClusterMap) -> Option<FiveRegions> {
+        let ClusterMap {
+            version,
+            creation: Creation { cluster, tickets },
+            catalog,
+            moves_at_once,
+            members,
+            places,
+        } = map;
+        let (tickets, members) = (tickets.into_five()?, members.into_five()?);
+        let places = places.into_iter().map(PerRegion::into_five).collect::<Option<_>>()?;
+        Some(FiveRegions { version, cluster, tickets, catalog, moves_at_once, members, places })
+    }
+}
+
+impl From<FiveRegions> for ClusterMap {
+    fn from(old: FiveRegions) -> ClusterMap {
+        let FiveRegions { version, cluster, tickets, catalog, moves_at_once, members, places } = old;
+        let creation = Creation { cluster, tickets: tickets.into() };
+        let places = places.into_iter().map(PerRegion::from).collect();
+        ClusterMap { version, creation, catalog, moves_at_once, members: members.into(), places }
+    }
+}
+
+pub(crate) fn encode(map: &ClusterMap) -> Vec<u8> {
+    let encoded = match FiveRegions::of(map.clone()) {
+        Some(five) => postcard::to_stdvec(&(FIVE_REGIONS, five)),
+        None => postcard::to_stdvec(&(CURRENT, map)),
+    };
+    encoded.expect("a map serializes")
+}
+
+pub(crate) fn decode(bytes: &[u8]) -> Option<ClusterMap> {
+    match bytes.split_first()? {
+        (&FIVE_REGIONS, rest) => postcard::from_bytes::<FiveRegions>(rest).ok().map(ClusterMap::from),
+        (&CURRENT, rest) => postcard::from_bytes(rest).ok(),
+        _ => None,
+    }
+}
