@@ -65,7 +65,8 @@ fn flags(options: &DemoOptions) -> Vec<OsString> {
     ];
     let settings = options.settings.iter().map(|setting| ("--set", Some(setting.into())));
     let valued = valued.into_iter().chain(settings).filter_map(|(flag, value)| Some([flag.into(), value?]));
-    valued.flatten().chain(options.secure.then(|| "--secure".into())).collect()
+    let switches = [options.secure.then_some("--secure"), options.gateways.then_some("--gateways")];
+    valued.flatten().chain(switches.into_iter().flatten().map(OsString::from)).collect()
 }
 
 impl Deref for ChildDemo {

@@ -7,7 +7,7 @@ use anyhow::{Result, bail};
 use serde::{Deserialize, Serialize};
 
 use crate::control::{self, Request};
-use crate::{Fault, NodeInfo, NodeState, Region, probe};
+use crate::{Fault, GatewayInfo, NodeInfo, NodeState, Region, probe};
 
 /// Bytes of TCP payload that the WAN has delivered since the demo started.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -57,6 +57,29 @@ impl Cluster {
     /// Every node, in the order of its port. The first five are one of each of [`Region::ALL`].
     pub async fn nodes(&self) -> Result<Vec<NodeInfo>> {
         control::call(&self.dir, &Request::Nodes).await
+    }
+
+    /// The gateways, in the order of the regions. A demo has none unless it was started with `--gateways`.
+    pub async fn gateways(&self) -> Result<Vec<GatewayInfo>> {
+        control::call(&self.dir, &Request::Gateways).await
+    }
+
+    /// Waits until every gateway says that it is ready.
+    pub async fn wait_for_gateways(&self, max_wait: Duration) -> Result<()> {
+        let deadline = Instant::now() + max_wait;
+        for (place, gateway) in self.gateways().await?.into_iter().enumerate() {
+            while let Err(why) = probe::get(&gateway.endpoint, "/readyz").await {
+                if Instant::now() > deadline || self.gateways().await?[place].pid.is_none() {
+                    bail!(
+                        "{0} is not ready: {why:#}. Its log is {1}/{0}.log",
+                        gateway.name(),
+                        self.dir.display()
+                    );
+                }
+                tokio::time::sleep(Duration::from_millis(25)).await;
+            }
+        }
+        Ok(())
     }
 
     /// Returns once the fault has taken effect.

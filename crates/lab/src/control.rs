@@ -22,6 +22,7 @@ const MAX_REQUEST_BYTES: u64 = 4096;
 #[serde(tag = "request", rename_all = "kebab-case")]
 pub enum Request {
     Nodes,
+    Gateways,
     Traffic,
     /// The faults and loads in force, for the console.
     State,
@@ -29,7 +30,9 @@ pub enum Request {
         load: Load,
         on: bool,
     },
-    /// The nodes are ready: write `cluster.json`.
+    /// The nodes are ready, so the gateways can start.
+    StartGateways,
+    /// All is ready: write `cluster.json`.
     Announce,
     Inject(Fault),
     AddNode {

@@ -43,6 +43,8 @@ impl Demo {
         let nodes = demo.nodes().await?;
         let creation = async { if is_new { create_cluster(&binary, &nodes[0]).await } else { Ok(()) } };
         tokio::try_join!(creation, demo.wait_for(nodes.clone(), START_TIMEOUT))?;
+        control::call::<()>(demo.dir(), &Request::StartGateways).await?;
+        demo.wait_for_gateways(START_TIMEOUT).await?;
         control::call::<()>(demo.dir(), &Request::Announce).await?;
         Ok(demo)
     }

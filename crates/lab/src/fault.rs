@@ -47,14 +47,14 @@ pub enum Fault {
     },
     /// End every network fault. Nodes stay as they are
     Heal,
-    /// Kill a node with SIGKILL
+    /// Kill a node or a gateway with SIGKILL
     Kill {
-        /// A name from cluster.json, such as us-east-1
+        /// A name such as us-east-1 or us-east-gateway
         node: String,
     },
-    /// Freeze a node with SIGSTOP
+    /// Freeze a node or a gateway with SIGSTOP
     Pause {
-        /// A name from cluster.json, such as us-east-1
+        /// A name such as us-east-1 or us-east-gateway
         node: String,
     },
     /// Stall a node's disk: its next fsync hangs, while the rest of it runs on
@@ -62,19 +62,24 @@ pub enum Fault {
         /// A name from cluster.json, such as us-east-1
         node: String,
     },
-    /// Wake a paused node, or its stalled disk
+    /// Wake a paused node or gateway, or a stalled disk
     Resume {
-        /// A name from cluster.json, such as us-east-1
+        /// A name such as us-east-1 or us-east-gateway
         node: String,
     },
-    /// Start a node that is down. Returns once it listens, which may be before it is ready
+    /// Start a node or a gateway that is down. Returns once it listens, which may be before it is ready
     Start {
-        /// A name from cluster.json, such as us-east-1
+        /// A name such as us-east-1 or us-east-gateway
         node: String,
     },
-    /// Kill a node and empty its data folder
+    /// Kill a node or a gateway, and start it again
+    Restart {
+        /// A name such as us-east-1 or us-east-gateway
+        node: String,
+    },
+    /// Kill a node and empty its data folder, or kill a gateway and delete its commit list
     Wipe {
-        /// A name from cluster.json, such as us-east-1
+        /// A name such as us-east-1 or us-east-gateway
         node: String,
     },
 }
@@ -95,6 +100,10 @@ impl fmt::Display for Fault {
             Self::Stall { node } => write!(f, "{node}'s disk is stalled"),
             Self::Resume { node } => write!(f, "{node} is resumed"),
             Self::Start { node } => write!(f, "{node} is started"),
+            Self::Restart { node } => write!(f, "{node} is restarted"),
+            Self::Wipe { node } if node.ends_with("gateway") => {
+                write!(f, "{node} is killed and its list is deleted")
+            }
             Self::Wipe { node } => write!(f, "{node} is killed and its folder is empty"),
         }
     }

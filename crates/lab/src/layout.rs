@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::wan::Subnet;
-use crate::{DemoOptions, NodeInfo, NodeState, Region, ports};
+use crate::{DemoOptions, GatewayInfo, NodeInfo, NodeState, Region, ports};
 
 const FORMAT: u32 = 1;
 const DEFAULT_PORT: u16 = 8081;
@@ -36,6 +36,8 @@ pub struct Saved {
 pub struct Layout {
     pub dir: PathBuf,
     pub saved: Saved,
+    /// How many ports after the founders' belong to gateways.
+    gateways: usize,
     _lock: File,
     _ports: Option<ports::Claim>,
 }
@@ -54,13 +56,14 @@ impl Layout {
 
         let mut saved = Saved::load(&dir.join("demo.json"))?.unwrap_or_else(|| Saved::new(options));
         saved.check_against(options, &dir)?;
+        let gateways = if options.gateways { Region::ALL.len() } else { 0 };
         let (first_port, claim) =
-            ports::choose(options.port.unwrap_or(saved.first_port), saved.regions.len())?;
+            ports::choose(options.port.unwrap_or(saved.first_port), saved.regions.len() + gateways)?;
         saved.first_port = first_port;
         if saved.first_peer_port == 0 {
             saved.first_peer_port = saved.first_port;
         }
-        let layout = Self { dir, saved, _lock: lock, _ports: claim };
+        let layout = Self { dir, saved, gateways, _lock: lock, _ports: claim };
         layout.withdraw();
         if !layout.saved.has_been_ready {
             fs::write(layout.indexes(), indexes.as_deref().unwrap_or(MAIL_INDEXES))?;
@@ -78,8 +81,12 @@ impl Layout {
     }
 
     /// Rewrites `cluster.json`.
-    pub fn publish(&self, nodes: &[NodeInfo]) -> Result<()> {
-        replace(&self.dir.join("cluster.json"), &serde_json::json!({ "nodes": nodes }), false)
+    pub fn publish(&self, nodes: &[NodeInfo], gateways: &[GatewayInfo]) -> Result<()> {
+        replace(
+            &self.dir.join("cluster.json"),
+            &serde_json::json!({ "nodes": nodes, "gateways": gateways }),
+            false,
+        )
     }
 
     /// Removes `cluster.json`, whose presence tells a script that the demo is ready.
@@ -94,24 +101,33 @@ impl Layout {
     /// Makes room for one more node, and returns its index.
     pub fn add_node(&mut self, region: Region) -> Result<usize> {
         let index = self.saved.regions.len();
-        let last = usize::from(self.saved.first_port.max(self.saved.first_peer_port)) + index;
+        let last = usize::from(self.saved.first_port.max(self.saved.first_peer_port)) + index + self.gateways;
         ensure!(last <= u16::MAX.into(), "there is no port left for another node");
-        ports::check(self.saved.first_port + index as u16, 1)?;
+        ports::check(self.client_port(index), 1)?;
         self.saved.regions.push(region);
         self.save()?;
         Ok(index)
     }
 
+    /// The ports of nodes that were added later come after the gateways'.
+    pub fn client_port(&self, index: usize) -> u16 {
+        self.saved.first_port + (index + if index < self.saved.founders { 0 } else { self.gateways }) as u16
+    }
+
+    pub fn gateway_port(&self, region: Region) -> u16 {
+        self.saved.first_port + (self.saved.founders + region.index()) as u16
+    }
+
     /// The node as it is before it starts.
     pub fn node(&self, index: usize) -> NodeInfo {
-        let Saved { regions, subnet, first_port, first_peer_port, .. } = &self.saved;
+        let Saved { regions, subnet, first_peer_port, .. } = &self.saved;
         let region = regions[index];
         let name = format!("{region}-{}", regions[..=index].iter().filter(|&&other| other == region).count());
         let home = self.dir.join(&name);
         NodeInfo {
             name,
             region,
-            endpoint: SocketAddr::from((Ipv4Addr::LOCALHOST, first_port + index as u16)).to_string(),
+            endpoint: SocketAddr::from((Ipv4Addr::LOCALHOST, self.client_port(index))).to_string(),
             pid: None,
             data: home.join("data"),
             state: NodeState::Down,

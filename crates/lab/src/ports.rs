@@ -42,6 +42,14 @@ pub fn check(first: u16, count: usize) -> Result<()> {
     Ok(())
 }
 
+/// Listens on one of the ports, with as long a queue as a node has.
+pub fn listen(port: u16) -> Result<std::net::TcpListener> {
+    let socket = std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, port));
+    let socket = socket.with_context(|| format!("cannot use port {port}"))?;
+    nix::sys::socket::listen(&socket, nix::sys::socket::Backlog::MAXALLOWABLE)?;
+    Ok(socket)
+}
+
 fn claim(first: u16, count: usize) -> Option<Claim> {
     let blocks = usize::from(first) / BLOCK..(usize::from(first) + count + ROOM_TO_GROW).div_ceil(BLOCK);
     let name =

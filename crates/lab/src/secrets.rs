@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use toml::{Table, toml};
 
-const TOKEN: &str = "root.token";
+pub const TOKEN: &str = "root.token";
 const HASH: &str = "root.hash";
 const CERTS: &str = "certs";
 

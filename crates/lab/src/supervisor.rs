@@ -13,6 +13,7 @@ use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 
 use crate::control::Request;
+use crate::gateways::{Gateway, GatewayInfo};
 use crate::layout::Layout;
 use crate::load::Loads;
 use crate::node_config::Template;
@@ -29,6 +30,7 @@ const MIN_MBIT: f64 = 0.01;
 /// Fields are dropped in order: the nodes end before the folder is unlocked.
 pub struct Supervisor {
     loads: RefCell<Loads>,
+    gateways: RefCell<Vec<Gateway>>,
     nodes: RefCell<Vec<Process>>,
     wan: Wan,
     options: DemoOptions,
@@ -47,6 +49,7 @@ impl Supervisor {
         let binary = options.binary.clone().map_or_else(std::env::current_exe, Ok)?;
         let supervisor = Self {
             loads: RefCell::default(),
+            gateways: RefCell::default(),
             nodes: RefCell::default(),
             wan: Wan::start(layout.saved.subnet).context("cannot start the WAN emulator")?,
             template: Template::new(control, &layout, &options, &binary)?,
@@ -63,6 +66,7 @@ impl Supervisor {
         self.reap();
         let reply = match request {
             Request::Nodes => return Ok(json!(self.list())),
+            Request::Gateways => return Ok(json!(self.list_gateways())),
             Request::Traffic => return Ok(json!(self.wan.traffic())),
             Request::State => {
                 let (network, loads) = (self.wan.conditions(), self.loads.borrow_mut().running());
@@ -72,6 +76,7 @@ impl Supervisor {
                 let dir = &self.layout.borrow().dir;
                 self.loads.borrow_mut().switch(load, on, &self.binary, dir).map(|()| Value::Null)
             }
+            Request::StartGateways => self.start_gateways().map(|()| Value::Null),
             Request::Announce => self.announce().map(|()| Value::Null),
             Request::Inject(fault) => self.inject(fault).await.map(|()| Value::Null),
             Request::AddNode { region } => self.add_node(region).await.map(|node| json!(node)),
@@ -94,6 +99,9 @@ impl Supervisor {
             }
             changed |= node.info.pid.is_none();
         }
+        for gateway in self.gateways.borrow_mut().iter_mut() {
+            changed |= gateway.reap(self.announced.get());
+        }
         if changed && let Err(error) = self.publish() {
             _ = writeln!(std::io::stderr(), "{error:#}");
         }
@@ -102,6 +110,7 @@ impl Supervisor {
     pub async fn stop(&self) {
         self.announced.set(false);
         self.loads.take();
+        self.gateways.borrow().iter().for_each(|gateway| _ = gateway.signal(Signal::SIGTERM));
         self.layout.borrow().withdraw();
         self.nodes.borrow_mut().iter_mut().for_each(|node| node.end(Signal::SIGTERM));
         let all_down = async || Ok(self.list().iter().all(|node| node.pid.is_none()));
@@ -133,6 +142,20 @@ impl Supervisor {
                 wan.change(|now| now.cap_mbit[region.index()] = Some(mbit));
             }
             Fault::Heal => wan.change(|now| *now = Conditions::default()),
+            Fault::Kill { node } if self.gateway(&node).is_ok() => self.gateway(&node)?.kill(),
+            Fault::Pause { node } if self.gateway(&node).is_ok() => {
+                let pid = self.gateway(&node)?.signal(Signal::SIGSTOP)?;
+                self.wait(FAULT_TIMEOUT, async || Ok(!sys::can_run(pid))).await?;
+            }
+            Fault::Resume { node } if self.gateway(&node).is_ok() => {
+                _ = self.gateway(&node)?.signal(Signal::SIGCONT)?
+            }
+            Fault::Start { node } if self.gateway(&node).is_ok() => self.gateway(&node)?.start()?,
+            Fault::Wipe { node } if self.gateway(&node).is_ok() => self.gateway(&node)?.wipe()?,
+            Fault::Restart { node } => {
+                Box::pin(self.inject(Fault::Kill { node: node.clone() })).await?;
+                Box::pin(self.inject(Fault::Start { node })).await?;
+            }
             Fault::Kill { node } => self.kill(&node).await?,
             Fault::Pause { node } => {
                 let pid = self.node(&node)?.pause()?;
@@ -173,6 +196,7 @@ impl Supervisor {
     fn enlist(&self, index: usize) -> Result<String> {
         let node = self.layout.borrow().node(index);
         self.template.write(&node, self.wan.proxy(node.region))?;
+        self.wan.place_client_port(self.layout.borrow().client_port(index), node.region);
         let name = node.name.clone();
         self.nodes.borrow_mut().push(Process::new(node));
         self.start(&name)?;
@@ -186,6 +210,26 @@ impl Supervisor {
         let environment = self.options.environment.iter().filter(|(node, ..)| node == name);
         command.envs(environment.map(|(_, variable, value)| (variable, value)));
         node.start(command)
+    }
+
+    fn start_gateways(&self) -> Result<()> {
+        for region in Region::ALL.into_iter().filter(|_| self.options.gateways) {
+            let mut gateway =
+                Gateway::new(region, &self.binary, &self.layout.borrow(), &self.list(), &self.wan)?;
+            gateway.start()?;
+            self.gateways.borrow_mut().push(gateway);
+        }
+        Ok(())
+    }
+
+    fn list_gateways(&self) -> Vec<GatewayInfo> {
+        self.gateways.borrow().iter().map(|gateway| gateway.info.clone()).collect()
+    }
+
+    fn gateway(&self, name: &str) -> Result<RefMut<'_, Gateway>> {
+        RefMut::filter_map(self.gateways.borrow_mut(), |all| all.iter_mut().find(|it| it.info.name() == name))
+            .ok()
+            .with_context(|| format!("no gateway is named {name}"))
     }
 
     async fn listening(&self, name: &str) -> Result<()> {
@@ -205,7 +249,11 @@ impl Supervisor {
     }
 
     fn publish(&self) -> Result<()> {
-        if self.announced.get() { self.layout.borrow().publish(&self.list()) } else { Ok(()) }
+        if self.announced.get() {
+            self.layout.borrow().publish(&self.list(), &self.list_gateways())
+        } else {
+            Ok(())
+        }
     }
 
     fn list(&self) -> Vec<NodeInfo> {

@@ -2,7 +2,7 @@
 #![allow(unsafe_code)]
 
 use std::io;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
@@ -23,6 +23,20 @@ pub fn tie_to_this_thread(command: &mut Command) {
     };
     // SAFETY: between fork and exec, the closure makes two system calls and allocates nothing.
     unsafe { command.pre_exec(tie) };
+}
+
+/// Gives the child a listening socket, in the way that systemd does. The command keeps it open.
+pub fn pass_listener(command: &mut Command, socket: std::net::TcpListener) {
+    const FIRST_PASSED: libc::c_int = 3;
+    command.env("LISTEN_FDS", "1").env_remove("LISTEN_PID");
+    // SAFETY: between fork and exec, the closure makes two system calls, which take no pointer, and allocates nothing.
+    unsafe {
+        command.pre_exec(move || {
+            let has_failed = libc::dup2(socket.as_raw_fd(), FIRST_PASSED) < 0
+                || libc::fcntl(FIRST_PASSED, libc::F_SETFD, 0) < 0;
+            if has_failed { Err(io::Error::last_os_error()) } else { Ok(()) }
+        })
+    };
 }
 
 /// Has the current runtime say when `fd` can be read.

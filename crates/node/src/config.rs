@@ -29,6 +29,8 @@ pub struct Config {
     pub data: PathBuf,
     /// The address of its client port.
     pub client_listen: SocketAddr,
+    /// The client address that gateways dial. See [`Config::client_address`].
+    pub client_advertise: Option<String>,
     /// The host names under which a node without tokens answers HTTP, besides addresses and local names.
     #[serde(default)]
     pub client_hosts: Vec<String>,
@@ -275,6 +277,20 @@ impl Config {
         }
     }
 
+    /// The address at which gateways reach this node. If it listens on every interface, and advertises no address, the
+    /// host is that of its peer address.
+    pub fn client_address(&self) -> String {
+        let beside_peers = || {
+            let peer = self
+                .own_addresses()
+                .into_iter()
+                .next()
+                .filter(|_| self.client_listen.ip().is_unspecified())?;
+            Some(format!("{}:{}", peer.rsplit_once(':')?.0, self.client_listen.port()))
+        };
+        self.client_advertise.clone().or_else(beside_peers).unwrap_or_else(|| self.client_listen.to_string())
+    }
+
     /// The peer addresses at which this node expects to be reachable, the likelier first.
     pub(crate) fn own_addresses(&self) -> Vec<String> {
         if let Some(address) = &self.advertise {
@@ -317,6 +333,7 @@ impl Config {
     fn check(&self) -> Result<(), String> {
         check_name("name", &self.name)?;
         self.advertise.as_deref().map_or(Ok(()), check_address)?;
+        self.client_advertise.as_deref().map_or(Ok(()), check_address)?;
         self.cluster.check()?;
         self.cluster.region_id(&self.region)?;
         let sizes = [

@@ -57,6 +57,8 @@ pub enum Service {
     Admin,
     /// The list of tokens.
     Tokens,
+    /// The address at which gateways reach the node.
+    ClientAddress,
 }
 
 impl WorkerRequest {

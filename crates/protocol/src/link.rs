@@ -228,14 +228,20 @@ impl Env {
 
     /// Whether this node is fit to lead and to hold a lease.
     pub fn is_well(&self) -> bool {
+        let is_disk_prompt =
+            self.writer.delay(self.now) < self.settings.suspect_after && !self.is_disk_late();
+        self.hears_majority() && is_disk_prompt && !self.links.resigned
+    }
+
+    /// Whether a majority of the regions answer this node's pings promptly.
+    pub fn hears_majority(&self) -> bool {
         let within = self.settings.suspect_after;
         let mut heard = RegionSet::NONE.with(self.me.region);
         let mut prompt = self.links.all.iter().filter(|(_, link)| link.is_prompt(self.now, within));
-        let has_majority = prompt.any(|(peer, _)| {
+        prompt.any(|(peer, _)| {
             heard = heard.with(peer.region);
             heard.count() >= self.quorum().majority()
-        });
-        has_majority && self.writer.delay(self.now) < within && !self.is_disk_late() && !self.links.resigned
+        })
     }
 
     pub fn round_trips_ms(&self) -> PerRegion<u16> {

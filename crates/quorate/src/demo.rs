@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
-use quorate_lab::{Cluster, Credentials, Demo, DemoOptions, NodeInfo, Region};
+use quorate_lab::{Cluster, Credentials, Demo, DemoOptions, GatewayInfo, NodeInfo, Region};
 
 use crate::output::{print, remark, say};
 
@@ -59,32 +59,40 @@ async fn serve(options: DemoOptions) -> Result<()> {
     remark!("Starting five regions in {dir} ...");
     let demo = Demo::start(options).await?;
     // The demo is of use even if its output cannot be written.
-    _ = print(welcome(&demo.nodes().await?, &dir));
+    _ = print(welcome(&demo.nodes().await?, &demo.gateways().await?, &dir));
     std::future::pending().await
 }
 
-fn welcome(nodes: &[NodeInfo], dir: &str) -> String {
+fn welcome(nodes: &[NodeInfo], gateways: &[GatewayInfo], dir: &str) -> String {
     let line = |region: Region| {
         let endpoints: Vec<_> = nodes.iter().filter(|n| n.region == region).map(|n| &*n.endpoint).collect();
+        let gateway = gateways.iter().find(|gateway| gateway.region == region);
+        let start = format!(
+            "  {region:12}{}",
+            gateway.map_or(String::new(), |it| format!("gateway {}   nodes ", it.endpoint))
+        );
         match endpoints.split_at_checked(4) {
-            Some((some, more @ [_, ..])) => {
-                format!("  {region:12}{} and {} more\n", some.join("  "), more.len())
-            }
-            _ => format!("  {region:12}{}\n", endpoints.join("  ")),
+            Some((some, more @ [_, ..])) => format!("{start}{} and {} more\n", some.join("  "), more.len()),
+            _ => format!("{start}{}\n", endpoints.join("  ")),
         }
     };
     let (count, regions, first) = (nodes.len(), Region::ALL.map(line).concat(), &nodes[0].endpoint);
-    let connect = match Credentials::of_demo(dir.as_ref()) {
-        Some(secure) => format!(
-            "Connect   to {first} with TLS. Trust {}; the token is in {dir}/root.token\n\
-             Watch     https://{first}/ (the password is the token)",
-            secure.ca.display()
-        ),
-        None => format!("Connect   export DATASTORE_EMULATOR_HOST={first}\nWatch     http://{first}/"),
+    let credentials = Credentials::of_demo(dir.as_ref());
+    let connect = match (gateways.first(), &credentials) {
+        (Some(gateway), _) => format!("export DATASTORE_EMULATOR_HOST={}", gateway.endpoint),
+        (None, Some(secure)) => {
+            format!("to {first} with TLS. Trust {}; the token is in {dir}/root.token", secure.ca.display())
+        }
+        (None, None) => format!("export DATASTORE_EMULATOR_HOST={first}"),
+    };
+    let watch = match credentials {
+        Some(_) => format!("https://{first}/ (the password is the token)"),
+        None => format!("http://{first}/"),
     };
     format!(
         "\nQuorate is ready: {count} nodes, listed in {dir}/cluster.json\n\n{regions}\n\
-         {connect}\n\
+         Connect   {connect}\n\
+         Watch     {watch}\n\
          Break     quorate fault --dir {dir} dark eu-west\n\
          Mend      quorate fault --dir {dir} heal\n\
          Stop      Ctrl-C. The data is kept.\n"

@@ -11,6 +11,7 @@ mod completions;
 mod data;
 mod demo;
 mod fault;
+mod gateway;
 mod node;
 mod operator;
 mod output;
@@ -38,6 +39,7 @@ enum Command {
     Demo(demo::Args),
     Fault(fault::Args),
     Bench(Box<bench::Args>),
+    Gateway(gateway::Args),
     Node(node::Args),
     Cluster(cluster::Args),
     Cert(cert::Args),
@@ -62,6 +64,7 @@ fn main() -> ExitCode {
         Command::Demo(args) => block_on(demo::run(args)),
         Command::Fault(args) => block_on(fault::run(args)),
         Command::Bench(args) => block_on(bench::run(*args)),
+        Command::Gateway(args) => gateway::run(args),
         Command::Node(args) => node::run(&args),
         Command::Cluster(args) => cluster::run(args),
         Command::Cert(args) => cert::run(&args),

@@ -51,11 +51,7 @@ pub fn run(args: &Args) -> Result<()> {
         tracing::warn!("--create does nothing. To create a cluster, run `quorate cluster create` once");
     }
     let security = Security::of(&config, args.insecure)?;
-    // A node that has lost one of its threads would look alive to the others, and do nothing.
-    std::panic::set_hook(Box::new(|panic| {
-        tracing::error!(%panic, backtrace = %std::backtrace::Backtrace::force_capture(), "stopping at once");
-        std::process::abort();
-    }));
+    stop_at_any_panic();
     // A file that reaches its size limit is a full disk to wait out, not a reason to die.
     signal_hook::flag::register(SIGXFSZ, Arc::default())?;
     let runtime = quorate_node::control_runtime().context("cannot start threads")?;
@@ -64,7 +60,15 @@ pub fn run(args: &Args) -> Result<()> {
     signal_hook::low_level::exit(0)
 }
 
-fn start_logging(json: bool) {
+/// A process that has lost one of its threads or tasks would look alive to others, and do nothing.
+pub fn stop_at_any_panic() {
+    std::panic::set_hook(Box::new(|panic| {
+        tracing::error!(%panic, backtrace = %std::backtrace::Backtrace::force_capture(), "stopping at once");
+        std::process::abort();
+    }));
+}
+
+pub fn start_logging(json: bool) {
     let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("info"));
     let logger =
         tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).with_target(false);

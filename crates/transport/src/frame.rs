@@ -84,6 +84,12 @@ impl Connection {
         Connection { inbox, writer, socket: None }
     }
 
+    /// The same, over both halves of one socket.
+    pub fn over(socket: impl AsyncRead + AsyncWrite + Send + 'static) -> Connection {
+        let (reader, writer) = tokio::io::split(socket);
+        Connection::new(Box::new(reader), Box::new(writer))
+    }
+
     /// Writes one frame at once, for handshakes.
     pub async fn send(&mut self, value: &impl Serialize) -> io::Result<()> {
         let mut buffer = Vec::new();
@@ -137,6 +143,13 @@ impl Inbox {
         self.fill().await?;
         self.unpaused_bytes += self.buffer.len() - before;
         Ok(())
+    }
+
+    /// The length that the next frame claims, and as much of it as has arrived. Neither has been checked.
+    pub fn next_frame(&self) -> Option<(usize, &[u8])> {
+        let (length, rest) =
+            (u32::from_le_bytes(*self.buffer.first_chunk()?) as usize, self.buffer.get(HEADER..)?);
+        Some((length, &rest[..length.min(rest.len())]))
     }
 
     /// The next frame, if all of it has arrived. After an error the connection must be closed.

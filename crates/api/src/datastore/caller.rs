@@ -11,6 +11,7 @@ use crate::server::Arrivals;
 /// What a node knows of the sender of a call.
 #[derive(Clone)]
 pub struct Caller {
+    /// The client library that has sent the call.
     pub library: Library,
     /// Those of the client's connection, if that ends at this node.
     arrivals: Option<Arrivals>,

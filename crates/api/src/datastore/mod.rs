@@ -7,6 +7,7 @@ mod envelope;
 mod errors;
 mod fence;
 mod forward;
+mod gateway;
 mod ids;
 mod library;
 mod lifecycle;
@@ -35,11 +36,12 @@ use tonic::Status;
 
 use crate::auth::{Access, Keeper, Pass};
 use crate::message::Message;
-use crate::metrics::{CallKind, Stopwatch};
+use crate::metrics::Stopwatch;
 use crate::transaction::{Handle, Table};
 pub use caller::Caller;
 use envelope::{Envelope, Part};
 pub use errors::{failed_harmlessly, invalid};
+pub use gateway::{Answer, Order};
 pub use library::Library;
 use prepare::{Action, Prepared, prepare};
 pub use request::{Method, PROJECT_FIELD};
@@ -160,11 +162,7 @@ impl Datastore {
         priority: Priority,
         deadline: Instant,
     ) -> Result<Message, Status> {
-        let watch = Stopwatch::start(match method {
-            _ if method.reads() => CallKind::Read,
-            Method::Commit => CallKind::Commit,
-            _ => CallKind::Other,
-        });
+        let watch = Stopwatch::start(method.into());
         let answer = async {
             let Envelope { project, ends_a_transaction } = Envelope::of(method, &bytes)?;
             // Nobody may use the share of a project that is not theirs.

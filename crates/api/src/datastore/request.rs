@@ -17,6 +17,7 @@ pub const MUTATIONS_FIELD: u32 = 6;
 
 /// A method of the service `google.datastore.v1.Datastore`. Each variant has the name of its method.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "Datastore's API describes them")]
 pub enum Method {
     Lookup,
     RunQuery,

@@ -10,6 +10,8 @@ use prometheus::{Histogram, IntCounterVec, register_histogram_vec, register_int_
 use serde::{Deserialize, Serialize};
 use tonic::{Code, Status};
 
+use crate::datastore::Method;
+
 /// The upper bounds of the histograms' buckets. They are close together where the round trips between regions lie, so
 /// that a commit's time can be compared with the round trip to a majority.
 pub const BUCKETS_MS: [f64; 36] = [
@@ -61,6 +63,16 @@ pub enum CallKind {
     Other,
 }
 
+impl From<Method> for CallKind {
+    fn from(method: Method) -> CallKind {
+        match method {
+            _ if method.reads() => CallKind::Read,
+            Method::Commit => CallKind::Commit,
+            _ => CallKind::Other,
+        }
+    }
+}
+
 /// Records one call when it is dropped, so also one whose client has hung up.
 pub struct Stopwatch {
     kind: CallKind,
@@ -74,6 +86,7 @@ impl Stopwatch {
         Stopwatch { kind, began: Instant::now(), code: Code::Cancelled }
     }
 
+    /// Records the call, with its result.
     pub fn stop<T>(mut self, result: Result<T, Status>) -> Result<T, Status> {
         self.code = result.as_ref().map_or_else(Status::code, |_| Code::Ok);
         result

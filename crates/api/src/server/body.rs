@@ -8,24 +8,23 @@ use std::time::{Duration, Instant};
 use bytes::{Bytes, BytesMut};
 use http_body::Body;
 use http_body_util::BodyExt;
-use quorate_admission::{Class, Limit, Rejected, Request};
-use quorate_node::Router;
+use quorate_admission::{Class, Limit, Rejected};
 use quorate_protocol::Tenant;
 use quorate_worker::count_refusal;
 use tonic::Status;
 
+use super::Backend;
 use super::arrivals::Arrivals;
 use super::connections::{Charge, Full};
 use super::time_limit::TimeLimit;
-use crate::datastore::failed_harmlessly;
 
 /// Datastore's limit, and room for gRPC's frame header.
 pub const MAX_BYTES: usize = (10 << 20) + crate::message::HEADER;
 /// A larger request is read only when admission control allows it. It is also as much as a gRPC client may send
 /// before the node has read any.
-pub const LARGE: usize = 256 << 10;
+pub const LARGE: usize = crate::wire::LARGE;
 /// The longest pause within a body.
-const SILENCE: Duration = Duration::from_secs(10);
+pub const SILENCE: Duration = Duration::from_secs(10);
 
 /// A request's body, over either version of HTTP.
 pub trait Source: Body<Data = Bytes> + Unpin {
@@ -38,6 +37,7 @@ pub trait Source: Body<Data = Bytes> + Unpin {
 }
 
 impl Source for hyper::body::Incoming {}
+impl Source for http_body_util::Full<Bytes> {}
 
 impl From<Full> for Status {
     fn from(Full: Full) -> Status {
@@ -66,7 +66,7 @@ pub async fn collect(
     charge: &mut Charge,
     limit: &mut TimeLimit,
     arrivals: &Arrivals,
-    router: &Router,
+    backend: &impl Backend,
 ) -> Result<Bytes, Status> {
     let too_large = || {
         Status::invalid_argument(
@@ -88,7 +88,7 @@ pub async fn collect(
             return Err(too_large());
         }
         if expected > LARGE && !std::mem::replace(&mut is_admitted, true) {
-            Box::pin(limit.bound(router, await_admission(&mut body, tenant, expected, charge, router)))
+            Box::pin(limit.bound(backend, await_admission(&mut body, tenant, expected, charge, backend)))
                 .await?;
         }
         if whole.is_empty() && body.is_end_stream() {
@@ -105,16 +105,14 @@ async fn await_admission(
     tenant: Tenant,
     bytes: usize,
     charge: &Charge,
-    router: &Router,
+    backend: &impl Backend,
 ) -> Result<(), Status> {
     if charge.is_a_strangers() {
         // Its class paces it, and it must not use up the clients' quota with bytes that it never sends.
         return Ok(());
     }
     let _unread = charge.beside(LARGE)?;
-    // Without a majority it is read at once, since it may be a snapshot read, which needs none.
-    let mut admitted =
-        pin!(router.admit_unless_cut_off(Request::new(Class::Upload, tenant).costing(bytes as u64)));
+    let mut admitted = pin!(backend.admit_upload(tenant, bytes));
     let admitted = poll_fn(|cx| {
         let admitted = admitted.as_mut().poll(cx);
         if admitted.is_pending() {
@@ -122,7 +120,7 @@ async fn await_admission(
         }
         admitted
     });
-    admitted.await.map(drop).map_err(failed_harmlessly)
+    admitted.await
 }
 
 /// The last piece, which is usually the only one, is copied. It would otherwise keep the whole buffer that it was read into.
@@ -157,8 +155,6 @@ pub fn charged(reply: Vec<u8>, charge: Charge) -> Bytes {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    impl Source for http_body_util::Full<Bytes> {}
 
     #[tokio::test]
     async fn a_request_does_not_keep_the_buffer_that_it_was_read_into() {

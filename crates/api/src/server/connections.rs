@@ -87,6 +87,13 @@ pub struct Registration {
 }
 
 impl Registration {
+    /// From now on it counts as another worker's.
+    pub fn move_to(&mut self, worker: usize) {
+        let mut open = self.connection.all.open.lock();
+        open.counts[std::mem::replace(&mut self.worker, worker)] -= 1;
+        open.counts[worker] += 1;
+    }
+
     /// Ends when the connection must be closed.
     pub async fn closed(&mut self) {
         _ = (&mut self.closed).await;

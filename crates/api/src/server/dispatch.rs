@@ -5,43 +5,38 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use axum::Router;
 use axum::body::Body;
 use axum::response::IntoResponse;
 use bytes::Bytes;
 use http::header::{WWW_AUTHENTICATE, X_FRAME_OPTIONS};
 use http::{HeaderValue, Request, Response};
-use hyper::body::Incoming;
 use prost::encoding::string;
 use quorate_admission::Priority;
 use quorate_entity::tenant_of;
-use quorate_node::{Error, Node, WRITE_LIFE};
+use quorate_node::{Error, WRITE_LIFE};
 use quorate_protocol::Tenant;
-use quorate_worker::Admission;
-use tokio_util::task::AbortOnDropHandle;
 use tonic::{Code, Status};
-use tower_service::Service;
 
 use super::arrivals::Arrivals;
 use super::body::Source;
 use super::connections::{Charge, Connection};
 use super::credit::Credit;
 use super::time_limit::{Greeting, TimeLimit};
-use super::{body, grpc, health, rest};
+use super::{Backend, Call, body, grpc, health, rest};
 use crate::admin::VOUCH;
-use crate::auth::{Access, Grant, Guard, Pass};
-use crate::datastore::{Caller, Datastore, Library, Method, PROJECT_FIELD, failed_harmlessly, project_of};
+use crate::auth::{Access, Guard, Pass};
+use crate::datastore::{Caller, Library, Method, PROJECT_FIELD, failed_harmlessly, project_of};
 use crate::message::Message;
 
 const GRPC_SERVICE: &str = "/google.datastore.v1.Datastore/";
 /// The longest that we work on a call, whatever its client would wait.
-const MAX_CALL_TIME: Duration = Duration::from_secs(60);
+pub const MAX_CALL_TIME: Duration = Duration::from_secs(60);
 /// No project has a longer name, so a header that claims one is not kept.
 const MAX_PROJECT_BYTES: usize = 256;
 
 /// Answers the requests of one connection.
-pub struct Dispatcher {
-    services: Rc<Services>,
+pub struct Dispatcher<B> {
+    pub backend: Rc<B>,
     pub connection: Arc<Connection>,
     pub credit: Credit,
     pub arrivals: Arrivals,
@@ -49,19 +44,10 @@ pub struct Dispatcher {
     pub greeting: Greeting,
 }
 
-/// What all the connections of one worker use.
-pub struct Services {
-    pub node: Arc<Node>,
-    pub datastore: Rc<Datastore>,
-    pub routes: Router,
-    /// The guard of connections that use TLS, if the node has that.
-    pub guard: Guard,
-}
-
-impl Dispatcher {
-    pub fn new(services: Rc<Services>, connection: Arc<Connection>, arrivals: Arrivals) -> Dispatcher {
+impl<B: Backend> Dispatcher<B> {
+    pub fn new(backend: Rc<B>, connection: Arc<Connection>, arrivals: Arrivals) -> Self {
         Dispatcher {
-            services,
+            backend,
             connection,
             credit: Credit::default(),
             arrivals,
@@ -70,16 +56,8 @@ impl Dispatcher {
         }
     }
 
-    pub fn admission(&self) -> &Admission {
-        self.router().worker().admission()
-    }
-
-    fn router(&self) -> &quorate_node::Router {
-        self.services.datastore.router()
-    }
-
-    fn guard(&self) -> &Guard {
-        if self.is_encrypted.get() { &self.services.guard } else { self.services.guard.in_the_clear() }
+    pub fn guard(&self) -> &Guard {
+        if self.is_encrypted.get() { self.backend.guard() } else { self.backend.guard().in_the_clear() }
     }
 
     /// Answers one gRPC call, with a message that is ready to be sent. Its head may have `waited` so long to be read.
@@ -108,7 +86,6 @@ impl Dispatcher {
         if head.uri.path() == health::PATH {
             // Decoded headers can take over 100 KiB, which nobody is charged for. So no call waits with them.
             drop(head);
-            let Services { node, guard, .. } = &*self.services;
             let mut charge = self.connection.clone().admit_anonymous_call()?;
             let request = grpc::unframe(
                 body::collect(
@@ -118,15 +95,11 @@ impl Dispatcher {
                     &mut charge,
                     &mut limit,
                     &self.arrivals,
-                    self.router(),
+                    &*self.backend,
                 )
                 .await?,
             )?;
-            // Callers take turns at finding out, so none may do it in a task that waits for its connection's time.
-            let (asked, guard) = (node.clone(), guard.clone());
-            let readiness = node.control().spawn(async move { guard.readiness(&asked).await });
-            let reply =
-                health::check(matches!(AbortOnDropHandle::new(readiness).await, Ok(Ok(()))), request)?;
+            let reply = health::check(self.backend.is_ready().await, request)?;
             return Ok(body::charged(reply.into_framed(), charge));
         }
         let mut charge = self.connection.clone().admit_call()?;
@@ -139,7 +112,7 @@ impl Dispatcher {
         drop(head);
         let judged = tokio::select! {
             biased;
-            judged = limit.bound(self.router(), pass) => judged,
+            judged = limit.bound(&*self.backend, pass) => judged,
             full = body::hold(&mut incoming, &charge) => Err(full.into()),
         };
         let allowed = judged.and_then(|pass| Ok((pass, method?)));
@@ -148,7 +121,7 @@ impl Dispatcher {
             self.connection.made_nonsense();
         }
         let (pass, method) = allowed?;
-        let mut tenant = uploader(project.as_deref(), pass.as_ref().map(|pass| &*pass.grant));
+        let mut tenant = uploader(project.as_deref(), pass.as_ref());
         charge.bill(tenant);
         let request = grpc::unframe(
             body::collect(
@@ -158,18 +131,18 @@ impl Dispatcher {
                 &mut charge,
                 &mut limit,
                 &self.arrivals,
-                self.router(),
+                &*self.backend,
             )
             .await?,
         )?;
         if project.is_none() {
             // Otherwise the replies of all projects whose clients send no such header would have one share.
-            tenant = uploader(project_of(method, &request), pass.as_ref().map(|pass| &*pass.grant));
+            tenant = uploader(project_of(method, &request), pass.as_ref());
             charge.bill(tenant);
         }
         self.credit.note_call(tenant);
         let call = self.call(method, self.caller(method, library, limit), request, pass, deadline, waited);
-        deliver(method, limit.bound(self.router(), call).await?, charge)
+        deliver(method, limit.bound(&*self.backend, call).await?, charge)
     }
 
     fn caller(&self, method: Method, library: Library, limit: TimeLimit) -> Caller {
@@ -197,17 +170,22 @@ impl Dispatcher {
                 code_for_doubt,
                 "this node was paused or busy, and cannot tell whether the call has been cancelled meanwhile. The write may have committed.",
             )),
-            answer = self.services.datastore.call(method, caller, request, pass.as_ref(), priority, deadline) => answer,
+            answer = self.backend.call(Call { method, caller, request, pass, priority, deadline }) => answer,
         };
-        match answer.as_ref().map_err(Status::code) {
-            Ok(_) if self.connection.is_deaf() => self.credit.note_bad_call(),
-            Ok(_) => self.credit.note_success(),
-            Err(Code::InvalidArgument | Code::PermissionDenied | Code::Unimplemented) => {
+        self.note_outcome(answer.as_ref().map_or_else(Status::code, |_| Code::Ok));
+        answer
+    }
+
+    /// Tells the connection's credit how a call has ended.
+    pub fn note_outcome(&self, code: Code) {
+        match code {
+            Code::Ok if self.connection.is_deaf() => self.credit.note_bad_call(),
+            Code::Ok => self.credit.note_success(),
+            Code::InvalidArgument | Code::PermissionDenied | Code::Unimplemented => {
                 self.credit.note_bad_call()
             }
-            Err(_) => {}
+            _ => {}
         }
-        answer
     }
 
     /// A write that may have waited in its socket has used up that much of its time. And until the connection has been
@@ -229,8 +207,14 @@ impl Dispatcher {
     }
 
     /// Answers one request over HTTP/1.1.
-    pub async fn over_http(&self, request: Request<Incoming>) -> Response<Body> {
-        if request.uri().path().starts_with(rest::PREFIX) {
+    pub async fn over_http(&self, request: Request<impl Source>) -> Response<Body> {
+        let (head, incoming) = request.into_parts();
+        if let Err(status) = self.backend.screen(&head) {
+            return (rest::http_status(status.code()), format!("{}\n", status.message())).into_response();
+        }
+        let is_foreign = B::ROUTES_FOREIGN_CALLS && rest::parse(&head).is_err();
+        let request = Request::from_parts(head, incoming);
+        if request.uri().path().starts_with(rest::PREFIX) && !is_foreign {
             let failure = failure_of(request.uri().path());
             return rest::respond(self.over_rest(request).await.map_err(failure));
         }
@@ -247,13 +231,13 @@ impl Dispatcher {
         })
     }
 
-    async fn over_rest(&self, request: Request<Incoming>) -> Result<Bytes, Status> {
+    async fn over_rest(&self, request: Request<impl Source>) -> Result<Bytes, Status> {
         let (mut charge, waited) = (self.connection.clone().admit_call()?, self.arrivals.waited());
         let (head, incoming) = request.into_parts();
         let mut limit = self.time_limit(head.uri.path(), waited);
-        let pass = limit.bound(self.router(), self.guard().for_rest(&head)).await?;
+        let pass = limit.bound(&*self.backend, self.guard().for_rest(&head)).await?;
         let (project, method) = rest::parse(&head)?;
-        let tenant = uploader(Some(&project), pass.as_ref().map(|pass| &*pass.grant));
+        let tenant = uploader(Some(&project), pass.as_ref());
         charge.bill(tenant);
         let mut request = Vec::from(
             body::collect(
@@ -263,7 +247,7 @@ impl Dispatcher {
                 &mut charge,
                 &mut limit,
                 &self.arrivals,
-                self.router(),
+                &*self.backend,
             )
             .await?,
         );
@@ -279,10 +263,10 @@ impl Dispatcher {
         let deadline = Instant::now() + library.time_over_http(method).unwrap_or(MAX_CALL_TIME);
         let call =
             self.call(method, self.caller(method, library, limit), request.into(), pass, deadline, waited);
-        deliver(method, limit.bound(self.router(), call).await?, charge)
+        deliver(method, limit.bound(&*self.backend, call).await?, charge)
     }
 
-    async fn route(&self, request: Request<Incoming>) -> Result<Response<Body>, Status> {
+    async fn route(&self, request: Request<impl Source>) -> Result<Response<Body>, Status> {
         let mut charge = self.connection.clone().admit_call()?;
         let (mut head, incoming) = request.into_parts();
         let is_open = matches!(head.uri.path(), "/livez" | "/readyz");
@@ -300,7 +284,7 @@ impl Dispatcher {
                 &mut charge,
                 &mut limit,
                 &self.arrivals,
-                self.router(),
+                &*self.backend,
             )
             .await?,
         );
@@ -316,8 +300,7 @@ impl Dispatcher {
             }
             head.extensions.insert(pass.clone());
         }
-        let answering = self.services.routes.clone().call(Request::from_parts(head, whole));
-        let answering = AbortOnDropHandle::new(self.services.node.control().spawn(answering));
+        let answering = self.backend.route(Request::from_parts(head, whole));
         let answer = match pass.filter(|_| needs_majority) {
             // An order may wait a minute for a majority, and must not outlive its token meanwhile.
             Some(pass) => {
@@ -325,7 +308,7 @@ impl Dispatcher {
             }
             None => answering.await,
         };
-        let Ok(mut response) = answer.map_err(|_| Status::unavailable("the node is stopping."))?;
+        let mut response = answer?;
         // Otherwise another site could show the console in a frame, and trick a click out of its visitor.
         response.headers_mut().insert(X_FRAME_OPTIONS, HeaderValue::from_static("DENY"));
         Ok(response)
@@ -348,7 +331,8 @@ pub fn failure_of(path: &str) -> impl Fn(Status) -> Status + use<> {
 
 /// The project whose quota a large request uses. Its body names the project only at its end, so this goes by what its
 /// head claims, if its token allows that, and otherwise by its token.
-fn uploader(claimed: Option<&str>, grant: Option<&Grant>) -> Tenant {
+pub fn uploader(claimed: Option<&str>, pass: Option<&Pass>) -> Tenant {
+    let grant = pass.map(|pass| &*pass.grant);
     let claimed = claimed.filter(|_| grant.is_none_or(|grant| grant.check(Access::Read, claimed).is_ok()));
     let granted = || grant?.projects.as_ref()?.first().map(String::as_str);
     tenant_of(claimed.or_else(granted).unwrap_or_default().as_bytes())

@@ -26,7 +26,7 @@ use super::backpressure::{Backpressure, Ration};
 use super::connections::RESERVED_STREAMS;
 use super::dispatch::Dispatcher;
 use super::gather::Gather;
-use super::{HANDSHAKE, MAX_HEADER_BYTES, body, grpc};
+use super::{Backend, HANDSHAKE, MAX_HEADER_BYTES, body, grpc};
 
 /// Never the limit that binds: a connection's memory is, and that refusal tells the client why.
 const MAX_STREAMS: u32 = 1 << 16;
@@ -69,7 +69,7 @@ impl Grace {
 pub async fn converse(
     socket: impl AsyncRead + AsyncWrite + Unpin,
     opened: std::time::Instant,
-    dispatcher: &Dispatcher,
+    dispatcher: &Dispatcher<impl Backend>,
 ) -> Result<(), h2::Error> {
     dispatcher.arrivals.offer_pings();
     let (ration, abandoned, mut grace) = (Ration::default(), Cell::new(0), None);
@@ -193,7 +193,7 @@ async fn wind_up(mut calls: FuturesUnordered<impl Future<Output = ()>>) {
 }
 
 async fn call<'a>(
-    dispatcher: &Dispatcher,
+    dispatcher: &Dispatcher<impl Backend>,
     request: Request<RecvStream>,
     mut respond: SendResponse<Reply<'a>>,
     abandoned: &'a Cell<usize>,

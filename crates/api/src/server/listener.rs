@@ -3,6 +3,7 @@
 use std::future::poll_fn;
 use std::io;
 use std::task::Context;
+use std::time::Duration;
 
 use quorate_protocol::Instant;
 use quorate_worker::attention::{BEAT_EVERY, Beats};
@@ -24,10 +25,25 @@ pub struct Listener {
 impl Listener {
     /// Listens at this address.
     pub fn bind(address: std::net::SocketAddr) -> io::Result<Listener> {
+        Ok(Listener::new(quorate_node::listen(address)?, Duration::ZERO))
+    }
+
+    /// Takes over a socket that a supervisor holds. What is in its queue may be too old for any call's limit.
+    pub fn inherit(socket: std::net::TcpListener) -> io::Result<Listener> {
+        socket.set_nonblocking(true)?;
+        Ok(Listener::new(TcpListener::from_std(socket)?, super::dispatch::MAX_CALL_TIME))
+    }
+
+    /// The address that it listens at.
+    pub fn address(&self) -> io::Result<std::net::SocketAddr> {
+        self.socket.local_addr()
+    }
+
+    fn new(socket: TcpListener, age: Duration) -> Listener {
         let (beats, mut beat) = (Beats::begin(), interval(BEAT_EVERY));
         beat.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let socket = quorate_node::listen(address)?;
-        Ok(Listener { socket, beats, beat, queued_since: beats.attentive_until(), mark: None })
+        let queued_since = Instant(beats.attentive_until().0.saturating_sub(age.as_micros() as u64));
+        Listener { socket, beats, beat, queued_since, mark: None }
     }
 
     /// Returns the next connection, and the time since which it and its first request may have waited.

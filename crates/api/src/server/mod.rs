@@ -1,17 +1,21 @@
-//! The client port: accepts connections, gives each to a worker, and holds each to its limits.
+//! The client port of a node or a gateway: accepts connections, and holds each to its limits.
 
 mod arrivals;
+mod atlas;
+mod backend;
 mod backpressure;
 mod body;
 mod connections;
 mod credit;
 mod dispatch;
 mod frames;
+mod gateways;
 mod gather;
 mod grpc;
 mod health;
 mod http2;
 mod listener;
+mod node;
 mod rest;
 mod time_limit;
 mod turns;
@@ -29,28 +33,27 @@ use futures_util::FutureExt;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use quorate_node::Node;
 use quorate_protocol::Instant;
 use rustix::net::sockopt;
 use rustix::process::{Resource, getrlimit};
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::spawn_local;
 use tokio::time::{interval, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
-use crate::auth::Protection;
-use crate::datastore::Datastore;
-use crate::routes::routes;
 use crate::tls;
+use crate::wire::{self, Preface};
 pub(crate) use arrivals::Arrivals;
 use arrivals::Watched;
+pub use backend::{Backend, Call};
 use backpressure::{Backpressure, Ration};
 use connections::{Connections, Registration};
-use dispatch::{Dispatcher, Services};
+use dispatch::Dispatcher;
 pub use listener::Listener;
-pub use rest::{PROTOBUF, RpcStatus};
+pub use node::serve;
+pub use rest::{PREFIX as API_PREFIX, PROTOBUF, RpcStatus};
 use turns::HeadStart;
 pub use waiting::explain_wait;
 
@@ -60,32 +63,49 @@ const MAX_HEADER_BYTES: usize = 16 << 10;
 const HANDSHAKE: Duration = Duration::from_secs(10);
 /// For an HTTP/1.1 request's head. After this long in silence, TCP also checks that a client is still there.
 const SILENCE: Duration = Duration::from_secs(30);
-const RELOAD_CERTIFICATE: Duration = Duration::from_secs(60);
-const WARN_OF_EXPIRY_EVERY: Duration = Duration::from_secs(24 * 60 * 60);
 /// Connections that have been accepted, and that no worker has had time for yet. The rest wait in the kernel.
 const MAX_UNSTARTED: usize = 64;
 /// For the last replies to reach their sockets when the node stops.
 const LINGER: Duration = Duration::from_millis(100);
 /// How much longer it then waits for clients to take their answers. One that lacks an answer sends its commit again.
 const MAX_LINGER: Duration = Duration::from_secs(3);
+/// A gateway tries for this long to get a commit decided.
+const MAX_DRAIN: Duration = Duration::from_secs(10);
 
-/// Answers clients until `shutdown` ends, which should be after the node has answered what it admitted.
-pub async fn serve(
-    node: Arc<Node>,
-    mut listener: Listener,
-    Protection { guard, mut tls }: Protection,
+/// A connection that no thread has begun to serve.
+struct Accepted {
+    socket: std::net::TcpStream,
+    /// It may have waited since then.
+    since: Instant,
+    head_start: HeadStart,
+    /// Its place among the [`MAX_UNSTARTED`].
+    place: Option<OwnedSemaphorePermit>,
+    registration: Registration,
+}
+
+/// Answers clients on this thread and without TLS. Once `shutdown` has ended, the calls in progress get time to end too.
+/// Returns whether all have had their answers.
+pub async fn serve_here(
+    backend: Rc<impl Backend>,
+    listener: Listener,
     shutdown: impl Future<Output = ()>,
-) -> io::Result<()> {
-    let services = Datastore::start_all(&node, guard.keeper()).derive({
-        let (node, routes) = (node.clone(), routes(node.clone(), guard.clone()));
-        move |datastore, _| {
-            datastore.answer_other_nodes();
-            Rc::new(Services { node: node.clone(), datastore, routes: routes.clone(), guard: guard.clone() })
-        }
-    });
+) -> bool {
+    let hand_over = |accepted| drop(spawn_local(attend(accepted, None, backend.clone())));
+    accept_until(listener, 1, shutdown, MAX_DRAIN + MAX_LINGER, hand_over).await
+}
+
+/// Hands each connection over to the one of so many `threads` that its registration names. Once `shutdown` has ended,
+/// it asks them all to end, and returns whether they have done so within `max_wait`.
+async fn accept_until(
+    mut listener: Listener,
+    threads: usize,
+    shutdown: impl Future<Output = ()>,
+    max_wait: Duration,
+    hand_over: impl Fn(Accepted),
+) -> bool {
     // Half of the process's files are left for storage and peers.
     let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    let connections = Connections::new(MAX_CONNECTIONS.min(files / 2) as usize, services.workers());
+    let connections = Connections::new(MAX_CONNECTIONS.min(files / 2) as usize, threads);
     let (mut shutdown, unstarted) = (pin!(shutdown), Arc::new(Semaphore::new(MAX_UNSTARTED)));
     let serving_since = quorate_worker::uptime();
     let accept = async |listener: &mut Listener| {
@@ -93,24 +113,15 @@ pub async fn serve(
         let (socket, since) = listener.accept().await?;
         Ok::<_, io::Error>((socket.into_std()?, since, place))
     };
-    let (mut second, mut reload) = (interval(Duration::from_secs(1)), interval(RELOAD_CERTIFICATE));
-    let mut day = interval(WARN_OF_EXPIRY_EVERY);
+    let mut second = interval(Duration::from_secs(1));
     loop {
         tokio::select! {
             () = &mut shutdown => break,
-            _ = day.tick() => tls::expiry_warning(node.config()).into_iter().for_each(|it| tracing::warn!("{it}")),
             _ = second.tick() => connections.sweep(),
-            _ = reload.tick() => match tls::reload(node.config()) {
-                Ok(fresh) => tls = fresh,
-                Err(error) => tracing::warn!(%error, "the old certificate stays in use"),
-            },
             accepted = accept(&mut listener) => match accepted {
                 Ok((socket, since, place)) => {
-                    let (registration, tls) = (connections.open(), tls.clone());
-                    let head_start = HeadStart::new(since, serving_since);
-                    services.post(registration.worker, move |services| {
-                        spawn_local(attend(socket, since, head_start, place, registration, tls, services));
-                    });
+                    let (head_start, registration) = (HeadStart::new(since, serving_since), connections.open());
+                    hand_over(Accepted { socket, since, head_start, place: Some(place), registration });
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a client");
@@ -127,35 +138,42 @@ pub async fn serve(
             sleep(Duration::from_millis(10)).await;
         }
     };
-    _ = timeout(MAX_LINGER, all_answered).await;
+    let has_answered_all = timeout(max_wait, all_answered).await.is_ok();
     connections.close_all();
-    Ok(())
+    has_answered_all
 }
 
-/// Serves one connection on its worker, until it ends or has to make room. It may have waited `since` then.
+/// Serves one connection, until it ends or has to make room. That of a gateway is given back, with its preface.
 async fn attend(
-    socket: std::net::TcpStream,
-    since: Instant,
-    head_start: HeadStart,
-    place: OwnedSemaphorePermit,
-    mut registration: Registration,
+    Accepted { socket, since, head_start, place, mut registration }: Accepted,
     tls: Option<TlsAcceptor>,
-    services: Rc<Services>,
-) {
-    let Ok(socket) = TcpStream::from_std(socket) else { return };
-    quorate_worker::wake_for(&socket);
-    let dispatcher =
-        Dispatcher::new(services, registration.connection.clone(), Arrivals::new(&socket, since));
-    tokio::select! {
+    backend: Rc<impl Backend>,
+) -> Option<(Accepted, Preface)> {
+    let socket = TcpStream::from_std(socket).ok()?;
+    let dispatcher = Dispatcher::new(backend, registration.connection.clone(), Arrivals::new(&socket, since));
+    let (socket, preface) = tokio::select! {
         biased;
-        () = registration.closed() => {}
-        () = turns::run(&dispatcher, head_start, place, greet(socket, tls, &dispatcher)) => {}
-    }
+        () = registration.closed() => None,
+        of_gateway = turns::run(&dispatcher, head_start, place, greet(socket, tls, &dispatcher)) => of_gateway?,
+    }?;
+    Some((
+        Accepted { socket: socket.into_std().ok()?, since, head_start, place: None, registration },
+        preface,
+    ))
 }
 
-/// Tells TLS, HTTP/2 and HTTP/1.1 apart by their first bytes.
-async fn greet(socket: TcpStream, tls: Option<TlsAcceptor>, dispatcher: &Dispatcher) {
-    let Ok(Ok(opening)) = timeout(HANDSHAKE, peek_opening(&socket)).await else { return };
+/// Tells TLS, HTTP/2, HTTP/1.1 and gateways apart by their first bytes, and serves all but the last.
+async fn greet(
+    mut socket: TcpStream,
+    tls: Option<TlsAcceptor>,
+    dispatcher: &Dispatcher<impl Backend>,
+) -> Option<(TcpStream, Preface)> {
+    let opening = timeout(HANDSHAKE, peek_opening(&socket)).await.ok()?.ok()?;
+    if opening == wire::OPENING {
+        let preface = timeout(HANDSHAKE, read_preface(&mut socket)).await.ok()?.ok()?;
+        return Some((socket, preface));
+    }
+    quorate_worker::wake_for(&socket);
     let opened = std::time::Instant::now() - dispatcher.arrivals.waited().unwrap_or_default();
     let socket = Watched { socket, arrivals: dispatcher.arrivals.clone() };
     match tls {
@@ -169,6 +187,13 @@ async fn greet(socket: TcpStream, tls: Option<TlsAcceptor>, dispatcher: &Dispatc
         // HTTP/2 opens with "PRI", and no HTTP/1.1 method that we serve begins as that does.
         _ => Box::pin(converse(socket, opening == *b"PR", opened, dispatcher)).await,
     }
+    None
+}
+
+async fn read_preface(socket: &mut TcpStream) -> io::Result<Preface> {
+    let mut bytes = [0; _];
+    socket.read_exact(&mut bytes).await?;
+    Ok(Preface::decode(bytes))
 }
 
 async fn peek_opening(socket: &TcpStream) -> io::Result<[u8; 2]> {
@@ -186,7 +211,7 @@ async fn converse(
     socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     is_http2: bool,
     opened: std::time::Instant,
-    dispatcher: &Dispatcher,
+    dispatcher: &Dispatcher<impl Backend>,
 ) {
     let broken = if is_http2 {
         http2::converse(socket, opened, dispatcher).await.err().map(|error| error.to_string())

@@ -6,11 +6,12 @@ use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
 use futures_util::future::Either;
-use quorate_node::{Router, WRITE_LIFE};
+use quorate_node::WRITE_LIFE;
 use tokio::time::timeout_at;
 use tonic::Status;
 
-use crate::datastore::{Method, failed_harmlessly};
+use super::Backend;
+use crate::datastore::Method;
 
 /// A read has as long as the router tries.
 const READ_TIME: Duration = WRITE_LIFE;
@@ -60,11 +61,11 @@ impl TimeLimit {
     /// Ends a step of the call at the limit, whatever it is waiting for.
     pub fn bound<T>(
         self,
-        router: &Router,
+        backend: &impl Backend,
         step: impl Future<Output = Result<T, Status>>,
     ) -> impl Future<Output = Result<T, Status>> {
         let Some(end) = self.end else { return Either::Left(step) };
-        let too_late = |_| Err(failed_harmlessly(router.out_of_time()));
+        let too_late = |_| Err(backend.out_of_time());
         Either::Right(
             timeout_at((end + GRACE).into(), step).map(move |answer| answer.unwrap_or_else(too_late)),
         )

@@ -9,9 +9,10 @@ use quorate_admission::{Class, Request};
 use quorate_node::WRITE_LIFE;
 use quorate_protocol::Tenant;
 use quorate_worker::attention::{Awake, UNNOTICED};
-use quorate_worker::{Admission, thread_time, uptime};
+use quorate_worker::{thread_time, uptime};
 use tokio::task::{unconstrained, yield_now};
 
+use super::Backend;
 use super::dispatch::Dispatcher;
 use crate::metrics;
 
@@ -38,19 +39,30 @@ impl HeadStart {
 
 /// Each time that `conversation` has something to do, this waits until admission control gives the connection's
 /// class some of the worker's time, and then charges the time that was taken. `first_round` is dropped when
-/// the first round begins.
-pub async fn run(
-    dispatcher: &Dispatcher,
+/// the first round begins. It returns `None` if the machine has been suspended.
+pub async fn run<T>(
+    dispatcher: &Dispatcher<impl Backend>,
     head_start: HeadStart,
     first_round: impl Sized,
-    conversation: impl Future<Output = ()>,
-) {
-    let (admission, credit): (&Admission, _) = (dispatcher.admission(), &dispatcher.credit);
+    conversation: impl Future<Output = T>,
+) -> Option<T> {
+    let (admission, credit) = (dispatcher.backend.admission(), &dispatcher.credit);
     // The calls of a connection would otherwise share one of Tokio's budgets, and be polled in vain once it is spent.
     let (mut conversation, mut first_round) = (pin!(unconstrained(conversation)), Some(first_round));
     let (mut last_began, awake) = (Instant::now(), Awake::from_now());
     loop {
         dispatcher.arrivals.begin_round();
+        let Some(admission) = admission else {
+            first_round.take();
+            if awake.was_interrupted() {
+                return None;
+            }
+            if let Poll::Ready(end) = poll_fn(|cx| Poll::Ready(conversation.as_mut().poll(cx))).await {
+                return Some(end);
+            }
+            woken().await;
+            continue;
+        };
         let is_light = dispatcher.connection.is_light() && credit.last_round() <= LIGHT_ROUND;
         let class = match credit.class() {
             Class::Connection if is_light => Class::Connection,
@@ -66,13 +78,14 @@ pub async fn run(
         first_round.take();
         // What was sent while the machine was suspended arrives only afterwards, and would look new.
         if awake.was_interrupted() {
-            return;
+            return None;
         }
         let began = Instant::now();
         let (round, took) = poll_fn(|cx| Poll::Ready(timed(|| conversation.as_mut().poll(cx)))).await;
-        if round.is_ready() {
+        if let Poll::Ready(end) = round {
             admission.charge(admitted_as, Tenant::default(), took);
-            return metrics::flush();
+            metrics::flush();
+            return Some(end);
         }
         credit.end_round(began - std::mem::replace(&mut last_began, began), took);
         admission.charge(admitted_as, Tenant::default(), took);

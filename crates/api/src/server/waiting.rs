@@ -20,9 +20,9 @@ use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 
 use super::dispatch::failure_of;
-use super::{HANDSHAKE, Listener, MAX_HEADER_BYTES, grpc, peek_opening, rest};
+use super::{HANDSHAKE, Listener, MAX_HEADER_BYTES, gateways, grpc, peek_opening, read_preface, rest};
 use crate::auth::Security;
-use crate::tls;
+use crate::{tls, wire};
 
 /// Beyond this many open connections, the oldest is closed, so that idle ones keep nobody out.
 const MAX_CONNECTIONS: usize = 256;
@@ -74,7 +74,7 @@ async fn refuse_all(
     }
 }
 
-async fn greet(socket: TcpStream, tls: Option<TlsAcceptor>, why: String) -> std::io::Result<()> {
+async fn greet(mut socket: TcpStream, tls: Option<TlsAcceptor>, why: String) -> std::io::Result<()> {
     let why = format!("not ready: {why}");
     match (tls, peek_opening(&socket).await?) {
         (Some(tls), [tls::OPENING, _]) => {
@@ -83,6 +83,10 @@ async fn greet(socket: TcpStream, tls: Option<TlsAcceptor>, why: String) -> std:
                 Some(tls::HTTP2) => _ = answer_grpc(socket, &why).await,
                 _ => answer_http(socket, &why).await,
             }
+        }
+        (tls, wire::OPENING) => {
+            let preface = read_preface(&mut socket).await?;
+            gateways::refuse(gateways::open(socket, preface, tls).await?, Status::unavailable(why)).await?;
         }
         (_, [b'P', b'R']) => _ = answer_grpc(socket, &why).await,
         _ => answer_http(socket, &why).await,

@@ -31,11 +31,13 @@ pub struct Path {
 }
 
 impl Conditions {
-    pub(super) fn path(&self, from: Region, to: Region) -> Path {
+    /// One end may be the `gateway` of its region. Darkness cuts off a region's nodes, and not its users.
+    pub(super) fn path(&self, from: Region, to: Region, gateway: Option<Region>) -> Path {
         let (a, b) = (from.index(), to.index());
+        let is_dark = |region: Region| self.dark[region.index()] && gateway != Some(region);
         let extra = Duration::from_millis(u64::from(self.slow_ms[a]) + u64::from(self.slow_ms[b]));
         Path {
-            open: !(self.dark[a] || self.dark[b] || self.cut[a][b] || self.loss_percent >= 100.0),
+            open: !(is_dark(from) || is_dark(to) || self.cut[a][b] || self.loss_percent >= 100.0),
             delay: (from.round_trip(to) + extra) / 2,
             loss: self.loss_percent / 100.0,
             caps: [a, b].map(|region| self.cap_mbit[region].map(|mbit| mbit * 125_000.0)),

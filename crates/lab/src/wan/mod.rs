@@ -9,12 +9,14 @@ mod socks;
 mod timer;
 mod worker;
 
+use std::collections::HashMap;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::watch;
@@ -51,6 +53,8 @@ impl Subnet {
 /// What all connections share.
 struct Network {
     subnet: Subnet,
+    /// The region of each node's client port on 127.0.0.1. Only gateways ask for those.
+    client_ports: Mutex<HashMap<u16, Region>>,
     conditions: watch::Sender<Conditions>,
     uplinks: [Bottleneck; 5],
     downlinks: [Bottleneck; 5],
@@ -69,6 +73,7 @@ impl Wan {
     pub fn start(subnet: Subnet) -> io::Result<Self> {
         let network = Arc::new(Network {
             subnet,
+            client_ports: Mutex::default(),
             conditions: watch::Sender::default(),
             uplinks: Default::default(),
             downlinks: Default::default(),
@@ -90,9 +95,14 @@ impl Wan {
         Ok(Self { network, proxies, _workers: workers })
     }
 
-    /// Where the nodes of `region` make their connections to the other regions.
+    /// Where the nodes and the gateway of `region` make their connections to the other regions.
     pub fn proxy(&self, region: Region) -> SocketAddr {
         self.proxies[region.index()]
+    }
+
+    /// Lets gateways reach the node that takes clients on this port of 127.0.0.1.
+    pub fn place_client_port(&self, port: u16, region: Region) {
+        self.network.client_ports.lock().insert(port, region);
     }
 
     /// Once this returns, no byte crosses a link that the change has cut.

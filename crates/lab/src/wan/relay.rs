@@ -2,7 +2,7 @@
 //! each direction allows.
 
 use std::io::{self, IoSlice};
-use std::net::SocketAddrV4;
+use std::net::{Ipv4Addr, SocketAddrV4};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -31,10 +31,17 @@ pub async fn serve(
 ) -> io::Result<()> {
     let mut client = TcpStream::from_std(client)?;
     let target = tokio::time::timeout(REQUEST_TIMEOUT, socks::read_request(&mut client)).await??;
-    let Some(to) = network.subnet.region_of(*target.ip()) else {
+    let of_client_port = network
+        .client_ports
+        .lock()
+        .get(&target.port())
+        .copied()
+        .filter(|_| *target.ip() == Ipv4Addr::LOCALHOST);
+    let Some(to) = network.subnet.region_of(*target.ip()).or(of_client_port) else {
         return socks::answer(&mut client, Answer::NotAllowed).await;
     };
-    let there = Direction { network: &network, timer: &timer, from, to };
+    let there =
+        Direction { network: &network, timer: &timer, from, to, gateway: of_client_port.map(|_| from) };
     let back = Direction { from: to, to: from, ..there };
     let server = tokio::select! {
         server = handshake(there, back, target) => server,
@@ -70,6 +77,8 @@ struct Direction<'a> {
     timer: &'a Timer,
     from: Region,
     to: Region,
+    /// The region of the end that is a gateway, if one is.
+    gateway: Option<Region>,
 }
 
 enum Delivery {
@@ -84,12 +93,13 @@ enum Delivery {
 
 impl Direction<'_> {
     fn path(self) -> Path {
-        self.network.conditions.borrow().path(self.from, self.to)
+        self.network.conditions.borrow().path(self.from, self.to, self.gateway)
     }
 
     async fn opened(self) -> Path {
         let mut conditions = self.network.conditions.subscribe();
-        let _ = conditions.wait_for(|conditions| conditions.path(self.from, self.to).open).await;
+        let _ =
+            conditions.wait_for(|conditions| conditions.path(self.from, self.to, self.gateway).open).await;
         self.path()
     }
 
@@ -148,7 +158,7 @@ impl Direction<'_> {
     fn deliver(self, now: Instant, flight: &mut Flight, receiver: &WriteHalf) -> io::Result<Delivery> {
         // Held until the write is made, so that nothing crosses after a cut has been confirmed.
         let conditions = self.network.conditions.borrow();
-        let path = conditions.path(self.from, self.to);
+        let path = conditions.path(self.from, self.to, self.gateway);
         if !path.open {
             return Ok(Delivery::PathCut);
         }

@@ -459,6 +459,16 @@ impl Host {
         self.groups.awaits_long_apply(group)
     }
 
+    /// Whether this node was fit to lead and to hold a lease, at the last call that was told the time.
+    pub fn is_well(&self) -> bool {
+        self.env.is_well()
+    }
+
+    /// Whether it then heard a majority of the regions.
+    pub fn hears_majority(&self) -> bool {
+        self.env.hears_majority()
+    }
+
     /// The round trip to a node of that region, if one can be heard.
     pub fn round_trip(&self, now: Instant, region: RegionId) -> Option<Duration> {
         self.env.links.round_trip(now, region)

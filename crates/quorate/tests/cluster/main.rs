@@ -14,6 +14,7 @@ mod demo;
 mod disks;
 mod divergence;
 mod floods;
+mod gateways;
 mod identity;
 mod late_writes;
 mod leases;

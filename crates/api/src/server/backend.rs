@@ -1,0 +1,68 @@
+//! What stands behind a port. A node and a gateway share all that lies before it.
+
+use std::time::Instant;
+
+use axum::body::Body;
+use bytes::Bytes;
+use http::request::Parts;
+use http::{Request, Response};
+use quorate_admission::Priority;
+use quorate_protocol::Tenant;
+use quorate_worker::Admission;
+use tonic::Status;
+
+use crate::auth::{Guard, Pass};
+use crate::datastore::{Caller, Method};
+use crate::message::Message;
+
+/// A Datastore call that has arrived whole.
+pub struct Call {
+    /// Its method.
+    pub method: Method,
+    /// Who has sent it.
+    pub caller: Caller,
+    /// The encoded request.
+    pub request: Bytes,
+    /// Its token. Without one, the caller may do anything.
+    pub pass: Option<Pass>,
+    /// Its rank among the calls that wait for admission.
+    pub priority: Priority,
+    /// When its client stops waiting.
+    pub deadline: Instant,
+}
+
+/// Answers the requests of all the connections that one thread serves.
+pub trait Backend: 'static {
+    /// Whether a request of the API that the port cannot read goes to [`Backend::route`]. Otherwise it is refused.
+    const ROUTES_FOREIGN_CALLS: bool = false;
+
+    /// What shares the thread's time among connections, if anything does.
+    fn admission(&self) -> Option<&Admission> {
+        None
+    }
+
+    /// Waits until the rest of a large request may be read.
+    fn admit_upload(&self, _: Tenant, _bytes: usize) -> impl Future<Output = Result<(), Status>> {
+        async { Ok(()) }
+    }
+
+    /// The guard of connections that use TLS, if the port has that.
+    fn guard(&self) -> &Guard;
+
+    /// A check of every request over HTTP/1.1, which comes before the guard's.
+    fn screen(&self, _: &Parts) -> Result<(), Status> {
+        Ok(())
+    }
+
+    /// Whether calls can be served.
+    fn is_ready(&self) -> impl Future<Output = bool>;
+
+    /// The error of a call that is stopped at its limit, wherever it was waiting.
+    fn out_of_time(&self) -> Status;
+
+    /// Answers a Datastore call.
+    fn call(&self, call: Call) -> impl Future<Output = Result<Message, Status>>;
+
+    /// Answers any other request.
+    fn route(&self, request: Request<Body>) -> impl Future<Output = Result<Response<Body>, Status>>;
+}

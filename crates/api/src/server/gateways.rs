@@ -1,0 +1,334 @@
+//! One connection from a gateway, at a node. `wire` says what travels on it.
+//!
+//! A gateway is a client like any other. Its connection takes its turns, its memory is charged, and each of its calls has
+//! its token checked and waits for admission. The calls run in the connection's own task, and the answers of one round
+//! leave in one write.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::io;
+use std::pin::pin;
+use std::rc::Rc;
+use std::task::Poll;
+use std::time::Duration;
+
+use futures_util::future::{AbortHandle, Abortable};
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use http::HeaderMap;
+use http::header::{AUTHORIZATION, CONTENT_TYPE, HOST};
+use http_body_util::{BodyExt, Full};
+use quorate_protocol::{Host, Instant, ReplicaStatus};
+use quorate_transport::frame::{self, Connection, Inbox, Outbox};
+use quorate_worker::uptime;
+use rustc_hash::FxHashMap;
+use tokio::net::TcpStream;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+use tonic::{Code, Status};
+
+use super::arrivals::Arrivals;
+use super::connections::Charge;
+use super::dispatch::{Dispatcher, uploader};
+use super::node::Services;
+use super::{Accepted, Backend, HANDSHAKE, body, rest, turns};
+use crate::auth::Pass;
+use crate::datastore::{Order, project_of};
+use crate::wire::{self, Condition, Foreign, Head, Pong, Preface, Reply, Request, Welcome};
+
+/// Datastore's limit on a request, and room for what the gateway adds.
+const MAX_FRAME_BYTES: usize = body::MAX_BYTES + (1 << 20);
+/// Nothing is read while more than this waits to be sent. Refusals are not charged, and would otherwise pile up.
+const MAX_UNSENT_BYTES: usize = 256 << 10;
+const LOOK_AT_BACKLOG_EVERY: Duration = Duration::from_millis(1);
+
+/// A request that has been read, with its number, and its charge or the reason why it has none.
+type Arrived = (u64, Request<'static>, Result<Charge, Status>);
+
+struct Conversation<'a> {
+    dispatcher: &'a Dispatcher<Services>,
+    /// The gateway's token, as another client would show it.
+    headers: RefCell<HeaderMap>,
+    arrived: RefCell<Vec<Arrived>>,
+    running: RefCell<FxHashMap<u64, AbortHandle>>,
+    outbox: Outbox,
+    /// How many bytes have ever been put in the outbox.
+    queued: Cell<usize>,
+    /// The charges of the replies that are still there, each with the value of `queued` at its end.
+    unsent: RefCell<VecDeque<(usize, Charge)>>,
+}
+
+/// Serves a connection whose preface has been read, until it ends or has to make room.
+pub async fn attend(accepted: Accepted, preface: Preface, tls: Option<TlsAcceptor>, services: Rc<Services>) {
+    let Accepted { socket, head_start, mut registration, .. } = accepted;
+    let Ok(socket) = TcpStream::from_std(socket) else { return };
+    quorate_worker::wake_for(&socket);
+    // Deadlines come as times of this node's clock, so it does not matter how long a request has waited.
+    let dispatcher = Dispatcher::new(services, registration.connection.clone(), Arrivals::default());
+    let conversation = async {
+        dispatcher.is_encrypted.set(preface.is_encrypted);
+        let connection = timeout(HANDSHAKE, open(socket, preface, tls)).await??;
+        Conversation::new(&dispatcher).run(connection, preface).await
+    };
+    tokio::select! {
+        biased;
+        () = registration.closed() => {}
+        ended = turns::run(&dispatcher, head_start, (), conversation) => {
+            tracing::debug!(?ended, "a gateway's connection has ended");
+        }
+    }
+}
+
+/// Does the TLS handshake, if the preface announces one.
+pub async fn open(socket: TcpStream, preface: Preface, tls: Option<TlsAcceptor>) -> io::Result<Connection> {
+    match (preface.is_encrypted, tls) {
+        (false, _) => Ok(Connection::over(socket)),
+        (true, Some(tls)) => Ok(Connection::over(tls.accept(socket).await?)),
+        (true, None) => Err(io::Error::other("this node has no certificate for clients")),
+    }
+}
+
+/// Answers a connection's `Hello` with a refusal.
+pub async fn refuse(mut connection: Connection, why: Status) -> io::Result<()> {
+    connection.inbox.frame().await?;
+    connection.send(&(wire::UNANSWERED, Reply::from(why))).await
+}
+
+impl<'a> Conversation<'a> {
+    fn new(dispatcher: &'a Dispatcher<Services>) -> Self {
+        let (headers, arrived, running, outbox, queued, unsent) = Default::default();
+        Conversation { dispatcher, headers, arrived, running, outbox, queued, unsent }
+    }
+
+    async fn run(&self, mut connection: Connection, preface: Preface) -> io::Result<()> {
+        if preface.version != wire::VERSION {
+            let why =
+                "the gateway and this node are of releases that cannot work together. Upgrade the older one.";
+            return timeout(HANDSHAKE, refuse(connection, Status::failed_precondition(why))).await?;
+        }
+        let hello = timeout(HANDSHAKE, connection.inbox.frame()).await??;
+        let (Head { number, .. }, Request::Hello(token)) = frame::decode(&hello)? else {
+            return Err(io::ErrorKind::InvalidData.into());
+        };
+        match self.welcome(token).await {
+            Ok(welcome) => self.outbox.send(&(number, welcome)),
+            Err(why) => return connection.send(&(number, Reply::from(why))).await,
+        }
+        connection.inbox.trust();
+        let (mut reading, mut writing) =
+            (pin!(self.read(connection.inbox)), pin!(self.outbox.pump(connection.writer)));
+        let (mut calls, mut must_end) = (FuturesUnordered::new(), false);
+        poll_fn(|cx| {
+            must_end |= self.dispatcher.connection.take_request_to_end(cx);
+            _ = reading.as_mut().poll(cx)?;
+            for (number, request, charge) in self.arrived.borrow_mut().drain(..) {
+                if let Request::Cancel = request {
+                    self.running.borrow_mut().remove(&number).inspect(|call| call.abort());
+                } else {
+                    let (handle, registration) = AbortHandle::new_pair();
+                    self.running.borrow_mut().insert(number, handle);
+                    calls.push(Abortable::new(self.answer(number, request, charge), registration));
+                }
+            }
+            while let Poll::Ready(Some(_)) = calls.poll_next_unpin(cx) {}
+            _ = writing.as_mut().poll(cx)?;
+            self.release_what_has_left();
+            let is_done = must_end && calls.is_empty() && self.outbox.backlog() == 0;
+            if is_done || self.dispatcher.connection.is_hopeless() {
+                Poll::Ready(Ok(()))
+            } else {
+                Poll::Pending
+            }
+        })
+        .await
+    }
+
+    /// Reads requests into `arrived`. It ends only with an error.
+    async fn read(&self, mut inbox: Inbox) -> io::Result<()> {
+        loop {
+            while self.outbox.backlog() > MAX_UNSENT_BYTES {
+                sleep(LOOK_AT_BACKLOG_EVERY).await;
+            }
+            inbox.fill_in_turns().await?;
+            let mut admitted = Ok(());
+            if inbox.next_frame().is_some_and(|(length, _)| length > body::LARGE / 4) {
+                admitted = Box::pin(self.read_long_frame(&mut inbox)).await?;
+            }
+            while let Some(frame) = inbox.pop()? {
+                let (head, request): (Head, Request<'static>) = frame::decode(&frame)?;
+                let charge = std::mem::replace(&mut admitted, Ok(())).and_then(|()| self.charge(frame.len()));
+                self.arrived.borrow_mut().push((head.number, request, charge));
+            }
+        }
+    }
+
+    fn charge(&self, bytes: usize) -> Result<Charge, Status> {
+        let mut charge = self.dispatcher.connection.clone().admit_call()?;
+        charge.add(bytes)?;
+        Ok(charge)
+    }
+
+    /// Reads the rest of a frame, which is charged as it arrives. A large one first waits for admission, whose verdict is
+    /// returned. Even a refused one must be read, to get at what lies behind it.
+    async fn read_long_frame(&self, inbox: &mut Inbox) -> io::Result<Result<(), Status>> {
+        let (mut charge, mut charged, mut admitted) = (self.charge(0).map_err(io::Error::other)?, 0, None);
+        while let Some((length, part)) = inbox.next_frame() {
+            if length > MAX_FRAME_BYTES || charge.add(part.len() - charged).is_err() {
+                return Err(io::Error::other("there is no room for a frame"));
+            }
+            charged = part.len();
+            if admitted.is_none() && length > wire::LARGE && charged > super::MAX_HEADER_BYTES {
+                let head: Head = frame::decode(part)?;
+                let upload = async {
+                    let tenant = uploader(Some(&head.project), self.pass().await?.as_ref());
+                    charge.bill(tenant);
+                    self.dispatcher.backend.admit_upload(tenant, length).await
+                };
+                admitted = Some(upload.await);
+            }
+            if charged == length {
+                break;
+            }
+            timeout(body::SILENCE, inbox.fill_in_turns()).await??;
+        }
+        Ok(admitted.unwrap_or(Ok(())))
+    }
+
+    fn pass(&self) -> impl Future<Output = Result<Option<Pass>, Status>> {
+        self.dispatcher.guard().for_grpc(&self.headers.borrow())
+    }
+
+    async fn answer(&self, number: u64, request: Request<'_>, mut charge: Result<Charge, Status>) {
+        let reply = match (request, &mut charge) {
+            // A node that has no room must not seem to be silent.
+            (Request::Ping, _) => Ok(Reply::Pong(self.pong())),
+            (_, Err(why)) => Err(why.clone()),
+            (Request::Call { order, expires }, Ok(charge)) => {
+                self.call(order.into_owned(), expires, charge).await
+            }
+            (request, Ok(charge)) => Box::pin(self.answer_rare(request, charge)).await,
+        };
+        if reply.as_ref().is_err_and(|why| why.code() == Code::Unauthenticated) {
+            self.dispatcher.connection.made_nonsense();
+        }
+        self.running.borrow_mut().remove(&number);
+        if number != wire::UNANSWERED {
+            let before = self.outbox.backlog();
+            self.outbox.send(&(number, reply.unwrap_or_else(Reply::from)));
+            self.queued.set(self.queued.get() + self.outbox.backlog() - before);
+            self.unsent.borrow_mut().extend(charge.map(|charge| (self.queued.get(), charge.for_reply())));
+        }
+    }
+
+    fn release_what_has_left(&self) {
+        let (sent, mut unsent) =
+            (self.queued.get().saturating_sub(self.outbox.backlog()), self.unsent.borrow_mut());
+        while unsent.front().is_some_and(|&(end, _)| end <= sent) {
+            unsent.pop_front();
+        }
+    }
+
+    async fn call(&self, order: Order, expires: Instant, charge: &mut Charge) -> Result<Reply, Status> {
+        let (Dispatcher { backend, connection, credit, .. }, method) = (self.dispatcher, order.method);
+        let pass = self.pass().await?;
+        let tenant = uploader(project_of(method, &order.request), pass.as_ref());
+        charge.bill(tenant);
+        credit.note_call(tenant);
+        let _committing = method.writes().then(|| connection.begin_commit());
+        let answer = backend.datastore.serve_gateway(order, pass.as_ref(), expires).await;
+        self.dispatcher.note_outcome(answer.result.as_ref().map_or_else(|why| why.0.into(), |_| Code::Ok));
+        if let Ok(reply) = &answer.result {
+            // A refusal says that nothing was done, so only the reply of a read may be dropped.
+            charge.add(reply.len()).or_else(|full| if method.reads() { Err(full) } else { Ok(()) })?;
+            charge.succeeded();
+        }
+        Ok(Reply::Answer(answer))
+    }
+
+    async fn answer_rare(&self, request: Request<'_>, charge: &mut Charge) -> Result<Reply, Status> {
+        if let Request::Hello(token) = request {
+            return self.welcome(token).await;
+        }
+        self.pass().await?;
+        match request {
+            Request::Locate(node) => self.dispatcher.backend.atlas.locate(node).await.map(Reply::Address),
+            Request::Foreign(request) => self.answer_foreign(request, charge).await,
+            _ => {
+                let chart = self.dispatcher.backend.atlas.chart();
+                charge
+                    .add(chart.regions.iter().map(|it| 2 * it.holders.len() + 64 * it.nodes.len()).sum())?;
+                Ok(Reply::Chart(chart))
+            }
+        }
+    }
+
+    async fn welcome(&self, token: Option<String>) -> Result<Reply, Status> {
+        let shown = token.and_then(|token| format!("Bearer {token}").try_into().ok());
+        self.headers.replace(shown.into_iter().map(|value| (AUTHORIZATION, value)).collect());
+        self.pass().await?;
+        // An idle gateway's connection must not be the first to be closed. Its token could buy as much with one read.
+        self.charge(0)?.succeeded();
+        let Services { node, atlas, .. } = &*self.dispatcher.backend;
+        Ok(Reply::Welcome(Welcome {
+            cluster: node.map().creation.cluster,
+            node: node.id(),
+            process: atlas.process,
+            workers: node.config().worker_count(),
+            pong: self.pong(),
+        }))
+    }
+
+    fn pong(&self) -> Pong {
+        let Services { node, datastore, .. } = &*self.dispatcher.backend;
+        let worker = datastore.router().worker();
+        let of_token = match self.pass().now_or_never() {
+            Some(Ok(_)) => Condition::Well,
+            Some(Err(why)) if why.code() == Code::Unauthenticated => Condition::Refusing,
+            _ => Condition::CutOff,
+        };
+        let condition = worker
+            .drivers()
+            .map(|driver| driver.look(|host, _| condition_of(host)))
+            .fold(of_token, Condition::max);
+        let is_confirmed =
+            matches!(node.confirmed_stamp(std::time::Instant::now()).now_or_never(), Some(Ok(_)));
+        Pong {
+            clock: uptime(),
+            running_time: is_confirmed.then(|| node.running_time()),
+            chart: node.map().version,
+            condition: if is_confirmed { condition } else { condition.max(Condition::Unwell) },
+            is_overloaded: worker.admission().is_overloaded(),
+        }
+    }
+
+    /// Answers it as if it had come over HTTP, with the gateway's token.
+    async fn answer_foreign(&self, request: Foreign, charge: &mut Charge) -> Result<Reply, Status> {
+        let mut head = http::Request::post(&request.path)
+            .header(CONTENT_TYPE, request.content_type)
+            .header(HOST, "localhost");
+        head.headers_mut().into_iter().for_each(|headers| headers.extend(self.headers.borrow().clone()));
+        let request =
+            head.body(Full::new(request.body)).ok().filter(|it| it.uri().path().starts_with(rest::PREFIX));
+        let request = request.ok_or_else(|| Status::invalid_argument("that is no request of the API."))?;
+        let (head, body) = self.dispatcher.over_http(request).await.into_parts();
+        let body = body.collect().await.map_err(|why| Status::unknown(why.to_string()))?.to_bytes();
+        _ = charge.add(body.len());
+        let content_type = head.headers.get(CONTENT_TYPE).and_then(|it| it.to_str().ok()).unwrap_or_default();
+        Ok(Reply::Foreign(head.status.as_u16(), content_type.into(), body))
+    }
+}
+
+/// The health of one partition.
+fn condition_of(host: &Host) -> Condition {
+    let is_recovering =
+        || [false, true].into_iter().any(|blank| host.has_replica(ReplicaStatus::Recovering { blank }));
+    match host.has_replica(ReplicaStatus::Good) {
+        false if is_recovering() => Condition::Unwell,
+        // It has no shards, and so no peers to hear.
+        false => Condition::Well,
+        true if host.is_well() => Condition::Well,
+        true if host.hears_majority() => Condition::Unwell,
+        true => Condition::CutOff,
+    }
+}

@@ -1,0 +1,132 @@
+//! A node's client port, which deals its connections out to the workers.
+
+use std::io;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::body::Body;
+use http::{Request, Response};
+use parking_lot::Mutex;
+use quorate_admission::Class;
+use quorate_node::Node;
+use quorate_protocol::Tenant;
+use quorate_worker::{Admission, PerWorker};
+use tokio::task::spawn_local;
+use tokio::time::interval;
+use tokio_rustls::TlsAcceptor;
+use tokio_util::task::AbortOnDropHandle;
+use tonic::Status;
+use tower_service::Service;
+
+use super::atlas::Atlas;
+use super::{Accepted, Backend, Call, Listener, MAX_LINGER, accept_until, attend, gateways};
+use crate::auth::{Guard, Protection};
+use crate::datastore::{Datastore, failed_harmlessly};
+use crate::message::Message;
+use crate::routes::routes;
+use crate::tls;
+
+const RELOAD_CERTIFICATE: Duration = Duration::from_secs(60);
+const WARN_OF_EXPIRY_EVERY: Duration = Duration::from_secs(24 * 60 * 60);
+
+/// What all the connections of one worker use.
+pub struct Services {
+    pub node: Arc<Node>,
+    pub datastore: Rc<Datastore>,
+    pub atlas: Arc<Atlas>,
+    routes: Router,
+    guard: Guard,
+    workers: PerWorker<Services>,
+}
+
+/// Answers clients until `shutdown` ends, which should be after the node has answered what it admitted.
+pub async fn serve(
+    node: Arc<Node>,
+    listener: Listener,
+    Protection { guard, tls }: Protection,
+    shutdown: impl Future<Output = ()>,
+) -> io::Result<()> {
+    let services = Datastore::start_all(&node, guard.keeper()).derive({
+        let (node, routes, atlas) = (node.clone(), routes(node.clone(), guard.clone()), Atlas::start(&node));
+        move |datastore, workers| {
+            datastore.answer_other_nodes();
+            let (node, atlas, routes, guard) = (node.clone(), atlas.clone(), routes.clone(), guard.clone());
+            Rc::new(Services { node, datastore, atlas, routes, guard, workers })
+        }
+    });
+    let tls = Mutex::new(tls);
+    let hand_over = |accepted: Accepted| {
+        let tls = tls.lock().clone();
+        services
+            .post(accepted.registration.worker, |services| drop(spawn_local(services.attend(accepted, tls))));
+    };
+    tokio::select! {
+        _ = accept_until(listener, services.workers(), shutdown, MAX_LINGER, hand_over) => {}
+        () = keep_certificate(&node, &tls) => {}
+    }
+    Ok(())
+}
+
+async fn keep_certificate(node: &Node, tls: &Mutex<Option<TlsAcceptor>>) {
+    let (mut day, mut reload) = (interval(WARN_OF_EXPIRY_EVERY), interval(RELOAD_CERTIFICATE));
+    loop {
+        tokio::select! {
+            _ = day.tick() => tls::expiry_warning(node.config()).into_iter().for_each(|it| tracing::warn!("{it}")),
+            _ = reload.tick() => match tls::reload(node.config()) {
+                Ok(fresh) => *tls.lock() = fresh,
+                Err(error) => tracing::warn!(%error, "the old certificate stays in use"),
+            },
+        }
+    }
+}
+
+impl Services {
+    /// Serves a connection. If it is a gateway's, the worker that it asks for does.
+    async fn attend(self: Rc<Self>, accepted: Accepted, tls: Option<TlsAcceptor>) {
+        let Some((mut accepted, preface)) = attend(accepted, tls.clone(), self.clone()).await else { return };
+        accepted.registration.move_to(self.node.workers().options().owner_of(preface.partition));
+        self.workers.post(accepted.registration.worker, move |services| {
+            spawn_local(gateways::attend(accepted, preface, tls, services));
+        });
+    }
+}
+
+impl Backend for Services {
+    fn admission(&self) -> Option<&Admission> {
+        Some(self.datastore.router().worker().admission())
+    }
+
+    /// Without a majority it is read at once, since it may be a snapshot read, which needs none.
+    async fn admit_upload(&self, tenant: Tenant, bytes: usize) -> Result<(), Status> {
+        let request = quorate_admission::Request::new(Class::Upload, tenant).costing(bytes as u64);
+        self.datastore.router().admit_unless_cut_off(request).await.map(drop).map_err(failed_harmlessly)
+    }
+
+    fn guard(&self) -> &Guard {
+        &self.guard
+    }
+
+    /// Callers take turns at finding out, so none may do it in a task that waits for its connection's time.
+    async fn is_ready(&self) -> bool {
+        let (node, guard) = (self.node.clone(), self.guard.clone());
+        let readiness = self.node.control().spawn(async move { guard.readiness(&node).await });
+        matches!(AbortOnDropHandle::new(readiness).await, Ok(Ok(())))
+    }
+
+    fn out_of_time(&self) -> Status {
+        failed_harmlessly(self.datastore.router().out_of_time())
+    }
+
+    async fn call(&self, call: Call) -> Result<Message, Status> {
+        let Call { method, caller, request, pass, priority, deadline } = call;
+        self.datastore.call(method, caller, request, pass.as_ref(), priority, deadline).await
+    }
+
+    async fn route(&self, request: Request<Body>) -> Result<Response<Body>, Status> {
+        let answering = AbortOnDropHandle::new(self.node.control().spawn(self.routes.clone().call(request)));
+        let Ok(response) = answering.await.map_err(|_| Status::unavailable("the node is stopping."))?;
+        Ok(response)
+    }
+}

@@ -1,0 +1,160 @@
+//! Judging one node by what has been measured of it. It is told the time, and does no I/O.
+//! See journal/network/routing-by-health.md.
+
+use std::time::Duration;
+
+use quorate_api::wire::Condition;
+use quorate_protocol::Instant;
+
+/// A ping may take this much longer than the path does, before new calls go elsewhere.
+const PATIENCE: Duration = Duration::from_millis(100);
+/// After this much, the node's transactions are given up too.
+const LAST_PATIENCE: Duration = Duration::from_millis(350);
+/// Pings do not wait for admission. One from a node that keeps calls waiting counts as this much slower.
+const OVERLOAD_DELAY: Duration = Duration::from_millis(100);
+/// A node is slow if it answers later than the best other region, by more than this.
+const MARGIN: Duration = Duration::from_millis(10);
+/// So much recent trouble is forgiven at once. Moving traffic moves leases and leaders, which costs more than a hiccup.
+const HICCUP: Duration = Duration::from_millis(300);
+/// After more, the node is avoided for twice as long, up to this. One that keeps relapsing thus stays out.
+const MAX_PROBATION: Duration = Duration::from_secs(4);
+/// Each second of health makes up for this part of a second of trouble.
+const FORGIVEN_PART: u32 = 5;
+
+/// How fit a node is for calls. The best comes first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Grade {
+    /// Nothing is known against it.
+    #[default]
+    Healthy,
+    /// It seems healthy, but was not a moment ago.
+    OnProbation,
+    /// Another region answers sooner.
+    Slow,
+    /// It says so itself.
+    Unwell,
+    /// A ping is overdue.
+    Quiet,
+    /// It hears no majority, and so can serve only snapshot reads.
+    CutOff,
+    /// A ping is long overdue.
+    Silent,
+    /// It takes no connection, or not the gateway's token.
+    Down,
+}
+
+impl Grade {
+    /// Whether a call that it has should be sent to another node as well.
+    pub fn is_failing(self) -> bool {
+        self >= Grade::Quiet
+    }
+}
+
+/// What is known of a node at one moment.
+#[derive(Clone, Copy, Default)]
+pub struct Signs {
+    pub is_down: bool,
+    /// The worst that any of its workers has said.
+    pub condition: Condition,
+    /// For how long an answer has been awaited without any sign of life.
+    pub silence: Duration,
+    /// How long the best node of another region takes, unless this node is not among the gateway's nearest.
+    pub alternative: Option<Duration>,
+}
+
+#[derive(Default)]
+pub struct Health {
+    /// The path's own round trip. It follows the lowest samples.
+    path: Option<Duration>,
+    /// The smoothed round trip, with the time that pings wait at the node.
+    delay: Option<Duration>,
+    trouble: Duration,
+    probation_ends: Instant,
+}
+
+impl Health {
+    pub fn path(&self) -> Option<Duration> {
+        self.path
+    }
+
+    pub fn delay(&self) -> Option<Duration> {
+        self.delay
+    }
+
+    /// Takes in the round trip of a ping.
+    pub fn measure(&mut self, round_trip: Duration, is_overloaded: bool) {
+        let path = self.path.unwrap_or(round_trip).min(round_trip);
+        // A pause has been counted as silence already, and would otherwise outweigh many good samples.
+        let round_trip = round_trip.min(path + LAST_PATIENCE);
+        self.path = Some(path + (round_trip - path) / 64);
+        let sample = round_trip + if is_overloaded { OVERLOAD_DELAY } else { Duration::ZERO };
+        self.delay = Some(self.delay.map_or(sample, |delay| (7 * delay + sample) / 8));
+    }
+
+    /// Grades the node. These signs have held for the last `elapsed`.
+    pub fn judge(&mut self, now: Instant, elapsed: Duration, signs: Signs) -> Grade {
+        let overdue = signs.silence.saturating_sub(self.path.unwrap_or(LAST_PATIENCE));
+        let is_slow = self.delay.zip(signs.alternative).is_some_and(|(own, other)| own > other + MARGIN);
+        let grade = match signs.condition {
+            _ if signs.is_down => Grade::Down,
+            Condition::Refusing => Grade::Down,
+            _ if overdue >= LAST_PATIENCE => Grade::Silent,
+            Condition::CutOff => Grade::CutOff,
+            _ if overdue >= PATIENCE => Grade::Quiet,
+            Condition::Unwell => Grade::Unwell,
+            Condition::Well if is_slow => Grade::Slow,
+            Condition::Well => {
+                self.trouble = self.trouble.saturating_sub(elapsed / FORGIVEN_PART);
+                return if now < self.probation_ends { Grade::OnProbation } else { Grade::Healthy };
+            }
+        };
+        self.trouble = (self.trouble + elapsed).min(HICCUP + MAX_PROBATION / 2);
+        self.probation_ends = now + 2 * self.trouble.saturating_sub(HICCUP);
+        grade
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn millis(count: u64) -> Duration {
+        Duration::from_millis(count)
+    }
+
+    /// The grade at each millisecond, of a node that has been silent for as long as `silence` says.
+    fn grades(until: u64, silence: impl Fn(u64) -> u64) -> Vec<Grade> {
+        let mut health = Health::default();
+        health.measure(Duration::ZERO, false);
+        let signs = |now| Signs { silence: millis(silence(now)), ..Signs::default() };
+        (0..until).map(|now| health.judge(Instant(now * 1000), millis(1), signs(now))).collect()
+    }
+
+    #[test]
+    fn a_hiccup_diverts_calls_only_while_it_lasts() {
+        let grades = grades(400, |now| if now < 300 { now } else { 0 });
+        assert_eq!([grades[99], grades[100], grades[300]], [Grade::Healthy, Grade::Quiet, Grade::Healthy]);
+    }
+
+    #[test]
+    fn a_node_that_keeps_pausing_stays_out_and_returns_when_that_has_ended() {
+        let grades = grades(30_000, |now| if now < 20_000 && now % 5000 < 2000 { now % 5000 } else { 0 });
+        assert_eq!([grades[350], grades[2000]], [Grade::Silent, Grade::OnProbation]);
+        assert!(!grades[100..20_000].contains(&Grade::Healthy));
+        assert!(grades[21_000..].iter().all(|&grade| grade == Grade::Healthy));
+    }
+
+    #[test]
+    fn an_overloaded_node_is_slow_only_if_another_region_is_not() {
+        let mut health = Health::default();
+        (0..20).for_each(|sample| health.measure(millis(1), sample >= 10));
+        let mut beside = |other| {
+            health.judge(
+                Instant(0),
+                millis(1),
+                Signs { alternative: Some(millis(other)), ..Signs::default() },
+            )
+        };
+        assert_eq!([beside(130), beside(30)], [Grade::Healthy, Grade::Slow]);
+    }
+}

@@ -1,0 +1,184 @@
+//! The cluster, as one gateway sees it.
+//!
+//! `upkeep` finds the nodes, keeps a `link` to some of each one's workers, and pings them. That gives each `peer` a
+//! grade of `health`. `search` takes a call to the best of its group's replicas, and to others if that one fails.
+
+mod dial;
+mod health;
+mod hedging;
+mod link;
+mod peer;
+mod readings;
+mod search;
+mod upkeep;
+
+use std::cell::{Cell, RefCell};
+use std::net::SocketAddr;
+use std::rc::Rc;
+use std::time::Duration;
+
+use quorate_api::wire::Chart;
+use quorate_protocol::{GroupId, Instant, NodeId, Partition, RegionId};
+use quorate_route::Error;
+use rustc_hash::FxHashMap;
+use tokio::sync::Notify;
+use tonic::Status;
+
+use crate::Options;
+pub use dial::Dialer;
+use health::Grade;
+use peer::Peer;
+
+pub struct Cluster {
+    dialer: Dialer,
+    seeds: Vec<String>,
+    region_name: Option<String>,
+    wan_proxy: Option<SocketAddr>,
+    /// A random number. It spreads the links that many gateways keep for watching, over nodes and over workers.
+    lot: usize,
+    known: Known,
+}
+
+/// All that has been learnt from the nodes.
+#[derive(Default)]
+struct Known {
+    /// The random number of the cluster that answered first. No node of another is ever used.
+    cluster: Cell<Option<u128>>,
+    chart: RefCell<Option<Rc<Chart>>>,
+    chart_asked: Cell<Instant>,
+    /// The nodes that are watched, and those that calls have wanted lately.
+    peers: RefCell<FxHashMap<NodeId, Rc<Peer>>>,
+    /// The gateway's own region, or else the nearest.
+    home: Cell<Option<RegionId>>,
+    /// For each region, the delay of its best node that is not failing.
+    delays: RefCell<Vec<Option<Duration>>>,
+    /// The running time that was last heard, and when it was asked for.
+    running_time: Cell<Option<(u64, Instant)>>,
+    /// Why the seeds have not answered, until one has.
+    seed_trouble: RefCell<Option<String>>,
+    /// The gateway's thread has not been held up since then.
+    attentive_since: Cell<Instant>,
+    ticked: Cell<Instant>,
+    hedging: hedging::Hedging,
+    /// Notified when a grade has changed, or a chart, a link or the running time has come.
+    changed: Notify,
+}
+
+impl Cluster {
+    /// It knows no node until [`Cluster::keep_in_touch`] runs.
+    pub fn new(dialer: Dialer, options: &Options) -> Rc<Cluster> {
+        let Options { nodes: seeds, region: region_name, wan_proxy, .. } = options.clone();
+        Rc::new(Cluster {
+            dialer,
+            seeds,
+            region_name,
+            wan_proxy,
+            lot: rand::random::<u16>().into(),
+            known: Known::default(),
+        })
+    }
+
+    fn chart(&self) -> Option<Rc<Chart>> {
+        self.known.chart.borrow().clone()
+    }
+
+    fn partition_of(&self, group: Option<GroupId>) -> Option<Partition> {
+        self.chart().zip(group).map(|(chart, group)| group.shard(chart.shards).partition(chart.partitions))
+    }
+
+    /// The node with this number, if the chart has one.
+    fn peer(&self, id: NodeId) -> Option<Rc<Peer>> {
+        if let Some(peer) = self.known.peers.borrow().get(&id) {
+            return Some(peer.clone());
+        }
+        let name = self.chart()?.regions.get(id.region.index())?.nodes.get(usize::from(id.number))?.1.clone();
+        Some(self.known.peers.borrow_mut().entry(id).or_insert(Rc::new(Peer::new(id, name))).clone())
+    }
+
+    /// Of two nodes, the one with the lower rank is asked first.
+    fn rank(&self, id: NodeId) -> (Grade, bool, Duration) {
+        let of_region = self.known.delays.borrow().get(id.region.index()).copied().flatten();
+        let (grade, delay) = match self.known.peers.borrow().get(&id) {
+            Some(peer) => (peer.grade.get(), peer.state.borrow().health.delay()),
+            None => (Grade::Healthy, None),
+        };
+        (grade, self.known.home.get() != Some(id.region), delay.or(of_region).unwrap_or(Duration::MAX))
+    }
+
+    /// The best node for a call that is not `excluded`: one that holds the group, unless all of those are failing and
+    /// another is not. Any node can pass a call on, and it may reach some that the gateway cannot.
+    fn choose(&self, group: Option<GroupId>, excluded: &[NodeId]) -> Option<Rc<Peer>> {
+        let (chart, mut best) = (self.chart()?, None);
+        let consider = |best: &mut Option<_>, id: NodeId| {
+            let rank = self.rank(id);
+            if !excluded.contains(&id) && best.is_none_or(|(best, _)| rank < best) {
+                *best = Some((rank, id));
+            }
+        };
+        if let Some(shard) = group.map(|group| usize::from(group.shard(chart.shards).0)) {
+            let home = self.known.home.get().map_or(0, RegionId::index);
+            for region in chart.regions.iter().cycle().skip(home).take(chart.regions.len()) {
+                consider(&mut best, region.nodes.get(usize::from(*region.holders.get(shard)?))?.0);
+                if let Some(((Grade::Healthy, false, _), id)) = best {
+                    return self.peer(id);
+                }
+            }
+        }
+        if best.is_none_or(|((grade, ..), _)| grade.is_failing()) {
+            let mut other = None;
+            self.known.peers.borrow().keys().for_each(|&id| consider(&mut other, id));
+            best = other.filter(|((grade, ..), _)| best.is_none_or(|((best, ..), _)| *grade < best)).or(best);
+        }
+        self.peer(best?.1)
+    }
+
+    /// `Ok` if some node is connected and can serve; otherwise why not.
+    pub fn readiness(&self) -> Result<(), String> {
+        let serves =
+            |peer: &Rc<Peer>| peer.grade.get() < Grade::Unwell && peer.state.borrow().any_link().is_some();
+        if self.known.peers.borrow().values().any(serves) {
+            return Ok(());
+        }
+        let Some(best) = self.choose(None, &[]) else {
+            let why =
+                self.known.seed_trouble.borrow().clone().unwrap_or_else(|| "none has answered yet".into());
+            return Err(format!(
+                "no node is in reach ({why}). Check the gateway's --nodes, and that the cluster runs"
+            ));
+        };
+        let why = match (best.grade.get(), &best.state.borrow().trouble) {
+            (Grade::CutOff, _) => "no majority of the regions is in its reach".into(),
+            (Grade::Unwell, _) => "it is recovering or stopping, or its disk is late".into(),
+            (_, Some(trouble)) => trouble.message().to_owned(),
+            (Grade::Down, None) => dial::bad_token(true).message().to_owned(),
+            _ => "it does not answer".into(),
+        };
+        Err(format!(
+            "no node that can serve is in reach ({}: {why}). `quorate status` shows the cluster's state",
+            best.name
+        ))
+    }
+
+    /// The refusal that every call would get, if the cluster no longer takes the gateway's token.
+    fn refusal_of_token(&self) -> Option<Status> {
+        let peers = self.known.peers.borrow();
+        let refuses = |peer: &Rc<Peer>| match &peer.state.borrow().trouble {
+            Some(trouble) => trouble.code() == tonic::Code::Unauthenticated,
+            None => true,
+        };
+        let are_all_down = peers.values().all(|peer| peer.grade.get() == Grade::Down);
+        (are_all_down && peers.values().any(refuses)).then(|| dial::bad_token(true))
+    }
+
+    /// The error of a call that no node has answered in time.
+    pub fn unavailable(&self, sent: bool) -> Error {
+        let too_slow = || "no node has answered in time: `quorate status` shows what they wait for".into();
+        Error::Unavailable { why: self.readiness().err().unwrap_or_else(too_slow), sent }
+    }
+
+    /// The name of each node that is watched, and whether it is healthy.
+    pub fn health(&self) -> Vec<(String, bool)> {
+        let peers = self.known.peers.borrow();
+        peers.values().map(|peer| (peer.name.clone(), peer.grade.get() == Grade::Healthy)).collect()
+    }
+}

@@ -1,0 +1,164 @@
+//! What a gateway keeps for one node: its links, its health, and its clock.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use prometheus::IntCounter;
+use quorate_api::wire::{Condition, Pong, Welcome};
+use quorate_protocol::{Instant, NodeId, Partition};
+use tonic::Status;
+
+use super::health::{Grade, Health, Signs};
+use super::link::Link;
+use super::readings::{Reading, Readings};
+
+/// A worker gets a link of its own once so many calls for it in one second have had to go through another. A large
+/// cluster has many gateways, and most of them seldom call any one node.
+const DETOURS_FOR_A_LINK: u32 = 8;
+
+/// What a link is for.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Lane {
+    /// The calls for the worker with this number. It owns the partition with the same number.
+    Worker(u16),
+    /// Large requests, which would hold up the others.
+    Bulk,
+}
+
+pub struct Peer {
+    pub id: NodeId,
+    pub name: String,
+    /// As of the last look at it.
+    pub grade: Cell<Grade>,
+    pub state: RefCell<State>,
+    pub sent: IntCounter,
+}
+
+#[derive(Default)]
+pub struct State {
+    pub address: Option<String>,
+    pub lines: Vec<Line>,
+    pub health: Health,
+    pub readings: Readings,
+    /// Why the last dial has failed or the last link has broken, unless a dial has succeeded since.
+    pub trouble: Option<Status>,
+    /// When the dial that is in progress began.
+    pub dialing_since: Option<Instant>,
+    pub next_dial: Instant,
+    pub failed_dials: u32,
+    /// When a call last wanted it.
+    pub wanted: Instant,
+    /// Whether it has ever been connected and healthy.
+    pub has_served: bool,
+    process: u64,
+    workers: u16,
+    /// A second, and how many calls in it have gone through the wrong worker.
+    detours: (u64, u32),
+}
+
+/// A link, and what the pings on it have found.
+pub struct Line {
+    pub lane: Lane,
+    pub link: Rc<Link>,
+    pub pinged: Instant,
+    pub awaits_pong: bool,
+    condition: Condition,
+}
+
+impl Drop for Line {
+    fn drop(&mut self) {
+        self.link.close();
+    }
+}
+
+impl Peer {
+    pub fn new(id: NodeId, name: String) -> Peer {
+        Peer {
+            id,
+            sent: crate::metrics::sent_to(&name),
+            name,
+            grade: Cell::default(),
+            state: RefCell::default(),
+        }
+    }
+}
+
+impl State {
+    /// The link that a call should take now, and the lane that should be dialed for it or for later ones.
+    pub fn link_for(
+        &mut self,
+        partition: Option<Partition>,
+        is_large: bool,
+        now: Instant,
+    ) -> (Option<Rc<Link>>, Option<Lane>) {
+        self.wanted = now;
+        let own = Lane::Worker(partition.map_or(0, |it| it.0.checked_rem(self.workers).unwrap_or(it.0)));
+        let of = |lane: Lane| self.lines.iter().find(|line| line.lane == lane).map(|line| line.link.clone());
+        match (self.any_link(), of(if is_large { Lane::Bulk } else { own })) {
+            (None, _) => (None, Some(own)),
+            (_, Some(link)) => (Some(link), None),
+            _ if is_large => (None, Some(Lane::Bulk)),
+            (other, None) => {
+                let (second, (counted, count)) = (now.0 / 1_000_000, self.detours);
+                self.detours = (second, if counted == second { count + 1 } else { 1 });
+                (other, (self.detours.1 >= DETOURS_FOR_A_LINK).then_some(own))
+            }
+        }
+    }
+
+    /// A link for a small request.
+    pub fn any_link(&self) -> Option<Rc<Link>> {
+        self.lines.iter().find(|line| line.lane != Lane::Bulk).map(|line| line.link.clone())
+    }
+
+    /// Takes in a new link, whose `Hello` was sent when `asked` says.
+    pub fn add(&mut self, lane: Lane, link: Rc<Link>, welcome: &Welcome, asked: Instant, now: Instant) {
+        if std::mem::replace(&mut self.process, welcome.process) != welcome.process {
+            self.lines.clear();
+        }
+        if self.lines.is_empty() {
+            self.readings = Readings::default();
+        }
+        self.workers = welcome.workers.clamp(1, u16::MAX.into()) as u16;
+        (self.trouble, self.failed_dials) = (None, 0);
+        let lane =
+            if let Lane::Worker(partition) = lane { Lane::Worker(partition % self.workers) } else { lane };
+        link.used.set(now);
+        self.lines.push(Line {
+            lane,
+            link: link.clone(),
+            pinged: asked,
+            awaits_pong: true,
+            condition: Condition::Well,
+        });
+        self.hear(&link, &welcome.pong, now);
+    }
+
+    /// Takes in the answer to the last ping on a link.
+    pub fn hear(&mut self, link: &Rc<Link>, pong: &Pong, now: Instant) {
+        let Some(line) = self.lines.iter_mut().find(|line| Rc::ptr_eq(&line.link, link)) else { return };
+        line.awaits_pong = false;
+        if line.lane != Lane::Bulk {
+            line.condition = pong.condition;
+        }
+        self.readings.add(Reading { theirs: pong.clock, asked: line.pinged, arrived: now });
+    }
+
+    /// A silence counts only from when the gateway itself has been `attentive`.
+    pub fn signs(&self, now: Instant, attentive: Instant, alternative: Option<Duration>) -> Signs {
+        let is_connected = self.any_link().is_some();
+        let awaited = self
+            .lines
+            .iter()
+            .filter(|line| line.awaits_pong)
+            .map(|line| line.pinged.max(line.link.heard.get()));
+        let since = awaited.chain(self.dialing_since.filter(|_| !is_connected)).min();
+        Signs {
+            is_down: !is_connected && self.trouble.is_some(),
+            condition: self.lines.iter().map(|line| line.condition).max().unwrap_or_default(),
+            silence: since.map_or(Duration::ZERO, |since| now.since(since.max(attentive))),
+            alternative,
+        }
+    }
+}

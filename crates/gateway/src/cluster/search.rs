@@ -1,0 +1,292 @@
+//! Taking one call to a node that answers it.
+//!
+//! A call goes to the best replica of its group. It *fails over* to the next if its node is failing or its link breaks. As
+//! far as the budget allows, it is also *hedged* if it takes unusually long, and tried elsewhere after a refusal.
+//!
+//! Every copy that has left is accounted for: the caller hears that nothing was done only if each node has said so.
+
+use std::borrow::Cow;
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::rc::Rc;
+use std::task::Poll;
+use std::time::Duration;
+
+use bytes::Bytes;
+use quorate_api::wire::{self, Foreign, Reply, Request};
+use quorate_api::{Answer, Order, failed_harmlessly, project_of};
+use quorate_protocol::{GroupId, Instant, NodeId};
+use quorate_route::{Error, WRITE_LIFE};
+use quorate_transport::uptime;
+use smallvec::SmallVec;
+use tokio::time::{sleep, timeout};
+use tonic::{Code, Status};
+
+use super::Cluster;
+use super::dial::bad_token;
+use super::health::Grade;
+use super::link::{Asked, Link};
+use super::peer::Peer;
+use crate::calls::{Answered, Limit, Nodes};
+use crate::metrics::count_further_copy;
+
+/// A call that has nowhere to go looks again after this long, if nothing changes sooner.
+const PAUSE: Duration = Duration::from_millis(50);
+/// A transaction begins at a running time that is no older than this.
+const MAX_TIME_AGE: Duration = Duration::from_secs(5);
+
+/// The copies of one call.
+struct Copies<'a> {
+    cluster: &'a Rc<Cluster>,
+    group: Option<GroupId>,
+    order: &'a Order,
+    /// When the gateway gives up, by its boot clock. No copy does anything later.
+    expires: Instant,
+    running: SmallVec<[(Rc<Peer>, Asked); 2]>,
+    /// A copy that has ended may have had an effect.
+    is_in_doubt: bool,
+}
+
+impl<'a> Copies<'a> {
+    fn new(cluster: &'a Rc<Cluster>, group: Option<GroupId>, order: &'a Order, limit: &Limit) -> Self {
+        let expires = match limit {
+            Limit::Read(deadline) => uptime() + deadline.saturating_duration_since(std::time::Instant::now()),
+            Limit::Write(life) => life.expires(),
+        };
+        Copies { cluster, group, order, expires, running: SmallVec::new(), is_in_doubt: false }
+    }
+
+    /// Sends a copy, unless the node has no link with room for it yet.
+    fn send(&mut self, peer: &Rc<Peer>, now: Instant) -> bool {
+        let is_large = self.order.size() > wire::LARGE;
+        let Some(link) = self.cluster.link_to(peer, self.group, is_large, now) else { return false };
+        let project = is_large.then(|| project_of(self.order.method, &self.order.request)).flatten();
+        self.running.push((
+            peer.clone(),
+            link.ask(project.unwrap_or_default(), &wrap(self.order, peer, self.expires)),
+        ));
+        peer.sent.inc();
+        true
+    }
+
+    /// Waits until a copy ends, the cluster changes, or it is time to `look` again. Returns the copy's node and its
+    /// answer, which is `None` if its link has broken.
+    async fn wait(&mut self, look: Duration) -> Option<(Rc<Peer>, Option<Answer>)> {
+        let ended = poll_fn(|cx| {
+            let poll = |(place, (_, asked)): (usize, &mut (_, Asked))| match Pin::new(asked).poll(cx) {
+                Poll::Ready(reply) => Some((place, reply)),
+                Poll::Pending => None,
+            };
+            self.running.iter_mut().enumerate().find_map(poll).map_or(Poll::Pending, Poll::Ready)
+        });
+        let (place, reply) = tokio::select! {
+            biased;
+            ended = ended => ended,
+            () = self.cluster.known.changed.notified() => return None,
+            () = sleep(look) => return None,
+        };
+        let answer = match reply {
+            Some(Reply::Answer(answer)) => Some(answer),
+            Some(Reply::Refusal(code, why)) => Some(Answer::refusal(refusal(code, why))),
+            _ => None,
+        };
+        self.is_in_doubt |= answer.is_none();
+        Some((self.running.swap_remove(place).0, answer))
+    }
+
+    fn has_strays(&self) -> bool {
+        self.is_in_doubt || !self.running.is_empty()
+    }
+
+    fn conclude(&self, node: NodeId, answer: Answer) -> Answered {
+        Answered { node, answer, has_strays: self.has_strays() }
+    }
+}
+
+/// The request that carries an order to this node.
+fn wrap<'a>(order: &'a Order, peer: &Peer, expires: Instant) -> Request<'a> {
+    let readings = &peer.state.borrow().readings;
+    Request::Call { order: Cow::Borrowed(order), expires: readings.translate(expires) }
+}
+
+fn refusal(code: i32, why: String) -> Status {
+    match Code::from(code) {
+        Code::Unauthenticated => bad_token(true),
+        code => Status::new(code, why),
+    }
+}
+
+impl Nodes for Rc<Cluster> {
+    async fn to_group(
+        &self,
+        group: Option<GroupId>,
+        order: &Order,
+        may_hedge: bool,
+        limit: Limit,
+    ) -> Result<Answered, Error> {
+        let (mut copies, is_write) =
+            (Copies::new(self, group, order, &limit), matches!(limit, Limit::Write(_)));
+        let (hedging, began) = (&self.known.hedging, uptime());
+        let mut hedge_at = (may_hedge && order.size() <= wire::LARGE).then(|| began + hedging.wait(is_write));
+        // The nodes that have a copy or have refused one, and the last refusal.
+        let (mut asked, mut refused) = (SmallVec::<[NodeId; 4]>::new(), None);
+        let (mut now, mut cause) = (began, None);
+        while now < copies.expires {
+            let best_running = copies.running.iter().map(|(peer, _)| peer.grade.get()).min();
+            let is_hedge_due = hedge_at.take_if(|at| now >= *at).is_some();
+            let mut look = hedge_at.map_or(copies.expires, |at| at.min(copies.expires)).since(now);
+            if best_running.is_none_or(Grade::is_failing) {
+                let next = self
+                    .choose(group, &asked)
+                    .filter(|it| best_running.is_none_or(|best| it.grade.get() < best));
+                let is_hopeless =
+                    best_running.is_none() && next.as_ref().is_none_or(|it| it.grade.get() >= Grade::CutOff);
+                if is_hopeless {
+                    let of_token = || Some((next.as_ref()?.id, Answer::refusal(self.refusal_of_token()?)));
+                    if let Some((node, answer)) = refused.take().or_else(of_token) {
+                        return Ok(copies.conclude(node, answer));
+                    }
+                }
+                match next.filter(|next| copies.send(next, now)) {
+                    Some(next) => {
+                        asked.push(next.id);
+                        cause.replace("failover").inspect(|cause| count_further_copy(cause));
+                    }
+                    None => look = look.min(PAUSE),
+                }
+            } else if is_hedge_due
+                && let Some(next) = self.choose(group, &asked).filter(|it| it.grade.get() < Grade::Slow)
+                && hedging.spend()
+                && copies.send(&next, now)
+            {
+                asked.push(next.id);
+                count_further_copy("hedge");
+            }
+            let ended = copies.wait(look).await;
+            now = uptime();
+            match ended {
+                Some((peer, Some(answer))) if !answer.may_differ_elsewhere() => {
+                    if answer.result.is_ok() {
+                        hedging.note_success(is_write, now.since(began));
+                    }
+                    return Ok(copies.conclude(peer.id, answer));
+                }
+                // When all regions are overloaded, asking each in turn would only make that worse.
+                Some((peer, Some(answer))) => {
+                    if copies.running.is_empty() && peer.grade.get() == Grade::Healthy && !hedging.spend() {
+                        return Ok(copies.conclude(peer.id, answer));
+                    }
+                    copies.is_in_doubt |= answer.may_take_effect();
+                    (refused, cause) = (Some((peer.id, answer)), Some("refusal"));
+                }
+                Some((peer, None)) => asked.retain(|node| *node != peer.id),
+                None => {}
+            }
+        }
+        refused
+            .map(|(node, answer)| copies.conclude(node, answer))
+            .ok_or_else(|| self.unavailable(copies.has_strays()))
+    }
+
+    async fn to_home(
+        &self,
+        node: NodeId,
+        group: GroupId,
+        order: &Order,
+        limit: Limit,
+    ) -> Result<Answered, Error> {
+        let mut copies = Copies::new(self, Some(group), order, &limit);
+        let home = self.peer(node).ok_or_else(|| self.unavailable(false))?;
+        let began = uptime();
+        let mut now = began;
+        while now < copies.expires && !copies.is_in_doubt {
+            // A home without a majority can still answer reads, from its snapshot.
+            if home.grade.get() >= if order.method.reads() { Grade::Silent } else { Grade::CutOff } {
+                break;
+            }
+            let is_sent = !copies.running.is_empty() || copies.send(&home, now);
+            let left = copies.expires.since(now);
+            let ended = copies.wait(if is_sent { left } else { left.min(PAUSE) }).await;
+            now = uptime();
+            if let Some((_, Some(answer))) = ended {
+                if answer.result.is_ok() && order.method.writes() {
+                    self.known.hedging.note_success(true, now.since(began));
+                }
+                return Ok(copies.conclude(node, answer));
+            }
+        }
+        let trouble =
+            if home.grade.get() == Grade::CutOff { "has no majority in reach" } else { "does not answer" };
+        Err(Error::Unavailable {
+            why: format!("{} holds the transaction, and {trouble}", home.name),
+            sent: copies.has_strays(),
+        })
+    }
+
+    fn tell(&self, node: NodeId, group: GroupId, order: Order) {
+        let now = uptime();
+        if let Some(peer) = self.peer(node)
+            && let Some(link) = self.link_to(&peer, Some(group), false, now)
+        {
+            link.tell(&wrap(&order, &peer, now + WRITE_LIFE));
+        }
+    }
+
+    async fn running_time(&self, deadline: std::time::Instant) -> Result<u64, Status> {
+        let recent =
+            || self.known.running_time.get().filter(|&(_, asked)| uptime().since(asked) <= MAX_TIME_AGE);
+        let (time, _) = match recent() {
+            Some(known) => known,
+            None => {
+                Box::pin(self.wait_for(deadline.saturating_duration_since(std::time::Instant::now()), recent))
+                    .await?
+            }
+        };
+        Ok(time)
+    }
+}
+
+impl Cluster {
+    /// The link on which a call can go to this node now. A better one is dialed if that is worth it.
+    fn link_to(
+        self: &Rc<Self>,
+        peer: &Rc<Peer>,
+        group: Option<GroupId>,
+        is_large: bool,
+        now: Instant,
+    ) -> Option<Rc<Link>> {
+        let (link, missing) = peer.state.borrow_mut().link_for(self.partition_of(group), is_large, now);
+        missing.into_iter().for_each(|lane| self.dial(peer, lane, now));
+        link.filter(|link| link.has_room()).inspect(|link| link.used.set(now))
+    }
+
+    /// Waits for something that contact with the nodes brings, for as long as a call would.
+    async fn wait_for<T>(&self, at_most: Duration, look: impl Fn() -> Option<T>) -> Result<T, Status> {
+        let waiting = async {
+            loop {
+                if let Some(found) = look().map(Ok).or_else(|| self.refusal_of_token().map(Err)) {
+                    return found;
+                }
+                _ = timeout(PAUSE, self.known.changed.notified()).await;
+            }
+        };
+        // The client should hear the reason before its own deadline passes.
+        timeout(WRITE_LIFE.min(at_most * 9 / 10), waiting)
+            .await
+            .map_err(|_| failed_harmlessly(self.unavailable(false)))?
+    }
+
+    /// Sends a request to a healthy node, once. Returns the status, the content type and the body of its answer.
+    pub async fn pass_on(self: &Rc<Self>, request: Foreign) -> Result<(u16, String, Bytes), Status> {
+        let link =
+            || self.link_to(&self.choose(None, &[])?, None, request.body.len() > wire::LARGE, uptime());
+        let link = self.wait_for(WRITE_LIFE, link).await?;
+        match link.ask("", &Request::Foreign(request)).await {
+            Some(Reply::Foreign(status, content_type, body)) => Ok((status, content_type, body)),
+            Some(Reply::Refusal(code, why)) => Err(refusal(code, why)),
+            _ => Err(Status::unknown(
+                "the node that had this request was lost. The request may have taken effect.",
+            )),
+        }
+    }
+}

@@ -1,0 +1,375 @@
+//! Staying in touch with the nodes: finding them, dialing them, pinging them, and grading them.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, bail};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use quorate_api::wire::{Chart, Head, Pong, Reply, Request, Welcome};
+use quorate_protocol::{Instant, Partition};
+use quorate_transport::uptime;
+use rand::seq::IteratorRandom;
+use tokio::task::spawn_local;
+use tokio::time::{sleep, timeout};
+use tonic::Status;
+
+use super::Cluster;
+use super::dial::{Dialed, is_mistake};
+use super::health::Grade;
+use super::link::Link;
+use super::peer::{Lane, Peer};
+
+const TICK: Duration = Duration::from_millis(20);
+/// A tick that takes this long shows that the gateway itself was held up.
+const HELD_UP: Duration = Duration::from_millis(70);
+/// A link that has calls is pinged this often.
+const PING_BUSY_EVERY: Duration = Duration::from_millis(40);
+/// Every node is pinged this often. Reads need the readings of its clock.
+const PING_EVERY: Duration = Duration::from_millis(300);
+/// A silent link is closed after this long, since TCP might take much longer to notice that its path is back.
+const MAX_SILENCE: Duration = Duration::from_secs(5);
+/// A link or a node that no call has wanted for this long is let go, unless it is needed for watching.
+const MAX_IDLE: Duration = Duration::from_secs(60);
+/// The gateway watches all nodes of its own region, and so many of each other.
+const WATCHED_ABROAD: usize = 3;
+const FIRST_REDIAL: Duration = Duration::from_millis(50);
+const LAST_REDIAL: Duration = Duration::from_millis(500);
+const REVIEW_EVERY: Duration = Duration::from_secs(1);
+/// A chart with a lower version is fetched only this seldom. Most are from nodes that lag, but a salvage can lower it.
+const RECHART_EVERY: Duration = Duration::from_secs(10);
+const QUESTION_TIMEOUT: Duration = Duration::from_secs(3);
+const SEEDS_AT_ONCE: usize = 16;
+
+impl Cluster {
+    /// Ends only if the nodes refuse the gateway from the start, with the reason.
+    pub async fn keep_in_touch(self: &Rc<Self>) -> anyhow::Error {
+        let seeding = async {
+            loop {
+                if self.readiness().is_err()
+                    && let Err(mistake) = self.ask_seeds().await
+                {
+                    return mistake;
+                }
+                sleep(LAST_REDIAL).await;
+            }
+        };
+        let ticking = async {
+            let mut reviewed = uptime();
+            self.known.ticked.set(reviewed);
+            loop {
+                sleep(TICK).await;
+                let now = uptime();
+                let elapsed = now.since(self.known.ticked.replace(now));
+                if elapsed >= HELD_UP {
+                    self.known.attentive_since.set(now);
+                }
+                if now.since(reviewed) >= REVIEW_EVERY {
+                    reviewed = now;
+                    self.choose_whom_to_watch(now);
+                    self.renew_token();
+                }
+                self.tick(now, elapsed.min(HELD_UP));
+            }
+        };
+        tokio::select! { mistake = seeding => mistake, never = ticking => never }
+    }
+
+    /// Asks the configured addresses who they are, and for the chart. Fails if the gateway's settings are wrong.
+    async fn ask_seeds(self: &Rc<Self>) -> Result<()> {
+        let seeds = self.seeds.iter().choose_multiple(&mut rand::rng(), SEEDS_AT_ONCE);
+        let mut asked = FuturesUnordered::from_iter(
+            seeds.into_iter().map(async |seed| (seed, self.ask_seed(seed).await)),
+        );
+        let mut worst: Option<(&String, Status)> = None;
+        while let Some((seed, answer)) = asked.next().await {
+            match answer {
+                Ok((welcome, chart)) => {
+                    self.find_own_region(&chart)?;
+                    self.known.chart.borrow_mut().get_or_insert(Rc::new(chart));
+                    if let Some(peer) = self.peer(welcome.node) {
+                        let state = &mut *peer.state.borrow_mut();
+                        (state.address, state.wanted) = (Some(seed.clone()), uptime());
+                    }
+                    self.choose_whom_to_watch(uptime());
+                    self.known.changed.notify_waiters();
+                }
+                Err(why) => worst = worst.filter(|(_, earlier)| is_mistake(earlier)).or(Some((seed, why))),
+            }
+        }
+        let Some((seed, why)) = worst else { return Ok(()) };
+        let trouble = format!("{seed}: {}", why.message());
+        if self.chart().is_none() && is_mistake(&why) {
+            bail!("cannot use the node at {trouble}");
+        }
+        if self.known.seed_trouble.replace(Some(trouble.clone())).is_none() {
+            tracing::warn!(
+                "cannot reach the node at {trouble}. If that lasts, check --nodes, and that the cluster runs"
+            );
+        }
+        Ok(())
+    }
+
+    async fn ask_seed(&self, seed: &str) -> Result<(Welcome, Chart), Status> {
+        let Dialed { mut connection, welcome, .. } = self.dialer.dial(seed, Partition(0), None).await?;
+        connection.inbox.trust();
+        let asking = async {
+            connection.send(&(Head::of(1), Request::Chart)).await?;
+            connection.inbox.next::<(u64, Reply)>().await
+        };
+        let Ok(Ok((_, Reply::Chart(chart)))) = timeout(QUESTION_TIMEOUT, asking).await else {
+            return Err(Status::unavailable("it does not send the cluster's map"));
+        };
+        self.check_cluster(&welcome).map(|()| (welcome, chart))
+    }
+
+    fn check_cluster(&self, welcome: &Welcome) -> Result<(), Status> {
+        self.known.cluster.set(self.known.cluster.get().or(Some(welcome.cluster)));
+        if self.known.cluster.get() != Some(welcome.cluster) {
+            let why = "it belongs to another cluster than the gateway has used so far. To change clusters, restart the gateway";
+            return Err(Status::failed_precondition(why));
+        }
+        Ok(())
+    }
+
+    fn find_own_region(&self, chart: &Chart) -> Result<()> {
+        let Some(name) = &self.region_name else { return Ok(()) };
+        let names = Vec::from_iter(chart.regions.iter().map(|region| region.name.as_str())).join(", ");
+        let own = chart.regions.iter().find(|region| region.name == *name);
+        let own =
+            own.ok_or_else(|| anyhow!("the cluster has no region {name}. Give --region one of {names}"))?;
+        self.known.home.set(own.nodes.first().map(|(node, _)| node.region));
+        Ok(())
+    }
+
+    /// Marks the nodes that must be watched as wanted, and lets those go that nobody wants.
+    fn choose_whom_to_watch(&self, now: Instant) {
+        let Some(chart) = self.chart() else { return };
+        for region in &chart.regions {
+            let mut holds_shards = vec![false; region.nodes.len()];
+            region
+                .holders
+                .iter()
+                .for_each(|&it| holds_shards.get_mut(usize::from(it)).into_iter().for_each(|it| *it = true));
+            let holders =
+                Vec::from_iter(region.nodes.iter().zip(holds_shards).filter(|it| it.1).map(|it| it.0.0));
+            let is_home = holders.first().map(|node| node.region) == self.known.home.get();
+            let count = if is_home { holders.len() } else { holders.len().min(WATCHED_ABROAD) };
+            let watched = holders.iter().cycle().skip(self.lot % holders.len().max(1)).take(count);
+            watched.filter_map(|&node| self.peer(node)).for_each(|peer| peer.state.borrow_mut().wanted = now);
+        }
+        self.known.peers.borrow_mut().retain(|_, peer| {
+            let state = &mut *peer.state.borrow_mut();
+            let (is_wanted, first) = (now.since(state.wanted) < MAX_IDLE, state.any_link());
+            let is_first = |link| first.as_ref().is_some_and(|first| Rc::as_ptr(first) == link);
+            state.lines.retain(|it| {
+                is_wanted && (is_first(Rc::as_ptr(&it.link)) || now.since(it.link.used.get()) < MAX_IDLE)
+            });
+            is_wanted
+        });
+    }
+
+    fn tick(self: &Rc<Self>, now: Instant, elapsed: Duration) {
+        let peers = Vec::from_iter(self.known.peers.borrow().values().cloned());
+        self.measure_regions(&peers);
+        for peer in &peers {
+            self.ping_if_due(peer, now);
+            if peer.state.borrow().any_link().is_none() {
+                self.dial(peer, Lane::Worker(self.lot as u16), now);
+            }
+            self.grade(peer, now, elapsed);
+        }
+    }
+
+    fn measure_regions(&self, peers: &[Rc<Peer>]) {
+        let regions = self.chart().map_or(0, |chart| chart.regions.len());
+        let (mut delays, mut paths) = (vec![None; regions], vec![None; regions]);
+        for peer in peers {
+            let (health, region) = (&peer.state.borrow().health, peer.id.region);
+            let delay = health.delay().filter(|_| peer.grade.get() < Grade::Unwell);
+            delays[region.index()] = delay.into_iter().chain(delays[region.index()]).min();
+            paths[region.index()] =
+                health.path().map(|path| (path, region)).into_iter().chain(paths[region.index()]).min();
+        }
+        self.known.delays.replace(delays);
+        let to_home = self.known.home.get().and_then(|home| paths[home.index()]);
+        let mut paths = Vec::from_iter(paths.into_iter().flatten());
+        paths.sort_unstable();
+        self.known.hedging.round.set(paths.get(regions / 2).map_or(Duration::ZERO, |it| it.0));
+        // Two regions that are about as near must not take turns.
+        if let Some(&(path, nearest)) = paths.first().filter(|_| self.region_name.is_none())
+            && to_home.is_none_or(|(to_home, _)| 2 * path + Duration::from_millis(2) < to_home)
+        {
+            self.known.home.set(Some(nearest));
+        }
+    }
+
+    fn grade(&self, peer: &Peer, now: Instant, elapsed: Duration) {
+        let (region, delays) = (peer.id.region, self.known.delays.borrow());
+        let others =
+            delays.iter().enumerate().filter(|(other, _)| *other != region.index()).filter_map(|it| *it.1);
+        let alternative = others.min().filter(|_| self.known.home.get() == Some(region));
+        let state = &mut *peer.state.borrow_mut();
+        let signs = state.signs(now, self.known.attentive_since.get(), alternative);
+        if signs.silence >= MAX_SILENCE {
+            state.lines.iter().for_each(|line| line.link.close());
+        }
+        // A node that has never answered has not relapsed. It may just be starting, together with the gateway.
+        let elapsed = if state.has_served { elapsed } else { Duration::ZERO };
+        let grade = state.health.judge(now, elapsed, signs);
+        state.has_served |= grade == Grade::Healthy && !state.lines.is_empty();
+        let before = peer.grade.replace(grade);
+        if before != grade {
+            tracing::debug!(
+                node = peer.name,
+                ?grade,
+                why = state.trouble.as_ref().map(Status::message),
+                "graded"
+            );
+            if state.has_served && before.max(grade) >= Grade::CutOff {
+                tracing::info!(node = peer.name, ?grade, "a node's health has changed");
+            }
+            self.known.changed.notify_waiters();
+        }
+    }
+
+    fn ping_if_due(self: &Rc<Self>, peer: &Rc<Peer>, now: Instant) {
+        let lines = &mut peer.state.borrow_mut().lines;
+        let pinged = || lines.iter().filter(|line| line.lane != Lane::Bulk).map(|line| line.pinged);
+        // The links of an idle node take turns.
+        let next = pinged().min().filter(|_| pinged().all(|at| now.since(at) >= PING_EVERY));
+        for line in lines.iter_mut().filter(|line| line.lane != Lane::Bulk && !line.awaits_pong) {
+            let is_busy = line.link.used.get() > line.pinged
+                || line.link.is_awaited()
+                || peer.grade.get() != Grade::Healthy;
+            if next == Some(line.pinged) || (is_busy && now.since(line.pinged) >= PING_BUSY_EVERY) {
+                (line.pinged, line.awaits_pong) = (now, true);
+                spawn_local(self.clone().ping(peer.clone(), line.link.clone(), now));
+            }
+        }
+    }
+
+    async fn ping(self: Rc<Self>, peer: Rc<Peer>, link: Rc<Link>, asked: Instant) {
+        let Some(Reply::Pong(pong)) = link.ask("", &Request::Ping).await else { return link.close() };
+        peer.state.borrow_mut().hear(&link, &pong, uptime());
+        self.learn(&peer, &link, &pong, asked);
+    }
+
+    /// Takes in what a pong says of the node's speed, and of the cluster.
+    fn learn(self: &Rc<Self>, peer: &Peer, link: &Rc<Link>, pong: &Pong, asked: Instant) {
+        let (known, now) = (&self.known, uptime());
+        // A gateway that was held up meanwhile has not measured the node.
+        if asked >= known.attentive_since.get() && now.since(known.ticked.get()) < HELD_UP {
+            peer.state.borrow_mut().health.measure(now.since(asked), pong.is_overloaded);
+        }
+        if let Some(time) = pong.running_time
+            && known.running_time.get().is_none_or(|(_, last)| last <= asked)
+            && known
+                .running_time
+                .replace(Some((time, asked)))
+                .is_none_or(|(_, last)| now.since(last) > REVIEW_EVERY)
+        {
+            known.changed.notify_waiters();
+        }
+        self.grade(peer, now, Duration::ZERO);
+        let ours = self.chart().map_or(0, |chart| chart.version);
+        let pause = if pong.chart > ours { REVIEW_EVERY } else { RECHART_EVERY };
+        if pong.chart != ours
+            && peer.grade.get() < Grade::Unwell
+            && now.since(known.chart_asked.get()) >= pause
+        {
+            known.chart_asked.set(now);
+            let (cluster, asking) = (self.clone(), link.ask("", &Request::Chart));
+            spawn_local(async move {
+                if let Some(Reply::Chart(chart)) = asking.await {
+                    cluster.known.chart.replace(Some(Rc::new(chart)));
+                }
+            });
+        }
+    }
+
+    /// Begins to open a link, unless a dial is in progress or has just failed.
+    pub(super) fn dial(self: &Rc<Self>, peer: &Rc<Peer>, lane: Lane, now: Instant) {
+        let state = &mut *peer.state.borrow_mut();
+        if state.dialing_since.is_none() && now >= state.next_dial {
+            state.dialing_since = Some(now);
+            spawn_local(self.clone().keep_link(peer.clone(), lane));
+        }
+    }
+
+    /// Opens a link, and carries it until it ends.
+    async fn keep_link(self: Rc<Self>, peer: Rc<Peer>, lane: Lane) {
+        let (dialed, link) = (self.reach(&peer, lane).await, Rc::<Link>::default());
+        peer.state.borrow_mut().dialing_since = None;
+        let trouble = match dialed {
+            Ok(Dialed { connection, welcome, asked, token }) => {
+                link.token.replace(token);
+                peer.state.borrow_mut().add(lane, link.clone(), &welcome, asked, uptime());
+                self.learn(&peer, &link, &welcome.pong, asked);
+                self.known.changed.notify_waiters();
+                Status::unavailable(link.carry(connection).await)
+            }
+            Err(why) => why,
+        };
+        {
+            let state = &mut *peer.state.borrow_mut();
+            state.lines.retain(|line| !Rc::ptr_eq(&line.link, &link));
+            state.next_dial = uptime() + LAST_REDIAL.min(FIRST_REDIAL * (1 << state.failed_dials));
+            (state.trouble, state.failed_dials) = (Some(trouble), (state.failed_dials + 1).min(8));
+        }
+        self.grade(&peer, uptime(), Duration::ZERO);
+    }
+
+    /// Dials the node's last address, and if that fails, the one that other nodes know.
+    async fn reach(&self, peer: &Peer, lane: Lane) -> Result<Dialed, Status> {
+        let partition =
+            Partition(if let Lane::Worker(partition) = lane { partition } else { self.lot as u16 });
+        let proxy = self.wan_proxy.filter(|_| self.known.home.get() != Some(peer.id.region));
+        let dial = async |address: &str| {
+            let dialed = self.dialer.dial(address, partition, proxy).await?;
+            self.check_cluster(&dialed.welcome)?;
+            let is_another = || Status::unavailable(format!("another node answers at {address}"));
+            Some(dialed).filter(|it| it.welcome.node == peer.id).ok_or_else(is_another)
+        };
+        let last = peer.state.borrow().address.clone();
+        let mut dialed = match &last {
+            Some(address) => dial(address).await,
+            None => Err(Status::unavailable("no other node knows its address")),
+        };
+        if dialed.is_err()
+            && let Some(address) = self.locate(peer).await.filter(|address| last.as_ref() != Some(address))
+        {
+            dialed = dial(&address).await;
+            if dialed.is_ok() {
+                peer.state.borrow_mut().address = Some(address);
+            }
+        }
+        dialed
+    }
+
+    /// Asks a healthy node for another's address.
+    async fn locate(&self, wanted: &Peer) -> Option<String> {
+        let link = {
+            let peers = self.known.peers.borrow();
+            let connected =
+                peers.values().filter_map(|peer| Some((peer.id, peer.state.borrow().any_link()?)));
+            connected.min_by_key(|&(id, _)| self.rank(id))?.1
+        };
+        match timeout(QUESTION_TIMEOUT, link.ask("", &Request::Locate(wanted.id))).await {
+            Ok(Some(Reply::Address(address))) => Some(address),
+            _ => None,
+        }
+    }
+
+    /// Gives every link the token that the file has now. Calls in progress keep the old one.
+    fn renew_token(&self) {
+        let Ok(token @ Some(_)) = self.dialer.token() else { return };
+        for peer in self.known.peers.borrow().values() {
+            for line in peer.state.borrow().lines.iter().filter(|line| line.link.token.borrow().is_some()) {
+                if line.link.token.replace(token.clone()) != token {
+                    line.link.tell(&Request::Hello(token.clone()));
+                }
+            }
+        }
+    }
+}

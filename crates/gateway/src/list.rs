@@ -1,0 +1,360 @@
+//! The commit list's file. It outlives the gateway's process, but not its machine, and is never synced.
+//!
+//! A header is followed by a ring of records. A record counts once the header's `tail` lies beyond it, and the header is
+//! written with one system call. So a process that is killed at any moment leaves a whole list, and a list that has been
+//! cut short or changed is known to be damaged. Each record and the header have a checksum.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, ensure};
+use quorate_protocol::Instant;
+use quorate_transport::uptime;
+use rustix::fs::{FallocateFlags, OFlags, fallocate};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::calls::CommitList;
+
+const FORMAT: u8 = 1;
+const PAGE_BYTES: u64 = 4096;
+/// The file takes memory only for the records that it has.
+const RING_BYTES: u64 = 256 << 20;
+const KEPT_FOR: Duration = Duration::from_secs(30 * 60);
+/// Records are dropped in batches, which are at least this far apart unless they are full.
+const DROP_EVERY: Duration = Duration::from_secs(1);
+/// So much is read at a time. No record is larger.
+const BATCH_BYTES: u64 = 32 << 10;
+/// A checksum and a length precede the header and each record.
+const SEAL_BYTES: usize = 10;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Header {
+    format: u8,
+    name: [u8; 8],
+    /// A hash of the machine's boot and of the file's identity. A copy may lack records, and so may a file after a reboot.
+    origin: u64,
+    complete_from: u64,
+    /// The records lie between these positions, which count all bytes that were ever written.
+    head: u64,
+    tail: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Record<'a> {
+    key: [u8; 16],
+    begun: u64,
+    written: Instant,
+    value: &'a [u8],
+}
+
+/// An open list, which no other process can open meanwhile.
+pub struct ListFile {
+    path: PathBuf,
+    file: File,
+    ring_bytes: u64,
+    header: Header,
+    /// The position and the length of each key's last record. A hash table would stop the thread whenever it grew.
+    index: BTreeMap<[u8; 16], (u64, u16)>,
+    next_drop: Instant,
+}
+
+/// The position is a part of the checksum, so that no record of an earlier lap passes for a later one.
+fn seal(value: &impl Serialize, position: u64) -> Vec<u8> {
+    let mut bytes = postcard::to_extend(value, vec![0; SEAL_BYTES]).expect("a vector grows");
+    assert!(bytes.len() as u64 <= BATCH_BYTES, "a record holds little more than one key");
+    let length = bytes.len() as u16;
+    bytes[8..SEAL_BYTES].copy_from_slice(&length.to_le_bytes());
+    let checksum = xxh3_64_with_seed(&bytes[8..], position);
+    bytes[..8].copy_from_slice(&checksum.to_le_bytes());
+    bytes
+}
+
+/// The value at the beginning of these bytes and its length, if all of it is there and sound.
+fn unseal<'a, T: Deserialize<'a>>(bytes: &'a [u8], position: u64) -> Option<(T, u16)> {
+    let length = u16::from_le_bytes(*bytes.get(8..)?.first_chunk()?);
+    let (checksum, covered) = bytes.get(..length.into())?.split_first_chunk()?;
+    let is_sound = u64::from_le_bytes(*checksum) == xxh3_64_with_seed(covered, position);
+    Some((postcard::from_bytes(covered.get(2..).filter(|_| is_sound)?).ok()?, length))
+}
+
+fn damage() -> io::Error {
+    io::Error::new(ErrorKind::InvalidData, "it is damaged")
+}
+
+impl ListFile {
+    /// Opens the list, or begins a new one if there is none that was written here.
+    pub fn open(path: &Path) -> anyhow::Result<ListFile> {
+        ListFile::open_with(path, RING_BYTES)
+    }
+
+    fn open_with(path: &Path, ring_bytes: u64) -> anyhow::Result<ListFile> {
+        let shown = path.display();
+        let unusable = || format!("cannot use the commit list {shown}. Name another file with --list");
+        let mut how = File::options();
+        how.read(true).write(true).create(true).mode(0o600).custom_flags(OFlags::NOFOLLOW.bits() as i32);
+        let file = how.open(path).with_context(unusable)?;
+        let about = file.metadata()?;
+        ensure!(
+            about.is_file() && about.uid() == rustix::process::geteuid().as_raw(),
+            "the commit list {shown} is not a file of this user. Name another with --list"
+        );
+        ensure!(
+            file.try_lock().is_ok(),
+            "the commit list {shown} is locked by another gateway, which may be paused. Stop that one first, or give \
+             this one a list of its own with --list"
+        );
+        let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id")
+            .context("cannot read the boot's id")?;
+        let origin = xxh3_64(format!("{boot} {} {:?}", about.ino(), about.created().ok()).as_bytes());
+        let header =
+            Header { format: FORMAT, name: rand::random(), origin, complete_from: 0, head: 0, tail: 0 };
+        let (index, next_drop) = Default::default();
+        let mut list = ListFile { path: path.into(), file, ring_bytes, header, index, next_drop };
+        if about.len() > 0 {
+            list.load().map_err(|_| {
+                anyhow!(
+                    "the commit list {shown} is damaged, or is not a commit list. Delete it, or name another file with \
+                     --list. Transactions that were open when the gateway stopped will then end with UNKNOWN"
+                )
+            })?;
+        }
+        list.write_header(list.header).with_context(unusable)?;
+        Ok(list)
+    }
+
+    fn load(&mut self) -> io::Result<()> {
+        let mut page = [0; PAGE_BYTES as usize];
+        let length = self.file.read_at(&mut page, 0)?;
+        let stored =
+            unseal::<Header>(&page[..length], u64::MAX).filter(|(stored, _)| stored.format == FORMAT);
+        let (stored, _) = stored.ok_or_else(damage)?;
+        if stored.origin != self.header.origin {
+            tracing::warn!("the commit list is a copy, or is from before a reboot, so a new one begins");
+            return self.file.set_len(0);
+        }
+        self.header = stored;
+        let (mut position, mut index) = (stored.head, BTreeMap::new());
+        while position < stored.tail {
+            position = self.visit_batch(position, |record, place| {
+                index.insert(record.key, place);
+                true
+            })?;
+        }
+        self.index = index;
+        Ok(())
+    }
+
+    /// Shows `take` some records from this position on, for as long as it takes them. Returns where the rest begin.
+    fn visit_batch(&self, from: u64, mut take: impl FnMut(Record, (u64, u16)) -> bool) -> io::Result<u64> {
+        let (bytes, mut position) = (self.read(from..self.header.tail.min(from + BATCH_BYTES))?, from);
+        while let Some((record, length)) = unseal(&bytes[(position - from) as usize..], position) {
+            if !take(record, (position, length)) {
+                return Ok(position);
+            }
+            position += u64::from(length);
+        }
+        if position == from && !bytes.is_empty() { Err(damage()) } else { Ok(position) }
+    }
+
+    /// Where in the file these positions are: an offset and a length, twice, since they may go round the ring's end.
+    fn pieces(&self, span: Range<u64>) -> [(u64, u64); 2] {
+        let (start, length) = (span.start % self.ring_bytes, span.end - span.start);
+        let first = length.min(self.ring_bytes - start);
+        [(PAGE_BYTES + start, first), (PAGE_BYTES, length - first)]
+    }
+
+    fn read(&self, span: Range<u64>) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; (span.end - span.start) as usize];
+        let [(first, length), (second, _)] = self.pieces(span);
+        self.file.read_exact_at(&mut bytes[..length as usize], first)?;
+        self.file.read_exact_at(&mut bytes[length as usize..], second)?;
+        Ok(bytes)
+    }
+
+    fn write_header(&mut self, header: Header) -> io::Result<()> {
+        self.file.write_all_at(&seal(&header, u64::MAX), 0)?;
+        self.header = header;
+        Ok(())
+    }
+
+    fn add(&mut self, record: &Record) -> io::Result<()> {
+        if record.written >= self.next_drop {
+            let before = self.header.head;
+            self.drop_batch(record.written - KEPT_FOR)?;
+            let is_more_due = self.header.head - before > BATCH_BYTES / 2;
+            self.next_drop = if is_more_due { record.written } else { record.written + DROP_EVERY };
+        }
+        loop {
+            match self.append(record) {
+                Err(error)
+                    if error.kind() == ErrorKind::StorageFull && self.header.head < self.header.tail =>
+                {
+                    self.drop_batch(Instant(u64::MAX))?
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    fn append(&mut self, record: &Record) -> io::Result<()> {
+        let (start, bytes) = (self.header.tail, seal(record, self.header.tail));
+        let tail = start + bytes.len() as u64;
+        // The page of the first record is freed whole, so it must have nothing of the next lap.
+        if tail + PAGE_BYTES > self.header.head + self.ring_bytes {
+            return Err(ErrorKind::StorageFull.into());
+        }
+        let [(first, length), (second, _)] = self.pieces(start..tail);
+        self.file.write_all_at(&bytes[..length as usize], first)?;
+        self.file.write_all_at(&bytes[length as usize..], second)?;
+        self.write_header(Header { tail, ..self.header })?;
+        self.index.insert(record.key, (start, bytes.len() as u16));
+        Ok(())
+    }
+
+    /// Drops some of the oldest records, if they were written `before` then, and frees their pages.
+    fn drop_batch(&mut self, before: Instant) -> io::Result<()> {
+        let (Header { head: old_head, mut complete_from, .. }, mut dropped) = (self.header, Vec::new());
+        let head = self.visit_batch(old_head, |record, place| {
+            if record.written < before {
+                complete_from = complete_from.max(record.begun.saturating_add(1));
+                dropped.push((record.key, place));
+            }
+            record.written < before
+        })?;
+        self.write_header(Header { head, complete_from, ..self.header })?;
+        for (key, place) in dropped {
+            if self.index.get(&key) == Some(&place) {
+                self.index.remove(&key);
+            }
+        }
+        for (offset, length) in
+            self.pieces(old_head / PAGE_BYTES * PAGE_BYTES..head / PAGE_BYTES * PAGE_BYTES)
+        {
+            // Where this fails, the file merely keeps its pages.
+            _ = fallocate(&self.file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, offset, length);
+        }
+        Ok(())
+    }
+
+    fn explain(&self, error: io::Error) -> String {
+        let advice = match error.kind() {
+            ErrorKind::StorageFull => "Make room in its file system",
+            _ => "Delete it, and restart the gateway",
+        };
+        format!("cannot use the commit list {}: {error}. {advice}", self.path.display())
+    }
+}
+
+impl CommitList for ListFile {
+    fn name(&self) -> [u8; 8] {
+        self.header.name
+    }
+
+    fn put(&mut self, key: [u8; 16], begun: u64, value: &[u8]) -> Result<(), String> {
+        self.add(&Record { key, begun, written: uptime(), value }).map_err(|error| self.explain(error))
+    }
+
+    fn get(&self, key: [u8; 16]) -> Result<Option<Vec<u8>>, String> {
+        let read = |&(position, length): &(u64, u16)| {
+            let bytes = self.read(position..position + u64::from(length))?;
+            Ok(unseal::<Record>(&bytes, position).ok_or_else(damage)?.0.value.to_vec())
+        };
+        self.index.get(&key).map(read).transpose().map_err(|error| self.explain(error))
+    }
+
+    fn complete_from(&self) -> u64 {
+        self.header.complete_from
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn key(number: u64) -> [u8; 16] {
+        u128::from(number).to_le_bytes()
+    }
+
+    fn value(number: u64) -> Vec<u8> {
+        vec![number as u8; (number * 37 % 300) as usize]
+    }
+
+    /// A record's number is also when it began, and the second in which it is written.
+    fn add(list: &mut ListFile, number: u64) {
+        let (written, value) = (Instant(number * 1_000_000), &value(number));
+        list.add(&Record { key: key(number), begun: number, written, value }).unwrap();
+    }
+
+    fn refusal(path: &Path) -> String {
+        ListFile::open(path).err().unwrap().to_string()
+    }
+
+    #[test]
+    fn a_list_has_exactly_the_records_from_where_it_says_that_it_is_complete() {
+        for (ring_bytes, kept) in [(16 * PAGE_BYTES, 100..400), (RING_BYTES, 1800..1803)] {
+            let file = tempfile::NamedTempFile::new().unwrap();
+            let open = || ListFile::open_with(file.path(), ring_bytes).unwrap();
+            let name = open().name();
+            for first in (0..4000).step_by(500) {
+                let mut list = open();
+                (first..first + 500).for_each(|number| add(&mut list, number));
+                for number in 0..first + 500 {
+                    assert_eq!(
+                        list.get(key(number)),
+                        Ok((number >= list.complete_from()).then(|| value(number)))
+                    );
+                }
+            }
+            let list = open();
+            assert!(
+                list.name() == name && kept.contains(&(4000 - list.complete_from())),
+                "{}",
+                list.complete_from()
+            );
+        }
+    }
+
+    #[test]
+    fn the_last_record_of_a_key_outlives_its_first() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let mut list = ListFile::open(file.path()).unwrap();
+        add(&mut list, 1);
+        list.add(&Record { key: key(1), begun: 1, written: Instant(1_000_000_000), value: b"last" }).unwrap();
+        add(&mut list, 2000);
+        assert_eq!((list.complete_from(), list.get(key(1))), (2, Ok(Some(b"last".into()))));
+    }
+
+    #[test]
+    fn a_list_that_is_changed_or_cut_short_anywhere_is_refused() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let (path, mut list) = (file.path(), ListFile::open(file.path()).unwrap());
+        (1..4).for_each(|number| add(&mut list, number));
+        let (whole, header_bytes) = (std::fs::read(path).unwrap(), seal(&list.header, 0).len());
+        list.file.write_all_at(b"?", whole.len() as u64 - 1).unwrap();
+        assert!(list.get(key(3)).unwrap_err().contains("damaged"));
+        drop(list);
+        for place in (1..header_bytes).chain(PAGE_BYTES as usize..whole.len()) {
+            let mut changed = whole.clone();
+            changed[place] ^= 1;
+            for bytes in [&changed, &whole[..place]] {
+                std::fs::write(path, bytes).unwrap();
+                assert!(refusal(path).contains("damaged"), "at {place}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_list_has_one_user_and_a_copy_is_another_list() {
+        let [file, copy] = [(); 2].map(|()| tempfile::NamedTempFile::new().unwrap());
+        let list = ListFile::open(file.path()).unwrap();
+        assert!(refusal(file.path()).contains("locked"));
+        std::fs::copy(file.path(), copy.path()).unwrap();
+        assert_ne!(ListFile::open(copy.path()).unwrap().name(), list.name());
+    }
+}

@@ -1,0 +1,76 @@
+//! The flags of `quorate gateway`.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use quorate_api::Listener;
+
+/// How a gateway is set up.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    /// Client addresses of some nodes, at which to ask for the others. Name a few in each of several regions
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', required = true, value_parser = address)]
+    #[arg(env = "QUORATE_NODES", aliases = ["node", "endpoint", "endpoints"])]
+    pub nodes: Vec<String>,
+    /// Where the application connects, unless a supervisor passes a listening socket. It must be on loopback
+    #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:8080", value_parser = local_address)]
+    pub listen: SocketAddr,
+    /// The region of this machine, whose nodes are preferred [default: the nearest, as measured]
+    #[arg(long, value_name = "NAME")]
+    pub region: Option<String>,
+    /// Use TLS, and trust this certificate authority. The file may be replaced while the gateway runs
+    #[arg(long, value_name = "PEM", env = "QUORATE_CA")]
+    pub ca: Option<PathBuf>,
+    /// The name that every node's certificate has [default: the host in the node's address]
+    #[arg(long, value_name = "HOST", requires = "ca")]
+    pub server_name: Option<String>,
+    /// A token from `quorate token`. Other users can see a command line, so prefer the variable or a file
+    #[arg(long, env = "QUORATE_TOKEN", hide_env_values = true)]
+    pub token: Option<String>,
+    /// A file that holds the token, instead of --token. It may be replaced while the gateway runs
+    #[arg(long, value_name = "FILE")]
+    pub token_file: Option<PathBuf>,
+    /// The commit list: a file in memory that outlives this process, and that no other gateway uses
+    /// [default: /dev/shm/quorate-gateway-ADDRESS.list]
+    #[arg(long, value_name = "FILE")]
+    pub list: Option<PathBuf>,
+    /// A SOCKS5 proxy for the calls to other regions
+    #[arg(long, value_name = "ADDRESS", requires = "region")]
+    pub wan_proxy: Option<SocketAddr>,
+}
+
+fn address(text: &str) -> Result<String, String> {
+    if text.contains('/') {
+        return Err("give only a host and a port. For TLS, add --ca".into());
+    }
+    quorate_transport::check_address(text.trim()).map(|()| text.trim().into())
+}
+
+fn local_address(text: &str) -> Result<SocketAddr, &'static str> {
+    text.replace("localhost:", "127.0.0.1:")
+        .parse()
+        .map_err(|_| "expected a loopback address, such as 127.0.0.1:8080")
+}
+
+impl Options {
+    /// Takes the socket that a supervisor has passed, as systemd does, or else makes one.
+    pub(crate) fn listen(&self) -> Result<(Listener, SocketAddr)> {
+        let passed = listenfd::ListenFd::from_env().take_tcp_listener(0);
+        let passed = passed.context("the socket that the supervisor has passed does not listen for TCP")?;
+        let address = passed.as_ref().map_or(Ok(self.listen), |socket| socket.local_addr())?;
+        ensure!(
+            address.ip().is_loopback(),
+            "{address} is not a loopback address, and whoever reaches a gateway can use its token. Listen on \
+             127.0.0.1, and run one gateway on each machine or in each pod"
+        );
+        let listener = passed.map_or_else(|| Listener::bind(address), Listener::inherit);
+        let listener = listener.context("cannot listen. Choose another port with --listen")?;
+        let address = listener.address()?;
+        Ok((listener, address))
+    }
+
+    pub(crate) fn list_for(&self, address: SocketAddr) -> PathBuf {
+        self.list.clone().unwrap_or_else(|| format!("/dev/shm/quorate-gateway-{address}.list").into())
+    }
+}

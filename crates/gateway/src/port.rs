@@ -1,0 +1,153 @@
+//! What stands behind a gateway's port.
+
+use std::net::IpAddr;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::response::IntoResponse;
+use http::header::{CONTENT_TYPE, HOST, ORIGIN};
+use http::request::Parts;
+use http::uri::Authority;
+use http::{HeaderValue, Method, Request, Response};
+use quorate_api::wire::Foreign;
+use quorate_api::{API_PREFIX, Backend, Call, Guard, Message, PROTOBUF, Stopwatch};
+use tonic::Status;
+
+use crate::calls::Calls;
+use crate::cluster::Cluster;
+use crate::metrics;
+
+pub struct Gateway {
+    pub calls: Rc<Calls>,
+    pub cluster: Rc<Cluster>,
+    guard: Guard,
+}
+
+impl Gateway {
+    pub fn new(calls: Rc<Calls>, cluster: Rc<Cluster>) -> Gateway {
+        Gateway { calls, cluster, guard: Guard::Open(Arc::default()) }
+    }
+
+    /// Has a node answer a request that may be of a later API. It is sent once, since it may write.
+    async fn pass_on(&self, request: Request<Body>) -> Result<Response<Body>, Status> {
+        let (head, body) = request.into_parts();
+        let content_type = head.headers.get(CONTENT_TYPE).and_then(|it| it.to_str().ok()).unwrap_or_default();
+        // No form can have these types, and no script of another site can send them without asking first.
+        if head.method != Method::POST
+            || ![PROTOBUF, "application/json"].iter().any(|it| content_type.starts_with(it))
+        {
+            return Err(Status::invalid_argument(format!(
+                "a call must be a POST of {PROTOBUF}. Nothing was done."
+            )));
+        }
+        let path = head.uri.path_and_query().map(ToString::to_string).unwrap_or_default();
+        let body = axum::body::to_bytes(body, usize::MAX).await.expect("the port has read the whole body");
+        let (status, content_type, body) =
+            self.cluster.pass_on(Foreign { path, content_type: content_type.into(), body }).await?;
+        let response =
+            Response::builder().status(status).header(CONTENT_TYPE, content_type).body(body.into());
+        response.map_err(|why| Status::unknown(why.to_string()))
+    }
+}
+
+impl Backend for Gateway {
+    const ROUTES_FOREIGN_CALLS: bool = true;
+
+    fn guard(&self) -> &Guard {
+        &self.guard
+    }
+
+    fn screen(&self, head: &Parts) -> Result<(), Status> {
+        refuse_web_pages(head)
+    }
+
+    async fn is_ready(&self) -> bool {
+        self.cluster.readiness().is_ok()
+    }
+
+    fn out_of_time(&self) -> Status {
+        quorate_api::failed_harmlessly(self.cluster.unavailable(false))
+    }
+
+    async fn call(&self, Call { method, caller, request, deadline, .. }: Call) -> Result<Message, Status> {
+        let watch = Stopwatch::start(method.into());
+        watch.stop(self.calls.call(&self.cluster, method, caller, request, deadline).await)
+    }
+
+    async fn route(&self, request: Request<Body>) -> Result<Response<Body>, Status> {
+        match request.uri().path() {
+            "/livez" => Ok("alive\n".into_response()),
+            "/readyz" => match self.cluster.readiness() {
+                Ok(()) => Ok("ready\n".into_response()),
+                Err(why) => Err(Status::unavailable(format!("not ready: {why}"))),
+            },
+            "/metrics" => match metrics::scrape(self.cluster.health().into_iter()) {
+                Ok(text) => Ok(([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], text).into_response()),
+                Err(why) => Err(Status::internal(why.to_string())),
+            },
+            path if path.starts_with(API_PREFIX) => self.pass_on(request).await,
+            _ => Err(Status::not_found(
+                "a gateway serves only Datastore's API, /livez, /readyz and /metrics. For the console and the \
+                 operator's commands, use a node's address.",
+            )),
+        }
+    }
+}
+
+/// A gateway has no page of its own, so it refuses whatever a browser sends for any page. A page whose name was made to
+/// resolve to this machine may send neither header, and then that name gives it away.
+fn refuse_web_pages(head: &Parts) -> Result<(), Status> {
+    if head.headers.contains_key(ORIGIN)
+        || head.headers.get("sec-fetch-site").is_some_and(|site| site != "none")
+    {
+        return Err(Status::permission_denied(
+            "a gateway refuses requests from web pages. Nothing was done.",
+        ));
+    }
+    let is_loopback = |authority: &Authority| {
+        let address = authority.host().trim_matches(['[', ']']).parse::<IpAddr>();
+        authority.host().eq_ignore_ascii_case("localhost") || address.is_ok_and(|it| it.is_loopback())
+    };
+    let names_loopback =
+        |host: &HeaderValue| Authority::try_from(host.as_bytes()).is_ok_and(|it| is_loopback(&it));
+    if !(head.uri.authority().is_none_or(is_loopback)
+        && head.headers.get_all(HOST).iter().all(names_loopback))
+    {
+        return Err(Status::permission_denied(
+            "the request's Host is not a loopback address. Nothing was done. Call the gateway at 127.0.0.1 or localhost.",
+        ));
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn is_let_in(uri: &str, headers: &[(&str, &str)]) -> bool {
+        let request =
+            headers.iter().fold(Request::post(uri), |request, (name, value)| request.header(*name, *value));
+        refuse_web_pages(&request.body(()).unwrap().into_parts().0).is_ok()
+    }
+
+    #[test]
+    fn programs_are_let_in_and_web_pages_are_not() {
+        for host in ["127.0.0.1:8080", "LocalHost:8080", "[::1]:8080", "127.9.9.9"] {
+            assert!(is_let_in("/", &[("host", host)]), "{host}");
+        }
+        assert!(
+            is_let_in("/", &[]) && is_let_in("/", &[("sec-fetch-mode", "cors"), ("sec-fetch-site", "none")])
+        );
+        for host in ["site.example:8080", "printer", "localhost.site.example", "10.0.0.1", "0.0.0.0:8080", ""]
+        {
+            assert!(!is_let_in("/", &[("host", host)]), "{host}");
+        }
+        for header in
+            [("origin", "http://127.0.0.1:8080"), ("origin", "null"), ("sec-fetch-site", "cross-site")]
+        {
+            assert!(!is_let_in("/", &[("host", "127.0.0.1:8080"), header]), "{header:?}");
+        }
+        assert!(!is_let_in("http://site.example/", &[("host", "localhost")]));
+    }
+}

@@ -1,0 +1,190 @@
+//! `quorate gateway`: its port, its settings, and how it finds healthy nodes.
+
+use std::path::Path;
+use std::process::Stdio;
+
+use quorate_lab::{Credentials, Fault, GatewayInfo, Region, get};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::process::{Child, Command};
+use tonic::Code;
+
+use crate::client::{Client, key, pb, put_noise};
+use crate::rig::{BINARY, PATIENCE, Rig, eventually};
+
+/// `quorate gateway`, in this folder, on a free port unless the flags name one.
+fn command(dir: &Path, flags: &str) -> Command {
+    let mut command = Command::new(BINARY);
+    command.current_dir(dir).args(["gateway", "--list", "list"]).args(flags.split(' '));
+    command.args((!flags.contains("--listen")).then_some("--listen=127.0.0.1:0"));
+    command.stderr(Stdio::piped()).kill_on_drop(true);
+    command
+}
+
+/// Starts a gateway, and returns its address with it.
+pub async fn start(dir: &Path, flags: &str) -> (Child, String) {
+    let mut child = command(dir, flags).spawn().unwrap();
+    let first = BufReader::new(child.stderr.take().unwrap()).lines().next_line().await.unwrap().unwrap();
+    (child, first.split_once("address=").expect(&first).1.to_owned())
+}
+
+async fn assert_refused(dir: &Path, flags: &str, advice: &str) {
+    let output = tokio::time::timeout(PATIENCE, command(dir, flags).output()).await.expect(flags).unwrap();
+    let said = String::from_utf8(output.stderr).unwrap();
+    assert!(!output.status.success() && said.contains(advice), "{flags}: {said}");
+}
+
+async fn post(endpoint: &str, path: &str, headers: &str, body: &str) -> String {
+    let (mut socket, mut answer) = (tokio::net::TcpStream::connect(endpoint).await.unwrap(), String::new());
+    let request =
+        format!("POST {path} HTTP/1.0\r\n{headers}\r\nContent-Length: {}\r\n\r\n{body}", body.len());
+    socket.write_all(request.as_bytes()).await.unwrap();
+    socket.read_to_string(&mut answer).await.unwrap();
+    answer
+}
+
+async fn metric(endpoint: &str, name: &str, node: &str) -> u64 {
+    let (metrics, series) =
+        (get(endpoint, "/metrics").await.unwrap(), format!("quorate_gateway_{name}{{node=\"{node}\"}} "));
+    metrics.lines().find_map(|line| line.strip_prefix(&series)).map_or(0, |count| count.parse().unwrap())
+}
+
+#[tokio::test]
+async fn a_demos_gateways_serve_while_their_region_is_dark_and_across_their_own_restarts() {
+    let rig = Rig::start_with(|options| options.gateways = true).await;
+    let listed = || -> Vec<GatewayInfo> {
+        let listing = std::fs::read(rig.demo.dir().join("cluster.json")).unwrap();
+        serde_json::from_value(
+            serde_json::from_slice::<serde_json::Value>(&listing).unwrap()["gateways"].take(),
+        )
+        .unwrap()
+    };
+    let (gateways, added) = (listed(), rig.demo.add_node(Region::UsWest).await.unwrap());
+    let endpoints = rig.nodes.iter().map(|it| &it.endpoint).chain(gateways.iter().map(|it| &it.endpoint));
+    let ports = Vec::from_iter(endpoints.chain([&added.endpoint]).map(|it| it[10..].parse::<u16>().unwrap()));
+    assert_eq!(ports, Vec::from_iter(ports[0]..ports[0] + 11));
+
+    let (gateway, client) = (&gateways[0], Client::new(&gateways[0].endpoint));
+    assert_eq!(client.mark(1, 1).await.unwrap(), 1);
+    rig.inject(Fault::Dark { region: gateway.region }).await;
+    let is_avoided = async || metric(&gateway.endpoint, "node_healthy", "us-east-1").await == 0;
+    eventually("the dark node is avoided", is_avoided).await;
+    let began = std::time::Instant::now();
+    client.count_as(pb::read_options::ReadConsistency::Eventual, 1).await.unwrap();
+    assert!(began.elapsed() >= gateway.region.round_trip(Region::UsCentral), "the WAN was skipped");
+    assert_eq!(client.mark(1, 2).await.unwrap(), 2);
+
+    // The demo holds the socket, so a call that comes while there is no process waits for the next.
+    rig.inject(Fault::Wipe { node: gateway.name() }).await;
+    assert_eq!(listed()[0].pid, None);
+    let client = Client::new(&gateway.endpoint);
+    let (count, ()) = tokio::join!(client.count(1), rig.inject(Fault::Start { node: gateway.name() }));
+    assert_eq!(count.unwrap(), 2);
+
+    let pid = listed()[0].pid.unwrap();
+    nix::sys::signal::kill(nix::unistd::Pid::from_raw(pid as i32), nix::sys::signal::SIGKILL).unwrap();
+    eventually("the demo starts it again", async || listed()[0].pid.is_some_and(|next| next != pid)).await;
+}
+
+#[tokio::test]
+async fn a_gateway_finds_all_nodes_from_one_and_leaves_a_paused_one_until_it_is_back() {
+    let rig = Rig::start_with(|options| options.secure = true).await;
+    let (seed, home) = (&rig.node(Region::EuEast).endpoint, rig.name(Region::UsEast));
+    let flags = format!("--nodes {seed} --region us-east --ca certs/ca.pem --token-file root.token");
+    let (_gateway, endpoint) = start(rig.demo.dir(), &flags).await;
+    let client = Client::new(&endpoint);
+    let goes_home = async || {
+        let before = metric(&endpoint, "sent_total", &home).await;
+        assert_eq!(client.count(1).await.unwrap(), 1);
+        metric(&endpoint, "sent_total", &home).await > before
+    };
+    client.mark(1, 1).await.unwrap();
+    eventually("calls go to the gateway's own region", goes_home).await;
+
+    client.commit(None, (1..=3).map(|part| put_noise(1, part, 1_000_000)).collect()).await.unwrap();
+    let strong = pb::read_options::ConsistencyType::ReadConsistency(1);
+    let keys = (1..=3).map(|part| key(&[("Idle", 1), ("Part", part)])).collect();
+    assert_eq!(client.lookup(strong, keys).await.unwrap().len(), 3);
+
+    rig.inject(Fault::Kill { node: rig.name(Region::EuEast) }).await;
+    rig.inject(Fault::Pause { node: home.clone() }).await;
+    eventually("calls go elsewhere", async || !goes_home().await).await;
+    rig.inject(Fault::Resume { node: home.clone() }).await;
+    eventually("calls come back", goes_home).await;
+}
+
+#[tokio::test]
+async fn a_wrong_token_or_authority_is_explained_and_a_token_can_be_replaced() {
+    let rig = Rig::start_with(|options| options.secure = true).await;
+    let (dir, nodes) = (rig.demo.dir(), format!("--nodes {}", rig.nodes[0].endpoint));
+    let run = async |line: &str| {
+        let output = Command::new(BINARY).current_dir(dir).args(line.split(' ')).output().await.unwrap();
+        assert!(output.status.success(), "{output:?}");
+        output.stdout
+    };
+    run("cert --new-authority node --cluster other --dir other").await;
+    for (flags, advice) in [
+        ("--region us-east", "needs TLS and a token"),
+        ("--token-file root.token", "never sent without TLS"),
+        ("--ca certs/ca.pem --token quorate_0", "unknown or revoked"),
+        ("--ca other/ca.pem --token-file root.token", "certificate is not trusted"),
+        ("--ca root.token --token-file root.token", "holds no certificate"),
+        ("--ca certs/ca.pem --token-file root.token --region mars", "Give --region one of us-east"),
+    ] {
+        assert_refused(dir, &format!("{nodes} {flags}"), advice).await;
+    }
+
+    let created: serde_json::Value =
+        serde_json::from_slice(&run("token create app --access write --project test --dir . --json").await)
+            .unwrap();
+    std::fs::write(dir.join("token"), created["token"].as_str().unwrap()).unwrap();
+    let (_gateway, endpoint) = start(dir, &format!("{nodes} --ca certs/ca.pem --token-file token")).await;
+    let client = Client::new(&endpoint);
+    client.mark(1, 1).await.unwrap();
+    run(&format!("token revoke {} --dir .", created["id"].as_str().unwrap())).await;
+    assert_eq!(client.count(1).await.unwrap_err().code(), Code::Unauthenticated);
+    eventually("the gateway is not ready", async || get(&endpoint, "/readyz").await.is_err()).await;
+    std::fs::write(dir.join("token"), Credentials::of_demo(dir).unwrap().token).unwrap();
+    eventually("the new token is used", async || client.count(1).await.is_ok_and(|count| count == 1)).await;
+}
+
+#[tokio::test]
+async fn a_gateway_without_nodes_or_with_a_bad_address_or_list_says_what_to_do() {
+    let folder = tempfile::tempdir().unwrap();
+    // Nothing listens on this port, and nothing else can take it.
+    let closed = tokio::net::TcpSocket::new_v4().unwrap();
+    closed.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let (dir, nodes) = (folder.path(), format!("--nodes {}", closed.local_addr().unwrap()));
+    assert_refused(dir, &format!("{nodes} --listen 0.0.0.0:0"), "not a loopback address").await;
+
+    let (mut gateway, endpoint) = start(dir, &nodes).await;
+    assert_refused(dir, &nodes, "locked by another gateway").await;
+    let client = Client::new(&endpoint);
+    for failure in <[_; 2]>::from(tokio::join!(client.count(1), client.mark(1, 1))).map(Result::unwrap_err) {
+        assert!(failure.code() == Code::Unavailable && failure.message().contains("--nodes"), "{failure}");
+    }
+    assert!(get(&endpoint, "/readyz").await.unwrap_err().to_string().contains("no node is in reach"));
+
+    gateway.kill().await.unwrap();
+    std::fs::write(dir.join("list"), "somebody's notes").unwrap();
+    assert_refused(dir, &nodes, "is damaged, or is not a commit list").await;
+    assert_eq!(std::fs::read(dir.join("list")).unwrap(), b"somebody's notes");
+}
+
+#[tokio::test]
+async fn a_gateway_passes_on_what_it_does_not_know_but_nothing_of_web_pages_or_operators() {
+    let rig = Rig::start_with(|options| options.gateways = true).await;
+    let (gateway, node) = (&rig.demo.gateways().await.unwrap()[0].endpoint, &rig.nodes[0].endpoint);
+    let (path, json) = ("/v1/projects/test:laterMethod", "Host: localhost\r\nContent-Type: application/json");
+    let body = |answer: String| answer.split_once("\r\n\r\n").unwrap().1.to_owned();
+    assert_eq!(body(post(gateway, path, json, "{}").await), body(post(node, path, json, "{}").await));
+
+    let status = async |path, headers: &str| post(gateway, path, headers, "").await[9..12].to_owned();
+    let (begin, protobuf) = ("/v1/projects/test:beginTransaction", "Content-Type: application/x-protobuf");
+    assert_eq!(
+        status(begin, &format!("{protobuf}\r\nOrigin: http://{gateway}\r\nHost: {gateway}")).await,
+        "403"
+    );
+    assert_eq!(status(begin, &format!("{protobuf}\r\nHost: rebound.example")).await, "403");
+    assert_eq!(status(begin, "Host: localhost\r\nContent-Type: text/plain").await, "400");
+    assert_eq!(status("/admin/tokens", json).await, "404");
+}
