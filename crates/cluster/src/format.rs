@@ -5,7 +5,7 @@ use quorate_protocol::PerRegion;
 use serde::{Deserialize, Serialize};
 
 use crate::creation::{Creation, FounderTicket};
-use crate::map::{ClusterMap, Member, Place};
+use crate::map::{ClusterMap, FIRST_CLUSTER_VERSION, Member, Place};
 
 /// A [`FiveRegions`] follows.
 const FIVE_REGIONS: u8 = 2;
@@ -24,37 +24,28 @@ struct FiveRegions {
     places: Vec<[Place; 5]>,
 }
 
-impl FiveRegions {
-    fn of(map: ClusterMap) -> Option<FiveRegions> {
-        let ClusterMap {
-            version,
-            creation: Creation { cluster, tickets },
-            catalog,
-            moves_at_once,
-            members,
-            places,
-        } = map;
-        let (tickets, members) = (tickets.into_five()?, members.into_five()?);
-        let places = places.into_iter().map(PerRegion::into_five).collect::<Option<_>>()?;
-        Some(FiveRegions { version, cluster, tickets, catalog, moves_at_once, members, places })
-    }
-}
-
 impl From<FiveRegions> for ClusterMap {
     fn from(old: FiveRegions) -> ClusterMap {
         let FiveRegions { version, cluster, tickets, catalog, moves_at_once, members, places } = old;
         let creation = Creation { cluster, tickets: tickets.into() };
         let places = places.into_iter().map(PerRegion::from).collect();
-        ClusterMap { version, creation, catalog, moves_at_once, members: members.into(), places }
+        let (epochs, sections) = Default::default();
+        ClusterMap {
+            version,
+            epochs,
+            cluster_version: FIRST_CLUSTER_VERSION,
+            creation,
+            catalog,
+            moves_at_once,
+            members: members.into(),
+            places,
+            sections,
+        }
     }
 }
 
 pub(crate) fn encode(map: &ClusterMap) -> Vec<u8> {
-    let encoded = match FiveRegions::of(map.clone()) {
-        Some(five) => postcard::to_stdvec(&(FIVE_REGIONS, five)),
-        None => postcard::to_stdvec(&(CURRENT, map)),
-    };
-    encoded.expect("a map serializes")
+    postcard::to_stdvec(&(CURRENT, map)).expect("a map serializes")
 }
 
 pub(crate) fn decode(bytes: &[u8]) -> Option<ClusterMap> {

@@ -10,6 +10,7 @@ mod census;
 mod commands;
 mod creation;
 mod directory;
+mod epoch;
 mod format;
 mod map;
 #[cfg(test)]
@@ -23,6 +24,7 @@ pub use census::{Census, Holdings};
 pub use commands::{Command, Progress, Share, retirement_notice};
 pub use creation::{Creation, CreationAnswer, CreationStep, FounderTicket};
 pub use directory::Directory;
+pub use epoch::{Epoch, Epochs, MapVersion};
 pub use map::{ClusterMap, Member, Place, Role, SYSTEM_GROUP, first_holder};
 pub use moves::{Step, has_been_succeeded};
 pub use salvage::{Damage, LostShard};

@@ -1,15 +1,19 @@
 //! The cluster's map, as data.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use quorate_entity::Catalog;
 use quorate_protocol::{GroupId, NodeId, PerRegion, Quorum, RegionId, Shard};
 use serde::{Deserialize, Serialize};
 
 use crate::creation::Creation;
-use crate::format;
+use crate::{Epochs, format};
 
 /// The group that holds the map. No key hashes to this, so no client can reach it.
 pub const SYSTEM_GROUP: GroupId = GroupId([0; 16]);
+/// The cluster version of a map whose format has none.
+pub(crate) const FIRST_CLUSTER_VERSION: u32 = 12;
 /// The map is one entity of at most 1 MiB. The indexes may take a quarter, which leaves room for members and moves.
 const MAX_CATALOG_BYTES: usize = 256 << 10;
 
@@ -18,6 +22,10 @@ const MAX_CATALOG_BYTES: usize = 256 << 10;
 pub struct ClusterMap {
     /// Each change raises it by one. Version 0 is made by `quorate cluster create`.
     pub version: u64,
+    /// The breaks in the cluster's history. They order maps before `version` does.
+    pub epochs: Epochs,
+    /// The version of the formats that the nodes may write, to disk and to each other.
+    pub cluster_version: u32,
     /// Which cluster this is, and who may found its replicas. It never changes.
     pub creation: Creation,
     /// The composite indexes that have been declared.
@@ -29,6 +37,8 @@ pub struct ClusterMap {
     pub members: PerRegion<Vec<Member>>,
     /// Where each replica is, by shard and then by region.
     pub places: Vec<PerRegion<Place>>,
+    /// Further settings by name, each in an encoding of its own. A node carries along those that it does not know.
+    pub sections: BTreeMap<String, Vec<u8>>,
 }
 
 /// A node that has joined the cluster.
@@ -105,7 +115,17 @@ impl ClusterMap {
             .map(|shard| members.quorum().each(|region| place(shard, members[region.index()].len())))
             .collect();
         let creation = Creation { cluster: 0, tickets: members.quorum().each(|_| Vec::new()) };
-        ClusterMap { version: 0, creation, catalog, moves_at_once: gentle_pace(shards), members, places }
+        ClusterMap {
+            version: 0,
+            epochs: Epochs::default(),
+            cluster_version: FIRST_CLUSTER_VERSION,
+            sections: BTreeMap::new(),
+            creation,
+            catalog,
+            moves_at_once: gentle_pace(shards),
+            members,
+            places,
+        }
     }
 
     /// How many regions the cluster has.
