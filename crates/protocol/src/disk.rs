@@ -345,7 +345,7 @@ pub struct ReplicaRecord {
     /// The token of the last farewell whose witnesses have shown that this disk was the one that was stopped.
     pub borne_out: Option<u64>,
     /// How far each peer's stream has been followed. A cursor never passes a slot that has not been applied
-    /// here.
+    /// here. That of the replica's own region is where its own stream had ended when it started out of good standing.
     #[serde(with = "stored_options")]
     pub cursors: PerRegion<Option<Cursor>>,
 }

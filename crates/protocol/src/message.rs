@@ -4,9 +4,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AcceptorState, Account, Ballot, Choice, Digest, Entry, Fork, GroupId, Handover, Head, Holder, Instant,
-    Landmark, LogDigest, MAX_REGIONS, NodeId, Page, PerRegion, Provenance, Quorum, RegionSet, ReplicaStatus,
-    Salvage, Seq, Shard, Slot, SlotDigest, Stop, Stored, Table, Txn, TxnId, Vote,
+    AcceptorState, Account, Ballot, Choice, Cursor, Digest, Entry, Fork, GroupId, Handover, Head, Holder,
+    Instant, Landmark, LogDigest, MAX_REGIONS, NodeId, Page, PerRegion, Provenance, Quorum, RegionSet,
+    ReplicaStatus, Salvage, Seq, Shard, Slot, SlotDigest, Stop, Stored, Table, Txn, TxnId, Vote,
 };
 
 /// Anything that a host sends to the host of the same partition on another node.
@@ -124,6 +124,8 @@ pub struct Claim {
     pub enlisted: Vec<u64>,
     /// The farewell that the sender holds of each region's replica.
     pub witnessed: PerRegion<Option<Witnessed>>,
+    /// As in [`ReplicaRecord::cursors`](crate::ReplicaRecord::cursors), but they need not have been saved.
+    pub cursors: PerRegion<Option<Cursor>>,
     /// A random number that is drawn whenever the node starts or enters recovery. While it stays the same,
     /// the disk loses nothing.
     pub life: u64,
@@ -133,7 +135,8 @@ impl Claim {
     /// Whether it speaks of just the regions that the cluster has, so that its tables can be indexed.
     pub(crate) fn fits(&self, quorum: Quorum) -> bool {
         let mut holders = self.table.iter().chain(&self.served).flatten();
-        [self.table.quorum(), self.served.quorum(), self.witnessed.quorum()] == [quorum; 3]
+        [self.table.quorum(), self.served.quorum(), self.witnessed.quorum(), self.cursors.quorum()]
+            == [quorum; 4]
             && holders.all(|holder| quorum.all().contains(holder.node.region))
     }
 }

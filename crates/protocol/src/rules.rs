@@ -77,6 +77,8 @@ rules! {
     ProofOutlastsAStart,
     /// So does a disk count as lost if a peer has seen a later incarnation of its node in good standing.
     PeersProveADiskOld,
+    /// And so it does if a peer has seen it sync a batch that it no longer has.
+    PeersProveARollback,
     /// A replica moves only while the other four are in good standing.
     MoveNeedsFourGood,
     /// Recovery from all four also copies from a node that a replica is moving away from.

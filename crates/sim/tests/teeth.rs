@@ -75,6 +75,7 @@ fn witness(rule: Rule) -> (&'static str, Option<&'static str>) {
         // Without it the shard stops, which breaks no promise that a script checks.
         NamedNodeAnswers => ("recovery/a_lost_target_of_a_move_answers_for_its_shard", None),
         PeersProveADiskOld => ("recovery/peers_prove_a_disk_old", LOST),
+        PeersProveARollback => ("recovery/peers_have_seen_past_a_snapshot", LOST),
         IncarnationNonce => ("traps/08_two_nodes_one_incarnation", STALE),
         RecordBeforeCopy => ("recovery/the_copy_waits_for_the_record", LOST),
         CopyPromises => ("recovery/a_recovered_replica_speaks_for_its_lost_votes", LOST),

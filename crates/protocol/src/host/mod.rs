@@ -105,6 +105,7 @@ impl Host {
                 record.status = ReplicaStatus::Recovering { blank: false };
             }
             record.has_lost_writes |= has_lost_writes;
+            record.end_stream(me, saved.stamp.seq);
             // A store without a life has been put together by hand, and may lack votes.
             record.farewell.take_if(|_| saved.stamp.life == 0);
             record.farewell.iter_mut().for_each(|farewell| farewell.is_fresh &= is_fresh);

@@ -8,6 +8,7 @@ mod presence;
 mod pull;
 mod quorum;
 mod recovery;
+mod rollback;
 mod salvage;
 mod stream;
 
@@ -294,6 +295,7 @@ impl Replica {
         self.merge_served(env, claim.served);
         let life = claim.life;
         let is_new = self.claims.insert(peer, claim).is_none_or(|old| old.life != life);
+        self.look_for_rollback(env);
         self.merge(env, table);
         self.follow_unseen_holder(env);
         if is_new {
@@ -445,6 +447,7 @@ impl Replica {
             salvage,
             enlisted: self.enlisted.clone(),
             witnessed: self.witnessed,
+            cursors: table.quorum().each(|region| self.streams[region.index()].cursor),
             life,
         }))
     }
@@ -473,6 +476,7 @@ impl Replica {
             }
             record.is_new_holder &= status != ReplicaStatus::Good;
             record.status = status;
+            record.cursors[holder.node.region.index()] = None;
             record.served[holder.node.region.index()] = Some(holder);
             return Record::Replica(self.shard, record.into());
         }

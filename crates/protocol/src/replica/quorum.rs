@@ -180,6 +180,7 @@ impl Replica {
             } else {
                 // The peer itself may not have heard yet that its node has served from another disk.
                 claim.has_lost_writes
+                    || self.is_rolled_back(peer, claim)
                     || self.has_served_since(peer, &claim.served)
                     || !self.was_last_to_serve(peer)
             });

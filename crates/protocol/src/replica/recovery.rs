@@ -503,6 +503,7 @@ impl Replica {
             recovery.counted.iter_mut().for_each(|peer| peer.recorded = None);
             let counted = recovery.counted.clone();
             (self.has_lost_writes, self.has_been_doubled) = (false, false);
+            self.resume_stream(env.me.region);
             self.stand(env, ReplicaStatus::Recovering { blank: false }, None);
             for peer in counted {
                 self.tell(env, peer.node, ShardMessage::Record { token, salvage: None });
@@ -511,6 +512,7 @@ impl Replica {
             self.served[env.me.region.index()] = recovery.drawn;
             env.count(Event::Recovered);
             self.has_been_doubled = false;
+            self.resume_stream(env.me.region);
             self.borne_out = self.borne_out_after(&recovery);
             self.stand(env, ReplicaStatus::Good, None);
         }

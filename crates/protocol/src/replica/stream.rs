@@ -13,7 +13,7 @@ use crate::{Cursor, GroupId, Incarnation, Instant, NodeId, PerRegion, RegionId, 
 pub(super) struct Stream {
     source: Option<Source>,
     /// Every vote up to here is applied, marked, or known to a group in memory.
-    cursor: Option<Cursor>,
+    pub cursor: Option<Cursor>,
     /// The replica's epoch in which this source began.
     epoch: u64,
     /// The summary of what was missed, until all of it is here.

@@ -350,6 +350,7 @@ impl World {
     fn swap_disk(&mut self, node: Node, image: Option<Image>) {
         self.crash(node);
         self.lose_disk(node);
+        self.machine(node).has_lost_a_disk = true;
         self.machine(node).drive.restore(image.unwrap_or_default());
     }
 }

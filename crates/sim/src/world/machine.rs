@@ -27,6 +27,8 @@ pub struct Machine {
     pub has_rebooted: bool,
     /// The stamp of the backup that [`Fault::RollBack`](super::Fault::RollBack) last put back.
     pub rolled_back_to: Option<Stamp>,
+    /// Whether its disk has ever been exchanged for an older or an empty one.
+    pub has_lost_a_disk: bool,
     /// Added to every sync and job.
     pub disk_delay: Micros,
     /// Added to every read of a history.
@@ -81,6 +83,7 @@ impl Machine {
             backup: None,
             has_rebooted: false,
             rolled_back_to: None,
+            has_lost_a_disk: false,
             disk_delay: 0,
             history_delay: 0,
             stalled: false,

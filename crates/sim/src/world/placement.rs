@@ -186,13 +186,19 @@ impl World {
         }
     }
 
-    /// Whether one of the `peers` has saved that the node was in good standing under a later incarnation than this disk knows of.
+    /// Whether one of the `peers` has saved that the node has gone on from this disk: that it was in good standing under a
+    /// later incarnation, or had synced a later batch.
     pub(super) fn has_served_since(&self, node: Node, disk: &Image, peers: Nodes) -> bool {
+        let region = node.region().index();
         disk.replicas.iter().all(|(shard, record)| {
             let saved =
                 peers.iter().filter_map(|peer| self.machines[peer.index()].drive.durable.replicas.get(shard));
-            let served = saved.filter_map(|peer| peer.served[node.region().index()]).max();
-            served.filter(|holder| holder.node == node.id()) > record.served[node.region().index()]
+            let served = saved.clone().filter_map(|peer| peer.served[region]).max();
+            let incarnation = record.served[region].map(|holder| holder.incarnation);
+            served.filter(|holder| holder.node == node.id()) > record.served[region]
+                || saved
+                    .filter_map(|peer| peer.cursors[region])
+                    .any(|seen| Some(seen.incarnation) == incarnation && seen.seq > disk.stamp.seq)
         })
     }
 

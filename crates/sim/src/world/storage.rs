@@ -125,6 +125,12 @@ impl World {
     fn sync_one(&mut self, node: Node) {
         let change = self.machine(node).drive.sync_one().expect("something is unsynced");
         if let Change::Batch(batch) = change {
+            let is_accused =
+                batch.records.iter().any(|it| matches!(it, Record::Replica(_, it) if it.has_lost_writes));
+            assert!(
+                !is_accused || self.machine(node).has_lost_a_disk,
+                "disk: {node} takes its true disk for a lost one"
+            );
             batch.records.iter().for_each(|record| self.recorded(node, record));
         }
     }
