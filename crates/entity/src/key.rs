@@ -19,7 +19,8 @@ const MAX_NAME_BYTES: usize = 1500;
 pub struct Scope<'a> {
     project: &'a [u8],
     database: &'a [u8],
-    is_the_clusters: bool,
+    /// Who is charged for the request, if that is not its project.
+    payer: Option<Tenant>,
     /// Every key is that of one of the request's own entities, so none can mean another database.
     has_only_own_keys: bool,
 }
@@ -31,19 +32,25 @@ impl<'a> Scope<'a> {
         require!(!project.is_empty(), "the request names no project");
         check_dimension("project", project, b":~")?;
         check_dimension("database", database, b"")?;
-        Ok(Scope { project, database, is_the_clusters: false, has_only_own_keys: false })
+        Ok(Scope { project, database, payer: None, has_only_own_keys: false })
     }
 
     /// The number that stands for the project wherever a node shares its time among projects.
     pub fn tenant(self) -> Tenant {
-        if self.is_the_clusters { Tenant::default() } else { tenant_of(self.project) }
+        self.payer.unwrap_or_else(|| tenant_of(self.project))
     }
 
     /// Marks the scope as that of the cluster's own data. Such requests never share a limit with a client's,
     /// whatever project the client names.
     #[must_use]
     pub fn of_the_cluster(self) -> Scope<'a> {
-        Scope { is_the_clusters: true, ..self }
+        self.charged_to(Tenant::default())
+    }
+
+    /// Has the scope's requests count as those of another project, on whose behalf they are made.
+    #[must_use]
+    pub fn charged_to(self, payer: Tenant) -> Scope<'a> {
+        Scope { payer: Some(payer), ..self }
     }
 
     /// The scope for keys that can only be those of the request's own entities, even where they come as values.

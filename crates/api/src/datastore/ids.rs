@@ -2,7 +2,7 @@
 //!
 //! A commit's ids are random, so that any node can derive them again for a resend; the mutation then acts
 //! as an insert, so a collision is an error and never a loss. AllocateIds has no such check to lean on,
-//! so it counts, in a range of its own.
+//! so it counts, in a range of its own, and passes over the ids that have been [reserved](super::reservations).
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use quorate_entity::pb::key::path_element::IdType;
+use quorate_entity::pb::property_transform::TransformType;
 use quorate_entity::pb::value::ValueType;
 use quorate_entity::{Mutation, Scope, pb};
 use quorate_protocol::{GroupId, Salvage, TxnId};
@@ -18,6 +19,7 @@ use quorate_worker::in_own_task;
 use tokio::sync::Mutex;
 use tonic::Status;
 
+use super::reservations::MAX_CHECKED;
 use super::{Call, invalid};
 use crate::message::Message;
 use crate::transaction::unguessable;
@@ -25,9 +27,9 @@ use crate::transaction::unguessable;
 /// Random ids are from here to twice this, like Datastore's.
 const RANDOM: i64 = 1 << 52;
 /// Counted ids are from here to twice this, where Datastore puts none.
-const COUNTED: i64 = 1 << 51;
+pub(super) const COUNTED: i64 = 1 << 51;
 /// How many ids a worker takes from the counter at once. It loses the rest of them when it stops.
-const BLOCK: i64 = 1 << 20;
+pub(super) const BLOCK: i64 = 1 << 20;
 /// How many blocks a salvage passes over. No id comes twice unless a cluster takes half as many, or has 32 salvages.
 const SALVAGE_STEP: i64 = 1 << 26;
 /// The group that holds the counter. No key hashes to it.
@@ -54,12 +56,19 @@ fn scatter(parts: &[&[u8]]) -> i64 {
 
 impl Call<'_> {
     pub(super) async fn allocate_ids(&self, mut keys: Vec<pb::Key>, size: usize) -> Result<Message, Status> {
-        // A call whose connection gets no time must not be handed the stock, and keep it meanwhile.
-        let (datastore, tenant, count) = (self.datastore.clone(), self.tenant, keys.len() as i64);
-        let taking = async move {
-            datastore.own_call([""; 2], tenant, Instant::now() + MAX_WAIT_FOR_BLOCK).take_ids(count).await
-        };
-        let ids = in_own_task(taking).await?;
+        let (mut ids, mut tried) = (Vec::with_capacity(keys.len()), 0);
+        while ids.len() < keys.len() {
+            // Each round tries at least as many as have been found reserved, so a long run of those is soon passed.
+            let missing = keys.len() - ids.len();
+            let count = (missing as i64).max(tried - ids.len() as i64).min(MAX_CHECKED);
+            // A call whose connection gets no time must not be handed the stock, and keep it meanwhile.
+            let (datastore, tenant) = (self.datastore.clone(), self.tenant);
+            let taking = async move {
+                datastore.own_call([""; 2], tenant, Instant::now() + MAX_WAIT_FOR_BLOCK).take_ids(count).await
+            };
+            ids.extend(self.unreserved(in_own_task(taking).await?).await?.take(missing));
+            tried += count;
+        }
         let reply = move || {
             for (last, id) in keys.iter_mut().filter_map(|key| key.path.last_mut()).zip(ids) {
                 last.id_type = Some(IdType::Id(id));
@@ -97,11 +106,13 @@ impl Call<'_> {
         let salvage = self.last_salvage().await?;
         let committed =
             self.commit_blind(TxnId(unguessable()), COUNTER, vec![increment.for_group(COUNTER)]).await;
-        let committed = committed
-            .map_err(|status| Status::unavailable(format!("no ids were allocated: {}", status.message())))?;
-        let count =
-            committed.results().pop().and_then(|mut result| result.transform_results.pop()?.value_type);
-        let Some(ValueType::IntegerValue(count)) = count else {
+        let none =
+            |status: Status| Status::unavailable(format!("no ids were allocated: {}", status.message()));
+        let counts =
+            committed.map_err(none)?.results().into_iter().flat_map(|result| result.transform_results);
+        let [Some(ValueType::IntegerValue(count)), Some(ValueType::IntegerValue(salted))] =
+            Vec::from_iter(counts.map(|count| count.value_type))[..]
+        else {
             return Err(Status::internal("the counter of ids is damaged."));
         };
         if self.last_salvage().await? != salvage {
@@ -109,11 +120,16 @@ impl Call<'_> {
                 "no ids were allocated: their counter has just been salvaged. Try again.",
             ));
         }
-        block(self.node.config().cluster.id.as_bytes(), salvage, count).ok_or_else(|| {
+        // A counter that format 11 has begun must keep its origin, or it could come to its own early blocks again.
+        let creation = self.node.map().creation.cluster.to_le_bytes();
+        let origin = if salted == count { &creation } else { self.node.config().cluster.id.as_bytes() };
+        let block = block(origin, salvage, count).ok_or_else(|| {
             Status::failed_precondition(
                 "this cluster has allocated all of its ids. Use incomplete keys in commits.",
             )
-        })
+        })?;
+        self.open_ledger(&block).await.map_err(none)?;
+        Ok(block)
     }
 
     async fn last_salvage(&self) -> Result<Option<Salvage>, Status> {
@@ -129,24 +145,47 @@ impl Call<'_> {
 ///
 /// A salvage may set the counter back, while the blocks that it had counted are still in use. So each salvage moves
 /// all later blocks far on. Its name moves them a little too, since two salvages can have one number.
-fn block(cluster: &[u8], salvage: Option<Salvage>, count: i64) -> Option<Range<i64>> {
+fn block(origin: &[u8], salvage: Option<Salvage>, count: i64) -> Option<Range<i64>> {
     let blocks = COUNTED / BLOCK;
     // Each cluster starts somewhere else, so that data can be moved from one to another.
     let moved = salvage
         .map_or(0, |it| i64::from(it.number) * SALVAGE_STEP + (it.name >> 1) as i64 % (SALVAGE_STEP / 2));
-    let first = COUNTED + (scatter(&[cluster]) % blocks + moved + count % blocks) % blocks * BLOCK;
+    let first = COUNTED + (scatter(&[origin]) % blocks + moved + count % blocks) % blocks * BLOCK;
     (1..=blocks).contains(&count).then_some(first..first + BLOCK)
 }
 
+/// Counts one more block. Format 11 knew only `taken`, and so `salted` lags for ever in a counter that it has begun.
 fn increment() -> pb::Mutation {
-    let path = vec![pb::key::PathElement { kind: "Blocks".into(), id_type: Some(IdType::Id(1)) }];
-    let entity = pb::Entity { key: Some(pb::Key { partition_id: None, path }), properties: BTreeMap::new() };
-    let one = pb::Value { value_type: Some(ValueType::IntegerValue(1)), ..Default::default() };
-    let transform_type = Some(pb::property_transform::TransformType::Increment(one));
+    transforming(
+        key("Blocks", [1]),
+        ["taken", "salted"].map(|name| (name, TransformType::Increment(integer(1)))),
+    )
+}
+
+/// The key whose path has these ids, all of one kind.
+pub(super) fn key(kind: &str, path: impl IntoIterator<Item = i64>) -> pb::Key {
+    let element = |id| pb::key::PathElement { kind: kind.into(), id_type: Some(IdType::Id(id)) };
+    pb::Key { partition_id: None, path: path.into_iter().map(element).collect() }
+}
+
+pub(super) fn integer(number: i64) -> pb::Value {
+    pb::Value { value_type: Some(ValueType::IntegerValue(number)), ..Default::default() }
+}
+
+/// The mutation that changes these properties of an entity, and creates it if it is missing.
+pub(super) fn transforming<const N: usize>(
+    key: pb::Key,
+    changes: [(&str, TransformType); N],
+) -> pb::Mutation {
+    let transform =
+        |(name, how): (&str, _)| pb::PropertyTransform { property: name.into(), transform_type: Some(how) };
     pb::Mutation {
-        operation: Some(pb::mutation::Operation::Upsert(entity)),
+        operation: Some(pb::mutation::Operation::Upsert(pb::Entity {
+            key: Some(key),
+            properties: BTreeMap::new(),
+        })),
         property_mask: Some(pb::PropertyMask::default()),
-        property_transforms: vec![pb::PropertyTransform { property: "taken".into(), transform_type }],
+        property_transforms: changes.map(transform).into(),
         ..Default::default()
     }
 }

@@ -15,6 +15,7 @@ mod lookup;
 mod prepare;
 mod read;
 mod request;
+mod reservations;
 mod results;
 
 use std::cell::RefCell;
@@ -398,7 +399,7 @@ impl Call<'_> {
             Action::Commit(writes) => Box::pin(self.commit(writes, size)).await,
             Action::Rollback => Ok(Message::of(&Box::pin(self.rollback()).await?)),
             Action::AllocateIds(keys) => Box::pin(self.allocate_ids(keys, size)).await,
-            Action::ReserveIds => Ok(Message::of(&pb::ReserveIdsResponse {})),
+            Action::ReserveIds(keys) => Box::pin(self.reserve_ids(keys, size)).await,
         }
     }
 }

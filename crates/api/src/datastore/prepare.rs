@@ -52,9 +52,8 @@ pub enum Action {
     Rollback,
     /// Completes these keys with new ids.
     AllocateIds(Vec<pb::Key>),
-    /// Reserves ids, which needs no record: ids from elsewhere lie outside the counter's range, and an entity
-    /// with a random id is only ever inserted.
-    ReserveIds,
+    /// Keeps the ids of these keys from being allocated.
+    ReserveIds(Vec<pb::Key>),
 }
 
 /// The encoded keys of a lookup, the query of a `RunQuery`, or the mutations of a commit.
@@ -142,7 +141,7 @@ fn prepare_encoded(
         Request::Commit(request) => Action::Commit(commit(scope, handle, &request, &bulk)?),
         Request::Rollback(_) => Action::Rollback,
         Request::AllocateIds(request) => Action::AllocateIds(writable(scope, request.keys, false)?),
-        Request::ReserveIds(request) => writable(scope, request.keys, true).map(|_| Action::ReserveIds)?,
+        Request::ReserveIds(request) => Action::ReserveIds(writable(scope, request.keys, true)?),
     };
     if is_snapshot_read && let Action::Read(reads, _) = &mut action {
         *reads = std::mem::take(reads).into_iter().map(|(group, read)| (group, read.lagging())).collect();
@@ -162,10 +161,10 @@ impl Action {
             // A lookup's groups share their mask, but each sends a copy to its node.
             Action::Read(reads, _) => reads.iter().map(|(_, read)| read.size()).sum(),
             Action::Commit(writes) => writes.mutations.iter().map(Mutation::size).sum(),
-            Action::AllocateIds(keys) => {
+            Action::AllocateIds(keys) | Action::ReserveIds(keys) => {
                 keys.iter().map(|key| 400 + 64 * key.path.len() + key.encoded_len()).sum()
             }
-            Action::Begin(_) | Action::Rollback | Action::ReserveIds => 0,
+            Action::Begin(_) | Action::Rollback => 0,
         }
     }
 }

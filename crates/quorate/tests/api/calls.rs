@@ -114,6 +114,11 @@ impl Client {
         Ok(self.stub().allocate_ids(self.signed(request)).await?.into_inner().keys)
     }
 
+    pub async fn reserve(&self, keys: Vec<pb::Key>) -> Result<(), Status> {
+        let request = pb::ReserveIdsRequest { project_id: self.project.into(), keys, ..Default::default() };
+        self.stub().reserve_ids(self.signed(request)).await.map(drop)
+    }
+
     /// The first batch of a query.
     pub async fn run(&self, query: pb::Query) -> Result<pb::QueryResultBatch, Status> {
         self.run_with(pb::read_options::ReadConsistency::Strong, query).await

@@ -7,6 +7,7 @@ mod expensive;
 mod first_reads;
 mod holding;
 mod hostile;
+mod ids;
 mod long_reads;
 mod over_http;
 mod revocation;

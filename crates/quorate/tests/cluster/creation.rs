@@ -153,6 +153,7 @@ async fn vouching_is_refused_for_an_image_from_before_creation_on_its_running_ma
 #[tokio::test]
 async fn a_second_creation_from_the_same_files_works_and_never_mixes_with_the_first() {
     let mut nodes = cluster().await;
+    let first = nodes[0].client().allocate_id().await.unwrap();
     for node in &mut nodes {
         node.kill().await;
     }
@@ -160,6 +161,7 @@ async fn a_second_creation_from_the_same_files_works_and_never_mixes_with_the_fi
     // The freshness counters stay in memory.
     nodes.iter().for_each(|node| std::fs::remove_dir_all(node.data()).unwrap());
     create(&mut nodes).await;
+    assert_ne!(nodes[0].client().allocate_id().await.unwrap(), first, "bug 1350");
 
     nodes[4].kill().await;
     leftover.host = nodes[4].host;
