@@ -8,6 +8,7 @@ import (
 	"time"
 
 	pb "cloud.google.com/go/datastore/apiv1/datastorepb"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"quorate/check/client"
 	"quorate/check/history"
@@ -269,6 +270,11 @@ func longReads(t *Trial) {
 	var ops []*history.Op
 	var found []*pb.EntityResult
 	query, keys := t.query(documentKind), keysOf(old)
+	// Without a limit, the request for a current query's next batch may be a new query, which must see the new edition.
+	mayAbort := isQuery && !c.eventual && pick(t, true, false)
+	if !mayAbort && !c.eventual {
+		query.Limit = wrapperspb.Int32(1 << 30)
+	}
 	for query != nil && len(keys) > 0 {
 		if len(ops) == 1 {
 			current = edition(2)
@@ -288,7 +294,7 @@ func longReads(t *Trial) {
 	switch isWhole := len(found) == len(old) || len(found) == 0 && c.eventual; {
 	case succeeded(last) && (!isWhole || slices.ContainsFunc(found, differs)):
 		t.object(judge.CommittedPrefix, "The replies to one read do not show one state of the group.", ops...)
-	case last.Answers[0].Code == history.Aborted && t.calm():
+	case last.Answers[0].Code == history.Aborted && t.calm() && !mayAbort:
 		t.object(judge.Progress, "A long read was aborted by a write, although no fault was active.", ops...)
 	}
 	t.discard(current)

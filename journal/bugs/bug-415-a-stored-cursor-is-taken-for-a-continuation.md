@@ -1,43 +1,57 @@
-# Bug 415: a stored cursor is taken for a continuation
-
-**A part of this bug is open, and no server can close it.** It is the price of the fix for [122](bug-122-a-query-shows-part-of-a-transaction.md).
+# Bugs 415 and 1200: a stored cursor is taken for a continuation
 
 ## How it showed
 
-A program stored the cursor of an unfinished batch, and later began a new query from it, without a limit. For up to an hour that query could read the old query's snapshot, and it stopped at
-[the old query's end](bug-303-a-query-runs-past-its-end-cursor.md).
+A program stored the cursor of an unfinished batch, and began a new `STRONG` query from it. The query read the old query's snapshot, missed an acknowledged write, and from
+Python stopped at [the old query's end](bug-303-a-query-runs-past-its-end-cursor.md). It was the price of the fix for [122](bug-122-a-query-shows-part-of-a-transaction.md).
 
-## The cause
+A first fix trusted the snapshot for ten seconds, and told programs to give their queries a limit. An independent review showed that the remedy was false (1200): a page of 18
+after a page of 20, or the same limit after an empty page, counted as a continuation at any age.
 
-Go's `Iterator.Cursor` after a batch's last result, and Python's `next_page_token`, are the very bytes that those clients send to get the next batch. The new query must see the present state. The iterator
-must see one state. If the results before the cursor are unchanged, the present state is right for both, and the node used it, but only for the first four batches. Otherwise it used the snapshot.
+## Why something must give
 
-## What is fixed
+Go's `Iterator.Cursor` after a batch's last result, and Python's `next_page_token`, are the very bytes that those clients send to get the next batch. Both build each request from
+the query and the cursor alone. Let a delivery change the root, which an export has passed, and add a message ahead of it. The next request can get one of three answers.
 
-A cursor says when it was sent. A request that comes ten seconds or more later gets only an answer that is right for both (`api/datastore/batches.rs`):
+| Answer | For a new query | For the iterator |
+|---|---|---|
+| The snapshot | stale: it misses an acknowledged message | right |
+| An error | safe | no export of a live mailbox ever ends |
+| The present state | right | shows the old root beside the new message |
 
-1. the snapshot's next batch, if the present state has the same one, which lets a program change each entity that it reads;
-2. or else the present state's, if the earlier results are unchanged;
-3. or else `ABORTED`.
+We looked for a way to make the two requests differ, by `skipped_results`, by the cursors of single results, and by an empty batch in between. There is none: whatever an iterator
+keeps, a new query from its cursor has too. Only a limit changes between requests.
 
-That holds for all the query's later batches from that snapshot, however soon they are asked for. Java, Node and ndb hand out no such cursors, so their requests are never in doubt.
-Go sends the query's end with every request, so one without an end is a new query.
+## The rule
 
-## Why the rest cannot be fixed
+**A request that may be a new query is answered from the present state, or refused.** No clock is involved any more.
 
-Take a query of Python or Go that has no limit, and whose first batch is unfinished. A transaction then changes one result of that batch and one of the next, and is acknowledged. In one run, the iterator goes on. In the other,
-the program drops the iterator, and begins a new query from its cursor. Both clients build each request from the query and the cursor alone, and send no header that counts requests. So the node gets the same bytes
-on the same connection at the same time. The old value is stale for the new query, and the new value shows the iterator a part of a transaction.
+- The batch is read as a current read. If the group's version has not changed, that is all.
+- Otherwise the snapshot is asked whether it has the same results in the batch's range. It gets a digest and an edge, and sends back one bit. A query without a limit leaves
+  entities that were *created* since out of that digest. So it shows one state, plus some entities that are newer. No entity that existed throughout is missed, repeated or shown in another edition.
+- If the snapshot disagrees, the query moves to the present state, provided that its earlier results are the same there. Otherwise it gets `ABORTED`.
 
-Only an error is right for both, and then no long query could succeed in a busy mailbox. A limit on the pause is the only thing that a node can choose. We take the iterator's side for ten seconds, which is
-ample for a program that only reads, and the error after that. Python's client also leaves the end out of its later requests, so the same argument holds for that, at any age. A program avoids both by giving its new query any limit.
+We chose the third answer for new entities, because the customer's first promise is that current reads are current, and because Datastore itself promises no single state across the batches of a query
+outside a transaction. It is a weaker promise than `c64d4c4` made: an iterator can see a delivery's message without the root's new counter. The changelog says so.
 
-## The tests
+A request is surely a continuation if its client hides such cursors, or if the query began with a limit of over 1,000 and every request has taken exactly the last batch off it. That was the documented way to keep one state,
+and it still is. Those batches have 997 results, so that a page of 2,000 followed by a page of 1,000 is no coincidence. A program that itself asks for exactly the remainder of such a limit
+has asked for the rest of its query, and gets the old state. Nothing can tell it from the iterator.
 
-`after_a_pause_a_cursor_gives_only_results_that_are_current_and_of_one_state` and `a_request_without_the_end_is_a_new_query_if_its_client_repeats_the_end`.
-`known_issue_415_a_new_query_from_a_cursor_of_a_moment_ago_is_current` and `known_issue_415_a_stored_cursor_is_a_position_although_the_results_before_it_have_changed` are expected to fail.
+Python drops the end cursor after its first request. A query that could suffer from that now fills its first reply to 4 MiB. A later request runs without the old end, and is refused at the first result beyond it.
+
+## What lost
+
+- *Refusing whenever both sides have changed* has no exception at all, and is the review's prototype. An export then fails at the first new message ahead of it.
+- *Comparing two whole batches at the calling node*, as the first fix did, sends megabytes twice, and aborts for nothing if the two replicas pause at different places.
+- *Refusing every Python query with an end cursor and a second batch* would have broken those of 1,001 small results.
 
 ## The cost
 
-An iterator of Go or Python without a limit that has once paused for ten seconds reads each further batch twice, and needs a majority for it. It gets `ABORTED` if both its earlier results and its next batch have changed,
-where it used to succeed. A limit or a read-only transaction avoids that.
+A later batch that may be new needs a majority. In a group that has been written meanwhile, it is also evaluated in the snapshot. An iterator without a limit gets `ABORTED` if
+existing entities change on both sides of its cursor, where it used to succeed for ten seconds.
+
+## The tests
+
+`a_cursor_gives_only_results_that_are_current_and_fit_the_earlier_ones`, `a_query_without_a_limit_ends_while_mail_arrives_and_each_batch_is_current`, three tests in `entity/tests/entity/replies.rs`, and Python's
+`test_an_export_ends_while_mail_arrives`. The tests that rewrite both ends of a query and require one state now give it a huge limit.

@@ -78,7 +78,7 @@ pub use index::{
 pub use key::{Scope, describe, group_of, tenant_of};
 pub use layout::{HEAD as HEAD_ROW, UNDO as UNDO_ROW, is_busy, is_entity, is_replicated};
 pub use meter::{Meter, Signal, Stopped};
-pub use query::{Continuation, CursorNote, Habits, are_the_same_batch};
+pub use query::{Continuation, CursorNote, Habits, Overlap};
 pub use read::{Read, Reply, Unanswered, read, read_metered};
 pub use read_set::ReadSet;
 pub use rows::{Changes, MemoryRows, RowChange, Rows, Visit, memory_of_change, scan_changed};

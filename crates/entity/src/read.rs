@@ -16,7 +16,9 @@ use crate::mask::Mask;
 use crate::message::{Key, Partition};
 use crate::meter::{Meter, Stopped};
 use crate::ordered::Edge;
-use crate::query::{Aggregation, Continuation, CursorNote, Habits, Listing, Query, Searcher};
+use crate::query::{
+    Aggregation, Continuation, CursorNote, Habits, Listing, Overlap, Query, Searcher, Sequel,
+};
 use crate::{Index, IndexRequest, Invalid, ReadSet, Rows, Scope, codec, layout, pb};
 
 const MAX_KEYS: usize = 1000;
@@ -34,7 +36,7 @@ pub struct Read {
     checksum: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct Options {
     group: GroupId,
     tenant: Tenant,
@@ -45,8 +47,8 @@ struct Options {
     room: usize,
     /// A lookup may defer some of its keys.
     in_parts: bool,
-    /// A query is answered only from a state that its earlier batches have shown too.
-    in_one_state: bool,
+    /// What a query's batch must have in common with its earlier ones.
+    sequel: Sequel,
 }
 
 #[derive(Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -140,7 +142,7 @@ impl Read {
             observing: false,
             room,
             in_parts: false,
-            in_one_state: false,
+            sequel: Sequel::Unchecked,
         };
         let read = Read { request: Arc::new(request), options, checksum: 0 };
         (group, Read { checksum: read.checksum(), ..read })
@@ -196,7 +198,25 @@ impl Read {
     /// Makes a query answer with [`Reply::is_other_state`], unless its earlier batches are true of the state that it reads.
     #[must_use]
     pub fn in_one_state(self) -> Read {
-        self.with(|options| options.in_one_state = true)
+        self.with(|options| options.sequel = Sequel::InOneState)
+    }
+
+    /// Asks for [`Reply::overlap`], if the state that is read is not that of the query's earlier batches.
+    #[must_use]
+    pub fn comparing(self) -> Read {
+        self.with(|options| options.sequel = Sequel::ToCompare)
+    }
+
+    /// Makes the state of a query's earlier batches answer with only this overlap, or else with
+    /// [`Reply::is_other_state`]. Any other state answers as for [`Read::in_one_state`].
+    #[must_use]
+    pub fn confirming(self, overlap: Box<Overlap>) -> Read {
+        self.with(|options| options.sequel = Sequel::Confirming(overlap))
+    }
+
+    /// Whether a query with a [continuation](Read::continuation) may as well be a program's new query.
+    pub fn may_be_new(&self) -> bool {
+        matches!(&*self.request, Request::Listing(listing) if listing.may_be_new())
     }
 
     /// For a query that asks for the rest after an unfinished batch, what that batch's cursor says.
@@ -292,6 +312,10 @@ pub struct Reply {
     /// If this is set, the body is a batch that says `NOT_FINISHED`, and its end cursor has a blank [`CursorNote`] at
     /// this offset.
     pub unfinished: Option<usize>,
+    /// What a batch has in common with the state of its query's earlier batches, if it is to be one of them.
+    pub overlap: Option<Box<Overlap>>,
+    /// If this is set, the body is empty. A result lies beyond the end of a query that the request may or may not continue.
+    pub(crate) is_past_unclear_end: bool,
     /// The last slot of the state that it shows.
     pub slot: Slot,
     /// The work that the read took, as its [`Meter`] counted it.
@@ -315,10 +339,24 @@ impl Reply {
     }
 
     fn checksum(&self) -> u64 {
-        xxh3_64_with_seed(
-            &self.body,
-            codec::checksum(&(self.needs_room, self.is_other_state, self.unfinished, self.slot)),
-        )
+        let verdicts = (self.needs_room, self.is_other_state, self.is_past_unclear_end, &self.overlap);
+        xxh3_64_with_seed(&self.body, codec::checksum(&(verdicts, self.unfinished, self.slot)))
+    }
+
+    /// Fails if the reply to a query has no body, because no answer would surely be right.
+    pub fn check_end(&self) -> Result<(), Invalid> {
+        require!(
+            !self.is_past_unclear_end,
+            "the start cursor is from an unfinished query that had an end cursor, and this request has none, so it is \
+             unclear whether to stop there. To read that much up to an end cursor, give the query a limit of over 1,000. \
+             To read on beyond it, give the new query a higher limit than the old one had, or any if that had none"
+        );
+        Ok(())
+    }
+
+    /// Whether its query will ask for another batch.
+    pub fn expects_more(&self) -> bool {
+        self.unfinished.is_some() || self.overlap.as_ref().is_some_and(|overlap| overlap.is_unfinished)
     }
 
     /// Whether it has not changed since it was made.
@@ -409,10 +447,7 @@ fn answer<R: Rows>(rows: &R, applied: Slot, read: &Read, meter: &Meter) -> Resul
             }
         }
         Request::Listing(listing) => search(rows, meter, &mut observed, listing, |searcher, version| {
-            if read.options.in_one_state && !listing.can_go_on_in(searcher, version)? {
-                return Ok((Reply { is_other_state: true, ..Reply::default() }, None));
-            }
-            listing.run(searcher, version)
+            listing.answer(searcher, version, &read.options.sequel)
         })?,
         Request::Aggregation(aggregation) => {
             search(rows, meter, &mut observed, &aggregation.over, |searcher, _| {

@@ -71,6 +71,7 @@ impl Target {
         };
         let agent = Agent::config_builder()
             .proxy(None)
+            .user_agent(concat!("quorate-command/", env!("CARGO_PKG_VERSION")))
             .http_status_as_error(false)
             .timeout_connect(Some(Duration::from_secs(10)))
             .timeout_recv_response(Some(Duration::from_secs(600)))

@@ -84,19 +84,17 @@ impl<R: Replicas> Router<R> {
         result.0.answers(&request.read).then_some(result).ok_or(AttemptError::Elsewhere)
     }
 
-    /// Reads a later batch of a query, which must show one state together with the earlier ones. It comes from their
+    /// Reads a later batch of a query, by a read that refuses any state which does not fit the earlier ones. It comes from their
     /// `snapshot`, which a client has named, or from the present state of any replica, if their results are the same in
-    /// that. The snapshot is tried first, unless `is_present_first`.
+    /// that. The snapshot is tried first.
     ///
     /// It fails with [`Error::SnapshotLost`] if the snapshot is gone, and the results have changed.
     pub async fn read_later_batch(
         &self,
         request: ReadRequest,
         snapshot: Option<SnapshotId>,
-        is_present_first: bool,
         deadline: Instant,
     ) -> Result<ReadResult, Error> {
-        let request = request.with(|it| it.read = it.read.clone().in_one_state());
         let (give_up, mut failure) =
             (deadline.min(Instant::now() + search::ROUTE_TIMEOUT), Error::SnapshotLost);
         let out_of_time = || match give_up < deadline {
@@ -106,21 +104,9 @@ impl<R: Replicas> Router<R> {
             },
             false => Error::Deadline { sent: false },
         };
-        let mut has_changed = false;
         if let Some(snapshot) =
             snapshot.filter(|snapshot| self.replicas.directory().member(snapshot.node).is_some())
         {
-            if is_present_first {
-                // The snapshot needs no majority, so it must be left most of the time.
-                let share = give_up.saturating_duration_since(Instant::now()) / 3;
-                match self.read(request.clone(), Instant::now() + share).await {
-                    Ok(answer) if !answer.0.is_other_state => {
-                        self.drop_snapshot(snapshot);
-                        return Ok(answer);
-                    }
-                    answer => has_changed = answer.is_ok(),
-                }
-            }
             let again = Arc::new(request.with(|it| it.snapshot = SnapshotUse::Reuse(snapshot)));
             let answer =
                 timeout_at(give_up.into(), self.read_at(snapshot.node, &again, false, give_up)).await;
@@ -139,9 +125,6 @@ impl<R: Replicas> Router<R> {
                 }
                 _ => {}
             }
-        }
-        if has_changed {
-            return Err(failure);
         }
         match self.read(request, give_up).await {
             Ok((Reply { is_other_state: true, .. }, _)) => Err(failure),

@@ -170,7 +170,7 @@ impl Worker {
             Evaluation::Done(reply, _) => reply,
             Evaluation::Pending(pending) => pending.await?.0,
         };
-        self.snapshots.borrow_mut().note_batch(id.number, reply.unfinished.is_some());
+        self.snapshots.borrow_mut().note_batch(id.number, reply.expects_more());
         Ok((reply, Some(id)))
     }
 

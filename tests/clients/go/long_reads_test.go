@@ -18,7 +18,7 @@ func TestLongQueryShowsOneState(t *testing.T) {
 	_, err := client.PutMulti(t.Context(), keys, make([]counter, messages))
 	check(t, err)
 	all, edition := datastore.NewQuery("Message").Ancestor(parent), 0
-	for _, query := range []*datastore.Query{all, all.Limit(messages)} {
+	for _, query := range []*datastore.Query{all.Limit(1e9), all.Limit(messages)} {
 		var seen []counter
 		var value counter
 		results := client.Run(t.Context(), query)

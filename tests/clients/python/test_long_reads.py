@@ -6,6 +6,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from google.api_core.exceptions import Conflict
 from google.cloud import ndb
 from google.cloud.ndb import _datastore_query
 from test_client import WHEN_THERE_IS_ROOM, client, entity, regions, user  # noqa: F401
@@ -46,7 +47,7 @@ def mailbox(client, user, count):
     return keys
 
 
-@pytest.mark.parametrize("how", [{}, {"eventual": True}, {"limit": MESSAGES - 1, "offset": 1}])
+@pytest.mark.parametrize("how", [{"limit": 10**9}, {"eventual": True}, {"limit": MESSAGES - 1, "offset": 1}])
 def test_a_long_query_in_a_busy_mailbox_succeeds_and_shows_one_state(regions, client, user, how):
     keys = mailbox(client, user, MESSAGES)
     client.get(keys[0])
@@ -58,6 +59,30 @@ def test_a_long_query_in_a_busy_mailbox_succeeds_and_shows_one_state(regions, cl
             await_a_write()
     assert [message.key for message in messages] == keys[how.get("offset", 0) :]
     assert len({message["edition"] for message in messages if message.key in marked}) == 1
+
+
+def test_an_export_ends_while_mail_arrives(regions, client, user):
+    keys = mailbox(client, user, MESSAGES)
+
+    def deliver(number):
+        children = [entity(client.key(kind, MESSAGES + number, parent=user)) for kind in ("Body", "Message")]
+        regions[1].put_multi([entity(user, last=number), *children])
+
+    with busy(deliver) as await_a_write:
+        found = []
+        for page in client.query(ancestor=user).fetch().pages:
+            found += [one.key for one in page if one.kind == "Message"]
+            await_a_write()
+    assert found[:MESSAGES] == keys and len(found) == len(set(found)) > MESSAGES
+
+
+def test_a_query_without_a_limit_fails_rather_than_mix_two_editions(client, user):
+    keys = mailbox(client, user, 1500)
+    pages = client.query(kind="Message", ancestor=user).fetch().pages
+    next(pages)
+    client.put_multi([entity(keys[0], edition=1), entity(keys[-1], edition=1)])
+    with pytest.raises(Conflict, match="limit of over 1,000"):
+        next(pages)
 
 
 def test_a_large_lookup_in_a_busy_mailbox_shows_one_state(regions, client, user):

@@ -43,6 +43,8 @@ pub enum Library {
     Java,
     /// One that has not been examined, or the bare generated client that lies beneath Node's or Java's.
     Other,
+    /// Quorate's own command line.
+    Command,
 }
 
 impl Library {
@@ -60,6 +62,7 @@ impl Library {
         let is_generated = || has(HEADER, "gapic/") && !has(HEADER, "gccl/");
         match headers.contains_key(HEADER) {
             _ if has(USER_AGENT.as_str(), "google-cloud-ndb/") => Library::Ndb,
+            false if has(USER_AGENT.as_str(), "quorate-command/") => Library::Command,
             false if is_plain_ndb() => Library::Ndb,
             false => Library::None,
             true if has(HEADER, "gl-python/") => Library::Python,
@@ -72,12 +75,16 @@ impl Library {
 
     /// How it asks for the next batch of a query.
     pub fn habits(self) -> Habits {
-        Habits { repeats_the_end: self == Library::Go, may_hide_a_batch: self == Library::Ndb }
+        Habits {
+            repeats_the_end: self == Library::Go,
+            may_hide_a_batch: self == Library::Ndb,
+            hides_cursors: !self.hands_out_unfinished_cursors(),
+        }
     }
 
     /// Whether its programs can get hold of the cursor of an unfinished batch, and begin a new query from it.
-    pub fn hands_out_unfinished_cursors(self) -> bool {
-        !matches!(self, Library::Ndb | Library::Node | Library::Java)
+    fn hands_out_unfinished_cursors(self) -> bool {
+        !matches!(self, Library::Ndb | Library::Node | Library::Java | Library::Command)
     }
 
     /// The code for a commit that must not come again. Java's client sends it again after `DEADLINE_EXCEEDED`, ndb after
@@ -105,7 +112,9 @@ impl Library {
     /// Fails unless the library is sure to commit the transaction that a read of this method begins.
     pub fn may_begin_with(self, method: Method) -> Result<(), Status> {
         match (self, method) {
-            (Library::None | Library::Ndb, _) | (Library::Python, Method::Lookup) => Ok(()),
+            (Library::None | Library::Command | Library::Ndb, _) | (Library::Python, Method::Lookup) => {
+                Ok(())
+            }
             (Library::Python, _) => {
                 Err(errors::begin_first("Python's client would leave a first query out of its transaction"))
             }

@@ -104,6 +104,7 @@ impl Call<'_> {
                 if reply.needs_room.is_some() {
                     return Err(errors::lookup_too_large());
                 }
+                reply.check_end().map_err(errors::invalid)?;
                 transactions
                     .observe(handle.id, reply.observed)
                     .map_err(|_| errors::table_full())?

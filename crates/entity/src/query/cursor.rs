@@ -36,8 +36,10 @@ pub type CursorNote = [u8; 24];
 pub struct Habits {
     /// It sends the query's end with every request, so one without an end is a new query.
     pub repeats_the_end: bool,
-    /// It may take none of a batch's results off its limit, and never gives its program the cursor of an unfinished batch.
+    /// It may take none of a batch's results off its limit.
     pub may_hide_a_batch: bool,
+    /// It never gives its program the cursor of an unfinished batch.
+    pub hides_cursors: bool,
 }
 
 /// What the next batch of a query must know of the last one, beside its position.
@@ -63,26 +65,20 @@ pub(super) struct Past {
     pub start: Edge,
     /// A hash of the results, in their order. With 64 bits, two keys that collide could be found in minutes (bug 1060).
     pub digest: [u8; 16],
-    /// How many batches there have been.
-    pub batches: u8,
+    /// It is zero only if the query's limit has been [counted down](super::sequel::Paging::Counted) in every request.
+    pub uncounted: u8,
 }
 
 impl Continuation {
-    /// Whether the next batch should come from the present state if that is possible, although the snapshot may still
-    /// be kept.
-    ///
-    /// Without a limit, the request may be a program's new query from a cursor that it has stored, which should see what
-    /// has been written since. But trying means reading all earlier batches again, so it ends after the first few.
-    pub fn prefers_the_present(&self) -> bool {
-        self.is_unlimited() && self.past.batches <= 4
+    /// Whether a request has taken exactly the last batch off its limit, as every one before it has. After a batch
+    /// without results that says nothing, unless the request is still skipping.
+    pub(super) fn is_counted_down_to(&self, limit: Option<usize>, offset: usize) -> bool {
+        let is_exact =
+            |(last, results): (usize, usize)| last.checked_sub(results) == limit && results + offset > 0;
+        self.past.uncounted == 0 && self.limit.is_some_and(is_exact)
     }
 
-    /// Whether the query has no limit, so that a new query from the same cursor would be the same request.
-    pub fn is_unlimited(&self) -> bool {
-        self.limit.is_none()
-    }
-
-    /// Whether a request with this limit and this end asks for the rest. Otherwise it is a new query, for which the
+    /// Whether a request with this limit and this end may ask for the rest. Otherwise it is a new query, for which the
     /// cursor is only a position. The clients take the batch's results off their limit, except those that ndb believes to
     /// be deleted. A program that asks for its next page sends its full limit again.
     pub(super) fn is_continued_by(&self, limit: Option<usize>, end: &Edge, habits: Habits) -> bool {
@@ -180,15 +176,6 @@ impl QueryFingerprint {
                 "the cursor is not from this query: its ancestor, kind, filters and order must stay the same"
             ),
         }
-    }
-}
-
-/// The header and the position of a cursor that a batch has ended with, without its continuation.
-pub(super) fn place_of(cursor: &[u8]) -> Option<(&[u8; HEADER], &[u8])> {
-    let (header, rest) = cursor.split_first_chunk::<HEADER>()?;
-    match header[1] & UNFINISHED {
-        0 => Some((header, rest)),
-        _ => Some((header, postcard::take_from_bytes::<(Continuation, [u8; 4])>(rest).ok()?.1)),
     }
 }
 

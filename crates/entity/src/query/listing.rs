@@ -9,9 +9,10 @@ use prost::Message;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::cursor::{Continuation, HEADER, Past, QueryFingerprint, place_of};
+use super::cursor::{Continuation, HEADER, Past, QueryFingerprint};
 use super::search::Hit;
-use super::{Order, Query, Searcher};
+use super::sequel::{Overlap, Paging};
+use super::{Query, Searcher};
 use crate::indexed::each_indexed;
 use crate::mask::{Mask, masked};
 use crate::message::wire;
@@ -25,7 +26,9 @@ use crate::stored::{self, Stored};
 use crate::{Corrupt, Reply, Rows, codec, pb};
 
 /// The most results that one batch returns, and that it skips. Clients ask for the rest by themselves.
-const MAX_RETURNED: usize = 1000;
+pub(super) const MAX_RETURNED: usize = 1000;
+/// The same where the limit is [counted down](Paging::Counted). No two round limits differ by this much.
+const MAX_RETURNED_IF_COUNTED: usize = 997;
 /// The ndb client counts by skipping 10,000 at a time. That must leave a batch unfinished, so that the next continues it.
 const MAX_SKIPPED: usize = 9_999;
 /// A batch takes no more results once it is this long.
@@ -59,8 +62,12 @@ pub struct Listing {
     pub(super) offset: usize,
     /// The most results that are returned after those.
     pub(super) limit: Option<usize>,
-    /// It is set if the query asks for the rest after an unfinished batch.
+    /// It is set if the query may be asking for the rest after an unfinished batch.
     pub continuation: Option<Continuation>,
+    /// What tells a request for the rest from a new query.
+    pub(super) paging: Paging,
+    /// A request for the rest could have an [unclear end](Listing::unclear_end), so the batch takes all that fits.
+    pub(super) may_lose_its_end: bool,
 }
 
 /// Which part of each result a query returns.
@@ -94,7 +101,7 @@ impl Listing {
     /// About how many bytes it holds.
     pub fn size(&self) -> usize {
         self.query.size()
-            + self.continuation.as_ref().map_or(0, |rest| rest.past.start.at.len())
+            + self.continuation.as_ref().map_or(0, |rest| rest.past.start.at.len() + rest.end.at.len())
             + match &self.shape {
                 Shape::Whole(mask) => mask.as_ref().map_or(0, Mask::size),
                 Shape::Projected(names) => names.iter().map(CompactString::len).sum(),
@@ -106,24 +113,9 @@ impl Listing {
         self.offset.saturating_add(self.limit.unwrap_or(usize::MAX))
     }
 
-    /// Whether the earlier batches of the query, if there were any, are also those of the state with this version.
-    pub fn can_go_on_in<R: Rows>(&self, searcher: &mut Searcher<R>, version: u64) -> Result<bool, R::Error> {
-        let Some(rest) = self.continuation.as_ref().filter(|rest| rest.version != version) else {
-            return Ok(true);
-        };
-        let earlier =
-            Query { start: rest.past.start.clone(), end: self.query.start.clone(), ..self.query.clone() };
-        let mut digest = [0; 16];
-        searcher.each(&earlier, Order::Kept, usize::MAX, &mut |hit| {
-            digest = self.digest_after(digest, &hit)?;
-            Ok(ControlFlow::Continue(()))
-        })?;
-        Ok(digest == rest.past.digest)
-    }
-
     /// Adds one result to [`Past::digest`]. A query for keys alone shows nothing of the row. A quick hash will do for
     /// the row, because every write changes its version.
-    fn digest_after(&self, digest: [u8; 16], hit: &Hit) -> Result<[u8; 16], Corrupt> {
+    pub(super) fn digest_after(&self, digest: [u8; 16], hit: &Hit) -> Result<[u8; 16], Corrupt> {
         let row = match self.shape.result_type() {
             ResultType::KeyOnly => None,
             _ => Some((Stored::parse(hit.row)?.version, xxh3_64(hit.row))),
@@ -132,29 +124,40 @@ impl Listing {
     }
 
     /// Returns a reply that holds an encoded `RunQueryResponse`, and the edge at which it stopped early, if it did.
-    pub fn run<R: Rows>(
+    /// If the earlier batches have shown the state of an `earlier` version, the reply has its overlap with that state.
+    pub(super) fn run<R: Rows>(
         &self,
         searcher: &mut Searcher<R>,
         version: u64,
+        earlier: Option<u64>,
     ) -> Result<(Reply, Option<Edge>), R::Error> {
-        let most = self.needs().min(if self.offset > MAX_SKIPPED {
-            MAX_SKIPPED
-        } else {
-            self.offset + MAX_RETURNED
-        });
+        let (returned, full) = match self.paging {
+            _ if self.may_lose_its_end => (Reply::MAX_BYTES, Reply::MAX_BYTES),
+            Paging::Counted => (MAX_RETURNED_IF_COUNTED, FULL_BATCH),
+            Paging::Hidden | Paging::Open => (MAX_RETURNED, FULL_BATCH),
+        };
+        let most =
+            self.needs().min(if self.offset > MAX_SKIPPED { MAX_SKIPPED } else { self.offset + returned });
         let mut batch = Vec::with_capacity(128 + most.min(32) * 512);
         batch.extend_from_slice(&[0; HEADER_ROOM]);
-        let (full, cursor_header) = (HEADER_ROOM + FULL_BATCH, self.fingerprint.header(true));
+        let (full, cursor_header) = (HEADER_ROOM + full, self.fingerprint.header(true));
         let mut edge = self.query.start.clone();
         let (mut seen, mut paused, mut is_full, meter) = (0, None, false, searcher.meter);
-        let (start, mut digest, batches) = match &self.continuation {
-            Some(Continuation { past, .. }) => (&past.start, past.digest, past.batches),
-            None => (&self.query.start, [0; 16], 0),
+        let (start, mut digest) = match &self.continuation {
+            Some(Continuation { past, .. }) => (&past.start, past.digest),
+            None => (&self.query.start, [0; 16]),
         };
+        let (end, unclear_end) =
+            (self.unclear_end().unwrap_or(&self.query.end), self.unclear_end().map(|end| end.under(&[])));
+        let (mut overlapping, mut is_past_unclear_end) = ([0; 16], false);
         if most > 0 {
             // A full batch looks for one more result. If it were followed by an empty one, the Go client would give its
             // program this batch's cursor as the query's last, which programs keep, and which should be only a position.
             paused = searcher.batch(&self.query, self.needs().min(most + 1), &mut |hit| {
+                if unclear_end.as_ref().is_some_and(|end| hit.position >= &end[..]) {
+                    is_past_unclear_end = true;
+                    return Ok(ControlFlow::Break(()));
+                }
                 if seen == most || batch.len() >= full {
                     is_full = true;
                     return Ok(ControlFlow::Break(()));
@@ -165,7 +168,7 @@ impl Listing {
                         _ => self.result(&hit, meter)?,
                     };
                     // A position can be long, and the last one is sent twice.
-                    let cursors = 2 * hit.identity.len() + start.at.len() + self.query.end.at.len() + FRAMING;
+                    let cursors = 2 * hit.identity.len() + start.at.len() + end.at.len() + FRAMING;
                     if seen > 0 && batch.len() + result.len() + cursors > Reply::MAX_BYTES {
                         is_full = true;
                         return Ok(ControlFlow::Break(()));
@@ -176,11 +179,19 @@ impl Listing {
                 }
                 seen += 1;
                 digest = self.digest_after(digest, &hit)?;
+                if let Some(earlier) = earlier
+                    && self.overlaps(&hit, earlier)?
+                {
+                    overlapping = self.digest_after(overlapping, &hit)?;
+                }
                 edge.at.truncate(0);
                 edge.at.append(hit.identity);
                 edge.past = true;
                 Ok(continue_if(seen < self.needs()))
             })?;
+        }
+        if is_past_unclear_end {
+            return Ok((Reply { is_past_unclear_end, ..Reply::default() }, Some(edge)));
         }
         let stopped = seen == self.needs() || is_full || paused.is_some();
         let edge = paused.unwrap_or(edge);
@@ -198,9 +209,10 @@ impl Listing {
         let mut note_at = None;
         if more == More::NotFinished {
             let limit = self.limit.map(|limit| (limit, seen.saturating_sub(self.offset)));
-            let past = Past { start: start.clone(), digest, batches: batches.saturating_add(1) };
-            let rest =
-                Continuation { note: Default::default(), version, limit, end: self.query.end.clone(), past };
+            let past =
+                Past { start: start.clone(), digest, uncounted: (self.paging != Paging::Counted).into() };
+            let version = earlier.unwrap_or(version);
+            let rest = Continuation { note: Default::default(), version, limit, end: end.clone(), past };
             let cursor = self.fingerprint.unfinished(&edge, &rest);
             wire::put_bytes(&mut batch, END_CURSOR, &[&cursor]);
             note_at = Some(batch.len() - cursor.len() + HEADER);
@@ -218,7 +230,11 @@ impl Listing {
         wire::put_number(&mut batch, SNAPSHOT_VERSION, version);
         let (length, body) = (batch.len(), into_response(batch));
         let unfinished = note_at.map(|offset| offset - (length - body.len()));
-        Ok((Reply { body, unfinished, ..Reply::default() }, stopped.then_some(edge)))
+        let overlap = earlier.map(|_| {
+            let end = if stopped { &edge } else { &self.query.end }.clone();
+            Box::new(Overlap { end, digest: overlapping, is_unfinished: unfinished.is_some() })
+        });
+        Ok((Reply { body, unfinished, overlap, ..Reply::default() }, stopped.then_some(edge)))
     }
 
     /// An encoded `EntityResult`, without its cursor.
@@ -271,17 +287,6 @@ impl Listing {
         let is_whole = entity.properties.len() == sought.len() || meter.stopped().is_some();
         is_whole.then_some(entity).ok_or(DAMAGED)
     }
-}
-
-/// Whether two encoded responses to one query go equally far, and have the same results on the way.
-pub fn are_the_same_batch(responses: [&Bytes; 2]) -> bool {
-    let [Some(a), Some(b)] = responses.map(|body| pb::RunQueryResponse::decode(body.clone()).ok()?.batch)
-    else {
-        return false;
-    };
-    place_of(&a.end_cursor) == place_of(&b.end_cursor)
-        && (a.skipped_results, a.more_results, &a.entity_results)
-            == (b.skipped_results, b.more_results, &b.entity_results)
 }
 
 /// Adds an encoded `EntityResult` to a batch, with a cursor that has this header and this position.

@@ -15,14 +15,16 @@ mod plan;
 mod probe;
 mod request;
 mod search;
+mod sequel;
 mod top_results;
 
 pub use aggregation::Aggregation;
 use compact_str::CompactString;
 pub use cursor::{Continuation, CursorNote, Habits};
-pub use listing::{Listing, are_the_same_batch};
+pub use listing::Listing;
 pub use probe::{Probe, UNITS_PER_WORK, ValueRange};
 pub use search::{Order, Searcher};
+pub use sequel::{Overlap, Sequel};
 use serde::{Deserialize, Serialize};
 
 use crate::index::Sort;

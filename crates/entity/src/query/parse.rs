@@ -7,6 +7,7 @@ use smallvec::SmallVec;
 use super::filter::{self, checked_name};
 use super::listing::{Listing, Shape};
 use super::request::{Filter, QueryRequest};
+use super::sequel::Paging;
 use super::{Clause, Column, KEY_PROPERTY, Query, conditions_on, cursor, has_inequality};
 use crate::error::{refuse, require};
 use crate::index::Sort;
@@ -73,16 +74,11 @@ impl Listing {
         else {
             refuse!("a query's offset and limit cannot be negative")
         };
-        Ok((group, Listing { query, shape, fingerprint, offset, limit, continuation }))
-    }
-
-    /// Decides whether the query continues another, and if so gives it that one's end. An aggregation continues nothing.
-    pub fn continued(mut self, habits: cursor::Habits) -> Listing {
-        self.continuation.take_if(|rest| !rest.is_continued_by(self.limit, &self.query.end, habits));
-        if let Some(continuation) = &mut self.continuation {
-            self.query.end = std::mem::replace(&mut continuation.end, Edge::LAST);
-        }
-        self
+        let (paging, may_lose_its_end) = (Paging::Hidden, false);
+        Ok((
+            group,
+            Listing { query, shape, fingerprint, offset, limit, continuation, paging, may_lose_its_end },
+        ))
     }
 }
 

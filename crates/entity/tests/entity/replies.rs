@@ -12,24 +12,68 @@ fn messages() -> pb::Query {
     query("User/ada", "Message", vec![], &[])
 }
 
-/// The Python client sends the end cursor only with its first request.
+/// Follows a query as the Python client does, which sends the end cursor only with its first request.
+fn count_forgetting_the_end(replica: &Replica, query: pb::Query, habits: Habits) -> Option<usize> {
+    let (mut end_cursor, mut is_refused) = (query.end_cursor.clone(), false);
+    let results = follow(&query, |query| {
+        let request = pb::Query { end_cursor: std::mem::take(&mut end_cursor), ..query.clone() };
+        let reply = replica.read(&with_habits(&request, habits));
+        is_refused = reply.check_end().is_err();
+        pb::RunQueryResponse::decode(reply.body).unwrap().batch.unwrap_or_default()
+    });
+    (!is_refused).then_some(results.len())
+}
+
 #[test]
 fn a_query_stops_at_its_end_although_its_later_requests_name_none() {
     let replica = mailbox("", 3000);
-    let mut end_cursor = replica.results(&messages())[2199].cursor.clone();
-    let forgetful = follow(&messages(), |query| {
-        replica.batch(&pb::Query { end_cursor: std::mem::take(&mut end_cursor), ..query.clone() })
-    });
-    assert_eq!(forgetful.len(), 2200);
+    let end_cursor = replica.results(&messages())[2199].cursor.clone();
+    for (limit, hides_cursors) in [(None, false), (Some(5000), false), (None, true)] {
+        let query = pb::Query { end_cursor: end_cursor.clone(), limit, ..messages() };
+        assert_eq!(
+            count_forgetting_the_end(&replica, query, Habits { hides_cursors, ..Habits::default() }),
+            Some(2200)
+        );
+    }
+}
+
+/// Bug 415. The second request may be a new query, which must not stop at the end of the first.
+#[test]
+fn a_request_that_may_or_may_not_have_an_end_is_refused_if_that_matters() {
+    let ((replica, _), all) = (bodies(8, "b", 900_000), query("User/ada", "Body", vec![], &[]));
+    let up_to = |last: usize, limit| {
+        let end_cursor = replica.results(&all)[last - 1].cursor.clone();
+        count_forgetting_the_end(&replica, pb::Query { end_cursor, limit, ..all.clone() }, Habits::default())
+    };
+    assert_eq!([up_to(6, None), up_to(6, Some(7))], [None; 2]);
+    assert_eq!(
+        [up_to(4, None), up_to(8, None), up_to(6, Some(5)), up_to(6, Some(1001))],
+        [4, 8, 5, 6].map(Some)
+    );
+}
+
+/// Bug 1200.
+#[test]
+fn only_a_large_limit_that_is_counted_down_exactly_proves_a_continuation() {
+    let ((replica, _), all) = (bodies(8, "b", 900_000), query("User/ada", "Body", vec![], &[]));
+    let may_be_new = |limits: &[i32]| {
+        let mut request = pb::Query { limit: Some(limits[0]), ..all.clone() };
+        for &limit in &limits[1..] {
+            (request.start_cursor, request.limit) = (replica.batch(&request).end_cursor, Some(limit));
+        }
+        listing(&request).may_be_new()
+    };
+    assert!(!may_be_new(&[1001, 998, 995]));
+    assert!(may_be_new(&[20, 17]) && may_be_new(&[2000, 1998]) && may_be_new(&[2000, 1998, 1995]));
 }
 
 #[test]
 fn the_cursor_of_an_unfinished_batch_is_only_a_position_for_any_other_query() {
     let replica = mailbox("", 1500);
     let end_cursor = replica.results(&messages())[1099].cursor.clone();
-    let cursor = replica.batch(&pb::Query { end_cursor, ..messages() }).end_cursor;
+    let habits = Habits { repeats_the_end: true, ..Habits::default() };
+    let cursor = first_cursor(&replica, &pb::Query { end_cursor, ..messages() }, habits);
     let from = |query| pb::Query { start_cursor: cursor.clone(), ..query };
-    assert_eq!(replica.results(&from(messages())).len(), 100);
     assert_eq!(replica.results(&from(pb::Query { limit: Some(400), ..messages() })).len(), 400);
     assert_eq!(replica.results(&from(query("User/ada", "Message", vec![], &["-__key__"]))).len(), 1000);
     assert_eq!(replica.results(&pb::Query { end_cursor: cursor.clone(), ..messages() }).len(), 1000);
@@ -153,8 +197,8 @@ fn a_request_continues_a_query_unless_it_has_the_full_limit_again_or_less_than_t
             .continuation()
             .is_some()
     };
-    assert_eq!([Some(500), Some(502), Some(1499)].map(continues), [true; 3]);
-    assert_eq!([Some(499), Some(1500), None].map(continues), [false; 3]);
+    assert_eq!([Some(503), Some(505), Some(1499)].map(continues), [true; 3]);
+    assert_eq!([Some(502), Some(1500), None].map(continues), [false; 3]);
 }
 
 /// The ndb client counts by asking again and again for one result after 10,000, until it is told that there are no more.
@@ -234,18 +278,30 @@ fn a_query_of_ndb_goes_on_in_one_state_although_its_cache_has_hidden_a_whole_bat
     assert!(!continues(&next, Habits::default()), "any other client's program is asking for its next page");
 }
 
+fn with_habits(query: &pb::Query, habits: Habits) -> Read {
+    Read::parse_query(scope(), None, &query.encode_to_vec(), None, habits).unwrap().1
+}
+
+fn first_cursor(replica: &Replica, query: &pb::Query, habits: Habits) -> bytes::Bytes {
+    pb::RunQueryResponse::decode(replica.read(&with_habits(query, habits)).body)
+        .unwrap()
+        .batch
+        .unwrap()
+        .end_cursor
+}
+
 fn continues(query: &pb::Query, habits: Habits) -> bool {
-    let (_, read) = Read::parse_query(scope(), None, &query.encode_to_vec(), None, habits).unwrap();
-    read.continuation().is_some()
+    with_habits(query, habits).continuation().is_some()
 }
 
 #[test]
 fn a_request_without_the_end_is_a_new_query_if_its_client_repeats_the_end() {
     let replica = mailbox("", 1500);
     let end_cursor = replica.results(&messages())[1099].cursor.clone();
-    let start_cursor = replica.batch(&pb::Query { end_cursor: end_cursor.clone(), ..messages() }).end_cursor;
-    let (next, habits) =
-        (pb::Query { start_cursor, ..messages() }, Habits { repeats_the_end: true, ..Habits::default() });
+    let habits = Habits { repeats_the_end: true, ..Habits::default() };
+    let start_cursor =
+        first_cursor(&replica, &pb::Query { end_cursor: end_cursor.clone(), ..messages() }, habits);
+    let next = pb::Query { start_cursor, ..messages() };
     assert!(!continues(&next, habits) && continues(&pb::Query { end_cursor, ..next }, habits));
 }
 
@@ -258,15 +314,38 @@ fn a_lookup_that_repeats_a_few_large_entities_ends_within_the_replies_that_every
     assert!(replies.len() <= 128, "it took {} replies", replies.len());
 }
 
-/// The request is the same, byte for byte, as that of an iterator that has paused, which must not go on.
+/// Bug 415.
+#[test]
+fn a_current_batch_fits_the_earlier_state_unless_it_differs_in_more_than_new_entities() {
+    let put = |id: &str| upsert(&format!("User/ada/Message/{id}"), &[("time", int(i64::MAX))]);
+    let remove = |id: &str| delete(&format!("User/ada/Message/{id}"));
+    let earlier = mailbox("", 1200);
+    let fits = |query: &pb::Query, writes: &[pb::Mutation]| {
+        let next = listing(&pb::Query { start_cursor: earlier.batch(query).end_cursor, ..query.clone() });
+        let mut present = earlier.clone();
+        writes.iter().for_each(|write| drop(present.write([write.clone()])));
+        let overlap = present.read(&next.clone().comparing()).overlap.unwrap();
+        !earlier.read(&next.confirming(overlap)).is_other_state
+    };
+    let keys_by_time =
+        pb::Query { projection: projection(&["__key__"]), ..query("User/ada", "Message", vec![], &["time"]) };
+    for query in [&messages(), &keys_by_time] {
+        assert!(fits(query, &[remove("1"), put("new")]));
+        for ahead in [&[put("1100")][..], &[remove("1200")], &[remove("1200"), put("1200")]] {
+            assert!(!fits(query, ahead));
+        }
+    }
+    assert!(fits(&messages(), &[put("1")]) && !fits(&keys_by_time, &[put("1")]), "it would come twice");
+}
+
+/// The request is the same, byte for byte, as that of an iterator, which must keep its state.
 #[test]
 #[should_panic(expected = "known issue 415:")]
-fn known_issue_415_a_stored_cursor_is_a_position_although_the_results_before_it_have_changed() {
-    let mut replica = mailbox("", 1200);
-    let start_cursor = replica.batch(&messages()).end_cursor;
-    replica.write([delete("User/ada/Message/1")]);
-    let reply = replica.read(&listing(&pb::Query { start_cursor, ..messages() }).in_one_state());
-    assert!(!reply.is_other_state, "known issue 415: the new query is taken for the rest of the old one");
+fn known_issue_415_a_new_query_for_exactly_the_rest_of_a_large_limit_is_current() {
+    let first = mailbox("", 1200).batch(&pb::Query { limit: Some(2000), ..messages() });
+    let limit = Some(2000 - first.entity_results.len() as i32);
+    let new = listing(&pb::Query { start_cursor: first.end_cursor, limit, ..messages() });
+    assert!(new.may_be_new(), "known issue 415: it is taken for the rest of the old query");
 }
 
 /// After an empty last batch, the Go client would leave its program with the cursor of the unfinished one before it.

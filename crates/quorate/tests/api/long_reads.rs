@@ -53,8 +53,8 @@ async fn the_batches_of_a_query_show_one_state_at_whichever_nodes_they_are_asked
     let running = Running::start(|_| {}).await;
     let (clients, mut edition) = (Vec::from_iter(running.nodes.iter().map(Client::plain)), 1);
     rewrite(&clients[0], edition).await;
-    for (how, mut limit) in [(Strong, None), (Eventual, None), (Strong, Some(2400))] {
-        let expected = limit.map_or(MESSAGES, |limit| limit as usize);
+    for (how, mut limit) in [(Strong, Some(i32::MAX)), (Eventual, None), (Strong, Some(2400))] {
+        let expected = limit.map_or(MESSAGES, |limit| MESSAGES.min(limit as usize));
         // A snapshot read must find the messages too.
         patiently(async || batch(&clients[0], Strong, &Bytes::new(), Some(1)).await).await.unwrap();
         let (mut cursor, mut seen, mut count) = (Bytes::new(), BTreeSet::new(), 0);
@@ -99,11 +99,9 @@ async fn a_query_that_has_lost_its_snapshot_goes_on_only_while_its_results_are_u
     assert_eq!(editions(&next), [1].into());
 
     rewrite(&other, 2).await;
-    match batch(&other, Strong, &cursor, None).await {
-        // On a busy machine, the first batch may have come from another region.
-        Ok(hedged) => assert_eq!(editions(&hedged), [1].into()),
-        Err(refusal) => assert_eq!(refusal.code(), Code::Unavailable, "{refusal}"),
-    }
+    // On a busy machine, the first batch may have come from another region, which can tell that it is too late.
+    let refusal = code(batch(&other, Strong, &cursor, None).await);
+    assert!(matches!(refusal, Code::Unavailable | Code::Aborted), "{refusal}");
 
     // The bytes after the header say where the snapshot is. Without them it is as good as expired.
     let mut expired = next.end_cursor.to_vec();
@@ -128,51 +126,61 @@ async fn a_stored_cursor_reads_the_present_state_if_the_results_before_it_are_un
     let next = patiently(async || batch(&other, Strong, &expired, None).await).await.unwrap();
     assert_eq!(editions(&next), [1, 2].into());
 
-    // The snapshot answers if the present state is slow to, as it may be on a busy machine.
-    for _ in 0..20 {
-        if editions(&patiently(async || batch(&first, Strong, &cursor, None).await).await.unwrap())
-            .contains(&2)
-        {
-            return;
-        }
-    }
-    panic!("a new query from the cursor lacks an acknowledged write");
+    let next = patiently(async || batch(&first, Strong, &cursor, None).await).await.unwrap();
+    assert_eq!(editions(&next), [1, 2].into());
 }
 
-/// After a pause, a request without a limit may be a new query or the rest of an old one. Its answer must suit both.
+/// Bug 415. A request without a limit may be a new query or the rest of an old one. Its answer must suit both.
 #[tokio::test(flavor = "multi_thread")]
-async fn after_a_pause_a_cursor_gives_only_results_that_are_current_and_of_one_state() {
+async fn a_cursor_gives_only_results_that_are_current_and_fit_the_earlier_ones() {
     let running = Running::start(|_| {}).await;
     let client = Client::plain(&running.nodes[0]);
     let next = async |cursor: &Bytes| patiently(async || batch(&client, Strong, cursor, None).await).await;
     let change = async |path| write(&client, [put(path, value(ValueType::IntegerValue(2)))]).await;
     rewrite(&client, 1).await;
     let cursor = next(&Bytes::new()).await.unwrap().end_cursor;
-    tokio::time::sleep(std::time::Duration::from_secs(11)).await;
 
     // A program that changes what it has read goes on.
     change("ada/0001").await;
     change("ada/2400").await;
     let second = next(&cursor).await.unwrap();
     assert_eq!((editions(&second), second.entity_results.len()), ([1].into(), 1000));
-    // This request comes at once, but the query may have begun after the writes.
     assert_eq!(code(next(&second.end_cursor).await), Code::Aborted);
     change("ada/1500").await;
     assert_eq!(code(next(&cursor).await), Code::Aborted);
+
+    // Bug 1200. Any limit but exactly the rest leaves the same doubt, and such a query admits no new entity.
+    let limited = async |cursor: &Bytes, limit| {
+        patiently(async || batch(&client, Strong, cursor, Some(limit)).await).await
+    };
+    let cursor = limited(&Bytes::new(), 2000).await.unwrap().end_cursor;
+    change("ada/0002").await;
+    change("ada/1200 and a half").await;
+    assert_eq!(code(limited(&cursor, 1900).await), Code::Aborted);
 }
 
-/// An iterator's request for its next batch is the same, comes as soon, and must get the old state.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue 415:")]
-async fn known_issue_415_a_new_query_from_a_cursor_of_a_moment_ago_is_current() {
+async fn a_query_without_a_limit_ends_while_mail_arrives_and_each_batch_is_current() {
     let running = Running::start(|_| {}).await;
-    let client = Client::plain(&running.nodes[0]);
-    let next = async |cursor: &Bytes| patiently(async || batch(&client, Strong, cursor, None).await).await;
-    rewrite(&client, 1).await;
-    let cursor = next(&Bytes::new()).await.unwrap().end_cursor;
-    rewrite(&client, 2).await;
-    let page = next(&cursor).await.map(|page| editions(&page));
-    assert_eq!(page.ok(), Some([2].into()), "known issue 415: it is taken for the rest of the old query");
+    let clients = Vec::from_iter(running.nodes.iter().map(Client::plain));
+    rewrite(&clients[0], 0).await;
+    let (mut cursor, mut batches) = (Bytes::new(), Vec::new());
+    for (number, client) in (1..=3).zip(&clients) {
+        let paths = ["ada".into(), format!("ada/-{number}"), format!("ada/new{number}")];
+        write(&clients[4], paths.map(|path| put(&path, value(ValueType::IntegerValue(number))))).await;
+        let found = patiently(async || batch(client, Strong, &cursor, None).await).await.unwrap();
+        batches.push((found.entity_results.len(), Vec::from_iter(editions(&found))));
+        cursor = found.end_cursor;
+    }
+    assert_eq!(batches, [(1000, vec![0, 1]), (1000, vec![0]), (505, vec![0, 1, 2, 3])]);
+
+    // The command hands out no cursors, so it keeps one state whatever is written.
+    let listing = tokio::task::spawn_blocking(move || running.command("query Counter/ada --json"));
+    for edition in (4..).take_while(|_| !listing.is_finished()) {
+        let both_ends = ["ada", "ada/new1"].map(|path| put(path, value(ValueType::IntegerValue(edition))));
+        _ = clients[0].commit(None, &both_ends).await;
+    }
+    assert_eq!(listing.await.unwrap().lines().count(), MESSAGES + 7);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,0 +1,133 @@
+//! How a later batch of a query is tied to the earlier ones.
+//!
+//! Some clients give their programs the cursor of an unfinished batch. A new query from that cursor can be, byte for
+//! byte, the request for the next batch. The new query must see the present state, and the old one must not mix two
+//! states, so such a request is read in the present state and then compared with the earlier one.
+
+use std::ops::ControlFlow;
+
+use serde::{Deserialize, Serialize};
+
+use super::cursor::Habits;
+use super::listing::MAX_RETURNED;
+use super::search::Hit;
+use super::{Listing, Order, Query, Searcher};
+use crate::ordered::Edge;
+use crate::stored::Stored;
+use crate::{Corrupt, Reply, Rows};
+
+/// What tells a request for a query's next batch from a program's new query.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) enum Paging {
+    /// The client keeps the cursors of unfinished batches to itself.
+    Hidden,
+    /// The query's limit is more than a batch holds, and each request has taken exactly the last batch off it.
+    Counted,
+    /// Nothing does.
+    Open,
+}
+
+/// What a batch must have in common with the earlier batches of its query.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Sequel {
+    /// Nothing is checked.
+    Unchecked,
+    /// The earlier batches must be true of the state that is read.
+    InOneState,
+    /// Nothing is checked yet. If the state is not that of the earlier batches, the reply has an [`Overlap`].
+    ToCompare,
+    /// The state of the earlier batches only says whether it has this overlap. Any other is read as for `InOneState`.
+    Confirming(Box<Overlap>),
+}
+
+/// The results of a batch that the state of the earlier batches must have too.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Overlap {
+    /// Where the batch has ended.
+    pub(super) end: Edge,
+    /// A hash of those results, in their order.
+    pub(super) digest: [u8; 16],
+    /// More batches will follow.
+    pub(crate) is_unfinished: bool,
+}
+
+impl Listing {
+    /// Decides whether the query continues another, and if that is certain gives it that one's end. An aggregation
+    /// continues nothing.
+    pub fn continued(mut self, habits: Habits) -> Listing {
+        self.continuation.take_if(|rest| !rest.is_continued_by(self.limit, &self.query.end, habits));
+        let is_counted = match &self.continuation {
+            Some(rest) => rest.is_counted_down_to(self.limit, self.offset),
+            None => self.limit.is_some_and(|limit| limit > MAX_RETURNED),
+        };
+        self.paging = match is_counted {
+            _ if habits.hides_cursors => Paging::Hidden,
+            true => Paging::Counted,
+            false => Paging::Open,
+        };
+        let is_open = self.paging == Paging::Open;
+        if let Some(rest) = self.continuation.as_mut().filter(|rest| !is_open || rest.end == self.query.end) {
+            self.query.end = std::mem::replace(&mut rest.end, Edge::LAST);
+        }
+        self.may_lose_its_end = is_open && !habits.repeats_the_end && self.query.end != Edge::LAST;
+        self
+    }
+
+    /// Whether the request may be a new query, although it looks like the rest of an earlier one.
+    pub fn may_be_new(&self) -> bool {
+        self.continuation.is_some() && self.paging == Paging::Open
+    }
+
+    /// The end of the earlier query, if the request has none, and may or may not continue that query.
+    pub(super) fn unclear_end(&self) -> Option<&Edge> {
+        self.continuation.as_ref().map(|rest| &rest.end).filter(|end| **end != Edge::LAST)
+    }
+
+    /// Answers from the state that has this `version`. Returns the edge at which it stopped early too, if it did.
+    pub fn answer<R: Rows>(
+        &self,
+        searcher: &mut Searcher<R>,
+        version: u64,
+        sequel: &Sequel,
+    ) -> Result<(Reply, Option<Edge>), R::Error> {
+        let Some(rest) = &self.continuation else { return self.run(searcher, version, None) };
+        let (start, other_state) = (&self.query.start, Reply { is_other_state: true, ..Reply::default() });
+        match sequel {
+            Sequel::Confirming(overlap) if rest.version == version => {
+                let is_true = self.digest_between(searcher, start, &overlap.end)? == overlap.digest;
+                let confirmation = Reply { overlap: Some(overlap.clone()), ..Reply::default() };
+                Ok((if is_true { confirmation } else { other_state }, None))
+            }
+            Sequel::ToCompare if rest.version != version => self.run(searcher, version, Some(rest.version)),
+            Sequel::InOneState | Sequel::Confirming(_)
+                if rest.version != version
+                    && self.digest_between(searcher, &rest.past.start, start)? != rest.past.digest =>
+            {
+                Ok((other_state, None))
+            }
+            _ => self.run(searcher, version, None),
+        }
+    }
+
+    /// Whether a result belongs to the overlap with the state of an `earlier` version. A query without a limit may
+    /// also show entities that have been created since, or else it could never end in a group that keeps growing.
+    pub(super) fn overlaps(&self, hit: &Hit, earlier: u64) -> Result<bool, Corrupt> {
+        Ok(self.limit.is_some() || Stored::parse(hit.row)?.created()? <= earlier)
+    }
+
+    /// A hash of the results between two edges.
+    fn digest_between<R: Rows>(
+        &self,
+        searcher: &mut Searcher<R>,
+        start: &Edge,
+        end: &Edge,
+    ) -> Result<[u8; 16], R::Error> {
+        let between = Query { start: start.clone(), end: end.clone(), ..self.query.clone() };
+        let mut digest = [0; 16];
+        searcher.each(&between, Order::Kept, usize::MAX, &mut |hit| {
+            digest = self.digest_after(digest, &hit)?;
+            Ok(ControlFlow::Continue(()))
+        })?;
+        Ok(digest)
+    }
+}
