@@ -10,7 +10,10 @@ use crate::message::{Element, Id, Key, Partition};
 use crate::short_bytes::ShortBytes;
 use crate::{Invalid, ordered, pb};
 
+/// The size of a key, as Datastore counts it or as it is encoded, whichever is less.
 const MAX_KEY_BYTES: usize = 6 * 1024;
+/// No key that Datastore accepts has a longer encoding.
+const MAX_ENCODED_KEY_BYTES: usize = 7680;
 const MAX_ELEMENTS: usize = 100;
 const MAX_NAME_BYTES: usize = 1500;
 
@@ -109,7 +112,12 @@ impl<'a> Scope<'a> {
         }
         check_dimension("namespace", partition.namespace, b"")?;
         check_path(&key.path)?;
-        let size = key.encoded_size();
+        let size = match key.encoded_size() {
+            encoded if encoded <= MAX_KEY_BYTES => encoded,
+            // Datastore does not count the project and the database, which another project's key may have at any length.
+            encoded if encoded <= MAX_ENCODED_KEY_BYTES => encoded.min(key.counted_size()),
+            encoded => encoded,
+        };
         require!(size <= MAX_KEY_BYTES, "a key has {size} bytes, and the most is {MAX_KEY_BYTES}");
         Ok(())
     }
@@ -227,6 +235,14 @@ impl Key<'_> {
     pub fn group(&self) -> Result<GroupId, Invalid> {
         require!(self.path.first().is_some_and(|root| root.id.is_some()), "the key has no complete root");
         Ok(GroupId(LAST_ROOT.with(|last| last.hash(&self.root()))))
+    }
+
+    /// The bytes that Datastore counts for the key.
+    pub fn counted_size(&self) -> usize {
+        let text = |text: &[u8]| text.len() + usize::from(!text.is_empty());
+        let id = |id: Id| if let Id::Name(name) = id { text(name) } else { 8 };
+        let path = self.path.iter().map(|element| text(element.kind) + element.id.map_or(0, id));
+        16 + text(self.partition.unwrap_or_default().namespace) + path.sum::<usize>()
     }
 
     /// The partition and the root, which together name the key's group, encoded in Datastore's order.

@@ -51,6 +51,7 @@ mod index;
 mod indexed;
 mod key;
 mod layout;
+mod limits;
 mod lookup;
 mod mask;
 mod message;
@@ -77,6 +78,7 @@ pub use index::{
 };
 pub use key::{Scope, describe, group_of, tenant_of};
 pub use layout::{HEAD as HEAD_ROW, UNDO as UNDO_ROW, is_busy, is_entity, is_replicated};
+pub use limits::MAX_ENCODED_ENTITY_BYTES;
 pub use meter::{Meter, Signal, Stopped};
 pub use query::{Continuation, CursorNote, Habits, Overlap};
 pub use read::{Read, Reply, Unanswered, read, read_metered};

@@ -10,12 +10,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::{refuse, require};
 use crate::indexed::Outline;
+use crate::limits::MAX_DEPTH;
 use crate::message::{Property, field, wire};
 use crate::meter::{Meter, cost};
 use crate::pb::value::ValueType;
 use crate::query::KEY_PROPERTY;
 use crate::stored::{self, Stored};
-use crate::value::{MAX_DEPTH, check_property_name, plain};
+use crate::value::{check_property_name, plain};
 use crate::write::{Editor, decode_property};
 use crate::{Corrupt, Invalid, pb};
 

@@ -19,7 +19,7 @@ use crate::meter::cost;
 use crate::query::{Order, Probe, Query, Searcher};
 use crate::short_bytes::ShortBytes;
 use crate::stored::Stored;
-use crate::write::{Budget, Changed, Interrupt, KEPT_CHANGES, Outcome, Window, Work};
+use crate::write::{Budget, Changed, Interrupt, Refusal, Subject, Window, Work};
 use crate::{Invalid, Rows, codec, layout};
 
 /// The largest read set. It crosses the WAN with the commit, and every replica may have to check it.
@@ -192,7 +192,7 @@ impl ReadSet {
         window: &mut Window,
         budget: &mut Budget,
     ) -> Result<(), Interrupt<R::Error>> {
-        let garbled = |_| Interrupt::Refused(Outcome::garbled());
+        let garbled = |_| Interrupt::Refused(Refusal::Garbled);
         // Usually nobody has written the group since, and then the first field is all that need be decoded.
         let since: Option<Slot> = postcard::from_bytes(encoded).map_err(garbled)?;
         let Some(since) = since.filter(|&since| head.written > since) else { return Ok(()) };
@@ -216,25 +216,20 @@ impl ReadSet {
         }
         let queries = self.queries.iter().map(|encoded| postcard::from_bytes(encoded));
         let queries: Vec<(Query, Results)> =
-            queries.collect::<Result<_, _>>().map_err(|_| Interrupt::Refused(Outcome::garbled()))?;
+            queries.collect::<Result<_, _>>().map_err(|_| Interrupt::Refused(Refusal::Garbled))?;
         let mut probes = Vec::with_capacity(queries.len());
         for (query, _) in &queries {
             budget.compare(Probe::work_to_make(query))?;
             probes.push(Probe::new(query, window));
         }
         let Some(mut changed) = window.since(&head.recent, rows, since, budget)? else {
-            return abort(format!(
-                "the group has had more than {KEPT_CHANGES} changes, or five minutes have passed, since this \
-                 transaction ran a query, so the query can no longer be checked"
-            ));
+            return abort(Refusal::QueryTooOld);
         };
         for (mut probe, (_, results)) in probes.into_iter().zip(&queries) {
             if results.may_include(&probe, &changed, budget)?
                 || finds_any(&mut probe, rows, &mut changed, budget)?
             {
-                return abort(
-                    "another transaction changed the results of a query after this one ran it".into(),
-                );
+                return abort(Refusal::ResultsChanged);
             }
         }
         Ok(())
@@ -246,11 +241,10 @@ impl ReadSet {
             budget.load_to_check(now.as_ref().map_or(0, |now| now.len()))?;
             match now.as_deref().map(Stored::parse).transpose()? {
                 Some(now) if now.version != version => {
-                    let key = now.key()?.describe();
-                    return abort(format!("another transaction changed {key} after this one read it"));
+                    return abort(Refusal::ReadChanged(Subject::of(now.entity)));
                 }
                 None if version != MISSING => {
-                    return abort("another transaction deleted an entity after this one read it".into());
+                    return abort(Refusal::ReadDeleted);
                 }
                 _ => {}
             }
@@ -287,6 +281,6 @@ fn finds_any<R: Rows>(
     Ok(false)
 }
 
-fn abort<E>(why: String) -> Result<(), Interrupt<E>> {
-    Err(Interrupt::Refused(Outcome::Aborted { why }))
+fn abort<E>(why: Refusal) -> Result<(), Interrupt<E>> {
+    Err(Interrupt::Refused(why))
 }

@@ -1,4 +1,4 @@
-//! Datastore's rules and limits for values and entities.
+//! Datastore's rules for values.
 //!
 //! A value is checked while it is copied from the request into its *normal form*, which is how the log and
 //! the rows hold it: keys have their partitions, times are whole microseconds, properties are in the order of
@@ -8,19 +8,14 @@ use prost_types::Timestamp;
 
 use crate::error::{refuse, require};
 use crate::key::{check_name, is_reserved, shortened};
-use crate::message::{Content, Entity, Irregular, Key, Nesting, Value, array_items, field, wire};
+use crate::message::{Content, Entity, Key, Nesting, Value, array_items, field, wire};
 use crate::pb::value::ValueType;
 use crate::{Invalid, Scope, pb, stored};
 
-const MAX_ENTITY_BYTES: usize = 1_048_572;
-const MAX_INDEXED_BYTES: usize = 1500;
-const MAX_INDEXED_VALUES: usize = 20_000;
-/// How many arrays and embedded entities a stored value may lie within.
-pub(crate) const MAX_DEPTH: usize = 20;
 /// The seconds that a timestamp may have: from the year 1 to the year 9999.
 const SECONDS: std::ops::RangeInclusive<i64> = -62_135_596_800..=253_402_300_799;
 /// The `meaning` that marks a value which came out of a projection.
-const MEANING_INDEX_VALUE: i32 = 18;
+pub(crate) const MEANING_INDEX_VALUE: i32 = 18;
 
 /// Microseconds since 1970 as a protobuf timestamp.
 pub fn timestamp(micros: u64) -> Timestamp {
@@ -154,72 +149,9 @@ pub(crate) fn check_property_name(name: &[u8]) -> Result<(), Invalid> {
     Ok(())
 }
 
-/// Why a value cannot be stored.
-enum Flaw {
-    Irregular,
-    FromProjection,
-    TooDeep,
-    TooLongToIndex,
-}
-
-impl From<Irregular> for Flaw {
-    fn from(Irregular: Irregular) -> Flaw {
-        Flaw::Irregular
-    }
-}
-
-/// Checks an entity in normal form that is about to be stored. Masks and transforms can grow an entity, so
-/// this runs again when they are applied. The outer error means that the bytes are damaged.
-pub(crate) fn check_limits(entity: &[u8]) -> Result<Result<(), Invalid>, Irregular> {
-    let refuse = |why| Ok(Err(Invalid::Argument(why)));
-    let (name, mut indexed) = (|| stored::describe(entity), 0);
-    for (property, value) in stored::properties(entity) {
-        let problem = match count_indexed(value, true, 0) {
-            Ok(count) => {
-                indexed += count;
-                continue;
-            }
-            Err(Flaw::Irregular) => return Err(Irregular),
-            Err(Flaw::FromProjection) => "came from a projection".to_owned(),
-            Err(Flaw::TooDeep) => format!("is nested more than {MAX_DEPTH} deep"),
-            Err(Flaw::TooLongToIndex) => {
-                format!("is longer than {MAX_INDEXED_BYTES} bytes: exclude it from indexes")
-            }
-        };
-        return refuse(format!("the property {:?} of {} {problem}", shortened(property), name()));
-    }
-    if indexed > MAX_INDEXED_VALUES {
-        return refuse(format!(
-            "{} has {indexed} indexed values, and the most is {MAX_INDEXED_VALUES}: exclude some from indexes",
-            name()
-        ));
-    }
-    if entity.len() > MAX_ENTITY_BYTES {
-        return refuse(format!(
-            "{} has {} bytes, and the most is {MAX_ENTITY_BYTES}: split it, or keep large data in a blob store",
-            name(),
-            entity.len()
-        ));
-    }
-    Ok(Ok(()))
-}
-
-/// Counts the indexed values within an encoded `Value`. `indexed` is false inside an excluded one.
-fn count_indexed(value: &[u8], indexed: bool, depth: usize) -> Result<usize, Flaw> {
-    let value = Value::parse(value)?;
-    let indexed = indexed && !value.excluded;
-    match value.content {
-        _ if value.meaning == MEANING_INDEX_VALUE => Err(Flaw::FromProjection),
-        Some(Content::Array(_) | Content::Entity(_)) if depth >= MAX_DEPTH => Err(Flaw::TooDeep),
-        Some(Content::Array(array)) => {
-            array_items(array).map(|item| count_indexed(item?, indexed, depth + 1)).sum()
-        }
-        Some(Content::Entity(entity)) => {
-            stored::properties(entity).map(|(_, inner)| count_indexed(inner, indexed, depth + 1)).sum()
-        }
-        Some(Content::String(bytes) | Content::Blob(bytes)) if indexed && bytes.len() > MAX_INDEXED_BYTES => {
-            Err(Flaw::TooLongToIndex)
-        }
-        _ => Ok(usize::from(indexed)),
+/// A stored value as a projection returns it. Datastore's indexes hold a timestamp as an integer of microseconds.
+pub(crate) fn as_projected(value: &mut pb::Value) {
+    if let Some(ValueType::TimestampValue(time)) = value.value_type {
+        *value = pb::Value { meaning: MEANING_INDEX_VALUE, ..plain(ValueType::IntegerValue(micros(time))) };
     }
 }

@@ -23,7 +23,7 @@ use crate::pb::query_result_batch::MoreResultsType as More;
 use crate::rows::continue_if;
 use crate::short_bytes::ShortBytes;
 use crate::stored::{self, Stored};
-use crate::{Corrupt, Reply, Rows, codec, pb};
+use crate::{Corrupt, Reply, Rows, codec, pb, value};
 
 /// The most results that one batch returns, and that it skips. Clients ask for the rest by themselves.
 pub(super) const MAX_RETURNED: usize = 1000;
@@ -244,7 +244,11 @@ impl Listing {
             Shape::Projected(names) if names.is_empty() => {
                 stored::key_only(Stored::parse(hit.row)?.encoded_key()?)
             }
-            Shape::Projected(names) => self.project(names, hit, meter)?.encode_to_vec(),
+            Shape::Projected(names) => {
+                let mut entity = self.project(names, hit, meter)?;
+                entity.properties.values_mut().for_each(value::as_projected);
+                entity.encode_to_vec()
+            }
         };
         let mut result = Vec::new();
         wire::put_bytes(&mut result, stored::ENTITY, &[&entity]);

@@ -12,7 +12,7 @@ use super::budget::{Budget, Interrupt};
 use super::commit::{Body, Proposal};
 use super::draft::Draft;
 use super::overlay::Overlay;
-use super::{Committed, Outcome, Window, deletions, outcome, packing};
+use super::{Committed, Format, Outcome, Refusal, Window, deletions, outcome, packing};
 use crate::head::{Head, HeadSummary, UNWRITTEN};
 use crate::{Catalog, Changes, ReadSet, Rows, index, layout};
 
@@ -141,8 +141,9 @@ impl<R: Rows> Group<'_, R> {
         let Some(packed) = packing::unseal(txn) else { return Ok(None) };
         // Garbage is an outcome and not an error. Every replica has the same bytes, so an error would stop all.
         let unpacked = packing::unpack(packed);
-        let Some(Body { begun, proposal }) = unpacked.as_deref().and_then(Body::decode) else {
-            return Ok(Some(Outcome::garbled().encode()));
+        let Some((format, Body { begun, proposal })) = unpacked.as_deref().and_then(Body::decode) else {
+            // It has no format, and so keeps the outcome that it has always had.
+            return Ok(Some(Refusal::Garbled.encode(Format::Four)));
         };
         if let Some(outcome) = self.head.dedup.recall(&self.rows, txn.id, begun).map_err(Interrupt::Failed)? {
             self.budget.recall(outcome.len())?;
@@ -150,27 +151,26 @@ impl<R: Rows> Group<'_, R> {
         }
         let outcome = match proposal {
             // A cancellation's stamp comes from an id that a client handed in, so it expires no outcomes.
-            None => Outcome::Cancelled,
+            None => Outcome::Cancelled.encode(),
             Some(_) if !self.budget.begin_transaction() => return Ok(None),
             Some(proposal) => {
                 self.head.dedup.expire(&mut self.rows, begun).map_err(Interrupt::Failed)?;
-                match self.decide(&proposal) {
-                    Err(Interrupt::Refused(outcome)) => outcome,
-                    decided => decided?,
+                match self.decide(&proposal, format) {
+                    Err(Interrupt::Refused(refusal)) => refusal.encode(format),
+                    decided => decided?.encode(),
                 }
             }
         };
-        let outcome = outcome.encode();
         self.head.dedup.record(&mut self.rows, txn.id, begun, &outcome);
         Ok(Some(outcome))
     }
 
-    fn decide(&mut self, proposal: &Proposal) -> Step<Outcome, R> {
+    fn decide(&mut self, proposal: &Proposal, format: Format) -> Step<Outcome, R> {
         if let Some(group) = proposal.referral {
             return Ok(Outcome::Referred(group));
         }
         ReadSet::check(proposal.read_set, &self.rows, &self.head, &mut self.window, &mut self.budget)?;
-        let mut draft = Draft::new(&self.head, proposal.now);
+        let mut draft = Draft::new(&self.head, proposal.now, format);
         let mut committed = Committed::new(draft.version, proposal.fingerprint);
         for change in &proposal.changes {
             committed.push(&draft.add(&self.rows, &self.head, change, &mut self.budget)?);

@@ -12,15 +12,15 @@
 
 use quorate_protocol::{Effort, Slot};
 
-use super::Outcome;
-use crate::{Corrupt, Invalid};
+use super::Refusal;
+use crate::Corrupt;
 
 /// How many bytes of stored entities one transaction may look at. That is 500 of the largest.
-const MAX_LOADED_BYTES: u64 = 512 << 20;
+pub(super) const MAX_LOADED_BYTES: u64 = 512 << 20;
 /// How many bytes of entities one transaction's masks and transforms may rewrite.
-const MAX_EDITED_BYTES: u64 = 64 << 20;
+pub(super) const MAX_EDITED_BYTES: u64 = 64 << 20;
 /// How many values they may rewrite, each counted once for each level of its nesting.
-const MAX_EDITED_LEVELS: u64 = 16_000_000;
+pub(super) const MAX_EDITED_LEVELS: u64 = 16_000_000;
 /// How much work it may take to try one transaction's queries on the entities that have changed.
 const MAX_COMPARISON_WORK: Work = 256 << 20;
 /// An entry decides no further transaction once it has done this much. It postpones the rest.
@@ -53,8 +53,8 @@ pub type Work = u64;
 
 /// Why deciding a transaction ended early.
 pub enum Interrupt<E> {
-    /// The transaction has this outcome, and changes nothing.
-    Refused(Outcome),
+    /// The transaction is refused for this reason, and changes nothing.
+    Refused(Refusal),
     /// The apply was to be quick, and would not be. Nothing has been decided.
     TooLong,
     /// The rows could not be read.
@@ -155,13 +155,7 @@ impl Budget {
         self.spend(work_to_load(bytes))?;
         self.use_stored(bytes as u64 / LOADED_BYTES_PER_WORK)?;
         self.transaction.loaded_bytes += bytes as u64;
-        refuse_if(self.transaction.loaded_bytes > MAX_LOADED_BYTES, || {
-            invalid(format!(
-                "the entities that this commit replaces or deletes, with those that its transaction read, \
-                 have more than {} MiB. Nothing was written. Split the commit.",
-                MAX_LOADED_BYTES >> 20
-            ))
-        })
+        refuse_if(self.transaction.loaded_bytes > MAX_LOADED_BYTES, || Refusal::TooMuchToReplace)
     }
 
     /// Charges for a page of the record of deletions. It never refuses, since a transaction has only a few to read.
@@ -194,26 +188,14 @@ impl Budget {
     pub fn use_cache<E>(&mut self, bytes: usize, work: Work) -> Result<(), Interrupt<E>> {
         self.entry += work_to_load(bytes);
         self.transaction.loaded_bytes += bytes as u64;
-        refuse_if(self.transaction.loaded_bytes > MAX_LOADED_BYTES, || Outcome::Aborted {
-            why: format!(
-                "the group was written after this transaction read it, and checking its reads would take \
-                 more than the limit of {} MiB of entities",
-                MAX_LOADED_BYTES >> 20
-            ),
-        })?;
+        refuse_if(self.transaction.loaded_bytes > MAX_LOADED_BYTES, || Refusal::TooMuchToCheck)?;
         self.count_comparison(work)
     }
 
     /// Charges for decoding, changing and encoding that many bytes of an entity.
     pub fn edit<E>(&mut self, bytes: usize) -> Result<(), Interrupt<E>> {
         self.transaction.edited_bytes += bytes as u64;
-        refuse_if(self.transaction.edited_bytes > MAX_EDITED_BYTES, || {
-            invalid(format!(
-                "the commit's masks and transforms would rewrite more than {} MiB. Nothing was written. \
-                 Split the commit.",
-                MAX_EDITED_BYTES >> 20
-            ))
-        })?;
+        refuse_if(self.transaction.edited_bytes > MAX_EDITED_BYTES, || Refusal::TooMuchToEdit)?;
         self.use_stored(bytes as u64 * WORK_PER_COPIED_BYTE)?;
         self.spend(bytes as u64 * WORK_PER_DECODED_BYTE)
     }
@@ -224,12 +206,7 @@ impl Budget {
     /// [`levels_of_values`]: crate::indexed::levels_of_values
     pub fn edit_values<E>(&mut self, levels: usize) -> Result<(), Interrupt<E>> {
         self.transaction.edited_levels += levels as u64;
-        refuse_if(self.transaction.edited_levels > MAX_EDITED_LEVELS, || {
-            invalid(format!(
-                "the commit's masks and transforms would rewrite more than {MAX_EDITED_LEVELS} values, where a \
-                 nested value counts once for each level. Nothing was written. Split the commit."
-            ))
-        })?;
+        refuse_if(self.transaction.edited_levels > MAX_EDITED_LEVELS, || Refusal::TooManyToEdit)?;
         let work = levels as u64 * WORK_PER_VALUE_AND_LEVEL;
         self.use_stored(work)?;
         self.spend(work)
@@ -268,12 +245,7 @@ impl Budget {
     fn count_comparison<E>(&mut self, work: Work) -> Result<(), Interrupt<E>> {
         self.entry += work;
         self.transaction.comparisons += work;
-        refuse_if(self.transaction.comparisons > MAX_COMPARISON_WORK, || Outcome::Aborted {
-            why:
-                "other transactions changed entities after this one ran its queries, and trying the queries \
-                  on them would exceed the limit on the work of one transaction"
-                    .into(),
-        })
+        refuse_if(self.transaction.comparisons > MAX_COMPARISON_WORK, || Refusal::TooMuchToCompare)
     }
 
     /// Charges for index upkeep. Returns false if the index must be given up instead.
@@ -303,10 +275,6 @@ fn work_to_load(bytes: usize) -> Work {
     WORK_PER_ENTITY + bytes as u64 / LOADED_BYTES_PER_WORK
 }
 
-fn invalid(why: String) -> Outcome {
-    Outcome::Invalid(Invalid::Argument(why))
-}
-
-fn refuse_if<E>(is_over: bool, refusal: impl FnOnce() -> Outcome) -> Result<(), Interrupt<E>> {
+fn refuse_if<E>(is_over: bool, refusal: impl FnOnce() -> Refusal) -> Result<(), Interrupt<E>> {
     if is_over { Err(Interrupt::Refused(refusal())) } else { Ok(()) }
 }

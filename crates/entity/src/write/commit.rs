@@ -7,9 +7,22 @@ use super::mutation::{Change, Fingerprint, Mutation};
 use super::packing::{pack, seal, unpack, unseal};
 use crate::{ReadSet, codec, layout};
 
+/// The first byte of a transaction, which names the rules by which it is decided, for ever. Both formats have the same [`Body`].
+///
 /// A replica refuses a transaction in any other format. So a release that adds one must not write it
 /// while an older release is in the cluster, or the two would decide differently.
-const FORMAT: u8 = 4;
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Format {
+    /// Arrays count as levels of nesting, an entity's size is that of its encoding, and refusals are stored in words.
+    Four = 4,
+    /// Nesting and sizes are counted as in Datastore, and a refusal is stored as a [`Refusal`](super::Refusal).
+    Five = 5,
+}
+
+impl Format {
+    /// The format of new transactions.
+    pub const NEWEST: Format = Format::Five;
+}
 
 /// A checked transaction, or the cancellation of one, that is ready to be proposed. Its stamps are in
 /// microseconds: `now` since 1970, and `begun` of a time that never goes far back, whatever wall clocks do.
@@ -96,7 +109,7 @@ impl Commit {
                 proposal: now.map(|now| Proposal { now, referral, fingerprint, read_set, changes }),
             };
             let buffer = Vec::with_capacity(size + read_set.len() + 64);
-            postcard::to_io(&(FORMAT, body), buffer).expect("a vector takes any value")
+            postcard::to_io(&(Format::NEWEST as u8, body), buffer).expect("a vector takes any value")
         });
         #[cfg(test)]
         let plain = tests::flip(plain);
@@ -116,7 +129,7 @@ fn footprint(changes: &[Change]) -> Footprint {
 /// The checksum of the [`Commit`] that an encoded transaction stands for, if its parts fit together.
 fn checksum_of(txn: &Txn, group: GroupId) -> Option<u64> {
     let unpacked = unpack(unseal(txn)?)?;
-    let Body { begun, proposal } = codec::decode(FORMAT, &unpacked, "a transaction").ok()?;
+    let Body { begun, proposal } = codec::decode(Format::NEWEST as u8, &unpacked, "a transaction").ok()?;
     let Proposal { now, referral, fingerprint, read_set, changes } = proposal?;
     let read_set: ReadSet = postcard::from_bytes(read_set).ok()?;
     let is_sound = referral.is_none()
@@ -131,7 +144,7 @@ fn checksum_of(txn: &Txn, group: GroupId) -> Option<u64> {
 /// and that of a masked write only the properties that it was given.
 pub fn proposed_entities(txn: &Txn) -> Vec<Vec<u8>> {
     let unpacked = unseal(txn).and_then(unpack);
-    let Some(body) = unpacked.as_deref().and_then(Body::decode) else { return Vec::new() };
+    let Some((_, body)) = unpacked.as_deref().and_then(Body::decode) else { return Vec::new() };
     let result = |change: &Change| {
         let mut result = Vec::new();
         crate::message::wire::put_bytes(&mut result, crate::stored::ENTITY, &[&change.entity]);
@@ -142,9 +155,11 @@ pub fn proposed_entities(txn: &Txn) -> Vec<Vec<u8>> {
 
 impl<'a> Body<'a> {
     /// Decodes and validates an unpacked body. Returns `None` for garbage, which only a faulty node sends.
-    pub fn decode(unpacked: &'a [u8]) -> Option<Body<'a>> {
-        let body: Body = codec::decode(FORMAT, unpacked, "a transaction").ok()?;
-        body.changes().iter().all(Change::is_well_formed).then_some(body)
+    pub fn decode(unpacked: &'a [u8]) -> Option<(Format, Body<'a>)> {
+        let format =
+            [Format::Five, Format::Four].into_iter().find(|&it| unpacked.starts_with(&[it as u8]))?;
+        let body: Body = codec::decode(format as u8, unpacked, "a transaction").ok()?;
+        body.changes().iter().all(Change::is_well_formed).then_some((format, body))
     }
 
     fn changes(&self) -> &[Change<'a>] {

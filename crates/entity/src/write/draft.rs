@@ -4,18 +4,18 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
-use super::Outcome;
 use super::budget::{Budget, Interrupt};
-use super::deletions::{Deletions, KEPT_DELETIONS};
+use super::deletions::Deletions;
 use super::editor::Editor;
 use super::mutation::{Change, Precondition, Verb};
 use super::outcome::Effect;
 use super::transform::Transform;
+use super::{Format, Refusal, Subject};
 use crate::head::Head;
 use crate::indexed::levels_of_values;
 use crate::message::Entity;
 use crate::stored::{self, Stored};
-use crate::{Corrupt, Invalid, Rows, value};
+use crate::{Corrupt, Rows, limits};
 
 /// A commit may delete many large entities, so only this much of what they held is kept in memory.
 const MAX_KEPT_BYTES: usize = 1 << 20;
@@ -33,6 +33,7 @@ pub struct Draft<'a> {
     /// The version that the transaction's writes will have.
     pub version: u64,
     now: u64,
+    format: Format,
     kept_bytes: usize,
     /// The record of deletions, once a precondition has needed it.
     deletions: Option<Deletions>,
@@ -41,11 +42,12 @@ pub struct Draft<'a> {
 }
 
 impl<'a> Draft<'a> {
-    /// An empty draft for a transaction that is stamped `now`.
-    pub fn new(head: &Head, now: u64) -> Draft<'a> {
+    /// An empty draft for a transaction of this format that is stamped `now`.
+    pub fn new(head: &Head, now: u64, format: Format) -> Draft<'a> {
         Draft {
             version: now.max(head.version.saturating_add(1)),
             now,
+            format,
             kept_bytes: 0,
             deletions: None,
             revisions: BTreeMap::new(),
@@ -60,7 +62,7 @@ impl<'a> Draft<'a> {
         change: &'a Change<'a>,
         budget: &mut Budget,
     ) -> Result<Effect, Interrupt<R::Error>> {
-        let refuse = |outcome| Err(Interrupt::Refused(outcome));
+        let refuse = |why: fn(Subject) -> Refusal| Err(Interrupt::Refused(why(Subject::of(&change.entity))));
         let row = match self.revisions.get(&change.row[..]) {
             Some(revision) => revision.after.clone(),
             None => rows.get(&change.row).map_err(Interrupt::Failed)?,
@@ -79,15 +81,15 @@ impl<'a> Draft<'a> {
         };
         if !holds {
             if change.precondition.is_some_and(|precondition| precondition.fatal) {
-                return refuse(Outcome::Conflict { key: change.describe() });
+                return refuse(Refusal::Conflict);
             }
             let ages = current.map(|current| (age(created), age(current.version)));
             return Ok(Effect { ages, conflict: true, transformed: Vec::new() });
         }
         let mut effect = Effect::default();
         let after = match (change.verb, current) {
-            (Verb::Insert, Some(_)) => return refuse(Outcome::AlreadyExists { key: change.describe() }),
-            (Verb::Update, None) => return refuse(Outcome::NotFound { key: change.describe() }),
+            (Verb::Insert, Some(_)) => return refuse(Refusal::AlreadyExists),
+            (Verb::Update, None) => return refuse(Refusal::NotFound),
             (Verb::Delete, None) => return Ok(effect),
             (Verb::Delete, Some(_)) => None,
             _ if change.is_verbatim() => Some(Stored::encode(&change.entity, self.version, created)),
@@ -126,14 +128,9 @@ impl<'a> Draft<'a> {
             Some(deletions) => deletions,
             unread => unread.insert(Deletions::open(rows, head, budget)?),
         };
-        deletions.is_missing_since(rows, &change.row, version, budget)?.ok_or_else(|| {
-            let why = format!(
-                "{} is missing, and its base version is too old to be checked, because the group has since reached \
-                 the limit of {KEPT_DELETIONS} deletions. Nothing was written. Read the entity again for a newer version.",
-                change.describe()
-            );
-            Interrupt::Refused(Outcome::Invalid(Invalid::Argument(why)))
-        })
+        deletions
+            .is_missing_since(rows, &change.row, version, budget)?
+            .ok_or_else(|| Interrupt::Refused(Refusal::BaseTooOld(Subject::of(&change.entity))))
     }
 
     /// Returns the encoded entity that a mask and transforms make.
@@ -167,9 +164,9 @@ impl<'a> Draft<'a> {
             effect.transformed.push(transform.apply(&mut editor, self.now)?);
         }
         let edited = editor.encode(given.key.ok_or(stored::DAMAGED)?, size + 64);
-        match value::check_limits(&edited).map_err(stored::damaged)? {
+        match limits::check(&edited, self.format).map_err(stored::damaged)? {
             Ok(()) => Ok(edited),
-            Err(invalid) => Err(Interrupt::Refused(Outcome::Invalid(invalid))),
+            Err(excess) => Err(Interrupt::Refused(Refusal::Excess(Subject::of(&edited), excess))),
         }
     }
 }

@@ -7,6 +7,7 @@ use quorate_protocol::{GroupId, Tenant};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use super::Format;
 use super::transform::Transform;
 use crate::error::{refuse, require};
 use crate::mask::Mask;
@@ -14,7 +15,7 @@ use crate::message::wire::{self, Field, take_field};
 use crate::message::{Entity, Id, Irregular, Key, Nesting, field};
 use crate::pb::mutation::ConflictResolutionStrategy as Resolution;
 use crate::validate::is_valid_entity;
-use crate::{Invalid, ParseError, Scope, codec, layout, pb, stored, value};
+use crate::{Invalid, ParseError, Scope, codec, layout, limits, pb, stored, value};
 
 const MAX_TRANSFORMS: usize = 500;
 /// A request's keys may leave out their project and database, and filling those in can make it twenty
@@ -259,7 +260,8 @@ impl Mutation {
             given.transforms.len() <= MAX_TRANSFORMS,
             "a mutation has more than {MAX_TRANSFORMS} transforms"
         );
-        value::check_limits(&normal)??;
+        limits::check(&normal, Format::NEWEST)?
+            .map_err(|excess| Invalid::Argument(excess.describe(&key.describe())))?;
         let change = Change {
             row: layout::entity_row(&key).to_vec().into(),
             verb,

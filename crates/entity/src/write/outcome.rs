@@ -6,7 +6,7 @@ use quorate_protocol::GroupId;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::Fingerprint;
+use super::{Fingerprint, Format, Refusal, refusal};
 use crate::short_bytes::ShortBytes;
 use crate::{Corrupt, Invalid, codec, pb, timestamp};
 
@@ -57,7 +57,10 @@ impl Outcome {
 
     /// Decodes an outcome of the deduplication table.
     pub(crate) fn decode_stored(bytes: &[u8]) -> Result<Outcome, Corrupt> {
-        codec::decode(FORMAT, bytes, "an outcome")
+        let refusal = || {
+            codec::decode(refusal::FORMAT, bytes, "an outcome").map(|it: Refusal| it.worded(Format::NEWEST))
+        };
+        codec::decode(FORMAT, bytes, "an outcome").or_else(|_| refusal())
     }
 
     /// The encoded outcome with only the first `room` bytes of its results, or `None` if it has no more.
@@ -72,13 +75,6 @@ impl Outcome {
             codec::decode(FORMAT, open(encoded)?, "an outcome").ok()?;
         let effects = (effects.len() > room).then(|| effects[..room].into())?;
         Some(seal(&Outcome::Committed(Committed { version, fingerprint, effects }).encode()))
-    }
-
-    /// The outcome of a transaction whose bytes make no sense, which only a faulty node sends.
-    #[cold]
-    pub(crate) fn garbled() -> Outcome {
-        let why = "the transaction was garbled inside the cluster, which is a bug: nothing was written";
-        Outcome::Invalid(Invalid::Argument(why.into()))
     }
 
     /// Encodes the outcome for the deduplication table. The node that waits for it gets it with a [`seal`].

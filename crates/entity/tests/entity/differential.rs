@@ -180,7 +180,10 @@ impl World {
                 .map(|&(entity, _)| (entity.key.as_ref().unwrap().encode_to_vec(), entity))
                 .collect(),
         };
-        let values: Vec<_> = summed.values().flat_map(|entity| naive::values(entity, "a")).collect();
+        let is_no_time =
+            |entity: &&&pb::Entity| entity.properties.get("a").is_none_or(|value| value.meaning != 18);
+        let values: Vec<_> =
+            summed.values().filter(is_no_time).flat_map(|entity| naive::values(entity, "a")).collect();
         let sum = naive::sum(&values);
         for replica in &self.replicas {
             let totals = replica.aggregate(aggregation(query.clone(), "a"));

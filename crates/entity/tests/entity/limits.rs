@@ -18,8 +18,26 @@ fn with(value: pb::Value) -> pb::Mutation {
 #[test]
 fn each_limit_admits_its_edge_and_refuses_one_more() {
     let nested = |depth| with((0..depth).fold(int(1), |inner, _| embedded(&[("p", inner)])));
+    let parts = |depth| with((0..depth).fold(int(1), |inner, _| array([embedded(&[("p", inner)])])));
+    let unindexed =
+        |one: pb::Value, count| with(array(vec![pb::Value { exclude_from_indexes: true, ..one }; count]));
     let overhead = prost::Message::encoded_len(&entity("User/ada", &[("p", filler(1_000_000))])) - 1_000_000;
-    let limits: [(usize, &dyn Fn(usize) -> pb::Mutation); 7] = [
+    let deep_key = |size: usize| {
+        upsert(
+            &format!(
+                "{}K/{}",
+                format!("K/{}/", "x".repeat(57)).repeat(99),
+                "x".repeat(size - 16 - 99 * 60 - 3)
+            ),
+            &[],
+        )
+    };
+    let limits: [(usize, &dyn Fn(usize) -> pb::Mutation); 11] = [
+        (18, &parts),
+        (6144, &deep_key),
+        // Datastore counts 32 bytes for the entity, 25 for this key, 2 for the name, and 8 for each number.
+        ((1_048_572 - 59) / 8, &|count| unindexed(double(0.5), count)),
+        (((3 << 20) - 42) / 7, &|count| unindexed(null(), count)),
         (1500, &|length| with(text(&"x".repeat(length)))),
         (1500, &|length| upsert(&format!("User/{}", "x".repeat(length)), &[])),
         (1500, &|length| upsert("User/ada", &[(&"x".repeat(length), null())])),

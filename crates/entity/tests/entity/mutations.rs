@@ -359,3 +359,38 @@ fn a_key_value_that_names_the_default_database_keeps_it() {
         assert_eq!(response.batch.unwrap().entity_results.len(), count);
     }
 }
+
+#[test]
+fn the_format_of_a_transaction_decides_its_limits() {
+    let parts = (0..18).fold(value(pb::value::ValueType::KeyValue(key("K/1"))), |inner, _| {
+        array([embedded(&[("p", inner)])])
+    });
+    let numbers = array(vec![pb::Value { exclude_from_indexes: true, ..double(0.5) }; 130_000]);
+    for large in [parts, numbers] {
+        let properties = [("p", large)];
+        let masked = pb::Mutation { property_mask: mask(&["p"]), ..upsert("User/ada", &properties) };
+        let (mut replica, new) =
+            (Replica::default(), crate::replica::txn(1, ReadSet::default(), vec![masked]));
+        let (_, length, block): (u8, usize, &[u8]) =
+            postcard::from_bytes(quorate_entity::unseal(&new).unwrap()).unwrap();
+        let mut plain = lz4_flex::block::decompress(block, length).unwrap();
+        assert_eq!(std::mem::replace(&mut plain[0], 4), 5);
+        let id = crate::replica::id(2);
+        let old = quorate_protocol::Txn { id, body: quorate_entity::seal(id, plain), ..new.clone() };
+        assert!(matches!(replica.apply(&[new, old])[..], [Outcome::Committed(_), Outcome::Invalid(_)]));
+        let found = replica.results(&query("User/ada", "", vec![], &[])).remove(0).entity;
+        assert!(found == Some(entity("User/ada", &properties)));
+    }
+}
+
+#[test]
+fn a_refusal_is_stored_without_its_words() {
+    let mut replica = Replica::default();
+    let observed = replica.observe(crate::replica::lookup(&["User/ada"]));
+    replica.write([upsert("User/ada", &[])]);
+    let late = [crate::replica::txn(9, observed, vec![delete("User/ada")])];
+    let told =
+        [Outcome::Aborted { why: "another transaction changed User/ada after this one read it".into() }];
+    assert!(replica.apply(&late) == told && replica.apply(&late) == told);
+    assert!(!replica.rows.0.values().any(|row| row.windows(7).any(|bytes| bytes == b"another")));
+}

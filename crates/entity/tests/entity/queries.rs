@@ -228,3 +228,17 @@ fn an_aggregation_over_a_projection_goes_over_its_results() {
     // A property that is not projected counts once for each entity.
     assert_eq!(replica.aggregate(aggregation(days, "rooms"))[..2], [int(8), int(9)]);
 }
+
+/// Bug 1354.
+#[test]
+fn a_projected_timestamp_is_an_integer_of_microseconds_that_no_sum_takes() {
+    let mut replica = Replica::default();
+    let before_1970 =
+        value(pb::value::ValueType::TimestampValue(prost_types::Timestamp { seconds: -2, nanos: 5000 }));
+    replica.write([upsert("User/ada/Event/1", &[("at", array([before_1970, int(7)]))])]);
+    let times = pb::Query { projection: projection(&["at"]), ..query("User/ada", "Event", vec![], &[]) };
+    let found =
+        replica.results(&times).into_iter().map(|result| result.entity.unwrap().properties["at"].clone());
+    assert_eq!(Vec::from_iter(found), [pb::Value { meaning: 18, ..int(-1_999_995) }, int(7)]);
+    assert_eq!(replica.aggregate(aggregation(times, "at"))[1], int(7));
+}

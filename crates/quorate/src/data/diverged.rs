@@ -13,7 +13,7 @@ use super::Common;
 use crate::output::say;
 
 /// A stored entity has about a megabyte at most.
-const MAX_ENTITY_BYTES: usize = 2 << 20;
+const MAX_ENTITY_BYTES: usize = quorate_entity::MAX_ENCODED_ENTITY_BYTES + 1024;
 
 /// Deal with a group whose replicas have come to differ.
 ///
