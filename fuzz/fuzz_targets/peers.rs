@@ -11,8 +11,8 @@ use bytes::Bytes;
 use libfuzzer_sys::fuzz_target;
 use quorate_protocol::{
     AcceptorState, Advance, Advanced, Digest, Disk, Effort, Entry, Footprint, Freshness, GroupId, Head,
-    History, Host, Instant, Message, NodeId, Page, Record, RegionId, ReplicaRecord, Saved, Settings, Shard,
-    Slot, Stamp, Stored, Tenant, Ticket, Txn, TxnId,
+    History, Host, Instant, Message, NodeId, Page, ReadStamp, Record, RegionId, ReplicaRecord, Saved,
+    Settings, Shard, Slot, Stamp, Stored, Tenant, Ticket, Txn, TxnId,
 };
 
 fuzz_target!(|data: &[u8]| {
@@ -77,7 +77,14 @@ impl Cluster {
                 };
                 self.hosts[place].0.commit(now, ticket, group, txn, Instant(u64::MAX));
             }
-            3 => self.hosts[place].0.read(now, ticket, group, Freshness::Current, Footprint::Everything),
+            3 => self.hosts[place].0.read(
+                now,
+                ticket,
+                group,
+                Freshness::Current,
+                Footprint::Everything,
+                ReadStamp::NONE,
+            ),
             4 if place != other => {
                 self.wire
                     .retain(|&(from, to, _)| (from, to) != (place, other) && (from, to) != (other, place));

@@ -18,7 +18,7 @@ use std::time::{Duration, SystemTime};
 use parking_lot::Mutex;
 use quorate_protocol::{Instant, PerRegion, Quorum, RegionId};
 use quorate_storage::Store;
-use quorate_worker::{Admission, uptime as now};
+use quorate_worker::{Admission, boot_clock as now};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, disk, stalled};

@@ -49,6 +49,8 @@ fn log(notices: Vec<Notice>, directory: &Directory) {
             Notice::Health { peer, healthy } => {
                 tracing::info!(peer = directory.name(peer), healthy, "a peer's health changed");
             }
+            // The driver has dealt with it.
+            Notice::ClockStood(_) => {}
             Notice::GrantsSuspended { peer, millis } => {
                 tracing::warn!(
                     peer = directory.name(peer),

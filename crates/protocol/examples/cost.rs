@@ -171,7 +171,14 @@ impl Cluster {
     fn read(&mut self, user: u64) {
         self.requests += 1;
         let (now, host) = (self.now(), &mut self.machines[user as usize % REGIONS].host);
-        host.read(now, Ticket(self.requests), group_of(user), Freshness::Current, Footprint::of([3]));
+        host.read(
+            now,
+            Ticket(self.requests),
+            group_of(user),
+            Freshness::Current,
+            Footprint::of([3]),
+            quorate_protocol::ReadStamp::NONE,
+        );
     }
 
     /// Lets so many milliseconds pass, and calls `load` in each.

@@ -6,7 +6,8 @@
 
 use std::time::Duration;
 
-use crate::{Grants, Instant, Quorum, RegionId};
+use crate::rules::Rule;
+use crate::{Grants, Instant, Quorum, ReadStamp, RegionId};
 
 /// The longest that any node grants for. A node that restarts assumes that it has just given grants of this
 /// length.
@@ -26,6 +27,8 @@ pub(crate) fn with_margin(span: Duration) -> Duration {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Lease {
     held_until: Instant,
+    /// When the ping was sent whose answer brought that grant.
+    asked_at: Instant,
     granted_until: Instant,
     /// When the grants of earlier sessions end. The peer's resignation does not cancel them, because they may
     /// have gone to another process.
@@ -38,11 +41,16 @@ impl Lease {
     /// Takes a grant from the peer. It is counted from when the ping was sent, which is before the grantor
     /// answered.
     pub fn hold(&mut self, ping_sent: Instant, grant: Duration) {
-        self.held_until = self.held_until.max(ping_sent + (grant - grant / 10));
+        let until = ping_sent + (grant - grant / 10);
+        (self.held_until, self.asked_at) = (self.held_until, self.asked_at).max((until, ping_sent));
     }
 
-    pub fn is_held(&self, now: Instant) -> bool {
+    /// Whether the peer's grant counts for a read with that stamp.
+    /// Scripts: clocks/a_stamp_from_before_a_standstill, clocks/a_stamp_from_after_a_standstill
+    pub fn is_held(&self, now: Instant, stamp: ReadStamp) -> bool {
         now < self.held_until
+            && (stamp.reading < self.asked_at || Rule::GrantFollowsStamp.is_off())
+            && (stamp.latest_start() < self.held_until || Rule::GrantOutlastsStamp.is_off())
     }
 
     pub fn grant(&mut self, until: Instant) {

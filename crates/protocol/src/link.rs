@@ -7,8 +7,8 @@ use crate::dense_map::DenseMap;
 use crate::lease::{Lease, with_margin};
 use crate::rules::Rule;
 use crate::{
-    Health, Instant, LeasePolicy, MAX_REGIONS, Message, NodeId, Notice, PeerClock, PerRegion, Ping, Pong,
-    RegionId, RegionSet, Seq,
+    ClockName, Health, Instant, LeasePolicy, LostTime, MAX_REGIONS, Message, NodeId, Notice, PeerClock,
+    PerRegion, Ping, Pong, RegionId, RegionSet, Seq, Yardstick,
 };
 
 /// Pings that barriers ask for are at least this far apart, so that many reads share one.
@@ -32,7 +32,7 @@ pub(crate) struct Link {
     /// The newest pong of this session, and when it came.
     pong: Option<(Pong, Instant)>,
     /// What the pongs of this session have told of the peer's clock.
-    pub clock: Option<PeerClock>,
+    clock: Option<PeerClock>,
     round_trip: Duration,
     was_healthy: bool,
     /// How many of the slots that this node has proposed lately had to wait for the peer.
@@ -55,6 +55,11 @@ impl Link {
     pub fn votes_sent_until(&self) -> Option<Instant> {
         let (pong, _) = self.pong.as_ref()?;
         Some(pong.ping.sent - with_margin(Duration::from_millis(pong.unsynced_ms.into())))
+    }
+
+    /// The peer's clock, and the count of its standstills for which that holds.
+    pub fn clock(&self) -> Option<(PeerClock, u32)> {
+        self.clock.zip(self.pong.as_ref().map(|(pong, _)| pong.standstills))
     }
 
     pub fn position(&self) -> Option<Seq> {
@@ -101,6 +106,15 @@ pub(crate) struct Links {
     /// Whether every link was up and healthy at the last tick, and this node well.
     pub are_healthy: bool,
     activity: Activity,
+    /// One for each peer that has ever been heard. They outlast sessions, which a long pause ends.
+    yardsticks: DenseMap<NodeId, Yardstick>,
+    last_pong: Instant,
+    /// How often this node has found that its clock stood still.
+    pub standstills: u32,
+    /// When it last did. What it knew of the time before then may be much older than it seems.
+    pub last_standstill: Instant,
+    /// The first round of pings since.
+    first_round: u64,
 }
 
 /// Whether the host has had anything to do lately.
@@ -201,16 +215,45 @@ impl Links {
         self.next_round
     }
 
+    /// Holds this node's clock against a reading of the peer's. A pong names no clock, since a ping has come before it.
+    /// Script: clocks/a_peer_ends_the_lease_of_a_node_whose_clock_stood
+    pub fn check_clock(
+        &mut self,
+        now: Instant,
+        peer: NodeId,
+        reading: Instant,
+        name: Option<ClockName>,
+    ) -> Option<LostTime> {
+        let yardstick = self.yardsticks.get_or_insert_with(peer, Yardstick::default);
+        name.into_iter().for_each(|name| yardstick.follow(name));
+        let (lost, news) = yardstick.check(reading, now, self.last_pong)?;
+        self.yardsticks.values_mut().for_each(|yardstick| yardstick.allow_for(news));
+        (self.standstills, self.last_standstill) = (self.standstills.wrapping_add(1), now);
+        if !Rule::StandstillEndsLeases.is_off() {
+            for link in self.all.values_mut() {
+                link.pong = None;
+                link.lease.drop_held();
+            }
+            (self.first_round, self.are_healthy) = (self.next_round, false);
+            self.ping_now();
+        }
+        Some(lost)
+    }
+
     pub fn on_pong(&mut self, now: Instant, peer: NodeId, pong: Pong) {
         // No ping of ours is from the future. To believe in one would stretch the lease without end.
-        let Some(link) = self.all.get_mut(peer).filter(|_| pong.ping.sent <= now) else { return };
+        let counts = pong.ping.sent <= now && pong.ping.round >= self.first_round;
+        let Some(link) = self.all.get_mut(peer).filter(|_| counts) else { return };
+        self.yardsticks.get_or_insert_with(peer, Yardstick::default).mark(pong.sent, pong.ping.sent);
+        self.last_pong = now;
         // The estimate falls at once and rises slowly, so that it follows the path and not the queues on it.
         let sample = now.since(pong.ping.sent);
         link.round_trip = link.round_trip().map_or(sample, |old| sample.min((old * 15 + sample) / 16));
         if !self.resigned {
             link.lease.hold(pong.ping.sent, Duration::from_millis(pong.grant_ms.into()));
         }
-        link.clock = Some(PeerClock::hear(link.clock, pong.sent, now));
+        let known = link.clock().filter(|&(_, standstills)| standstills == pong.standstills);
+        link.clock = Some(PeerClock::hear(known.map(|(clock, _)| clock), pong.sent, now));
         link.pong = Some((pong, now));
         self.measure_round_trips(now);
     }
@@ -260,7 +303,12 @@ impl Env {
         links.next_ping = Instant(u64::MAX);
         for (peer, link) in links.all.iter_mut().filter(|(_, link)| link.since.is_some()) {
             if link.next_ping <= *now {
-                let ping = Ping { round: links.next_round, sent: *now, resigned: links.resigned };
+                let ping = Ping {
+                    round: links.next_round,
+                    sent: *now,
+                    clock: settings.clock,
+                    resigned: links.resigned,
+                };
                 links.next_round += 1;
                 link.last_ping = *now;
                 let longer = settings.ping_every * settings.idle_ping_factor;
@@ -284,12 +332,20 @@ impl Env {
             link.lease.grant(self.now + grant);
         }
         let grant_ms = grant.as_millis() as u16;
-        let (position, health) = (self.writer.synced(), self.health());
+        let (position, health, standstills) = (self.writer.synced(), self.health(), self.links.standstills);
         let unsynced_ms =
             u32::try_from(self.writer.delay(self.now).as_micros().div_ceil(1000)).unwrap_or(u32::MAX);
         self.send(
             peer,
-            Message::Pong(Pong { ping, position, unsynced_ms, grant_ms, sent: self.now, health }),
+            Message::Pong(Pong {
+                ping,
+                position,
+                unsynced_ms,
+                grant_ms,
+                sent: self.now,
+                standstills,
+                health,
+            }),
         );
     }
 
@@ -376,7 +432,7 @@ mod tests {
         for (sent, believed) in [(now, true), (Instant(1 << 42), false)] {
             let mut links = Links::default();
             links.up(now, peer);
-            let ping = Ping { round: 1, sent, resigned: false };
+            let ping = Ping { round: 1, sent, clock: ClockName(0), resigned: false };
             links.on_pong(
                 now,
                 peer,
@@ -386,6 +442,7 @@ mod tests {
                     unsynced_ms: 0,
                     grant_ms: 500,
                     sent,
+                    standstills: 0,
                     health: Health {
                         well: false,
                         trusted: Vec::new(),
@@ -394,7 +451,10 @@ mod tests {
                     },
                 },
             );
-            assert_eq!(links.get(peer).is_some_and(|link| link.lease.is_held(now)), believed);
+            assert_eq!(
+                links.get(peer).is_some_and(|link| link.lease.is_held(now, crate::ReadStamp::NONE)),
+                believed
+            );
         }
     }
 }

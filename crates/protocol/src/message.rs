@@ -4,9 +4,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AcceptorState, Account, Ballot, Choice, Cursor, Digest, Entry, Fork, GroupId, Handover, Head, Holder,
-    Instant, Landmark, LogDigest, MAX_REGIONS, NodeId, Page, PerRegion, Provenance, Quorum, RegionSet,
-    ReplicaStatus, Salvage, Seq, Shard, Slot, SlotDigest, Stop, Stored, Table, Txn, TxnId, Vote,
+    AcceptorState, Account, Ballot, Choice, ClockName, Cursor, Digest, Entry, Fork, GroupId, Handover, Head,
+    Holder, Instant, Landmark, LogDigest, MAX_REGIONS, NodeId, Page, PerRegion, Provenance, Quorum,
+    RegionSet, ReplicaStatus, Salvage, Seq, Shard, Slot, SlotDigest, Stop, Stored, Table, Txn, TxnId, Vote,
 };
 
 /// Anything that a host sends to the host of the same partition on another node.
@@ -44,6 +44,8 @@ pub struct Ping {
     pub round: u64,
     /// When the ping was sent, on the sender's clock.
     pub sent: Instant,
+    /// The name of that clock.
+    pub clock: ClockName,
     /// Whether the sender will never again use a grant that it got in this session.
     pub resigned: bool,
 }
@@ -61,6 +63,8 @@ pub struct Pong {
     pub grant_ms: u16,
     /// When the pong was sent, on its sender's clock.
     pub sent: Instant,
+    /// How often the sender has found that its clock stood still.
+    pub standstills: u32,
     /// How the sender sees itself and its peers.
     pub health: Health,
 }
@@ -261,6 +265,8 @@ pub enum GroupMessage {
         serial: u32,
         /// When the transaction is too late, on the listener's clock. So no wait on the way extends that.
         deadline: Instant,
+        /// The deadline is void unless this is still the listener's [count](Pong::standstills).
+        standstills: u32,
     },
     /// Answers `Forward`, once the outcome is confirmed.
     Outcome { id: TxnId, outcome: Bytes },

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use crate::{GroupId, Job, Message, NodeId, RegionSet, ReplicaStatus, Shard, Slot, Stop, Ticket};
+use crate::{GroupId, Job, LostTime, Message, NodeId, RegionSet, ReplicaStatus, Shard, Slot, Stop, Ticket};
 
 /// One of the two ways in which a link carries messages. A link is one session between two nodes, and loses
 /// nothing until it goes down.
@@ -65,6 +65,9 @@ pub enum Notice {
     Health { peer: NodeId, healthy: bool },
     /// A write had to wait this peer out, so it gets no grants for a time.
     GrantsSuspended { peer: NodeId, millis: u64 },
+    /// A peer's clock shows that this node's has stood still. The host has dropped its leases and its waiting writes.
+    /// The caller must not give it a write again with a deadline that has passed meanwhile.
+    ClockStood(LostTime),
     /// This replica has stopped serving a group whose replicas differ, or with `None` serves it again.
     Stop { group: GroupId, stop: Option<Stop> },
 }

@@ -167,6 +167,7 @@ events! {
     Elsewhere "sent_elsewhere",
     StaleElsewhere "stale_group_sent_elsewhere",
     TimedOut "timed_out",
+    ClockStood "clock_stood_still",
     TooLate "transaction_too_late",
     Shed "shed",
     Swamped "message_dropped_while_swamped",

@@ -32,6 +32,16 @@ rules! {
     RequestsWithinReach,
     /// A transaction gets its slot before its deadline or not at all, wherever it has waited.
     SlotBeforeDeadline,
+    /// A node drops its waiting writes when a peer's clock shows that its own has stood still.
+    StandstillEndsWrites,
+    /// It also drops the writes that were forwarded to it before then, whenever they arrive.
+    StandstillEndsForwards,
+    /// It drops its leases too, and takes no more answers to the pings that it has sent before.
+    StandstillEndsLeases,
+    /// A grant counts for a stamped read only if its ping was sent after the stamp's reading.
+    GrantFollowsStamp,
+    /// It must also last beyond that reading by the time that has elapsed for the read's sender.
+    GrantOutlastsStamp,
     /// An entry is executed only after the very entries that its first leader had before it.
     SameLogBefore,
     /// A current read knows of every old proposal that could still be executed, or has an entry of a higher ballot chosen first.

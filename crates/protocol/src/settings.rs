@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Quorum, Txn};
+use crate::{ClockName, Quorum, Txn};
 
 /// Which regions are a group's lease regions, and so may answer its current reads without a message to
 /// another region.
@@ -74,6 +74,8 @@ pub struct Settings {
     pub demand_window: usize,
     /// Whether a transaction is still as it was made. One that has changed in memory is neither proposed nor forwarded.
     pub is_intact: fn(&Txn) -> bool,
+    /// The name of the clock that the host is told the time by.
+    pub clock: ClockName,
 }
 
 impl Default for Settings {
@@ -102,6 +104,7 @@ impl Default for Settings {
             catch_up_window: 8192,
             demand_window: 512,
             is_intact: |_| true,
+            clock: ClockName::default(),
         }
     }
 }

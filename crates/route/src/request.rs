@@ -2,7 +2,7 @@
 
 use quorate_admission::Rejected;
 use quorate_entity::{Read, Reply, checksum};
-use quorate_protocol::{GroupId, NodeId, Partition, RegionSet, Txn};
+use quorate_protocol::{GroupId, NodeId, Partition, ReadStamp, RegionSet, Txn};
 use serde::{Deserialize, Serialize};
 
 /// How fresh a read must be.
@@ -54,6 +54,8 @@ pub struct ReadRequest {
     pub snapshot: SnapshotUse,
     /// What to read.
     pub read: Read,
+    /// A gateway's stamp, and the node whose clock it has read.
+    stamp: Option<(NodeId, ReadStamp)>,
     /// Of the consistency and the snapshot. The read has its own, which covers its group.
     checksum: u64,
 }
@@ -61,7 +63,30 @@ pub struct ReadRequest {
 impl ReadRequest {
     /// A request with these fields.
     pub fn new(group: GroupId, consistency: Consistency, snapshot: SnapshotUse, read: Read) -> ReadRequest {
-        ReadRequest { group, consistency, snapshot, read, checksum: checksum(&(consistency, snapshot)) }
+        ReadRequest {
+            group,
+            consistency,
+            snapshot,
+            read,
+            stamp: None,
+            checksum: checksum(&(consistency, snapshot)),
+        }
+    }
+
+    /// The same request from a gateway that has read the [`uptime`](crate::uptime) of `node`. It is then current even if
+    /// a node's clock has stood still.
+    #[must_use]
+    pub fn stamped(self, node: NodeId, stamp: ReadStamp) -> ReadRequest {
+        ReadRequest { stamp: Some((node, stamp)), ..self }
+    }
+
+    /// The stamp that holds at that node. A reading of another node's clock says nothing about its leases.
+    pub fn stamp_at(&self, me: NodeId) -> ReadStamp {
+        match self.stamp {
+            None => ReadStamp::NONE,
+            Some((node, stamp)) if node == me => stamp,
+            Some(_) => ReadStamp::BARRIER,
+        }
     }
 
     /// A copy that has been changed on purpose. It is sound only if this one is.

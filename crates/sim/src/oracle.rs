@@ -78,6 +78,8 @@ pub struct Oracle {
     proposals: FxHashMap<(GroupId, Slot, Ballot), Entry>,
     /// When each copy of a transaction was sent, and when its deadline passed at the latest.
     lives: FxHashMap<u64, Range<Micros>>,
+    /// How much later than that a write may come, because a clock has stood still.
+    pub slack: Micros,
     applied_copies: FxHashSet<u64>,
     refused_copies: FxHashSet<u64>,
     /// When each write was first acknowledged.
@@ -127,7 +129,7 @@ impl Oracle {
                 );
                 self.applied_copies.insert(copy);
                 if log.rows.outcome(write).is_none() {
-                    let life = &self.lives[&copy];
+                    let life = self.lives[&copy].start..self.lives[&copy].end + self.slack;
                     assert!(
                         newest_sent <= life.end,
                         "late write: {write} follows a write that was sent after its deadline, in {slot:?}"

@@ -40,4 +40,6 @@ macro_rules! folders {
     };
 }
 
-folders!(basics, catch_up, confirm, damage, divergence, health, late, leases, placement, recovery, traps);
+folders!(
+    basics, catch_up, clocks, confirm, damage, divergence, health, late, leases, placement, recovery, traps
+);

@@ -27,6 +27,11 @@ fn witness(rule: Rule) -> (&'static str, Option<&'static str>) {
         // Without it the votes are cast, but nobody counts them.
         RequestsWithinReach => ("basics/a_request_out_of_reach_gets_no_vote", None),
         SlotBeforeDeadline => ("late/a_forward_that_waited_in_a_link_is_dropped", LATE),
+        StandstillEndsWrites => ("clocks/a_write_that_waited_through_a_standstill_is_dropped", LATE),
+        StandstillEndsForwards => ("clocks/a_forward_from_before_a_standstill_is_dropped", LATE),
+        StandstillEndsLeases => ("clocks/a_peer_ends_the_lease_of_a_node_whose_clock_stood", STALE),
+        GrantFollowsStamp => ("clocks/a_stamp_from_after_a_standstill", STALE),
+        GrantOutlastsStamp => ("clocks/a_stamp_from_before_a_standstill", STALE),
         SameLogBefore => ("late/an_old_vote_does_not_undo_a_later_write", LATE),
         FenceAbsentLeaders => ("late/a_write_that_a_read_has_missed_never_applies", Some("missed write")),
         FenceReplacedDisks => {

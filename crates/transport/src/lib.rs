@@ -39,4 +39,4 @@ pub use resolver::connect_to;
 pub use socket::{Backlog, connect, read_backlog, read_path, read_silence};
 pub use text::{clean_token, read_text};
 pub use tls::check_certificate;
-pub use uptime::uptime;
+pub use uptime::{boot_clock, clock_name, deadline_by_boot_clock, make_up_for, stamp_by_boot_clock, uptime};

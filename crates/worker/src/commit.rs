@@ -8,6 +8,7 @@ use quorate_admission::{Class, Limit, Priority, Rejected, Request};
 use quorate_entity::Outcome;
 use quorate_protocol::{Answer, GroupId, Tenant};
 use quorate_route::WriteLife;
+use quorate_transport::deadline_by_boot_clock;
 use tokio::time::sleep;
 
 use crate::{AttemptError, CommitRequest, Worker, count_refusal};
@@ -80,7 +81,9 @@ impl Worker {
         }
         let driver = self.driver(self.options().partition_of(group));
         match driver
-            .ask(Some(permit), |host, now, ticket| host.commit(now, ticket, group, txn, life.expires()))
+            .ask(Some(permit), |host, now, ticket| {
+                host.commit(now, ticket, group, txn, deadline_by_boot_clock(life.expires()))
+            })
             .await
         {
             Answer::Decided(outcome) => {

@@ -19,7 +19,7 @@ use crate::shared::Shared;
 use crate::signal::Signal;
 use crate::snapshots::Snapshots;
 use crate::validate::is_spoiled;
-use crate::{Admission, Permit, uptime};
+use crate::{Admission, Permit, boot_clock};
 
 /// Tells one partition's [`Host`] what has happened and when. The messages and answers that come of it are passed
 /// on at once, in order. Its votes and its jobs for the disk wait for the end of the worker's turn.
@@ -84,10 +84,11 @@ impl Driver {
             summary_pages: options.share(whole.summary_pages),
             held_bytes_in_all: options.share(whole.held_bytes_in_all).max(whole.held_bytes),
             is_intact: |txn| quorate_entity::unseal(txn).is_some(),
+            clock: quorate_transport::clock_name(),
             ..whole.clone()
         };
         let state = State {
-            host: Host::new(settings, options.me, saved, rand::random(), uptime()),
+            host: Host::new(settings, options.me, saved, rand::random(), boot_clock()),
             sessions: FxHashMap::default(),
             waiting: FxHashMap::default(),
             last_ticket: 0,
@@ -121,7 +122,7 @@ impl Driver {
 
     /// Looks at the host.
     pub fn look<R>(&self, look: impl FnOnce(&Host, Instant) -> R) -> R {
-        look(&self.state.borrow().host, uptime())
+        look(&self.state.borrow().host, boot_clock())
     }
 
     /// Tells the host something, and carries out what comes of it.
@@ -278,14 +279,14 @@ impl Driver {
     /// The clock is read after the event has arrived, as the host requires.
     fn step<R>(&self, act: impl FnOnce(&mut State, Instant) -> R) -> R {
         let state = &mut *self.state.borrow_mut();
-        let result = act(state, uptime());
+        let result = act(state, boot_clock());
         self.run_cached_jobs(state);
         let mut messages = std::mem::take(&mut state.host.output().messages);
         spare_laggards(
             state.host.quorum(),
             &mut messages,
             |peer| state.sessions.get(&peer).is_none_or(|session| session.on_their_way.lock().lags()),
-            |peer| state.host.round_trip(uptime(), peer.region),
+            |peer| state.host.round_trip(boot_clock(), peer.region),
         );
         let output = state.host.output();
         output.messages = messages;
@@ -323,6 +324,10 @@ impl Driver {
                 *stops = stops.wrapping_add(1);
                 stopped.insert(group);
             }
+            // No caller has seen its answer yet, and so none has sent its write again with the old deadline.
+            if let Notice::ClockStood(lost) = notice {
+                quorate_transport::make_up_for(lost);
+            }
             state.notices.push(notice);
         }
         if !stopped.is_empty() {
@@ -345,7 +350,7 @@ impl Driver {
                     state.earlier.keep(view, confirmed, std::time::Instant::now());
                 }
                 match job.try_run(&self.shared.store.cached()) {
-                    Ok(done) => state.host.done(uptime(), done),
+                    Ok(done) => state.host.done(boot_clock(), done),
                     Err(job) => state.jobs.push(job),
                 }
             }

@@ -29,7 +29,7 @@ impl Worker {
                 None => urgent.push(job),
             }
         }
-        let now = crate::uptime();
+        let now = crate::boot_clock();
         deferred.due = (!deferred.jobs.is_empty()).then(|| deferred.due.unwrap_or(now + MAX_DELAY));
         let is_due = deferred.due.is_some_and(|due| due <= now) || deferred.jobs.len() >= MAX_TOGETHER;
         let waited = if is_due || !urgent.is_empty() { std::mem::take(deferred).jobs } else { Vec::new() };

@@ -54,7 +54,7 @@ pub use pool::Pool;
 pub use quorate_route::{
     AttemptError, CommitRequest, Consistency, ReadRequest, ReadResult, SnapshotId, SnapshotUse,
 };
-pub use quorate_transport::uptime;
+pub use quorate_transport::{boot_clock, uptime};
 pub use shared::Options;
 pub use worker::Worker;
 pub use workers::Workers;

@@ -99,7 +99,10 @@ impl Worker {
                 // Later reads may look at anything in a kept snapshot, so it may skip no write in flight.
                 let skips_none = *snapshot == SnapshotUse::Keep || *consistency == Consistency::Newest;
                 let reads = if skips_none { Footprint::Everything } else { read.footprint() };
-                driver.ask(None, |host, now, ticket| host.read(now, ticket, group, freshness, reads)).await
+                let stamp = || quorate_transport::stamp_by_boot_clock(request.stamp_at(self.options().me));
+                driver
+                    .ask(None, |host, now, ticket| host.read(now, ticket, group, freshness, reads, stamp()))
+                    .await
             }
             None if self.holds_data(driver, group) => Answer::Readable,
             None => Answer::Elsewhere,

@@ -20,7 +20,7 @@ use crate::links::Links;
 use crate::shared::Shared;
 use crate::signal::Signal;
 use crate::snapshots::Snapshots;
-use crate::{Admission, AttemptError, Driver, Options, PerWorker, batch_window, count_refusal, uptime};
+use crate::{Admission, AttemptError, Driver, Options, PerWorker, batch_window, boot_clock, count_refusal};
 
 /// How often waiting requests are looked at, limits are adjusted, and snapshots are expired.
 pub(crate) const TICK: Duration = Duration::from_millis(5);
@@ -230,7 +230,7 @@ impl Worker {
             end_of_turn.lower();
             self.housekeep();
             if let Some(next) = next.filter(|_| std::mem::replace(&mut alarm_at, next) != next) {
-                alarm.as_mut().reset(tokio::time::Instant::now() + next.since(uptime()));
+                alarm.as_mut().reset(tokio::time::Instant::now() + next.since(boot_clock()));
             }
             tokio::select! {
                 biased;

@@ -14,7 +14,7 @@ use quorate_cluster::{ClusterMap, Command, Progress, Role};
 use quorate_protocol::{MAX_REGIONS, NodeId, RegionId};
 use quorate_transport::identity::Arrival;
 use quorate_transport::peers::Arrivals;
-use quorate_worker::uptime;
+use quorate_worker::boot_clock;
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 
@@ -108,7 +108,7 @@ impl Membership {
     /// Brings the older of the two maps up to date. Returns the round trip, if the peer is serving.
     pub(super) async fn exchange_news(&self, peer: NodeId) -> Option<Duration> {
         let (asked, was_connected) = (Instant::now(), self.client.round_trip(peer).is_some());
-        let exchange_began = uptime();
+        let exchange_began = boot_clock();
         let news: News = self.ask(peer, ControlRequest::News, asked + GOSSIP_TIMEOUT).await.ok()?;
         if was_connected {
             self.client.observe(peer, asked.elapsed());
@@ -117,7 +117,7 @@ impl Membership {
         self.node.peers.fill_in_arrivals(news.arrivals.into_iter().filter(|(id, _)| *id != self.node.id));
         let round_trip = self.client.round_trip(peer)?;
         if peer.region != self.node.id.region {
-            self.node.clock.wall.observe(peer.region, news.clock, exchange_began..=uptime());
+            self.node.clock.wall.observe(peer.region, news.clock, exchange_began..=boot_clock());
         }
         let (ours, deadline) = (self.map(), Instant::now() + GOSSIP_TIMEOUT);
         if news.map_version < ours.version {

@@ -35,7 +35,8 @@ impl IdleGroup {
             .then(|| cx.replica.votes_known_until(cx.env, ballot.region, ballot.incarnation))
             .flatten();
         let from_all = self.has_same_holders(cx).then(|| cx.replica.all_votes_known_until(cx.env)).flatten();
-        self.told_until.max(from_leader.max(from_all).unwrap_or_default())
+        let told = Some(self.told_until).filter(|&until| until > cx.env.links.last_standstill);
+        told.max(from_leader).max(from_all).unwrap_or_default()
     }
 
     /// Whether only the five present holders can have led since the head's ballot. Otherwise a disk that has been replaced may

@@ -38,8 +38,8 @@ use crate::report::Event;
 use crate::rules::Rule;
 use crate::{
     AcceptorState, Answer, Ballot, Choice, Entry, Fetched, Footprint, Freshness, Grants, GroupId,
-    GroupMessage, Head, HotGroup, IfAlone, Instant, NodeId, Provenance, Recheck, RegionSet, ReplicaStatus,
-    Seq, Slot, Stored, Ticket, Txn, Vote,
+    GroupMessage, Head, HotGroup, IfAlone, Instant, NodeId, Provenance, ReadStamp, Recheck, RegionSet,
+    ReplicaStatus, Seq, Slot, Stored, Ticket, Txn, Vote,
 };
 
 /// How often everything that waits in a group is checked for having waited too long.
@@ -47,7 +47,7 @@ const REVIEW_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug)]
 pub(crate) enum Input {
-    Read(Ticket, Freshness, Footprint),
+    Read(Ticket, Freshness, Footprint, ReadStamp),
     /// A read has been answered from the state after this slot, and waits to be given to its client.
     Confirm(Ticket, Slot, IfAlone),
     /// An operator has chosen this replica's copy.
@@ -153,7 +153,7 @@ impl IdleGroup {
     /// under a lease, and the last votes and testimony on a slot that needs no more.
     pub fn try_handle(&mut self, cx: &mut Cx, input: &Input) -> bool {
         match *input {
-            Input::Read(ticket, Freshness::Current, _) => self.try_read(cx, ticket),
+            Input::Read(ticket, Freshness::Current, _, stamp) => self.try_read(cx, ticket, stamp),
             Input::Message(_, GroupMessage::Vote { slot, ballot, entry: None, .. }) => {
                 slot <= self.head.applied && ballot <= self.leader
             }
@@ -316,7 +316,9 @@ impl Group {
     pub fn handle(&mut self, cx: &mut Cx, input: Input) {
         let is_good = cx.replica.is_good();
         match input {
-            Input::Read(ticket, freshness, footprint) => self.on_read(cx, ticket, freshness, footprint),
+            Input::Read(ticket, freshness, footprint, stamp) => {
+                self.on_read(cx, ticket, freshness, footprint, stamp)
+            }
             Input::Commit(ticket, txn, deadline) => {
                 self.state.turns.note_try();
                 self.on_txn(cx, Requester::Client(ticket), txn, deadline);
@@ -371,7 +373,13 @@ impl Group {
             }
             GroupMessage::Refuse { promise } => self.hear_ballot(cx, promise),
             GroupMessage::Decided { slot } => self.hear_decided(peer, slot),
-            GroupMessage::Forward { txn, leader, serial, deadline } => {
+            // Script: clocks/a_forward_from_before_a_standstill_is_dropped
+            GroupMessage::Forward { standstills, .. }
+                if standstills != cx.env.links.standstills && !Rule::StandstillEndsForwards.is_off() =>
+            {
+                cx.env.count(Event::TooLate)
+            }
+            GroupMessage::Forward { txn, leader, serial, deadline, .. } => {
                 self.hear_ballot(cx, leader);
                 if leader < self.state.leader && self.state.leader.region != cx.region() {
                     // See `return_forwards`.

@@ -277,7 +277,7 @@ impl Group {
         self.give_up(cx, |pending| pending.expires <= now);
     }
 
-    pub(super) fn abandon_txns(&mut self, cx: &mut Cx) {
+    pub fn abandon_txns(&mut self, cx: &mut Cx) {
         self.give_up(cx, |_| true);
     }
 
@@ -319,10 +319,10 @@ impl Group {
     pub(super) fn forward(&mut self, cx: &mut Cx, peer: NodeId) {
         let leader = self.state.leader;
         self.proposer.lease_regions = None;
-        let clock = cx.env.links.get(peer).and_then(|link| link.clock);
+        let clock = cx.env.links.get(peer).and_then(|link| link.clock());
         while let Some(pending) = self.queue.next_unsent(|_| true) {
             pending.sent = Some((leader, Place::Peer(peer, cx.now())));
-            let Some(clock) = clock.filter(|_| pending.may_go(cx)) else { continue };
+            let Some((clock, standstills)) = clock.filter(|_| pending.may_go(cx)) else { continue };
             cx.env.count(if peer.region == leader.region { Event::Forwarded } else { Event::Relayed });
             pending.copies += 1;
             let lane = cx.env.lane_for(pending.txn.body.len());
@@ -336,6 +336,7 @@ impl Group {
                         leader,
                         serial: pending.serial,
                         deadline: clock.at_least(pending.deadline),
+                        standstills,
                     },
                 ),
             );

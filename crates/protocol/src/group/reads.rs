@@ -8,7 +8,7 @@ use super::{Group, IdleGroup};
 use crate::context::Cx;
 use crate::report::Event;
 use crate::rules::Rule;
-use crate::{Answer, Ballot, Footprint, Freshness, Instant, LeasePolicy, NodeId, Slot, Ticket};
+use crate::{Answer, Ballot, Footprint, Freshness, Instant, LeasePolicy, NodeId, ReadStamp, Slot, Ticket};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Reads {
@@ -87,13 +87,13 @@ impl Reads {
 impl IdleGroup {
     /// Answers a current read if it is under a lease and calls for nothing else. An idle group has applied
     /// every slot that it has heard of, so there is nothing to wait for.
-    pub(super) fn try_read(&mut self, cx: &mut Cx, ticket: Ticket) -> bool {
+    pub(super) fn try_read(&mut self, cx: &mut Cx, ticket: Ticket, stamp: ReadStamp) -> bool {
         let (leader, lease_regions) = (self.leader, self.head.lease_regions);
         let has_right_leader = lease_regions.contains(leader.region)
             && leader.incarnation >= cx.replica.incarnation(leader.region);
         let is_answered = lease_regions.contains(cx.region())
             && cx.env.settings.lease_policy != LeasePolicy::None
-            && cx.replica.is_leased(cx.env)
+            && cx.replica.is_leased_for(cx.env, stamp)
             && has_right_leader
             && self.knows_recent_proposals(cx)
             && self.usage.try_count_read(cx);
@@ -112,6 +112,7 @@ impl Group {
         ticket: Ticket,
         freshness: Freshness,
         footprint: Footprint,
+        stamp: ReadStamp,
     ) {
         if !cx.replica.can_read(cx.env) || self.is_stopped(cx) {
             cx.env.count(Event::Elsewhere);
@@ -136,7 +137,7 @@ impl Group {
         }
         if self.is_lease_region(cx)
             && cx.env.settings.lease_policy != LeasePolicy::None
-            && cx.replica.is_leased(cx.env)
+            && cx.replica.is_leased_for(cx.env, stamp)
         {
             cx.env.count(Event::LeaseRead);
             self.take_horizon(cx, read, true);

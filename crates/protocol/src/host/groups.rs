@@ -390,6 +390,16 @@ impl Host {
         }
     }
 
+    /// Gives up every transaction that waits in this host.
+    pub(super) fn abandon_writes(&mut self) {
+        self.redirect_loading(Duration::ZERO);
+        for (id, Busy { group, .. }) in &mut self.groups.busy {
+            if let Some(replica) = self.replicas.get_mut(id.shard(self.env.settings.shards)) {
+                group.abandon_txns(&mut Cx { env: &mut self.env, replica });
+            }
+        }
+    }
+
     /// Makes a shard's groups forget what they have heard from replicas that have changed hands.
     pub(super) fn forget_replaced(&mut self, shard: Shard) {
         let Some(replica) =

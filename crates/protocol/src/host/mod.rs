@@ -22,9 +22,9 @@ use crate::report::{Counts, Event};
 use crate::rules::Rule;
 use crate::writer::{AfterSync, OwnVote, Writer};
 use crate::{
-    Answer, Ballot, Batch, Done, Fetched, Footprint, Freshness, GroupId, GroupMessage, IfAlone, Instant,
-    LONGEST_LEASE, Lane, LinkReport, Message, Need, NodeId, Output, RegionId, ReplicaStatus, Report, Saved,
-    Seq, Settings, Shard, ShardMessage, Slot, Stamp, Stop, Ticket, Txn,
+    Answer, Ballot, Batch, ClockName, Done, Fetched, Footprint, Freshness, GroupId, GroupMessage, IfAlone,
+    Instant, LONGEST_LEASE, Lane, LinkReport, Message, Need, NodeId, Notice, Output, ReadStamp, RegionId,
+    ReplicaStatus, Report, Saved, Seq, Settings, Shard, ShardMessage, Slot, Stamp, Stop, Ticket, Txn,
 };
 
 const POLL_GROUPS_EVERY: Duration = Duration::from_millis(20);
@@ -159,6 +159,11 @@ impl Host {
     /// which they were sent.
     pub fn receive(&mut self, now: Instant, peer: NodeId, message: Message) {
         self.begin(now);
+        match &message {
+            Message::Ping(ping) => self.check_clock(peer, ping.sent, Some(ping.clock)),
+            Message::Pong(pong) => self.check_clock(peer, pong.sent, None),
+            _ => {}
+        }
         match message {
             _ if !self.env.links.is_up(peer) => {}
             // A host whose disk hangs falls silent. Peers would go on sending it writes and fetches for as
@@ -217,6 +222,18 @@ impl Host {
         self.finish();
     }
 
+    /// Whatever a peer sends after a pause of this node follows one of its pings. So the writes are dropped before this
+    /// node can win a campaign, or learn what the leader's clock shows.
+    /// Script: clocks/a_write_that_waited_through_a_standstill_is_dropped
+    fn check_clock(&mut self, peer: NodeId, reading: Instant, name: Option<ClockName>) {
+        let Some(lost) = self.env.links.check_clock(self.env.now, peer, reading, name) else { return };
+        self.env.count(Event::ClockStood);
+        self.env.out.notices.push(Notice::ClockStood(lost));
+        if !Rule::StandstillEndsWrites.is_off() {
+            self.abandon_writes();
+        }
+    }
+
     /// Asks when the applied state will be fresh enough for a read of `footprint`. Exactly one [`Answer`]
     /// comes back with `ticket`.
     pub fn read(
@@ -226,8 +243,9 @@ impl Host {
         group: GroupId,
         freshness: Freshness,
         footprint: Footprint,
+        stamp: ReadStamp,
     ) {
-        self.request(now, ticket, group, Input::Read(ticket, freshness, footprint));
+        self.request(now, ticket, group, Input::Read(ticket, freshness, footprint, stamp));
     }
 
     /// Asks when a read that has been answered from the group's state after `slot` may be given to its client. That is

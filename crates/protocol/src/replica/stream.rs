@@ -6,7 +6,7 @@ use crate::context::Env;
 use crate::link::Link;
 use crate::report::Event;
 use crate::rules::Rule;
-use crate::{Cursor, GroupId, Incarnation, Instant, NodeId, PerRegion, RegionId, Scope, Slot};
+use crate::{Cursor, GroupId, Incarnation, Instant, NodeId, PerRegion, ReadStamp, RegionId, Scope, Slot};
 
 /// What this replica has heard from one peer.
 #[derive(Clone, Debug, Default)]
@@ -143,7 +143,12 @@ impl Replica {
     /// Whether the replica holds a lease. It then knows of every released slot in the groups that have its
     /// region among their lease regions.
     pub fn is_leased(&self, env: &Env) -> bool {
-        self.has_gapless_majority(env, |link| link.lease.is_held(env.now))
+        self.is_leased_for(env, ReadStamp::NONE)
+    }
+
+    /// Whether it holds a lease that a read with that stamp can rely on.
+    pub fn is_leased_for(&self, env: &Env, stamp: ReadStamp) -> bool {
+        self.has_gapless_majority(env, |link| link.lease.is_held(env.now, stamp))
     }
 
     /// Saves the cursors if they are ready, and makes the next ones ready. Marks are not on the disk, so a

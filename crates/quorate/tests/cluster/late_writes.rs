@@ -394,17 +394,25 @@ async fn a_large_commit_that_was_cancelled_while_it_waited_for_room_does_not_und
     assert_no_commit_undoes_a_deletion(&rig, async || {}).await;
 }
 
+/// A cluster in which the monotonic clock of us-east leaves out long pauses, and the folder of the library that does that.
+async fn start_with_pausing_clocks(stops_boot_clock: bool) -> (Rig, tempfile::TempDir) {
+    let flag = format!("-DSTOPS_BOOT_CLOCK={}", u8::from(stops_boot_clock));
+    let scratch = tempfile::tempdir().unwrap();
+    let (source, library) = (scratch.path().join("suspend.c"), scratch.path().join("suspend.so"));
+    std::fs::write(&source, include_str!("suspend.c")).unwrap();
+    let compiled =
+        Command::new("cc").args([&flag, "-shared", "-fPIC", "-o"]).args([&library, &source]).status();
+    assert!(compiled.unwrap().success());
+    let preload = (format!("{UsEast}-1"), "LD_PRELOAD".into(), library.into());
+    let rig = Rig::start_with(|options| options.environment.push(preload)).await;
+    (rig, scratch)
+}
+
 /// A suspended machine receives nothing, so the node never hears that the client of its commit has given up. And what
 /// was sent to it meanwhile arrives only afterwards, when TCP sends it again.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn commits_from_before_a_machine_woke_up_do_not_undo_a_later_write() {
-    let scratch = tempfile::tempdir().unwrap();
-    let (source, library) = (scratch.path().join("suspend.c"), scratch.path().join("suspend.so"));
-    std::fs::write(&source, include_str!("suspend.c")).unwrap();
-    let compiled = Command::new("cc").args(["-shared", "-fPIC", "-o"]).args([&library, &source]).status();
-    assert!(compiled.unwrap().success());
-    let preload = (format!("{UsEast}-1"), "LD_PRELOAD".into(), library.into());
-    let rig = Rig::start_with(|options| options.environment.push(preload)).await;
+    let (rig, _scratch) = start_with_pausing_clocks(false).await;
     let (endpoint, node) = (&rig.node(UsEast).endpoint, rig.name(UsEast));
     let (head, body) = http_commit(endpoint, "close");
     let commit = [head.as_bytes(), &body].concat();
@@ -425,4 +433,41 @@ async fn commits_from_before_a_machine_woke_up_do_not_undo_a_later_write() {
         _ = idle.read_to_end(&mut Vec::new()).await;
     })
     .await;
+}
+
+/// Bug 1400. No clock of the node counts its pause, and it runs for a moment before it hears a peer. One commit has begun
+/// before the pause. Another waits in its socket, and a third on a connection that has not been accepted.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn commits_from_before_a_standstill_of_all_clocks_do_not_undo_a_later_write() {
+    let (rig, _scratch) = start_with_pausing_clocks(true).await;
+    let (endpoint, node) = (&rig.node(UsEast).endpoint, rig.name(UsEast));
+    let (head, body) = http_commit(endpoint, "close");
+    let commit = [head.as_bytes(), &body].concat();
+    insist(&rig.client(UsEast), upsert(key(&[("User", 1)]))).await;
+    let mut idle = TcpStream::connect(endpoint).await.unwrap();
+    idle.write_all(format!("GET /livez HTTP/1.1\r\nHost: {endpoint}\r\n\r\n").as_bytes()).await.unwrap();
+    idle.read_u8().await.unwrap();
+
+    rig.inject(Fault::Dark { region: UsEast }).await;
+    let mut begun = TcpStream::connect(endpoint).await.unwrap();
+    begun.write_all(&commit).await.unwrap();
+    sleep(Duration::from_millis(200)).await;
+    pause(&rig, UsEast).await;
+    let mut unaccepted = TcpStream::connect(endpoint).await.unwrap();
+    for socket in [&mut idle, &mut unaccepted] {
+        socket.write_all(&commit).await.unwrap();
+    }
+    // By then even a node that is patient with a commit has given it up.
+    sleep(2 * MARGIN).await;
+    delete_draft(&rig, EuWest).await;
+    rig.inject(Fault::Resume { node }).await;
+    quorate_lab::get(endpoint, "/livez").await.unwrap();
+    rig.inject(Fault::Heal).await;
+    for mut socket in [begun, idle, unaccepted] {
+        _ = socket.read_to_end(&mut Vec::new()).await;
+    }
+    insist(&rig.client(UsEast), upsert(key(&[("User", 1), ("Mark", 1)]))).await;
+    assert_draft_is_gone(&rig.client(UsEast)).await;
+    let warns = |region| std::fs::read_to_string(&rig.node(region).log).unwrap().contains("has stood still");
+    assert_eq!([UsEast, EuWest].map(warns), [true, false]);
 }

@@ -1,5 +1,6 @@
 // Preloaded into a node by `late_writes.rs`. It makes a pause of the process look like a suspension of its machine:
 // CLOCK_MONOTONIC leaves out any gap of over four seconds between two readings, and CLOCK_BOOTTIME does not.
+// With -DSTOPS_BOOT_CLOCK=1 both do, as when a hypervisor pauses the machine.
 
 #define _GNU_SOURCE
 #include <pthread.h>
@@ -12,11 +13,11 @@ static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
 static long long last, left_out;
 
 int clock_gettime(clockid_t clock, struct timespec *time) {
-    if (clock != CLOCK_MONOTONIC) {
+    if (clock != CLOCK_MONOTONIC && !(STOPS_BOOT_CLOCK && clock == CLOCK_BOOTTIME)) {
         return syscall(SYS_clock_gettime, clock, time);
     }
     pthread_mutex_lock(&lock);
-    syscall(SYS_clock_gettime, clock, time);
+    syscall(SYS_clock_gettime, CLOCK_MONOTONIC, time);
     long long now = time->tv_sec * SECOND + time->tv_nsec;
     left_out += last && now - last > 4 * SECOND ? now - last : 0;
     last = now;

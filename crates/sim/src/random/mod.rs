@@ -65,7 +65,28 @@ impl Plan {
             .chain(self.glitches())
             .chain(self.bad_blocks())
             .chain(self.far_votes())
+            .chain(self.standstills())
             .collect()
+    }
+
+    /// A machine and its clock stand still once or twice. Often its packets are held up or lost
+    /// meanwhile, and often the reads come through a gateway.
+    fn standstills(&self) -> BTreeMap<Micros, Vec<Fault>> {
+        let mut random = fastrand::Rng::with_seed(self.setup.seed.rotate_left(23));
+        let (mut faults, mut at) = (BTreeMap::new(), 0);
+        for _ in 0..if self.has_standstills { random.u8(1..3) } else { 0 } {
+            let node = self.founder(&mut random);
+            let (one, stamp) = (Nodes::from(node), Fault::Stamp(random.one_of(&[0, 0, 50, 500, 1000])));
+            at += random.u64(1..=self.length / 3 + 1);
+            let cut = random.bool().then_some(Fault::Isolate(one));
+            faults.insert(at, [stamp, Fault::Freeze(node)].into_iter().chain(cut).collect());
+            at += random.u64(1..=self.length * 2 / 3 + 1);
+            let lost = random.bool().then_some(Fault::Reset(one, !one));
+            faults.insert(at, lost.into_iter().chain([Fault::Resume(one)]).collect());
+            at += random.span(100, 1_000_000);
+            faults.extend(cut.map(|_| (at, vec![Fault::Join(one, Nodes::ALL)])));
+        }
+        faults
     }
 
     /// In one run of twenty, flipped bits make a few nodes vote far beyond the end of a log.

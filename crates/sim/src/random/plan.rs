@@ -22,6 +22,8 @@ pub struct Plan {
     pub episodes: Vec<Episode>,
     /// Whether three regions must first make progress by themselves.
     pub heal_majority_first: bool,
+    /// Whether clocks stand still in it.
+    pub has_standstills: bool,
 }
 
 impl Plan {
@@ -53,7 +55,14 @@ impl Plan {
         };
         let length = random.u64(2 * SECOND..12 * SECOND);
         let (groups, heal_majority_first) = (random.one_of(&[1, 1, 1, 2, 2, 3, 6]), random.percent(40));
-        Plan { setup, groups, length, episodes: episodes(random, length), heal_majority_first }
+        Plan {
+            setup,
+            groups,
+            length,
+            episodes: episodes(random, length),
+            heal_majority_first,
+            has_standstills: seed % 9 == 2,
+        }
     }
 }
 
@@ -90,6 +99,7 @@ pub(crate) fn settings(random: &mut Rng) -> Settings {
         catch_up_window: random.one_of(&[0, 1, usual.catch_up_window, usual.catch_up_window]),
         demand_window: random.one_of(&[1, usual.demand_window]),
         is_intact: usual.is_intact,
+        clock: usual.clock,
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::mem;
 
-use quorate_protocol::{Answer, Freshness, GroupId, IfAlone, Slot, Ticket};
+use quorate_protocol::{Answer, Freshness, GroupId, IfAlone, ReadStamp, Slot, Ticket};
 
 use super::{Local, Micros, SECOND, World};
 use crate::disk::Mistake;
@@ -41,6 +41,8 @@ pub struct Pending {
     began: Micros,
     /// When the host was last asked.
     asked: Micros,
+    /// When the checks take it to have been sent.
+    sent: Micros,
     /// The last slot that anybody had applied by then.
     floor: Slot,
     /// Once a read has been answered from the rows, and waits for its confirmation: the mistake of the copy that it saw.
@@ -69,18 +71,17 @@ impl World {
         self.next_ticket += 1;
         let ticket = Ticket(self.next_ticket);
         self.note(format_args!("{node} is asked #{}: {ask:?} in group {}", ticket.0, group_number(group)));
-        let pending = Pending {
-            request,
-            began: self.now(),
-            asked: self.now(),
-            floor: self.oracle.end(group),
-            seen: None,
+        let stamp = if let Ask::Read(..) = ask { self.stamp(node) } else { ReadStamp::NONE };
+        let (sent, floor) = match stamp {
+            ReadStamp::NONE => self.as_of(node, group),
+            _ => (self.now(), self.oracle.end(group)),
         };
+        let pending = Pending { request, began: self.now(), asked: self.now(), sent, floor, seen: None };
         self.process(node).pending.insert(ticket, pending);
         // No clock is slower than the true time.
         let patience = self.setup.settings.request_timeout;
         if let Ask::Commit(..) = ask {
-            self.oracle.sent(ticket.0, self.now()..self.now() + patience.as_micros() as Micros);
+            self.oracle.sent(ticket.0, sent..self.now() + patience.as_micros() as Micros);
         }
         if let Ask::Glance(_) = ask {
             let has_data = self.host(node).is_some_and(|host| host.stop(group).is_none());
@@ -89,7 +90,7 @@ impl World {
         }
         self.call(node, |host, now| match ask {
             Ask::Glance(_) => unreachable!("it needs no fresh state"),
-            Ask::Read(keys, freshness) => host.read(now, ticket, group, freshness, keys.footprint()),
+            Ask::Read(keys, freshness) => host.read(now, ticket, group, freshness, keys.footprint(), stamp),
             Ask::Commit(write, padding) => {
                 host.commit(now, ticket, group, write.into_txn(ticket.0, padding), now + patience)
             }
@@ -101,7 +102,8 @@ impl World {
 
     pub(super) fn answered(&mut self, node: Node, ticket: Ticket, answer: Answer) {
         self.note(format_args!("{node} answers #{}: {answer:?}", ticket.0));
-        let Some(Pending { request, began, asked, floor, seen }) = self.process(node).pending.remove(&ticket)
+        let Some(Pending { request, began, asked, sent, floor, seen }) =
+            self.process(node).pending.remove(&ticket)
         else {
             panic!("one answer: {node} answered {ticket:?} twice");
         };
@@ -124,7 +126,7 @@ impl World {
         let answer = if is_unreadable { Answer::Elsewhere } else { answer };
         match (request.ask, &answer) {
             (Ask::Read(..) | Ask::Glance(_), Answer::Readable) if seen.is_none() => {
-                return self.read_rows(ticket, Pending { request, began, asked, floor, seen });
+                return self.read_rows(ticket, Pending { request, began, asked, sent, floor, seen });
             }
             (Ask::Read(..) | Ask::Glance(_), Answer::Readable) if seen == Some(0) => {}
             (Ask::Read(..) | Ask::Glance(_), Answer::Readable) => self.oracle.misled(node, group),
@@ -147,7 +149,7 @@ impl World {
             Ask::Read(keys, freshness) if freshness != Freshness::Optimistic => {
                 self.oracle.read(node, group, keys, pending.floor, slot);
                 if freshness == Freshness::Current {
-                    self.oracle.read_current(group, Missing { node, keys, began: pending.began });
+                    self.oracle.read_current(group, Missing { node, keys, began: pending.sent });
                 }
                 IfAlone::Wait
             }

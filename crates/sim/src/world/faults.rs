@@ -28,7 +28,11 @@ pub enum Fault {
     /// Ends every session that is cut.
     TimeOut,
     Pause(Nodes),
+    /// Pauses a machine and its clock, as a hypervisor does.
+    Freeze(Node),
     Resume(Nodes),
+    /// From now on a gateway stamps every read, with a reading that it asked for so many milliseconds before. Zero ends that.
+    Stamp(u64),
     /// Makes these clocks 5% faster than the others, or stops that.
     Hurry(Nodes, bool),
     /// Syncs do not return.
@@ -143,6 +147,7 @@ impl World {
                 self.is_awake(node) && !self.disk(node).is_damaged(names::group(group))
             }
             Fault::Compare(node, _) => self.is_awake(node),
+            Fault::Freeze(node) => self.may_freeze(node),
             Fault::Misvote(node, _) | Fault::Misask(node, _) => {
                 self.is_awake(node) && self.disk(node).groups.contains_key(&names::group(0))
             }
@@ -183,6 +188,8 @@ impl World {
             Fault::Pause(nodes) => {
                 (nodes & self.awake()).iter().for_each(|node| self.process(node).paused = true)
             }
+            Fault::Freeze(node) => self.freeze(node),
+            Fault::Stamp(millis) => self.stamp_age = millis * MILLIS,
             Fault::Resume(nodes) => (nodes & all).iter().for_each(|node| self.resume(node)),
             Fault::Hurry(nodes, fast) => {
                 let (now, rate) = (self.now(), Clock::RATES[usize::from(fast)]);
@@ -319,6 +326,7 @@ impl World {
         let now = self.now();
         if let Some(process) = self.machine(node).process.as_mut().filter(|process| process.paused) {
             (process.paused, process.awake_since) = (false, now);
+            self.thaw(node);
             self.wake(node);
         }
     }

@@ -4,9 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
 use quorate_protocol::rules::{self, Rule};
-use quorate_protocol::{GroupId, Host, IfAlone, Instant, Output, Report, Slot, Stamp, Stop, Ticket, Trail};
+use quorate_protocol::{
+    GroupId, Host, IfAlone, Instant, Output, Report, Settings, Slot, Stamp, Stop, Ticket, Trail,
+};
 
 use super::clients::Pending;
+use super::standstill::Standstill;
 use super::storage::Stage;
 use super::time::Clock;
 use super::{Event, Local, MILLIS, Micros, Setup, World, add_counts};
@@ -48,6 +51,7 @@ pub struct Machine {
 pub struct Process {
     pub host: Host,
     pub paused: bool,
+    pub standstill: Option<Standstill>,
     pub resigned: bool,
     /// What waits for the process to be resumed, or for its disk.
     pub deferred: Vec<Local>,
@@ -149,12 +153,14 @@ impl World {
         let saved = machine.drive.durable.saved(&machine.counter);
         machine.counter.start_on(saved.stamp);
         machine.lives += 1;
+        let settings = Settings { clock: machine.clock.name, ..settings };
         // An order that has lapsed is saved as `Undecided`, and any other such stop was judged when it was made.
         let is_open = |it: &&(_, Stop)| matches!(it.1, Stop::Overruled(..) | Stop::Undecided(_));
         machine.process = Some(Process {
             stopped: saved.stopped.iter().filter(is_open).map(|&(group, _)| group).collect(),
             host: Host::new(settings, node.id(), saved, seed, machine.clock.read(now)),
             paused: false,
+            standstill: None,
             resigned: false,
             deferred: Vec::new(),
             writing: false,

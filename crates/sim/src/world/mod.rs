@@ -8,6 +8,7 @@ mod faults;
 mod machine;
 mod network;
 mod placement;
+mod standstill;
 mod storage;
 mod time;
 
@@ -90,6 +91,8 @@ pub struct World {
     /// The shard map, and who really has each replica.
     placements: Vec<PerRegion<Placement>>,
     next_ticket: u64,
+    /// How old the reading is that reads are stamped with, or zero if they are not.
+    stamp_age: Micros,
     /// Paths taken, by the world and by processes that have ended.
     counts: BTreeMap<String, u64>,
 }
@@ -115,6 +118,7 @@ impl World {
             network: Network::new(),
             placements: rows.iter().map(|row| row.map(Placement::founding)).collect(),
             next_ticket: 0,
+            stamp_age: 0,
             counts: BTreeMap::new(),
             setup,
         };
@@ -211,6 +215,7 @@ impl World {
                 _ = self.process(node).stopped.insert(group)
             }
             Notice::Stop { group, stop: None } => _ = self.process(node).stopped.remove(&group),
+            Notice::ClockStood(_) => self.notice_standstill(node),
             _ => {}
         }
         if let Notice::Stop { group, stop: Some(Stop::Outvoted(..)) } = notice {

@@ -110,6 +110,7 @@ impl World {
         let Some(flight) = ready.min_by_key(|lane| lane[0].due).and_then(VecDeque::pop_front) else { return };
         if up && flight.session == known {
             self.note(format_args!("{from} > {to} {:?}", flight.message));
+            self.hear_after_standstill(to, from);
             self.call(to, |host, now| host.receive(now, from.id(), flight.message));
         }
     }

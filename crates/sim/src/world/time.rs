@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use fastrand::Rng;
-use quorate_protocol::{Instant, MAX_REGIONS};
+use quorate_protocol::{ClockName, Instant, MAX_REGIONS};
 
 pub type Micros = u64;
 pub const MILLIS: Micros = 1000;
@@ -57,6 +57,7 @@ pub struct Clock {
     origin: Micros,
     reading: u64,
     pub per_mille: u64,
+    pub name: ClockName,
 }
 
 impl Clock {
@@ -64,7 +65,7 @@ impl Clock {
     pub const RATES: [u64; 2] = [1000, 1050];
 
     pub fn read(self, now: Micros) -> Instant {
-        Instant(self.reading + (now - self.origin) * self.per_mille / 1000)
+        Instant(self.reading + now.saturating_sub(self.origin) * self.per_mille / 1000)
     }
 
     /// The true time at which it will read `instant`.
@@ -73,12 +74,17 @@ impl Clock {
     }
 
     pub fn set_rate(&mut self, now: Micros, per_mille: u64) {
-        *self = Clock { origin: now, reading: self.read(now).0, per_mille };
+        *self = Clock { origin: now, reading: self.read(now).0, per_mille, ..*self };
+    }
+
+    pub fn set(&mut self, now: Micros, reading: Instant) {
+        (self.origin, self.reading) = (now, reading.0);
     }
 
     /// After a reboot it starts again from zero.
     pub fn restart(&mut self, now: Micros) {
-        (self.origin, self.reading) = (now, 0);
+        self.set(now, Instant(0));
+        self.name.0 += 1;
     }
 }
 
@@ -119,9 +125,9 @@ impl Pace {
 
     pub fn clock(&self, random: &mut Rng) -> Clock {
         if self.outliers.is_none() {
-            return Clock { origin: 0, reading: 0, per_mille: 1000 };
+            return Clock { origin: 0, reading: 0, per_mille: 1000, name: ClockName(0) };
         }
         let reading = random.u64(..1 << 50) >> random.u32(..64);
-        Clock { origin: 0, reading, per_mille: Clock::RATES[random.usize(..2)] }
+        Clock { origin: 0, reading, per_mille: Clock::RATES[random.usize(..2)], name: ClockName(0) }
     }
 }

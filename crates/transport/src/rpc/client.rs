@@ -28,11 +28,15 @@ use super::server::{AnswerHeader, Header, PING};
 use crate::attempts::Attempts;
 use crate::frame::{Connection, Inbox, Outbox, decode};
 use crate::handshake::{Dialed, Purpose, Transport};
-use crate::uptime;
+use crate::uptime::{Clocks, boot_clock, uptime};
 use quorate_cluster::Directory;
 
 /// How often a silent peer is pinged while calls wait for it.
 const PING_EVERY: Duration = Duration::from_millis(100);
+/// Comparing clocks takes a lock that all workers share. So it is done only this often, and for a reading that is further
+/// on than expected by more than `UNSURPRISING`.
+const TIME_A_CALL_EVERY: Duration = Duration::from_millis(500);
+const UNSURPRISING: Duration = Duration::from_millis(100);
 /// A peer that is silent for this long, and for two round trips more, counts as unreachable.
 const TOLERATED_SILENCE: Duration = Duration::from_millis(400);
 /// A peer that is silent for this long, and for one round trip more, counts as quiet. That is a reason to ask another
@@ -96,6 +100,9 @@ struct Conversation {
     round_trip_us: AtomicU64,
     clock: Mutex<Option<PeerClock>>,
     clock_heard: Notify,
+    peer: NodeId,
+    /// One recent call, and when it began by the [`boot_clock`]. Its answer says the most that the peer's clock can show.
+    timed_call: Mutex<Option<(u64, quorate_protocol::Instant)>>,
 }
 
 impl Client {
@@ -215,7 +222,7 @@ impl Client {
             loop {
                 let Dialed { mut connection, round_trip, .. } = self.connect(peer, &channel).await;
                 connection.socket.take().into_iter().for_each(self.on_connect);
-                let conversation = Arc::new(Conversation::new(round_trip));
+                let conversation = Arc::new(Conversation::new(peer, round_trip));
                 channel.state.send_replace(State::Up(conversation.clone()));
                 let (error, ()) = tokio::join!(conversation.run(connection, &channel), sleep(REDIAL_EVERY));
                 tracing::debug!(peer = self.directory.name(peer), ?error, "lost a connection for calls");
@@ -304,7 +311,7 @@ impl Drop for Call<'_> {
 }
 
 impl Conversation {
-    fn new(round_trip: Duration) -> Conversation {
+    fn new(peer: NodeId, round_trip: Duration) -> Conversation {
         Conversation {
             outbox: Outbox::default(),
             waiting: Mutex::new(Some(FxHashMap::default())),
@@ -315,6 +322,8 @@ impl Conversation {
             round_trip_us: (round_trip.as_micros() as u64).into(),
             clock: Mutex::new(None),
             clock_heard: Notify::new(),
+            peer,
+            timed_call: Mutex::new(None),
         }
     }
 
@@ -365,6 +374,7 @@ impl Conversation {
     fn begin(&self) -> Option<(Call<'_>, oneshot::Receiver<Bytes>)> {
         let (sender, receiver) = oneshot::channel();
         let id = self.next_id();
+        self.time_call(id);
         self.waiting.lock().as_mut()?.insert(id, sender);
         self.busy.notify_one();
         Some((Call { conversation: self, id }, receiver))
@@ -389,8 +399,22 @@ impl Conversation {
         end?.ok()?.err()
     }
 
-    fn hear_clock(&self, reading: quorate_protocol::Instant, now: quorate_protocol::Instant) {
-        let mut clock = self.clock.lock();
+    fn time_call(&self, id: u64) {
+        let (mut timed, now) = (self.timed_call.lock(), boot_clock());
+        if timed.is_none_or(|(_, began)| now.since(began) >= TIME_A_CALL_EVERY) {
+            *timed = Some((id, now));
+        }
+    }
+
+    /// Takes in the reading that came with the answer to a call. One that is further on than expected may show that this
+    /// node's clock has stood still. That is put right first, or the reading would give old writes new deadlines.
+    fn hear_clock(&self, id: u64, theirs: Clocks) {
+        let (mut clock, reading, mut now) = (self.clock.lock(), theirs.uptime(), uptime());
+        let asked = self.timed_call.lock().and_then(|(timed, began)| (timed == id).then_some(began));
+        if asked.is_some() || clock.is_none_or(|known| reading.since(known.at_least(now)) > UNSURPRISING) {
+            theirs.compare(self.peer, asked);
+            now = uptime();
+        }
         *clock = Some(PeerClock::hear(*clock, reading, now));
         self.clock_heard.notify_waiters();
     }
@@ -399,11 +423,10 @@ impl Conversation {
         loop {
             inbox.fill_in_turns().await?;
             self.heard.store(true, Relaxed);
-            let now = uptime();
             while let Some(frame) = inbox.pop()? {
                 let (AnswerHeader { id, sent }, answer) =
                     postcard::take_from_bytes(&frame).map_err(io::Error::other)?;
-                self.hear_clock(sent, now);
+                self.hear_clock(id, sent);
                 if let Some(caller) = self.take(id) {
                     let _ = caller.send(frame.slice_ref(answer));
                 }
@@ -458,7 +481,8 @@ mod tests {
         tokio::spawn(serve(connection(callee), move |_: u8, responder| {
             _ = arrived.send((responder.deadline, responder.expires));
         }));
-        let (conversation, caller) = (Arc::new(Conversation::new(Duration::ZERO)), connection(caller));
+        let peer = quorate_cluster::testing::cluster(1, 1).members().next().unwrap().id;
+        let (conversation, caller) = (Arc::new(Conversation::new(peer, Duration::ZERO)), connection(caller));
         tokio::spawn(conversation.clone().listen(caller.inbox));
         let pumping = conversation.clone();
         tokio::spawn(async move { pumping.outbox.pump(caller.writer).await });

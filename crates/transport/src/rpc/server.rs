@@ -12,7 +12,7 @@ use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
 use crate::frame::{Connection, Inbox, Outbox, decode};
-use crate::uptime;
+use crate::uptime::{Clocks, uptime};
 
 /// The id of no call. It is echoed at once.
 pub const PING: u64 = 0;
@@ -50,13 +50,13 @@ impl Header {
 #[derive(Serialize, Deserialize)]
 pub struct AnswerHeader {
     pub id: u64,
-    /// The callee's boot clock, by which the caller sets [`Header::expires`].
-    pub sent: quorate_protocol::Instant,
+    /// The callee's clocks, by which the caller sets [`Header::expires`].
+    pub sent: Clocks,
 }
 
 impl AnswerHeader {
     fn now(id: u64) -> AnswerHeader {
-        AnswerHeader { id, sent: uptime() }
+        AnswerHeader { id, sent: Clocks::read() }
     }
 }
 
