@@ -140,7 +140,8 @@ impl Calendar {
     }
 
     async fn book(&self, session: &mut Session<'_>, number: i64) -> Result<i64, Status> {
-        let transaction = session.lookup(vec![self.root.clone()], Reading::ForUpdate).await?.transaction();
+        let transaction = session.begin().await?;
+        session.lookup(vec![self.root.clone()], Reading::Within(transaction.clone())).await?;
         let clashes = session.query(self.events(number, 1), Reading::Within(transaction.clone())).await?;
         if clashes.rows().next().is_some() {
             self.wrong(format!(
@@ -161,9 +162,10 @@ impl Calendar {
     }
 
     async fn add_one(&self, session: &mut Session<'_>) -> Result<i64, Status> {
-        let found = session.lookup(vec![self.root.clone()], Reading::ForUpdate).await?;
+        let transaction = session.begin().await?;
+        let found = session.lookup(vec![self.root.clone()], Reading::Within(transaction.clone())).await?;
         let count = found.rows().next().map_or(0, |row| row.integer("count")) + 1;
-        session.commit(found.transaction(), vec![request::upsert(self.counter(count))]).await.map(|_| count)
+        session.commit(transaction, vec![request::upsert(self.counter(count))]).await.map(|_| count)
     }
 
     async fn read_agenda(&self, session: &mut Session<'_>) -> Result<(), Status> {

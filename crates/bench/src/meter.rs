@@ -14,6 +14,8 @@ pub struct Sample {
     pub cpu_micros: u64,
     /// The same, for each region.
     pub cpu_micros_by_region: [u64; 5],
+    /// All that the running gateways have used.
+    pub gateway_cpu_micros: u64,
     pub resident_bytes: [u64; 5],
     pub wan_bytes_received: [u64; 5],
     /// What the running nodes have read from the disk itself, and not from the kernel's cache.
@@ -37,6 +39,8 @@ impl Sample {
             sample.disk_bytes_read += counter("read_bytes");
             sample.disk_bytes_written += counter("write_bytes");
         }
+        let gateways = cluster.gateways().await.unwrap_or_default();
+        sample.gateway_cpu_micros = gateways.iter().filter_map(|gateway| Some(usage(gateway.pid?)?.0)).sum();
         Ok(sample)
     }
 

@@ -13,10 +13,14 @@ pub const TEMPORARY: &str = "temporary";
 #[command(mut_arg("dir", |dir| dir.default_value(TEMPORARY).help(
     "Use the demo that runs in DIR, or else start one there and keep its data"
 )))]
+#[command(mut_arg("gateways", |gateways| gateways.help("Fail, and do not call the nodes, if the demo has no gateways")))]
 pub struct SiteOptions {
-    /// Use these nodes instead of a demo. An address with no region is in the last one named
+    /// Call these nodes or gateways instead of a demo's. An address with no region is in the last one named
     #[arg(long, value_name = "REGION=HOST:PORT,...", value_delimiter = ',', conflicts_with = "DemoOptions")]
     pub endpoints: Vec<String>,
+    /// Call the demo's nodes, and not its gateways. That is also done if the demo or --server has no gateways
+    #[arg(long, conflicts_with = "gateways")]
+    pub direct: bool,
     /// Connect with TLS, and trust this certificate authority
     #[arg(long, value_name = "FILE")]
     pub ca: Option<PathBuf>,

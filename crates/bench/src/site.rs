@@ -1,7 +1,8 @@
 //! The cluster under test: a new demo, a running one, or somebody's endpoints.
 
 use std::io::Write;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,6 +10,7 @@ use anyhow::{Context, Result, ensure};
 use quorate_lab::{ChildDemo, Cluster, Demo, Region};
 use tempfile::TempDir;
 
+use crate::Report;
 use crate::client::{Credentials, Endpoint, Routes, parse_region};
 use crate::load::{Generator, Slice};
 use crate::options::{SiteOptions, TEMPORARY};
@@ -17,6 +19,10 @@ pub struct Site {
     pub seed: u32,
     /// Plays every region's clients, for all users.
     pub generator: Generator,
+    /// Whether the generator calls a demo's gateways.
+    pub has_gateways: bool,
+    /// The nodes themselves, for load that comes from other machines than the gateways'.
+    pub nodes: Routes,
     /// Absent for mere endpoints, which cannot be metered or broken from here.
     pub cluster: Option<Cluster>,
     /// The demo that `--server` started.
@@ -32,10 +38,16 @@ impl Site {
         _ = writeln!(std::io::stderr(), "seed {seed}");
         let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
         let (mut cluster, mut demo, mut server_demo, mut folder) = (None, None, None, None);
-        let (mut addresses, mut threads) = (listed(&options.endpoints)?, cores);
+        let (mut addresses, mut gateways, mut threads) = (listed(&options.endpoints)?, Vec::new(), cores);
         if addresses.is_empty() {
             let found = find_or_start(options, &mut demo, &mut server_demo, &mut folder).await?;
             addresses = found.nodes().await?.into_iter().map(|node| (node.region, node.endpoint)).collect();
+            // A demo of a version without gateways does not understand the question.
+            gateways = found.gateways().await.ok().filter(|_| !options.direct).unwrap_or_default();
+            ensure!(
+                !options.demo.gateways || !gateways.is_empty(),
+                "that demo was started without --gateways"
+            );
             (cluster, threads) = (Some(found), cores.div_ceil(6));
         }
         let own = cluster.as_ref().and_then(|demo| quorate_lab::Credentials::of_demo(demo.dir()));
@@ -44,9 +56,14 @@ impl Site {
             options.ca.clone().or(ca).as_deref(),
             options.token.clone().or(token).as_deref(),
         )?;
-        let mut routes = Routes::default();
+        let mut nodes = Routes::default();
         for (region, address) in addresses {
-            routes.endpoints[region.index()].push(Arc::new(Endpoint::new(&address, credentials.clone())?));
+            nodes.endpoints[region.index()].push(Arc::new(Endpoint::new(&address, credentials.clone())?));
+        }
+        let (mut routes, has_gateways) = (nodes.clone(), !gateways.is_empty());
+        for gateway in gateways {
+            let endpoint = Endpoint::new(&gateway.endpoint, Credentials::load(None, None)?)?;
+            routes.endpoints[gateway.region.index()] = vec![Arc::new(endpoint)];
         }
         let threads = options.threads.unwrap_or(threads);
         let gather = Duration::from_micros(options.gather_us.into());
@@ -58,7 +75,21 @@ impl Site {
             gather,
             goes_first: false,
         };
-        Ok(Site { seed, generator, cluster, server_demo, _demo: demo, _folder: folder })
+        Ok(Site { seed, generator, has_gateways, nodes, cluster, server_demo, _demo: demo, _folder: folder })
+    }
+
+    /// An empty report, which says how the cluster is called.
+    pub fn report(&self) -> Report {
+        let mut report = Report::new(self.seed);
+        report.condition(
+            "calls",
+            match self.cluster {
+                Some(_) if self.has_gateways => "through a gateway in each region",
+                Some(_) => "directly to the nodes",
+                None => "to the given endpoints",
+            },
+        );
+        report
     }
 
     pub fn demo(&self) -> Result<&Cluster> {
@@ -87,6 +118,10 @@ async fn find_or_start(
         );
         return Ok(running);
     }
+    let has_gateways = |server: &PathBuf| {
+        Command::new(server).args(["gateway", "--help"]).output().is_ok_and(|it| it.status.success())
+    };
+    options.gateways |= !site.direct && site.server.as_ref().is_none_or(has_gateways);
     Ok(match &site.server {
         Some(server) => Cluster::clone(server_demo.insert(ChildDemo::start(server, &options).await?)),
         None => Cluster::clone(demo.insert(Demo::start(options).await?)),

@@ -62,7 +62,14 @@ pub enum Fault {
         /// A name from cluster.json, such as us-east-1
         node: String,
     },
-    /// Wake a paused node or gateway, or a stalled disk
+    /// Take a part of a node's CPU away, by freezing it for that part of every 100 ms
+    Throttle {
+        /// A name from cluster.json, such as us-east-1
+        node: String,
+        /// How much it loses, from 1 to 99
+        percent: u32,
+    },
+    /// Wake a paused node or gateway, or end a node's stall or throttle
     Resume {
         /// A name such as us-east-1 or us-east-gateway
         node: String,
@@ -98,6 +105,7 @@ impl fmt::Display for Fault {
             Self::Kill { node } => write!(f, "{node} is killed"),
             Self::Pause { node } => write!(f, "{node} is paused"),
             Self::Stall { node } => write!(f, "{node}'s disk is stalled"),
+            Self::Throttle { node, percent } => write!(f, "{node} loses {percent}% of its CPU"),
             Self::Resume { node } => write!(f, "{node} is resumed"),
             Self::Start { node } => write!(f, "{node} is started"),
             Self::Restart { node } => write!(f, "{node} is restarted"),

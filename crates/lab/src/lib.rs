@@ -26,6 +26,7 @@ mod secrets;
 mod stall;
 mod supervisor;
 mod sys;
+mod throttle;
 mod wan;
 
 pub use child_demo::ChildDemo;

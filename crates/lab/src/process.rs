@@ -11,6 +11,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
 use crate::stall::Stall;
+use crate::throttle::Throttle;
 use crate::{NodeInfo, NodeState, sys};
 
 /// Ends each run of a node in its log.
@@ -21,13 +22,14 @@ pub struct Process {
     /// Not reaped yet, so its id cannot have passed to another process.
     child: Option<Child>,
     stall: Option<Stall>,
+    throttle: Option<Throttle>,
     /// We have asked it to end, so its end is no news.
     doomed: bool,
 }
 
 impl Process {
     pub fn new(info: NodeInfo) -> Self {
-        Self { info, child: None, stall: None, doomed: false }
+        Self { info, child: None, stall: None, throttle: None, doomed: false }
     }
 
     /// Runs `command` with the node's configuration. Does nothing if the node is up.
@@ -64,10 +66,16 @@ impl Process {
         Ok(())
     }
 
+    pub fn throttle(&mut self, percent: u32) -> Result<()> {
+        self.throttle = Some(Throttle::begin(self.resume()?, percent));
+        Ok(())
+    }
+
     fn signal(&mut self, signal: Signal, then: NodeState) -> Result<u32> {
         let Some(child) = &self.child else {
             bail!("{0} is down. Start it with `quorate fault start {0}`", self.info.name);
         };
+        self.throttle = None;
         kill(Pid::from_raw(child.id() as i32), signal)?;
         (self.stall, self.info.state) = (None, then);
         Ok(child.id())
@@ -79,7 +87,7 @@ impl Process {
         // A process that a signal ends writes nothing itself.
         let log = File::options().append(true).open(&self.info.log);
         let _ = log.and_then(|mut log| writeln!(log, "{LAST_LINE} ({status})."));
-        (self.child, self.stall) = (None, None);
+        (self.child, self.stall, self.throttle) = (None, None, None);
         (self.info.pid, self.info.state) = (None, NodeState::Down);
         Some(status).filter(|_| !self.doomed)
     }

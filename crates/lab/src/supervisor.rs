@@ -161,6 +161,13 @@ impl Supervisor {
                 let pid = self.node(&node)?.pause()?;
                 self.wait(FAULT_TIMEOUT, async || Ok(!sys::can_run(pid))).await?;
             }
+            Fault::Throttle { node, percent } => {
+                ensure!(
+                    (1..100).contains(&percent),
+                    "a throttle takes from 1 to 99 percent. `resume` ends it"
+                );
+                self.node(&node)?.throttle(percent)?;
+            }
             Fault::Stall { node } => self.node(&node)?.stall()?,
             Fault::Resume { node } => drop(self.node(&node)?.resume()?),
             Fault::Start { node } => {

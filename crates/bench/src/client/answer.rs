@@ -152,10 +152,6 @@ impl Found {
     pub(super) fn answered(&self) -> usize {
         fields(&self.0).filter(|(tag, _)| matches!(tag, 1 | 2)).count()
     }
-
-    pub fn transaction(&self) -> Bytes {
-        self.0.slice_ref(first(&self.0, 5))
-    }
 }
 
 /// A `RunQueryResponse`.
@@ -207,7 +203,7 @@ mod tests {
         let row = found.of_kind("Message").unwrap();
         assert_eq!((row.root, row.id, row.integer("n"), row.integer("absent")), (7, 9, -3, 0));
         assert_eq!((row.value("t").text(), row.value("b").boolean()), (&b"hello"[..], true));
-        assert_eq!((found.answered(), &found.transaction()[..]), (1, &b"id"[..]));
+        assert_eq!(found.answered(), 1);
     }
 
     #[test]

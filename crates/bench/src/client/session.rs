@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use prost::Message;
 use quorate_lab::Region;
 use tokio::time::{sleep, timeout_at};
 use tonic::{Code, Status};
@@ -25,22 +26,14 @@ const MAX_BACKOFF: Duration = Duration::from_secs(2);
 pub enum Reading {
     Current,
     Snapshot,
-    /// Begins a read-write transaction.
-    ForUpdate,
-    /// Begins a read-only transaction.
-    Frozen,
     Within(Bytes),
 }
 
 impl Reading {
     fn options(self) -> Option<pb::ReadOptions> {
-        use pb::transaction_options::Mode::{ReadOnly, ReadWrite};
-        let begin = |mode| ConsistencyType::NewTransaction(pb::TransactionOptions { mode: Some(mode) });
         let consistency = match self {
             Reading::Current => return None,
             Reading::Snapshot => ConsistencyType::ReadConsistency(ReadConsistency::Eventual.into()),
-            Reading::ForUpdate => begin(ReadWrite(Default::default())),
-            Reading::Frozen => begin(ReadOnly(Default::default())),
             Reading::Within(transaction) => ConsistencyType::Transaction(transaction),
         };
         Some(pb::ReadOptions { consistency_type: Some(consistency) })
@@ -59,6 +52,7 @@ pub struct Session<'a> {
     /// Every call that failed, even if a later one made up for it. Aborts are counted apart.
     pub errors: Vec<Status>,
     pub aborts: u64,
+    pub calls: u64,
     /// How long the last commit took, with its resends.
     pub commit_took: Duration,
     /// With its resends.
@@ -78,10 +72,31 @@ impl<'a> Session<'a> {
             resends: true,
             errors: Vec::new(),
             aborts: 0,
+            calls: 0,
             commit_took: Duration::ZERO,
             longest_call: Duration::ZERO,
             commit_bytes: 0,
         }
+    }
+
+    /// Begins a read-write transaction with a call of its own, as Google's clients do.
+    pub async fn begin(&mut self) -> Result<Bytes, Status> {
+        self.begin_as(None).await
+    }
+
+    pub async fn begin_read_only(&mut self) -> Result<Bytes, Status> {
+        self.begin_as(Some(pb::transaction_options::Mode::ReadOnly(Default::default()))).await
+    }
+
+    async fn begin_as(&mut self, mode: Option<pb::transaction_options::Mode>) -> Result<Bytes, Status> {
+        let request = frame(&pb::BeginTransactionRequest {
+            project_id: PROJECT.into(),
+            transaction_options: Some(pb::TransactionOptions { mode }),
+            ..Default::default()
+        });
+        let answer =
+            pb::BeginTransactionResponse::decode(self.call(Method::BeginTransaction, request).await?);
+        answer.map(|begun| begun.transaction).map_err(|why| self.failed(Status::data_loss(why.to_string())))
     }
 
     pub async fn lookup<K: Key>(&mut self, keys: impl AsRef<[K]>, reading: Reading) -> Result<Found, Status> {
@@ -196,6 +211,7 @@ impl<'a> Session<'a> {
     async fn call_until_answered(&mut self, method: Method, request: Bytes) -> Result<Bytes, Status> {
         let mut backoff = FIRST_BACKOFF;
         loop {
+            self.calls += 1;
             let status = match self.call_once(method, request.clone()).await {
                 Ok(answer) => return Ok(answer),
                 Err(status) => self.failed(status),

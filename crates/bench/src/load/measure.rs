@@ -102,6 +102,8 @@ pub enum Count {
     QueryRows,
     /// The encoded mutations of acknowledged writes.
     DataBytes,
+    /// All calls, with their resends.
+    Calls,
 }
 
 /// The least that a commit from `origin` to a group led at `leader` can take, if `without` does

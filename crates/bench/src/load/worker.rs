@@ -187,9 +187,10 @@ impl Worker {
         self.record.borrow_mut().audit_failure = audit.err().map(|error| format!("{error:#}"));
     }
 
-    /// Notes the aborts and errors that an operation met on its way.
+    /// Notes an operation's calls, and the aborts and errors that it met on its way.
     pub fn note_setbacks(&self, due: Due, origin: Region, session: &Session) {
         let mut record = self.record.borrow_mut();
+        record.count(due, Count::Calls, origin, session.calls);
         record.count(due, Count::Aborts, origin, session.aborts);
         record.count(due, Count::Errors, origin, session.errors.len() as u64);
         session.errors.iter().for_each(|status| record.error(status));

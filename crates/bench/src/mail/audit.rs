@@ -93,13 +93,14 @@ impl Mailer {
     /// A User's unread count must agree with its messages, or part of some transaction is missing.
     async fn recount(&self, region: Region, user: u32) -> Result<()> {
         let mut session = self.worker.patient_session(region);
-        let found = session.lookup(vec![self.data.key(user, Item::User)], Reading::Frozen).await?;
+        let transaction = session.begin_read_only().await?;
+        let within = Reading::Within(transaction.clone());
+        let found = session.lookup(vec![self.data.key(user, Item::User)], within.clone()).await?;
         let (stated, mut counted) = (found.of_kind("User").map_or(0, |row| row.integer("unread")), 0);
-        let within = Reading::Within(found.transaction());
         session
             .scan(self.data.messages(user), within, |row| counted += i64::from(Flags::read(row).unread))
             .await?;
-        session.commit(found.transaction(), Vec::new()).await?;
+        session.commit(transaction, Vec::new()).await?;
         if stated != counted {
             self.judge(
                 user,

@@ -121,7 +121,8 @@ impl Mailer {
         if let Edit::Change(id, _) = edit {
             keys.push(self.data.child_path(user, "Message", id));
         }
-        let found = session.lookup(keys, Reading::ForUpdate).await?;
+        let transaction = session.begin().await?;
+        let found = session.lookup(keys, Reading::Within(transaction.clone())).await?;
         let mut verdict = self.check_item(&before, user, item, found.of_kind(item.kind()));
         if let Edit::Change(id, _) = edit {
             verdict = verdict.and(self.check_message(&before, user, id, found.of_kind("Message")));
@@ -130,7 +131,7 @@ impl Mailer {
 
         let read = Tally::read(found.of_kind(item.kind()));
         let (mutations, left) = self.plan(user, edit, &found, read.plus_one(origin));
-        let answer = session.commit(found.transaction(), mutations).await;
+        let answer = session.commit(transaction, mutations).await;
         if let Some(history) = &self.history {
             history.add(write, item, sent, Access::Modify(read.total()), answer.as_ref().err());
         }

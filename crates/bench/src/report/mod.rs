@@ -189,6 +189,11 @@ impl Report {
 }
 
 impl PhaseReport {
+    /// What the totals leave out.
+    pub fn in_faulty_region(&self, measure: Measure) -> Option<Latency> {
+        self.latencies.get(&measure)?.regions.get(&self.faulty?).copied()
+    }
+
     pub fn total(&self, measure: Measure) -> Latency {
         self.latencies.get(&measure).map(|breakdown| breakdown.total).unwrap_or_default()
     }

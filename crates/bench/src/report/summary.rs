@@ -100,6 +100,16 @@ impl Span<'_> {
         let cpu = end.cpu_micros.saturating_sub(start.cpu_micros) as f64;
         figures.add("server_cores", cpu / 1e6 / f64::from(self.phase.seconds));
         figures.add_ratio("server_cpu_per_operation_us", cpu, operations);
+        if end.gateway_cpu_micros > 0 {
+            let cpu = end.gateway_cpu_micros.saturating_sub(start.gateway_cpu_micros) as f64;
+            figures.add("gateway_cores", cpu / 1e6 / f64::from(self.phase.seconds));
+            figures.add_ratio("gateway_cpu_per_operation_us", cpu, operations);
+            figures.add_ratio(
+                "gateway_cpu_per_call_us",
+                cpu,
+                record.total(self.number, Count::Calls, &Region::ALL) as f64,
+            );
+        }
         figures.add("server_memory_mib", end.resident() / f64::from(1 << 20));
         let writes = succeeded(Measure::Write) + succeeded(Measure::HotWrite);
         figures.add_ratio("wan_per_write_bytes", end.wan_bytes() - start.wan_bytes(), writes);

@@ -167,7 +167,7 @@ impl Turns {
         phases.extend(turns.iter().flat_map(|turn| turn.phases(&load, self.seconds, self.rest)));
         let mut mail = Mail::new(&self.mail, site.seed, site.generator.clone())?;
         mail.preload().await?;
-        let mut report = Report::new(site.seed);
+        let mut report = site.report();
         report.add(&offer_mail(&site, &mut mail, &Schedule { phases }, Clock::starting(None)?).await?);
         report.brief = &[
             Measure::Write,
@@ -205,6 +205,9 @@ fn add_the_worst(report: &mut Report) {
     figures
         .add("failed_in_other_regions", totals(&ailing, all).iter().map(|total| total.failed as f64).sum());
     figures.add("slowest_in_other_regions_ms", slowest(&ailing, all));
+    let own = || ailing.iter().flat_map(|phase| all.map(|measure| phase.in_faulty_region(measure))).flatten();
+    figures.add("failed_in_that_region", own().map(|total| total.failed).sum::<u64>() as f64);
+    figures.add("slowest_in_that_region_ms", own().map(|total| total.max_ms).fold(f64::NAN, f64::max));
     figures.add("slowest_of_users_with_no_device_there_ms", slowest(&ailing, bystanders));
     figures.add("longest_call_in_other_regions_ms", slowest(&ailing, [Measure::LongestCall; 2]));
     figures.add("worst_home_write_p99_over_floor_from_2_s_ms", worst_p99(Measure::ModifySettledExcess));

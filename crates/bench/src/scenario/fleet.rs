@@ -92,7 +92,7 @@ impl Grow {
             Ok([("growing", grown), ("shrinking", shrunk)])
         };
         let (outcome, changes) = tokio::try_join!(offer_mail(&site, &mut mail, &schedule, clock), operator)?;
-        let mut report = Report::new(site.seed);
+        let mut report = site.report();
         report.add(&outcome);
         report.brief = &[Measure::Write, Measure::Read];
         for (name, (replicas, took)) in changes {
@@ -122,7 +122,7 @@ impl Grow {
             let [fetched_before, wan_before] = std::mem::replace(&mut before, [fetched, wan]);
             Ok([("fetched", fetched - fetched_before), ("all_wan", wan - wan_before)])
         };
-        let (copy, mut report) = (since_last().await?, Report::new(site.seed));
+        let (copy, mut report) = (since_last().await?, site.report());
         for (what, bytes) in copy {
             report.figures.add(format!("one_copy_{what}_mib"), bytes / f64::from(1 << 20));
         }
@@ -168,13 +168,15 @@ impl Grow {
 }
 
 impl Kill {
-    /// A client whose own node dies would measure its own library's patience, not the cluster's.
+    /// A client that calls a dying node directly would measure its own library's patience, not the cluster's.
     pub async fn run(&self) -> Result<Report> {
         let mut site = Site::open(&self.site).await?;
         let victim = site.demo()?.nodes().await?.pop().context("the demo has no nodes")?;
-        let endpoints = &mut site.generator.routes.endpoints[victim.region.index()];
-        endpoints.pop();
-        ensure!(!endpoints.is_empty(), "this benchmark needs two nodes in a region");
+        if !site.has_gateways {
+            let endpoints = &mut site.generator.routes.endpoints[victim.region.index()];
+            endpoints.pop();
+            ensure!(!endpoints.is_empty(), "this benchmark needs two nodes in a region");
+        }
         let mut mail = Mail::new(&self.mail, site.seed, site.generator.clone())?;
         mail.preload().await?;
 
@@ -192,7 +194,7 @@ impl Kill {
             phase.faults.push((1, fault));
             phases.push(phase);
         }
-        let mut report = Report::new(site.seed);
+        let mut report = site.report();
         report.add(&offer_mail(&site, &mut mail, &Schedule { phases }, Clock::starting(None)?).await?);
         report.brief = &[
             Measure::Write,
@@ -253,7 +255,7 @@ impl Idle {
 
         let nodes = demo.nodes().await?.len() as f64;
         let cpu_seconds = after.cpu_micros.saturating_sub(before.cpu_micros) as f64 / 1e6;
-        let mut report = Report::new(site.seed);
+        let mut report = site.report();
         let figures = &mut report.figures;
         figures.add("nodes", nodes);
         figures.add("wan_connections_per_node", 2.0 * demo.traffic().await?.connections as f64 / nodes);

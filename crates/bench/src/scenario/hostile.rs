@@ -71,7 +71,7 @@ impl Options {
             }
         };
         let (outcome, ()) = tokio::join!(offer_mail(&site, &mut mail, &schedule, clock), attackers);
-        let (outcome, mut report) = (outcome?, Report::new(site.seed));
+        let (outcome, mut report) = (outcome?, site.report());
         report.add(&outcome);
         report.brief = &[Measure::Write, Measure::ReadHomeAlone];
         for (number, first, phase) in schedule.spans().filter(|(.., phase)| !phase.interlude) {

@@ -65,7 +65,7 @@ enum Scenario {
 impl Options {
     pub async fn run(&self) -> Result<Report> {
         let site = Site::open(&self.site).await?;
-        let mut report = Report::new(site.seed);
+        let mut report = site.report();
         report.brief =
             &[Measure::Write, Measure::Read, Measure::HotWrite, Measure::HotCommit, Measure::HotRead];
         for &scenario in &self.scenario {

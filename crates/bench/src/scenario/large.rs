@@ -44,7 +44,7 @@ impl Options {
         phases.extend((0..self.turns).flat_map(|_| turn.clone()));
         let outcome = offer_mail(&site, &mut mail, &Schedule { phases }, Clock::starting(None)?).await?;
 
-        let mut report = Report::new(site.seed);
+        let mut report = site.report();
         report.add(&outcome);
         report.brief =
             &[Measure::Write, Measure::ModifySettledExcess, Measure::ReadHome, Measure::LargeWrite];

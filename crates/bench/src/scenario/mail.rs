@@ -141,7 +141,7 @@ impl Options {
         let generator = self.many.generator(site.generator.clone());
         let mut mail = Mail::new(&self.mail, site.seed, generator.clone())?;
         mail.fresh = self.many.stage != Some(Stage::LaterRun);
-        let mut report = Report::new(site.seed);
+        let mut report = site.report();
         report.figures.add("users", mail.users().count.into());
         let empty = footprint(site).await?;
         let mut written = 0;

@@ -12,6 +12,7 @@ mod neighbour;
 mod parts;
 mod reads;
 mod rejoin;
+mod sick;
 mod travel;
 
 use anyhow::Result;
@@ -29,6 +30,7 @@ pub enum Benchmark {
     Reads(reads::Options),
     Dark(faults::Dark),
     Slow(faults::Slow),
+    Sick(sick::Options),
     Hot(hot::Options),
     Large(large::Options),
     Rejoin(rejoin::Options),
@@ -49,6 +51,7 @@ impl Benchmark {
             Benchmark::Reads(options) => options.run().await,
             Benchmark::Dark(options) => options.run().await,
             Benchmark::Slow(options) => options.run().await,
+            Benchmark::Sick(options) => options.run().await,
             Benchmark::Hot(options) => options.run().await,
             Benchmark::Large(options) => options.run().await,
             Benchmark::Rejoin(options) => options.run().await,

@@ -79,7 +79,7 @@ impl Options {
         let load = mail.run(&schedule, clock, move |mailer: Rc<Mailer>| mailer.keep_reading(REGION, each));
         let outcome = conduct(site.cluster.as_ref(), &schedule, clock, load).await?;
 
-        let mut report = Report::new(site.seed);
+        let mut report = site.report();
         report.brief = &[Measure::Read];
         report.condition(
             "cores",
@@ -115,7 +115,7 @@ impl Options {
     async fn start_demo(&self, others: &Cores, generator: &Cores) -> Result<Site> {
         let server = self.site.server.clone().map_or_else(std::env::current_exe, Ok)?;
         self.node_cores.confine_this_thread()?;
-        let mut options = SiteOptions { server: Some(server), ..self.site.clone() };
+        let mut options = SiteOptions { server: Some(server), direct: true, ..self.site.clone() };
         // Another version may not know the flag.
         if self.site.server.is_none() {
             options.demo.partitions.get_or_insert(self.node_cores.count().min(64) as u32);

@@ -61,7 +61,7 @@ impl Options {
         let gauges = self.watch(cluster, clock, schedule.seconds());
         let (outcome, gauges) = tokio::try_join!(conduct(Some(cluster), &schedule, clock, workers), gauges)?;
         cluster.inject(Fault::Heal).await?;
-        let mut report = Report::new(site.seed);
+        let mut report = site.report();
         report.add(&outcome);
         report.brief = &[Measure::Write, Measure::Read, Measure::ReadStale, Measure::ReadUntouched];
         self.add_latencies(&mut report, &outcome);

@@ -57,7 +57,7 @@ impl Options {
         let (journeys, clock) = (Arc::new(Mutex::new(Vec::new())), Clock::starting(None)?);
         let collected = journeys.clone();
         let workers = mail.run(&schedule, clock, move |mailer| offer(mailer, every, collected.clone()));
-        let mut report = Report::new(site.seed);
+        let mut report = site.report();
         report.add(&conduct(site.cluster.as_ref(), &schedule, clock, workers).await?);
         report.brief = &[Measure::Write, Measure::Read];
         let journeys = journeys.lock();

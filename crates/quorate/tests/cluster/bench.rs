@@ -66,6 +66,10 @@ async fn a_cold_run_on_full_mailboxes_reports_its_conditions() {
     assert!(passed, "{}", report["wrong_examples"]);
     let condition = |subject: &str| report["conditions"][subject].as_str().unwrap();
     assert!(condition("history").starts_with("cold") && condition("memory").contains("evicted"));
+    assert!(
+        condition("calls").contains("gateway")
+            && report["phases"][0]["figures"]["gateway_cpu_per_call_us"].is_number()
+    );
     assert!(condition("mailboxes").contains("only a trial"));
     assert_eq!(report["phases"][0]["figures"]["rows_per_query"], 20.0);
     assert!(report["figures"]["data_over_memory"].as_f64() > Some(0.0));
@@ -99,7 +103,7 @@ async fn the_reads_of_one_node_are_counted_and_checked() {
 #[tokio::test]
 async fn the_generators_own_http2_carries_megabytes_over_tls_with_a_token() {
     let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-    let large = "large --secure --writes 20 --users 200 --rate 10 --turns 1 --seconds 2 --threads 1";
+    let large = "large --secure --direct --writes 20 --users 200 --rate 10 --turns 1 --seconds 2 --threads 1";
     let (passed, report) = bench_in(folder.path(), large).await;
     assert!(passed, "{}", report["wrong_examples"]);
     let phases = report["phases"].as_array().unwrap();

@@ -27,6 +27,7 @@ pub enum Method {
     Lookup,
     RunQuery,
     Commit,
+    BeginTransaction,
 }
 
 /// What all requests to one node have in common.
@@ -59,16 +60,16 @@ enum Field {
 }
 
 impl Field {
-    const COUNT: usize = 7 + TABLED_TIMEOUTS;
+    const COUNT: usize = 8 + TABLED_TIMEOUTS;
 
     fn number(self) -> usize {
         match self {
             Field::Path(method) => method as usize,
-            Field::Authority => 3,
-            Field::ContentType => 4,
-            Field::Te => 5,
-            Field::Authorization => 6,
-            Field::Timeout { tenths } => 7 + tenths,
+            Field::Authority => 4,
+            Field::ContentType => 5,
+            Field::Te => 6,
+            Field::Authorization => 7,
+            Field::Timeout { tenths } => 8 + tenths,
         }
     }
 
@@ -78,6 +79,7 @@ impl Field {
             Field::Path(Method::Lookup) => path("Lookup"),
             Field::Path(Method::RunQuery) => path("RunQuery"),
             Field::Path(Method::Commit) => path("Commit"),
+            Field::Path(Method::BeginTransaction) => path("BeginTransaction"),
             Field::Authority => (":authority", origin.authority.clone()),
             Field::ContentType => ("content-type", "application/grpc".into()),
             Field::Te => ("te", "trailers".into()),

@@ -95,7 +95,7 @@ impl Options {
         work: impl AsyncFnOnce(&Neighbour) -> T + Send + 'static,
     ) -> Result<T> {
         let (routes, cores, (ended, has_ended)) =
-            (site.generator.routes.clone(), self.neighbour_cores.clone(), oneshot::channel::<()>());
+            (site.nodes.clone(), self.neighbour_cores.clone(), oneshot::channel::<()>());
         let thread = std::thread::spawn(move || {
             let _ended = ended;
             if !cores.is_empty() {
