@@ -7,11 +7,8 @@ fn main() {
         std::env::var_os("DEP_ROCKSDB_CARGO_MANIFEST_DIR").expect("librocksdb-sys exports its folder");
     let rocksdb = PathBuf::from(bindings).join("rocksdb");
     let mut build = cc::Build::new();
-    build
-        .cpp(true)
-        .std("c++20")
-        .files(["tables", "database", "files", "filter", "cache"].map(|name| format!("cpp/{name}.cc")));
-    for headers in [rocksdb.join("include"), rocksdb] {
+    build.cpp(true).std("c++20");
+    for headers in [rocksdb.join("include"), rocksdb.clone()] {
         // As system headers, so that their warnings are not taken for ours.
         build.flag("-isystem").flag(headers);
     }
@@ -19,6 +16,14 @@ fn main() {
     for name in ["NDEBUG", "OS_LINUX", "ROCKSDB_PLATFORM_POSIX", "ROCKSDB_LIB_IO_POSIX", "HAVE_ALIGNED_NEW"] {
         build.define(name, None);
     }
+    // RocksDB computes checksums in software unless the whole build has the flags of .cargo/config.toml, which
+    // `cargo install` ignores. This copy has them in any build, and the linker then leaves out RocksDB's own.
+    if std::env::var("CARGO_CFG_TARGET_ARCH").is_ok_and(|arch| arch == "x86_64") {
+        let mut checksums = build.clone();
+        checksums.file(rocksdb.join("util/crc32c.cc")).flags(["-msse4.2", "-mpclmul"]).warnings(false);
+        checksums.link_lib_modifier("+whole-archive").compile("quorate_crc32c");
+    }
+    build.files(["tables", "database", "files", "filter", "cache"].map(|name| format!("cpp/{name}.cc")));
     build.compile("quorate_bad_blocks");
     println!("cargo::rerun-if-changed=cpp");
 }

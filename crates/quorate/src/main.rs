@@ -28,7 +28,7 @@ use tokio::signal::unix::{SignalKind, signal};
 /// Quorate keeps each entity group in five regions and speaks the Cloud Datastore v1 API.
 /// `quorate demo` runs all five on this machine.
 #[derive(Parser)]
-#[command(name = "quorate", version, max_term_width = 110)]
+#[command(name = "quorate", version = env!("QUORATE_VERSION"), max_term_width = 110)]
 struct Cli {
     #[command(subcommand)]
     command: Command,
