@@ -3,7 +3,7 @@
 # Everything uses the release profile, so that RocksDB is compiled once. The simulator is kept
 # apart from the rest: it turns on the protocol's planted bugs, which no binary of ours may have.
 
-.PHONY: build demo quick test soak journal checker check setup-lint setup-test compile-tests install-clients
+.PHONY: build demo dist quick test soak journal checker check setup-lint setup-test compile-tests install-clients
 .PHONY: lint lint-rust lint-scripts test-go test-rust test-crashes test-floods test-sim test-check test-console test-clients
 
 export PATH := $(CURDIR)/target/tools/bin:$(PATH)
@@ -21,6 +21,10 @@ build: ## target/release/quorate
 demo: build ## five regions on this machine; pass flags as DEMO="--port 9000"
 	exec target/release/quorate demo $(DEMO)
 
+dist: ## a wheel, an archive and a Debian package in dist/
+	scripts/setup dist
+	scripts/dist
+
 quick: setup-lint ## lints, unit tests and the simulator's scripts
 	$(TOGETHER) lint
 	cargo nextest run $(PRODUCT) --lib --test entity --test simulated --status-level fail
@@ -33,7 +37,8 @@ test: setup-test ## all that CI runs
 soak: setup-test ## long runs, which take about an hour
 	cargo run $(SIM) -- seeds 500000 --first $$(date +%s)000 --threads $$(nproc)
 	cargo run $(SIM) -- models --long
-	$(IN_TURN) test-floods check CHECK="--length 15m"
+	$(IN_TURN) test-floods dist check CHECK="--length 15m"
+	tests/packages
 	cargo test $(PRODUCT) --test cluster -- --ignored twenty_thousand
 	@# Four times as many tests at once as the cores can carry.
 	cargo nextest run $(PRODUCT) --test cluster --test api --test-threads $$((4 * $$(nproc)))
@@ -61,6 +66,7 @@ lint-rust:
 	ROCKSDB_LIB_DIR=/usr/lib cargo check --locked --manifest-path fuzz/Cargo.toml --target-dir target/fuzz
 
 lint-scripts: setup-lint
+	shellcheck scripts/dist tests/packages deploy/debian/p*
 	$(LINTERS)/ruff check
 	$(LINTERS)/mypy --strict --cache-dir target/mypy --follow-imports silent --ignore-missing-imports \
 		$$($(LINTERS)/ruff check --show-files --extend-exclude tests | grep '\.py$$')

@@ -1,0 +1,15 @@
+#   docker build --build-arg QUORATE_COMMIT=$(git rev-parse --short=12 HEAD) -t quorate .
+FROM rust:1.95-bookworm AS build
+WORKDIR /source
+COPY . .
+ARG QUORATE_COMMIT
+RUN make build
+
+FROM debian:bookworm-slim
+RUN useradd --system --uid 999 --user-group --create-home --home-dir /var/lib/quorate quorate
+COPY --from=build /source/target/release/quorate /usr/local/bin/
+USER 999
+WORKDIR /var/lib/quorate
+EXPOSE 8081 9081
+ENTRYPOINT ["quorate"]
+CMD ["--help"]
