@@ -1,13 +1,34 @@
-//! What is remembered of transactions. There is no I/O here: the caller tells the time, and acts on what this says.
+//! How transactions begin, commit and are settled. There is no I/O here: the caller tells the time, draws the random
+//! numbers, and sends what it is told to.
 //!
-//! A transaction lives at its *home*, the worker that began it. Only the home ever puts its mutations
-//! in a log, and only once. Anybody may put a cancellation there. See journal/transactions/transactions-at-home.md,
-//! and `api/src/datastore/fence.rs` for how a cancellation comes to hold for every group.
+//! A transaction's reads live at its *home*, which is one worker of one node ([`Table`], and `home.rs`). Only the home puts
+//! the mutations of a transaction that has read in a log, and only once. One group, the *primary*, decides the transaction:
+//! its log takes either the commit or a cancellation first. To *settle* a transaction is to send that cancellation.
+//!
+//! So whoever settles must know the primary. There are two ways in:
+//!
+//! - A gateway's [`Coordinator`] writes the primary in its [`CommitList`] before it sends the commit. It gives commits
+//!   without an id one too, and [`Echoes`] keeps a client's own copies of those from applying after a crash.
+//! - For a client that calls a node directly, the home records the primary in a second log (`api/src/datastore/fence.rs`).
+//!
+//! See journal/transactions/transactions-at-home.md and journal/transactions/a-gateway-decides-how-a-transaction-ends.md.
 
 #![warn(missing_docs)]
 
+mod coordinator;
+mod echoes;
 mod handle;
+mod home;
+mod list;
+mod message;
+mod rules;
 mod table;
 
-pub use handle::Handle;
+pub use coordinator::{Ask, Coordinator, Ending, Exchange, Heard, Home, Next, PATIENCE, To};
+pub use echoes::Echoes;
+pub use handle::{BadHandle, Handle, Issuer, Terms};
+pub use home::Refusal;
+pub use list::CommitList;
+pub use message::{Fate, Primary, Report, Step, Ticket};
+pub use rules::Rule;
 pub use table::{Full, Open, Table, TxnStatus};

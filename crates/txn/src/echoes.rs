@@ -1,0 +1,192 @@
+//! Keeps a client library's own copy of a commit without an id from applying a second time.
+//!
+//! A library sends such an *echo* when its gateway has crashed, or has not answered in time. An echo looks just like a second
+//! write that the program means. So it can be neither applied nor given the first one's result, and is told that it is in doubt.
+
+use std::time::Duration;
+
+use quorate_protocol::Instant;
+use serde::{Deserialize, Serialize};
+
+use crate::{CommitList, list};
+
+/// A commit that arrived this long before a gap may have been unanswered then. No call lasts for over a minute.
+const IN_PROGRESS: Duration = Duration::from_secs(65);
+/// Echoes arrive within this time of the gap's end, or of their client's hanging up.
+const LASTS: Duration = Duration::from_secs(120);
+/// The shortest pauses of the gateway that cause echoes. The first is for Java, whose time-out may end 3 s after its answer
+/// was due. The second is for the other libraries, which wait for 20 s before they take a connection for broken.
+const PAUSES: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(15)];
+const PULSE_EVERY: Duration = Duration::from_secs(1);
+const PULSE_KEY: [u8; 16] = *b"quorate pulse v1";
+
+/// A time in which no answer left the gateway, by the boot clock.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Gap {
+    from: Instant,
+    until: Instant,
+}
+
+/// When a commit with some content was last sent, or given up by its client.
+#[derive(Serialize, Deserialize)]
+struct Record {
+    at: Instant,
+    is_given_up: bool,
+}
+
+/// When the gateway has last run, and its latest gaps. A copy is in the commit list, for the next process.
+#[derive(Serialize, Deserialize)]
+pub struct Echoes {
+    seen: Instant,
+    /// One for each of [`PAUSES`].
+    gaps: [Option<Gap>; 2],
+    has_stopped_in_order: bool,
+    #[serde(skip)]
+    stored: Option<Instant>,
+}
+
+impl Echoes {
+    /// For a process that takes over the list `now`.
+    pub fn inherit(list: &dyn CommitList, now: Instant) -> Echoes {
+        let blank = |seen, has_stopped_in_order| Echoes { seen, gaps: [None; 2], has_stopped_in_order, stored: None };
+        let mut echoes = match list::read(list, PULSE_KEY) {
+            Ok(Some(echoes)) => echoes,
+            // Anything that the list holds may be from the last process's last minute.
+            Ok(None) | Err(_) => blank(Instant(0), false),
+        };
+        if !echoes.has_stopped_in_order {
+            (0..PAUSES.len()).for_each(|kind| echoes.add_gap(kind, now));
+        }
+        Echoes { gaps: echoes.gaps, ..blank(now, false) }
+    }
+
+    fn add_gap(&mut self, kind: usize, until: Instant) {
+        let earlier = self.gaps[kind].filter(|gap| self.seen < gap.until + LASTS);
+        self.gaps[kind] = Some(Gap { from: earlier.map_or(self.seen, |gap| gap.from), until });
+    }
+
+    /// Notes that the gateway runs. Call it several times a second.
+    pub fn tick(&mut self, list: &mut dyn CommitList, now: Instant) -> Result<(), String> {
+        for (kind, pause) in PAUSES.into_iter().enumerate() {
+            if now.since(self.seen) >= pause {
+                self.add_gap(kind, now);
+            }
+        }
+        self.seen = now;
+        if self.stored.is_none_or(|stored| now.since(stored) >= PULSE_EVERY) {
+            list::write(list, PULSE_KEY, 0, self)?;
+            self.stored = Some(now);
+        }
+        Ok(())
+    }
+
+    /// Notes that every commit has had its answer, so that the next process expects no echoes of them.
+    pub fn stop_in_order(&mut self, list: &mut dyn CommitList, now: Instant) -> Result<(), String> {
+        (self.has_stopped_in_order, self.stored) = (true, None);
+        self.tick(list, now)
+    }
+
+    /// Lists a commit that has this `content`, before it is sent. Returns false instead if it may be an echo. A library that
+    /// `resends_when_late` echoes after its time-out, and not only after a broken connection.
+    pub fn admit(
+        &mut self,
+        list: &mut dyn CommitList,
+        content: [u8; 16],
+        resends_when_late: bool,
+        now: Instant,
+    ) -> Result<bool, String> {
+        if std::mem::take(&mut self.has_stopped_in_order) {
+            self.stored = None;
+        }
+        self.tick(list, now)?;
+        let gap = self.gaps[usize::from(!resends_when_late)].filter(|gap| now < gap.until + LASTS);
+        let may_be_echo = |Record { at, is_given_up }| {
+            gap.is_some_and(|gap| (gap.from - IN_PROGRESS..gap.until).contains(&at))
+                || (is_given_up && now < at + LASTS)
+        };
+        match list::read(list, content).map(|record| record.is_some_and(may_be_echo)) {
+            Ok(false) => list::write(list, content, 0, &Record { at: now, is_given_up: false }).map(|()| true),
+            Ok(true) | Err(_) => Ok(false),
+        }
+    }
+
+    /// Notes that a library which resends when it is late has not had the answer to a commit with this `content`.
+    pub fn expect(list: &mut dyn CommitList, content: [u8; 16], now: Instant) -> Result<(), String> {
+        list::write(list, content, 0, &Record { at: now, is_given_up: true })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+
+    type List = BTreeMap<[u8; 16], Vec<u8>>;
+
+    impl CommitList for List {
+        fn name(&self) -> [u8; 8] {
+            [0; 8]
+        }
+
+        fn put(&mut self, key: [u8; 16], _: u64, value: &[u8]) -> Result<(), String> {
+            self.insert(key, value.into());
+            Ok(())
+        }
+
+        fn get(&self, key: [u8; 16]) -> Result<Option<Vec<u8>>, String> {
+            Ok(BTreeMap::get(self, &key).cloned())
+        }
+
+        fn complete_from(&self) -> u64 {
+            0
+        }
+    }
+
+    /// Whether a commit is admitted for Go and for Java, if an equal one was sent before these events. Each has its seconds.
+    fn admitted_after(events: &[(&str, u64)]) -> [bool; 2] {
+        [false, true].map(|is_java| {
+            let (list, mut now) = (&mut List::new(), Instant(1 << 40));
+            let mut echoes = Echoes::inherit(list, now);
+            assert_eq!(echoes.admit(list, [1; 16], is_java, now), Ok(true));
+            for &(event, seconds) in events {
+                let end = now + Duration::from_secs(seconds);
+                match event {
+                    "run" => (now.0..end.0).step_by(250_000).for_each(|at| echoes.tick(list, Instant(at)).unwrap()),
+                    "stop" => echoes.stop_in_order(list, now).unwrap(),
+                    "hang up" if is_java => Echoes::expect(list, [1; 16], now).unwrap(),
+                    _ => {}
+                }
+                now = end;
+                if matches!(event, "stop" | "crash") {
+                    echoes = Echoes::inherit(list, now);
+                }
+            }
+            assert_eq!(echoes.admit(list, [2; 16], is_java, now), Ok(true), "another commit is no echo");
+            echoes.admit(list, [1; 16], is_java, now).unwrap()
+        })
+    }
+
+    #[test]
+    fn a_program_may_repeat_a_commit_unless_its_library_may_have() {
+        let calm: [&[_]; 5] = [
+            &[],
+            &[("pause", 1)],
+            &[("stop", 1)],
+            &[("run", 200), ("crash", 1)],
+            &[("crash", 1), ("run", 121)],
+        ];
+        calm.into_iter().for_each(|events| assert_eq!(admitted_after(events), [true; 2], "{events:?}"));
+        let echoing: [&[_]; 5] = [
+            &[("crash", 1)],
+            &[("run", 59), ("crash", 900), ("run", 119)],
+            &[("crash", 1), ("run", 100), ("crash", 1), ("run", 100)],
+            &[("crash", 1), ("stop", 1)],
+            &[("pause", 30)],
+        ];
+        echoing.into_iter().for_each(|events| assert_eq!(admitted_after(events), [false; 2], "{events:?}"));
+        for event in [("pause", 3), ("hang up", 1)] {
+            assert_eq!(admitted_after(&[event]), [true, false], "{event:?}");
+        }
+    }
+}
