@@ -19,7 +19,7 @@ mod transaction;
 pub mod wire;
 
 pub use auth::{Access, Grant, Guard, Hash, Protection, Security};
-pub use datastore::{Answer, Caller, Method, Order, failed_harmlessly, project_of};
+pub use datastore::{Answer, Caller, Library, Method, Naming, Order, failed_harmlessly, project_of, relay};
 pub use message::Message;
 pub use metrics::{Stopwatch, flush as flush_metrics};
 pub use server::{API_PREFIX, Backend, Call, Listener, PROTOBUF, RpcStatus, explain_wait, serve, serve_here};

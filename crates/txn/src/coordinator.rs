@@ -159,7 +159,9 @@ enum Record {
 /// What a gateway knows of a transaction that is not open.
 enum Standing {
     /// It never commits.
-    Unsent { is_rolled_back: bool },
+    Unsent {
+        is_rolled_back: bool,
+    },
     Listed(Record),
     /// Somebody else has issued its id, or its record may have been lost.
     Foreign,
@@ -220,19 +222,26 @@ impl Coordinator {
                 Some(home) => call.send(To::Home(home), Step::Read(Some(home.ticket))),
                 None => call.send(To::Group(Some(group)), Step::Read(None)),
             }),
-            Ask::Commit(primary) => {
-                self.table.seal(id, Some(primary.group), now).map(|open| self.commit(call, primary, open.held))
-            }
+            Ask::Commit(primary) => self
+                .table
+                .seal(id, Some(primary.group), now)
+                .map(|open| self.commit(call, primary, open.held)),
             Ask::CommitNothing(time) => self.table.seal(id, None, now).map(|open| {
                 call.unwanted = open.held;
                 // A read-only transaction has no effect, so nobody needs to know later how it has ended.
-                let noted = if call.handle.read_only { Ok(()) } else { self.note(call, Record::CommittedNothing(time)) };
+                let noted = if call.handle.read_only {
+                    Ok(())
+                } else {
+                    self.note(call, Record::CommittedNothing(time))
+                };
                 Next::End(noted.map_or_else(Ending::Unlisted, |()| Ending::CommittedNothing(time)))
             }),
-            Ask::Rollback => self.table.close(id, TxnStatus::RolledBack).ok_or(Refusal::NotOpen).map(|open| {
-                call.unwanted = open.held;
-                Next::End(Ending::RolledBack)
-            }),
+            Ask::Rollback => {
+                self.table.close(id, TxnStatus::RolledBack).ok_or(Refusal::NotOpen).map(|open| {
+                    call.unwanted = open.held;
+                    Next::End(Ending::RolledBack)
+                })
+            }
         };
         next.unwrap_or_else(|refusal| match refusal {
             Refusal::SeveralGroups => Next::End(Ending::SeveralGroups),
@@ -296,7 +305,9 @@ impl Coordinator {
             (_, Ask::Rollback) if status == Some(TxnStatus::Refused) => Ending::RolledBack,
             (_, Ask::Rollback) if status == Some(TxnStatus::Committed) => Ending::HasCommitted,
             (Standing::Listed(Record::Sent(primary)), _) => return call.settle(primary),
-            (Standing::Listed(Record::CommittedNothing(time)), Ask::CommitNothing(_)) => Ending::CommittedNothing(time),
+            (Standing::Listed(Record::CommittedNothing(time)), Ask::CommitNothing(_)) => {
+                Ending::CommittedNothing(time)
+            }
             (Standing::Listed(Record::CommittedNothing(_)), _) => Ending::HasCommitted,
         })
     }
@@ -304,7 +315,8 @@ impl Coordinator {
     /// Takes the next step of a call, now that its last one has ended.
     pub fn hear(&mut self, call: &mut Exchange, heard: Heard, now: Instant) -> Next {
         let (to, step) = call.sent.clone();
-        call.has_strays |= heard.fate == Fate::Unknown || (heard.has_strays && !self.is_off(Rule::EveryCopyCounts));
+        call.has_strays |=
+            heard.fate == Fate::Unknown || (heard.has_strays && !self.is_off(Rule::EveryCopyCounts));
         if let (Step::Commit { .. } | Step::Settle(_), Some(status)) = (&step, heard.fate.status()) {
             self.table.record(call.handle.id, status);
         }
@@ -336,7 +348,7 @@ impl Coordinator {
             }
             (Step::Part, _) | (Step::Plain, Ask::Read(_)) => Ending::AsHeard,
             // A node's account of somebody else's transaction is true, unless it speaks only of its own copy of the call.
-            (Step::Plain, _) if !heard.has_strays => Ending::AsHeard,
+            (Step::Plain, _) if !(heard.has_strays && heard.is_passing) => Ending::AsHeard,
             _ => Ending::InDoubt,
         })
     }

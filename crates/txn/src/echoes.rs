@@ -48,7 +48,8 @@ pub struct Echoes {
 impl Echoes {
     /// For a process that takes over the list `now`.
     pub fn inherit(list: &dyn CommitList, now: Instant) -> Echoes {
-        let blank = |seen, has_stopped_in_order| Echoes { seen, gaps: [None; 2], has_stopped_in_order, stored: None };
+        let blank =
+            |seen, has_stopped_in_order| Echoes { seen, gaps: [None; 2], has_stopped_in_order, stored: None };
         let mut echoes = match list::read(list, PULSE_KEY) {
             Ok(Some(echoes)) => echoes,
             // Anything that the list holds may be from the last process's last minute.
@@ -105,7 +106,9 @@ impl Echoes {
                 || (is_given_up && now < at + LASTS)
         };
         match list::read(list, content).map(|record| record.is_some_and(may_be_echo)) {
-            Ok(false) => list::write(list, content, 0, &Record { at: now, is_given_up: false }).map(|()| true),
+            Ok(false) => {
+                list::write(list, content, 0, &Record { at: now, is_given_up: false }).map(|()| true)
+            }
             Ok(true) | Err(_) => Ok(false),
         }
     }
@@ -152,7 +155,9 @@ mod tests {
             for &(event, seconds) in events {
                 let end = now + Duration::from_secs(seconds);
                 match event {
-                    "run" => (now.0..end.0).step_by(250_000).for_each(|at| echoes.tick(list, Instant(at)).unwrap()),
+                    "run" => {
+                        (now.0..end.0).step_by(250_000).for_each(|at| echoes.tick(list, Instant(at)).unwrap())
+                    }
                     "stop" => echoes.stop_in_order(list, now).unwrap(),
                     "hang up" if is_java => Echoes::expect(list, [1; 16], now).unwrap(),
                     _ => {}

@@ -137,7 +137,12 @@ mod tests {
 
     fn of_a_node() -> Terms {
         let home = NodeId { region: 3.try_into().unwrap(), number: 7 };
-        Terms { issuer: Issuer::Node { home, partition: Partition(2) }, begun: 99, read_only: true, secret: [7; 16] }
+        Terms {
+            issuer: Issuer::Node { home, partition: Partition(2) },
+            begun: 99,
+            read_only: true,
+            secret: [7; 16],
+        }
     }
 
     #[test]

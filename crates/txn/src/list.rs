@@ -18,11 +18,17 @@ pub trait CommitList {
     fn complete_from(&self) -> u64;
 }
 
-pub fn write(list: &mut dyn CommitList, key: [u8; 16], begun: u64, record: &impl Serialize) -> Result<(), String> {
+pub fn write(
+    list: &mut dyn CommitList,
+    key: [u8; 16],
+    begun: u64,
+    record: &impl Serialize,
+) -> Result<(), String> {
     list.put(key, begun, &postcard::to_stdvec(record).expect("a vector grows"))
 }
 
 pub fn read<T: DeserializeOwned>(list: &dyn CommitList, key: [u8; 16]) -> Result<Option<T>, String> {
-    let decode = |value: Vec<u8>| postcard::from_bytes(&value).map_err(|why| format!("a record is unreadable: {why}"));
+    let decode =
+        |value: Vec<u8>| postcard::from_bytes(&value).map_err(|why| format!("a record is unreadable: {why}"));
     list.get(key)?.map(decode).transpose()
 }

@@ -1,11 +1,13 @@
 //! Who has sent a call, and whether the node would know if they had given it up.
 
+use std::sync::Arc;
 use std::time::Instant;
 
 use quorate_route::{WRITE_LIFE, WriteLife};
 use quorate_worker::attention::{Awake, caught_up};
 
 use super::Library;
+use super::gateway::Errand;
 use crate::server::Arrivals;
 
 /// What a node knows of the sender of a call.
@@ -18,17 +20,27 @@ pub struct Caller {
     awake: Awake,
     /// When the client's node stops the call, if that has a limit of its own.
     time_limit: Option<Instant>,
+    /// The step that a gateway has sent with the call.
+    errand: Option<Arc<Errand>>,
 }
 
 impl Caller {
     /// For a call that begins now.
     pub fn new(library: Library, arrivals: Option<Arrivals>) -> Caller {
-        Caller { library, arrivals, awake: Awake::from_now(), time_limit: None }
+        Caller { library, arrivals, awake: Awake::from_now(), time_limit: None, errand: None }
     }
 
     /// The same, for a call that is stopped at this time, however long its client would wait.
     pub fn answered_by(self, time_limit: Option<Instant>) -> Caller {
         Caller { time_limit, ..self }
+    }
+
+    pub(super) fn on_errand(self, errand: Option<Arc<Errand>>) -> Caller {
+        Caller { errand, ..self }
+    }
+
+    pub(super) fn errand(&self) -> Option<&Errand> {
+        self.errand.as_deref()
     }
 
     /// When a call that has this `deadline` must have its answer.

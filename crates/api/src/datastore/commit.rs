@@ -1,24 +1,23 @@
 //! Commits: of a transaction that was begun earlier, of one in a single call, and of none.
 
-use std::cell::Cell;
+use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::task::Poll;
 use std::time::{Duration, Instant};
 
-use futures_util::stream::{self, FuturesUnordered};
-use futures_util::{Stream, StreamExt};
 use quorate_admission::{Class, Priority, Request};
 use quorate_entity::pb::commit_request::{Mode, TransactionSelector};
 use quorate_entity::{Commit, Committed, Fingerprint, Mutation, Outcome, ReadSet, pb};
 use quorate_node::Error;
 use quorate_protocol::{GroupId, Txn, TxnId};
+use quorate_txn::{PATIENCE, Refusal};
 use quorate_worker::{CommitRequest, in_own_task, uptime};
 use tonic::{Code, Status};
 
 use super::fence::Patience;
-use super::lifecycle::{MAY_STILL_COMMIT, is_read_only};
+use super::lifecycle::is_read_only;
+use super::parts::{Failure, commit_parts};
 use super::results::Results;
-use super::{Call, Library, MAX_INLINE_WEIGHT, PAUSE_AFTER_REFUSAL, errors, in_slices};
+use super::{Call, MAX_INLINE_WEIGHT, PAUSE_AFTER_REFUSAL, errors};
 use crate::auth::Pass;
 use crate::message::Message;
 use crate::transaction::{Handle, Open, TxnStatus, unguessable};
@@ -32,19 +31,17 @@ const MAX_WAIT_TO_COMPRESS: Duration = Duration::from_secs(3);
 const MAX_REPLY_BYTES: usize = 4 << 20;
 /// What a reply has beside its results, which is the time of the commit.
 const REPLY_TIME_BYTES: usize = 14;
-/// For so long the node tries to learn the outcome of a commit without an id, since its client cannot ask again.
-const PATIENCE_WITHOUT_ID: Duration = Duration::from_secs(10);
 /// The router has not run out of time if it fails sooner than this. Unless it was refused, the group is stopped, or
 /// so many calls wait for a majority that more would keep snapshot reads out.
 const WHOLE_ATTEMPT: Duration = Duration::from_secs(4);
 
 /// Where a commit comes from.
 #[derive(Clone, Copy, PartialEq)]
-enum Source {
-    /// A transaction that has waited for admission already, with its referral.
-    ReferredTransaction,
-    /// One that has neither read nor written anything.
-    EmptyTransaction,
+pub(super) enum Source {
+    /// A transaction that has waited for admission already, with its referral or a read for update.
+    AdmittedTransaction,
+    /// One that has not.
+    NewTransaction,
     /// A call that names no transaction.
     SingleCall,
 }
@@ -105,7 +102,10 @@ impl Call<'_> {
         let Writes { id, transactional, mut mutations, mut results } = writes;
         // The commit of a transaction that is not open here sends no mutations, so it has nothing to pay for. And it
         // must never be told that it did nothing: this very call may have reached the home, and lost the answer.
-        if self.handle.is_none_or(|handle| self.is_open(handle)) {
+        if self
+            .errand_sends_mutations()
+            .unwrap_or_else(|| self.handle.is_none_or(|handle| self.is_open(handle)))
+        {
             let paid = self.router.worker().pay_for_commit(self.tenant, size, self.deadline).await;
             paid.map_err(|why| self.refusal(why))?;
         }
@@ -115,11 +115,18 @@ impl Call<'_> {
         };
         let (destination, mut results) = self.in_proportion(size, sorting).await;
         match (destination, self.handle) {
-            (Destination::Several(_), _) if transactional => return Err(errors::several_groups()),
+            (Destination::Several(_), handle) if transactional || handle.is_some() => {
+                return Err(errors::several_groups());
+            }
             (Destination::Several(groups), _) => self.commit_groups(groups, &mut results).await?,
-            (Destination::One(..), Some(handle)) if handle.read_only => self.end_read_only(handle)?,
+            (Destination::One(_, mutations), Some(handle)) if handle.read_only && mutations.is_empty() => {
+                self.end_read_only(handle)?
+            }
             (Destination::One(group, mutations), Some(handle)) => {
-                results.add_all(self.commit_transaction(handle, group, mutations, size).await?)
+                results.add_all(match self.caller.errand() {
+                    Some(errand) => self.commit_on_errand(errand, handle, group, mutations, size).await?,
+                    None => self.commit_transaction(handle, group, mutations, size).await?,
+                })
             }
             (Destination::One(Some(group), mutations), None) => {
                 results.add_all(self.commit_blind(id, group, mutations).await?)
@@ -131,12 +138,8 @@ impl Call<'_> {
         reply.ok_or_else(|| errors::results_changed(self.caller.library, self.handle.is_some()))
     }
 
-    fn is_open(&self, handle: Handle) -> bool {
-        self.transactions.borrow_mut().touch(handle.id, uptime()).is_some()
-    }
-
     /// Encodes and compresses a commit that holds about `bytes`, and sends it to its group.
-    async fn send(
+    pub(super) async fn send(
         &self,
         group: GroupId,
         commit: Commit,
@@ -158,7 +161,7 @@ impl Call<'_> {
             };
             let txn =
                 txn.ok_or_else(|| Error::Unavailable { why: errors::BAD_MEMORY.into(), sent: false })?;
-            let (txn, is_prepaid) = (Txn { tenant, ..txn }, source == Source::ReferredTransaction);
+            let (txn, is_prepaid) = (Txn { tenant, ..txn }, source == Source::AdmittedTransaction);
             let request = CommitRequest { group, txn, is_prepaid, max_result_bytes: bytes };
             let (router, caller) = (&router, &caller);
             let send =
@@ -202,31 +205,25 @@ impl Call<'_> {
             return self.commit_again(handle, written, mutations, size).await;
         };
         let abandon = || self.transactions.borrow_mut().record(handle.id, TxnStatus::Abandoned);
-        match open.held.snapshot.filter(|_| !mutations.is_empty()) {
-            Some(snapshot) => {
-                let taken = self.router.take_snapshot(snapshot, self.deadline).await;
-                taken.map_err(errors::failed_harmlessly).inspect_err(|_| abandon())?;
-            }
-            None => self.drop_snapshot(&open),
+        match mutations.is_empty() {
+            true => self.drop_snapshot(&open),
+            false => self.take_snapshot(&open).await.inspect_err(|_| abandon())?,
         }
         let (group, source) = match written.or(open.group) {
             Some(group) => {
                 self.pass_fence(handle, group, open.held.referral).await.inspect_err(|_| abandon())?;
-                (group, Source::ReferredTransaction)
+                (group, Source::AdmittedTransaction)
             }
-            None => (self.fence_group(handle), Source::EmptyTransaction),
+            None => (self.own_fence(handle), Source::NewTransaction),
         };
         let now = self.stamp().await.inspect_err(|_| abandon())?;
-        // Reads of one current state need no check, unless something is written because of them.
-        let observed = if mutations.is_empty() { ReadSet::default() } else { open.observed };
-        let bytes = observed.size() + size;
-        let commit = Commit::new(handle.id, handle.begun, now, observed, mutations);
-        match self.send(group, commit, bytes, source).await {
+        let bytes = if mutations.is_empty() { 0 } else { open.observed.size() + size };
+        match self.send(group, handle.commit(now, open.observed, mutations), bytes, source).await {
             Ok(outcome) => {
                 self.learn(handle, &outcome);
                 errors::verdict(outcome)
             }
-            Err(error) if error.may_take_effect() => Err(errors::failed(error, MAY_STILL_COMMIT)),
+            Err(error) if error.may_take_effect() => Err(errors::failed(error, errors::MAY_STILL_COMMIT)),
             Err(error) => {
                 abandon();
                 Err(errors::failed(error, "Nothing was written. Run the transaction again."))
@@ -235,13 +232,11 @@ impl Call<'_> {
     }
 
     /// Closes the transaction if it is open here. It then takes no more reads, and no other commit.
-    fn seal(&self, handle: Handle, written: Option<GroupId>) -> Result<Option<Open>, Status> {
-        let mut transactions = self.transactions.borrow_mut();
-        let Some(open) = transactions.touch(handle.id, uptime()) else { return Ok(None) };
-        if written.zip(open.group).is_some_and(|(written, read)| written != read) {
-            return Err(errors::several_groups());
+    pub(super) fn seal(&self, handle: Handle, written: Option<GroupId>) -> Result<Option<Open>, Status> {
+        match self.transactions.borrow_mut().seal(self.key(handle), written, uptime()) {
+            Err(Refusal::SeveralGroups) => Err(errors::several_groups()),
+            sealed => Ok(sealed.ok()),
         }
-        Ok(transactions.close(handle.id, TxnStatus::Sent))
     }
 
     async fn commit_again(
@@ -257,10 +252,7 @@ impl Call<'_> {
             Some(TxnStatus::Sent | TxnStatus::Committed | TxnStatus::Refused) | None => {}
         }
         let fingerprint = self.in_proportion(size, move || Fingerprint::of(&mutations)).await;
-        match errors::verdict(self.settle(handle, written, size, Patience::Brief).await?)? {
-            committed if committed.fingerprint == fingerprint => Ok(committed),
-            _ => Err(errors::another_commit()),
-        }
+        errors::verdict_on(fingerprint, self.settle(handle, written, size, Patience::Brief).await?)
     }
 
     /// A commit that read nothing. The client has no id for it, so sending it again is a second commit.
@@ -292,82 +284,24 @@ impl Call<'_> {
         }
     }
 
-    /// Each group commits or fails on its own. After a failure, no more are begun. Those that have been are awaited,
-    /// because the error depends on whether any of them may apply.
     async fn commit_groups(&self, groups: Groups, results: &mut Results) -> Result<(), Status> {
         let (wanted, is_wide) = (groups.len().min(GROUPS_AT_ONCE), groups.len() > FREE_GROUPS);
-        let has_failed = &Cell::new(false);
-        let groups = in_slices(groups.into_iter().take_while(|_| !has_failed.get()));
-        // Only the next group waits for the project's share. Thousands that did would keep waking each other.
-        let paid = StreamExt::boxed_local(groups.then(|group| async move {
-            let paid = if is_wide {
-                self.router.worker().pay_for_group(self.tenant, self.deadline).await
-            } else {
-                Ok(())
-            };
-            (paid, group)
-        }));
-        let commits = paid.map(|(paid, (group, (places, mutations)))| async move {
-            paid.map_err(|why| Failure::certain(self.refusal(why)))?;
-            self.try_blind(TxnId(unguessable()), group, mutations).await.map(|committed| (places, committed))
-        });
-        let (mut commits, mut first_failure, mut any_may_apply) =
-            (run_at_once(commits, || self.widen(wanted)), None, false);
-        while let Some(ended) = commits.next().await {
-            match ended {
-                Ok((places, committed)) => {
-                    results.add(places, committed);
-                    any_may_apply = true;
-                }
-                Err(Failure { status, may_apply }) => {
-                    has_failed.set(true);
-                    first_failure.get_or_insert(status);
-                    any_may_apply |= may_apply;
-                }
-            }
-        }
-        match first_failure {
-            None => Ok(()),
-            Some(failure) if any_may_apply => Err(errors::partly_done(self.caller.library, failure)),
-            Some(failure) => Err(failure),
-        }
-    }
-}
-
-/// The results of `steps` as they end. It runs as many at once as `width` allows, which may grow.
-fn run_at_once<F: Future>(
-    steps: impl Stream<Item = F> + Unpin,
-    width: impl Fn() -> usize,
-) -> impl Stream<Item = F::Output> + Unpin {
-    let (mut steps, mut running) = (steps.fuse(), FuturesUnordered::new());
-    stream::poll_fn(move |cx| {
-        let width = width();
-        while running.len() < width
-            && let Poll::Ready(Some(step)) = steps.poll_next_unpin(cx)
-        {
-            running.push(step);
-        }
-        match running.poll_next_unpin(cx) {
-            Poll::Ready(None) if !steps.is_done() => Poll::Pending,
-            polled => polled,
-        }
-    })
-}
-
-/// How a commit without an id has failed in one group.
-struct Failure {
-    status: Status,
-    /// Whether it may have applied all the same, or still may.
-    may_apply: bool,
-}
-
-impl Failure {
-    fn certain(status: Status) -> Failure {
-        Failure { status, may_apply: false }
-    }
-
-    fn in_doubt(library: Library, status: Status) -> Failure {
-        Failure { status: errors::in_doubt(library, status), may_apply: true }
+        let results = RefCell::new(results);
+        let pay = async || match is_wide {
+            true => self
+                .router
+                .worker()
+                .pay_for_group(self.tenant, self.deadline)
+                .await
+                .map_err(|why| self.refusal(why)),
+            false => Ok(()),
+        };
+        let commit = async |(group, (places, mutations))| {
+            let committed = self.try_blind(TxnId(unguessable()), group, mutations).await?;
+            results.borrow_mut().add(places, committed);
+            Ok(())
+        };
+        commit_parts(self.caller.library, groups, || self.widen(wanted), pay, commit).await
     }
 }
 
@@ -378,7 +312,7 @@ async fn commit_patiently<F: Future<Output = Result<Outcome, Error>>>(
     pass: Option<&Pass>,
     deadline: Instant,
 ) -> Result<Outcome, Error> {
-    let (deadline, mut doubt) = (deadline.min(Instant::now() + PATIENCE_WITHOUT_ID), None);
+    let (deadline, mut doubt) = (deadline.min(Instant::now() + PATIENCE), None);
     loop {
         let began = Instant::now();
         let error = match send(deadline).await {
@@ -427,7 +361,6 @@ fn sort(mutations: Vec<Mutation>) -> Destination {
 
 #[cfg(test)]
 mod tests {
-    use std::cell::RefCell;
     use std::future::ready;
 
     use quorate_admission::{Limit, Rejected};
@@ -440,7 +373,7 @@ mod tests {
         let refusals = sent.iter().map(|&sent| Error::Overloaded { node: "a".into(), rejected, sent });
         let refusals = RefCell::new(refusals);
         let send = |_| ready(refusals.borrow_mut().next().map_or(Ok(Outcome::Cancelled), Err));
-        commit_patiently(send, None, Instant::now() + PATIENCE_WITHOUT_ID).await
+        commit_patiently(send, None, Instant::now() + PATIENCE).await
     }
 
     #[tokio::test]

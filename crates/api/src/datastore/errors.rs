@@ -5,14 +5,22 @@
 //! A commit without a transaction id applies each time that it is sent, so one that may have applied gets
 //! a code that its caller's library leaves to the program: see [`Library::code_for_doubt`].
 
-use quorate_entity::{Committed, Invalid, Outcome};
+use quorate_entity::{Committed, Fingerprint, Invalid, Outcome};
 use quorate_node::Error;
+use quorate_txn::BadHandle;
 use tonic::{Code, Status};
 
 use super::Library;
 
 /// Why a request fails whose mutations, reads or results have failed their checksums.
 pub const BAD_MEMORY: &str = "a part of this call has changed in the node's memory, which may be faulty";
+
+/// The advice for a commit whose outcome is not known.
+pub const MAY_STILL_COMMIT: &str =
+    "The write may still commit. Send the same commit again; it applies at most once.";
+
+/// Why a transaction is refused whose id says that it begins in the future.
+pub const NOT_BEGUN: &str = "by this node's clock, the transaction has not begun yet";
 
 /// The advice for a commit without a transaction id whose outcome is not known.
 pub const MAY_APPLY_TWICE: &str = "The write may still commit, and if you send it again it may apply twice.";
@@ -47,11 +55,51 @@ pub fn table_full() -> Status {
     )
 }
 
-pub fn no_such_transaction() -> Status {
-    Status::invalid_argument(
-        "this is not a transaction of this project and database. Nothing was done. \
-         Use the id that BeginTransaction gave you.",
+pub fn bad_handle(why: BadHandle) -> Status {
+    match why {
+        BadHandle::Malformed => Status::invalid_argument(
+            "this is not a transaction of this project and database. Nothing was done. \
+             Use the id that BeginTransaction gave you.",
+        ),
+        BadHandle::OtherVersion => Status::unknown(
+            "another release of Quorate has begun this transaction, so this one cannot tell how it has ended. \
+             It may have committed. Read the entities to find out.",
+        ),
+    }
+}
+
+/// The error of a call in a gateway's transaction, anywhere but at the gateway that has its record.
+pub fn of_another_gateway() -> Status {
+    Status::unknown(
+        "only the gateway that has begun this transaction can tell how it has ended, and only while it has its commit list. \
+         If its commit was sent, that may have applied. Read the entities to find out, and send all calls of a transaction to one gateway.",
     )
+}
+
+pub fn has_committed() -> Status {
+    Status::unknown("the transaction has committed, so it cannot be rolled back. Do not run it again.")
+}
+
+/// The error of a commit that a gateway has not sent, because it could not list it.
+pub fn unlisted(why: String) -> Status {
+    Status::unavailable(format!("the gateway cannot write to its commit list: {why}. Nothing was written."))
+}
+
+/// The error of a commit without a transaction id that may be its library's copy of an earlier one.
+pub fn may_be_an_echo(library: Library) -> Status {
+    Status::new(
+        library.code_for_doubt(),
+        "a commit with the same mutations may have lost its answer, when the gateway crashed or was paused, or when its client \
+         timed out. This may be the client library's copy of it, so it was not sent again. The first one may have been written. \
+         Read the entities to find out. To write the same again, use a transaction, or wait for two minutes.",
+    )
+}
+
+/// The error of a gateway's commit that is in doubt. What its `last` copy was told of its own effect is not true of the whole.
+pub fn left_in_doubt(last: Option<Status>, advice: &str) -> Status {
+    let cause =
+        last.as_ref().and_then(|last| last.message().split(". ").next()).unwrap_or("no log has answered");
+    Status::unavailable(format!("{}. {advice}", cause.trim_end_matches('.')))
 }
 
 pub fn several_groups() -> Status {
@@ -133,6 +181,13 @@ pub fn verdict(outcome: Outcome) -> Result<Committed, Status> {
         // Only a fence refers, and that is followed before anybody asks for a verdict.
         Outcome::Forgotten | Outcome::Referred(_) => forgotten(),
     })
+}
+
+/// The same for a commit with this fingerprint, which may not be the one that the log has taken.
+pub fn verdict_on(fingerprint: Fingerprint, outcome: Outcome) -> Result<Committed, Status> {
+    Some(verdict(outcome)?)
+        .filter(|committed| committed.fingerprint == fingerprint)
+        .ok_or_else(another_commit)
 }
 
 /// The error of a transaction whose outcome the logs no longer keep.

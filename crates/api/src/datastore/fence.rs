@@ -15,14 +15,14 @@ use std::time::{Duration, Instant};
 
 use quorate_entity::{Commit, Outcome};
 use quorate_node::Error;
-use quorate_protocol::{GroupId, Txn};
+use quorate_protocol::{GroupId, NodeId, Txn};
+use quorate_txn::{Fate, Issuer};
 use quorate_worker::CommitRequest;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 
-use super::lifecycle::MAY_STILL_COMMIT;
 use super::{Call, PAUSE_AFTER_REFUSAL, errors};
-use crate::transaction::{Handle, Referral, TxnStatus};
+use crate::transaction::{Handle, Referral};
 
 /// How many hidden groups hold the fences of one project at one home. Homes share none, so each is led from nearby.
 const GROUPS: u8 = 8;
@@ -50,15 +50,20 @@ pub enum Patience {
 
 impl Call<'_> {
     /// The hidden group that holds a transaction's fence. Projects share none, and no key hashes to one.
-    pub(super) fn fence_group(&self, handle: Handle) -> GroupId {
+    fn fence_group(&self, handle: Handle, home: NodeId) -> GroupId {
         let (mut hasher, mut id) = (blake3::Hasher::new_derive_key("quorate fence"), [0; 16]);
         hasher
-            .update(&[handle.id.0[0] % GROUPS, handle.home.region.index() as u8])
-            .update(&u64::from(handle.home.number).to_le_bytes())
+            .update(&[handle.id.0[0] % GROUPS, home.region.index() as u8])
+            .update(&u64::from(home.number).to_le_bytes())
             .update(self.database[0].as_bytes())
             .finalize_xof()
             .fill(&mut id);
         GroupId(id)
+    }
+
+    /// The fence of a transaction that this node has begun.
+    pub(super) fn own_fence(&self, handle: Handle) -> GroupId {
+        self.fence_group(handle, self.node.id())
     }
 
     /// Sends the referral of a transaction that is open here, and does not wait. The first read does this, so that
@@ -66,7 +71,7 @@ impl Call<'_> {
     /// `is_prepaid` if the transaction has been admitted at its group already, so that a refusal would waste that.
     pub(super) fn refer(&self, handle: Handle, group: GroupId, is_prepaid: bool) -> Referral {
         let txn = Txn { tenant: self.tenant, ..Commit::refer(handle.id, handle.begun, group).into_txn() };
-        let request = CommitRequest { group: self.fence_group(handle), txn, is_prepaid, max_result_bytes: 0 };
+        let request = CommitRequest { group: self.own_fence(handle), txn, is_prepaid, max_result_bytes: 0 };
         let (router, deadline) = (self.router.clone(), Instant::now() + REFERRAL_TIMEOUT);
         AbortOnDropHandle::new(tokio::task::spawn_local(
             async move { router.commit(request, deadline).await },
@@ -110,7 +115,16 @@ impl Call<'_> {
         results: usize,
         patience: Patience,
     ) -> Result<Outcome, Status> {
-        let outcome = match (self.cancel(handle, self.fence_group(handle), 0, patience).await?, written) {
+        let Issuer::Node { home, .. } = handle.issuer else {
+            // Only its gateway knows its primary. So a cancellation in the group that this call writes proves nothing.
+            let group = written.ok_or_else(errors::of_another_gateway)?;
+            let outcome = self.cancel(handle, group, results, patience).await?;
+            return Some(outcome)
+                .filter(|it| Fate::of(it) == Fate::Committed)
+                .ok_or_else(errors::of_another_gateway);
+        };
+        let outcome = match (self.cancel(handle, self.fence_group(handle, home), 0, patience).await?, written)
+        {
             (Outcome::Referred(group), _) => self.cancel(handle, group, results, patience).await?,
             // A quiet group remembers for longer than a fence does. But if it has never seen the transaction, that
             // may have committed in another group.
@@ -125,18 +139,17 @@ impl Call<'_> {
     }
 
     /// Asks one group's log about a transaction. If that log has not seen it, it never will take it.
-    async fn cancel(
+    pub(super) async fn cancel(
         &self,
         handle: Handle,
         group: GroupId,
         results: usize,
         patience: Patience,
     ) -> Result<Outcome, Status> {
-        let unknown = |error| errors::failed(error, MAY_STILL_COMMIT);
+        let unknown = |error| errors::failed(error, errors::MAY_STILL_COMMIT);
         self.node.confirmed_stamp(self.deadline).await.map_err(unknown)?;
         if handle.begun > self.node.running_time() + MAX_SKEW {
-            let why = "by this node's clock, the transaction has not begun yet".into();
-            return Err(unknown(Error::Unavailable { why, sent: true }));
+            return Err(unknown(Error::Unavailable { why: errors::NOT_BEGUN.into(), sent: true }));
         }
         let txn = Txn { tenant: self.tenant, ..Commit::cancel(handle.id, handle.begun).into_txn() };
         let mut request = CommitRequest { group, txn, is_prepaid: false, max_result_bytes: results };
@@ -166,12 +179,8 @@ impl Call<'_> {
 
     /// Records what the log that decides the transaction has said.
     pub(super) fn learn(&self, handle: Handle, outcome: &Outcome) {
-        let status = match outcome {
-            Outcome::Forgotten | Outcome::Referred(_) => return,
-            Outcome::Committed(_) => TxnStatus::Committed,
-            Outcome::Cancelled => TxnStatus::Abandoned,
-            _ => TxnStatus::Refused,
-        };
-        self.transactions.borrow_mut().record(handle.id, status);
+        if let Some(status) = Fate::of(outcome).status() {
+            self.transactions.borrow_mut().record(handle.id, status);
+        }
     }
 }

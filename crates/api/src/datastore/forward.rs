@@ -9,6 +9,7 @@ use quorate_admission::Priority;
 use quorate_entity::tenant_of;
 use quorate_node::WRITE_LIFE;
 use quorate_protocol::NodeId;
+use quorate_txn::Issuer;
 use quorate_worker::{in_own_task, uptime};
 use serde::{Deserialize, Serialize};
 use tonic::{Code, Status};
@@ -83,9 +84,10 @@ impl Datastore {
 impl Call<'_> {
     /// The transaction's home, unless that is this node, or this node knows that it never commits.
     pub(super) fn distant_home(&self) -> Option<NodeId> {
-        let handle = self.handle.filter(|handle| handle.home != self.node.id())?;
-        (!matches!(self.status(handle), Some(TxnStatus::Refused | TxnStatus::Abandoned)))
-            .then_some(handle.home)
+        let handle = self.handle.filter(|_| self.caller.errand().is_none())?;
+        let Issuer::Node { home, .. } = handle.issuer else { return None };
+        let never_commits = || matches!(self.status(handle), Some(TxnStatus::Refused | TxnStatus::Abandoned));
+        (home != self.node.id() && !never_commits()).then_some(home)
     }
 
     /// The home's answer. Without one, the caller has the logs settle the transaction, which is safe

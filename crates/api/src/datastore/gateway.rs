@@ -1,17 +1,32 @@
-//! Calls that come from a gateway.
+//! A node's side of the calls that come from a gateway.
+//!
+//! Each is a client's own request, which is admitted and checked as any other, and a [`Step`] that says what to do with it.
+//! The gateway knows which group decides its transaction, so no step sends a referral. It has only a client's rights, and
+//! whatever it lies about can harm only the groups that its token may write.
 
 use std::rc::Rc;
-use std::time::Instant;
+use std::sync::Arc;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
+use prost::Message as _;
 use quorate_admission::Priority;
-use quorate_node::WRITE_LIFE;
+use quorate_entity::{Committed, Fingerprint, Mutation, Outcome, ReadSet, Scope, group_of, pb};
+use quorate_protocol::{GroupId, Instant};
+use quorate_route::{Error, WriteLife};
+use quorate_txn::{Fate, Issuer, Report, Step, Terms, Ticket};
 use quorate_worker::uptime;
 use serde::{Deserialize, Serialize};
 use tonic::{Code, Status};
 
-use super::{Caller, Datastore, Library, Method};
-use crate::auth::Pass;
+use super::commit::Source;
+use super::fence::Patience;
+use super::prepare::Action;
+use super::read::{Reads, Unannounced, in_parts, splice};
+use super::{Call, Caller, Datastore, Library, Method, errors, invalid};
+use crate::auth::{Access, Pass};
+use crate::message::{HEADER, Message};
+use crate::transaction::{Handle, TxnStatus, unguessable};
 
 /// A client's call, as a gateway passes it on.
 #[derive(Clone, Serialize, Deserialize)]
@@ -22,12 +37,34 @@ pub struct Order {
     pub library: Library,
     /// The encoded request.
     pub request: Bytes,
+    /// What to do with it.
+    pub step: Step,
+    /// The id that the gateway has given to a request which names no transaction.
+    pub naming: Option<Naming>,
+}
+
+/// The id of a commit that had none, or of the transaction that a read begins.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Naming {
+    /// The id is a hash of these, and of the request's project and database.
+    pub terms: Terms,
+    /// Where each mutation stood in the client's commit, unless the request is all of that. Ids for incomplete keys follow it.
+    pub places: Vec<usize>,
 }
 
 impl Order {
+    /// A call that a node answers as if its client had made it there.
+    pub fn plain(method: Method, library: Library, request: Bytes) -> Order {
+        Order { method, library, request, step: Step::Plain, naming: None }
+    }
+
     /// About how many bytes it takes.
     pub fn size(&self) -> usize {
-        self.request.len()
+        let root = match &self.step {
+            Step::Commit { primary: root, .. } | Step::Settle(root) => root.len(),
+            _ => 0,
+        };
+        self.request.len() + root + self.naming.as_ref().map_or(0, |it| size_of_val(&it.places[..]))
     }
 }
 
@@ -36,22 +73,41 @@ impl Order {
 pub struct Answer {
     /// The encoded reply, or a gRPC code and a message.
     pub result: Result<Bytes, (i32, String)>,
+    /// What has become of the step.
+    pub report: Report,
 }
 
 impl Answer {
     /// The answer of a node that has done nothing.
     pub fn refusal(status: Status) -> Answer {
-        Answer { result: Err((status.code().into(), status.message().into())) }
+        Answer { result: Err((status.code().into(), status.message().into())), report: Report::default() }
     }
 
-    /// Whether another node may do better.
+    /// Whether it is a failure that another node, or a later try, may not meet.
     pub fn may_differ_elsewhere(&self) -> bool {
-        self.result.as_ref().is_err_and(|why| why.0 == Code::Unavailable as i32)
+        let may_pass = |why: &(i32, _)| matches!(why.0.into(), Code::Unavailable | Code::DeadlineExceeded);
+        !self.report.fate.is_final() && self.result.as_ref().is_err_and(may_pass)
     }
 
     /// Whether the order may have had an effect, or still may.
     pub fn may_take_effect(&self) -> bool {
-        !self.may_differ_elsewhere()
+        !matches!(self.report.fate, Fate::Nothing | Fate::NoHome)
+    }
+}
+
+/// A gateway's step while a node takes it. The call may move to another worker, and may end at any of its waits.
+pub struct Errand {
+    step: Step,
+    pub(super) naming: Option<Naming>,
+    /// The ticket that the step shows, or that of the home which it opens.
+    pub(super) ticket: Option<Ticket>,
+    fate: Mutex<Fate>,
+}
+
+impl Errand {
+    /// The right that the step needs. A reader's transactions may read, since only a cancellation would reach a log.
+    pub(super) fn access(&self) -> Access {
+        if matches!(self.step, Step::Read(_) | Step::Release(_)) { Access::Read } else { Access::Write }
     }
 }
 
@@ -61,15 +117,175 @@ impl Datastore {
         self: &Rc<Self>,
         order: Order,
         pass: Option<&Pass>,
-        expires: quorate_protocol::Instant,
+        expires: Instant,
     ) -> Answer {
-        let caller = Caller::new(order.library, None);
-        let deadline = Instant::now() + expires.since(uptime()).min(WRITE_LIFE);
-        match self.call(order.method, caller, order.request, pass, Priority::Normal, deadline).await {
-            Ok(reply) => {
-                Answer { result: Ok(Bytes::from(reply.into_framed()).slice(crate::message::HEADER..)) }
-            }
-            Err(status) => Answer::refusal(status),
+        let Order { method, library, request, step, naming } = order;
+        let opens_a_home = step == Step::Read(None);
+        let new = || Ticket { partition: self.router.worker().first_partition(), secret: unguessable() };
+        let ticket = opens_a_home.then(new).or(step.ticket());
+        let errand =
+            (step != Step::Plain).then(|| Arc::new(Errand { step, naming, ticket, fate: Mutex::default() }));
+        // The caller notices a suspension of the machine from now on, and the boot clock has counted an earlier one.
+        let caller = Caller::new(library, None).on_errand(errand.clone());
+        let deadline = WriteLife::received(expires).deadline();
+        let result = self.call(method, caller, request, pass, Priority::Normal, deadline).await;
+        let fate = match errand {
+            Some(errand) => *errand.fate.lock(),
+            None if method.writes() => Fate::Unknown,
+            None => Fate::Nothing,
+        };
+        match result {
+            Ok(reply) => Answer {
+                result: Ok(Bytes::from(reply.into_framed()).slice(HEADER..)),
+                report: Report { fate, ticket },
+            },
+            Err(status) => Answer { report: Report { fate, ticket: None }, ..Answer::refusal(status) },
         }
+    }
+}
+
+fn misfit() -> Status {
+    Status::invalid_argument("a gateway has sent a step that does not fit its request. Nothing was done.")
+}
+
+impl Call<'_> {
+    pub(super) async fn run_errand(
+        &self,
+        errand: &Errand,
+        action: Action,
+        size: usize,
+    ) -> Result<Message, Status> {
+        // A transaction that a node has begun commits only through its fence.
+        let handle =
+            self.handle.filter(|it| matches!(it.issuer, Issuer::Gateway { .. })).ok_or_else(misfit)?;
+        match (&errand.step, action) {
+            (Step::Read(shown), Action::Read(reads, _)) => {
+                // A lookup that begins its transaction defers nothing, since its client would ask for the rest in a new one.
+                let reads = if errand.naming.is_some() { reads } else { in_parts(reads) };
+                return self.read_at_home(errand, handle, shown.is_none(), reads).await;
+            }
+            (Step::Commit { .. } | Step::Part | Step::Settle(_), Action::Commit(writes)) => {
+                return Box::pin(self.commit(writes, size)).await;
+            }
+            (Step::Settle(root), Action::Rollback) => {
+                if Box::pin(self.settle_at(errand, handle, root, 0)).await? == Outcome::Forgotten {
+                    return Err(errors::forgotten());
+                }
+            }
+            (Step::Release(_), Action::Rollback) => drop(self.close(handle, TxnStatus::RolledBack)),
+            _ => return Err(misfit()),
+        }
+        Ok(Message::of(&pb::RollbackResponse {}))
+    }
+
+    async fn read_at_home(
+        &self,
+        errand: &Errand,
+        handle: Handle,
+        is_first: bool,
+        reads: Reads,
+    ) -> Result<Message, Status> {
+        let unannounced = is_first.then(|| {
+            self.transactions.borrow_mut().begin(self.key(handle), self.tenant, uptime());
+            Unannounced(self, handle)
+        });
+        let body = self.read_within(handle, reads).await;
+        if !self.is_open(handle) {
+            *errand.fate.lock() = Fate::NoHome;
+        }
+        let body = body?;
+        std::mem::forget(unannounced);
+        Ok(splice(&body, None))
+    }
+
+    /// Whether the step of a commit, if it has one, puts the mutations in a log.
+    pub(super) fn errand_sends_mutations(&self) -> Option<bool> {
+        self.caller.errand().map(|errand| !matches!(errand.step, Step::Settle(_)))
+    }
+
+    /// Takes the step of a commit whose mutations have `written` this group, and hold about `size` bytes.
+    pub(super) async fn commit_on_errand(
+        &self,
+        errand: &Errand,
+        handle: Handle,
+        written: Option<GroupId>,
+        mutations: Vec<Mutation>,
+        size: usize,
+    ) -> Result<Committed, Status> {
+        let (fingerprint, mutations) =
+            self.in_proportion(size, move || (Fingerprint::of(&mutations), mutations)).await;
+        let outcome = match (&errand.step, written) {
+            (Step::Settle(root), _) => self.settle_at(errand, handle, root, size).await?,
+            (Step::Commit { primary, .. }, Some(group)) if self.group_of(primary)? != group => {
+                return Err(misfit());
+            }
+            (_, Some(group)) => self.send_on_errand(errand, handle, group, mutations, size).await?,
+            (_, None) => return Err(misfit()),
+        };
+        errors::verdict_on(fingerprint, outcome)
+    }
+
+    async fn send_on_errand(
+        &self,
+        errand: &Errand,
+        handle: Handle,
+        group: GroupId,
+        mutations: Vec<Mutation>,
+        size: usize,
+    ) -> Result<Outcome, Status> {
+        let (observed, source) = match errand.ticket {
+            None => (ReadSet::default(), Source::NewTransaction),
+            Some(_) => {
+                let Some(open) = self.seal(handle, Some(group))? else {
+                    *errand.fate.lock() = Fate::NoHome;
+                    return Err(errors::not_open());
+                };
+                self.take_snapshot(&open).await?;
+                (open.observed, Source::AdmittedTransaction)
+            }
+        };
+        let now = self.stamp().await?;
+        if handle.is_from_the_future(self.node.running_time()) {
+            return Err(errors::failed_harmlessly(Error::Unavailable {
+                why: errors::NOT_BEGUN.into(),
+                sent: false,
+            }));
+        }
+        let bytes = observed.size() + size;
+        *errand.fate.lock() = Fate::Unknown;
+        let (fate, result) =
+            match self.send(group, handle.commit(now, observed, mutations), bytes, source).await {
+                Ok(outcome) => (Fate::of(&outcome), Ok(outcome)),
+                // The gateway goes on, and it advises the client in the end.
+                Err(error) if error.may_take_effect() => (Fate::Unknown, Err(errors::failed(error, ""))),
+                Err(error) => (Fate::Nothing, Err(errors::failed_harmlessly(error))),
+            };
+        *errand.fate.lock() = fate;
+        result
+    }
+
+    async fn settle_at(
+        &self,
+        errand: &Errand,
+        handle: Handle,
+        root: &[u8],
+        results: usize,
+    ) -> Result<Outcome, Status> {
+        let group = self.group_of(root)?;
+        *errand.fate.lock() = Fate::Unknown;
+        let outcome = self.cancel(handle, group, results, Patience::Brief).await?;
+        *errand.fate.lock() = Fate::of(&outcome);
+        Ok(outcome)
+    }
+
+    /// The group of an encoded key, which must be one of the request's own project and database.
+    fn group_of(&self, root: &[u8]) -> Result<GroupId, Status> {
+        const MAX_ROOT_BYTES: usize = 8 << 10;
+        let mut key = (root.len() <= MAX_ROOT_BYTES)
+            .then(|| pb::Key::decode(root).ok())
+            .flatten()
+            .ok_or_else(misfit)?;
+        let scope = Scope::new(self.database[0], self.database[1]).map_err(invalid)?;
+        scope.check_writable(&mut key, true).and_then(|()| group_of(&key)).map_err(invalid)
     }
 }

@@ -3,6 +3,8 @@
 use bytes::Bytes;
 use quorate_entity::pb;
 use quorate_entity::pb::transaction_options::Mode;
+use quorate_protocol::TxnId;
+use quorate_txn::{Issuer, Terms};
 use quorate_worker::uptime;
 use tonic::Status;
 
@@ -10,10 +12,6 @@ use super::fence::Patience;
 use super::{Call, errors};
 use crate::auth::Access;
 use crate::transaction::{Handle, Open, TxnStatus, unguessable};
-
-/// The advice for a commit whose outcome is not known.
-pub const MAY_STILL_COMMIT: &str =
-    "The write may still commit. Send the same commit again; it applies at most once.";
 
 /// Whether the options ask for a read-only transaction.
 pub fn is_read_only(options: pb::TransactionOptions) -> Result<bool, Status> {
@@ -27,22 +25,37 @@ impl Call<'_> {
     /// Opens a transaction with this worker as its home, and returns it with the bytes by which its client names it.
     pub(super) async fn begin(&self, options: pb::TransactionOptions) -> Result<(Handle, Bytes), Status> {
         // A reader's transactions are read-only, because any other kind may put a cancellation in a log.
-        let read_only =
-            is_read_only(options)? || self.pass.is_some_and(|pass| pass.grant.access < Access::Write);
+        let read_only = is_read_only(options)? || self.is_reader();
         if !read_only {
             self.stamp().await?;
         }
         let begun = self.node.running_time();
-        let partition = self.router.worker().first_partition();
-        let (handle, bytes) =
-            Handle::issue(self.database, self.node.id(), partition, begun, read_only, unguessable());
+        let issuer = Issuer::Node { home: self.node.id(), partition: self.router.worker().first_partition() };
+        let handle = Handle::new(self.database, Terms { issuer, begun, read_only, secret: unguessable() });
         self.transactions.borrow_mut().begin(handle.id, self.tenant, uptime());
-        Ok((handle, bytes))
+        Ok((handle, handle.to_bytes(self.database)))
+    }
+
+    /// Whether the caller's token allows no writes.
+    pub(super) fn is_reader(&self) -> bool {
+        self.pass.is_some_and(|pass| pass.grant.access < Access::Write)
+    }
+
+    /// The transaction's key in this worker's table.
+    pub(super) fn key(&self, handle: Handle) -> TxnId {
+        self.caller
+            .errand()
+            .and_then(|errand| errand.ticket)
+            .map_or(handle.id, |ticket| ticket.key(handle.id))
+    }
+
+    pub(super) fn is_open(&self, handle: Handle) -> bool {
+        self.transactions.borrow_mut().touch(self.key(handle), uptime()).is_some()
     }
 
     /// Ends a transaction, if it is open here.
     pub(super) fn close(&self, handle: Handle, status: TxnStatus) -> bool {
-        let open = self.transactions.borrow_mut().close(handle.id, status);
+        let open = self.transactions.borrow_mut().close(self.key(handle), status);
         open.inspect(|open| self.drop_snapshot(open)).is_some()
     }
 
@@ -51,6 +64,12 @@ impl Call<'_> {
         if let Some(snapshot) = open.held.snapshot {
             self.router.drop_snapshot(snapshot);
         }
+    }
+
+    /// The same for one that is about to write. It fails if what the transaction has read may be from a wrong copy.
+    pub(super) async fn take_snapshot(&self, open: &Open) -> Result<(), Status> {
+        let Some(snapshot) = open.held.snapshot else { return Ok(()) };
+        self.router.take_snapshot(snapshot, self.deadline).await.map_err(errors::failed_harmlessly)
     }
 
     /// How the transaction ended, if this worker knows.
@@ -76,9 +95,7 @@ impl Call<'_> {
         }
         match self.fate(handle, Patience::ToTheDeadline).await? {
             TxnStatus::Refused | TxnStatus::Abandoned | TxnStatus::RolledBack => Ok(pb::RollbackResponse {}),
-            TxnStatus::Committed => Err(Status::unknown(
-                "the transaction has committed, so it cannot be rolled back. Do not run it again.",
-            )),
+            TxnStatus::Committed => Err(errors::has_committed()),
             TxnStatus::Sent => Err(errors::forgotten()),
         }
     }
@@ -86,8 +103,11 @@ impl Call<'_> {
     /// Why a read cannot be made in a transaction that is not open here.
     pub(super) async fn refuse_read(&self, handle: Handle) -> Status {
         let status = match self.status(handle) {
+            // The gateway knows whether it has sent a commit, and words the error itself.
+            _ if self.caller.errand().is_some() => TxnStatus::Abandoned,
             Some(status) => status,
             None if handle.read_only => TxnStatus::Abandoned,
+            None if matches!(handle.issuer, Issuer::Gateway { .. }) => return errors::of_another_gateway(),
             None => match self.fate(handle, Patience::Brief).await {
                 Ok(status) => status,
                 Err(failure) => {

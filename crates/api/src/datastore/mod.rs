@@ -12,8 +12,10 @@ mod ids;
 mod library;
 mod lifecycle;
 mod lookup;
+mod parts;
 mod prepare;
 mod read;
+pub mod relay;
 mod request;
 mod reservations;
 mod results;
@@ -31,6 +33,7 @@ use quorate_admission::{Class, Priority, Rejected, Request, TASK_BYTES};
 use quorate_entity::{pb, tenant_of};
 use quorate_node::{Node, Router};
 use quorate_protocol::Tenant;
+use quorate_txn::Issuer;
 use quorate_worker::{PerWorker, Permit, in_own_task, uptime};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tonic::Status;
@@ -42,9 +45,9 @@ use crate::transaction::{Handle, Table};
 pub use caller::Caller;
 use envelope::{Envelope, Part};
 pub use errors::{failed_harmlessly, invalid};
-pub use gateway::{Answer, Order};
+pub use gateway::{Answer, Naming, Order};
 pub use library::Library;
-use prepare::{Action, Prepared, prepare};
+use prepare::{Action, Prepared, Sender, prepare};
 pub use request::{Method, PROJECT_FIELD};
 
 /// A request that weighs more than this is prepared away from the threads that serve sockets. It is about 0.25 ms.
@@ -177,7 +180,8 @@ impl Datastore {
             let is_rollback = method == Method::Rollback && bytes.len() <= MAX_ROLLBACK_BYTES;
             // A read keeps its client's deadline, since only that makes it fail with `DEADLINE_EXCEEDED`.
             let end = caller.end_of_call(deadline);
-            let (library, has_no_id) = (caller.library, method.writes() && !ends_a_transaction);
+            let (library, has_no_id) =
+                (caller.library, method.writes() && !ends_a_transaction && caller.errand().is_none());
             let end = if has_no_id { library.end_without_id(end) } else { end };
             let deadline = if method.reads() { deadline } else { end };
             let reserved = is_rollback.then(|| self.places_for_rollbacks.try_acquire().ok()).flatten();
@@ -221,21 +225,21 @@ impl Datastore {
         mut permit: Option<Permit>,
     ) -> Result<Message, Status> {
         let (&Incoming { method, ref bytes, tenant, deadline, .. }, worker) = (&call, self.router.worker());
-        let habits = call.caller.library.habits();
         let (prepared, large_call) = if Part::Request(method).outweighs(bytes, MAX_INLINE_WEIGHT) {
             let (router, bytes) = (self.router.clone(), bytes.clone());
-            let grant = pass.map(|pass| pass.grant.clone());
+            let (caller, grant) = (call.caller.clone(), pass.map(|pass| pass.grant.clone()));
             Box::pin(in_own_task(async move {
                 let (worker, arrived) = (router.worker(), bytes.len());
                 let request = Request::new(Class::Prepare, tenant).holding(arrived).by(deadline);
-                let step = worker
-                    .run_in_background(request, move |_| prepare(method, &bytes, grant.as_deref(), habits));
+                let step = worker.run_in_background(request, move |_| {
+                    prepare(method, &bytes, Sender::of(&caller, grant.as_deref()))
+                });
                 let prepared = step.await.map_err(|why| refusal(&router, why))??;
                 count_if_large(&router, tenant, arrived, prepared).await
             }))
             .await?
         } else {
-            let prepared = prepare(method, bytes, pass.map(|pass| &*pass.grant), habits)?;
+            let prepared = prepare(method, bytes, Sender::of(&call.caller, pass.map(|pass| &*pass.grant)))?;
             count_if_large(&self.router, tenant, bytes.len(), prepared).await?
         };
         if let Some(permit) = permit.as_mut().filter(|_| large_call.is_none() && prepared.size > SLIGHT_BYTES)
@@ -249,7 +253,11 @@ impl Datastore {
             Some(pass) => pass.confirm(deadline).await?,
             None => {}
         }
-        let reply = match prepared.handle.map(|handle| worker.options().owner_of(handle.partition)) {
+        let partition = match prepared.handle.map(|handle| handle.issuer) {
+            Some(Issuer::Node { partition, .. }) => Some(partition),
+            _ => call.caller.errand().and_then(|errand| errand.ticket).map(|ticket| ticket.partition),
+        };
+        let reply = match partition.map(|partition| worker.options().owner_of(partition)) {
             Some(keeper) if keeper != worker.index() => {
                 let pass = pass.cloned();
                 let execute = move |datastore: Rc<Datastore>| async move {
@@ -302,7 +310,10 @@ impl Datastore {
         {
             return answer;
         }
-        call.answer(action, size).await
+        match call.caller.errand() {
+            Some(errand) => Box::pin(call.run_errand(errand, action, size)).await,
+            None => call.answer(action, size).await,
+        }
     }
 
     /// A call that has no transaction, no token and no permit.

@@ -16,7 +16,7 @@ use super::commit::{Writes, check_mode, check_reply_size};
 use super::envelope::{Part, next_field};
 use super::request::{Method, Request};
 use super::results::Results;
-use super::{errors, ids, invalid};
+use super::{Caller, Naming, errors, ids, invalid};
 use crate::auth::{Access, Grant};
 use crate::transaction::{Handle, unguessable};
 
@@ -57,24 +57,43 @@ pub enum Action {
 }
 
 /// The encoded keys of a lookup, the query of a `RunQuery`, or the mutations of a commit.
-type Bulk<'a> = SmallVec<[&'a [u8]; 4]>;
+pub type Bulk<'a> = SmallVec<[&'a [u8]; 4]>;
 
-/// Decodes and checks a request. With no `grant`, the caller may do anything.
-pub fn prepare(
-    method: Method,
-    bytes: &Bytes,
-    grant: Option<&Grant>,
-    habits: Habits,
-) -> Result<Prepared, Status> {
+/// What a request's meaning depends on, beside its bytes.
+#[derive(Clone, Copy, Default)]
+pub struct Sender<'a> {
+    /// With none, the caller may do anything.
+    pub grant: Option<&'a Grant>,
+    pub habits: Habits,
+    /// The id that a gateway has given to the request.
+    pub naming: Option<&'a Naming>,
+    /// The right that a gateway's step needs.
+    pub access_of_step: Option<Access>,
+}
+
+impl<'a> Sender<'a> {
+    pub fn of(caller: &'a Caller, grant: Option<&'a Grant>) -> Sender<'a> {
+        let (errand, habits) = (caller.errand(), caller.library.habits());
+        Sender {
+            grant,
+            habits,
+            naming: errand.and_then(|it| it.naming.as_ref()),
+            access_of_step: errand.map(|it| it.access()),
+        }
+    }
+}
+
+/// Decodes and checks a request.
+pub fn prepare(method: Method, bytes: &Bytes, sender: Sender) -> Result<Prepared, Status> {
     // A commit is weighed one mutation at a time, since all of them together may take a gigabyte.
     if method != Method::Commit {
         check_weight(Part::Request(method), bytes)?;
     }
     let named = method.reads().then(|| named_transaction(bytes)).flatten();
-    match prepare_encoded(method, bytes, named, grant, habits) {
+    match prepare_encoded(method, bytes, named, sender) {
         // The bytes may be malformed, or valid but in an unusual encoding. Only decoding them can tell.
         Err(_) if matches!(method, Method::Lookup | Method::RunQuery) => {
-            prepare_encoded(method, &Request::encode_again(method, bytes)?, named, grant, habits)
+            prepare_encoded(method, &Request::encode_again(method, bytes)?, named, sender)
         }
         prepared => prepared,
     }
@@ -99,8 +118,7 @@ fn prepare_encoded(
     method: Method,
     bytes: &[u8],
     named: Option<&[u8]>,
-    grant: Option<&Grant>,
-    habits: Habits,
+    Sender { grant, habits, naming, access_of_step }: Sender,
 ) -> Result<Prepared, Status> {
     let (mut others, mut bulk) = (SmallVec::new(), Bulk::new());
     let others = match method.bulk_field() {
@@ -122,13 +140,13 @@ fn prepare_encoded(
         || matches!(method, Method::AllocateIds | Method::ReserveIds);
     check(if writes { Access::Write } else { Access::Read })?;
     let scope = Scope::new(&database[0], &database[1]).map_err(invalid)?;
-    let handle = request
-        .transaction()
-        .map(|name| Handle::parse([&database[0], &database[1]], name).ok_or_else(errors::no_such_transaction))
-        .transpose()?;
-    if handle.is_some_and(|handle| !handle.read_only) {
-        check(Access::Write)?;
-    }
+    let names = database.each_ref().map(String::as_str);
+    let handle = match request.transaction() {
+        Some(name) => Some(Handle::parse(names, name).map_err(errors::bad_handle)?),
+        None => naming.map(|naming| Handle::new(names, naming.terms)),
+    };
+    // Any call in a read-write transaction may put a cancellation in a log, unless a gateway says what it is to do.
+    access_of_step.or(handle.filter(|it| !it.read_only).map(|_| Access::Write)).map_or(Ok(()), check)?;
     let is_snapshot_read = request.is_snapshot_read();
     let mut action = match request {
         Request::Lookup(request) => {
@@ -138,7 +156,7 @@ fn prepare_encoded(
         Request::RunQuery(request) => query(scope, request, &bulk, habits)?,
         Request::RunAggregationQuery(request) => aggregation(scope, request)?,
         Request::BeginTransaction(request) => Action::Begin(request.transaction_options.unwrap_or_default()),
-        Request::Commit(request) => Action::Commit(commit(scope, handle, &request, &bulk)?),
+        Request::Commit(request) => Action::Commit(commit(scope, handle, naming, &request, &bulk)?),
         Request::Rollback(_) => Action::Rollback,
         Request::AllocateIds(request) => Action::AllocateIds(writable(scope, request.keys, false)?),
         Request::ReserveIds(request) => Action::ReserveIds(writable(scope, request.keys, true)?),
@@ -171,7 +189,7 @@ impl Action {
 
 /// Adds the content of each field of `request` that has this number to `bulk`, and copies its other fields to
 /// `others`. Returns `None` if the request is malformed.
-fn set_apart<'a>(
+pub fn set_apart<'a>(
     mut request: &'a [u8],
     number: u32,
     bulk: &mut Bulk<'a>,
@@ -202,6 +220,7 @@ fn check_weight(part: Part, message: &[u8]) -> Result<(), Status> {
 fn commit(
     scope: Scope,
     handle: Option<Handle>,
+    naming: Option<&Naming>,
     request: &pb::CommitRequest,
     encoded: &[&[u8]],
 ) -> Result<Writes, Status> {
@@ -211,7 +230,9 @@ fn commit(
     let light = encoded.iter().copied().take_while(|mutation| {
         check_weight(Part::Mutation, mutation).map_err(|why| all_are_light = Err(why)).is_ok()
     });
-    let mutations = Mutation::parse_commit(scope, light, transactional, |place| ids::derive(id, place));
+    let first_place = |place| naming.and_then(|it| it.places.get(place).copied()).unwrap_or(place);
+    let mutations =
+        Mutation::parse_commit(scope, light, transactional, |place| ids::derive(id, first_place(place)));
     all_are_light?;
     match mutations {
         Ok(mutations) => {
@@ -285,7 +306,7 @@ mod tests {
     }
 
     fn reads(method: Method, request: Vec<u8>) -> Result<Vec<(GroupId, Read)>, String> {
-        match prepare(method, &request.into(), None, Habits::default())
+        match prepare(method, &request.into(), Sender::default())
             .map_err(|status| status.message().to_owned())?
             .action
         {

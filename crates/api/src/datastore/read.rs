@@ -5,6 +5,7 @@ use quorate_entity::pb::read_options::{ConsistencyType, ReadConsistency};
 use quorate_entity::{Read, Reply, pb};
 use quorate_node::Error;
 use quorate_protocol::GroupId;
+use quorate_txn::Refusal;
 use quorate_worker::{Consistency, ReadRequest, SnapshotUse, uptime};
 use tonic::Status;
 
@@ -15,7 +16,7 @@ use crate::transaction::{Handle, TxnStatus};
 /// The number of `transaction`, in all three responses.
 const TRANSACTION_FIELD: u32 = 5;
 
-type Reads = Vec<(GroupId, Read)>;
+pub(super) type Reads = Vec<(GroupId, Read)>;
 
 impl Call<'_> {
     pub(super) async fn read(
@@ -35,9 +36,7 @@ impl Call<'_> {
             Some(ConsistencyType::ReadTime(_)) => return Err(errors::read_time()),
             Some(ConsistencyType::Transaction(_)) => {
                 let handle = self.handle.expect("the request names a transaction");
-                // The client will ask for the deferred keys in this transaction, and so in the same snapshot.
-                let reads = reads.into_iter().map(|(group, read)| (group, read.in_parts())).collect();
-                return Ok(splice(&Box::pin(self.read_within(handle, reads)).await?, None));
+                return Ok(splice(&Box::pin(self.read_within(handle, in_parts(reads))).await?, None));
             }
             Some(ConsistencyType::NewTransaction(options)) => {
                 let (handle, name) = self.begin(options).await?;
@@ -67,27 +66,31 @@ impl Call<'_> {
     }
 
     /// The first read of a transaction is current, and the others see the state that it saw.
-    async fn read_within(&self, handle: Handle, mut reads: Reads) -> Result<Bytes, Status> {
+    pub(super) async fn read_within(&self, handle: Handle, mut reads: Reads) -> Result<Bytes, Status> {
         let Some((group, read)) = reads.pop() else { return Ok(Bytes::new()) };
-        let open = self.transactions.borrow_mut().touch(handle.id, uptime()).map(|open| {
-            if reads.is_empty() && open.group.is_none() {
-                open.group = Some(group);
-                open.held.referral = (!handle.read_only).then(|| self.refer(handle, group, false));
+        if !reads.is_empty() && self.is_open(handle) {
+            return Err(errors::several_groups());
+        }
+        let (key, needs_referral) = (self.key(handle), !handle.read_only && self.caller.errand().is_none());
+        let aimed = self.transactions.borrow_mut().aim(key, group, uptime()).map(|open| {
+            if needs_referral {
+                open.held.referral.get_or_insert_with(|| self.refer(handle, group, false));
             }
-            (reads.is_empty() && open.group == Some(group)).then(|| open.held.first_read.clone())
+            open.held.first_read.clone()
         });
-        let Some(first_read) = open else { return Err(self.refuse_read(handle).await) };
-        let first_read = first_read.ok_or_else(errors::several_groups)?;
+        let first_read = match aimed {
+            Ok(first_read) => first_read,
+            Err(Refusal::NotOpen) => return Err(self.refuse_read(handle).await),
+            Err(Refusal::SeveralGroups) => return Err(errors::several_groups()),
+        };
         let lock = first_read.lock().await;
         let snapshot =
-            self.transactions.borrow_mut().touch(handle.id, uptime()).and_then(|open| open.held.snapshot);
+            self.transactions.borrow_mut().touch(key, uptime()).and_then(|open| open.held.snapshot);
         let _lock = snapshot.is_none().then_some(lock);
 
-        let (how, read) = if handle.read_only {
-            (Consistency::Current, read)
-        } else {
-            (Consistency::ForUpdate, read.observing())
-        };
+        let how =
+            if handle.read_only || self.is_reader() { Consistency::Current } else { Consistency::ForUpdate };
+        let read = if handle.read_only { read } else { read.observing() };
         let snapshot_use = snapshot.map_or(SnapshotUse::Keep, SnapshotUse::Reuse);
         let request = ReadRequest::new(group, how, snapshot_use, read);
         let (reply, taken) = match self.router.read(request, self.deadline).await {
@@ -99,14 +102,14 @@ impl Call<'_> {
         };
         {
             let mut transactions = self.transactions.borrow_mut();
-            if let Some(open) = transactions.touch(handle.id, uptime()) {
+            if let Some(open) = transactions.touch(key, uptime()) {
                 open.held.snapshot = open.held.snapshot.or(taken);
                 if reply.needs_room.is_some() {
                     return Err(errors::lookup_too_large());
                 }
                 reply.check_end().map_err(errors::invalid)?;
                 transactions
-                    .observe(handle.id, reply.observed)
+                    .observe(key, reply.observed)
                     .map_err(|_| errors::table_full())?
                     .map_err(errors::invalid)?;
                 return Ok(reply.body);
@@ -118,9 +121,14 @@ impl Call<'_> {
     }
 }
 
+/// Lets reads defer some of a group's keys. The client will ask for those in the same transaction, and so in the same snapshot.
+pub(super) fn in_parts(reads: Reads) -> Reads {
+    reads.into_iter().map(|(group, read)| (group, read.in_parts())).collect()
+}
+
 /// A transaction whose id its client has not been told. Nobody else would end it, so dropping this does, whether its
 /// read has failed or its caller has left.
-struct Unannounced<'a>(&'a Call<'a>, Handle);
+pub(super) struct Unannounced<'a>(pub &'a Call<'a>, pub Handle);
 
 impl Drop for Unannounced<'_> {
     fn drop(&mut self) {
@@ -148,7 +156,7 @@ pub(super) fn join(
 
 /// The message that holds an encoded response, and the id of the transaction that the read has begun, if it has begun
 /// one.
-fn splice(body: &[u8], begun: Option<&Bytes>) -> Message {
+pub fn splice(body: &[u8], begun: Option<&Bytes>) -> Message {
     Message::build(body.len() + begun.map_or(0, |name| name.len() + 2), |out| {
         out.extend_from_slice(body);
         if let Some(name) = begun {

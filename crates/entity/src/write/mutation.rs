@@ -291,6 +291,31 @@ impl Mutation {
         Mutation { group, checksum: codec::checksum(&(group, &self.change)), ..self }
     }
 
+    /// The key of its group's root.
+    pub fn root(&self) -> pb::Key {
+        let key = wire::take_delimited(&mut &self.change.entity[..], field::KEY)
+            .and_then(|key| Key::parse(key).ok());
+        let mut key = key.expect("an entity in normal form begins with its key");
+        key.path.truncate(1);
+        pb::Key::from(&key)
+    }
+
+    /// A hash of a commit's mutations that depends neither on their encoding nor on the ids that their keys were given.
+    pub fn hash_as_given(mutations: &[Mutation]) -> [u8; 16] {
+        mutations.iter().fold([0; 16], |hash, Mutation { allocated, change, .. }| {
+            let Some(mut key) = allocated.clone() else {
+                return codec::with_encoded(&(hash, change), codec::strong_hash);
+            };
+            key.path.last_mut().expect("a key has a path").id_type = None;
+            let mut properties = &change.entity[..];
+            wire::take_delimited(&mut properties, field::KEY);
+            let (row, entity, mask, transforms) =
+                (Cow::default(), properties.into(), change.mask.clone(), change.transforms.clone());
+            let change = Change { row, entity, mask, transforms, ..*change };
+            codec::with_encoded(&(hash, change, key.encode_to_vec()), codec::strong_hash)
+        })
+    }
+
     /// About how many bytes it holds.
     pub fn size(&self) -> usize {
         let decoded = |key: &pb::Key| key.encoded_len() + size_of_val(&key.path[..]);

@@ -1,0 +1,79 @@
+//! A commit without a transaction id, whose groups commit or fail each on its own.
+
+use std::cell::Cell;
+use std::task::Poll;
+
+use futures_util::stream::{self, FuturesUnordered};
+use futures_util::{Stream, StreamExt};
+use tonic::Status;
+
+use super::{Library, errors, in_slices};
+
+/// How a commit without an id has failed in one group.
+pub struct Failure {
+    pub(super) status: Status,
+    /// Whether it may have applied all the same, or still may.
+    may_apply: bool,
+}
+
+impl Failure {
+    pub(super) fn certain(status: Status) -> Failure {
+        Failure { status, may_apply: false }
+    }
+
+    pub(super) fn in_doubt(library: Library, status: Status) -> Failure {
+        Failure { status: errors::in_doubt(library, status), may_apply: true }
+    }
+}
+
+/// Commits the parts, each after it has been paid for, and as many at once as `width` allows. After a failure, no more are
+/// begun. Those that have been are awaited, because the error depends on whether any of them may apply.
+pub async fn commit_parts<P>(
+    library: Library,
+    parts: impl IntoIterator<Item = P>,
+    width: impl Fn() -> usize,
+    pay: impl AsyncFn() -> Result<(), Status>,
+    commit: impl AsyncFn(P) -> Result<(), Failure>,
+) -> Result<(), Status> {
+    let (has_failed, pay, commit) = (&Cell::new(false), &pay, &commit);
+    let parts = in_slices(parts.into_iter().take_while(|_| !has_failed.get()));
+    // Only the next part waits for the project's share. Thousands that did would keep waking each other.
+    let paid = StreamExt::boxed_local(parts.then(|part| async move { (pay().await, part) }));
+    let commits = paid.map(|(paid, part)| async move {
+        paid.map_err(Failure::certain)?;
+        commit(part).await
+    });
+    let (mut commits, mut first_failure, mut any_may_apply) = (run_at_once(commits, width), None, false);
+    while let Some(ended) = commits.next().await {
+        any_may_apply |= ended.as_ref().err().is_none_or(|failure| failure.may_apply);
+        if let Err(Failure { status, .. }) = ended {
+            has_failed.set(true);
+            first_failure.get_or_insert(status);
+        }
+    }
+    match first_failure {
+        None => Ok(()),
+        Some(failure) if any_may_apply => Err(errors::partly_done(library, failure)),
+        Some(failure) => Err(failure),
+    }
+}
+
+/// The results of `steps` as they end. It runs as many at once as `width` allows, which may grow.
+fn run_at_once<F: Future>(
+    steps: impl Stream<Item = F> + Unpin,
+    width: impl Fn() -> usize,
+) -> impl Stream<Item = F::Output> + Unpin {
+    let (mut steps, mut running) = (steps.fuse(), FuturesUnordered::new());
+    stream::poll_fn(move |cx| {
+        let width = width();
+        while running.len() < width
+            && let Poll::Ready(Some(step)) = steps.poll_next_unpin(cx)
+        {
+            running.push(step);
+        }
+        match running.poll_next_unpin(cx) {
+            Poll::Ready(None) if !steps.is_done() => Poll::Pending,
+            polled => polled,
+        }
+    })
+}

@@ -1,0 +1,218 @@
+//! What a gateway needs of Datastore's methods: it checks a request, and words its errors, with the same code as a node.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use prost::Message as _;
+use quorate_entity::pb::read_options::ConsistencyType;
+use quorate_entity::{Mutation, pb};
+use quorate_protocol::GroupId;
+use quorate_txn::{Ending, Handle, Primary, Terms};
+use tonic::Status;
+
+use super::commit::Writes;
+use super::envelope::{self, Envelope};
+pub use super::errors::{may_be_an_echo, unlisted};
+use super::lifecycle::is_read_only;
+pub use super::parts::{Failure, commit_parts};
+use super::prepare::{Action, Bulk, Sender, prepare, set_apart};
+pub use super::read::splice;
+use super::request::MUTATIONS_FIELD;
+use super::results::Results;
+use super::{Library, MAX_INLINE_WEIGHT, Method, Naming, errors};
+use crate::message::Message;
+
+/// The number of `mutation_results` in the reply to a commit.
+const RESULTS_FIELD: u32 = 3;
+
+/// A valid request, as a gateway sees it.
+pub struct Examined {
+    /// The project and the database.
+    pub database: [String; 2],
+    /// The transaction that it names, or the id that a commit without one has been given.
+    pub handle: Option<Handle>,
+    /// If it begins a transaction, whether that is read-only.
+    pub begins: Option<bool>,
+    /// What it asks for.
+    pub intent: Intent,
+}
+
+/// What a request asks for.
+pub enum Intent {
+    /// To begin a transaction, and no more.
+    Begin,
+    /// To read this group, and outside a transaction perhaps others too.
+    Read(GroupId),
+    /// To look up no keys.
+    ReadNothing,
+    /// To commit its transaction, which this group decides if it writes anything.
+    Commit(Option<Primary>),
+    /// To roll its transaction back.
+    Rollback,
+    /// To commit without a transaction id.
+    Write {
+        /// A hash of the mutations, which is the same for every copy that a client sends.
+        content: [u8; 16],
+        /// One for each group.
+        parts: Vec<Part>,
+    },
+    /// Something that any node can answer by itself.
+    Other,
+}
+
+/// One group's part of a commit without a transaction id.
+pub struct Part {
+    /// That group.
+    pub group: GroupId,
+    /// A commit that has only its mutations.
+    pub request: Bytes,
+    /// As in [`Naming::places`].
+    pub places: Vec<usize>,
+}
+
+/// Whether a request is a commit that names no transaction.
+pub fn needs_an_id(method: Method, request: &[u8]) -> Result<bool, Status> {
+    Ok(!Envelope::of(method, request)?.ends_a_transaction && method.writes())
+}
+
+/// Whether [`examine`] would take too long for a thread that serves sockets.
+pub fn is_heavy(method: Method, request: &[u8]) -> bool {
+    envelope::Part::Request(method).outweighs(request, MAX_INLINE_WEIGHT)
+}
+
+/// Checks a whole request. One that [needs an id](needs_an_id) gets these `terms`.
+pub fn examine(
+    method: Method,
+    request: &Bytes,
+    library: Library,
+    terms: Option<Terms>,
+) -> Result<Examined, Status> {
+    let naming = terms.map(|terms| Naming { terms, places: Vec::new() });
+    let prepared = prepare(
+        method,
+        request,
+        Sender { naming: naming.as_ref(), habits: library.habits(), ..Sender::default() },
+    )?;
+    let (handle, mut begins) = (prepared.handle, None);
+    let intent = match prepared.action {
+        Action::Begin(options) => {
+            begins = Some(is_read_only(options)?);
+            Intent::Begin
+        }
+        Action::Read(reads, options) => {
+            if let Some(ConsistencyType::NewTransaction(options)) = options.and_then(|it| it.consistency_type)
+            {
+                // A library that loses the id does so before any gateway could see it.
+                library.may_begin_with(method)?;
+                begins = Some(is_read_only(options)?);
+            }
+            match (&reads[..], handle.is_some() || begins.is_some()) {
+                ([], true) => Intent::ReadNothing,
+                ([], false) => Intent::Other,
+                ([_, _, ..], true) => return Err(errors::several_groups()),
+                ([(group, _), ..], _) => Intent::Read(*group),
+            }
+        }
+        Action::Commit(writes) if writes.transactional && spans_groups(&writes.mutations) => {
+            return Err(errors::several_groups());
+        }
+        Action::Commit(writes) if terms.is_none() => {
+            let primary =
+                |first: &Mutation| Primary { group: first.group, root: first.root().encode_to_vec().into() };
+            Intent::Commit(writes.mutations.first().map(primary))
+        }
+        Action::Commit(Writes { mutations, .. }) if !mutations.is_empty() => {
+            Intent::Write { content: Mutation::hash_as_given(&mutations), parts: split(request, &mutations) }
+        }
+        Action::Rollback => Intent::Rollback,
+        _ => Intent::Other,
+    };
+    Ok(Examined { database: prepared.database, handle, begins, intent })
+}
+
+fn spans_groups(mutations: &[Mutation]) -> bool {
+    mutations.iter().any(|mutation| mutation.group != mutations[0].group)
+}
+
+/// Splits a valid commit, which has these `mutations`, by group.
+fn split(request: &Bytes, mutations: &[Mutation]) -> Vec<Part> {
+    if !spans_groups(mutations) {
+        return vec![Part { group: mutations[0].group, request: request.clone(), places: Vec::new() }];
+    }
+    let (mut encoded, mut others, mut groups) =
+        (Bulk::new(), Default::default(), BTreeMap::<_, Vec<_>>::new());
+    set_apart(request, MUTATIONS_FIELD, &mut encoded, &mut others).expect("the request has been checked");
+    // Encoding them again drops unknown fields, which could have megabytes for every part.
+    let others =
+        pb::CommitRequest::decode(&others[..]).expect("the request has been checked").encode_to_vec();
+    for (place, mutation) in mutations.iter().enumerate() {
+        groups.entry(mutation.group).or_default().push(place);
+    }
+    let part = |(group, places): (GroupId, Vec<usize>)| {
+        let mut request = others.clone();
+        places.iter().for_each(|&place| put_field(&mut request, MUTATIONS_FIELD, encoded[place]));
+        Part { group, request: request.into(), places }
+    };
+    groups.into_iter().map(part).collect()
+}
+
+fn put_field(out: &mut Vec<u8>, number: u32, content: &[u8]) {
+    prost::encoding::encode_key(number, prost::encoding::WireType::LengthDelimited, out);
+    prost::encoding::encode_varint(content.len() as u64, out);
+    out.extend_from_slice(content);
+}
+
+/// The reply to a whole commit, from the [places](Part::places) and the reply of each part.
+pub fn join(library: Library, replies: &[(Vec<usize>, Bytes)]) -> Result<Message, Status> {
+    if let [(_, reply)] = replies {
+        return Ok(splice(reply, None));
+    }
+    let mut all = Vec::new();
+    for (places, reply) in replies {
+        let mut results = Bulk::new();
+        if set_apart(reply, RESULTS_FIELD, &mut results, &mut Default::default()).is_none()
+            || results.len() != places.len()
+        {
+            return Err(errors::results_changed(library, false));
+        }
+        all.extend(places.iter().zip(results));
+    }
+    all.sort_unstable_by_key(|&(place, _)| place);
+    let size = replies.iter().map(|(_, reply)| reply.len()).sum();
+    Ok(Message::build(size, |out| all.iter().for_each(|(_, result)| put_field(out, RESULTS_FIELD, result))))
+}
+
+/// The encoded reply or the error for a call in a transaction that has ended so, after this `last` result of a node.
+pub fn conclude(method: Method, ending: Ending, last: Result<Bytes, Status>) -> Result<Bytes, Status> {
+    Err(match ending {
+        Ending::AsHeard => return last,
+        Ending::RolledBack => return Ok(Bytes::new()),
+        Ending::CommittedNothing(time) => {
+            let reply =
+                Results::default().into_message(true, time).expect("it has no parts that could change");
+            return Ok(Bytes::copy_from_slice(reply.bytes()));
+        }
+        Ending::Aborted => errors::not_open(),
+        Ending::InDoubt => errors::left_in_doubt(last.err(), errors::MAY_STILL_COMMIT),
+        Ending::AfterRollback => errors::ended("rolled back"),
+        Ending::AfterCommit => errors::ended("asked to commit"),
+        Ending::HasCommitted if method.writes() => errors::another_commit(),
+        Ending::HasCommitted => errors::has_committed(),
+        Ending::SeveralGroups => errors::several_groups(),
+        Ending::Unlisted(why) => unlisted(why),
+    })
+}
+
+/// The same for a part of a commit without an id. It `may_have_applied` if a log has said anything but no.
+pub fn conclude_part(
+    library: Library,
+    ending: Ending,
+    may_have_applied: bool,
+    last: Result<Bytes, Status>,
+) -> Result<Bytes, Failure> {
+    match last {
+        Ok(reply) if ending == Ending::AsHeard => Ok(reply),
+        Err(status) if ending == Ending::AsHeard && !may_have_applied => Err(Failure::certain(status)),
+        last => Err(Failure::in_doubt(library, errors::left_in_doubt(last.err(), errors::MAY_APPLY_TWICE))),
+    }
+}
