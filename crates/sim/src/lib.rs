@@ -22,6 +22,7 @@ pub mod random;
 mod rows;
 pub mod script;
 pub mod sweep;
+pub mod transactions;
 mod world;
 
 use std::any::Any;

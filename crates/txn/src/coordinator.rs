@@ -213,7 +213,11 @@ impl Coordinator {
     /// Takes the first step of a call.
     pub fn start(&mut self, call: &mut Exchange, now: Instant) -> Next {
         let (id, is_writing) = (call.handle.id, matches!(call.ask, Ask::Commit(_)));
-        if self.is_off(Rule::OnlyOpenTransactionsWrite) && is_writing && self.table.touch(id, now).is_none() {
+        if self.is_off(Rule::OnlyOpenTransactionsWrite)
+            && is_writing
+            && self.table.status(id).is_none()
+            && self.table.touch(id, now).is_none()
+        {
             self.table.begin(id, Tenant::default(), now);
         }
         let next = match call.ask.clone() {

@@ -1,0 +1,174 @@
+//! Nodes and logs. A node takes a gateway's steps as `api/src/datastore/gateway.rs` does.
+
+use prost::Message;
+use quorate_entity::pb::key::{PathElement, path_element::IdType};
+use quorate_entity::pb::value::ValueType;
+use quorate_entity::{Catalog, Commit, MemoryRows, Mutation, Outcome, Read, ReadSet, Scope, Window, pb};
+use quorate_protocol::{Effort, Entry, Instant, Partition, Slot, Tenant};
+use quorate_txn::{Fate, Primary, Step, Table, Ticket, TxnStatus};
+
+use super::gateways::Call;
+use super::{GROUPS, World};
+
+pub const DATABASE: [&str; 2] = ["mail", ""];
+/// The number of a group's counter. Every other entity is the mark of the work with its number.
+pub const COUNTER: usize = usize::MAX;
+
+/// One node's homes, each with its snapshot.
+pub type Homes = Table<Option<Log>>;
+type Reply = Box<dyn FnOnce(&mut World, Answer)>;
+
+/// What a group's log has made of it so far.
+#[derive(Clone, Default)]
+pub struct Log {
+    rows: MemoryRows,
+    slot: Slot,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Answer {
+    pub fate: Fate,
+    pub ticket: Option<Ticket>,
+    /// The counter, if it was read.
+    pub value: Option<i64>,
+}
+
+impl Answer {
+    pub fn of(fate: Fate) -> Answer {
+        Answer { fate, ..Answer::default() }
+    }
+}
+
+fn scope() -> Scope<'static> {
+    Scope::new(DATABASE[0], DATABASE[1]).unwrap()
+}
+
+fn key(group: usize, entity: usize) -> pb::Key {
+    let element =
+        |number: usize| PathElement { kind: "K".into(), id_type: Some(IdType::Name(number.to_string())) };
+    pb::Key { partition_id: None, path: [group, entity].map(element).into() }
+}
+
+fn integer(value: i64) -> pb::Value {
+    pb::Value { value_type: Some(ValueType::IntegerValue(value)), ..Default::default() }
+}
+
+fn upsert(entity: pb::Entity, rest: pb::Mutation) -> Mutation {
+    Mutation::new(
+        scope(),
+        pb::Mutation { operation: Some(pb::mutation::Operation::Upsert(entity)), ..rest },
+        || 0,
+    )
+    .unwrap()
+}
+
+pub fn set(group: usize, entity: usize, value: i64) -> Mutation {
+    upsert(
+        pb::Entity { key: Some(key(group, entity)), properties: [("n".into(), integer(value))].into() },
+        pb::Mutation::default(),
+    )
+}
+
+pub fn increment(group: usize, entity: usize) -> Mutation {
+    let transform_type = Some(pb::property_transform::TransformType::Increment(integer(1)));
+    let property_transforms = vec![pb::PropertyTransform { property: "n".into(), transform_type }];
+    let rest = pb::Mutation {
+        property_mask: Some(pb::PropertyMask::default()),
+        property_transforms,
+        ..Default::default()
+    };
+    upsert(pb::Entity { key: Some(key(group, entity)), ..Default::default() }, rest)
+}
+
+pub fn primary(group: usize) -> Primary {
+    let any = set(group, COUNTER, 0);
+    Primary { group: any.group, root: any.root().encode_to_vec().into() }
+}
+
+impl Log {
+    fn read(&self, group: usize, entity: usize) -> (i64, ReadSet) {
+        let (_, read) = Read::lookups(scope(), vec![key(group, entity)], None).unwrap().remove(0);
+        let reply = quorate_entity::read(&self.rows, self.slot, &read.observing()).unwrap();
+        let found = pb::LookupResponse::decode(reply.body).unwrap().found.pop();
+        match found.and_then(|found| found.entity?.properties.remove("n")?.value_type) {
+            Some(ValueType::IntegerValue(value)) => (value, reply.observed),
+            _ => (0, reply.observed),
+        }
+    }
+
+    fn append(&mut self, commit: Commit) -> Outcome {
+        let (entries, catalog) =
+            ([Entry { txns: [commit.into_txn()].into(), ..Entry::default() }], Catalog::default());
+        self.slot = self.slot.next();
+        let applied = quorate_entity::apply(
+            &self.rows,
+            &catalog,
+            self.slot,
+            &entries,
+            Effort::Long,
+            &mut Window::default(),
+        )
+        .unwrap();
+        self.rows.write(applied.changes);
+        Outcome::decode(applied.outcomes[0].as_ref().unwrap()).unwrap()
+    }
+}
+
+impl World {
+    pub(super) fn value(&self, group: usize, entity: usize) -> i64 {
+        self.logs[group].read(group, entity).0
+    }
+
+    pub(super) fn serve(&mut self, node: usize, call: Call, step: Step, expires: Instant, reply: Reply) {
+        if self.has_trouble() {
+            return reply(self, Answer::of(Fate::Nothing));
+        }
+        let Call { work, group, handle, mutations, .. } = call;
+        let (now, id, homes) = (self.now, primary(group).group, &mut self.homes[node]);
+        let cancellation = Commit::cancel(handle.id, handle.begun);
+        let (group, commit) = match &step {
+            Step::Read(shown) => {
+                let ticket = shown.unwrap_or(Ticket {
+                    partition: Partition(0),
+                    secret: self.random.u128(..).to_le_bytes(),
+                });
+                let key = ticket.key(handle.id);
+                if shown.is_none() {
+                    homes.begin(key, Tenant::default(), now);
+                }
+                let Ok(open) = homes.aim(key, id, now) else { return reply(self, Answer::of(Fate::NoHome)) };
+                let (value, observed) =
+                    open.held.get_or_insert_with(|| self.logs[group].clone()).read(group, COUNTER);
+                homes.observe(key, observed).unwrap().unwrap();
+                return reply(self, Answer { fate: Fate::Nothing, ticket: Some(ticket), value: Some(value) });
+            }
+            Step::Release(ticket) => return drop(homes.close(ticket.key(handle.id), TxnStatus::RolledBack)),
+            Step::Commit { ticket: Some(ticket), .. } => {
+                match homes.seal(ticket.key(handle.id), Some(id), now) {
+                    Ok(open) => (group, handle.commit(now.0, open.observed, mutations)),
+                    Err(_) => return reply(self, Answer::of(Fate::NoHome)),
+                }
+            }
+            Step::Commit { ticket: None, .. } | Step::Part => {
+                (group, handle.commit(now.0, ReadSet::default(), mutations))
+            }
+            Step::Settle(root) => {
+                ((0..GROUPS).find(|&group| primary(group).root == root).unwrap(), cancellation)
+            }
+            Step::Plain if mutations.is_empty() => return reply(self, Answer::of(Fate::Unknown)),
+            Step::Plain => (group, cancellation),
+        };
+        self.transmit(move |world| {
+            if world.now >= expires {
+                return reply(world, Answer::of(Fate::Unknown));
+            }
+            let before = world.value(group, work);
+            let fate = Fate::of(&world.logs[group].append(commit));
+            if world.value(group, work) > before {
+                world.note_applied(work);
+            }
+            let is_known = !world.has_trouble() && (step != Step::Plain || fate == Fate::Committed);
+            reply(world, Answer::of(if is_known { fate } else { Fate::Unknown }))
+        });
+    }
+}
