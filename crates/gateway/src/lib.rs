@@ -46,7 +46,7 @@ async fn serve(options: Options, stop: impl Future<Output = ()>) -> Result<()> {
     let (listener, address) = options.listen()?;
     let calls = Calls::new(Box::new(ListFile::open(&options.list_for(address))?));
     spawn_local(quorate_worker::attention::keep_watch());
-    let gateway = Rc::new(Gateway::new(calls, Cluster::new(dialer, &options)));
+    let gateway = Rc::new(Gateway::new(Rc::new(calls), Cluster::new(dialer, &options)));
     tracing::info!(%address, "serving");
     let stopped = async {
         stop.await;
@@ -55,7 +55,7 @@ async fn serve(options: Options, stop: impl Future<Output = ()>) -> Result<()> {
     let ticking = async {
         loop {
             tokio::time::sleep(TICK_CALLS_EVERY).await;
-            gateway.calls.tick(&gateway.cluster);
+            gateway.calls.tick();
         }
     };
     tokio::select! {

@@ -19,7 +19,7 @@ use rustix::fs::{FallocateFlags, OFlags, fallocate};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::calls::CommitList;
+use quorate_txn::CommitList;
 
 const FORMAT: u8 = 1;
 const PAGE_BYTES: u64 = 4096;

@@ -1,63 +1,67 @@
-//! What each Datastore call means at a gateway.
-#![allow(dead_code)]
+//! What each Datastore call means at a gateway. [`quorate_txn`] takes every decision, and this adds clocks and sockets.
 
-use std::rc::Rc;
-use std::time::Instant;
+mod nodes;
+mod send;
+
+use std::cell::{Cell, RefCell};
+use std::time::{Instant, SystemTime};
 
 use bytes::Bytes;
-use quorate_api::{Answer, Caller, Message, Method, Order, failed_harmlessly};
-use quorate_protocol::{GroupId, NodeId};
-use quorate_route::{Error, WRITE_LIFE, WriteLife};
+use quorate_api::relay::{self, Examined, Intent, Part};
+use quorate_api::{Caller, Message, Method, Naming, Order};
+use quorate_entity::{pb, tenant_of};
+use quorate_route::WRITE_LIFE;
+use quorate_transport::uptime;
+use quorate_txn::{Ask, CommitList, Coordinator, Echoes, Fate, Handle, PATIENCE, Terms, To};
+use tokio::sync::Semaphore;
 use tonic::Status;
 
-pub trait CommitList {
-    fn name(&self) -> [u8; 8];
-    fn put(&mut self, key: [u8; 16], begun: u64, value: &[u8]) -> Result<(), String>;
-    fn get(&self, key: [u8; 16]) -> Result<Option<Vec<u8>>, String>;
-    fn complete_from(&self) -> u64;
-}
+pub use nodes::{Answered, Limit, Nodes};
+use send::Call;
 
-pub trait Nodes {
-    async fn to_group(
-        &self,
-        group: Option<GroupId>,
-        order: &Order,
-        may_hedge: bool,
-        limit: Limit,
-    ) -> Result<Answered, Error>;
-    async fn to_home(
-        &self,
-        node: NodeId,
-        group: GroupId,
-        order: &Order,
-        limit: Limit,
-    ) -> Result<Answered, Error>;
-    fn tell(&self, node: NodeId, group: GroupId, order: Order);
-    async fn running_time(&self, deadline: Instant) -> Result<u64, Status>;
-}
+/// How many groups of one commit are in progress at once. Each is a call of its own at its node.
+const PARTS_AT_ONCE: usize = 256;
+/// Checking a heavy request can take a second, and a hundred megabytes. So few are checked at once.
+static HEAVY_REQUESTS: Semaphore = Semaphore::const_new(2);
 
-pub enum Limit {
-    Read(Instant),
-    Write(WriteLife),
+/// The state that all of a gateway's calls share.
+pub struct Calls {
+    coordinator: RefCell<Coordinator>,
+    echoes: RefCell<Echoes>,
+    /// How many commits without an id are in progress.
+    unanswered: Cell<usize>,
 }
-
-pub struct Answered {
-    pub node: NodeId,
-    pub answer: Answer,
-    pub has_strays: bool,
-}
-
-pub struct Calls(std::sync::Mutex<Box<dyn CommitList + Send>>);
 
 impl Calls {
-    pub fn new(list: Box<dyn CommitList + Send>) -> Rc<Calls> {
-        Rc::new(Calls(list.into()))
+    /// For a process that has just taken over this list.
+    pub fn new(list: Box<dyn CommitList + Send>) -> Calls {
+        let echoes = RefCell::new(Echoes::inherit(&*list, uptime()));
+        let coordinator = RefCell::new(Coordinator::new(list));
+        #[cfg(feature = "sabotage")]
+        coordinator.borrow_mut().switch_off(std::env::var("QUORATE_SABOTAGE").ok().map(|name| {
+            tracing::warn!("the safety rule {name} is switched off, so this gateway gives wrong answers");
+            let rule = quorate_txn::Rule::ALL.into_iter().find(|rule| format!("{rule:?}") == name);
+            rule.expect("QUORATE_SABOTAGE names a rule")
+        }));
+        Calls { coordinator, echoes, unanswered: Cell::new(0) }
     }
 
-    pub fn tick(&self, _: &impl Nodes) {}
+    /// Call it several times a second. It ends old transactions, and notices pauses of the process.
+    pub fn tick(&self) {
+        let mut coordinator = self.coordinator.borrow_mut();
+        coordinator.expire(uptime());
+        // A commit that depends on this write makes it again, and fails if that does.
+        _ = self.echoes.borrow_mut().tick(coordinator.list(), uptime());
+    }
 
-    pub fn note_orderly_stop(&self) {}
+    /// Call it when the last answer has left a gateway that is stopping.
+    pub fn note_orderly_stop(&self) {
+        if self.unanswered.get() == 0 {
+            _ = self.echoes.borrow_mut().stop_in_order(self.coordinator.borrow_mut().list(), uptime());
+        }
+    }
 
+    /// Answers a client's call. It may be dropped at any time.
     pub async fn call(
         &self,
         nodes: &impl Nodes,
@@ -66,11 +70,121 @@ impl Calls {
         request: Bytes,
         deadline: Instant,
     ) -> Result<Message, Status> {
-        let limit = Limit::Read(deadline.min(Instant::now() + WRITE_LIFE));
-        let order = Order { method, library: caller.library, request };
-        let Answered { answer, .. } =
-            nodes.to_group(None, &order, false, limit).await.map_err(failed_harmlessly)?;
-        let reply = answer.result.map_err(|(code, why)| Status::new(code.into(), why))?;
-        Ok(Message::build(reply.len(), |out| out.extend_from_slice(&reply)))
+        let (library, needs_an_id) = (caller.library, relay::needs_an_id(method, &request)?);
+        let end = caller.end_of_call(if needs_an_id { library.end_without_id(deadline) } else { deadline });
+        let terms = if needs_an_id { Some(self.draw_terms(nodes, false, end).await?) } else { None };
+        let mut order = Order::plain(method, library, request);
+        let Examined { database, mut handle, begins, intent } = examine(&order, terms).await?;
+        let database = database.each_ref().map(String::as_str);
+        if let Some(read_only) = begins {
+            let terms = self.draw_terms(nodes, read_only, end).await?;
+            let begun = *handle.insert(Handle::new(database, terms));
+            self.coordinator.borrow_mut().begin(begun, tenant_of(database[0].as_bytes()), uptime());
+            order.naming = Some(Naming { terms, places: Vec::new() });
+        }
+        let begun = begins.and(handle).map(|handle| handle.to_bytes(database));
+        let call = Call { coordinator: &self.coordinator, nodes, caller, database, deadline };
+        // A client that can ask again hears within five seconds.
+        let soon = end.min(Instant::now() + WRITE_LIFE);
+        let (handle, ask, end) = match (handle, intent) {
+            (_, Intent::Begin) => {
+                return Ok(Message::of(&pb::BeginTransactionResponse {
+                    transaction: begun.unwrap_or_default(),
+                }));
+            }
+            (_, Intent::ReadNothing) => return Ok(relay::splice(&[], begun.as_ref())),
+            (None, Intent::Read(group)) => {
+                return Ok(relay::splice(&call.send(To::Group(Some(group)), &order, soon).await.1?, None));
+            }
+            (None, _) | (_, Intent::Other) => {
+                return Ok(relay::splice(&call.send(To::Group(None), &order, soon).await.1?, None));
+            }
+            (Some(handle), Intent::Write { content, parts }) => {
+                return Box::pin(self.write(&call, handle, content, parts, end)).await;
+            }
+            (Some(handle), Intent::Read(group)) => (handle, Ask::Read(group), soon),
+            (Some(handle), Intent::Commit(Some(primary))) => (handle, Ask::Commit(primary), soon),
+            (Some(handle), Intent::Commit(None)) => (handle, Ask::CommitNothing(micros_since_1970()), soon),
+            (Some(handle), Intent::Rollback) => (handle, Ask::Rollback, end),
+        };
+        let (ending, _, last) = call.exchange(handle, ask, &mut order, end).await;
+        Ok(relay::splice(&relay::conclude(method, ending, last)?, begun.as_ref()))
     }
+
+    async fn draw_terms(&self, nodes: &impl Nodes, read_only: bool, end: Instant) -> Result<Terms, Status> {
+        let begun = nodes.running_time(end.min(Instant::now() + WRITE_LIFE)).await?;
+        Ok(Terms { issuer: self.coordinator.borrow().issuer(), begun, read_only, secret: rand::random() })
+    }
+
+    /// Commits mutations to which the client gave no id, under the one of this `handle`.
+    async fn write(
+        &self,
+        call: &Call<'_, impl Nodes>,
+        handle: Handle,
+        content: [u8; 16],
+        parts: Vec<Part>,
+        end: Instant,
+    ) -> Result<Message, Status> {
+        let (library, is_one_of_several, replies) =
+            (call.caller.library, parts.len() > 1, RefCell::new(Vec::new()));
+        let resends = library.resends_when_late();
+        let admitted =
+            self.echoes.borrow_mut().admit(self.coordinator.borrow_mut().list(), content, resends, uptime());
+        if !admitted.map_err(relay::unlisted)? {
+            return Err(relay::may_be_an_echo(library));
+        }
+        self.unanswered.update(|count| count + 1);
+        let mut unanswered = Unanswered { calls: self, echo: resends.then_some(content) };
+        let commit = async |Part { group, request, places }| {
+            let naming = Some(Naming { terms: *handle, places });
+            let mut order = Order { naming, ..Order::plain(Method::Commit, library, request) };
+            let (ask, end) = (Ask::Part { group, is_one_of_several }, end.min(Instant::now() + PATIENCE));
+            let (ending, fate, last) = call.exchange(handle, ask, &mut order, end).await;
+            let reply = relay::conclude_part(
+                library,
+                ending,
+                matches!(fate, Fate::Committed | Fate::Forgotten),
+                last,
+            )?;
+            replies.borrow_mut().extend(order.naming.map(|naming| (naming.places, reply)));
+            Ok(())
+        };
+        let result = relay::commit_parts(library, parts, || PARTS_AT_ONCE, async || Ok(()), commit).await;
+        unanswered.echo.take_if(|_| Instant::now() < call.deadline);
+        result.and_then(|()| relay::join(library, &replies.borrow()))
+    }
+}
+
+/// A commit without an id that is in progress. If it is dropped with an `echo`, its client will send that again.
+struct Unanswered<'a> {
+    calls: &'a Calls,
+    echo: Option<[u8; 16]>,
+}
+
+impl Drop for Unanswered<'_> {
+    fn drop(&mut self) {
+        self.calls.unanswered.update(|count| count - 1);
+        if let Some(content) = self.echo
+            && let Err(why) = Echoes::expect(self.calls.coordinator.borrow_mut().list(), content, uptime())
+        {
+            tracing::error!(
+                "a commit that its client has given up could not be listed, and may be sent twice: {why}"
+            );
+        }
+    }
+}
+
+async fn examine(order: &Order, terms: Option<Terms>) -> Result<Examined, Status> {
+    let (method, library, request) = (order.method, order.library, order.request.clone());
+    if !relay::is_heavy(method, &request) {
+        return relay::examine(method, &request, library, terms);
+    }
+    let place = HEAVY_REQUESTS.acquire().await;
+    let examining =
+        tokio::task::spawn_blocking(move || (relay::examine(method, &request, library, terms), place).0);
+    examining.await.map_err(|_| Status::unavailable("the gateway is stopping. This call did nothing."))?
+}
+
+fn micros_since_1970() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_micros() as u64)
 }

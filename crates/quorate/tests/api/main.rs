@@ -5,6 +5,7 @@ mod calls;
 mod commits;
 mod expensive;
 mod first_reads;
+mod gateway_steps;
 mod holding;
 mod hostile;
 mod ids;
@@ -14,6 +15,7 @@ mod revocation;
 mod security;
 mod stolen_key;
 mod terminal;
+mod through_gateways;
 mod time_limits;
 mod transactions;
 

@@ -57,7 +57,7 @@ async fn transactions_tell_the_truth_at_any_worker() {
     assert_eq!(home.get(None, "contended").await.unwrap(), 9);
 }
 
-async fn resends_change_nothing(home: &Client, other: &Client) {
+pub async fn resends_change_nothing(home: &Client, other: &Client) {
     let (transaction, mutations) = (&home.begin().await.unwrap(), [add("resent", 1), add("resent/?", 1)]);
     let first = other.commit(Some(transaction), &mutations).await.unwrap();
     assert!(first.mutation_results[1].key.is_some());
@@ -72,7 +72,7 @@ async fn resends_change_nothing(home: &Client, other: &Client) {
     assert_eq!(home.get(None, "elsewhere").await.unwrap(), 0);
 }
 
-async fn a_rolled_back_transaction_never_commits(home: &Client, other: &Client) {
+pub async fn a_rolled_back_transaction_never_commits(home: &Client, other: &Client) {
     let transaction = &home.begin().await.unwrap();
     other.rollback(transaction).await.unwrap();
     home.rollback(transaction).await.unwrap();
@@ -80,7 +80,7 @@ async fn a_rolled_back_transaction_never_commits(home: &Client, other: &Client) 
     assert_eq!(home.get(None, "undone").await.unwrap(), 0);
 }
 
-async fn reads_see_one_state(home: &Client, other: &Client) {
+pub async fn reads_see_one_state(home: &Client, other: &Client) {
     let transaction = &home.begin().await.unwrap();
     let (a, b) = tokio::join!(home.get(Some(transaction), "pair/a"), other.get(Some(transaction), "pair/b"));
     assert_eq!((a.unwrap(), b.unwrap()), (0, 0));
@@ -90,7 +90,7 @@ async fn reads_see_one_state(home: &Client, other: &Client) {
     other.rollback(transaction).await.unwrap();
 }
 
-async fn racing_ends_agree(home: &Client, other: &Client) {
+pub async fn racing_ends_agree(home: &Client, other: &Client) {
     let mut committed = 0;
     for (committer, canceller) in [(home, other), (other, home), (home, home)] {
         let (transaction, mutations) = (&home.begin().await.unwrap(), [add("raced", 1)]);
@@ -103,7 +103,7 @@ async fn racing_ends_agree(home: &Client, other: &Client) {
     assert_eq!(home.get(None, "raced").await.unwrap(), committed);
 }
 
-async fn mistakes_leave_it_open(home: &Client) {
+pub async fn mistakes_leave_it_open(home: &Client) {
     let transaction = &home.begin().await.unwrap();
     home.get(Some(transaction), "here").await.unwrap();
     assert_eq!(code(home.get(Some(transaction), "there").await), Code::Unimplemented);

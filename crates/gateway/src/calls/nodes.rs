@@ -1,0 +1,56 @@
+//! What calls need of the way to the nodes.
+
+use std::time::Instant;
+
+use quorate_api::{Answer, Order};
+use quorate_protocol::{GroupId, NodeId};
+use quorate_route::{Error, WriteLife};
+use tonic::Status;
+
+/// Sends orders to nodes.
+///
+/// Every promise rests on one rule. If any copy of an order has left this process, and no answer says that it did nothing,
+/// then either its answer is the one that is returned, or [`Answered::has_strays`] or [`Error::may_take_effect`] is true.
+pub trait Nodes {
+    /// Asks the replicas of a group, or with `None` any node. It may fail over, but hedges only if it `may_hedge`.
+    async fn to_group(
+        &self,
+        group: Option<GroupId>,
+        order: &Order,
+        may_hedge: bool,
+        limit: Limit,
+    ) -> Result<Answered, Error>;
+
+    /// Sends one copy to one node, for the worker that owns `group`. [`Error::Unavailable`] means that the node is given up.
+    async fn to_home(
+        &self,
+        node: NodeId,
+        group: GroupId,
+        order: &Order,
+        limit: Limit,
+    ) -> Result<Answered, Error>;
+
+    /// The same for an order that needs no answer, and may be lost.
+    fn tell(&self, node: NodeId, group: GroupId, order: Order);
+
+    /// The cluster's running time, as a node has given it within the last five seconds.
+    async fn running_time(&self, deadline: Instant) -> Result<u64, Status>;
+}
+
+/// How long an order may take.
+#[derive(Clone, Copy)]
+pub enum Limit {
+    /// It sends no mutations, and nobody waits for it after this.
+    Read(Instant),
+    /// No copy of it may get a slot after this life.
+    Write(WriteLife),
+}
+
+/// The answer that has ended the sending of an order.
+pub struct Answered {
+    /// The node that gave it.
+    pub node: NodeId,
+    pub answer: Answer,
+    /// Whether another copy of the order may have had an effect, or still may.
+    pub has_strays: bool,
+}

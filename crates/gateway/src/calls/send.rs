@@ -1,0 +1,107 @@
+//! Sends the steps that the coordinator asks for, and tells it what has come of them.
+
+use std::cell::RefCell;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use prost::Message;
+use quorate_api::{Caller, Method, Order, failed_harmlessly};
+use quorate_entity::pb;
+use quorate_route::Error;
+use quorate_transport::uptime;
+use quorate_txn::{Ask, Coordinator, Ending, Exchange, Fate, Handle, Heard, Home, Next, Report, Step, To};
+use tonic::{Code, Status};
+
+use super::{Answered, Limit, Nodes};
+
+/// A larger request is slow by nature, and each hedge of a commit puts another copy of it on every link and every disk.
+const MAX_HEDGED_BYTES: usize = 64 << 10;
+/// A node's deadline is a little earlier than the gateway's, since their clocks may run apart.
+const DEADLINE_SLACK: Duration = Duration::from_millis(300);
+
+/// One call of a client, and what sending its steps needs.
+pub struct Call<'a, N> {
+    pub coordinator: &'a RefCell<Coordinator>,
+    pub nodes: &'a N,
+    pub caller: Caller,
+    /// The project and the database.
+    pub database: [&'a str; 2],
+    /// When the client stops waiting.
+    pub deadline: Instant,
+}
+
+impl<N: Nodes> Call<'_, N> {
+    /// Takes steps until the coordinator has an ending, and sends none after `end`. Also returns what came of the last step.
+    pub async fn exchange(
+        &self,
+        handle: Handle,
+        ask: Ask,
+        order: &mut Order,
+        end: Instant,
+    ) -> (Ending, Fate, Result<Bytes, Status>) {
+        let (mut exchange, mut fate, mut last) =
+            (Exchange::new(handle, ask, uptime()), Fate::Nothing, Ok(Bytes::new()));
+        let mut next = self.coordinator.borrow_mut().start(&mut exchange, uptime());
+        loop {
+            exchange.take_unwanted().into_iter().for_each(|home| self.release(handle, home));
+            let (pause, to);
+            (pause, to, order.step) = match next {
+                Next::Send(pause, to, step) => (pause, to, step),
+                Next::End(ending) => return (ending, fate, last),
+            };
+            // With no time for another step, the last one's failure says more than that the time is over.
+            let mut heard = Heard { fate: Fate::Nothing, home: None, has_strays: false, is_passing: false };
+            if last.is_ok() || Instant::now() + pause < end {
+                if !pause.is_zero() {
+                    tokio::time::sleep(pause).await;
+                }
+                (heard, last) = self.send(to, order, end).await;
+            }
+            (fate, next) = (heard.fate, self.coordinator.borrow_mut().hear(&mut exchange, heard, uptime()));
+        }
+    }
+
+    fn release(&self, handle: Handle, home: Home) {
+        let ([project_id, database_id], transaction) =
+            (self.database.map(String::from), handle.to_bytes(self.database));
+        let request = pb::RollbackRequest { project_id, database_id, transaction }.encode_to_vec();
+        let order = Order::plain(Method::Rollback, self.caller.library, request.into());
+        self.nodes.tell(home.node, home.group, Order { step: Step::Release(home.ticket), ..order });
+    }
+
+    /// Sends one step, and returns what the coordinator must know of it, and what the client could be told.
+    pub async fn send(&self, to: To, order: &Order, end: Instant) -> (Heard, Result<Bytes, Status>) {
+        let limit = match order.method.writes() && !matches!(order.step, Step::Settle(_)) {
+            true => Limit::Write(self.caller.begin_write(end).await),
+            false => Limit::Read(end),
+        };
+        // A second copy of a plain commit would cancel the first.
+        let may_hedge =
+            (order.method.reads() || order.step != Step::Plain) && order.size() <= MAX_HEDGED_BYTES;
+        let (group, sent) = match to {
+            To::Group(group) => (group, self.nodes.to_group(group, order, may_hedge, limit).await),
+            To::Home(home) => {
+                (Some(home.group), self.nodes.to_home(home.node, home.group, order, limit).await)
+            }
+        };
+        let (heard, result) = match sent {
+            Ok(Answered { node, answer, has_strays }) => {
+                let Report { fate, ticket } = answer.report;
+                let home = ticket.zip(group).map(|(ticket, group)| Home { node, group, ticket });
+                let heard = Heard { fate, home, has_strays, is_passing: answer.may_differ_elsewhere() };
+                (heard, answer.result.map_err(|(code, why)| Status::new(code.into(), why)))
+            }
+            Err(error) => {
+                let is_home_lost = matches!((to, &error), (To::Home(_), Error::Unavailable { .. }));
+                let fate = if is_home_lost { Fate::NoHome } else { Fate::Nothing };
+                let (has_strays, is_passing) = (error.may_take_effect(), !matches!(error, Error::Invalid(_)));
+                (Heard { fate, home: None, has_strays, is_passing }, Err(failed_harmlessly(error)))
+            }
+        };
+        // Only the client's own deadline makes a call fail with that code, after which most libraries do not try again.
+        let is_early = |why: &Status| {
+            why.code() == Code::DeadlineExceeded && Instant::now() + DEADLINE_SLACK < self.deadline
+        };
+        (heard, result.map_err(|why| if is_early(&why) { Status::unavailable(why.message()) } else { why }))
+    }
+}

@@ -1,0 +1,77 @@
+//! A node checks a gateway's steps as it does a client's calls, so a faulty gateway can harm only its own project.
+
+use std::borrow::Cow;
+use std::time::Duration;
+
+use prost::Message;
+use quorate_api::wire::{self, Head, Preface, Reply, Request};
+use quorate_api::{Library, Method, Order};
+use quorate_entity::pb;
+use quorate_entity::pb::commit_request::TransactionSelector;
+use quorate_protocol::Partition;
+use quorate_transport::frame::Connection;
+use quorate_transport::uptime;
+use quorate_txn::{Fate, Handle, Issuer, Step, Terms, Ticket};
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
+use tonic::Code;
+
+use crate::Running;
+use crate::calls::{Client, add, key};
+
+const DEMO: [&str; 2] = ["demo", ""];
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_takes_no_step_that_is_late_or_early_or_that_names_another_group() {
+    let running = Running::start(|_| {}).await;
+    let client = Client::plain(&running.nodes[0]);
+    let mut socket = TcpStream::connect(&running.nodes[0].endpoint).await.unwrap();
+    let preface = Preface { version: wire::VERSION, is_encrypted: false, partition: Partition(0) };
+    socket.write_all(&preface.encode()).await.unwrap();
+    let mut connection = Connection::over(socket);
+    connection.send(&(Head::of(1), Request::Hello(None))).await.unwrap();
+    connection.inbox.next::<(u64, Reply)>().await.unwrap();
+    let mut commit = async |terms: Terms, step: Step, seconds: u64| {
+        let transaction_selector =
+            Some(TransactionSelector::Transaction(Handle::new(DEMO, terms).to_bytes(DEMO)));
+        let (project_id, mutations) = ("demo".into(), vec![add("mailbox", 1)]);
+        let request = pb::CommitRequest { project_id, mutations, transaction_selector, ..Default::default() };
+        let order =
+            Order { step, ..Order::plain(Method::Commit, Library::None, request.encode_to_vec().into()) };
+        let call =
+            Request::Call { order: Cow::Owned(order), expires: uptime() + Duration::from_secs(seconds) };
+        connection.send(&(Head::of(2), call)).await.unwrap();
+        let (2u64, Reply::Answer(answer)) = connection.inbox.next().await.unwrap() else {
+            panic!("the call has no answer")
+        };
+        (answer.result.map_or_else(|why| why.0.into(), |_| Code::Ok), answer.report.fate)
+    };
+    let of_node = *Handle::parse(DEMO, &client.begin().await.unwrap()).unwrap();
+    let terms = Terms { issuer: Issuer::Gateway { list: [1; 8] }, ..of_node };
+    let step = |ticket, root| Step::Commit { ticket, primary: key(root).encode_to_vec().into() };
+    let partition_id = Some(pb::PartitionId { project_id: "other".into(), ..Default::default() });
+    let invalid = [
+        (of_node, step(None, "mailbox")),
+        (terms, step(None, "unwritten")),
+        (terms, Step::Read(None)),
+        (terms, Step::Settle(pb::Key { partition_id, ..key("mailbox") }.encode_to_vec().into())),
+        (Terms { read_only: true, ..terms }, step(None, "mailbox")),
+    ];
+    for (terms, step) in invalid {
+        assert_eq!(commit(terms, step.clone(), 4).await, (Code::InvalidArgument, Fate::Nothing), "{step:?}");
+    }
+    let made_up = Ticket { partition: Partition(u16::MAX), secret: [0; 16] };
+    assert_eq!(commit(terms, step(Some(made_up), "mailbox"), 4).await, (Code::Aborted, Fate::NoHome));
+    for begun in [terms.begun + 30_000_000, u64::MAX] {
+        assert_eq!(
+            commit(Terms { begun, ..terms }, step(None, "mailbox"), 4).await,
+            (Code::Unavailable, Fate::Nothing)
+        );
+    }
+    assert_eq!(commit(terms, step(None, "mailbox"), 0).await.1, Fate::Nothing);
+    assert_eq!(client.get(None, "mailbox").await.unwrap(), 0);
+    for _copy in 0..2 {
+        assert_eq!(commit(terms, step(None, "mailbox"), 4).await, (Code::Ok, Fate::Committed));
+    }
+    assert_eq!(client.get(None, "mailbox").await.unwrap(), 1);
+}
