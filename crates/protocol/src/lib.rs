@@ -119,6 +119,7 @@ mod settings;
 mod stopped_clock;
 mod stored_options;
 mod trail;
+pub mod version;
 mod writer;
 
 pub use disk::*;

@@ -66,6 +66,7 @@ pub fn take(parts: &Parts) -> Result<()> {
         if !votes.all(|it| quorate_entity::is_sealed(&it.vote.entry)) {
             return Err(Error::Io(SPOILED_VOTE.into()));
         }
+        batch.put(layout::FORMAT, layout::encode(&(parts.version.load(SeqCst), parts.format)));
         batch.put(layout::CUT, layout::encode(&cut));
         Ok(engine.db.write_without_wal(batch)?)
     })?;

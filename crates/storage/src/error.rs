@@ -24,6 +24,11 @@ pub enum Error {
     /// The folder is intact, but is not one for this program or this cluster. It was left as it is.
     #[error("the data folder cannot be used: {0}")]
     Incompatible(String),
+    /// Another release has written it. That is never damage, so nothing is set aside, repaired or begun afresh.
+    #[error(
+        "the data folder is from another release, and was left as it is: {0}. Run the release that wrote it"
+    )]
+    UnknownFormat(String),
     /// The bytes are what was written, so this is a bug, and likely the same on every replica.
     /// That is why it is not damage: all five would set their disks aside.
     #[error("a record has a good checksum but does not decode: {0}")]
@@ -48,6 +53,7 @@ impl Error {
             | Error::GroupDamaged(why)
             | Error::Io(why)
             | Error::Incompatible(why)
+            | Error::UnknownFormat(why)
             | Error::Unreadable(why)
             | Error::Refused(why) => why,
         }

@@ -30,6 +30,7 @@ mod replay;
 mod restore;
 mod store;
 mod transfer;
+mod version;
 mod vote_log;
 
 pub use cached::Cached;

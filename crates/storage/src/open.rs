@@ -4,7 +4,7 @@ use std::fs::File;
 use std::path::Path;
 
 use quorate_protocol::Saved;
-use rocksdb::{ColumnFamilyDescriptor, DB, WriteBatch};
+use rocksdb::{ColumnFamilyDescriptor, DB};
 
 use crate::damage::mark::During;
 use crate::engine::layout::{self, Family, Format};
@@ -18,11 +18,12 @@ use crate::transfer::install;
 use crate::vote_log::recover::{self, BadBlocks};
 use crate::vote_log::segments::SegmentLog;
 use crate::vote_log::{self, Cut};
-use crate::{Error, Options, Result, checkpoint, replay};
+use crate::{Error, Options, Result, checkpoint, replay, version};
 
 /// Everything in the result is durable, because what is replayed goes into a checkpoint.
 pub fn open(folder: &Folder, tuning: &Tuning, options: &Options) -> Result<(Parts, Vec<Saved>)> {
     let lock = folder.lock()?;
+    let marked = version::by_marks(&folder.state())?;
     folder.clear_scratch()?;
     if !folder.has_store()? {
         // It is built elsewhere, so that a store which lacks anything is always a damaged one.
@@ -32,7 +33,7 @@ pub fn open(folder: &Folder, tuning: &Tuning, options: &Options) -> Result<(Part
     }
     // An earlier start may have ended between renaming the store into place and making that durable.
     folder.sync_with_ancestors()?;
-    let parts = reopen(folder, tuning, options, lock).map_err(|error| folder.diagnose(error))?;
+    let parts = reopen(folder, tuning, options, lock, marked).map_err(|error| folder.diagnose(error))?;
     let saved = parts.memories().map(|memory| saved(&memory)).collect();
     Ok((parts, saved))
 }
@@ -43,9 +44,6 @@ pub fn create(folder: &Folder, tuning: &Tuning, options: &Options) -> Result<Par
     settings.create_if_missing(true);
     settings.create_missing_column_families(true);
     let db = DB::open_cf_descriptors(&settings, folder.state(), families(tuning, true))?;
-    let mut batch = WriteBatch::default();
-    batch.put(layout::FORMAT, layout::encode(&Format::of(options)));
-    db.write_without_wal(batch)?;
     let (engine, segments) =
         (Engine::new(db, folder, tuning, Purpose::Serving, None), SegmentLog::open(&folder.state())?);
     let parts = Parts::load(engine, segments, vote_log::draw(), options)?;
@@ -54,10 +52,10 @@ pub fn create(folder: &Folder, tuning: &Tuning, options: &Options) -> Result<Par
     Ok(parts)
 }
 
-fn reopen(folder: &Folder, tuning: &Tuning, options: &Options, lock: File) -> Result<Parts> {
+fn reopen(folder: &Folder, tuning: &Tuning, options: &Options, lock: File, marked: u32) -> Result<Parts> {
     folder.check_verdict()?;
     let state = folder.state();
-    let cut = inspect(&state, tuning, Format::of(options))?;
+    let (version, cut) = inspect(&state, tuning, Format::of(options))?;
     let segments = SegmentLog::open(&state)?;
     recover::check_beginning(&segments, cut)?;
     let db = DB::open_cf_descriptors(&tuning.state()?, &state, families(tuning, true))?;
@@ -78,6 +76,7 @@ fn reopen(folder: &Folder, tuning: &Tuning, options: &Options, lock: File) -> Re
     // The last frame may have been read from the kernel's cache, and never reach the disk. This checkpoint holds all
     // that was replayed, so nothing will depend on that frame.
     parts.log.begin_after(ending.position)?;
+    parts.raise_version(version.max(marked))?;
     if parts.engine.is_backlogged() {
         checkpoint::take_despite_backlog(&parts)?;
     } else {
@@ -91,7 +90,7 @@ fn reopen(folder: &Folder, tuning: &Tuning, options: &Options, lock: File) -> Re
 
 /// Finds the last checkpoint without changing a file. Opening for writing deletes the tables that RocksDB's
 /// manifest does not name, and if the manifest is what is damaged, those are the ones worth keeping.
-fn inspect(state: &Path, tuning: &Tuning, format: Format) -> Result<Cut> {
+fn inspect(state: &Path, tuning: &Tuning, format: Format) -> Result<(u32, Cut)> {
     manifest::check(state)?;
     let mut options = tuning.state()?;
     options.set_max_open_files(64);
@@ -103,13 +102,13 @@ fn inspect(state: &Path, tuning: &Tuning, format: Format) -> Result<Cut> {
     Ok(cut)
 }
 
-/// The place in the log up to which the tables hold all changes. Also refuses a store that is not one for us.
-pub fn read_cut(db: &DB, format: Format) -> Result<Cut> {
+/// The store's version, and the place in the log up to which the tables hold all changes. Also refuses a store that is not one for us.
+pub fn read_cut(db: &DB, format: Format) -> Result<(u32, Cut)> {
     let missing = |what| Error::Damaged(format!("its tables do not hold {what}"));
     let found = db.get(layout::FORMAT)?.ok_or_else(|| missing("its format"))?;
-    check_format(&found, format)?;
+    let version = check_format(&found, format)?;
     let cut = db.get(layout::CUT)?.ok_or_else(|| missing("a position in the vote log"))?;
-    Ok(postcard::from_bytes(&cut)?)
+    Ok((version, postcard::from_bytes(&cut)?))
 }
 
 /// The column families, with their settings.
@@ -122,15 +121,10 @@ pub fn families(tuning: &Tuning, compacted: bool) -> [ColumnFamilyDescriptor; Fa
 }
 
 /// The version comes first in every format, so it is read before anything else is taken for granted.
-fn check_format(stored: &[u8], wanted: Format) -> Result<()> {
-    let version: u32 = postcard::from_bytes(stored)?;
-    if version != wanted.version {
-        return Err(Error::Incompatible(format!(
-            "it has format {version}, and this program reads format {}; run the version that wrote it",
-            wanted.version
-        )));
-    }
-    let found: Format = postcard::from_bytes(stored)?;
+fn check_format(stored: &[u8], wanted: Format) -> Result<u32> {
+    let (version, rest) = postcard::take_from_bytes(stored)?;
+    let version = version::on_opening(version)?;
+    let found: Format = postcard::from_bytes(rest)?;
     for (field, found, wanted) in
         [("shards", found.shards, wanted.shards), ("partitions", found.partitions, wanted.partitions)]
     {
@@ -142,7 +136,7 @@ fn check_format(stored: &[u8], wanted: Format) -> Result<()> {
             )));
         }
     }
-    Ok(())
+    Ok(version)
 }
 
 /// A vote may have been logged after its slot was applied, and deleting a vote is never logged.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
 
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex, MutexGuard};
@@ -43,6 +43,8 @@ pub struct PartitionState {
 /// An open store, without its threads.
 pub struct Parts {
     pub format: Format,
+    /// The [version](crate::version) that the next checkpoint writes.
+    pub version: AtomicU32,
     pub limits: Limits,
     pub engine: Arc<Engine>,
     pub log: VoteLog,
@@ -82,6 +84,7 @@ impl Parts {
         };
         Ok(Parts {
             format,
+            version: quorate_protocol::version::OLDEST.into(),
             limits,
             log: VoteLog::new(segments, salt, format.partitions, limits.min_segment_bytes),
             partitions: metadata.into_iter().map(partition).collect(),
@@ -98,6 +101,13 @@ impl Parts {
             maintenance: Alarm::default(),
             scrubber: ScrubberState::default(),
         })
+    }
+
+    /// Raises the store's version, unless it is that high already. It is durable when this returns.
+    pub fn raise_version(&self, version: u32) -> Result<()> {
+        crate::version::mark(&self.engine.folder.state(), version)?;
+        self.version.fetch_max(version, SeqCst);
+        Ok(())
     }
 
     /// The partition that holds a group.

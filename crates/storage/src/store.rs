@@ -3,6 +3,7 @@
 use std::ops::{ControlFlow, RangeInclusive};
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,6 +13,7 @@ use quorate_protocol::{
     Partition, Recheck, Saved, Slot, Stamp, Stored,
 };
 use rocksdb::Cache;
+use serde::de::DeserializeOwned;
 
 use crate::damage::{DamageReport, scrubber};
 use crate::engine::layout;
@@ -65,6 +67,20 @@ impl Store {
     /// Takes a checkpoint now, and waits until it is durable. The store does that by itself when it needs to.
     pub fn checkpoint(&self) -> Result<()> {
         checkpoint::take(&self.parts)
+    }
+
+    /// The newest [version](quorate_protocol::version) of which the store may hold anything.
+    pub fn version(&self) -> u32 {
+        self.parts.version.load(SeqCst)
+    }
+
+    /// Lets the store hold what `version` has added. Once this has returned, no release that lacks that version opens it.
+    pub fn raise_version(&self, version: u32) -> Result<()> {
+        if version <= self.version() {
+            return Ok(());
+        }
+        self.parts.raise_version(crate::version::on_opening(version)?)?;
+        self.checkpoint()
     }
 
     /// The store as far as it is in memory, for threads that must not block.
@@ -166,6 +182,12 @@ impl Store {
     /// Something that the node keeps for itself. It never waits for the disk.
     pub fn local(&self, name: &str) -> Result<Option<Vec<u8>>> {
         Ok(self.parts.node_value(&layout::local_key(name)).map(Vec::from))
+    }
+
+    /// The same, decoded from postcard. A value that does not decode is an error, and never counts as absent.
+    pub fn local_value<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
+        let unknown = |_| Error::UnknownFormat(format!("this release cannot read its value {name:?}"));
+        self.local(name)?.map(|bytes| postcard::from_bytes(&bytes).map_err(unknown)).transpose()
     }
 
     /// Sets such a thing. It is durable when this returns.

@@ -34,7 +34,7 @@ use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
 /// Opens every connection. Its last byte is the version of everything that follows.
-const PREAMBLE: [u8; 8] = *b"quorate\x0b";
+const PREAMBLE: [u8; 8] = *b"quorate\x0c";
 /// The longest that a handshake may take. It allows for four round trips to a region that is very slow.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
 /// Handshakes in progress. Beyond this the oldest is dropped, so idle strangers keep nobody out.

@@ -6,7 +6,7 @@
 //! | `groups`  | group, 1                   | [`State`] again: for scans, and if the record is lost  |
 //! | `records` | group                      | [`State`] and some rows: see `group/record.rs`         |
 //! | `rows`    | group, generation, row key | a row that the record lacks, and its checksum          |
-//! | `meta`    | `format`                   | [`Format`]                                             |
+//! | `meta`    | `format`                   | the store's version, and then its [`Format`]           |
 //! | `meta`    | `cut`                      | `Cut`: where in the vote log this checkpoint was taken |
 //! | `meta`    | `stamp/`, partition        | `Stamp`                                                |
 //! | `meta`    | `replica/`, shard          | `ReplicaRecord`                                        |
@@ -28,7 +28,6 @@ use serde::{Deserialize, Serialize};
 use crate::vote_log::record::{Position, SkipPointers};
 use crate::{Error, Options, Result};
 
-pub const VERSION: u32 = 11;
 pub const GROUP_LEN: usize = size_of::<GroupId>();
 pub const ROW_PREFIX_LEN: usize = GROUP_LEN + 1;
 
@@ -79,14 +78,13 @@ impl Family {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Format {
-    pub version: u32,
     pub shards: u16,
     pub partitions: u16,
 }
 
 impl Format {
     pub fn of(options: &Options) -> Format {
-        Format { version: VERSION, shards: options.shards, partitions: options.partitions }
+        Format { shards: options.shards, partitions: options.partitions }
     }
 }
 

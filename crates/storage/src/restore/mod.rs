@@ -63,6 +63,7 @@ fn build(folder: &Folder, kept: &Path, options: &Options) -> Result<(Folder, Res
     let built = folder.scratch("new")?;
     let parts = open::create(&built, &tuning, options)?;
     for source in stores.iter().flatten() {
+        parts.raise_version(source.version)?;
         for (mut new, old) in parts.memories().zip(source.parts.memories()) {
             let (new, old) = (&mut new.metadata, &old.metadata);
             new.stamp.seq = new.stamp.seq.max(old.stamp.seq);

@@ -15,7 +15,7 @@ use crate::folder::{Folder, VERDICT};
 use crate::parts::Parts;
 use crate::vote_log::recover::{self, BadBlocks};
 use crate::vote_log::segments::SegmentLog;
-use crate::{Error, Options, Result, open, replay};
+use crate::{Error, Options, Result, open, replay, version};
 
 const CURRENT: &str = "CURRENT";
 
@@ -24,6 +24,7 @@ pub(super) struct Source {
     /// The folder that it was copied from, for messages.
     pub name: String,
     pub parts: Parts,
+    pub version: u32,
     /// Why its vote log lacks records that had been synced, if it does.
     pub gap: Option<String>,
     /// Where the first of those records would be.
@@ -37,6 +38,7 @@ pub(super) struct Source {
 impl Source {
     /// Copies the store in `from`, mostly by hard links, and replays its log.
     pub fn open(from: &Path, copy: &Folder, tuning: &Tuning, options: &Options) -> Result<Source> {
+        let marked = version::by_marks(from)?;
         let (state, mut manifests) = (copy.state(), Vec::new());
         for file in fs::read_dir(from)? {
             let file = file?;
@@ -62,14 +64,23 @@ impl Source {
         let settings = tuning.state()?.get_options_from_string("paranoid_checks=false")?;
         let db = DB::open_cf_descriptors(&settings, &state, open::families(tuning, false));
         let db = db.map_err(|error| copy.diagnose(error.into()))?;
-        let cut = open::read_cut(&db, layout::Format::of(options)).map_err(|error| copy.diagnose(error))?;
+        let (version, cut) =
+            open::read_cut(&db, layout::Format::of(options)).map_err(|error| copy.diagnose(error))?;
         let engine = Engine::new(db, copy, tuning, Purpose::Salvage, None);
         let parts = Parts::load(engine, SegmentLog::open(&state)?, cut.salt, options)?;
         let replay::Replayed { ending, failed, .. } = replay::replay(&parts, cut, BadBlocks::Skip)?;
         parts.log.open_to_read();
         let gap = ending.gap.or(recover::check_beginning(&parts.log.segments, cut).err());
         let (name, gap) = (from.display().to_string(), gap.map(|gap| gap.cause().to_owned()));
-        Ok(Source { name, parts, gap, gap_begins: ending.position, failed, is_in_order: true })
+        Ok(Source {
+            name,
+            parts,
+            version: version.max(marked),
+            gap,
+            gap_begins: ending.position,
+            failed,
+            is_in_order: true,
+        })
     }
 
     /// Whose store it is, if its node has said so.

@@ -1,4 +1,4 @@
-//! What [`Page::rows`](quorate_protocol::Page::rows) holds: a version, a length, a checksum and an LZ4 block.
+//! What [`Page::rows`](quorate_protocol::Page::rows) holds: a format, a length, a checksum and an LZ4 block.
 //!
 //! Rows repeat their keys and their text compresses, so a small group packs to about the size of the
 //! entries that it stands in for.
@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::engine::layout;
 
+/// The format of a page. Old logs hold pages, so this does not follow the version of the store.
+const FORMAT: u32 = 11;
 /// Far more than a page holds. It keeps a spoiled length from taking all memory.
 const MAX_BYTES: usize = 64 << 20;
 
@@ -31,14 +33,13 @@ impl<'a> Content<'a> {
         let plain = layout::encode(self);
         #[cfg(test)]
         crate::flips::before_checksum(b"page", &plain);
-        let header = (layout::VERSION, plain.len(), layout::chain(0, &plain).to_le_bytes());
+        let header = (FORMAT, plain.len(), layout::chain(0, &plain).to_le_bytes());
         [layout::encode(&header), lz4_flex::block::compress(&plain)].concat().into()
     }
 
     /// The rows are borrowed from `buffer`.
     pub fn unpack(packed: &[u8], buffer: &'a mut Vec<u8>) -> Option<Content<'a>> {
-        let ((layout::VERSION, length @ ..=MAX_BYTES, checksum), block) =
-            postcard::take_from_bytes(packed).ok()?
+        let ((FORMAT, length @ ..=MAX_BYTES, checksum), block) = postcard::take_from_bytes(packed).ok()?
         else {
             return None;
         };

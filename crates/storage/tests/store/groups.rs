@@ -194,7 +194,7 @@ fn a_folder_of_format_seven_is_refused() {
     drop(old);
 
     let opened = Store::open(dir.path(), &OPTIONS);
-    assert!(matches!(opened, Err(Error::Incompatible(why)) if why.contains("it has format 7")));
+    assert!(matches!(opened, Err(Error::UnknownFormat(why)) if why.contains("it has format 7")));
 }
 
 #[test]
@@ -209,7 +209,7 @@ fn a_folder_of_the_first_format_is_refused_and_left_as_it_is() {
     drop(old);
 
     let opened = Store::open(dir.path(), &OPTIONS);
-    assert!(matches!(opened, Err(Error::Incompatible(why)) if why.contains("format 1")));
+    assert!(matches!(opened, Err(Error::UnknownFormat(why)) if why.contains("format 1")));
     assert_eq!(rocksdb::DB::list_cf(&options, &state).unwrap().len(), 4);
 }
 

@@ -22,4 +22,5 @@ mod rechecks;
 mod restoring;
 mod small_tables;
 mod transfer;
+mod versions;
 mod workers;

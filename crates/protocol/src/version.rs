@@ -1,0 +1,28 @@
+//! The one list of versions. A version stands for all that nodes may store and send while their cluster is at it.
+//!
+//! The numbers only rise, and none is used twice. `docs/formats.md` says how to add one.
+//!
+//! | Version | What it has added |
+//! |---|---|
+//! | 11 | The formats of the first release |
+//! | 12 | The cluster version itself, format 3 of the map, and format 5 of transactions |
+
+use std::ops::RangeInclusive;
+use std::sync::LazyLock;
+
+/// The version of the first release. Every later release opens the stores of this version and of all since.
+pub const FIRST: u32 = 11;
+/// The oldest version at which this release can run. It raises an older store to this when it opens it.
+pub const OLDEST: u32 = 12;
+/// The version of this release.
+const NEWEST: u32 = 12;
+
+/// With this variable in its environment, a process stands in for the next release, so that tests can upgrade a cluster.
+/// Only such a process opens the stores of that cluster afterwards.
+pub const TRIAL_VARIABLE: &str = "QUORATE_TEST_AS_NEXT_RELEASE";
+
+/// The versions at which this process can run.
+pub fn supported() -> RangeInclusive<u32> {
+    static IS_TRIAL: LazyLock<bool> = LazyLock::new(|| std::env::var_os(TRIAL_VARIABLE).is_some());
+    OLDEST..=NEWEST + u32::from(*IS_TRIAL)
+}
