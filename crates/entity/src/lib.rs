@@ -62,6 +62,7 @@ mod query;
 mod read;
 mod read_set;
 mod rows;
+pub mod scan;
 mod short_bytes;
 mod stored;
 mod validate;

@@ -19,6 +19,7 @@ use crate::ordered::Edge;
 use crate::query::{
     Aggregation, Continuation, CursorNote, Habits, Listing, Overlap, Query, Searcher, Sequel,
 };
+use crate::scan::ScanGroupsRequest;
 use crate::{Index, IndexRequest, Invalid, ReadSet, Rows, Scope, codec, layout, pb};
 
 const MAX_KEYS: usize = 1000;
@@ -56,6 +57,7 @@ enum Request {
     Lookup(LookupKeys, Option<Mask>),
     Listing(Box<Listing>),
     Aggregation(Box<Aggregation>),
+    Scan(Box<ScanGroupsRequest>),
 }
 
 impl Read {
@@ -131,6 +133,18 @@ impl Read {
     ) -> Result<(GroupId, Read), Invalid> {
         let (group, aggregation) = Aggregation::parse(scope, partition.map(Partition::from), query)?;
         Ok(Read::of(scope, group, Request::Aggregation(Box::new(aggregation))))
+    }
+
+    /// Checks a scan, and returns what it reads of a group. That group is named with [`Read::for_group`].
+    pub fn scan(scope: Scope, request: ScanGroupsRequest) -> Result<Read, Invalid> {
+        request.check()?;
+        Ok(Read::of(scope, GroupId::default(), Request::Scan(Box::new(request))).1)
+    }
+
+    /// Whether these rows of its group, even if they are stale or wrong, show that the answer is empty in every state.
+    pub fn rules_out<R: Rows>(&self, rows: &R) -> Result<bool, R::Error> {
+        let Request::Scan(scan) = &*self.request else { return Ok(false) };
+        scan.rules_out(rows, self.options.group)
     }
 
     fn of(scope: Scope, group: GroupId, request: Request) -> (GroupId, Read) {
@@ -243,6 +257,7 @@ impl Read {
             Request::Lookup(keys, _) => {
                 Footprint::of(keys.iter().map(|sought| layout::footprint(sought.row)))
             }
+            Request::Scan(_) => Footprint::Everything,
             Request::Listing(listing) => of_query(&listing.query),
             Request::Aggregation(aggregation) => of_query(&aggregation.over.query),
         }
@@ -257,7 +272,7 @@ impl Read {
     pub(crate) fn cacheable_query(&self) -> Option<(&Query, bool)> {
         match &*self.request {
             _ if self.options.observing || self.continuation().is_some() => None,
-            Request::Lookup(..) => None,
+            Request::Lookup(..) | Request::Scan(_) => None,
             Request::Listing(listing) => Some((&listing.query, true)),
             Request::Aggregation(aggregation) => Some((&aggregation.over.query, false)),
         }
@@ -269,6 +284,7 @@ impl Read {
             Request::Lookup(keys, mask) => {
                 keys.iter().map(|key| key.size()).sum::<usize>() + mask.as_ref().map_or(0, Mask::size)
             }
+            Request::Scan(scan) => scan.encoded_len(),
             Request::Listing(listing) => listing.size(),
             Request::Aggregation(aggregation) => aggregation.size(),
         }
@@ -445,6 +461,10 @@ fn answer<R: Rows>(rows: &R, applied: Slot, read: &Read, meter: &Meter) -> Resul
                 Ok(body) => Reply { body: body.into(), ..Reply::default() },
                 Err(needed) => Reply { needs_room: Some(needed), ..Reply::default() },
             }
+        }
+        Request::Scan(scan) => {
+            let body = scan.answer(rows, read.options.group, read.options.room, meter)?;
+            Reply { body: body.into(), ..Reply::default() }
         }
         Request::Listing(listing) => search(rows, meter, &mut observed, listing, |searcher, version| {
             listing.answer(searcher, version, &read.options.sequel)

@@ -9,7 +9,7 @@ use quorate_cluster::Command;
 use quorate_protocol::{NodeId, Shard};
 use quorate_route::WriteLife;
 use quorate_transport::rpc::{Client, Failure};
-use quorate_worker::{AttemptError, CommitRequest, ReadRequest, SnapshotId, count_refusal};
+use quorate_worker::{AttemptError, CommitRequest, ReadRequest, SnapshotId, SurveyRequest, count_refusal};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +26,8 @@ pub enum WorkerRequest {
     TakeSnapshot(SnapshotId),
     /// Something about a transaction, for its home. Only the client port knows what the bytes mean.
     Transaction(Bytes),
+    /// A survey of a part of a shard, with `is_overflow` as for a read.
+    Survey { request: SurveyRequest, is_overflow: bool },
 }
 
 /// What one node's control plane asks another's.
@@ -86,6 +88,7 @@ impl WorkerRequest {
         match self {
             WorkerRequest::Read { request, .. } => request.read.size(),
             WorkerRequest::Commit { request, .. } => request.txn.body.len(),
+            WorkerRequest::Survey { request, .. } => request.read.size(),
             WorkerRequest::Transaction(bytes) => bytes.len(),
             WorkerRequest::DropSnapshot(_) | WorkerRequest::TakeSnapshot(_) => 0,
         }

@@ -125,7 +125,7 @@ mod writer;
 pub use disk::*;
 pub use divergence::{Account, Fork, History, SlotDigest, Stop};
 pub use entry::*;
-pub use host::Host;
+pub use host::{Host, ShardBarrier};
 pub use ids::*;
 pub use job::{Done, Job};
 pub use lease::LONGEST_LEASE;

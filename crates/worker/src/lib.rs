@@ -38,6 +38,7 @@ mod read;
 mod shared;
 mod signal;
 mod snapshots;
+mod survey;
 mod validate;
 mod worker;
 mod workers;
@@ -56,5 +57,6 @@ pub use quorate_route::{
 };
 pub use quorate_transport::{boot_clock, uptime};
 pub use shared::Options;
+pub use survey::{Finding, Survey, SurveyRequest};
 pub use worker::Worker;
 pub use workers::Workers;

@@ -19,6 +19,7 @@ pub mod relay;
 mod request;
 mod reservations;
 mod results;
+mod scan;
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -408,6 +409,7 @@ impl Call<'_> {
             }
             // Boxed, so that a read's task is no larger than it needs to be.
             Action::Commit(writes) => Box::pin(self.commit(writes, size)).await,
+            Action::Scan(scan) => Box::pin(self.scan(*scan)).await,
             Action::Rollback => Ok(Message::of(&Box::pin(self.rollback()).await?)),
             Action::AllocateIds(keys) => Box::pin(self.allocate_ids(keys, size)).await,
             Action::ReserveIds(keys) => Box::pin(self.reserve_ids(keys, size)).await,

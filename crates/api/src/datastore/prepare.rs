@@ -17,6 +17,7 @@ use super::envelope::{Part, next_field};
 use super::request::{Method, Request};
 use super::results::Results;
 use super::{Caller, Naming, errors, ids, invalid};
+use super::scan::Scan;
 use crate::auth::{Access, Grant};
 use crate::transaction::{Handle, unguessable};
 
@@ -44,6 +45,8 @@ pub struct Prepared {
 pub enum Action {
     /// One read for each group.
     Read(Vec<(GroupId, Read)>, Option<pb::ReadOptions>),
+    /// Lists groups.
+    Scan(Box<Scan>),
     /// Begins a transaction.
     Begin(pb::TransactionOptions),
     /// Commits mutations, and ends the transaction if the request names one.
@@ -155,6 +158,7 @@ fn prepare_encoded(
         }
         Request::RunQuery(request) => query(scope, request, &bulk, habits)?,
         Request::RunAggregationQuery(request) => aggregation(scope, request)?,
+        Request::ScanGroups(request) => Action::Scan(Box::new(Scan::new(scope, request).map_err(invalid)?)),
         Request::BeginTransaction(request) => Action::Begin(request.transaction_options.unwrap_or_default()),
         Request::Commit(request) => Action::Commit(commit(scope, handle, naming, &request, &bulk)?),
         Request::Rollback(_) => Action::Rollback,
@@ -178,6 +182,7 @@ impl Action {
         match self {
             // A lookup's groups share their mask, but each sends a copy to its node.
             Action::Read(reads, _) => reads.iter().map(|(_, read)| read.size()).sum(),
+            Action::Scan(scan) => scan.read.size(),
             Action::Commit(writes) => writes.mutations.iter().map(Mutation::size).sum(),
             Action::AllocateIds(keys) | Action::ReserveIds(keys) => {
                 keys.iter().map(|key| 400 + 64 * key.path.len() + key.encoded_len()).sum()

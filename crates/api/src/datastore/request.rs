@@ -7,6 +7,7 @@ use prost::Message;
 use quorate_entity::pb;
 use quorate_entity::pb::commit_request::TransactionSelector;
 use quorate_entity::pb::read_options::{ConsistencyType, ReadConsistency};
+use quorate_entity::scan::ScanGroupsRequest;
 use serde::{Deserialize, Serialize};
 use tonic::{Code, Status};
 
@@ -27,6 +28,8 @@ pub enum Method {
     Rollback,
     AllocateIds,
     ReserveIds,
+    /// This one is our own, in the service `quorate.v1.Quorate`.
+    ScanGroups,
 }
 
 impl Method {
@@ -41,6 +44,7 @@ impl Method {
             "Rollback" | "rollback" => Method::Rollback,
             "AllocateIds" | "allocateIds" => Method::AllocateIds,
             "ReserveIds" | "reserveIds" => Method::ReserveIds,
+            "ScanGroups" | "scanGroups" => Method::ScanGroups,
             _ => return Err(Status::unimplemented("that is not a method of google.datastore.v1.Datastore.")),
         })
     }
@@ -52,7 +56,7 @@ impl Method {
 
     /// Whether the method reads entities.
     pub fn reads(self) -> bool {
-        matches!(self, Method::Lookup | Method::RunQuery | Method::RunAggregationQuery)
+        matches!(self, Method::Lookup | Method::RunQuery | Method::RunAggregationQuery | Method::ScanGroups)
     }
 
     /// The number of the field that holds the bulk of a request: a lookup's keys, a query, or a commit's mutations.
@@ -98,6 +102,7 @@ pub enum Request {
     Rollback(pb::RollbackRequest),
     AllocateIds(pb::AllocateIdsRequest),
     ReserveIds(pb::ReserveIdsRequest),
+    ScanGroups(ScanGroupsRequest),
 }
 
 impl Request {
@@ -111,6 +116,11 @@ impl Request {
                         let database = [take(&mut request.project_id), take(&mut request.database_id)];
                         Ok((Request::$name(request), database))
                     })*
+                    Method::ScanGroups => {
+                        let request = ScanGroupsRequest::decode(bytes).map_err(|error| method.malformed(error))?;
+                        let database = [request.project_id.clone(), request.database_id.clone()];
+                        Ok((Request::ScanGroups(request), database))
+                    }
                 }
             };
         }

@@ -28,7 +28,7 @@ use crate::auth::{Access, Guard, Pass};
 use crate::datastore::{Caller, Library, Method, PROJECT_FIELD, failed_harmlessly, project_of};
 use crate::message::Message;
 
-const GRPC_SERVICE: &str = "/google.datastore.v1.Datastore/";
+const GRPC_SERVICES: [&str; 2] = ["/google.datastore.v1.Datastore/", "/quorate.v1.Quorate/"];
 /// The longest that we work on a call, whatever its client would wait.
 pub const MAX_CALL_TIME: Duration = Duration::from_secs(60);
 /// No project has a longer name, so a header that claims one is not kept.
@@ -103,7 +103,8 @@ impl<B: Backend> Dispatcher<B> {
             return Ok(body::charged(reply.into_framed(), charge));
         }
         let mut charge = self.connection.clone().admit_call()?;
-        let method = Method::named(head.uri.path().strip_prefix(GRPC_SERVICE).unwrap_or_default());
+        let name = GRPC_SERVICES.iter().find_map(|service| head.uri.path().strip_prefix(service));
+        let method = Method::named(name.unwrap_or_default());
         let deadline =
             Instant::now() + grpc::timeout(&head.headers).unwrap_or(MAX_CALL_TIME).min(MAX_CALL_TIME);
         let project =

@@ -1,6 +1,7 @@
 //! Takes a worker's reads and commits to a replica that can answer them, and serves those of other nodes.
 
 mod peers;
+mod scatter;
 mod server;
 
 use std::cell::OnceCell;
@@ -26,6 +27,7 @@ use crate::peer_rpc::WorkerRequest;
 use crate::reachability::{NO_MAJORITY, Reachability};
 use crate::{Config, Error};
 use peers::Peers;
+pub use scatter::{Gathered, PageSize};
 
 const KEEP_WARM_EVERY: Duration = Duration::from_secs(2);
 

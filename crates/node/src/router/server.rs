@@ -8,7 +8,7 @@ use quorate_admission::{Class, Limit, Priority, Rejected, Request};
 use quorate_route::WriteLife;
 use quorate_transport::frame::Connection;
 use quorate_transport::rpc::{self, Responder};
-use quorate_worker::{AttemptError, Permit, count_refusal};
+use quorate_worker::{AttemptError, Permit, Survey, count_refusal};
 use tokio::task::spawn_local;
 
 use super::Router;
@@ -48,6 +48,17 @@ impl Router {
                 if let Some(answer) = responder.unless_abandoned(reading).await {
                     let bytes = answer.as_ref().map_or(0, |(reply, _)| reply.body.len());
                     responder.send_when_drained(bytes, answer, || Err(no_room())).await;
+                }
+            }
+            WorkerRequest::Survey { request, is_overflow } => {
+                let mut _permit = None;
+                let surveying = async {
+                    _permit = Some(self.admit(forwarded(request.read.tenant()), is_overflow).await?);
+                    Box::pin(self.worker().survey(request, deadline)).await
+                };
+                if let Some(answer) = responder.unless_abandoned(surveying).await {
+                    let bytes = answer.as_ref().map_or(0, Survey::size);
+                    Box::pin(responder.send_when_drained(bytes, answer, || Err(no_room()))).await;
                 }
             }
             WorkerRequest::Commit { request, is_overflow } => {

@@ -1,5 +1,6 @@
 //! One node's part of the protocol, and the only way in.
 
+mod barrier;
 mod digests;
 mod groups;
 mod replicas;
@@ -7,6 +8,7 @@ mod replicas;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+pub use barrier::ShardBarrier;
 use digests::Digests;
 use groups::Groups;
 

@@ -39,6 +39,13 @@ impl Marks {
         self.runs.values().next().map(|run| run[0].0)
     }
 
+    /// The marked groups from this one on, in order.
+    pub fn starting_at(&self, first: GroupId) -> impl Iterator<Item = GroupId> {
+        let from = self.runs.range(..=first).next_back().map_or(first, |(&key, _)| key);
+        let groups = self.runs.range(from..).flat_map(|(_, run)| run).map(|&(group, _)| group);
+        groups.skip_while(move |&group| group < first)
+    }
+
     /// Raises the marks that exist, and leaves in `items` the groups that have none. Every request waits
     /// while the millions of groups in a summary pass through here, so this walks both lists in step instead
     /// of searching.
@@ -135,6 +142,7 @@ mod tests {
                 _ => assert_eq!(marks.first().map(|id| (id, marks.remove(id).unwrap())), map.pop_first()),
             }
             assert_eq!(marks.len(), map.len());
+            assert!(marks.starting_at(id).take(2).eq(map.range(id..).take(2).map(|(&id, _)| id)));
         }
     }
 

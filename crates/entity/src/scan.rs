@@ -1,0 +1,162 @@
+//! `ScanGroups`, which lists the groups of a project: its messages, and what it reads of each group.
+//!
+//! `docs/backup.md` has the messages in protobuf's own language.
+
+use std::ops::{ControlFlow, RangeInclusive};
+
+use prost::Message;
+use quorate_protocol::GroupId;
+use serde::{Deserialize, Serialize};
+
+use crate::error::require;
+use crate::message::{Key, wire};
+use crate::ordered::Edge;
+use crate::rows::{continue_if, try_scan_metered};
+use crate::stored::Stored;
+use crate::{Invalid, Meter, Rows, layout, pb, root_of};
+
+const GROUPS: u32 = 1;
+const ROOT: u32 = 1;
+const ENTITIES: u32 = 2;
+const MAX_NAME_BYTES: usize = 1500;
+/// The work that an entity counts as, beside one unit for each byte. So a limit on work bounds the size of a reply.
+const WORK_PER_ENTITY: usize = 32;
+
+/// Asks for the groups in a range of positions.
+///
+/// A group's position is a hash of its root key. It is written as up to 16 bytes, which are padded with zeros and compare
+/// as one big-endian number. So equal ranges have about equally many groups.
+#[derive(Clone, PartialEq, Eq, Hash, Message, Serialize, Deserialize)]
+pub struct ScanGroupsRequest {
+    /// The first position.
+    #[prost(bytes = "vec", tag = "1")]
+    pub start: Vec<u8>,
+    /// The position before which the scan ends. If it is empty, the scan goes on to the last.
+    #[prost(bytes = "vec", tag = "2")]
+    pub end: Vec<u8>,
+    /// The most groups in the reply, unless it is zero.
+    #[prost(uint32, tag = "3")]
+    pub limit: u32,
+    /// Unless it is empty, only entities of this kind count.
+    #[prost(string, tag = "4")]
+    pub kind: String,
+    /// Small groups are to come with their entities.
+    #[prost(bool, tag = "5")]
+    pub with_entities: bool,
+    /// `database_id` is ignored.
+    #[prost(bool, tag = "6")]
+    pub all_databases: bool,
+    /// `namespace_id` is ignored.
+    #[prost(bool, tag = "7")]
+    pub all_namespaces: bool,
+    /// The project.
+    #[prost(string, tag = "8")]
+    pub project_id: String,
+    /// The database.
+    #[prost(string, tag = "9")]
+    pub database_id: String,
+    /// The namespace.
+    #[prost(string, tag = "10")]
+    pub namespace_id: String,
+}
+
+/// The first groups of the range, in the order of their positions. There may be none, although more follow.
+#[derive(Clone, PartialEq, Message)]
+pub struct ScanGroupsResponse {
+    /// The groups that have any entities.
+    #[prost(message, repeated, tag = "1")]
+    pub groups: Vec<ScannedGroup>,
+    /// The `start` of the next request. It is empty at the end of the range, and never expires.
+    #[prost(bytes = "vec", tag = "2")]
+    pub next: Vec<u8>,
+}
+
+/// A group that has entities.
+#[derive(Clone, PartialEq, Message)]
+pub struct ScannedGroup {
+    /// Its root key, which need not have an entity itself.
+    #[prost(message, optional, tag = "1")]
+    pub root: Option<pb::Key>,
+    /// All its entities in the order of their keys, or else none. Then an ancestor query gets them.
+    #[prost(message, repeated, tag = "2")]
+    pub entities: Vec<pb::EntityResult>,
+}
+
+/// The number that a position stands for.
+pub fn position(bytes: &[u8]) -> Result<u128, Invalid> {
+    require!(bytes.len() <= 16, "a position of a scan has {} bytes, and the most is 16", bytes.len());
+    Ok(u128::from_be_bytes(std::array::from_fn(|place| bytes.get(place).copied().unwrap_or(0))))
+}
+
+impl ScanGroupsRequest {
+    /// The ids of the groups in its range, unless that is empty.
+    pub fn range(&self) -> Result<Option<RangeInclusive<GroupId>>, Invalid> {
+        let (first, id) = (position(&self.start)?, |position: u128| GroupId(position.to_be_bytes()));
+        let last = if self.end.is_empty() { Some(u128::MAX) } else { position(&self.end)?.checked_sub(1) };
+        Ok(last.filter(|&last| first <= last).map(|last| id(first)..=id(last)))
+    }
+
+    /// The request is hashed for every group, so it must be short.
+    pub(crate) fn check(&self) -> Result<(), Invalid> {
+        let longest = self.kind.len().max(self.namespace_id.len());
+        require!(
+            longest <= MAX_NAME_BYTES,
+            "a scan's kind or namespace has more than {MAX_NAME_BYTES} bytes"
+        );
+        Ok(())
+    }
+
+    fn covers(&self, root: &Key) -> bool {
+        let partition = root.partition.unwrap_or_default();
+        partition.project == self.project_id.as_bytes()
+            && (self.all_databases || partition.database == self.database_id.as_bytes())
+            && (self.all_namespaces || partition.namespace == self.namespace_id.as_bytes())
+    }
+
+    /// See [`Read::rules_out`](crate::Read::rules_out). A root that hashes to the group's id is right, whatever else is not.
+    pub(crate) fn rules_out<R: Rows>(&self, rows: &R, group: GroupId) -> Result<bool, R::Error> {
+        let Some(root) = root_of(rows)? else { return Ok(false) };
+        let root = Key::from(&root);
+        Ok(root.group() == Ok(group) && !self.covers(&root))
+    }
+
+    /// An encoded response with this group, if it belongs in one. Its entities are left out if they take more than `room`.
+    pub(crate) fn answer<R: Rows>(
+        &self,
+        rows: &R,
+        group: GroupId,
+        room: usize,
+        meter: &Meter,
+    ) -> Result<Vec<u8>, R::Error> {
+        let prefix =
+            if self.kind.is_empty() { [layout::ENTITY][..].into() } else { layout::kind_prefix(&self.kind) };
+        let (mut scanned, mut entities, mut size) = (Vec::new(), Vec::new(), 0);
+        try_scan_metered(rows, &(prefix.clone()..Edge::LAST.under(&prefix)), false, meter, |row, entity| {
+            if scanned.is_empty() {
+                let mut root = Stored::parse(entity)?.key()?;
+                root.path.truncate(1);
+                // The entities of the cluster's own groups have keys that do not lead to them.
+                if !self.covers(&root) || root.group() != Ok(group) {
+                    return Ok(ControlFlow::Break(()));
+                }
+                root.put(&mut scanned, ROOT);
+                meter.note(scanned.len());
+            }
+            if self.with_entities {
+                meter.note(entity.len() + WORK_PER_ENTITY);
+                size += entity.len() + WORK_PER_ENTITY;
+                entities.push((layout::split_entity_row(row)?.1.to_vec(), entity.to_vec()));
+            }
+            Ok(continue_if(self.with_entities && size <= room))
+        })?;
+        if size <= room {
+            entities.sort_unstable();
+            entities.iter().for_each(|(_, entity)| wire::put_bytes(&mut scanned, ENTITIES, &[entity]));
+        }
+        let mut response = Vec::new();
+        if !scanned.is_empty() {
+            wire::put_bytes(&mut response, GROUPS, &[&scanned]);
+        }
+        Ok(response)
+    }
+}

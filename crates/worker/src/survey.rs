@@ -1,0 +1,159 @@
+//! A *survey* is one read of every group in a part of a shard, behind a single barrier.
+//!
+//! A replica answers for the groups whose copies are both current and confirmed, which are nearly all, straight from its
+//! disk. So the protocol loads none of those, and moves no leader or lease for them. It only names the other groups, and
+//! whoever asks then makes an ordinary current read of each.
+
+use std::collections::BTreeSet;
+use std::ops::{ControlFlow, RangeInclusive};
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use quorate_admission::{Class, Request};
+use quorate_entity::{Meter, Read, Reply};
+use quorate_protocol::{Disk, GroupId};
+use quorate_storage::{Error, Reach, Store};
+use serde::{Deserialize, Serialize};
+
+use crate::{AttemptError, Worker};
+
+const LOOK_EVERY: Duration = Duration::from_millis(5);
+/// A survey ends after this time on its thread, so that it is not hedged.
+const MAX_TIME: Duration = Duration::from_millis(200);
+const MAX_UNSETTLED: usize = 1024;
+
+/// Asks a replica for a survey.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SurveyRequest {
+    /// The groups, which are all of one shard.
+    pub range: RangeInclusive<GroupId>,
+    /// What is read of each. It must have an empty answer in an empty group.
+    pub read: Read,
+    /// The survey ends after the group with which its [work](Survey::work) reaches this.
+    pub work: u64,
+}
+
+/// What a replica has found in the first groups of a range.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Survey {
+    /// The groups that have an answer or may have one, in order.
+    pub findings: Vec<Finding>,
+    /// Where the rest of the range begins, if the survey has not covered all of it.
+    pub next: Option<GroupId>,
+    /// The work of the reads, and [`Survey::WORK_PER_GROUP`] for each group that was looked at.
+    pub work: u64,
+}
+
+/// One group of a [`Survey`].
+#[derive(Serialize, Deserialize)]
+pub struct Finding {
+    /// The group.
+    pub group: GroupId,
+    /// Its answer, or `None` if only a current read can give that.
+    pub reply: Option<Reply>,
+    /// Where a survey may begin, for this to be its first group. See [`boundary`].
+    pub from: GroupId,
+}
+
+impl Survey {
+    /// What looking at a group counts as, even if it has no answer.
+    pub const WORK_PER_GROUP: u64 = 128;
+
+    /// About how many bytes it holds.
+    pub fn size(&self) -> usize {
+        let replies = self.findings.iter().flat_map(|it| &it.reply);
+        size_of_val(&self.findings[..]) + replies.map(|reply| reply.body.len()).sum::<usize>()
+    }
+}
+
+impl Worker {
+    /// Makes a survey at this node's replica, on whichever worker owns the shard. It may be dropped at any time.
+    pub async fn survey(&self, request: SurveyRequest, deadline: Instant) -> Result<Survey, AttemptError> {
+        let owner = self.options().owner_of(self.options().partition_of(*request.range.start()));
+        let survey =
+            move |worker: Rc<Worker>| async move { worker.survey_own_shard(request, deadline).await };
+        self.workers.call(owner, survey).await
+    }
+
+    async fn survey_own_shard(
+        &self,
+        request: SurveyRequest,
+        deadline: Instant,
+    ) -> Result<Survey, AttemptError> {
+        self.check_in_service()?;
+        let first = *request.range.start();
+        let (driver, shard) =
+            (self.driver(self.options().partition_of(first)), first.shard(self.options().protocol.shards));
+        let deletions = driver.deletions();
+        let barrier =
+            driver.act(|host, now| host.begin_barrier(now, shard)).ok_or(AttemptError::Elsewhere)?;
+        let has_passed = || {
+            let is_of_use = Instant::now() < deadline && !self.shared.failure.has_happened();
+            driver.look(|host, _| host.has_passed(barrier)).filter(|_| is_of_use)
+        };
+        while !has_passed().ok_or(AttemptError::Elsewhere)? {
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
+        let unsettled = driver.look(|host, _| host.unsettled(request.range.clone(), MAX_UNSETTLED));
+        let (store, asked) =
+            (self.shared.store.clone(), Request::new(Class::LongRead, request.read.tenant()));
+        let survey =
+            self.run_in_background(asked.by(deadline), move |_| survey(&store, &request, &unsettled)).await?;
+        // A shard that has moved away and been deleted meanwhile would look empty.
+        (driver.deletions() == deletions).then_some(self.or_fail(survey)?).ok_or(AttemptError::Elsewhere)
+    }
+}
+
+fn survey(store: &Store, request: &SurveyRequest, unsettled: &BTreeSet<GroupId>) -> Result<Survey, Error> {
+    let (began, (first, last)) = (Instant::now(), request.range.clone().into_inner());
+    // Each list may be cut short, but only beyond the group at which the survey ends.
+    let (mut groups, most) = (BTreeSet::new(), request.work / Survey::WORK_PER_GROUP + 2);
+    store.scan(first, last, &mut |group, _, _| {
+        groups.insert(group);
+        if groups.len() as u64 >= most { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    })?;
+    groups.extend(unsettled);
+    let end = unsettled.last().filter(|_| unsettled.len() == MAX_UNSETTLED);
+
+    let (mut survey, mut previous) = (Survey::default(), None);
+    for group in groups {
+        let from = previous.replace(group).map_or(first, |previous| boundary(previous, group));
+        if from > first && (survey.work >= request.work || began.elapsed() > MAX_TIME || end == Some(&group))
+        {
+            return Ok(Survey { next: Some(from), ..survey });
+        }
+        let reply = match examine(store, group, &request.read, unsettled.contains(&group)) {
+            Err(Error::GroupDamaged(_)) => None,
+            reply => reply?,
+        };
+        survey.work += Survey::WORK_PER_GROUP + reply.as_ref().map_or(0, |reply| reply.work);
+        if reply.as_ref().is_none_or(|reply| !reply.body.is_empty()) {
+            survey.findings.push(Finding { group, reply, from });
+        }
+    }
+    Ok(survey)
+}
+
+/// The group's answer, if this disk alone can give it.
+fn examine(store: &Store, group: GroupId, read: &Read, is_unsettled: bool) -> Result<Option<Reply>, Error> {
+    // In the other order, the confirmation could be that of a copy which has replaced the one in the view.
+    let (stored, view) = (store.load_within(group, Reach::Sweep)?, store.view(group, Reach::Sweep)?);
+    let (read, applied) = (read.clone().for_group(group), view.head().applied);
+    if !is_unsettled
+        && stored.acceptor.highest <= applied
+        && stored.confirmed().slot == applied
+        && let Ok(reply) =
+            quorate_entity::read_metered(&view, applied, &read, &Meter::allowing(Meter::BATCH_WORK))?
+        && reply.answers(&read)
+    {
+        return Ok(Some(reply));
+    }
+    Ok(read.rules_out(&view)?.then(Reply::default))
+}
+
+/// The roundest id that is after `previous` and not after `group`. Clients are told where a survey has stopped, and a whole
+/// id would let them check their guesses of another project's keys.
+fn boundary(previous: GroupId, group: GroupId) -> GroupId {
+    let [previous, group] = [previous, group].map(|id| u128::from_be_bytes(id.0));
+    GroupId((group & u128::MAX << (previous ^ group).ilog2()).to_be_bytes())
+}
