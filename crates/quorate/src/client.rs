@@ -1,7 +1,9 @@
 //! How every command that talks to a running node finds it, and proves who is asking.
 
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use quorate_lab::{Credentials, DEFAULT_DIR, NodeInfo, NodeState};
@@ -13,6 +15,9 @@ use ureq::http::{Method, Request, Response, header};
 use ureq::tls::{PemItem, RootCerts, TlsConfig, parse_pem};
 
 const MAX_REPLY_BYTES: u64 = 1 << 30;
+/// For how long [`Client::insist`] tries. It is enough for a node to restart.
+const INSIST_FOR: Duration = Duration::from_secs(30);
+const IDLE_CONNECTIONS: usize = 32;
 
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Connection")]
@@ -35,10 +40,12 @@ pub struct Target {
 }
 
 /// A connection to one node.
+#[derive(Clone)]
 pub struct Client {
     agent: Agent,
     origin: String,
     token: Option<String>,
+    has_answered: Arc<AtomicBool>,
 }
 
 impl Target {
@@ -72,11 +79,13 @@ impl Target {
         let agent = Agent::config_builder()
             .proxy(None)
             .user_agent(concat!("quorate-command/", env!("CARGO_PKG_VERSION")))
+            .max_idle_connections(IDLE_CONNECTIONS)
+            .max_idle_connections_per_host(IDLE_CONNECTIONS)
             .http_status_as_error(false)
             .timeout_connect(Some(Duration::from_secs(10)))
             .timeout_recv_response(Some(Duration::from_secs(600)))
             .tls_config(ca.as_deref().map(trusting).transpose()?.unwrap_or_default());
-        Ok(Client { agent: agent.build().into(), origin, token })
+        Ok(Client { agent: agent.build().into(), origin, token, has_answered: Arc::default() })
     }
 
     fn demo_endpoint(&self) -> Result<String> {
@@ -134,10 +143,34 @@ impl Client {
     ) -> Result<T> {
         let path = format!("/v1/projects/{project}:{method}");
         let response = self.send(Method::POST, &path, quorate_api::PROTOBUF, request.encode_to_vec())?;
+        self.has_answered.store(true, Relaxed);
         if !response.status().is_success() {
             bail!(<quorate_api::RpcStatus as prost::Message>::decode(&response.body()[..])?);
         }
         T::decode(&response.body()[..]).context("cannot read the node's answer")
+    }
+
+    /// The same for a call that may be repeated, which it is for a while after a failure that can pass. A node that has never
+    /// answered is more likely a wrong address.
+    pub fn insist<T: prost::Message + Default>(
+        &self,
+        project: &str,
+        method: &str,
+        request: &impl prost::Message,
+    ) -> Result<T> {
+        let (began, mut pause) = (Instant::now(), Duration::from_millis(200));
+        let may_pass = |error: &anyhow::Error| match error.downcast_ref::<quorate_api::RpcStatus>() {
+            Some(status) => status.may_pass(),
+            None => self.has_answered.load(Relaxed),
+        };
+        loop {
+            match self.datastore(project, method, request) {
+                Err(error) if may_pass(&error) && began.elapsed() < INSIST_FOR => {}
+                result => return result,
+            }
+            std::thread::sleep(pause.mul_f64(rand::random_range(0.5..1.0)));
+            pause = (pause * 2).min(INSIST_FOR / 10);
+        }
     }
 
     fn send(&self, method: Method, path: &str, kind: &str, body: Vec<u8>) -> Result<Response<Vec<u8>>> {

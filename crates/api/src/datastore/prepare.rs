@@ -16,8 +16,8 @@ use super::commit::{Writes, check_mode, check_reply_size};
 use super::envelope::{Part, next_field};
 use super::request::{Method, Request};
 use super::results::Results;
-use super::{Caller, Naming, errors, ids, invalid};
 use super::scan::Scan;
+use super::{Caller, Naming, errors, ids, invalid};
 use crate::auth::{Access, Grant};
 use crate::transaction::{Handle, unguessable};
 

@@ -24,6 +24,16 @@ pub struct RpcStatus {
     message: String,
 }
 
+impl RpcStatus {
+    /// Whether the same call may succeed later.
+    pub fn may_pass(&self) -> bool {
+        matches!(
+            self.code.into(),
+            Code::Unavailable | Code::DeadlineExceeded | Code::ResourceExhausted | Code::Unknown
+        )
+    }
+}
+
 impl std::fmt::Display for RpcStatus {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(f, "{:?}: {}", Code::from(self.code), self.message)

@@ -1,8 +1,14 @@
 //! `quorate get`, `put`, `delete` and `query`.
 
 pub mod diverged;
+pub mod export;
+pub mod groups;
+pub mod import;
 pub mod log;
 mod notation;
+mod progress;
+mod tree;
+mod writer;
 
 use anyhow::{Context, Result, ensure};
 use quorate_entity::pb;
@@ -43,12 +49,15 @@ pub struct Put {
     common: Common,
 }
 
-/// Delete entities, but not their descendants.
+/// Delete entities. Their descendants stay, unless you add --recursive.
 #[derive(clap::Args)]
 pub struct Delete {
     /// Such as User/ada/Message/42
     #[arg(required = true, value_name = "KEY")]
     keys: Vec<String>,
+    /// Delete all their descendants too. This takes many commits: if it is interrupted, run it again
+    #[arg(long, short)]
+    recursive: bool,
     #[command(flatten)]
     common: Common,
 }
@@ -93,10 +102,10 @@ struct Common {
     /// The project that holds the entities
     #[arg(long, default_value = "demo", env = "DATASTORE_PROJECT_ID")]
     project: String,
-    /// A database of that project [default: the unnamed one]
+    /// A database of that project. A key is in the unnamed one by default
     #[arg(long)]
     database: Option<String>,
-    /// A namespace of that database [default: the unnamed one]
+    /// A namespace of that database. A key is in the unnamed one by default
     #[arg(long)]
     namespace: Option<String>,
     #[command(flatten)]
@@ -204,7 +213,10 @@ pub fn put(Put { key, properties, common }: Put) -> Result<()> {
     common.commit(vec![(key, Operation::Upsert(entity))], "saved")
 }
 
-pub fn delete(Delete { keys, common }: Delete) -> Result<()> {
+pub fn delete(Delete { keys, recursive, common }: Delete) -> Result<()> {
+    if recursive {
+        return tree::delete(&common.keys(&keys)?, &common);
+    }
     let operations = common.keys(&keys)?.into_iter().map(|key| (key.clone(), Operation::Delete(key)));
     common.commit(operations.collect(), "deleted")
 }

@@ -18,6 +18,7 @@ use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
 use tonic::{Code, Request, Result};
 
 use crate::client::{key, pb, upsert};
+use crate::exports::failure;
 use crate::rig::{Rig, eventually};
 
 const PROJECT: &str = "mail";
@@ -163,6 +164,14 @@ async fn a_killed_cluster_of_version_11_opens_with_all_that_it_had() {
         let set_aside = ["damaged", "diverged"].map(|name| node.data.join(name).exists());
         assert_eq!(set_aside, [false; 2], "{}", node.name);
     }
+    // A scan never passes over a stopped group of its own project, and needs no more rights than a read.
+    let reader = fs::read_to_string(rig.demo.dir().join("reader.token")).unwrap();
+    let scan = |project| rig.try_command(&format!("groups --project {project} --token {}", reader.trim()));
+    assert!(failure(scan("other")).contains("PermissionDenied"));
+    assert_eq!(rig.command("groups --project other"), "");
+    let said = failure(scan("mail"));
+    assert!(said.contains("its replicas differ"), "{said}");
+
     let indexes = rig.command("index list");
     assert!(indexes.contains("Message(folder, time desc)") && indexes.contains("K(a, b)"), "{indexes}");
     let members: quorate_node::Progress = serde_json::from_str(&rig.command("cluster list --json")).unwrap();
@@ -172,6 +181,8 @@ async fn a_killed_cluster_of_version_11_opens_with_all_that_it_had() {
     rig.command("diverged keep Stopped/1 --project mail --region us-central");
     let chosen = admin.group(&stopped).await.unwrap().remove("Stopped/1").unwrap().entity.unwrap();
     assert_eq!(chosen.properties["count"].value_type, Some(ValueType::IntegerValue(2)));
+
+    assert_eq!(String::from_utf8(scan("mail").stdout).unwrap().lines().count(), 13);
 
     let mut incomplete = key(&[("Later", 1), ("Message", 1)]);
     incomplete.path[1].id_type = None;

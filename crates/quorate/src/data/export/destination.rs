@@ -1,0 +1,137 @@
+//! Where an export goes. A file is written as `FILE.partial`, with a bookmark in `FILE.resume`, and renamed at the end.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, IsTerminal, Write};
+use std::os::fd::AsFd;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use quorate_entity::scan::ScanGroupsRequest;
+use serde::{Deserialize, Serialize};
+
+use super::Chunk;
+use crate::data::progress::{Progress, count};
+use crate::output::remark;
+
+const PARTIAL: &str = "partial";
+const BOOKMARK: &str = "resume";
+const SAVE_EVERY: Duration = Duration::from_secs(2);
+
+pub struct Destination {
+    file: File,
+    /// The name that the file gets at the end. A stream has none.
+    path: Option<PathBuf>,
+    written: Bookmark,
+    /// When the bookmark was last saved or loaded.
+    saved: Option<Instant>,
+}
+
+/// The first `bytes` of the partial file have all the groups of the scan before `next`.
+#[derive(Serialize, Deserialize)]
+struct Bookmark {
+    scan: ScanGroupsRequest,
+    next: Option<u128>,
+    bytes: u64,
+    entities: u64,
+}
+
+impl Destination {
+    pub fn open(output: Option<&Path>, scan: &ScanGroupsRequest, resume: bool) -> Result<Destination> {
+        let written = Bookmark { scan: scan.clone(), next: None, bytes: 0, entities: 0 };
+        let Some(path) = output.filter(|&path| path != "-" && path != "/dev/stdout") else {
+            let file = io::stdout().as_fd().try_clone_to_owned()?.into();
+            return Ok(Destination { file, path: None, written, saved: None });
+        };
+        Destination::open_file(path, written, resume)
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    fn open_file(path: &Path, new: Bookmark, resume: bool) -> Result<Destination> {
+        let replaced = path.metadata().ok();
+        if replaced.as_ref().is_some_and(|it| !it.is_file()) {
+            return Ok(Destination { file: File::create(path)?, path: None, written: new, saved: None });
+        }
+        let path = path.canonicalize().unwrap_or_else(|_| path.into());
+        let file = File::options().append(true).create(true).open(path.with_added_extension(PARTIAL))?;
+        ensure!(
+            !matches!(file.try_lock(), Err(fs::TryLockError::WouldBlock)),
+            "another export is writing it"
+        );
+        replaced.map_or(Ok(()), |it| file.set_permissions(it.permissions()))?;
+        let bookmark = path.with_added_extension(BOOKMARK);
+        let (written, saved) = if resume && bookmark.exists() {
+            let old = serde_json::from_slice::<Bookmark>(&fs::read(&bookmark)?).ok();
+            let length = file.metadata()?.len();
+            let old = old.filter(|old| old.scan == new.scan && old.bytes <= length).context(
+                "the interrupted export had other flags, or its files have changed. Leave out --resume to begin again",
+            )?;
+            remark!("Going on after {}, which are as they were then.", count(old.entities));
+            (old, Some(Instant::now()))
+        } else {
+            remove(&bookmark)?;
+            (new, None)
+        };
+        file.set_len(written.bytes)?;
+        Ok(Destination { file, path: Some(path), written, saved })
+    }
+
+    pub fn resumes_at(&self) -> Option<u128> {
+        self.written.next
+    }
+
+    pub fn entities(&self) -> u64 {
+        self.written.entities
+    }
+
+    pub fn write(&mut self, chunk: &Chunk, progress: &mut Progress, share: Option<f64>) -> Result<()> {
+        self.file.write_all(&chunk.lines)?;
+        self.written.bytes += chunk.lines.len() as u64;
+        self.written.entities += chunk.entities;
+        self.written.next = chunk.next;
+        if !self.file.is_terminal() {
+            progress.show("exported", self.written.entities, share);
+        }
+        let is_due = chunk.next.is_some() && self.saved.is_none_or(|saved| saved.elapsed() >= SAVE_EVERY);
+        if let Some(path) = self.path.as_ref().filter(|_| is_due) {
+            self.file.sync_data()?;
+            let mut bookmark = tempfile::NamedTempFile::new_in(folder_of(path))?;
+            bookmark.write_all(&serde_json::to_vec(&self.written)?)?;
+            bookmark.persist(path.with_added_extension(BOOKMARK))?;
+            self.saved = Some(Instant::now());
+        }
+        Ok(())
+    }
+
+    /// Gives a file its name, durably.
+    pub fn finish(&self) -> Result<()> {
+        let Some(path) = &self.path else { return Ok(()) };
+        self.file.sync_all()?;
+        remove(&path.with_added_extension(BOOKMARK))?;
+        fs::rename(path.with_added_extension(PARTIAL), path)?;
+        Ok(File::open(folder_of(path))?.sync_all()?)
+    }
+
+    /// Deletes a partial file that is of no use, and says what is left.
+    pub fn abandon(self) -> String {
+        match self.path {
+            None => "the export is incomplete".into(),
+            Some(_) if self.saved.is_some() => {
+                "the export is incomplete, and --resume goes on with it".into()
+            }
+            Some(path) => {
+                _ = remove(&path.with_added_extension(PARTIAL));
+                format!("{} was not written", path.display())
+            }
+        }
+    }
+}
+
+fn folder_of(path: &Path) -> PathBuf {
+    path.with_file_name(".")
+}
+
+fn remove(path: &Path) -> io::Result<()> {
+    fs::remove_file(path)
+        .or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}

@@ -1,0 +1,118 @@
+//! `quorate export`.
+
+mod destination;
+mod pages;
+
+use std::io::ErrorKind;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use prost::Message;
+use quorate_entity::pb;
+use quorate_entity::scan::{ScanGroupsRequest, position};
+use quorate_json::Form;
+
+use super::groups::Selection;
+use super::notation::show_key;
+use super::progress::{Progress, count};
+use super::{Common, tree};
+use crate::client::Client;
+use crate::output::{printable, remark};
+use destination::Destination;
+
+/// Write entities as JSON lines, in Datastore's own form, for `quorate import`.
+///
+/// Without a key, --database or --namespace, it writes the whole project. The result has every write that
+/// was acknowledged before the command began. Each group is shown at one moment, but not all at the same.
+#[derive(clap::Args)]
+#[command(
+    after_help = "Examples:\n  quorate export User/ada > ada.jsonl\n  quorate export --kind Message --output mail.jsonl"
+)]
+pub struct Args {
+    /// Only these entities and their descendants, such as the group User/ada
+    #[arg(value_name = "KEY", conflicts_with_all = ["part", "resume"])]
+    keys: Vec<String>,
+    /// Write to this file, which is replaced only once the export is complete [default: standard output]
+    #[arg(long, short, value_name = "FILE")]
+    output: Option<PathBuf>,
+    /// Go on with an interrupted export to the same file, if there is one, instead of beginning again
+    #[arg(long, requires = "output")]
+    resume: bool,
+    #[command(flatten)]
+    selection: Selection,
+    #[command(flatten)]
+    common: Common,
+}
+
+/// Some whole lines of an export.
+#[derive(Default)]
+struct Chunk {
+    lines: Vec<u8>,
+    entities: u64,
+    /// If it ends with a group: the position from which a scan gives all that follows.
+    next: Option<u128>,
+}
+
+impl Chunk {
+    fn of(results: Vec<pb::EntityResult>) -> Result<Chunk> {
+        let (form, mut lines) = (Form::of("Entity").expect("Datastore has entities"), Vec::new());
+        for entity in results.iter().flat_map(|result| &result.entity) {
+            form.write_json(&entity.encode_to_vec(), &mut lines)?;
+            lines.push(b'\n');
+        }
+        Ok(Chunk {
+            lines: printable(str::from_utf8(&lines)?).into(),
+            entities: results.len() as u64,
+            next: None,
+        })
+    }
+}
+
+pub fn run(Args { keys, output, resume, selection, common }: Args) -> Result<()> {
+    let keys = common.keys(&keys)?;
+    keys.iter().try_for_each(tree::check_complete).context("to export a kind, use --kind")?;
+    let (client, scan) =
+        (common.target.connect()?, ScanGroupsRequest { with_entities: true, ..selection.request(&common) });
+    let mut destination = Destination::open(output.as_deref(), &scan, resume)?;
+    let exported = match keys.is_empty() {
+        true => export_groups(&client, scan, &mut destination),
+        false => export_keys(&client, &keys, &scan, &mut destination),
+    };
+    let is_unread = |error: &anyhow::Error| {
+        error.downcast_ref::<std::io::Error>().is_some_and(|it| it.kind() == ErrorKind::BrokenPipe)
+    };
+    match exported.and_then(|()| destination.finish()) {
+        Ok(()) => remark!("Exported {} from project {}.", count(destination.entities()), common.project),
+        Err(error) if is_unread(&error) => {}
+        Err(error) => return Err(error.context(destination.abandon())),
+    }
+    Ok(())
+}
+
+fn export_keys(
+    client: &Client,
+    keys: &[pb::Key],
+    scan: &ScanGroupsRequest,
+    destination: &mut Destination,
+) -> Result<()> {
+    let mut progress = Progress::new();
+    for key in keys {
+        let before = destination.entities();
+        tree::each_batch(client, key, tree::under(key, &scan.kind), |batch| {
+            destination.write(&Chunk::of(batch)?, &mut progress, None)
+        })?;
+        let is_there = destination.entities() > before || !scan.kind.is_empty();
+        ensure!(is_there, "there is nothing at or under {} in project {}", show_key(key), scan.project_id);
+    }
+    Ok(())
+}
+
+fn export_groups(client: &Client, scan: ScanGroupsRequest, destination: &mut Destination) -> Result<()> {
+    let (start, end) =
+        (position(&scan.start)?, if scan.end.is_empty() { u128::MAX } else { position(&scan.end)? });
+    let (mut progress, mut reached) = (Progress::new(), destination.resumes_at().unwrap_or(start));
+    pages::read(client, &scan, reached..end, |chunk| {
+        reached = chunk.next.unwrap_or(reached);
+        destination.write(&chunk, &mut progress, Some((reached - start) as f64 / (end - start) as f64))
+    })
+}

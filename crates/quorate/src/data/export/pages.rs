@@ -1,0 +1,96 @@
+//! Reads a range of groups in order, although many requests are under way, and with a bounded amount of memory.
+//!
+//! Every page waits for a round trip between regions, and names the next only when it arrives. So the range is cut into
+//! *slices* of about one page. Several threads read a slice each, and their chunks are taken one slice after another.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::mpsc::{SyncSender, sync_channel};
+
+use anyhow::{Context, Result, anyhow};
+use quorate_entity::scan::{ScanGroupsRequest, ScanGroupsResponse, position};
+
+use super::Chunk;
+use crate::client::Client;
+use crate::data::tree;
+
+const SLICES_AT_ONCE: usize = 6;
+/// A thread waits once so many of its chunks have not been taken.
+const CHUNKS_AHEAD: usize = 2;
+/// A slice should give about this many bytes of JSON.
+const SLICE_BYTES: u128 = 2 << 20;
+
+/// Hands all entities of the groups in `range` to `take`. The end of the range is that of the `scan`.
+pub fn read(
+    client: &Client,
+    scan: &ScanGroupsRequest,
+    range: Range<u128>,
+    mut take: impl FnMut(Chunk) -> Result<()>,
+) -> Result<()> {
+    let slice = |start: u128, end: u128| ScanGroupsRequest {
+        start: start.to_be_bytes().into(),
+        end: if end < range.end { end.to_be_bytes().into() } else { scan.end.clone() },
+        ..scan.clone()
+    };
+    // Positions are hashes, so the first page shows how wide a slice should be.
+    let mut bytes = 0;
+    let next = read_page(client, &slice(range.start, range.end), &mut |chunk| {
+        bytes += chunk.lines.len() as u128;
+        take(chunk)
+    })?;
+    let Some(mut start) = next else { return Ok(()) };
+    let (mut reached, mut slices) = (start, VecDeque::new());
+    loop {
+        while slices.len() < SLICES_AT_ONCE && start < range.end {
+            let width = (reached - range.start).div_ceil(bytes / SLICE_BYTES + 1);
+            let end = start.saturating_add(width).min(range.end);
+            let ((sender, chunks), client, request) =
+                (sync_channel(CHUNKS_AHEAD), client.clone(), slice(start, end));
+            slices.push_back((
+                end,
+                chunks,
+                std::thread::spawn(move || read_slice(&client, request, &sender)),
+            ));
+            start = end;
+        }
+        let Some((end, chunks, thread)) = slices.pop_front() else { return Ok(()) };
+        for chunk in chunks {
+            bytes += chunk.lines.len() as u128;
+            take(chunk)?;
+        }
+        thread.join().expect("reading does not panic")?;
+        take(Chunk { next: Some(end), ..Chunk::default() })?;
+        reached = end;
+    }
+}
+
+fn read_slice(client: &Client, mut request: ScanGroupsRequest, chunks: &SyncSender<Chunk>) -> Result<()> {
+    let mut send = |chunk| chunks.send(chunk).map_err(|_| anyhow!("the export has ended"));
+    while let Some(next) = read_page(client, &request, &mut send)? {
+        request.start = next.to_be_bytes().into();
+    }
+    Ok(())
+}
+
+/// Returns where the next page begins, if there is one.
+fn read_page(
+    client: &Client,
+    request: &ScanGroupsRequest,
+    take: &mut dyn FnMut(Chunk) -> Result<()>,
+) -> Result<Option<u128>> {
+    let page: ScanGroupsResponse = client.insist(&request.project_id, "scanGroups", request)?;
+    let mut waiting = Vec::new();
+    for group in page.groups {
+        if group.entities.is_empty() {
+            let root = group.root.context("the node has listed a group without its key")?;
+            tree::each_batch(client, &root, tree::under(&root, &request.kind), |batch| {
+                waiting.extend(batch);
+                take(Chunk::of(std::mem::take(&mut waiting))?)
+            })?;
+        }
+        waiting.extend(group.entities);
+    }
+    let next = (!page.next.is_empty()).then(|| position(&page.next)).transpose()?;
+    take(Chunk { next, ..Chunk::of(waiting)? })?;
+    Ok(next)
+}

@@ -1,0 +1,89 @@
+//! One line of an import: decoding it, moving it to its new project, and checking it as a node will.
+
+use anyhow::{Context, Result, anyhow};
+use prost::Message;
+use quorate_entity::pb::mutation::Operation;
+use quorate_entity::pb::value::ValueType;
+use quorate_entity::{Mutation, Scope, pb};
+use quorate_json::Form;
+
+use crate::data::tree::check_complete;
+
+/// The parts of a partition, in the order that the arrays here have.
+pub const DIMENSIONS: [&str; 3] = ["project", "database", "namespace"];
+
+/// Turns lines into upserts.
+pub struct Parser {
+    form: Form,
+    /// What each dimension of the keys becomes, unless it stays.
+    pub destination: [Option<String>; 3],
+}
+
+/// A valid line.
+pub struct Parsed {
+    pub upsert: Operation,
+    /// The partition that its key had in the file.
+    pub origin: [String; 3],
+}
+
+fn dimensions(key: &mut pb::Key) -> [&mut String; 3] {
+    let pb::PartitionId { project_id, database_id, namespace_id } = key.partition_id.get_or_insert_default();
+    [project_id, database_id, namespace_id]
+}
+
+impl Parser {
+    pub fn new(destination: [Option<String>; 3]) -> Parser {
+        Parser { form: Form::of("Entity").expect("Datastore has entities"), destination }
+    }
+
+    pub fn parse(&self, line: &[u8]) -> Result<Parsed> {
+        let encoded = self.form.to_protobuf(line).map_err(|error| {
+            anyhow!(
+                "it is not an entity in Datastore's JSON form: {}",
+                error.to_string().replace("at line 1 column", "at column")
+            )
+        })?;
+        let mut entity = pb::Entity::decode(&encoded[..])?;
+        let key = entity.key.as_mut().context("the entity has no key")?;
+        // A second run would give it another id, and so make a copy of it.
+        check_complete(key)?;
+        let origin = dimensions(key).map(|it| it.clone());
+        self.move_entity(&mut entity, &origin);
+
+        let [project, database] = [0, 1].map(|n| self.destination[n].as_ref().unwrap_or(&origin[n]));
+        let upsert = Operation::Upsert(entity);
+        let mut encoded = Vec::with_capacity(upsert.encoded_len());
+        upsert.encode(&mut encoded);
+        Mutation::parse_commit(Scope::new(project, database)?, [&encoded[..]], false, |_| 0)?;
+        Ok(Parsed { upsert, origin })
+    }
+
+    fn move_entity(&self, entity: &mut pb::Entity, origin: &[String; 3]) {
+        entity.key.iter_mut().for_each(|key| self.move_key(key, origin));
+        entity.properties.values_mut().for_each(|value| self.move_value(value, origin));
+    }
+
+    fn move_value(&self, value: &mut pb::Value, origin: &[String; 3]) {
+        match &mut value.value_type {
+            Some(ValueType::KeyValue(key)) => self.move_key(key, origin),
+            Some(ValueType::EntityValue(entity)) => self.move_entity(entity, origin),
+            Some(ValueType::ArrayValue(array)) => {
+                array.values.iter_mut().for_each(|it| self.move_value(it, origin))
+            }
+            _ => {}
+        }
+    }
+
+    /// A key moves with its entity if it points into what is moved: the project, or the database or namespace that is named.
+    fn move_key(&self, key: &mut pb::Key, origin: &[String; 3]) {
+        let mut moved = pb::Key { partition_id: key.partition_id.clone(), path: Vec::new() };
+        let (own, depth) =
+            (dimensions(&mut moved), self.destination.iter().rposition(Option::is_some).unwrap_or(0));
+        if (0..=depth).all(|n| *own[n] == origin[n]) {
+            own.into_iter()
+                .zip(&self.destination)
+                .for_each(|(own, new)| new.iter().for_each(|new| own.clone_from(new)));
+            key.partition_id = moved.partition_id;
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! An entity together with its descendants: reading them, and `quorate delete --recursive`.
+
+use anyhow::{Context, Result, ensure};
+use quorate_entity::pb;
+use quorate_entity::pb::mutation::Operation;
+use quorate_entity::pb::query_result_batch::MoreResultsType;
+use serde_json::json;
+
+use super::Common;
+use super::notation::{filter, show_key};
+use super::progress::{Progress, count};
+use super::writer::Writer;
+use crate::client::Client;
+use crate::output::say;
+
+/// Refuses a key that ends with a kind.
+pub fn check_complete(key: &pb::Key) -> Result<()> {
+    let is_complete = key.path.last().is_some_and(|last| last.id_type.is_some());
+    ensure!(is_complete, "the key {} is incomplete: it needs an id or a name", show_key(key));
+    Ok(())
+}
+
+/// A query for the entities at and under a key. An empty `kind` means all kinds.
+pub fn under(key: &pb::Key, kind: &str) -> pb::Query {
+    let ancestor =
+        pb::Value { value_type: Some(pb::value::ValueType::KeyValue(key.clone())), ..Default::default() };
+    pb::Query {
+        kind: Vec::from_iter((!kind.is_empty()).then(|| pb::KindExpression { name: kind.into() })),
+        filter: Some(filter("__key__", pb::property_filter::Operator::HasAncestor, ancestor)),
+        ..Default::default()
+    }
+}
+
+/// Hands each batch of a query under `key` to `take`. Together they show one state of the group.
+pub fn each_batch(
+    client: &Client,
+    key: &pb::Key,
+    mut query: pb::Query,
+    mut take: impl FnMut(Vec<pb::EntityResult>) -> Result<()>,
+) -> Result<()> {
+    let partition = key.partition_id.clone().unwrap_or_default();
+    loop {
+        let request = pb::RunQueryRequest {
+            database_id: partition.database_id.clone(),
+            partition_id: Some(partition.clone()),
+            query_type: Some(pb::run_query_request::QueryType::Query(query.clone())),
+            ..Default::default()
+        };
+        let response: pb::RunQueryResponse = client
+            .insist(&partition.project_id, "runQuery", &request)
+            .with_context(|| format!("cannot read {}", show_key(key)))?;
+        let batch = response.batch.unwrap_or_default();
+        let is_last = batch.more_results() != MoreResultsType::NotFinished;
+        take(batch.entity_results)?;
+        if is_last {
+            return Ok(());
+        }
+        query.start_cursor = batch.end_cursor;
+    }
+}
+
+/// Deletes what each key had at and under it when its turn came.
+pub(super) fn delete(keys: &[pb::Key], common: &Common) -> Result<()> {
+    keys.iter().try_for_each(check_complete)?;
+    let client = common.target.connect()?;
+    for key in keys {
+        let only_keys = pb::Projection { property: Some(pb::PropertyReference { name: "__key__".into() }) };
+        let (query, mut progress) =
+            (pb::Query { projection: vec![only_keys], ..under(key, "") }, Progress::new());
+        let deleting = Writer::run(&client, &common.project, |writer| {
+            each_batch(&client, key, query, |batch| {
+                progress.show("deleted", writer.written(), None);
+                batch
+                    .into_iter()
+                    .filter_map(|it| it.entity?.key)
+                    .try_for_each(|key| writer.add(Operation::Delete(key)))
+            })
+        });
+        drop(progress);
+        let key = show_key(key);
+        let deleted = deleting.with_context(|| format!("{key} may be deleted in part, so run this again"))?;
+        match common.json {
+            true => say!("{}", json!({ "key": key, "deleted": deleted }))?,
+            false => say!("deleted {} at and under {key}", count(deleted))?,
+        }
+    }
+    Ok(())
+}
