@@ -29,7 +29,7 @@ pub use membership::{Created, Membership, Provenance, await_vacancy, create_clus
 pub use node::Node;
 pub use peer_rpc::Service;
 pub use quorate_cluster::{
-    ClusterMap, Command, Damage, LostShard, Member, Place, Progress, Role, SYSTEM_GROUP, Share,
+    ClusterMap, Command, Damage, LostShard, MapVersion, Member, Place, Progress, Role, SYSTEM_GROUP, Share,
 };
 pub use quorate_route::{Error, WRITE_LIFE};
 pub use quorate_storage::unprivileged_owner;

@@ -5,29 +5,31 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use quorate_node::{ClusterMap, Role};
+use quorate_node::{ClusterMap, MapVersion, Role};
 use quorate_protocol::NodeId;
 
 /// What a keeper has learned of its peers' maps since its node started.
 #[derive(Default)]
 pub struct Awareness {
     /// The newest version of the map that each peer has shown.
-    versions: BTreeMap<NodeId, u64>,
+    versions: BTreeMap<NodeId, MapVersion>,
     /// For each retired node, the first version in which it has been seen retired.
-    retired_by: BTreeMap<NodeId, u64>,
+    retired_by: BTreeMap<NodeId, MapVersion>,
 }
 
 impl Awareness {
     /// Notes the retirements in this node's own map.
     pub fn note_map(&mut self, map: &ClusterMap) {
         for member in map.members().filter(|member| member.role == Role::Retired) {
-            self.retired_by.entry(member.id).or_insert(map.version);
+            self.retired_by.entry(member.id).or_insert_with(|| map.full_version());
         }
     }
 
     /// Notes that a peer has answered under that version of the map.
-    pub fn note_peer(&mut self, peer: NodeId, version: u64) {
-        self.versions.entry(peer).and_modify(|known| *known = version.max(*known)).or_insert(version);
+    pub fn note_peer(&mut self, peer: NodeId, version: &MapVersion) {
+        if self.versions.get(&peer).is_none_or(|known| version > known) {
+            self.versions.insert(peer, version.clone());
+        }
     }
 
     fn has_heard(&self, peer: NodeId, of: NodeId) -> bool {
@@ -79,7 +81,7 @@ mod tests {
             awareness.note_map(&map);
         }
         for (version, is_at_risk) in [(9, true), (10, false)] {
-            awareness.note_peer(silent, version);
+            awareness.note_peer(silent, &MapVersion { number: version, ..map.full_version() });
             assert_eq!(awareness.could_be_deceived(&map, retiree, &[name(silent.region, 0)]), is_at_risk);
         }
     }

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorate_node::{ClusterMap, Node};
+use quorate_node::{ClusterMap, MapVersion, Node};
 use quorate_protocol::{NodeId, Shard, Table};
 use serde::{Deserialize, Serialize};
 
+use super::sponsors::Sponsors;
 use super::tally::Holding;
 use super::{Hash, Token};
 
@@ -19,10 +20,11 @@ pub struct Question {
     /// Whether the answer should wait until the tokens have entered the book.
     pub is_urgent: bool,
     pub digest: Hash,
+    pub sponsors: Sponsors,
     /// The shard as one of whose nodes the answering node is asked.
     pub shard: Shard,
     /// An answer counts only if it was given under a map that is at least this new.
-    pub map_version: u64,
+    pub map_version: MapVersion,
     /// The asker's map, if the answering node has turned out to need it.
     pub map: Option<Bytes>,
 }
@@ -30,7 +32,7 @@ pub struct Question {
 impl Question {
     /// The answering node's map, if the asker needs it.
     pub fn newer(&self, map: &ClusterMap) -> Option<Bytes> {
-        (map.version > self.map_version).then(|| map.encode())
+        (map.full_version() > self.map_version).then(|| map.encode())
     }
 }
 
@@ -39,13 +41,16 @@ pub struct Answer {
     /// The answering node's whole book, or `None` if that is the same as the asker's.
     pub tokens: Option<Vec<Token>>,
     pub holding: Holding,
+    pub sponsors: Sponsors,
+    /// Whether the asker's sponsors are discredited, by the answering node's map.
+    pub distrusts_asker: bool,
     /// The holders of the question's shard, as far as the answering node knows.
     pub holders: Table,
     /// For an urgent question: the shards in which the answering node is in good standing, with their holders.
     pub good_shards: BTreeMap<Shard, Table>,
     /// Whether the question's tokens are in that book, and not merely hearsay.
     pub has_entered: bool,
-    pub map_version: u64,
+    pub map_version: MapVersion,
     /// The answering node's map, if it is newer than the question's.
     pub map: Option<Bytes>,
     /// For an urgent question: the nodes whose leases may rest on earlier answers, each with the time that it has left.
@@ -88,7 +93,8 @@ pub async fn ask_in_step<F: Future<Output = Option<Answer>>>(
         answer = call(encode(&Question { map: Some(asker.current().encode()), ..question.clone() })).await?;
     }
     asker.adopt(&answer.map.take()).await;
-    let is_in_step = (question.map_version..=asker.current().version).contains(&answer.map_version);
+    let is_in_step =
+        question.map_version <= answer.map_version && answer.map_version <= asker.current().full_version();
     Some((answer, is_in_step))
 }
 
@@ -123,17 +129,27 @@ mod tests {
             map.version = version;
             MapCopy { map: ArcSwap::from_pointee(map), is_able }
         });
-        let (tokens, digest, map_version) = (Vec::new(), Hash::of(b""), versions[0]);
-        let question = Question { tokens, is_urgent: false, digest, shard: Shard(0), map_version, map: None };
+        let (tokens, digest, map_version) = (Vec::new(), Hash::of(b""), asker.current().full_version());
+        let question = Question {
+            tokens,
+            is_urgent: false,
+            digest,
+            sponsors: Sponsors::default(),
+            shard: Shard(0),
+            map_version,
+            map: None,
+        };
         let answer = |question: Bytes| async move {
             let question: Question = postcard::from_bytes(&question).unwrap();
             peer.adopt(&question.map).await;
-            let (map_version, map) = (peer.current().version, question.newer(&peer.current()));
+            let (map_version, map) = (peer.current().full_version(), question.newer(&peer.current()));
             let (holding, holders, (good_shards, leases)) =
                 (Holding::Reliable, Table::from([None; 5]), Default::default());
             Some(Answer {
                 tokens: None,
                 holding,
+                sponsors: Sponsors::default(),
+                distrusts_asker: false,
                 holders,
                 good_shards,
                 has_entered: true,

@@ -30,10 +30,12 @@ use super::awareness::Awareness;
 use super::book::Book;
 use super::exchange::{Answer, HasMap, Question, ask_in_step, encode};
 use super::ledger::Ledger;
+use super::sponsors::Sponsors;
 use super::tally::{Holding, Tally};
 use super::{Grant, Hash, Spread, Token};
 
 const STORED_AS: &str = "tokens";
+const SPONSORS_STORED_AS: &str = "token_sponsors";
 /// How long a book counts as confirmed, from the start of the comparison that confirmed it.
 pub const LEASE: Duration = Duration::from_secs(5);
 const COMPARE_EVERY: Duration = Duration::from_secs(1);
@@ -101,6 +103,11 @@ impl Known {
     }
 }
 
+fn load<T: serde::de::DeserializeOwned + Default>(node: &Node, key: &str) -> io::Result<T> {
+    let Some(stored) = node.store().local(key).map_err(io::Error::other)? else { return Ok(T::default()) };
+    postcard::from_bytes(&stored).map_err(|_| io::Error::other("cannot read the stored tokens"))
+}
+
 fn is_recent(moment: Option<protocol::Instant>) -> bool {
     let age = moment.and_then(|moment| uptime().0.checked_sub(moment.0));
     age.is_some_and(|age| Duration::from_micros(age) < LEASE)
@@ -112,11 +119,8 @@ impl Keeper {
     pub async fn start(node: Arc<Node>, configured: Option<Configured>) -> io::Result<Arc<Keeper>> {
         let provenance = node.membership().provenance();
         let is_in_place = provenance.has_bidden_farewell || node.is_in_good_standing_anywhere().await;
-        let mut ledger = match node.store().local(STORED_AS).map_err(io::Error::other)? {
-            Some(stored) => postcard::from_bytes(&stored)
-                .map_err(|_| io::Error::other("cannot read the stored tokens"))?,
-            None => Ledger::default(),
-        };
+        let mut ledger: Ledger = load(&node, STORED_AS)?;
+        ledger.sponsors = load(&node, SPONSORS_STORED_AS)?;
         // The witnesses say nothing about the doubts that came before the farewell.
         let is_awaited = provenance.reboots.as_ref().is_some_and(|it| it.doubts.start == ledger.doubts);
         let has_doubts = !is_awaited && ledger.doubts != provenance.doubts();
@@ -301,9 +305,21 @@ impl Keeper {
         let (changes, waiting): (Vec<_>, Vec<_>) =
             std::mem::take(&mut *self.amendments.lock()).into_iter().unzip();
         changes.into_iter().for_each(|change| change(&mut ledger));
-        self.node.remember(STORED_AS, &encode(&ledger)).map_err(io::Error::other)?;
+        let sponsors = Some(&ledger.sponsors).filter(|&it| *it != self.known().ledger.sponsors);
+        let mut records =
+            [sponsors.map(|it| (SPONSORS_STORED_AS, encode(it))), Some((STORED_AS, encode(&ledger)))];
+        // No crash may leave a book without its sponsors.
+        if ledger.sponsors.0.is_empty() {
+            records.reverse();
+        }
+        for (key, value) in records.into_iter().flatten() {
+            self.node.remember(key, &value).map_err(io::Error::other)?;
+        }
         let known = Known::from(ledger);
-        self.update(|state| state.known = known.clone());
+        self.update(|state| {
+            state.known = known.clone();
+            state.confirmed_at.take_if(|_| known.ledger.book.is_empty());
+        });
         waiting.into_iter().for_each(|stored| _ = stored.send(()));
         Ok(())
     }
@@ -356,6 +372,10 @@ impl Keeper {
             |node| async move { self.ask(node, question).await.map(|it| (node, (it.holding, it.holders))) };
         let mut asking: FuturesUnordered<_> = map.contacts(question.shard).into_iter().map(ask).collect();
         let (mut answers, mut tally, mut has_confirmed) = (BTreeMap::new(), Tally::default(), false);
+        let me = self.node.id();
+        let peers = |answers: &BTreeMap<NodeId, _>| {
+            Sponsors(answers.keys().copied().filter(|&it| it != me).collect())
+        };
         while let Some(answer) = asking.next().await {
             answers.extend(answer);
             // An answer may have brought a newer map, in which an earlier one no longer counts.
@@ -366,16 +386,27 @@ impl Keeper {
             // The lease must not wait for a region that is dark.
             if tally.confirms(self.node.quorum())
                 && !has_confirmed
-                && self.confirm(began, &map, doubts).await.is_some()
+                && self.confirm(began, &map, doubts, peers(&answers)).await.is_some()
             {
                 has_confirmed = true;
                 _ = confirmed.take().map(|confirmed| confirmed.send(()));
             }
         }
-        if !has_confirmed {
+        if has_confirmed {
+            self.add_sponsors(peers(&answers));
+        } else {
             self.update(|state| state.failed_at = Some(uptime()));
         }
         tally
+    }
+
+    /// It does not wait for the disk, since the next comparison must not.
+    fn add_sponsors(self: &Arc<Self>, peers: Sponsors) {
+        let (keeper, map, known) = (self.clone(), self.node.map(), self.known());
+        if known.ledger.sponsors.joined_by(&peers, &map) != known.ledger.sponsors {
+            let add = move |ledger: &mut Ledger| ledger.sponsors = ledger.sponsors.joined_by(&peers, &map);
+            tokio::spawn(async move { keeper.amend(add).await });
+        }
     }
 
     /// This node has now heard of every retirement and every revocation that a majority had stored when the comparison
@@ -386,6 +417,7 @@ impl Keeper {
         began: protocol::Instant,
         map: &ClusterMap,
         doubts: u64,
+        sponsors: Sponsors,
     ) -> Option<()> {
         let (known, held, recovery) = (self.known(), Some(self.occupied(map)), self.recovery_token());
         let due = |book: &Book| -> Vec<Token> {
@@ -394,7 +426,14 @@ impl Keeper {
         let Ledger { book, speaks_for, .. } = &known.ledger;
         let has_news =
             known.ledger.hearsay().next().is_some() || recovery.iter().any(|token| book.lacks(token));
-        if has_news || *speaks_for != held || known.ledger.doubts != doubts || !due(book).is_empty() {
+        let needs_sponsors = !self.is_usable() || known.ledger.sponsors.0.is_empty();
+        let sponsors = Some(sponsors).filter(|it| needs_sponsors && *it != known.ledger.sponsors);
+        if has_news
+            || sponsors.is_some()
+            || *speaks_for != held
+            || known.ledger.doubts != doubts
+            || !due(book).is_empty()
+        {
             let node = self.node.clone();
             let settle = move |ledger: &mut Ledger| {
                 // After a pause or a hung disk, the comparison says nothing about what has been heard since.
@@ -404,6 +443,7 @@ impl Keeper {
                     ledger.book.merge(recovery.into_iter().chain(due(&ledger.book)).collect());
                     (ledger.speaks_for, ledger.doubts) = (held, doubts);
                     ledger.awaited.clear();
+                    sponsors.into_iter().for_each(|sponsors| ledger.sponsors = sponsors);
                 }
             };
             self.amend(settle).await?;
@@ -420,7 +460,16 @@ impl Keeper {
     fn question(&self, map: &ClusterMap, tokens: Vec<Token>) -> Question {
         self.awareness().note_map(map);
         let (digest, shard) = (self.known().digest, Shard(self.partners.load(Relaxed)));
-        Question { tokens, is_urgent: false, digest, shard, map_version: map.version, map: None }
+        let sponsors = self.known().ledger.sponsors.clone();
+        Question {
+            tokens,
+            is_urgent: false,
+            digest,
+            sponsors,
+            shard,
+            map_version: map.full_version(),
+            map: None,
+        }
     }
 
     /// Returns a node's answer, once this node has heard all that is in it, and has a map that is as new.
@@ -431,12 +480,33 @@ impl Keeper {
             postcard::from_bytes::<Answer>(&answer).ok()
         };
         let (mut answer, is_in_step) = ask_in_step(&*self.node, question, call).await?;
-        self.awareness().note_peer(node, answer.map_version);
+        self.awareness().note_peer(node, &answer.map_version);
+        if answer.sponsors.are_discredited(&self.node.map()) {
+            return None;
+        }
+        if answer.distrusts_asker && answer.holding != Holding::Nothing {
+            self.discard_if_discredited().await;
+            return None;
+        }
         if let Some(tokens) = answer.tokens.take() {
             self.hear(node, &tokens).await?;
             self.tell(node, self.known().ledger.book.news_for(&tokens));
         }
         is_in_step.then_some(answer)
+    }
+
+    /// Begins again with an empty book, as after the loss of the disk. It is called only once a peer has a book to give.
+    async fn discard_if_discredited(self: &Arc<Self>) {
+        let map = self.node.map();
+        if self.known().ledger.sponsors.are_discredited(&map) {
+            let discard = move |ledger: &mut Ledger| {
+                if ledger.sponsors.are_discredited(&map) {
+                    tracing::warn!("discarded a list of tokens that only retired nodes had confirmed");
+                    *ledger = Ledger::default();
+                }
+            };
+            self.amend(discard).await;
+        }
     }
 
     /// Sends a node what it lacks, without waiting. Nobody asks a node that holds no shard, so what only
@@ -456,7 +526,10 @@ impl Keeper {
             self.askers.lock().insert(from, uptime());
         }
         self.node.adopt(&question.map).await;
-        self.hear(from, &question.tokens).await?;
+        let distrusts_asker = question.sponsors.are_discredited(&self.node.map());
+        if !distrusts_asker {
+            self.hear(from, &question.tokens).await?;
+        }
         let has_entered = || !question.tokens.iter().any(|token| self.known().ledger.book.lacks(token));
         if question.is_urgent && !has_entered() {
             self.compare().await;
@@ -472,10 +545,12 @@ impl Keeper {
         Some(Answer {
             tokens: (question.digest != known.digest).then(|| book.tokens().cloned().collect()),
             holding: Holding::of(&known.ledger, question.shard, is_in_good_standing),
+            sponsors: known.ledger.sponsors.clone(),
+            distrusts_asker,
             holders,
             good_shards: if question.is_urgent { good_shards } else { BTreeMap::new() },
             has_entered,
-            map_version: map.version,
+            map_version: map.full_version(),
             map: question.newer(&map),
             leases: if question.is_urgent { self.leases() } else { Vec::new() },
         })

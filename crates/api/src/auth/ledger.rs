@@ -10,6 +10,7 @@ use std::ops::Range;
 use quorate_protocol::{NodeId, Shard};
 use serde::{Deserialize, Serialize};
 
+use super::sponsors::Sponsors;
 use super::{Book, Hash, Token};
 
 /// A node's stored knowledge of tokens.
@@ -27,6 +28,9 @@ pub struct Ledger {
     pub doubts: u64,
     /// The shards that `speaks_for` had at an orderly stop, and that still wait for their own witnesses.
     pub awaited: BTreeSet<Shard>,
+    /// They are stored under a key of their own.
+    #[serde(skip)]
+    pub sponsors: Sponsors,
 }
 
 impl Ledger {

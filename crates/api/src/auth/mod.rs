@@ -8,6 +8,7 @@ mod keeper;
 mod ledger;
 mod pass;
 mod security;
+mod sponsors;
 mod spread;
 mod stored_grant;
 mod tally;

@@ -128,7 +128,8 @@ async fn a_second_retirement_is_incomplete_while_a_node_has_missed_both() {
     succeeds(secure, &orders[1]).await;
 }
 
-/// The files are those of one moment, as from a backup, so the three nodes take each other for members.
+/// The files are those of one moment, as from a backup, so the three nodes take each other for members. The token
+/// must never reach the true cluster. Only the last assertion, about the wiped node while it is deceived, is expected to fail.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "known issue 570:")]
 async fn known_issue_570_three_retired_nodes_files_plant_no_token_through_a_wiped_node() {
@@ -169,12 +170,23 @@ async fn known_issue_570_three_retired_nodes_files_plant_no_token_through_a_wipe
         start(secure, node).await;
     }
     start(secure, wiped).await;
-    let began = Instant::now();
-    while began.elapsed() < Duration::from_secs(60) {
-        let status = try_post(secure, 1, &thiefs_token, "/admin/tokens", NEW_ADMIN);
-        assert_ne!(status, Some(200), "known issue 570: a member has honoured the thief's token");
-        tokio::time::sleep(Duration::from_millis(100)).await;
+    let is_honoured_meanwhile = verdict(secure, 1, &thiefs_token).await == 200;
+
+    for node in stolen.iter().chain([wiped]) {
+        kill(secure, node).await;
     }
+    for node in heirs.iter().chain([honest, wiped]) {
+        start(secure, node).await;
+    }
+    for node in [1, 0] {
+        assert_eq!(verdict(secure, node, &root_token(secure)).await, 200);
+        assert_eq!(
+            verdict(secure, node, &thiefs_token).await,
+            401,
+            "the thief's token is in the true cluster"
+        );
+    }
+    assert!(!is_honoured_meanwhile, "known issue 570: a member has honoured the thief's token");
 }
 
 /// Whether the fourth node lists the token.
