@@ -1,0 +1,52 @@
+# Bug 1400: a node whose clock stood still undoes a later write, and gives stale reads
+
+## How it showed
+
+A hypervisor that pauses a machine may stop all its clocks, and QEMU does. After such a pause of 12 s, in which the peers' packets were lost, an independent review got 20 stale current reads of 20,
+and an abandoned commit overwrote a later, acknowledged one. [Bug 523](bug-523-a-suspended-machine-sends-old-commits.md) had relied on the boot clock counting every pause.
+
+## Noticing it
+
+A pong was sent after its ping, so it bounds the peer's clock from above (`Yardstick`). A later reading that exceeds the bound by 250 ms proves that this node has lost time. Pings, pongs and the answers to calls are all checked.
+
+- `PeerClock`'s lower bound would not do: a link that stops being slow looks the same as a pause.
+- Yardsticks outlast sessions, which a long pause ends. Readings name their machine's boot, so a peer's restart keeps the comparison, and its reboot or move is not taken for a pause.
+- The 5% for drift is allowed only for the time in which some peer was heard. Otherwise ten minutes of partition would hide a pause of 30 s. Clocks that really drift that much can cause a false alarm after a silence, which costs only retries.
+
+## What the node does
+
+The host drops its leases and its waiting writes, and ignores the answers to its earlier pings. It counts its standstills, and a forwarded write names the count under which its deadline was worked out. So a forward that arrives later is void too.
+
+The process sets `uptime()` forward by the lost time. From then on the pause looks like a suspension, and the rules for that apply unchanged: deadlines in queues and in calls between nodes have passed,
+the confirmation of tokens has lapsed, and clients' connections are closed unread.
+
+Our first plan was to set the one clock forward for everything. That is unsafe: a grant that was given between waking and noticing would seem to have run out. So hosts keep the plain `boot_clock()`, and so does the running time.
+Restarting the process would also have worked, but costs seconds and the caches for each live migration.
+
+## Why the abandoned write cannot apply
+
+Say that a later write was acknowledged during the pause. Then another ballot leads, and the old write has three ways to go:
+
+1. The node proposes it under its old ballot, before it has heard anybody. That entry does not follow the log that was chosen, so it is never executed (`SameLogBefore`).
+2. It forwards it by an old reading of the leader's clock. By that, the deadline passed long ago.
+3. It campaigns, or reads the leader's clock anew. Both need messages that were sent after the pause, and those follow a ping in the stream, or are a reading themselves.
+
+## Stamped reads
+
+A read under a lease hears no peer, so the gateway lends its clock. It sends a reading *N* of the node's clock, and the time *e* since it asked for that. A grant counts only if its ping was sent after *N*, and it lasts beyond *N* + 1.05 *e*.
+A pause after *N* is within *e*, and one before *N* is before the ping. The stamp binds only its own read, so a client's lie slows nobody else. A read that is passed to another node takes a barrier.
+
+## What remains
+
+Between waking and hearing a peer, a node sees exactly what it would have seen without a pause. No rule can act in that time, short of a round trip before every read and every proposal.
+
+- Unstamped current reads can be stale, for the rest of the lease: 450 ms at most.
+- A revoked token is honoured for the rest of five seconds. It sees no data that is newer than the pause, and its writes meet the three cases above. A stamp would not help, since a thief would forge it.
+- A leader that nobody has replaced may order an abandoned commit after one that reached it during the pause or just after. It does not acknowledge the second, but a vote cannot be taken back.
+- A pause of under 250 ms and a round trip is not noticed, and lengthens deadlines by as much.
+- A peer whose clock the node has not read since that peer's boot shows nothing. If it is heard first, a write can go through it.
+
+## The tests
+
+Each of the five rules has a script in `sim/tests/scripts/clocks` that breaks a promise without it. One random run in nine freezes machines, with the allowances above (`sim/world/standstill.rs`). None of 66,000 seeds failed, and 5,716 noticed a standstill.
+`commits_from_before_a_standstill_of_all_clocks_do_not_undo_a_later_write` preloads a library that takes a pause out of a real node's clocks. We have not tried a real hypervisor.
