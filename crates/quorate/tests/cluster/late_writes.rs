@@ -408,12 +408,9 @@ async fn start_with_pausing_clocks(stops_boot_clock: bool) -> (Rig, tempfile::Te
     (rig, scratch)
 }
 
-/// A suspended machine receives nothing, so the node never hears that the client of its commit has given up. And what
-/// was sent to it meanwhile arrives only afterwards, when TCP sends it again.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn commits_from_before_a_machine_woke_up_do_not_undo_a_later_write() {
-    let (rig, _scratch) = start_with_pausing_clocks(false).await;
-    let (endpoint, node) = (&rig.node(UsEast).endpoint, rig.name(UsEast));
+/// Darkens us-east and pauses its node. Returns a commit of the draft, a connection on which that has begun, and an idle one.
+async fn pause_during_a_commit(rig: &Rig) -> (Vec<u8>, TcpStream, TcpStream) {
+    let endpoint = &rig.node(UsEast).endpoint;
     let (head, body) = http_commit(endpoint, "close");
     let commit = [head.as_bytes(), &body].concat();
     insist(&rig.client(UsEast), upsert(key(&[("User", 1)]))).await;
@@ -425,7 +422,17 @@ async fn commits_from_before_a_machine_woke_up_do_not_undo_a_later_write() {
     let mut begun = TcpStream::connect(endpoint).await.unwrap();
     begun.write_all(&commit).await.unwrap();
     sleep(Duration::from_millis(200)).await;
-    pause(&rig, UsEast).await;
+    pause(rig, UsEast).await;
+    (commit, begun, idle)
+}
+
+/// A suspended machine receives nothing, so the node never hears that the client of its commit has given up. And what
+/// was sent to it meanwhile arrives only afterwards, when TCP sends it again.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn commits_from_before_a_machine_woke_up_do_not_undo_a_later_write() {
+    let (rig, _scratch) = start_with_pausing_clocks(false).await;
+    let node = rig.name(UsEast);
+    let (commit, mut begun, mut idle) = pause_during_a_commit(&rig).await;
     assert_no_commit_comes_late(&rig, async || {
         rig.inject(Fault::Resume { node }).await;
         _ = begun.read_to_end(&mut Vec::new()).await;
@@ -441,18 +448,7 @@ async fn commits_from_before_a_machine_woke_up_do_not_undo_a_later_write() {
 async fn commits_from_before_a_standstill_of_all_clocks_do_not_undo_a_later_write() {
     let (rig, _scratch) = start_with_pausing_clocks(true).await;
     let (endpoint, node) = (&rig.node(UsEast).endpoint, rig.name(UsEast));
-    let (head, body) = http_commit(endpoint, "close");
-    let commit = [head.as_bytes(), &body].concat();
-    insist(&rig.client(UsEast), upsert(key(&[("User", 1)]))).await;
-    let mut idle = TcpStream::connect(endpoint).await.unwrap();
-    idle.write_all(format!("GET /livez HTTP/1.1\r\nHost: {endpoint}\r\n\r\n").as_bytes()).await.unwrap();
-    idle.read_u8().await.unwrap();
-
-    rig.inject(Fault::Dark { region: UsEast }).await;
-    let mut begun = TcpStream::connect(endpoint).await.unwrap();
-    begun.write_all(&commit).await.unwrap();
-    sleep(Duration::from_millis(200)).await;
-    pause(&rig, UsEast).await;
+    let (commit, begun, mut idle) = pause_during_a_commit(&rig).await;
     let mut unaccepted = TcpStream::connect(endpoint).await.unwrap();
     for socket in [&mut idle, &mut unaccepted] {
         socket.write_all(&commit).await.unwrap();
