@@ -19,7 +19,7 @@ build: ## target/release/quorate
 	cargo build --release --locked -p quorate
 
 demo: build ## five regions on this machine; pass flags as DEMO="--port 9000"
-	exec target/release/quorate demo $(DEMO)
+	exec target/release/quorate demo --gateways $(DEMO)
 
 dist: ## a wheel, an archive and a Debian package in dist/
 	scripts/setup dist

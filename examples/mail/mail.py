@@ -3,9 +3,6 @@
 from google.cloud import datastore
 from google.cloud.datastore.query import PropertyFilter
 
-# Left to itself the client would ask a cut-off region again for a minute. `Store` goes elsewhere instead.
-ONCE = {"retry": lambda call: call, "timeout": 10}
-
 
 def entity(key, **properties):
     made = datastore.Entity(key, exclude_from_indexes=["body"])
@@ -51,17 +48,17 @@ class Mailbox:
             user = self._user(client)
             query = client.query(kind="Message", ancestor=user.key, order=["change"])
             query.add_filter(filter=PropertyFilter("change", ">", change))
-            return user, list(query.fetch(**ONCE))
+            return user, list(query.fetch())
 
         return self.store.transact(work, read_only=True)
 
     def _user(self, client):
         key = client.key("User", self.name)
-        return client.get(key, **ONCE) or entity(key, messages=0, unread=0, change=0)
+        return client.get(key) or entity(key, messages=0, unread=0, change=0)
 
     def _load(self, client, message_id):
         user = self._user(client)
-        return user, client.get(client.key("Message", message_id, parent=user.key), **ONCE)
+        return user, client.get(client.key("Message", message_id, parent=user.key))
 
     def _save(self, client, user, message):
         user["change"] = message["change"] = user["change"] + 1
@@ -79,7 +76,7 @@ class Calendar:
 
         def work(client):
             query = self._events(client).add_filter(filter=PropertyFilter("start", "=", hour))
-            for event in query.fetch(**ONCE):
+            for event in query.fetch():
                 return event["who"] == who
             client.put(entity(client.key("Event", parent=query.ancestor), start=hour, who=who))
             return True
@@ -87,7 +84,7 @@ class Calendar:
         return self.store.transact(work)
 
     def events(self):
-        return self.store.transact(lambda client: list(self._events(client).fetch(**ONCE)), read_only=True)
+        return self.store.transact(lambda client: list(self._events(client).fetch()), read_only=True)
 
     def _events(self, client):
         return client.query(kind="Event", ancestor=client.key("Calendar", self.name))

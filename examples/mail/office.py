@@ -14,8 +14,8 @@ from store import Store
 
 
 class Colleague:
-    def __init__(self, office, region, endpoints):
-        self.name, self.store = f"{office}-{region}", Store(endpoints)
+    def __init__(self, office, region, gateway):
+        self.name, self.store = f"{office}-{region}", Store(gateway)
         self.mailbox, self.room = Mailbox(self.store, self.name), Calendar(self.store, office)
         self.phone, self.synced, self.hours = {}, 0, []
 
@@ -46,10 +46,11 @@ def main():
     parser.add_argument("--rounds", type=int, default=20)
     arguments = parser.parse_args()
 
-    nodes = json.loads((arguments.dir / "cluster.json").read_text())["nodes"]
-    regions, endpoints = zip(*{node["region"]: node["endpoint"] for node in nodes}.items())
+    gateways = json.loads((arguments.dir / "cluster.json").read_text())["gateways"]
+    if not gateways:
+        parser.error("the demo has no gateways. Start it with `make demo`, or with --gateways")
     office = uuid.uuid4().hex[:6]
-    staff = [Colleague(office, region, endpoints[n:] + endpoints[:n]) for n, region in enumerate(regions)]
+    staff = [Colleague(office, gateway["region"], gateway["endpoint"]) for gateway in gateways]
     with ThreadPoolExecutor(len(staff)) as pool:
         list(pool.map(lambda n: staff[n].work(staff[n - 1], arguments.rounds), range(len(staff))))
 

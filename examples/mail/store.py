@@ -1,4 +1,4 @@
-"""Runs transactions in the nearest region that works. This is all that knows of Quorate."""
+"""Runs transactions through a gateway. This is all that knows of Quorate."""
 
 import os
 import random
@@ -11,12 +11,9 @@ ATTEMPTS = 50
 
 
 class Store:
-    def __init__(self, endpoints, project="demo"):
-        """`endpoints` are nodes of several regions, nearest first."""
-        self.clients = []
-        for endpoint in endpoints:
-            os.environ["DATASTORE_EMULATOR_HOST"] = endpoint
-            self.clients.append(datastore.Client(project=project))
+    def __init__(self, gateway: str, project: str = "demo") -> None:
+        os.environ["DATASTORE_EMULATOR_HOST"] = gateway
+        self.client = datastore.Client(project=project)
 
     def transact(self, work, read_only=False):
         """Returns `work(client)`, run in a transaction.
@@ -25,12 +22,9 @@ class Store:
         one again. So `work` must notice when it has been done already.
         """
         for attempt in range(1, ATTEMPTS + 1):
-            client = self.clients[0]
             try:
-                with client.transaction(read_only=read_only):
-                    return work(client)
-            except exceptions.Aborted:
+                with self.client.transaction(read_only=read_only):
+                    return work(self.client)
+            except (exceptions.Aborted, exceptions.ServiceUnavailable):
                 time.sleep(random.uniform(0, 0.05 * attempt))
-            except (exceptions.ServiceUnavailable, exceptions.DeadlineExceeded, exceptions.RetryError):
-                self.clients.append(self.clients.pop(0))
         raise TimeoutError(f"the transaction failed {ATTEMPTS} times")

@@ -20,7 +20,7 @@ pub struct DemoOptions {
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=200))]
     pub nodes_per_region: Option<u16>,
     /// Also start a gateway in each region, on the ports after the nodes'
-    #[arg(long)]
+    #[arg(long, overrides_with = "gateways")]
     pub gateways: bool,
     /// Which regions may answer a group's current reads without a WAN message [default: adaptive]
     #[arg(long, value_name = "POLICY", value_parser = ["adaptive", "all", "none"])]

@@ -1,0 +1,43 @@
+// Puts entities with incomplete keys until its input ends. See python/test_kills.py.
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log"
+	"os"
+	"sync"
+	"sync/atomic"
+
+	"cloud.google.com/go/datastore"
+)
+
+func main() {
+	if os.Getenv("DATASTORE_EMULATOR_HOST") == "" {
+		log.Fatal("the client would dial Google; use tests/clients/run")
+	}
+	client, err := datastore.NewClient(context.Background(), "demo")
+	if err != nil {
+		log.Fatal(err)
+	}
+	var ended atomic.Bool
+	var callers sync.WaitGroup
+	for _, box := range os.Args[1:] {
+		callers.Add(1)
+		go func() {
+			defer callers.Done()
+			for !ended.Load() {
+				incomplete := datastore.IncompleteKey("Message", datastore.NameKey("Box", box, nil))
+				key, err := client.Put(context.Background(), incomplete, &struct{}{})
+				if err != nil {
+					log.Fatal(err)
+				}
+				fmt.Println(box, key.ID)
+			}
+		}()
+	}
+	io.Copy(io.Discard, os.Stdin)
+	ended.Store(true)
+	callers.Wait()
+}

@@ -1,0 +1,38 @@
+"""Puts entities with incomplete keys until its input ends, with Python's client or with ndb. See test_kills.py."""
+
+import os
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+from google.cloud import datastore, ndb
+
+assert os.environ["DATASTORE_EMULATOR_HOST"], "the client would dial Google; use tests/clients/run"
+library, *boxes = sys.argv[1:]
+client = (ndb if library == "ndb" else datastore).Client(project="demo")
+ended = threading.Event()
+
+
+class Message(ndb.Model):
+    pass
+
+
+def put(box):
+    if library == "ndb":
+        with client.context():
+            return Message(parent=ndb.Key("Box", box)).put().id()
+    message = datastore.Entity(client.key("Box", box, "Message"))
+    client.put(message)
+    return message.key.id
+
+
+def fill(box):
+    while not ended.is_set():
+        os.write(sys.stdout.fileno(), f"{box} {put(box)}\n".encode())
+
+
+with ThreadPoolExecutor(len(boxes)) as pool:
+    filling = pool.map(fill, boxes)
+    sys.stdin.read()
+    ended.set()
+    list(filling)
