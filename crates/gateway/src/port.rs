@@ -35,7 +35,9 @@ impl Gateway {
         let content_type = head.headers.get(CONTENT_TYPE).and_then(|it| it.to_str().ok()).unwrap_or_default();
         // No form can have these types, and no script of another site can send them without asking first.
         if head.method != Method::POST
-            || ![PROTOBUF, "application/json"].iter().any(|it| content_type.starts_with(it))
+            || ![PROTOBUF, "application/json", "application/grpc"]
+                .iter()
+                .any(|it| content_type.starts_with(it))
         {
             return Err(Status::invalid_argument(format!(
                 "a call must be a POST of {PROTOBUF}. Nothing was done."
@@ -86,7 +88,9 @@ impl Backend for Gateway {
                 Ok(text) => Ok(([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], text).into_response()),
                 Err(why) => Err(Status::internal(why.to_string())),
             },
-            path if path.starts_with(API_PREFIX) => self.pass_on(request).await,
+            path if path.starts_with(API_PREFIX) || request.version() == http::Version::HTTP_2 => {
+                self.pass_on(request).await
+            }
             _ => Err(Status::not_found(
                 "a gateway serves only Datastore's API, /livez, /readyz and /metrics. For the console and the \
                  operator's commands, use a node's address.",

@@ -119,11 +119,16 @@ impl Inbox {
         self.largest = MAX_MESSAGE_BYTES;
     }
 
-    /// Waits for more bytes. The buffer grows with what arrives, not with what a header claims.
-    pub async fn fill(&mut self) -> io::Result<()> {
-        if self.buffer.is_empty() && self.buffer.try_reclaim(KEPT_BUFFER) {
+    /// Gives the buffer back, if it is empty and has grown to this size.
+    pub fn shrink_to(&mut self, bytes: usize) {
+        if self.buffer.is_empty() && self.buffer.try_reclaim(bytes) {
             self.buffer = BytesMut::new();
         }
+    }
+
+    /// Waits for more bytes. The buffer grows with what arrives, not with what a header claims.
+    pub async fn fill(&mut self) -> io::Result<()> {
+        self.shrink_to(KEPT_BUFFER);
         self.buffer.reserve(READ_SIZE.min(self.largest));
         match self.reader.read_buf(&mut self.buffer).await {
             Ok(1..) => Ok(()),
@@ -241,7 +246,12 @@ impl Outbox {
 
     /// Writes until something goes wrong. It runs after the tasks that were ready when it was woken, so it
     /// sends all that those have added at once.
-    pub async fn pump(&self, mut writer: Writer) -> io::Result<()> {
+    pub async fn pump(&self, writer: Writer) -> io::Result<()> {
+        self.pump_keeping(writer, KEPT_BUFFER).await
+    }
+
+    /// The same, with buffers that keep at most so many bytes between writes.
+    pub async fn pump_keeping(&self, mut writer: Writer, kept: usize) -> io::Result<()> {
         let mut writing = Frames::default();
         loop {
             self.ready.notified().await;
@@ -254,7 +264,7 @@ impl Outbox {
             }
             writing.weight = 0;
             writing.bytes.clear();
-            writing.bytes.shrink_to(KEPT_BUFFER);
+            writing.bytes.shrink_to(kept);
         }
     }
 }

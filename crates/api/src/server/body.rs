@@ -136,6 +136,11 @@ async fn next_piece(body: &mut impl Source) -> Result<Option<Bytes>, Status> {
     }
 }
 
+/// The body of a response that this process has made.
+pub async fn whole(body: axum::body::Body) -> Result<Bytes, Status> {
+    Ok(body.collect().await.map_err(|why| Status::unknown(why.to_string()))?.to_bytes())
+}
+
 /// Keeps the charge until the socket has taken the reply, so that a client that never reads pays for it.
 pub fn charged(reply: Vec<u8>, charge: Charge) -> Bytes {
     struct Charged {

@@ -105,6 +105,10 @@ impl<B: Backend> Dispatcher<B> {
         let mut charge = self.connection.clone().admit_call()?;
         let name = GRPC_SERVICES.iter().find_map(|service| head.uri.path().strip_prefix(service));
         let method = Method::named(name.unwrap_or_default());
+        if B::ROUTES_FOREIGN_CALLS && method.is_err() {
+            let response = Box::pin(self.route(Request::from_parts(head, incoming))).await?;
+            return body::whole(response.into_body()).await;
+        }
         let deadline =
             Instant::now() + grpc::timeout(&head.headers).unwrap_or(MAX_CALL_TIME).min(MAX_CALL_TIME);
         let project =

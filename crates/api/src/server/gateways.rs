@@ -11,20 +11,20 @@ use std::io;
 use std::pin::pin;
 use std::rc::Rc;
 use std::task::Poll;
-use std::time::Duration;
 
 use futures_util::future::{AbortHandle, Abortable};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use http::HeaderMap;
 use http::header::{AUTHORIZATION, CONTENT_TYPE, HOST};
-use http_body_util::{BodyExt, Full};
+use http_body_util::Full;
 use quorate_protocol::{Host, Instant, ReplicaStatus};
 use quorate_transport::frame::{self, Connection, Inbox, Outbox};
 use quorate_worker::uptime;
 use rustc_hash::FxHashMap;
 use tokio::net::TcpStream;
-use tokio::time::{sleep, timeout};
+use tokio::task::yield_now;
+use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tonic::{Code, Status};
 
@@ -32,7 +32,7 @@ use super::arrivals::Arrivals;
 use super::connections::Charge;
 use super::dispatch::{Dispatcher, uploader};
 use super::node::Services;
-use super::{Accepted, Backend, HANDSHAKE, body, rest, turns};
+use super::{Accepted, Backend, HANDSHAKE, body, grpc, rest, turns};
 use crate::auth::Pass;
 use crate::datastore::{Order, project_of};
 use crate::wire::{self, Condition, Foreign, Head, Pong, Preface, Reply, Request, Welcome};
@@ -40,11 +40,14 @@ use crate::wire::{self, Condition, Foreign, Head, Pong, Preface, Reply, Request,
 /// Datastore's limit on a request, and room for what the gateway adds.
 const MAX_FRAME_BYTES: usize = body::MAX_BYTES + (1 << 20);
 /// Nothing is read while more than this waits to be sent. Refusals are not charged, and would otherwise pile up.
-const MAX_UNSENT_BYTES: usize = 256 << 10;
-const LOOK_AT_BACKLOG_EVERY: Duration = Duration::from_millis(1);
+const MAX_UNSENT_BYTES: usize = 64 << 10;
+/// Nobody is charged for a connection's buffers, so one that has grown past this is given back.
+const KEPT_BUFFER: usize = 16 << 10;
+/// A round begins at most so many requests, and then lets the worker do other things.
+const REQUESTS_IN_A_ROUND: usize = 256;
 
-/// A request that has been read, with its number, and its charge or the reason why it has none.
-type Arrived = (u64, Request<'static>, Result<Charge, Status>);
+/// A frame's number, its request unless that is of a later release, and its charge or the reason why it has none.
+type Arrived = (u64, Option<Request<'static>>, Result<Charge, Status>);
 
 struct Conversation<'a> {
     dispatcher: &'a Dispatcher<Services>,
@@ -116,14 +119,17 @@ impl<'a> Conversation<'a> {
             Err(why) => return connection.send(&(number, Reply::from(why))).await,
         }
         connection.inbox.trust();
-        let (mut reading, mut writing) =
-            (pin!(self.read(connection.inbox)), pin!(self.outbox.pump(connection.writer)));
+        let (mut reading, mut writing) = (
+            pin!(self.read(connection.inbox)),
+            pin!(self.outbox.pump_keeping(connection.writer, KEPT_BUFFER)),
+        );
         let (mut calls, mut must_end) = (FuturesUnordered::new(), false);
         poll_fn(|cx| {
             must_end |= self.dispatcher.connection.take_request_to_end(cx);
+            let was_clogged = self.is_clogged();
             _ = reading.as_mut().poll(cx)?;
             for (number, request, charge) in self.arrived.borrow_mut().drain(..) {
-                if let Request::Cancel = request {
+                if let Some(Request::Cancel) = request {
                     self.running.borrow_mut().remove(&number).inspect(|call| call.abort());
                 } else {
                     let (handle, registration) = AbortHandle::new_pair();
@@ -134,6 +140,9 @@ impl<'a> Conversation<'a> {
             while let Poll::Ready(Some(_)) = calls.poll_next_unpin(cx) {}
             _ = writing.as_mut().poll(cx)?;
             self.release_what_has_left();
+            if was_clogged && !self.is_clogged() {
+                cx.waker().wake_by_ref();
+            }
             let is_done = must_end && calls.is_empty() && self.outbox.backlog() == 0;
             if is_done || self.dispatcher.connection.is_hopeless() {
                 Poll::Ready(Ok(()))
@@ -147,20 +156,27 @@ impl<'a> Conversation<'a> {
     /// Reads requests into `arrived`. It ends only with an error.
     async fn read(&self, mut inbox: Inbox) -> io::Result<()> {
         loop {
-            while self.outbox.backlog() > MAX_UNSENT_BYTES {
-                sleep(LOOK_AT_BACKLOG_EVERY).await;
-            }
+            // The round that gets rid of the backlog asks for another.
+            poll_fn(|_| if self.is_clogged() { Poll::Pending } else { Poll::Ready(()) }).await;
+            inbox.shrink_to(4 * KEPT_BUFFER);
             inbox.fill_in_turns().await?;
             let mut admitted = Ok(());
             if inbox.next_frame().is_some_and(|(length, _)| length > body::LARGE / 4) {
                 admitted = Box::pin(self.read_long_frame(&mut inbox)).await?;
             }
             while let Some(frame) = inbox.pop()? {
-                let (head, request): (Head, Request<'static>) = frame::decode(&frame)?;
                 let charge = std::mem::replace(&mut admitted, Ok(())).and_then(|()| self.charge(frame.len()));
-                self.arrived.borrow_mut().push((head.number, request, charge));
+                let (head, rest): (Head, _) = postcard::take_from_bytes(&frame).map_err(io::Error::other)?;
+                self.arrived.borrow_mut().push((head.number, frame::decode(rest).ok(), charge));
+                if self.arrived.borrow().len() >= REQUESTS_IN_A_ROUND {
+                    yield_now().await;
+                }
             }
         }
+    }
+
+    fn is_clogged(&self) -> bool {
+        self.outbox.backlog() > MAX_UNSENT_BYTES
     }
 
     fn charge(&self, bytes: usize) -> Result<Charge, Status> {
@@ -199,15 +215,18 @@ impl<'a> Conversation<'a> {
         self.dispatcher.guard().for_grpc(&self.headers.borrow())
     }
 
-    async fn answer(&self, number: u64, request: Request<'_>, mut charge: Result<Charge, Status>) {
+    async fn answer(&self, number: u64, request: Option<Request<'_>>, mut charge: Result<Charge, Status>) {
         let reply = match (request, &mut charge) {
             // A node that has no room must not seem to be silent.
-            (Request::Ping, _) => Ok(Reply::Pong(self.pong())),
+            (Some(Request::Ping), _) => Ok(Reply::Pong(self.pong())),
             (_, Err(why)) => Err(why.clone()),
-            (Request::Call { order, expires }, Ok(charge)) => {
+            (Some(Request::Call { order, expires }), Ok(charge)) => {
                 self.call(order.into_owned(), expires, charge).await
             }
-            (request, Ok(charge)) => Box::pin(self.answer_rare(request, charge)).await,
+            (None, _) => Err(Status::unimplemented(
+                "this node does not understand the gateway. Nothing was done. Upgrade the nodes.",
+            )),
+            (Some(request), Ok(charge)) => Box::pin(self.answer_rare(request, charge)).await,
         };
         if reply.as_ref().is_err_and(|why| why.code() == Code::Unauthenticated) {
             self.dispatcher.connection.made_nonsense();
@@ -302,17 +321,23 @@ impl<'a> Conversation<'a> {
         }
     }
 
-    /// Answers it as if it had come over HTTP, with the gateway's token.
+    /// Answers it as if its client had sent it here, with the gateway's token.
     async fn answer_foreign(&self, request: Foreign, charge: &mut Charge) -> Result<Reply, Status> {
         let mut head = http::Request::post(&request.path)
             .header(CONTENT_TYPE, request.content_type)
             .header(HOST, "localhost");
         head.headers_mut().into_iter().for_each(|headers| headers.extend(self.headers.borrow().clone()));
-        let request =
-            head.body(Full::new(request.body)).ok().filter(|it| it.uri().path().starts_with(rest::PREFIX));
-        let request = request.ok_or_else(|| Status::invalid_argument("that is no request of the API."))?;
-        let (head, body) = self.dispatcher.over_http(request).await.into_parts();
-        let body = body.collect().await.map_err(|why| Status::unknown(why.to_string()))?.to_bytes();
+        let (head, body) = match head.body(Full::new(request.body)) {
+            Ok(request) if grpc::is_grpc(request.headers()) => {
+                http::Response::new(self.dispatcher.over_grpc(request, None).await?.into())
+            }
+            Ok(request) if request.uri().path().starts_with(rest::PREFIX) => {
+                self.dispatcher.over_http(request).await
+            }
+            _ => return Err(Status::invalid_argument("that is no request of the API.")),
+        }
+        .into_parts();
+        let body = body::whole(body).await?;
         _ = charge.add(body.len());
         let content_type = head.headers.get(CONTENT_TYPE).and_then(|it| it.to_str().ok()).unwrap_or_default();
         Ok(Reply::Foreign(head.status.as_u16(), content_type.into(), body))

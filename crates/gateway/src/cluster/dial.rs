@@ -94,8 +94,8 @@ impl Dialer {
         proxy: Option<SocketAddr>,
     ) -> Result<Dialed, Status> {
         let dialing = async {
-            let (tls, token) = (self.tls().map_err(mistake)?, self.token().map_err(mistake)?);
             let mut socket = quorate_transport::connect(address, proxy).await.map_err(unreachable)?;
+            let (tls, token) = (self.tls().map_err(mistake)?, self.token().map_err(mistake)?);
             let preface = Preface { version: wire::VERSION, is_encrypted: tls.is_some(), partition };
             socket.write_all(&preface.encode()).await.map_err(unreachable)?;
             match tls {

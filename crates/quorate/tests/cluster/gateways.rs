@@ -178,6 +178,15 @@ async fn a_gateway_passes_on_what_it_does_not_know_but_nothing_of_web_pages_or_o
     let body = |answer: String| answer.split_once("\r\n\r\n").unwrap().1.to_owned();
     assert_eq!(body(post(gateway, path, json, "{}").await), body(post(node, path, json, "{}").await));
 
+    let channel = tonic::transport::Endpoint::new(format!("http://{gateway}")).unwrap().connect_lazy();
+    let (mut grpc, later) = (tonic::client::Grpc::new(channel), "/later.Service/Method".try_into().unwrap());
+    grpc.ready().await.unwrap();
+    let refusal = grpc
+        .unary::<(), (), _>(tonic::Request::new(()), later, tonic_prost::ProstCodec::default())
+        .await
+        .unwrap_err();
+    assert_eq!(refusal.code(), Code::Unimplemented, "{refusal}");
+
     let status = async |path, headers: &str| post(gateway, path, headers, "").await[9..12].to_owned();
     let (begin, protobuf) = ("/v1/projects/test:beginTransaction", "Content-Type: application/x-protobuf");
     assert_eq!(
