@@ -7,9 +7,10 @@
 //! Datastore's messages travel as the bytes that the client sent, and that storage gave.
 
 use std::borrow::Cow;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use quorate_protocol::{Instant, NodeId, Partition};
+use quorate_protocol::{Instant, NodeId, Partition, ReadStamp};
 use serde::{Deserialize, Serialize};
 use tonic::Status;
 
@@ -24,6 +25,9 @@ pub const VERSION: u8 = 1;
 pub const LARGE: usize = 256 << 10;
 /// The number of a request that wants no reply.
 pub const UNANSWERED: u64 = 0;
+
+/// A current read takes a barrier at any node that has no stamp here, since that node's clock may have stood still.
+pub type Stamps = Arc<[(NodeId, ReadStamp)]>;
 
 /// What a node must know before it gives a connection to a worker.
 #[derive(Clone, Copy)]
@@ -85,6 +89,8 @@ pub enum Request<'a> {
         order: Cow<'a, Order>,
         /// When the call must have ended, by the node's boot clock. No delay on the way can extend that.
         expires: Instant,
+        /// For a read, what the gateway knows of the clocks of the nodes that should serve it.
+        stamps: Stamps,
     },
     /// A request of the API that the gateway does not understand.
     Foreign(Foreign),

@@ -38,7 +38,7 @@ impl Call<'_> {
         let source =
             read.continuation().map(|rest| postcard::from_bytes::<Source>(&rest.note).unwrap_or_default());
         let must_be_current = !may_lag && read.may_be_new();
-        let request = ReadRequest::new(group, how, SnapshotUse::KeepIfUnfinished, read);
+        let request = self.stamped(ReadRequest::new(group, how, SnapshotUse::KeepIfUnfinished, read));
         let answer = match source.filter(|source| may_lag || !source.may_lag) {
             Some(source) if must_be_current => {
                 Box::pin(self.read_current_batch(request, source.snapshot)).await

@@ -9,6 +9,7 @@ use quorate_worker::attention::{Awake, caught_up};
 use super::Library;
 use super::gateway::Errand;
 use crate::server::Arrivals;
+use crate::wire::Stamps;
 
 /// What a node knows of the sender of a call.
 #[derive(Clone)]
@@ -22,12 +23,14 @@ pub struct Caller {
     time_limit: Option<Instant>,
     /// The step that a gateway has sent with the call.
     errand: Option<Arc<Errand>>,
+    /// Only a gateway's call has these.
+    pub(super) stamps: Option<Stamps>,
 }
 
 impl Caller {
     /// For a call that begins now.
     pub fn new(library: Library, arrivals: Option<Arrivals>) -> Caller {
-        Caller { library, arrivals, awake: Awake::from_now(), time_limit: None, errand: None }
+        Caller { library, arrivals, awake: Awake::from_now(), time_limit: None, errand: None, stamps: None }
     }
 
     /// The same, for a call that is stopped at this time, however long its client would wait.
@@ -35,8 +38,8 @@ impl Caller {
         Caller { time_limit, ..self }
     }
 
-    pub(super) fn on_errand(self, errand: Option<Arc<Errand>>) -> Caller {
-        Caller { errand, ..self }
+    pub(super) fn on_errand(self, errand: Option<Arc<Errand>>, stamps: Stamps) -> Caller {
+        Caller { errand, stamps: Some(stamps), ..self }
     }
 
     pub(super) fn errand(&self) -> Option<&Errand> {

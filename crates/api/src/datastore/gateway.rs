@@ -27,6 +27,7 @@ use super::{Call, Caller, Datastore, Library, Method, errors, invalid};
 use crate::auth::{Access, Pass};
 use crate::message::{HEADER, Message};
 use crate::transaction::{Handle, TxnStatus, unguessable};
+use crate::wire::Stamps;
 
 /// A client's call, as a gateway passes it on.
 #[derive(Clone, Serialize, Deserialize)]
@@ -41,6 +42,9 @@ pub struct Order {
     pub step: Step,
     /// The id that the gateway has given to a request which names no transaction.
     pub naming: Option<Naming>,
+    /// The groups that it reads besides the one that it is sent to. Their nodes need stamps too.
+    #[serde(skip)]
+    pub also_reads: Vec<GroupId>,
 }
 
 /// The id of a commit that had none, or of the transaction that a read begins.
@@ -55,7 +59,7 @@ pub struct Naming {
 impl Order {
     /// A call that a node answers as if its client had made it there.
     pub fn plain(method: Method, library: Library, request: Bytes) -> Order {
-        Order { method, library, request, step: Step::Plain, naming: None }
+        Order { method, library, request, step: Step::Plain, naming: None, also_reads: Vec::new() }
     }
 
     /// About how many bytes it takes.
@@ -118,15 +122,16 @@ impl Datastore {
         order: Order,
         pass: Option<&Pass>,
         expires: Instant,
+        stamps: Stamps,
     ) -> Answer {
-        let Order { method, library, request, step, naming } = order;
+        let Order { method, library, request, step, naming, .. } = order;
         let opens_a_home = step == Step::Read(None);
         let new = || Ticket { partition: self.router.worker().first_partition(), secret: unguessable() };
         let ticket = opens_a_home.then(new).or(step.ticket());
         let errand =
             (step != Step::Plain).then(|| Arc::new(Errand { step, naming, ticket, fate: Mutex::default() }));
         // The caller notices a suspension of the machine from now on, and the boot clock has counted an earlier one.
-        let caller = Caller::new(library, None).on_errand(errand.clone());
+        let caller = Caller::new(library, None).on_errand(errand.clone(), stamps);
         let deadline = WriteLife::received(expires).deadline();
         let result = self.call(method, caller, request, pass, Priority::Normal, deadline).await;
         let fate = match errand {

@@ -4,7 +4,8 @@ use bytes::Bytes;
 use quorate_entity::pb::read_options::{ConsistencyType, ReadConsistency};
 use quorate_entity::{Read, Reply, pb};
 use quorate_node::Error;
-use quorate_protocol::GroupId;
+use quorate_protocol::{GroupId, ReadStamp};
+use quorate_route::Vantage;
 use quorate_txn::Refusal;
 use quorate_worker::{Consistency, ReadRequest, SnapshotUse, uptime};
 use tonic::Status;
@@ -54,13 +55,22 @@ impl Call<'_> {
         Box::pin(self.read_groups(reads, how)).await
     }
 
+    /// Gives a read the stamp of its gateway, if it has come through one, for the node that is asked first.
+    pub(super) fn stamped(&self, request: ReadRequest) -> ReadRequest {
+        let Some(stamps) = &self.caller.stamps else { return request };
+        let first = self.router.replicas().first_choice(self.node.shard_of(request.group));
+        let stamp =
+            stamps.iter().find(|(node, _)| *node == first).map_or(ReadStamp::BARRIER, |(_, stamp)| *stamp);
+        request.stamped(first, stamp)
+    }
+
     pub(super) async fn read_group(
         &self,
         group: GroupId,
         how: Consistency,
         read: Read,
     ) -> Result<Reply, Status> {
-        let request = ReadRequest::new(group, how, SnapshotUse::None, read);
+        let request = self.stamped(ReadRequest::new(group, how, SnapshotUse::None, read));
         let answer = self.router.read(request, self.deadline).await;
         Ok(answer.map_err(errors::failed_harmlessly)?.0)
     }
@@ -92,7 +102,7 @@ impl Call<'_> {
             if handle.read_only || self.is_reader() { Consistency::Current } else { Consistency::ForUpdate };
         let read = if handle.read_only { read } else { read.observing() };
         let snapshot_use = snapshot.map_or(SnapshotUse::Keep, SnapshotUse::Reuse);
-        let request = ReadRequest::new(group, how, snapshot_use, read);
+        let request = self.stamped(ReadRequest::new(group, how, snapshot_use, read));
         let (reply, taken) = match self.router.read(request, self.deadline).await {
             Ok((reply, taken)) => (reply, taken.filter(|_| snapshot.is_none())),
             Err(Error::SnapshotLost) if !self.close(handle, TxnStatus::Abandoned) => {

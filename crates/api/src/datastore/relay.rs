@@ -41,8 +41,8 @@ pub struct Examined {
 pub enum Intent {
     /// To begin a transaction, and no more.
     Begin,
-    /// To read this group, and outside a transaction perhaps others too.
-    Read(GroupId),
+    /// To read this group, and outside a transaction perhaps these others too.
+    Read(GroupId, Vec<GroupId>),
     /// To look up no keys.
     ReadNothing,
     /// To commit its transaction, which this group decides if it writes anything.
@@ -110,7 +110,9 @@ pub fn examine(
                 ([], true) => Intent::ReadNothing,
                 ([], false) => Intent::Other,
                 ([_, _, ..], true) => return Err(errors::several_groups()),
-                ([(group, _), ..], _) => Intent::Read(*group),
+                ([(group, _), others @ ..], _) => {
+                    Intent::Read(*group, others.iter().map(|it| it.0).collect())
+                }
             }
         }
         Action::Commit(writes) if writes.transactional && spans_groups(&writes.mutations) => {

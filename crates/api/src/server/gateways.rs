@@ -35,7 +35,7 @@ use super::node::Services;
 use super::{Accepted, Backend, HANDSHAKE, body, grpc, rest, turns};
 use crate::auth::Pass;
 use crate::datastore::{Order, project_of};
-use crate::wire::{self, Condition, Foreign, Head, Pong, Preface, Reply, Request, Welcome};
+use crate::wire::{self, Condition, Foreign, Head, Pong, Preface, Reply, Request, Stamps, Welcome};
 
 /// Datastore's limit on a request, and room for what the gateway adds.
 const MAX_FRAME_BYTES: usize = body::MAX_BYTES + (1 << 20);
@@ -220,8 +220,8 @@ impl<'a> Conversation<'a> {
             // A node that has no room must not seem to be silent.
             (Some(Request::Ping), _) => Ok(Reply::Pong(self.pong())),
             (_, Err(why)) => Err(why.clone()),
-            (Some(Request::Call { order, expires }), Ok(charge)) => {
-                self.call(order.into_owned(), expires, charge).await
+            (Some(Request::Call { order, expires, stamps }), Ok(charge)) => {
+                self.call(order.into_owned(), expires, stamps, charge).await
             }
             (None, _) => Err(Status::unimplemented(
                 "this node does not understand the gateway. Nothing was done. Upgrade the nodes.",
@@ -248,14 +248,20 @@ impl<'a> Conversation<'a> {
         }
     }
 
-    async fn call(&self, order: Order, expires: Instant, charge: &mut Charge) -> Result<Reply, Status> {
+    async fn call(
+        &self,
+        order: Order,
+        expires: Instant,
+        stamps: Stamps,
+        charge: &mut Charge,
+    ) -> Result<Reply, Status> {
         let (Dispatcher { backend, connection, credit, .. }, method) = (self.dispatcher, order.method);
         let pass = self.pass().await?;
         let tenant = uploader(project_of(method, &order.request), pass.as_ref());
         charge.bill(tenant);
         credit.note_call(tenant);
         let _committing = method.writes().then(|| connection.begin_commit());
-        let answer = backend.datastore.serve_gateway(order, pass.as_ref(), expires).await;
+        let answer = backend.datastore.serve_gateway(order, pass.as_ref(), expires, stamps).await;
         self.dispatcher.note_outcome(answer.result.as_ref().map_or_else(|why| why.0.into(), |_| Code::Ok));
         if let Ok(reply) = &answer.result {
             // A refusal says that nothing was done, so only the reply of a read may be dropped.

@@ -93,7 +93,8 @@ impl Calls {
                 }));
             }
             (_, Intent::ReadNothing) => return Ok(relay::splice(&[], begun.as_ref())),
-            (None, Intent::Read(group)) => {
+            (None, Intent::Read(group, others)) => {
+                order.also_reads = others;
                 return Ok(relay::splice(&call.send(To::Group(Some(group)), &order, soon).await.1?, None));
             }
             (None, _) | (_, Intent::Other) => {
@@ -102,7 +103,7 @@ impl Calls {
             (Some(handle), Intent::Write { content, parts }) => {
                 return Box::pin(self.write(&call, handle, content, parts, end)).await;
             }
-            (Some(handle), Intent::Read(group)) => (handle, Ask::Read(group), soon),
+            (Some(handle), Intent::Read(group, _)) => (handle, Ask::Read(group), soon),
             (Some(handle), Intent::Commit(Some(primary))) => (handle, Ask::Commit(primary), soon),
             (Some(handle), Intent::Commit(None)) => (handle, Ask::CommitNothing(micros_since_1970()), soon),
             (Some(handle), Intent::Rollback) => (handle, Ask::Rollback, end),

@@ -86,6 +86,14 @@ impl Cluster {
         self.chart().zip(group).map(|(chart, group)| group.shard(chart.shards).partition(chart.partitions))
     }
 
+    /// The node that is likeliest to serve a group in a region.
+    fn holder(&self, group: GroupId, region: RegionId) -> Option<NodeId> {
+        let chart = self.chart()?;
+        let number =
+            *chart.regions.get(region.index())?.holders.get(usize::from(group.shard(chart.shards).0))?;
+        Some(NodeId { region, number })
+    }
+
     /// The node with this number, if the chart has one.
     fn peer(&self, id: NodeId) -> Option<Rc<Peer>> {
         if let Some(peer) = self.known.peers.borrow().get(&id) {
@@ -115,10 +123,10 @@ impl Cluster {
                 *best = Some((rank, id));
             }
         };
-        if let Some(shard) = group.map(|group| usize::from(group.shard(chart.shards).0)) {
-            let home = self.known.home.get().map_or(0, RegionId::index);
-            for region in chart.regions.iter().cycle().skip(home).take(chart.regions.len()) {
-                consider(&mut best, region.nodes.get(usize::from(*region.holders.get(shard)?))?.0);
+        if let Some(group) = group {
+            let regions = chart.regions.iter().filter_map(|region| Some(region.nodes.first()?.0.region));
+            for region in self.known.home.get().into_iter().chain(regions) {
+                consider(&mut best, self.holder(group, region)?);
                 if let Some(((Grade::Healthy, false, _), id)) = best {
                     return self.peer(id);
                 }

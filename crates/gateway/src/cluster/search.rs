@@ -63,7 +63,7 @@ impl<'a> Copies<'a> {
         let project = is_large.then(|| project_of(self.order.method, &self.order.request)).flatten();
         self.running.push((
             peer.clone(),
-            link.ask(project.unwrap_or_default(), &wrap(self.order, peer, self.expires)),
+            link.ask(project.unwrap_or_default(), &self.cluster.wrap(self.order, peer, now, self.expires)),
         ));
         peer.sent.inc();
         true
@@ -101,12 +101,6 @@ impl<'a> Copies<'a> {
     fn conclude(&self, node: NodeId, answer: Answer) -> Answered {
         Answered { node, answer, has_strays: self.has_strays() }
     }
-}
-
-/// The request that carries an order to this node.
-fn wrap<'a>(order: &'a Order, peer: &Peer, expires: Instant) -> Request<'a> {
-    let readings = &peer.state.borrow().readings;
-    Request::Call { order: Cow::Borrowed(order), expires: readings.translate(expires) }
 }
 
 fn refusal(code: i32, why: String) -> Status {
@@ -228,7 +222,7 @@ impl Nodes for Rc<Cluster> {
         if let Some(peer) = self.peer(node)
             && let Some(link) = self.link_to(&peer, Some(group), false, now)
         {
-            link.tell(&wrap(&order, &peer, now + WRITE_LIFE));
+            link.tell(&self.wrap(&order, &peer, now, now + WRITE_LIFE));
         }
     }
 
@@ -247,6 +241,25 @@ impl Nodes for Rc<Cluster> {
 }
 
 impl Cluster {
+    /// The request that carries an order to this node. The node has the others of its region read their own groups.
+    fn wrap<'a>(&self, order: &'a Order, peer: &Peer, now: Instant, expires: Instant) -> Request<'a> {
+        let mut others =
+            Vec::from_iter(order.also_reads.iter().filter_map(|&group| self.holder(group, peer.id.region)));
+        others.sort_unstable();
+        others.dedup();
+        let stamp = |peer: &Peer| (peer.id, peer.state.borrow().readings.stamp(now));
+        let stamps = others
+            .into_iter()
+            .filter_map(|other| Some(stamp(&*self.peer(other)?)))
+            .chain([stamp(peer)])
+            .collect();
+        Request::Call {
+            order: Cow::Borrowed(order),
+            expires: peer.state.borrow().readings.translate(expires),
+            stamps,
+        }
+    }
+
     /// The link on which a call can go to this node now. A better one is dialed if that is worth it.
     fn link_to(
         self: &Rc<Self>,

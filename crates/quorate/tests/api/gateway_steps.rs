@@ -38,8 +38,11 @@ async fn a_node_takes_no_step_that_is_late_or_early_or_that_names_another_group(
         let request = pb::CommitRequest { project_id, mutations, transaction_selector, ..Default::default() };
         let order =
             Order { step, ..Order::plain(Method::Commit, Library::None, request.encode_to_vec().into()) };
-        let call =
-            Request::Call { order: Cow::Owned(order), expires: uptime() + Duration::from_secs(seconds) };
+        let call = Request::Call {
+            stamps: Default::default(),
+            order: Cow::Owned(order),
+            expires: uptime() + Duration::from_secs(seconds),
+        };
         connection.send(&(Head::of(2), call)).await.unwrap();
         let (2u64, Reply::Answer(answer)) = connection.inbox.next().await.unwrap() else {
             panic!("the call has no answer")

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::process::Stdio;
+use std::time::Duration;
 
 use quorate_lab::{Credentials, Fault, GatewayInfo, Region, get};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
@@ -21,7 +22,7 @@ fn command(dir: &Path, flags: &str) -> Command {
 }
 
 /// Starts a gateway, and returns its address with it.
-pub async fn start(dir: &Path, flags: &str) -> (Child, String) {
+async fn start(dir: &Path, flags: &str) -> (Child, String) {
     let mut child = command(dir, flags).spawn().unwrap();
     let first = BufReader::new(child.stderr.take().unwrap()).lines().next_line().await.unwrap().unwrap();
     (child, first.split_once("address=").expect(&first).1.to_owned())
@@ -31,6 +32,13 @@ async fn assert_refused(dir: &Path, flags: &str, advice: &str) {
     let output = tokio::time::timeout(PATIENCE, command(dir, flags).output()).await.expect(flags).unwrap();
     let said = String::from_utf8(output.stderr).unwrap();
     assert!(!output.status.success() && said.contains(advice), "{flags}: {said}");
+}
+
+/// Nothing listens on its port, and nothing else can take that.
+fn closed_port() -> tokio::net::TcpSocket {
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    socket
 }
 
 async fn post(endpoint: &str, path: &str, headers: &str, body: &str) -> String {
@@ -150,9 +158,7 @@ async fn a_wrong_token_or_authority_is_explained_and_a_token_can_be_replaced() {
 #[tokio::test]
 async fn a_gateway_without_nodes_or_with_a_bad_address_or_list_says_what_to_do() {
     let folder = tempfile::tempdir().unwrap();
-    // Nothing listens on this port, and nothing else can take it.
-    let closed = tokio::net::TcpSocket::new_v4().unwrap();
-    closed.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let closed = closed_port();
     let (dir, nodes) = (folder.path(), format!("--nodes {}", closed.local_addr().unwrap()));
     assert_refused(dir, &format!("{nodes} --listen 0.0.0.0:0"), "not a loopback address").await;
 
@@ -196,4 +202,60 @@ async fn a_gateway_passes_on_what_it_does_not_know_but_nothing_of_web_pages_or_o
     assert_eq!(status(begin, &format!("{protobuf}\r\nHost: rebound.example")).await, "403");
     assert_eq!(status(begin, "Host: localhost\r\nContent-Type: text/plain").await, "400");
     assert_eq!(status("/admin/tokens", json).await, "404");
+}
+
+/// Reads these tallies in one lookup, until each of these nodes has answered its part under a lease.
+async fn read_until_leased(client: &Client, tallies: std::ops::Range<i64>, nodes: &[&quorate_lab::NodeInfo]) {
+    for node in nodes {
+        let lease_reads =
+            async || crate::rig::metric(node, r#"quorate_events_total{event="lease_read"}"#).await;
+        let is_leased = async || {
+            let (before, keys) =
+                (lease_reads().await, tallies.clone().map(|it| key(&[("Tally", it)])).collect());
+            client.lookup(pb::read_options::ConsistencyType::ReadConsistency(1), keys).await.unwrap();
+            lease_reads().await > before
+        };
+        eventually("a stamped read uses a lease", is_leased).await;
+    }
+}
+
+#[tokio::test]
+async fn a_lookup_over_the_groups_of_several_nodes_uses_the_leases_of_all() {
+    let rig = Rig::start_with(|it| (it.gateways, it.nodes_per_region) = (true, Some(2))).await;
+    let client = Client::new(&rig.demo.gateways().await.unwrap()[0].endpoint);
+    futures_util::future::try_join_all((1..20).map(|tally| client.mark(tally, 1))).await.unwrap();
+    read_until_leased(&client, 1..20, &[&rig.nodes[0], &rig.nodes[5]]).await;
+}
+
+/// Bug 1400. The node wakes with what looks like a good lease, and hears no peer. The gateway can reach no other node.
+#[tokio::test]
+async fn a_node_whose_clocks_stood_still_gives_no_stale_read_through_a_gateway() {
+    let ((rig, _scratch), closed) =
+        (crate::late_writes::start_with_pausing_clocks(true).await, closed_port());
+    let (node, no_way) = (rig.node(Region::UsEast), closed.local_addr().unwrap());
+    let (_gateway, endpoint) =
+        start(rig.demo.dir(), &format!("--nodes {} --region us-east --wan-proxy {no_way}", node.endpoint))
+            .await;
+    let client = Client::new(&endpoint);
+    client.mark(1, 1).await.unwrap();
+    read_until_leased(&client, 1..2, &[node]).await;
+
+    rig.inject(Fault::Pause { node: node.name.clone() }).await;
+    rig.inject(Fault::Dark { region: node.region }).await;
+    let elsewhere = rig.client(Region::UsWest);
+    let (count, ()) = tokio::join!(elsewhere.mark(1, 2), tokio::time::sleep(Duration::from_millis(4200)));
+    assert_eq!(count.unwrap(), 2);
+    let read_after = async |millis| {
+        tokio::time::sleep(Duration::from_millis(millis)).await;
+        client.count(1).await
+    };
+    let wake = async {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        rig.inject(Fault::Resume { node: node.name.clone() }).await;
+        tokio::time::sleep(Duration::from_millis(700)).await;
+        rig.inject(Fault::Heal).await;
+    };
+    let (counts, ()) = tokio::join!(futures_util::future::join_all([0, 150, 300].map(read_after)), wake);
+    assert!(counts.iter().flatten().all(|&count| count == 2), "{counts:?}");
+    eventually("the node serves again", async || client.count(1).await.is_ok_and(|count| count == 2)).await;
 }

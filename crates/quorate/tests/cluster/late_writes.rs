@@ -395,7 +395,7 @@ async fn a_large_commit_that_was_cancelled_while_it_waited_for_room_does_not_und
 }
 
 /// A cluster in which the monotonic clock of us-east leaves out long pauses, and the folder of the library that does that.
-async fn start_with_pausing_clocks(stops_boot_clock: bool) -> (Rig, tempfile::TempDir) {
+pub async fn start_with_pausing_clocks(stops_boot_clock: bool) -> (Rig, tempfile::TempDir) {
     let flag = format!("-DSTOPS_BOOT_CLOCK={}", u8::from(stops_boot_clock));
     let scratch = tempfile::tempdir().unwrap();
     let (source, library) = (scratch.path().join("suspend.c"), scratch.path().join("suspend.so"));
