@@ -165,9 +165,15 @@ impl Nodes for Rc<Cluster> {
                     }
                     return Ok(copies.conclude(peer.id, answer));
                 }
-                // When all regions are overloaded, asking each in turn would only make that worse.
                 Some((peer, Some(answer))) => {
-                    if copies.running.is_empty() && peer.grade.get() == Grade::Healthy && !hedging.spend() {
+                    // A healthy node has tried its best already. When all regions are overloaded, asking each in turn
+                    // would only make that worse. And a copy that has no time to be answered would leave a write in doubt.
+                    let is_worth_another = || match peer.grade.get() {
+                        _ if copies.expires.since(now) < now.since(began) => false,
+                        Grade::Healthy => may_hedge && refused.is_none() && hedging.spend(),
+                        _ => true,
+                    };
+                    if copies.running.is_empty() && !is_worth_another() {
                         return Ok(copies.conclude(peer.id, answer));
                     }
                     copies.is_in_doubt |= answer.may_take_effect();
