@@ -288,15 +288,18 @@ pub struct Clock {
 
 impl Clock {
     /// Recalls the times that this node last stored, and from then on keeps storing them.
-    pub fn start(quorum: Quorum, node_name: String, admission: Admission, store: Arc<Store>) -> Arc<Clock> {
+    pub fn start(
+        quorum: Quorum,
+        node_name: String,
+        admission: Admission,
+        store: Arc<Store>,
+    ) -> quorate_storage::Result<Arc<Clock>> {
         let clock = Arc::new(Clock { wall: WallClock::new(quorum), node_name, admission });
-        // The other regions have these too, so the node does without them if the disk fails.
-        let stored = store.local(STORED_AS).ok().flatten();
-        if let Some(times) = stored.and_then(|bytes| postcard::from_bytes(&bytes).ok()) {
+        if let Some(times) = store.local_value(STORED_AS)? {
             clock.wall.resume(times, now());
         }
         tokio::spawn(clock.clone().keep_storing(store));
-        clock
+        Ok(clock)
     }
 
     async fn keep_storing(self: Arc<Self>, store: Arc<Store>) {

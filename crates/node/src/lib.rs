@@ -25,7 +25,9 @@ mod start;
 pub use config::{ClientSecurity, ClusterConfig, Config, ConfigError, Founder, default_partitions};
 pub use disk::{outwait_disk, restore_store};
 pub use error::{Refused, Standby, StartError, Waiting};
-pub use membership::{Created, Membership, Provenance, await_vacancy, create_cluster, prepare_move};
+pub use membership::{
+    Created, Membership, Provenance, Upgrade, Versions, await_vacancy, create_cluster, prepare_move,
+};
 pub use node::Node;
 pub use peer_rpc::Service;
 pub use quorate_cluster::{

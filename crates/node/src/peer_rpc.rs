@@ -13,6 +13,8 @@ use quorate_worker::{AttemptError, CommitRequest, ReadRequest, SnapshotId, Surve
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::membership::UpgradeStep;
+
 /// What one worker asks a worker of another node, on a client's behalf.
 #[derive(Serialize, Deserialize)]
 pub enum WorkerRequest {
@@ -43,6 +45,8 @@ pub enum ControlRequest {
     Manage(Command),
     /// What state are the node's replicas in?
     Holdings,
+    /// A step in raising the cluster's version.
+    Upgrade(UpgradeStep),
     /// An operator accepts the loss that keeps the node's replicas of these shards from recovering. If the map is in one
     /// of them, it must then reach `least_map_version`.
     Salvage { shards: Vec<(Shard, Vec<NodeId>)>, least_map_version: u64 },

@@ -97,7 +97,7 @@ impl Node {
             config.name.clone(),
             workers.admission().clone(),
             store.clone(),
-        );
+        )?;
         tokio::spawn(notices::keep_logging(workers.clone(), directory.clone()));
         let parts = Parts {
             id,

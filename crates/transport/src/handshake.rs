@@ -6,12 +6,13 @@ mod trust;
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use quorate_protocol::{NodeId, Partition, RegionId};
+use quorate_protocol::{NodeId, Partition, RegionId, version};
 use rustls::pki_types::CertificateDer;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -33,7 +34,7 @@ use quorate_cluster::{CreationStep, Member};
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
-/// Opens every connection. Its last byte is the version of everything that follows.
+/// Opens every connection, in every version from 12 on. The versions at which the caller can run follow it.
 const PREAMBLE: [u8; 8] = *b"quorate\x0c";
 /// The longest that a handshake may take. It allows for four round trips to a region that is very slow.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
@@ -88,6 +89,7 @@ impl Purpose {
 #[derive(Serialize, Deserialize)]
 struct Hello {
     preamble: [u8; 8],
+    versions: RangeInclusive<u32>,
     cluster: Shape,
     from: Identity,
     to: Option<NodeId>,
@@ -342,6 +344,7 @@ impl Transport {
         let sent = Instant::now();
         let hello = Hello {
             preamble: PREAMBLE,
+            versions: self.versions(),
             cluster: self.shape.clone(),
             from: self.introduce_to(to),
             to,
@@ -402,10 +405,23 @@ impl Transport {
         crate::congestion::set_congestion(&(&opened.socket).into(), algorithm);
     }
 
+    /// The versions at which this process can still run. Once its cluster has been upgraded, it shuns the old release.
+    fn versions(&self) -> RangeInclusive<u32> {
+        let (oldest, newest) = version::supported().into_inner();
+        oldest.max(self.peers.as_ref().map_or(0, |peers| peers.directory.map().cluster_version))..=newest
+    }
+
     fn check(&self, frame: &[u8]) -> io::Result<Hello> {
         let refuse = |why: &str| Err(io::Error::other(why));
-        if !frame.starts_with(&PREAMBLE) {
+        let Ok((PREAMBLE, theirs)) = postcard::from_bytes::<(_, RangeInclusive<u32>)>(frame) else {
             return refuse("it speaks another version of the protocol between nodes");
+        };
+        if !self.versions().any(|version| theirs.contains(&version)) {
+            let [ours, theirs] =
+                [self.versions(), theirs].map(|it| format!("{} to {}", it.start(), it.end()));
+            return refuse(&format!(
+                "the two have no version in common: it can run at {ours}, and the caller at {theirs}. Give the older one a newer release"
+            ));
         }
         let hello: Hello = decode(frame)?;
         if hello.cluster.id != self.shape.id {

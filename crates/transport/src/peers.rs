@@ -33,7 +33,7 @@ pub type Arrivals = BTreeMap<NodeId, Arrival>;
 
 /// This node's knowledge of the other members' processes and addresses.
 pub struct Peers {
-    directory: Arc<Directory>,
+    pub(crate) directory: Arc<Directory>,
     peers: Mutex<BTreeMap<NodeId, Peer>>,
     /// The latest refusal from each peer that has not admitted this node since.
     refusals: Mutex<BTreeMap<NodeId, (Instant, Refusal)>>,

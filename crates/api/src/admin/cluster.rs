@@ -1,4 +1,4 @@
-//! `/admin/cluster` and `/admin/salvage`: who holds how many shards, and orders to change that.
+//! `/admin/cluster`, `/admin/upgrade` and `/admin/salvage`: who holds how many shards, and orders to change that.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use axum::extract::State;
 use axum::{Extension, Json};
 use http::StatusCode;
-use quorate_node::{Command, Damage, Error, LostShard, Member, Node, Progress};
+use quorate_node::{Command, Damage, Error, LostShard, Member, Node, Progress, Upgrade};
 
 use super::Refusal;
 use crate::auth::{Keeper, Pass};
@@ -46,6 +46,10 @@ async fn announce_retirement(keeper: &Arc<Keeper>, retiree: &Member) -> Result<(
         spread.unconfirmed.join(", ")
     );
     Err((StatusCode::SERVICE_UNAVAILABLE, why))
+}
+
+pub async fn upgrade(State(node): State<Arc<Node>>) -> Result<Json<Upgrade>, Refusal> {
+    node.membership().upgrade(Instant::now() + ORDER_TIMEOUT).await.map(Json).map_err(refusal)
 }
 
 /// Says which shards need a salvage, and changes nothing.

@@ -69,6 +69,7 @@ pub(crate) fn routes(node: &Arc<Node>) -> Router<Arc<Node>> {
     Router::new()
         .route("/admin/status", get(status::of_cluster))
         .route("/admin/cluster", get(cluster::progress).post(cluster::order))
+        .route("/admin/upgrade", post(cluster::upgrade))
         .route("/admin/salvage", get(cluster::damage).post(cluster::salvage))
         .route(VOUCH, post(status::vouch))
         .route("/admin/verify/{shard}", post(verify::shard))

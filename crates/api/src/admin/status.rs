@@ -8,7 +8,7 @@ use axum::extract::{Query, State};
 use axum::{Extension, Json};
 use futures_util::{StreamExt, stream};
 use http::StatusCode;
-use quorate_node::{Node, Role};
+use quorate_node::{Node, Role, Versions};
 use quorate_protocol::{HotGroup, RegionId, ReplicaStatus, Report};
 use quorate_storage::{DamageReport, Reach};
 use serde::{Deserialize, Serialize};
@@ -28,6 +28,8 @@ pub struct ClusterStatus {
     pub via: String,
     /// The number of shards, and so of the replicas that each region should have.
     pub shards: u16,
+    /// The cluster's version.
+    pub version: u32,
     /// Each region and its nodes.
     pub regions: Vec<RegionStatus>,
     /// The upper bounds of the buckets in each node's `calls`.
@@ -65,6 +67,8 @@ pub struct Member {
 pub struct NodeStatus {
     /// Why `/readyz` fails, if it does.
     pub not_ready: Option<String>,
+    /// Where it stands in an upgrade.
+    pub versions: Versions,
     /// Which of its certificates expires soon, if any does.
     pub expiring: Option<String>,
     /// Its replicas that are in good standing, and so vote.
@@ -167,6 +171,7 @@ pub async fn of_cluster(State(node): State<Arc<Node>>) -> Json<ClusterStatus> {
     Json(ClusterStatus {
         via: config.name.clone(),
         shards: config.cluster.shards,
+        version: node.membership().versions().cluster,
         regions: Vec::from_iter(regions),
         buckets_ms: BUCKETS_MS.into(),
     })
@@ -195,6 +200,7 @@ pub async fn of_node(node: &Arc<Node>) -> NodeStatus {
     let indexes = catalog.indexes.iter().map(|index| (index.to_string(), built(index))).collect();
     NodeStatus {
         not_ready: node.membership().readiness().await.err(),
+        versions: node.membership().versions(),
         expiring: crate::tls::expiry_warning(node.config()),
         good_replicas: count(|status| status == ReplicaStatus::Good),
         recovering_replicas: count(|status| matches!(status, ReplicaStatus::Recovering { .. })),

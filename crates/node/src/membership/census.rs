@@ -7,6 +7,7 @@ use futures_util::future::join_all;
 use quorate_cluster::{Census, ClusterMap, Holdings};
 use quorate_protocol::{Host, NodeId, Shard};
 use quorate_worker::Driver;
+use serde::de::DeserializeOwned;
 
 use super::Membership;
 use crate::peer_rpc::ControlRequest;
@@ -42,15 +43,27 @@ impl Membership {
             if node == self.node.id {
                 return Some((node, self.holdings().await?));
             }
-            while Instant::now() < deadline {
-                match self.ask::<Option<Holdings>>(node, ControlRequest::Holdings, deadline).await {
-                    Ok(holdings) => return Some((node, holdings?)),
-                    Err(_) => tokio::time::sleep(ASK_AGAIN_AFTER).await,
-                }
-            }
-            None
+            let holdings: Option<Holdings> =
+                self.keep_asking(node, || ControlRequest::Holdings, deadline).await?;
+            Some((node, holdings?))
         };
         Census(join_all(nodes.into_iter().map(ask)).await.into_iter().flatten().collect())
+    }
+
+    /// Asks another node until it answers, or until the deadline.
+    pub(super) async fn keep_asking<A: DeserializeOwned>(
+        &self,
+        node: NodeId,
+        request: impl Fn() -> ControlRequest,
+        deadline: Instant,
+    ) -> Option<A> {
+        while Instant::now() < deadline {
+            match self.ask(node, request(), deadline).await {
+                Ok(answer) => return Some(answer),
+                Err(_) => tokio::time::sleep(ASK_AGAIN_AFTER).await,
+            }
+        }
+        None
     }
 
     /// Asks every member that is not retired.

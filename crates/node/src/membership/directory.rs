@@ -19,8 +19,9 @@ pub fn load_map(store: &Store, shards: u16) -> Result<Option<ClusterMap>, Error>
     store.local(STORED_AS)?.map(decode).transpose()
 }
 
-/// Stores the map, and tells the store about its indexes.
+/// Stores the map, and tells the store about its version and its indexes.
 pub fn save_map(store: &Store, map: &ClusterMap) -> Result<(), Error> {
+    store.raise_version(map.cluster_version)?;
     store.set_catalog(map.catalog.clone())?;
     store.set_local(STORED_AS, &map.encode())
 }
@@ -37,13 +38,24 @@ impl MapCopy {
         MapCopy { node, lost_maps, changed: watch::Sender::default() }
     }
 
+    /// Raises the cluster's version in this copy alone. The node's next change of the map raises it for all.
+    pub async fn raise_cluster_version(&self, version: u32) -> Result<(), Error> {
+        let node = self.node.clone();
+        let raise = move || {
+            let mut map = ClusterMap::clone(&node.map());
+            map.cluster_version = map.cluster_version.max(version);
+            save_map(&node.store, &map).map(|()| node.directory.replace(map.into()))
+        };
+        disk::on_storing_thread(raise).await
+    }
+
     /// A receiver that is told whenever a newer map has been adopted.
     pub fn changes(&self) -> watch::Receiver<()> {
         self.changed.subscribe()
     }
 
     /// Keeps the map if it is newer. It is on disk before any replica is taken on its authority.
-    pub async fn adopt(&self, map: ClusterMap) {
+    pub async fn adopt(&self, mut map: ClusterMap) {
         if map.version <= self.node.map().version {
             return;
         }
@@ -53,6 +65,8 @@ impl MapCopy {
         let (changed, me) = (self.changed.clone(), self.node.id);
         disk::on_storing_thread(move || {
             let ours = directory.map();
+            // A salvage can bring back a map from before an upgrade.
+            map.cluster_version = map.cluster_version.max(ours.cluster_version);
             if map.version > ours.version && !map.can_follow(&ours) {
                 tracing::warn!(
                     map.version,

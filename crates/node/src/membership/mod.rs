@@ -22,6 +22,7 @@ mod readiness;
 mod salvage;
 mod standby;
 mod system;
+mod upgrade;
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -44,6 +45,7 @@ use quorate_transport::rpc::{Client, Responder};
 use quorate_worker::{AttemptError, PerWorker, Workers};
 use serde::de::DeserializeOwned;
 pub use standby::{await_vacancy, heed_departure, prepare_move};
+pub use upgrade::{Upgrade, UpgradeStep, Versions};
 
 use self::directory::MapCopy;
 use self::home::HomeKeeper;
@@ -195,6 +197,7 @@ impl Membership {
         match request {
             ControlRequest::News => responder.send(success(self.news())),
             ControlRequest::Holdings => responder.send(success(self.holdings().await)),
+            ControlRequest::Upgrade(step) => responder.send(success(self.take_upgrade_step(step).await)),
             ControlRequest::Map => responder.send(success(self.map().encode())),
             ControlRequest::Manage(command) => responder.send(success(self.manage(command, deadline).await)),
             ControlRequest::AdoptMap(map) => {

@@ -39,6 +39,7 @@ impl Membership {
             ));
         }
         let shards: Vec<_> = lost.iter().map(|it| (Shard(it.shard), it.leftovers.clone())).collect();
+        self.level_versions(&Vec::from_iter(census.0.keys().copied())).await?;
         tracing::warn!(?lost, "an operator accepts that these shards may have lost writes");
         let least_map_version = self.lost_maps.version_beyond_the_lost().await;
         let deadline = Instant::now() + SILENT_AFTER;

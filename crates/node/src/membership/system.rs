@@ -94,6 +94,7 @@ impl SystemGroup {
                 return Err(Error::Unavailable { why, sent: false });
             }
             let mut after = before.clone();
+            after.cluster_version = after.cluster_version.max(self.node.map().cluster_version);
             change(&mut after).map_err(Error::refusal)?;
             after.version = after.version.max(self.lost_maps.least_version());
             if after == before && is_stored {

@@ -10,10 +10,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use quorate_lab::{Cluster, Region};
-use quorate_node::{Command, Progress, Role, Share};
+use quorate_node::{Command, Progress, Role, Share, Upgrade};
 
 use crate::client::{Client, Target};
-use crate::output::{print_json, print_table, remark};
+use crate::output::{print_json, print_table, remark, say};
 
 const PATH: &str = "/admin/cluster";
 const POLL_EVERY: Duration = Duration::from_millis(250);
@@ -81,6 +81,11 @@ enum Action {
     /// Even out the nodes' shares, and wait for all moves that are under way
     Rebalance,
     Salvage(salvage::Args),
+    /// Let the cluster use what a new release has added, once every node runs it
+    ///
+    /// Until then, any node can go back to the old release, and afterwards none can. The order is refused,
+    /// with nothing changed, while a node is missing or runs the old release.
+    Upgrade,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -90,6 +95,7 @@ pub fn run(args: Args) -> Result<()> {
         Action::Salvage(salvage) => {
             return salvage::run(&salvage, &args.target.connect()?, args.no_wait, args.json);
         }
+        Action::Upgrade => return upgrade(&args.target.connect()?, args.json),
         Action::List => return show(&args.target.connect()?.get(PATH)?, args.json),
         Action::Add { mut nodes, new, region } => {
             if let Some(each) = new {
@@ -160,6 +166,14 @@ fn watch(client: &Client, mut progress: Progress) -> Result<Progress> {
     }
     bar.finish_and_clear();
     Ok(progress)
+}
+
+fn upgrade(client: &Client, json: bool) -> Result<()> {
+    match client.post("/admin/upgrade", &())? {
+        upgrade if json => print_json(&upgrade),
+        Upgrade { from, to } if from == to => say!("The cluster is already at version {to}."),
+        Upgrade { from, to } => say!("The cluster has gone from version {from} to {to}."),
+    }
 }
 
 fn show(progress: &Progress, json: bool) -> Result<()> {

@@ -27,7 +27,10 @@ pub fn run(args: &Args) -> Result<()> {
         return print_json(&cluster);
     }
     let mut lines = vec![
-        format!("{} shards, as {} sees them", cluster.shards, cluster.via),
+        format!(
+            "{} shards, as {} sees them. The cluster is at version {}",
+            cluster.shards, cluster.via, cluster.version
+        ),
         String::new(),
         "REGION, NODE\tSTATUS\tGOOD REGIONS\tLEASED\tSTALE GROUPS\tCATCH-UP\tDISK\tROUND TRIPS".into(),
     ];
@@ -35,7 +38,9 @@ pub fn run(args: &Args) -> Result<()> {
         lines.push(region_line(region, cluster.shards));
         lines.extend(region.nodes.iter().map(node_line));
     }
-    let notes: Vec<_> = cluster.regions.iter().flat_map(|region| &region.nodes).flat_map(notes).collect();
+    let nodes = Vec::from_iter(cluster.regions.iter().flat_map(|region| &region.nodes));
+    let notes: Vec<_> =
+        nodes.iter().copied().flat_map(notes).chain(upgrade_note(cluster.version, &nodes)).collect();
     lines.extend((!notes.is_empty()).then(String::new));
     print_table(lines.into_iter().chain(notes))
 }
@@ -105,6 +110,16 @@ fn damage_notes(NodeStatus { damage, .. }: &NodeStatus) -> impl Iterator<Item = 
         (damage.scrub_lag_seconds >= 2 * HOUR, late),
     ];
     notes.into_iter().filter_map(|(applies, note)| applies.then_some(note))
+}
+
+fn upgrade_note(version: u32, nodes: &[&Member]) -> Option<String> {
+    let is_ready =
+        |node: &Member| node.status.as_ref().is_some_and(|it| *it.versions.supported.end() > version);
+    let behind = Vec::from_iter(nodes.iter().filter(|node| !is_ready(node)).map(|node| node.name.as_str()));
+    (behind.len() < nodes.len()).then(|| match behind.is_empty() {
+        true => "Every node runs a newer release. `quorate cluster upgrade` makes that final".into(),
+        false => format!("Some nodes run a newer release. An upgrade waits for {}", behind.join(", ")),
+    })
 }
 
 /// What needs a sentence.

@@ -36,4 +36,5 @@ mod salvage;
 mod scans;
 mod slips;
 mod surroundings;
+mod upgrades;
 mod workers;

@@ -19,7 +19,7 @@ impl Rig {
     }
 
     /// Wipes and starts these regions' first nodes, and waits until that many shards refuse to recover.
-    async fn lose_disks(&self, regions: &[Region], shards: u16) {
+    pub async fn lose_disks(&self, regions: &[Region], shards: u16) {
         to_nodes(self, regions, |node| Fault::Wipe { node }).await;
         self.inject(Fault::Heal).await;
         to_nodes(self, regions, |node| Fault::Start { node }).await;
@@ -30,7 +30,7 @@ impl Rig {
         eventually("the shards are lost", async || self.damage().lost.len() == usize::from(shards)).await;
     }
 
-    async fn salvage(&self) {
+    pub async fn salvage(&self) {
         self.command("cluster salvage --accept-data-loss --via eu-east");
         self.mend().await;
         eventually("verify passes", async || self.verifies()).await;

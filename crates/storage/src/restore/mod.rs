@@ -19,7 +19,7 @@ use source::Source;
 use crate::engine::layout;
 use crate::engine::tuning::Tuning;
 use crate::folder::{Folder, kept_stores};
-use crate::{Error, Options, Result, checkpoint, open};
+use crate::{Error, Options, Result, checkpoint, open, version};
 
 /// The name under which a restored store says so to its node, through [`Store::local`](crate::Store::local).
 pub const RESTORED: &str = "restored";
@@ -59,9 +59,10 @@ pub fn restore(dir: &Path, kept: &Path, options: &Options) -> Result<Restored> {
 
 fn build(folder: &Folder, kept: &Path, options: &Options) -> Result<(Folder, Restored)> {
     let (tuning, mut restored) = (Tuning::new(options), Restored::default());
-    let stores = open_all(folder, kept, options, &mut restored)?;
+    let (stores, marked) = open_all(folder, kept, options, &mut restored)?;
     let built = folder.scratch("new")?;
     let parts = open::create(&built, &tuning, options)?;
+    parts.raise_version(marked)?;
     for source in stores.iter().flatten() {
         parts.raise_version(source.version)?;
         for (mut new, old) in parts.memories().zip(source.parts.memories()) {
@@ -83,13 +84,13 @@ fn build(folder: &Folder, kept: &Path, options: &Options) -> Result<(Folder, Res
     Ok((built, restored))
 }
 
-/// Opens the stores, oldest first. One that cannot be opened at all is `None`.
+/// Opens the stores, oldest first. One that cannot be opened at all is `None`. It also returns the highest version that any is marked with.
 fn open_all(
     folder: &Folder,
     named: &Path,
     options: &Options,
     restored: &mut Restored,
-) -> Result<Vec<Option<Source>>> {
+) -> Result<(Vec<Option<Source>>, u32)> {
     let named = named.canonicalize().map_err(|error| Error::Io(format!("{}: {error}", named.display())))?;
     let is_named = |path: &Path| path.canonicalize().is_ok_and(|path| path == named);
     let mut paths = Vec::from_iter(kept_stores(&folder.0).into_iter().map(|kept| kept.path));
@@ -98,6 +99,8 @@ fn open_all(
     let kept_count = paths.len();
     paths.extend(folder.has_store()?.then(|| folder.state()));
 
+    let marked =
+        paths.iter().try_fold(0, |highest, path| version::by_marks(path).map(|it| it.max(highest)))?;
     let (mut opened, tuning) = (Vec::new(), Tuning::new(options));
     for (number, path) in paths.iter().enumerate() {
         opened.push(Source::open(path, &folder.scratch(&format!("old-{number}"))?, &tuning, options));
@@ -133,7 +136,7 @@ fn open_all(
             Err(error) => return Err(error),
         }
     }
-    Ok(stores)
+    Ok((stores, marked))
 }
 
 fn check_identity(source: Source, wanted: Option<&[u8]>) -> Result<Source> {

@@ -15,7 +15,7 @@ use crate::folder::{Folder, VERDICT};
 use crate::parts::Parts;
 use crate::vote_log::recover::{self, BadBlocks};
 use crate::vote_log::segments::SegmentLog;
-use crate::{Error, Options, Result, open, replay, version};
+use crate::{Error, Options, Result, open, replay};
 
 const CURRENT: &str = "CURRENT";
 
@@ -24,6 +24,7 @@ pub(super) struct Source {
     /// The folder that it was copied from, for messages.
     pub name: String,
     pub parts: Parts,
+    /// As its tables have it.
     pub version: u32,
     /// Why its vote log lacks records that had been synced, if it does.
     pub gap: Option<String>,
@@ -38,7 +39,6 @@ pub(super) struct Source {
 impl Source {
     /// Copies the store in `from`, mostly by hard links, and replays its log.
     pub fn open(from: &Path, copy: &Folder, tuning: &Tuning, options: &Options) -> Result<Source> {
-        let marked = version::by_marks(from)?;
         let (state, mut manifests) = (copy.state(), Vec::new());
         for file in fs::read_dir(from)? {
             let file = file?;
@@ -72,15 +72,7 @@ impl Source {
         parts.log.open_to_read();
         let gap = ending.gap.or(recover::check_beginning(&parts.log.segments, cut).err());
         let (name, gap) = (from.display().to_string(), gap.map(|gap| gap.cause().to_owned()));
-        Ok(Source {
-            name,
-            parts,
-            version: version.max(marked),
-            gap,
-            gap_begins: ending.position,
-            failed,
-            is_in_order: true,
-        })
+        Ok(Source { name, parts, version, gap, gap_begins: ending.position, failed, is_in_order: true })
     }
 
     /// Whose store it is, if its node has said so.
