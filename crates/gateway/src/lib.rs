@@ -13,12 +13,14 @@ mod cluster;
 mod list;
 mod metrics;
 mod options;
+mod pace;
 mod port;
 
 use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::Result;
+use quorate_worker::batch_window;
 use tokio::runtime::{Builder, LocalOptions};
 use tokio::task::spawn_local;
 
@@ -35,7 +37,11 @@ pub fn run<F: Future<Output = ()> + 'static>(
     options: Options,
     stop: impl FnOnce() -> Result<F>,
 ) -> Result<()> {
-    let runtime = Builder::new_current_thread().enable_all().build_local(LocalOptions::default())?;
+    let runtime = Builder::new_current_thread()
+        .on_thread_park(batch_window::rest)
+        .on_thread_unpark(batch_window::begin_turn)
+        .enable_all()
+        .build_local(LocalOptions::default())?;
     let ended = runtime.block_on(async { spawn_local(serve(options, stop()?)).await? });
     runtime.shutdown_background();
     ended
@@ -55,6 +61,7 @@ async fn serve(options: Options, stop: impl Future<Output = ()>) -> Result<()> {
     let ticking = async {
         loop {
             tokio::time::sleep(TICK_CALLS_EVERY).await;
+            gateway.pace.adjust(TICK_CALLS_EVERY);
             gateway.calls.tick();
         }
     };

@@ -3,6 +3,7 @@
 use std::net::IpAddr;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Instant;
 
 use axum::body::Body;
 use axum::response::IntoResponse;
@@ -17,16 +18,18 @@ use tonic::Status;
 use crate::calls::Calls;
 use crate::cluster::Cluster;
 use crate::metrics;
+use crate::pace::Pace;
 
 pub struct Gateway {
     pub calls: Rc<Calls>,
     pub cluster: Rc<Cluster>,
+    pub pace: Pace,
     guard: Guard,
 }
 
 impl Gateway {
     pub fn new(calls: Rc<Calls>, cluster: Rc<Cluster>) -> Gateway {
-        Gateway { calls, cluster, guard: Guard::Open(Arc::default()) }
+        Gateway { calls, cluster, pace: Pace::default(), guard: Guard::Open(Arc::default()) }
     }
 
     /// Has a node answer a request that may be of a later API. It is sent once, since it may write.
@@ -73,8 +76,10 @@ impl Backend for Gateway {
     }
 
     async fn call(&self, Call { method, caller, request, deadline, .. }: Call) -> Result<Message, Status> {
-        let watch = Stopwatch::start(method.into());
-        watch.stop(self.calls.call(&self.cluster, method, caller, request, deadline).await)
+        let (watch, began) = (Stopwatch::start(method.into()), Instant::now());
+        let answer = self.calls.call(&self.cluster, method, caller, request, deadline).await;
+        self.pace.note_call(began.elapsed());
+        watch.stop(answer)
     }
 
     async fn route(&self, request: Request<Body>) -> Result<Response<Body>, Status> {

@@ -48,7 +48,7 @@ struct Window {
 }
 
 /// What ends the light part of one worker's window.
-pub struct Doorbell {
+pub(crate) struct Doorbell {
     /// An epoll set of the sockets that carry clients' calls.
     sockets: OwnedFd,
     /// An event that other workers signal, but only while this one rests.
@@ -138,8 +138,13 @@ pub struct Demand {
 }
 
 /// Where `value` lies in a range, from 0 to 1.
-fn ramp(value: f64, range: Range<f64>) -> f64 {
+pub fn ramp(value: f64, range: Range<f64>) -> f64 {
     ((value - range.start) / (range.end - range.start)).clamp(0.0, 1.0)
+}
+
+/// Gives this thread a window of only a deep part. It is for event loops other than the workers'.
+pub fn set(deep: Duration) {
+    WINDOW.set(Window { light: Duration::ZERO, deep });
 }
 
 /// Moves this worker's window towards what its load calls for. It moves only part of the way, since a longer

@@ -20,7 +20,7 @@
 
 mod admission;
 pub mod attention;
-mod batch_window;
+pub mod batch_window;
 mod commit;
 mod counter;
 mod cpu;
