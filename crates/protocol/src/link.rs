@@ -8,7 +8,7 @@ use crate::lease::{Lease, with_margin};
 use crate::rules::Rule;
 use crate::{
     ClockName, Health, Instant, LeasePolicy, LostTime, MAX_REGIONS, Message, NodeId, Notice, PeerClock,
-    PerRegion, Ping, Pong, RegionId, RegionSet, Seq, Yardstick,
+    PerRegion, Ping, Pong, Quorum, RegionId, RegionSet, Seq, Yardstick,
 };
 
 /// Pings that barriers ask for are at least this far apart, so that many reads share one.
@@ -281,10 +281,11 @@ impl Env {
         let within = self.settings.suspect_after;
         let mut heard = RegionSet::NONE.with(self.me.region);
         let mut prompt = self.links.all.iter().filter(|(_, link)| link.is_prompt(self.now, within));
-        prompt.any(|(peer, _)| {
-            heard = heard.with(peer.region);
-            heard.count() >= self.quorum().majority()
-        })
+        self.quorum() == Quorum::ONE
+            || prompt.any(|(peer, _)| {
+                heard = heard.with(peer.region);
+                heard.count() >= self.quorum().majority()
+            })
     }
 
     pub fn round_trips_ms(&self) -> PerRegion<u16> {

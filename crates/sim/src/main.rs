@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
+use quorate_protocol::Quorum;
 use quorate_protocol::rules::{self, Rule};
 use quorate_sim::model::Check;
 use quorate_sim::random::Plan;
@@ -24,6 +25,13 @@ struct Args {
     without: Option<Rule>,
     #[arg(long, global = true, default_value_t = 4)]
     threads: usize,
+    /// The number of regions in random runs: 1, 3, 5 or 7.
+    #[arg(long, global = true, default_value = "5", value_parser = quorum)]
+    regions: Quorum,
+}
+
+fn quorum(count: &str) -> Result<Quorum, String> {
+    count.parse::<usize>().map_err(|error| error.to_string())?.try_into()
 }
 
 #[derive(Subcommand)]
@@ -63,15 +71,17 @@ fn rule(name: &str) -> Result<Rule, String> {
 }
 
 fn main() -> ExitCode {
-    let Args { command, without, threads } = Args::parse();
+    let Args { command, without, threads, regions } = Args::parse();
     rules::switch_off(without);
     let passed = match command {
         Command::Seeds { count, first, failures, shake } => seeds(
             &Sweep { seeds: first..first + count, threads, without, most_failures: failures },
+            regions,
             shake.as_deref(),
         ),
         Command::Trace { seed, shrink } => {
-            trace(if shrink { Plan::draw(seed).shrink() } else { Plan::draw(seed) })
+            let plan = Plan::draw_for(regions, seed);
+            trace(if shrink { plan.shrink() } else { plan })
         }
         Command::Script { path } => script(&path),
         Command::Models { long } => {
@@ -82,8 +92,9 @@ fn main() -> ExitCode {
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn seeds(sweep: &Sweep, shake: Option<&Path>) -> bool {
-    let findings = shake.map_or_else(|| Ok(sweep.random_runs()), |folder| sweep.shaken_scripts(folder));
+fn seeds(sweep: &Sweep, quorum: Quorum, shake: Option<&Path>) -> bool {
+    let findings =
+        shake.map_or_else(|| Ok(sweep.random_runs_for(quorum)), |folder| sweep.shaken_scripts(folder));
     let Ok(findings) = findings.inspect_err(|error| println!("cannot read the scripts: {error}")) else {
         return false;
     };

@@ -6,6 +6,7 @@ use std::path::Path;
 use std::sync::Mutex;
 use std::{fs, io, thread};
 
+use quorate_protocol::Quorum;
 use quorate_protocol::rules::{self, Rule};
 
 use crate::random::{Outcome, Plan};
@@ -36,9 +37,14 @@ pub struct Findings {
 }
 
 impl Sweep {
-    /// Runs the random plan of each seed.
+    /// Runs the random plan of each seed, in five regions.
     pub fn random_runs(&self) -> Findings {
-        self.run(|seed| Plan::draw(seed).run(false))
+        self.random_runs_for(Quorum::FIVE)
+    }
+
+    /// Runs the random plan of each seed, in so many regions.
+    pub fn random_runs_for(&self, quorum: Quorum) -> Findings {
+        self.run(|seed| Plan::draw_for(quorum, seed).run(false))
     }
 
     /// Each seed shakes one of the scripts in that folder's folders.

@@ -2,6 +2,8 @@
 
 use std::thread;
 
+use quorate_protocol::Quorum;
+use quorate_protocol::rules::Rule;
 use quorate_sim::random::Plan;
 use quorate_sim::sweep::Sweep;
 
@@ -12,6 +14,27 @@ fn ten_thousand_seeds_pass_and_take_every_path() {
     assert!(findings.failures.is_empty(), "{:#?}", findings.failures);
     for (path, (runs, _)) in findings.paths {
         assert!(runs >= 10, "only {runs} runs took the path {path}");
+    }
+}
+
+#[test]
+fn seeds_pass_with_one_three_and_seven_regions() {
+    for (quorum, count) in [(Quorum::ONE, 2000), (Quorum::THREE, 4000), (Quorum::SEVEN, 1000)] {
+        let findings =
+            Sweep { seeds: 0..count, threads: 2, without: None, most_failures: 5 }.random_runs_for(quorum);
+        assert!(findings.failures.is_empty(), "{quorum:?}: {:#?}", findings.failures);
+    }
+}
+
+#[test]
+fn seeds_find_broken_rules_with_one_three_and_seven_regions() {
+    use Rule::*;
+    let rules = [SendAfterSync, NoGap, WaitOut, FreshnessCounter, CopyVotes, AnswersAreConfirmed];
+    for (quorum, rules) in [(Quorum::ONE, &rules[..1]), (Quorum::THREE, &rules), (Quorum::SEVEN, &rules)] {
+        for &rule in rules {
+            let sweep = Sweep { seeds: 0..5000, threads: 2, without: Some(rule), most_failures: 1 };
+            assert!(!sweep.random_runs_for(quorum).failures.is_empty(), "{quorum:?} passes without {rule:?}");
+        }
     }
 }
 

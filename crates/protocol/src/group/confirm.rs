@@ -31,7 +31,7 @@ use crate::{
     Provenance, Record, RegionId, ReplicaStatus, Slot, Stop, Testimony, Ticket, TxnId,
 };
 
-/// How many independent executions must agree.
+/// How many independent executions must agree. In a cluster of one region, nothing checks the only one.
 pub(crate) const EXECUTIONS: usize = 2;
 /// Testimony comes unasked, so a replica asks only once it has had none of use for this long.
 const ASK_AFTER: Duration = Duration::from_millis(200);
@@ -366,7 +366,8 @@ impl Group {
         let held = reached(cx.quorum().majority() - usize::from(has_abstention), None);
         let mut slot = all().map(|it| it.confirmed).fold(Slot(0), Slot::max);
         // Script: confirm/copies_confirm_nothing
-        let witnessed = |slot| reached(EXECUTIONS, Some(slot).filter(|_| !Rule::CopiesDoNotConfirm.is_off()));
+        let executions = EXECUTIONS.min(cx.quorum().count());
+        let witnessed = |slot| reached(executions, Some(slot).filter(|_| !Rule::CopiesDoNotConfirm.is_off()));
         while held.min(witnessed(slot)) > slot {
             slot = held.min(witnessed(slot));
         }

@@ -25,8 +25,9 @@ use crate::rules::Rule;
 use crate::writer::{AfterSync, OwnVote, Writer};
 use crate::{
     Answer, Ballot, Batch, ClockName, Done, Fetched, Footprint, Freshness, GroupId, GroupMessage, IfAlone,
-    Instant, LONGEST_LEASE, Lane, LinkReport, Message, Need, NodeId, Notice, Output, ReadStamp, RegionId,
-    ReplicaStatus, Report, Saved, Seq, Settings, Shard, ShardMessage, Slot, Stamp, Stop, Ticket, Txn,
+    Instant, LONGEST_LEASE, Lane, LinkReport, Message, Need, NodeId, Notice, Output, Quorum, ReadStamp,
+    RegionId, ReplicaRecord, ReplicaStatus, Report, Saved, Seq, Settings, Shard, ShardMessage, Slot, Stamp,
+    Stop, Ticket, Txn,
 };
 
 const POLL_GROUPS_EVERY: Duration = Duration::from_millis(20);
@@ -63,7 +64,9 @@ impl Host {
     pub fn new(settings: Settings, me: NodeId, saved: Saved, seed: u64, now: Instant) -> Host {
         assert!(settings.lease <= LONGEST_LEASE, "a lease lasts one second at most");
         let mut random = Random(seed);
-        let is_fresh = saved.is_fresh() || Rule::FreshnessCounter.is_off();
+        // A lone replica has given its votes to nobody, and has no peer to recover from. Whatever its disk has is the truth.
+        let is_lone = settings.quorum == Quorum::ONE;
+        let is_fresh = saved.is_fresh() || is_lone || Rule::FreshnessCounter.is_off();
         // The counter is raised only after a sync, so no crash or power loss can leave it ahead of the disk.
         // Script: recovery/three_disks_that_are_proved_old_wait_for_a_salvage
         let has_lost_writes = !is_fresh && saved.is_old && !Rule::ProvedOldCountsAsLost.is_off();
@@ -111,6 +114,9 @@ impl Host {
             // A store without a life has been put together by hand, and may lack votes.
             record.farewell.take_if(|_| saved.stamp.life == 0);
             record.farewell.iter_mut().for_each(|farewell| farewell.is_fresh &= is_fresh);
+            if is_lone {
+                record = ReplicaRecord::founding(Quorum::ONE.each(|_| me));
+            }
             host.replicas.get_or_insert_with(shard, || Replica::new(&mut host.env, shard, record));
             host.unfinished.insert(shard);
         }

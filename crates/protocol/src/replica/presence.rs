@@ -23,7 +23,7 @@ impl Replica {
     /// This replica knows of every vote that the present holders cast before this time.
     pub fn all_votes_known_until(&self, env: &Env) -> Option<Instant> {
         let until = |region| self.votes_known_until(env, region, self.incarnation(region));
-        env.quorum().others(env.me.region).map(until).min().flatten()
+        env.quorum().regions().map(until).min().flatten()
     }
 
     /// Keeps word of a promise for a group that is not at hand. The mark sees to it that the group takes it up.

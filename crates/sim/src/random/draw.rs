@@ -11,7 +11,7 @@ pub trait Draw {
     /// Each order of magnitude is about as likely as any other.
     fn span(&mut self, least: Micros, most: Micros) -> Micros;
     fn region(&mut self, quorum: Quorum) -> RegionId;
-    /// At least one region, and not all.
+    /// At least one region, and not all of several.
     fn regions(&mut self, quorum: Quorum) -> RegionSet;
 }
 
@@ -36,6 +36,6 @@ impl Draw for Rng {
     fn regions(&mut self, quorum: Quorum) -> RegionSet {
         let mut regions = quorum.each(|region| region);
         self.shuffle(&mut regions);
-        regions[..self.usize(1..regions.len())].iter().copied().collect()
+        regions[..self.usize(1..regions.len().max(2))].iter().copied().collect()
     }
 }

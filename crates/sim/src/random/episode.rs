@@ -38,6 +38,18 @@ listed! {
 }
 
 impl Kind {
+    /// Those that the only node of a cluster must survive.
+    pub const LONE: [Kind; 9] = [
+        Kind::Pause,
+        Kind::Drift,
+        Kind::Stall,
+        Kind::Congest,
+        Kind::SlowDisk,
+        Kind::Trim,
+        Kind::Restart,
+        Kind::Stop,
+        Kind::Reboot,
+    ];
     /// Those that make a node forget something. They are drawn more often.
     pub const FORGETFUL: [Kind; 5] = [Kind::Restart, Kind::Reboot, Kind::OldDisk, Kind::Wipe, Kind::Replace];
 }
@@ -126,7 +138,7 @@ fn stop(random: &mut Rng, quorum: Quorum, node: Node, start: Micros, end: Micros
     if random.percent(70) {
         faults.extend([((start + end) / 2, BidFarewell(one)), (end, Backup(one))]);
         faults.extend(random.bool().then_some((end, PowerOff(one))));
-        if random.percent(75) {
+        if quorum != Quorum::ONE && random.percent(75) {
             let others =
                 quorum.others(node.region()).map(|region| Nodes::of_regions(RegionSet::NONE.with(region)));
             let mut others = Vec::from_iter(others);

@@ -64,23 +64,24 @@ pub fn heal(world: &mut World, plan: &Plan, last_value: u32) {
         random.shuffle(&mut regions);
         healing.majority(
             regions[..plan.quorum().majority()].iter().copied().collect(),
-            "run: progress with three regions",
+            "run: progress with a bare majority",
         );
     }
-    if random.u8(..3) == 0 {
-        healing.four_regions(&mut random);
+    // With three regions, a replica has a majority of peers only while none is out.
+    if random.u8(..3) == 0 && plan.quorum().spare() > 1 {
+        healing.recovery_beside_broken_regions(&mut random);
     }
     if random.u8(..3) == 0 {
-        healing.two_ailing_regions(&mut random);
+        healing.ailing_minority(&mut random);
     }
     healing.everything();
 }
 
 impl Healing<'_> {
-    /// The other two regions stay as broken as they are.
+    /// The other regions stay as broken as they are.
     fn majority(&mut self, regions: RegionSet, path: &'static str) {
         self.repair(Nodes::of_regions(regions));
-        // Three regions owe progress only while they have all their replicas.
+        // These regions owe progress only while they have all their replicas.
         // Nor do they for a group that one of them has stopped, since the witnesses may be among the others.
         let excused = |world: &World, group: GroupId| {
             let holder = |region| world.host(world.node_for(world.shard_of(group), region));
@@ -93,13 +94,14 @@ impl Healing<'_> {
         }
     }
 
-    /// The fifth region stays as broken as it is, and may get worse. A replica whose three other peers are in good
-    /// standing must recover all the same.
-    fn four_regions(&mut self, random: &mut Rng) {
+    /// A majority and one more region come back. The others stay as broken as they are, and may get worse. A replica that
+    /// has a majority of peers in good standing must recover all the same.
+    fn recovery_beside_broken_regions(&mut self, random: &mut Rng) {
         let mut regions = self.world.quorum().each(|region| region);
         random.shuffle(&mut regions);
-        let four = self.world.quorum().all().without(regions[0]);
-        let (sound, rebooted) = (Nodes::of_regions(four), self.world.node_for(Shard(0), regions[1]).into());
+        let regions = &regions[self.world.quorum().spare() - 1..];
+        let back: RegionSet = regions.iter().copied().collect();
+        let (sound, rebooted) = (Nodes::of_regions(back), self.world.node_for(Shard(0), regions[0]).into());
         self.repair(sound);
         let worse = [Fault::Stall(!sound), Fault::Congest(!sound), Fault::Slow(!sound, sound, 700)];
         if let Some(&fault) = worse.get(random.usize(..4)) {
@@ -108,13 +110,13 @@ impl Healing<'_> {
             (0..random.u8(..8)).for_each(|_| self.pass_time());
             self.world.inject(fault);
         }
-        self.wait("recovery with four regions", |world| held_up(world, four));
-        self.world.count("run: recovery with four regions");
+        self.wait("recovery beside broken regions", |world| held_up(world, back));
+        self.world.count("run: recovery beside broken regions");
     }
 
-    /// All regions come back, and two of them then become slow, or their disks hang. That is harder on the other three than
-    /// darkness, because those two still answer, and may be leading or sending a state.
-    fn two_ailing_regions(&mut self, random: &mut Rng) {
+    /// All regions come back, and a minority then becomes slow, or its disks hang. That is harder on the others than
+    /// darkness, because those regions still answer, and may be leading or sending a state.
+    fn ailing_minority(&mut self, random: &mut Rng) {
         let mut regions = self.world.quorum().each(|region| region);
         random.shuffle(&mut regions);
         self.repair(Nodes::ALL);
@@ -127,7 +129,7 @@ impl Healing<'_> {
         }
         self.majority(
             regions[..self.world.quorum().majority()].iter().copied().collect(),
-            "run: progress beside two ailing regions",
+            "run: progress beside an ailing minority",
         );
     }
 
@@ -326,7 +328,7 @@ fn unsettled(world: &World, regions: RegionSet) -> Option<String> {
     ))
 }
 
-/// A replica in one of these regions that is still recovering, although those of the three others are in good standing.
+/// A replica in one of these regions that is still recovering, although those of the others are in good standing.
 fn held_up(world: &World, regions: RegionSet) -> Option<String> {
     world.shards().find_map(|shard| {
         let status = |node: Node| world.host(node)?.status(shard);

@@ -60,6 +60,10 @@ impl Plan {
 
     /// The faults that strike one copy of one group. They are drawn apart from the episodes.
     fn flaws(&self) -> BTreeMap<Micros, Vec<Fault>> {
+        if self.quorum() == Quorum::ONE {
+            // Nothing could notice or repair them.
+            return BTreeMap::new();
+        }
         self.mistakes()
             .into_iter()
             .chain(self.glitches())

@@ -20,17 +20,22 @@ pub struct Plan {
     pub length: Micros,
     /// The faults.
     pub episodes: Vec<Episode>,
-    /// Whether three regions must first make progress by themselves.
+    /// Whether a bare majority must first make progress by itself.
     pub heal_majority_first: bool,
     /// Whether clocks stand still in it.
     pub has_standstills: bool,
 }
 
 impl Plan {
-    /// The plan that this seed stands for.
+    /// The plan that this seed stands for, in five regions.
     pub fn draw(seed: u64) -> Plan {
+        Plan::draw_for(Quorum::FIVE, seed)
+    }
+
+    /// The plan that this seed stands for, in so many regions.
+    pub fn draw_for(quorum: Quorum, seed: u64) -> Plan {
         let random = &mut Rng::with_seed(Rng::with_seed(seed).u64(..));
-        let mut settings = settings(random);
+        let mut settings = Settings { quorum, ..settings(random) };
         if seed.is_multiple_of(7) {
             settings.held_bytes = [0, 200][(seed % 2) as usize];
         }
@@ -43,7 +48,7 @@ impl Plan {
         if seed.is_multiple_of(13) {
             settings.reach = settings.pipeline;
         }
-        let nodes = if settings.shards > 1 && random.percent(30) { 2 } else { 1 };
+        let nodes = if settings.shards > 1 && quorum != Quorum::ONE && random.percent(30) { 2 } else { 1 };
         let setup = Setup {
             pace: pace(random, settings.quorum),
             settings,
@@ -59,7 +64,7 @@ impl Plan {
             setup,
             groups,
             length,
-            episodes: episodes(random, length),
+            episodes: episodes(random, quorum, length),
             heal_majority_first,
             has_standstills: seed % 9 == 2,
         }
@@ -116,12 +121,16 @@ fn pace(random: &mut Rng, quorum: Quorum) -> Pace {
 }
 
 /// A run has only some kinds of fault, so that those meet each other often, and in a few bursts.
-fn episodes(random: &mut Rng, length: Micros) -> Vec<Episode> {
+fn episodes(random: &mut Rng, quorum: Quorum, length: Micros) -> Vec<Episode> {
     let mut kinds: Vec<Kind> = (0..random.usize(1..6)).map(|_| random.one_of(Kind::ALL)).collect();
     kinds.extend(random.percent(50).then(|| random.one_of(&Kind::FORGETFUL)));
+    if quorum == Quorum::ONE {
+        kinds.fill_with(|| random.one_of(&Kind::LONE));
+    }
     let cues: Vec<Cue> = (0..random.usize(1..5)).map(|_| random.one_of(Cue::ALL)).collect();
     let bursts: Vec<Micros> = (0..random.usize(1..8)).map(|_| random.u64(..length)).collect();
     let (count, changes_of_majority) = (random.span(3, 40), random.one_of(&[0, 0, 4, 8, 16]));
+    let changes_of_majority = if quorum == Quorum::ONE { 0 } else { changes_of_majority };
     let episode = |index| Episode {
         kind: if index < count { random.one_of(&kinds) } else { Kind::BareMajority },
         after: if index < count {
