@@ -10,6 +10,7 @@ pub mod admin;
 mod auth;
 mod console;
 mod datastore;
+mod emulator;
 mod message;
 mod metrics;
 mod routes;

@@ -14,6 +14,9 @@ use crate::{Epochs, format};
 pub const SYSTEM_GROUP: GroupId = GroupId([0; 16]);
 /// The cluster version of a map whose format has none.
 pub(crate) const FIRST_CLUSTER_VERSION: u32 = 12;
+/// A replica moves by copying from the other regions, so in one region no second node could ever get a shard.
+pub const ONE_NODE_ONLY: &str =
+    "a cluster of one region has only one node. For more, create one of 3, 5 or 7 regions";
 /// The map is one entity of at most 1 MiB. The indexes may take a quarter, which leaves room for members and moves.
 const MAX_CATALOG_BYTES: usize = 256 << 10;
 

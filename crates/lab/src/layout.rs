@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::wan::Subnet;
-use crate::{DemoOptions, GatewayInfo, NodeInfo, NodeState, Region, ports};
+use crate::{DemoOptions, GatewayInfo, NodeInfo, NodeState, Region, Served, ports};
 
 const FORMAT: u32 = 1;
 const DEFAULT_PORT: u16 = 8081;
@@ -49,6 +49,11 @@ impl Layout {
             fs::read_to_string(path).with_context(|| format!("cannot read the indexes in {}", path.display()))
         });
         let indexes = indexes.transpose()?;
+        ensure!(
+            !Served::has_used(&options.dir),
+            "{0} is no demo's folder. Start `quorate serve --dir {0}`, or choose another --dir",
+            options.dir.display()
+        );
         let dir = fs::create_dir_all(&options.dir).and_then(|()| options.dir.canonicalize());
         let dir = dir.with_context(|| format!("cannot use the folder {}", options.dir.display()))?;
         let lock = File::open(&dir)?;

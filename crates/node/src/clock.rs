@@ -255,15 +255,19 @@ impl WallClock {
             return;
         }
         let mut state = self.state.lock();
-        let own = self.own_vote(&state);
         // The peer read its clock at an unknown moment of the exchange. Our clock is moved only as far
         // as that proves necessary, so an answer that was delayed moves nothing.
         let [system, shown] = [theirs.system, theirs.shown]
             .map(|time| state.correction.max(self.offset(time, received)).min(self.offset(time, asked)));
         let confirmed = theirs.confirmed.map(|time| self.offset(time, received));
         state.samples[region.index()] = Some(Sample { taken: received, system, shown, confirmed });
-        let vote = state.vote(own, self.offset(system_time(), now()), received);
-        let known = state.running_time(received).max(theirs.running);
+        self.decide(&mut state, theirs.running, received);
+    }
+
+    /// Confirms the time, if the samples allow that. `running` is the running time that a peer has told of.
+    fn decide(&self, state: &mut State, running: Option<u64>, received: Instant) {
+        let vote = state.vote(self.own_vote(state), self.offset(system_time(), now()), received);
+        let known = state.running_time(received).max(running);
         let Some(running) = known.or_else(|| (vote.is_some() && state.is_cluster_new(received)).then_some(0))
         else {
             return;
@@ -299,6 +303,18 @@ impl Clock {
             clock.wall.resume(times, now());
         }
         tokio::spawn(clock.clone().keep_storing(store));
+        if quorum == Quorum::ONE {
+            // No reading will ever come, and the running time would stand still.
+            let own = clock.clone();
+            let confirm = move || own.wall.decide(&mut own.wall.state.lock(), None, now());
+            confirm();
+            tokio::spawn(async move {
+                loop {
+                    tokio::time::sleep(Duration::from_micros(VALID_FOR_US / 10)).await;
+                    confirm();
+                }
+            });
+        }
         Ok(clock)
     }
 

@@ -21,6 +21,9 @@ pub struct Config {
     /// The file that this was read from, if any.
     #[serde(skip)]
     pub file: Option<PathBuf>,
+    /// Whether this is the node of `quorate serve`.
+    #[serde(skip)]
+    pub is_standalone: bool,
     /// The node's name, which is unique in its cluster.
     pub name: String,
     /// The name of its region.
@@ -378,7 +381,7 @@ impl ClusterConfig {
         check_name("the cluster's id", &self.id)?;
         self.regions.iter().try_for_each(|region| check_name("a region's name", region))?;
         if self.regions.iter().collect::<BTreeSet<_>>().len() < self.quorum().count() {
-            return Err("the five regions need five different names".into());
+            return Err("each region needs a name of its own".into());
         }
         if !(1..=MAX_SHARDS).contains(&self.shards) {
             return Err(format!("`shards` must be from 1 to {MAX_SHARDS}"));
@@ -387,6 +390,9 @@ impl ClusterConfig {
             return Err(format!("`partitions` must be from 1 to {MAX_PARTITIONS}"));
         }
         self.seeds.iter().try_for_each(|seed| check_address(seed))?;
+        if self.quorum() == Quorum::ONE && self.founders.len() > 1 {
+            return Err(quorate_cluster::ONE_NODE_ONLY.into());
+        }
         let mut seen = BTreeSet::new();
         for founder in &self.founders {
             check_name("a founder's name", &founder.name)?;

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use quorate_protocol::Saved;
+use quorate_protocol::{Quorum, Saved};
 use quorate_storage::{Error, KeptStore, Options, Restored, Store};
 use quorate_worker::Pool;
 use tokio::task::block_in_place;
@@ -29,6 +29,9 @@ fn options(config: &Config) -> Options {
 pub async fn open(config: &Config) -> Result<(Store, Vec<Saved>), Error> {
     let open = || block_in_place(|| Store::open(&config.data, &options(config)));
     let opened = open();
+    if config.cluster.quorum() == Quorum::ONE {
+        return opened.map_err(|error| refuse_damage(config, error));
+    }
     let Err(Error::Damaged(why)) = opened else { return opened };
     let kept = quorate_storage::set_aside(&config.data)?;
     tracing::error!(
@@ -38,6 +41,17 @@ pub async fn open(config: &Config) -> Result<(Store, Vec<Saved>), Error> {
          of them have the data, `quorate restore-store` puts it back"
     );
     open()
+}
+
+/// The only node of a cluster has nobody to recover from, so it must not go on with an empty store.
+fn refuse_damage(config: &Config, error: Error) -> Error {
+    let Error::Damaged(why) = error else { return error };
+    let (flag, path) = config.file.as_ref().map_or(("--dir", &config.data), |file| ("--config", file));
+    Error::Incompatible(format!(
+        "its store is damaged ({why}), and no other region has the data. Put a copy of the folder in its place, or save \
+         what can still be read with `quorate restore-store {flag} {}`",
+        path.display()
+    ))
 }
 
 /// Opens the store for an operator's command. It makes no data folder, and sets nothing aside.
@@ -68,6 +82,11 @@ pub async fn outwait_disk(data: &Path, why: &str, waiting: &Waiting) -> bool {
 /// Puts back all the stores that are set aside in the data folder, and the one in `kept` too. The node must not be
 /// running.
 pub fn restore_store(config: &Config, kept: Option<&Path>) -> Result<Restored, Error> {
+    // The only node of a cluster leaves a damaged store where it is.
+    if config.cluster.quorum() == Quorum::ONE && matches!(open_existing(config), Err(Error::Damaged(_))) {
+        quorate_storage::set_aside(&config.data)?;
+        quorate_storage::preserve_kept_stores(&config.data, "no other region has its data")?;
+    }
     let newest = quorate_storage::kept_stores(&config.data).pop().map(|store| store.path);
     let none = || Error::Incompatible(format!("no store has been set aside in {}", config.data.display()));
     quorate_storage::restore(&config.data, kept.or(newest.as_deref()).ok_or_else(none)?, &options(config))

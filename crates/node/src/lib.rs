@@ -20,6 +20,7 @@ mod peer_rpc;
 mod reachability;
 mod router;
 mod stalled;
+mod standalone;
 mod start;
 
 pub use config::{ClientSecurity, ClusterConfig, Config, ConfigError, Founder, default_partitions};
@@ -40,4 +41,4 @@ pub use quorate_transport::{
     issue_certificate, issue_certificate_for_clients, read_backlog, read_silence, read_text,
 };
 pub use router::{Gathered, PageSize, Router};
-pub use start::{control_runtime, listen};
+pub use start::{check_folder, control_runtime, listen};

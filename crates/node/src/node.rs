@@ -341,8 +341,10 @@ impl Node {
     /// Gives up leases, passes requests to other regions for a moment, then refuses new ones, and
     /// returns once those in progress are answered.
     pub async fn stop(&self) {
-        self.workers.resign().await;
-        sleep(FAREWELL).await;
+        if self.quorum() != Quorum::ONE {
+            self.workers.resign().await;
+            sleep(FAREWELL).await;
+        }
         self.drain().await;
         // A counter that outlives a reboot proves the disk by itself, and then a farewell could only delay the return.
         if self.config.durable_counter_dir.is_none() {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use quorate_cluster::{ClusterMap, Directory};
-use quorate_protocol::{NodeId, Partition, Saved};
+use quorate_protocol::{NodeId, Partition, Quorum, Saved};
 use quorate_storage::{IDENTITY, Store};
 use quorate_transport::handshake::Transport;
 use quorate_transport::identity;
@@ -45,8 +45,8 @@ impl Node {
     pub async fn start(config: Config, waiting: &Waiting) -> Result<Arc<Node>, StartError> {
         quorate_storage::check_user(&config.data)?;
         let mut counter = lock_counter(&config, waiting).await?;
-        let listener =
-            listen(config.peer_listen).map_err(|error| format!("cannot listen for peers: {error}"))?;
+        let listener = (!config.is_standalone).then(|| listen(config.peer_listen)).transpose();
+        let listener = listener.map_err(|error| format!("cannot listen for peers: {error}"))?;
         check_label(&config)?;
         let (store, mut saved) = disk::open(&config).await?;
         let (config, store) = (Arc::new(config), Arc::new(store));
@@ -59,15 +59,21 @@ impl Node {
         let map = match membership::load_map(&store, config.cluster.shards)? {
             Some(map) => map,
             None => {
-                let (map, known) =
-                    membership::await_membership(&config, &listener, ticket, arrival, waiting).await?;
+                let (map, known) = match &listener {
+                    Some(listener) => {
+                        membership::await_membership(&config, listener, ticket, arrival, waiting).await?
+                    }
+                    None => (membership::create_alone(&config, ticket)?, Default::default()),
+                };
                 store.set_local(OWNER, owner(&config).as_bytes())?;
                 membership::save_addresses(&store, &known)?;
                 map
             }
         };
         // The label only repeats what the store holds, so a bad one is no reason to keep a sound store out of use.
-        if let Err(error) = quorate_storage::write_label(&config.data, owner(&config).as_bytes()) {
+        if !config.is_in_memory()
+            && let Err(error) = quorate_storage::write_label(&config.data, owner(&config).as_bytes())
+        {
             tracing::warn!(%error, "cannot write the store's label");
         }
         let id = settle_identity(&store, &config, &map)?;
@@ -114,9 +120,11 @@ impl Node {
         };
         let node = Node::new(config, store, clock, workers, routers, Membership::start(parts, home));
         let accepting = node.clone();
-        tokio::spawn(
-            async move { transport.listen(&listener, move |accepted| accepting.accept(accepted)).await },
-        );
+        if let Some(listener) = listener {
+            tokio::spawn(async move {
+                transport.listen(&listener, move |accepted| accepting.accept(accepted)).await
+            });
+        }
         Ok(node)
     }
 
@@ -183,6 +191,9 @@ async fn await_verdicts(peers: &Peers, me: NodeId) {
 
 /// Waits while `counter_dir` is full. It is not on the data folder's disk, so the operator is told which to free.
 async fn lock_counter(config: &Config, waiting: &Waiting) -> io::Result<Counter> {
+    if config.cluster.quorum() == Quorum::ONE {
+        return Counter::unsaved(config.cluster.partitions);
+    }
     loop {
         match outwait(|| {
             let ClusterConfig { id, partitions, .. } = &config.cluster;
@@ -229,6 +240,13 @@ fn outwait<T>(take: impl Fn() -> io::Result<T>) -> io::Result<T> {
     }
 }
 
+/// Refuses a data folder of another user or another node, and says whether it has this node's store. It changes nothing.
+pub fn check_folder(config: &Config) -> Result<bool, StartError> {
+    quorate_storage::check_user(&config.data)?;
+    let label = quorate_storage::read_label(&config.data);
+    check_owner(label.as_deref(), config).map(|()| label.is_some())
+}
+
 /// A folder that another process has locked is left to the store, which says so and changes nothing either.
 fn check_label(config: &Config) -> Result<(), StartError> {
     let checked = check_owner(quorate_storage::read_label(&config.data).as_deref(), config);
@@ -242,6 +260,11 @@ fn check_label(config: &Config) -> Result<(), StartError> {
 fn check_owner(recorded: Option<&[u8]>, config: &Config) -> Result<(), StartError> {
     let me = owner(config);
     match recorded.map(String::from_utf8_lossy) {
+        Some(owner) if owner != me && config.is_standalone => Err(format!(
+            "{} belongs to {owner}. Start that with `quorate node`, or choose another --dir",
+            config.data.display()
+        )
+        .into()),
         Some(owner) if owner != me => Err(format!(
             "{} belongs to {owner}, and this is {me}. Correct the configuration, or give this node its own \
                  data folder",

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use quorate_lab::{Credentials, DEFAULT_DIR, NodeInfo, NodeState};
+use quorate_lab::{Credentials, DEFAULT_DIR, DEFAULT_SERVE_DIR, NodeInfo, NodeState, Served};
 use quorate_node::{clean_token, read_text};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -14,6 +14,7 @@ use ureq::Agent;
 use ureq::http::{Method, Request, Response, header};
 use ureq::tls::{PemItem, RootCerts, TlsConfig, parse_pem};
 
+const LISTING: &str = "cluster.json";
 const MAX_REPLY_BYTES: u64 = 1 << 30;
 /// For how long [`Client::insist`] tries. It is enough for a node to restart.
 const INSIST_FOR: Duration = Duration::from_secs(30);
@@ -22,12 +23,12 @@ const IDLE_CONNECTIONS: usize = 32;
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Connection")]
 pub struct Target {
-    /// Any node's client address [default: a node of the demo in --dir]
+    /// Any node's client address [default: a node that runs in --dir]
     #[arg(long, value_name = "HOST:PORT", env = "QUORATE_ENDPOINT", global = true)]
     endpoint: Option<String>,
-    /// The folder of a running demo
-    #[arg(long, default_value = DEFAULT_DIR, global = true)]
-    dir: PathBuf,
+    /// The folder of a running `quorate demo` or `quorate serve` [default: demo-data, or quorate-data if only that is in use]
+    #[arg(long, global = true)]
+    dir: Option<PathBuf>,
     /// The demo's node or region to ask [default: the first that is running]
     #[arg(long, value_name = "NAME", global = true)]
     via: Option<String>,
@@ -50,7 +51,10 @@ pub struct Client {
 
 impl Target {
     pub fn dir(&self) -> &Path {
-        &self.dir
+        self.dir.as_deref().unwrap_or_else(|| {
+            let [demo, serve] = [DEFAULT_DIR, DEFAULT_SERVE_DIR].map(Path::new);
+            if !demo.join(LISTING).exists() && Served::address(serve).is_some() { serve } else { demo }
+        })
     }
 
     /// This node of a demo. An endpoint is left as it is.
@@ -64,11 +68,11 @@ impl Target {
         let endpoint = match &self.endpoint {
             Some(endpoint) => endpoint.clone(),
             None => {
-                if let Some(demo) = Credentials::of_demo(&self.dir) {
+                if let Some(demo) = Credentials::of_demo(self.dir()) {
                     token.get_or_insert(demo.token);
                     ca.get_or_insert(demo.ca);
                 }
-                self.demo_endpoint()?
+                Served::address(self.dir()).map_or_else(|| self.demo_endpoint(), Ok)?
             }
         };
         let origin = match (endpoint.contains("://"), ca.is_some() || token.is_some()) {
@@ -94,10 +98,10 @@ impl Target {
             nodes: Vec<NodeInfo>,
         }
 
-        let listing = std::fs::read(self.dir.join("cluster.json")).with_context(|| {
+        let listing = std::fs::read(self.dir().join(LISTING)).with_context(|| {
             format!(
-                "no demo runs in {}. Start one with `quorate demo`, or give --dir or --endpoint",
-                self.dir.display()
+                "no demo runs in {}, and no `quorate serve`. Start one, or give --dir or --endpoint",
+                self.dir().display()
             )
         })?;
         let Listing { nodes } = serde_json::from_slice(&listing).context("cannot read cluster.json")?;

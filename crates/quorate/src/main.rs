@@ -15,6 +15,7 @@ mod gateway;
 mod node;
 mod operator;
 mod output;
+mod serve;
 mod token;
 
 use std::process::ExitCode;
@@ -25,8 +26,8 @@ use tokio::signal::unix::{SignalKind, signal};
 
 /// A transactional store that keeps working when a whole region goes dark.
 ///
-/// Quorate keeps each entity group in five regions and speaks the Cloud Datastore v1 API.
-/// `quorate demo` runs all five on this machine.
+/// Quorate keeps each entity group in 3, 5 or 7 regions and speaks the Cloud Datastore v1 API.
+/// `quorate serve` runs a single node, and `quorate demo` a whole cluster on this machine.
 #[derive(Parser)]
 #[command(name = "quorate", version = env!("QUORATE_VERSION"), max_term_width = 110)]
 struct Cli {
@@ -36,6 +37,7 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    Serve(serve::Args),
     Demo(demo::Args),
     Fault(fault::Args),
     Bench(Box<bench::Args>),
@@ -64,6 +66,7 @@ enum Command {
 
 fn main() -> ExitCode {
     let result = match Cli::parse().command {
+        Command::Serve(args) => serve::run(args),
         Command::Demo(args) => block_on(demo::run(args)),
         Command::Fault(args) => block_on(fault::run(args)),
         Command::Bench(args) => block_on(bench::run(*args)),

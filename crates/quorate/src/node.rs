@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use anyhow::{Context, Result, anyhow};
 use nix::sys::signal::{SigSet, Signal};
-use quorate_api::{Protection, Security};
+use quorate_api::{Listener, Protection, Security};
 use quorate_node::{Config, Node, Refused, Standby, StartError, Waiting};
 use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
 use tracing_subscriber::EnvFilter;
@@ -51,11 +51,22 @@ pub fn run(args: &Args) -> Result<()> {
         tracing::warn!("--create does nothing. To create a cluster, run `quorate cluster create` once");
     }
     let security = Security::of(&config, args.insecure)?;
+    let bind = |config: &Config| Listener::bind(config.client_listen).context("cannot listen for clients");
+    run_until_stopped(config, security, bind, || ())
+}
+
+/// Runs the node, and ends the process when it has stopped. `announce` is called once clients are served.
+pub fn run_until_stopped(
+    config: Config,
+    security: Security,
+    bind: impl FnOnce(&Config) -> Result<Listener>,
+    announce: impl FnOnce(),
+) -> Result<()> {
     stop_at_any_panic();
     // A file that reaches its size limit is a full disk to wait out, not a reason to die.
     signal_hook::flag::register(SIGXFSZ, Arc::default())?;
     let runtime = quorate_node::control_runtime().context("cannot start threads")?;
-    runtime.block_on(serve(config, security))?;
+    runtime.block_on(serve(config, security, bind, announce))?;
     // All that was acknowledged is on disk, so there is no reason to wait for a compaction to end.
     signal_hook::low_level::exit(0)
 }
@@ -69,7 +80,12 @@ pub fn stop_at_any_panic() {
 }
 
 pub fn start_logging(json: bool) {
-    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("info"));
+    log_from("info", json);
+}
+
+/// Logs from this level up, unless `RUST_LOG` names another.
+pub fn log_from(level: &str, json: bool) {
+    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new(level));
     let logger =
         tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).with_target(false);
     // With its disk full a node cannot log, and complaining of that would panic.
@@ -103,9 +119,14 @@ impl StopSignals {
     }
 }
 
-async fn serve(config: Config, security: Security) -> Result<()> {
+async fn serve(
+    config: Config,
+    security: Security,
+    bind: impl FnOnce(&Config) -> Result<Listener>,
+    announce: impl FnOnce(),
+) -> Result<()> {
     let signals = StopSignals::catch()?;
-    let listener = quorate_api::Listener::bind(config.client_listen).context("cannot listen for clients")?;
+    let listener = bind(&config)?;
     if let Ok(why) = std::env::var(REFUSED) {
         // Exiting would make a supervisor start the node again, and a copy must not keep trying.
         tracing::error!("the cluster has refused this node, so it serves nobody: {why}");
@@ -143,6 +164,7 @@ async fn serve(config: Config, security: Security) -> Result<()> {
     signals.end_at_once.store(false, SeqCst);
     let Config { name, region, client_listen, peer_listen, .. } = node.config();
     tracing::info!(name, region, %client_listen, %peer_listen, "serving");
+    announce();
 
     let stopped = async {
         stop.await;

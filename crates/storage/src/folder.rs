@@ -41,12 +41,19 @@ const PAUSE_BETWEEN_FILES: Duration = Duration::from_millis(20);
 /// How Linux reports bytes that a disk or a file system cannot give back.
 const UNREADABLE: [Errno; 5] = [Errno::IO, Errno::BADMSG, Errno::UCLEAN, Errno::NODATA, Errno::ILSEQ];
 
+/// The data folder of a store that is only in memory. Nothing can be made or found under this path.
+pub const NOWHERE: &str = "/dev/null/memory";
+
 #[derive(Clone, Debug)]
 pub(crate) struct Folder(pub PathBuf);
 
 impl Folder {
     pub fn state(&self) -> PathBuf {
         self.0.join(STATE)
+    }
+
+    pub fn is_nowhere(&self) -> bool {
+        self.0 == Path::new(NOWHERE)
     }
 
     /// Creates the folder if need be, and keeps other processes out until the result is dropped.

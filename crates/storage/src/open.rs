@@ -22,6 +22,16 @@ use crate::{Error, Options, Result, checkpoint, replay, version};
 
 /// Everything in the result is durable, because what is replayed goes into a checkpoint.
 pub fn open(folder: &Folder, tuning: &Tuning, options: &Options) -> Result<(Parts, Vec<Saved>)> {
+    let parts = if folder.is_nowhere() {
+        create(folder, tuning, options)?
+    } else {
+        open_folder(folder, tuning, options)?
+    };
+    let saved = parts.memories().map(|memory| saved(&memory)).collect();
+    Ok((parts, saved))
+}
+
+fn open_folder(folder: &Folder, tuning: &Tuning, options: &Options) -> Result<Parts> {
     let lock = folder.lock()?;
     let marked = version::by_marks(&folder.state())?;
     folder.clear_scratch()?;
@@ -33,9 +43,7 @@ pub fn open(folder: &Folder, tuning: &Tuning, options: &Options) -> Result<(Part
     }
     // An earlier start may have ended between renaming the store into place and making that durable.
     folder.sync_with_ancestors()?;
-    let parts = reopen(folder, tuning, options, lock, marked).map_err(|error| folder.diagnose(error))?;
-    let saved = parts.memories().map(|memory| saved(&memory)).collect();
-    Ok((parts, saved))
+    reopen(folder, tuning, options, lock, marked).map_err(|error| folder.diagnose(error))
 }
 
 /// Makes an empty store.
@@ -43,9 +51,15 @@ pub fn create(folder: &Folder, tuning: &Tuning, options: &Options) -> Result<Par
     let mut settings = tuning.state()?;
     settings.create_if_missing(true);
     settings.create_missing_column_families(true);
-    let db = DB::open_cf_descriptors(&settings, folder.state(), families(tuning, true))?;
-    let (engine, segments) =
-        (Engine::new(db, folder, tuning, Purpose::Serving, None), SegmentLog::open(&folder.state())?);
+    let (path, segments) = if folder.is_nowhere() {
+        settings.set_env(&rocksdb::Env::mem_env()?);
+        // The library wants the path to be a real folder too, although nothing is written there.
+        ("/proc".into(), SegmentLog::default())
+    } else {
+        (folder.state(), SegmentLog::open(&folder.state())?)
+    };
+    let db = DB::open_cf_descriptors(&settings, path, families(tuning, true))?;
+    let engine = Engine::new(db, folder, tuning, Purpose::Serving, None);
     let parts = Parts::load(engine, segments, vote_log::draw(), options)?;
     parts.log.begin_after(0)?;
     checkpoint::take(&parts)?;

@@ -105,7 +105,9 @@ impl Parts {
 
     /// Raises the store's version, unless it is that high already. It is durable when this returns.
     pub fn raise_version(&self, version: u32) -> Result<()> {
-        crate::version::mark(&self.engine.folder.state(), version)?;
+        if !self.engine.folder.is_nowhere() {
+            crate::version::mark(&self.engine.folder.state(), version)?;
+        }
         self.version.fetch_max(version, SeqCst);
         Ok(())
     }

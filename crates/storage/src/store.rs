@@ -35,7 +35,8 @@ pub struct Store {
 
 impl Store {
     /// Opens the store in `dir`, or makes an empty one, and returns what each partition has saved. After
-    /// [`Error::Damaged`], call [`set_aside`](crate::set_aside) and open it again.
+    /// [`Error::Damaged`], call [`set_aside`](crate::set_aside) and open it again. A store in [`NOWHERE`](crate::NOWHERE) is
+    /// always new, and has no files.
     pub fn open(dir: &Path, options: &Options) -> Result<(Store, Vec<Saved>)> {
         let tuning = Tuning::new(options);
         let (parts, saved) = open::open(&Folder(dir.to_owned()), &tuning, options)?;

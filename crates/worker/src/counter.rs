@@ -59,6 +59,14 @@ impl Counter {
         Ok(Counter { durable: Some(durable), ..self })
     }
 
+    /// A counter that ends with the process, and so proves nothing. The only node of a cluster needs no other.
+    pub fn unsaved(partitions: u16) -> io::Result<Counter> {
+        let file = rustix::fs::memfd_create("counter", rustix::fs::MemfdFlags::CLOEXEC)?.into();
+        let (in_memory, trails) =
+            (CounterFile { file, setting: 0 }, vec![Trail::default(); partitions.into()]);
+        Ok(Counter { in_memory, durable: None, name: String::new(), trails })
+    }
+
     /// What the counter knows of the partition. It is empty if the counter has not survived.
     pub fn trail(&mut self, partition: Partition) -> &mut Trail {
         &mut self.trails[partition.index()]

@@ -40,6 +40,11 @@ impl Security {
             }
             tracing::warn!("{problem}, but --insecure was given");
         }
+        Security::for_clients(config)
+    }
+
+    /// Reads what the configuration says about clients, for a caller that has checked by itself what is exposed.
+    pub fn for_clients(config: &Config) -> io::Result<Security> {
         let Some(clients) = &config.clients else { return Ok(Security(None)) };
         let parse = |field: &str, hex: &str| {
             let problem = format!("`{field}` must be the 64 hex digits that `quorate token root` prints");

@@ -39,7 +39,8 @@ impl Listener {
         self.socket.local_addr()
     }
 
-    fn new(socket: TcpListener, age: Duration) -> Listener {
+    /// Takes over a socket that has been listening for `age`.
+    pub fn new(socket: TcpListener, age: Duration) -> Listener {
         let (beats, mut beat) = (Beats::begin(), interval(BEAT_EVERY));
         beat.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let queued_since = Instant(beats.attentive_until().0.saturating_sub(age.as_micros() as u64));

@@ -48,8 +48,10 @@ pub async fn serve(
     Protection { guard, tls }: Protection,
     shutdown: impl Future<Output = ()>,
 ) -> io::Result<()> {
-    let services = Datastore::start_all(&node, guard.keeper()).derive({
-        let (node, routes, atlas) = (node.clone(), routes(node.clone(), guard.clone()), Atlas::start(&node));
+    let datastores = Datastore::start_all(&node, guard.keeper());
+    let routes = crate::emulator::add_to(routes(node.clone(), guard.clone()), &node, &datastores);
+    let services = datastores.derive({
+        let (node, atlas) = (node.clone(), Atlas::start(&node));
         move |datastore, workers| {
             datastore.answer_other_nodes();
             let (node, atlas, routes, guard) = (node.clone(), atlas.clone(), routes.clone(), guard.clone());

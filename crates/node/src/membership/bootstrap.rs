@@ -78,6 +78,17 @@ impl Plan {
     }
 }
 
+/// The first map of a cluster whose only founder needs no operator's word.
+pub fn create_alone(config: &Config, ticket: FounderTicket) -> Result<ClusterMap, String> {
+    if !quorate_storage::kept_stores(&config.data).is_empty() {
+        let dir = config.data.display();
+        return Err(format!(
+            "{dir} has only a damaged store. Put it back with `quorate restore-store --dir {dir}`"
+        ));
+    }
+    ClusterMap::decode(&Plan::of(config)?.seal([ticket]), config.cluster.shards)
+}
+
 /// Writes this node's replicas of the first map, if the map names its ticket and the store was never written.
 ///
 /// If the node has restarted since it handed in the ticket, the folder may be a copy from before the node

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use quorate_cluster::{ClusterMap, Member};
-use quorate_protocol::RegionId;
+use quorate_protocol::{Quorum, RegionId};
 use quorate_transport::frame::Connection;
 use quorate_transport::identity::Identity;
 use quorate_transport::peers::{Addresses, Arrivals};
@@ -63,6 +63,9 @@ impl Membership {
         let address = caller.addresses.first().ok_or_else(|| Error::refusal("the node gave no address"))?;
         let enrol = |map: &mut ClusterMap| map.enrol(&caller.name, region, address);
         if self.map().named(&caller.name).is_none() {
+            if self.node.quorum() == Quorum::ONE {
+                return Err(Error::refusal(quorate_cluster::ONE_NODE_ONLY));
+            }
             self.system.change_map(Instant::now() + ENROL_TIMEOUT, enrol).await?;
         }
         let mut map = ClusterMap::clone(&self.map());

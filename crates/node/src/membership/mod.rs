@@ -28,7 +28,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 pub use addresses::{load_addresses, load_moves, save_addresses};
-pub use bootstrap::{draw_ticket, found_replicas};
+pub use bootstrap::{create_alone, draw_ticket, found_replicas};
 pub use create::{Created, create_cluster};
 pub use directory::{load_map, save_map};
 pub use home::Home;

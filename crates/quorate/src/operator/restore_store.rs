@@ -17,15 +17,21 @@ const MAX_LOSSES_SHOWN: usize = 20;
 #[derive(clap::Args)]
 pub struct Args {
     /// The node's configuration
-    #[arg(long, value_name = "FILE")]
-    config: PathBuf,
+    #[arg(long, value_name = "FILE", required_unless_present = "dir")]
+    config: Option<PathBuf>,
+    /// The folder of `quorate serve`, in place of a configuration
+    #[arg(long, conflicts_with = "config")]
+    dir: Option<PathBuf>,
     /// A store that has been moved out of the data folder. Those that are in it are always used
     #[arg(long, value_name = "DIR")]
     from: Option<PathBuf>,
 }
 
 pub fn run(args: &Args) -> Result<()> {
-    let config = super::load_as_owner(&args.config)?;
+    let config = match &args.config {
+        Some(file) => super::load_as_owner(file)?,
+        None => quorate_node::Config::standalone(args.dir.as_deref(), None),
+    };
     let restored = quorate_node::restore_store(&config, args.from.as_deref()).map_err(|error| {
         anyhow!(
             "{}.\nNo store was restored, and none was deleted. If this one cannot be read, run the \
@@ -45,9 +51,14 @@ pub fn run(args: &Args) -> Result<()> {
     if restored.losses.len() > MAX_LOSSES_SHOWN {
         say!("  and {} more", restored.losses.len() - MAX_LOSSES_SHOWN)?;
     }
+    if config.cluster.regions.len() == 1 {
+        let loss =
+            if restored.shards_with_lost_writes > 0 { "Acknowledged writes may be missing. " } else { "" };
+        return say!("{loss}The node serves this store when it is next started.");
+    }
     if restored.shards_with_lost_writes > 0 {
         say!(
-            "In {} shards it may lack votes, and counts as a lost disk. With three such disks a shard waits for \
+            "In {} shards it may lack votes, and counts as a lost disk. With a majority of such disks a shard waits for \
              `quorate cluster salvage`.",
             restored.shards_with_lost_writes
         )?;

@@ -293,6 +293,9 @@ impl Maintenance {
     }
 
     fn free_deleted(&mut self) -> Result<Rest> {
+        if self.parts.engine.folder.is_nowhere() {
+            return Ok(Rest::exactly(IDLE_ROUND));
+        }
         let has_freed = self.deleter.lock().free_a_piece(self.space.deleted_bytes())?;
         Ok(if has_freed || (self.space.is_churning() && self.parts.engine.is_compacting()) {
             Rest::exactly(ROUND / 40)

@@ -56,7 +56,7 @@ impl Maintenance {
     pub(super) fn prepare_segment(&mut self) -> Result<Rest> {
         let parts = self.parts.clone();
         let log = &parts.log;
-        if !log.is_short_of_room() {
+        if !log.is_short_of_room() || parts.engine.folder.is_nowhere() {
             return Ok(Rest::until_woken(Duration::ZERO));
         }
         // Segments grow with what has been written, so that a store which is little used stays small.

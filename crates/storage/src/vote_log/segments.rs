@@ -11,13 +11,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::ops::RangeInclusive;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
-use rustix::fs::{Advice, OFlags, fadvise};
+use rustix::fs::{Advice, MemfdFlags, OFlags, fadvise, memfd_create};
 
 use super::frame::{AlignedBuffer, BLOCK};
 use crate::folder::{read_through, sync_folder};
@@ -26,6 +27,8 @@ use crate::folder::{read_through, sync_folder};
 const SPARE: &str = "votes-spare.tmp";
 /// Zeros are written in pieces of this size, so that a vote's write never queues behind many of them.
 const FILL_BYTES: u64 = 256 << 10;
+/// The least size of a segment in memory, which takes only what has been written to it.
+const BYTES_IN_MEMORY: u64 = 8 << 20;
 
 /// One file of the log.
 #[derive(Clone)]
@@ -77,8 +80,10 @@ impl Segment {
 }
 
 /// The log as one range of bytes, which has gaps where segments are missing.
+#[derive(Default)]
 pub struct SegmentLog {
-    folder: PathBuf,
+    /// Without one, the segments are files in memory, which have no names and end with the process.
+    folder: Option<PathBuf>,
     /// By their starts. This lock is never held across I/O.
     list: RwLock<BTreeMap<u64, Segment>>,
     /// Held while a segment is added, so that two never get the same range.
@@ -99,11 +104,18 @@ impl SegmentLog {
                 Err(error) => return Err(error),
             }
         }
-        Ok(SegmentLog { folder: folder.to_owned(), list: RwLock::new(list), adding: Mutex::default() })
+        Ok(SegmentLog { folder: Some(folder.to_owned()), list: RwLock::new(list), adding: Mutex::default() })
     }
 
     fn path(&self, segment: &Segment) -> PathBuf {
-        self.folder.join(Segment::name(segment.start, segment.end, segment.is_old))
+        match &self.folder {
+            Some(folder) => folder.join(Segment::name(segment.start, segment.end, segment.is_old)),
+            None => format!("/proc/self/fd/{}", segment.file.as_raw_fd()).into(),
+        }
+    }
+
+    fn folder(&self) -> io::Result<&Path> {
+        self.folder.as_deref().ok_or(ErrorKind::Unsupported.into())
     }
 
     /// The segments that end at or after a position, in order.
@@ -187,6 +199,14 @@ impl SegmentLog {
 
     /// Adds a segment whose blocks are not allocated yet. It has its full length all the same.
     fn add_empty(&self, start: u64, size: u64) -> io::Result<Segment> {
+        if self.folder.is_none() {
+            let (file, bytes) =
+                (File::from(memfd_create("votes", MemfdFlags::CLOEXEC)?), size.max(BYTES_IN_MEMORY));
+            file.set_len(bytes)?;
+            let segment = Segment { start, end: start + bytes, is_old: false, bytes, file: file.into() };
+            self.list.write().insert(start, segment.clone());
+            return Ok(segment);
+        }
         self.add(start, size, |path| {
             let file = File::create_new(path)?;
             file.set_len(size).and_then(|()| file.sync_all())
@@ -195,16 +215,16 @@ impl SegmentLog {
 
     /// Adds the file that `make` puts at a path. It is used only once its name is durable.
     fn add(&self, start: u64, size: u64, make: impl FnOnce(&Path) -> io::Result<()>) -> io::Result<Segment> {
-        make(&self.folder.join(Segment::name(start, start + size, false)))?;
-        sync_folder(&self.folder)?;
-        let segment = Segment::open(&self.folder, (start, start + size, false))?;
+        make(&self.folder()?.join(Segment::name(start, start + size, false)))?;
+        sync_folder(self.folder()?)?;
+        let segment = Segment::open(self.folder()?, (start, start + size, false))?;
         self.list.write().insert(start, segment.clone());
         Ok(segment)
     }
 
     /// Makes a file of zeros, for [`SegmentLog::extend_with`]. A failure leaves nothing behind.
     pub fn fill_spare(&self, size: u64) -> io::Result<PathBuf> {
-        let path = self.folder.join(SPARE);
+        let path = self.folder()?.join(SPARE);
         let _ = fs::remove_file(&path);
         let fill = || {
             File::create_new(&path)?;
@@ -225,8 +245,11 @@ impl SegmentLog {
         self.add(self.end(), size, |path| fs::rename(file, path)).map(drop)
     }
 
-    /// Marks the segments that end before a durable checkpoint's position as old.
+    /// Marks the segments that end before a durable checkpoint's position as old. Those in memory are freed instead.
     pub fn retire_before(&self, position: u64) {
+        if self.folder.is_none() {
+            return self.list.write().retain(|_, segment| segment.end >= position);
+        }
         let is_due = |segment: &&Segment| !segment.is_old && segment.end < position;
         let due: Vec<_> = self.list.read().values().filter(is_due).cloned().collect();
         for segment in due {
@@ -265,7 +288,7 @@ impl SegmentLog {
 
     /// Gives back the room that an earlier run had prepared and did not use, which begins at `unused`.
     pub fn free_unused(&self, unused: u64) -> io::Result<()> {
-        let _ = fs::remove_file(self.folder.join(SPARE));
+        let _ = fs::remove_file(self.folder()?.join(SPARE));
         for segment in self.reaching(unused).into_iter().filter(|segment| segment.is_old) {
             let (path, bytes) = (self.path(&segment), unused.saturating_sub(segment.start));
             if bytes == 0 {
