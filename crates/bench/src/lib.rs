@@ -7,6 +7,7 @@
 
 mod client;
 mod cores;
+mod geography;
 mod hot;
 mod load;
 mod mail;

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::Result;
-use quorate_lab::{Cluster, Region};
+use quorate_lab::{Cluster, MAX_REGIONS, Region};
 use serde::{Deserialize, Serialize};
 
 /// Each array is indexed by region.
@@ -13,11 +13,11 @@ pub struct Sample {
     /// All that the running nodes have used, in the kernel too.
     pub cpu_micros: u64,
     /// The same, for each region.
-    pub cpu_micros_by_region: [u64; 5],
+    pub cpu_micros_by_region: [u64; MAX_REGIONS],
     /// All that the running gateways have used.
     pub gateway_cpu_micros: u64,
-    pub resident_bytes: [u64; 5],
-    pub wan_bytes_received: [u64; 5],
+    pub resident_bytes: [u64; MAX_REGIONS],
+    pub wan_bytes_received: [u64; MAX_REGIONS],
     /// What the running nodes have read from the disk itself, and not from the kernel's cache.
     pub disk_bytes_read: u64,
     /// What they have written to files, with the rewriting that compaction does.
@@ -28,7 +28,7 @@ impl Sample {
     pub async fn take(cluster: &Cluster) -> Result<Sample> {
         let traffic = cluster.traffic().await?;
         let mut sample =
-            Sample { wan_bytes_received: Region::ALL.map(|to| traffic.received(to)), ..Sample::default() };
+            Sample { wan_bytes_received: Region::SEVEN.map(|to| traffic.received(to)), ..Sample::default() };
         for node in cluster.nodes().await? {
             if let Some((cpu_micros, resident_bytes)) = node.pid.and_then(usage) {
                 sample.cpu_micros += cpu_micros;

@@ -11,11 +11,11 @@ pub const TEMPORARY: &str = "temporary";
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "The cluster (by default a new demo, removed afterwards)")]
 #[command(mut_arg("dir", |dir| dir.default_value(TEMPORARY).help(
-    "Use the demo that runs in DIR, or else start one there and keep its data"
+    "Use the demo or the `quorate serve` that runs in DIR, or else start a demo there and keep its data"
 )))]
 #[command(mut_arg("gateways", |gateways| gateways.help("Fail, and do not call the nodes, if the demo has no gateways")))]
 pub struct SiteOptions {
-    /// Call these nodes or gateways instead of a demo's. An address with no region is in the last one named
+    /// Call these nodes or gateways instead of a demo's. An address with no region is in the last one named, or serves all if it is alone
     #[arg(long, value_name = "REGION=HOST:PORT,...", value_delimiter = ',', conflicts_with = "DemoOptions")]
     pub endpoints: Vec<String>,
     /// Call the demo's nodes, and not its gateways. That is also done if the demo or --server has no gateways

@@ -7,11 +7,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use quorate_lab::{ChildDemo, Cluster, Demo, Region};
+use quorate_lab::{ChildDemo, Cluster, Demo, Region, Served};
 use tempfile::TempDir;
 
 use crate::Report;
 use crate::client::{Credentials, Endpoint, Routes, parse_region};
+use crate::geography::Geography;
 use crate::load::{Generator, Slice};
 use crate::options::{SiteOptions, TEMPORARY};
 
@@ -38,7 +39,11 @@ impl Site {
         _ = writeln!(std::io::stderr(), "seed {seed}");
         let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
         let (mut cluster, mut demo, mut server_demo, mut folder) = (None, None, None, None);
-        let (mut addresses, mut gateways, mut threads) = (listed(&options.endpoints)?, Vec::new(), cores);
+        let (mut addresses, mut geography, mut threads) = match only_node(options) {
+            Some(address) => (vec![(Region::UsEast, address)], Geography::ONE_NODE, cores.div_ceil(6)),
+            None => (listed(&options.endpoints)?, Geography::default(), cores),
+        };
+        let mut gateways = Vec::new();
         if addresses.is_empty() {
             let found = find_or_start(options, &mut demo, &mut server_demo, &mut folder).await?;
             addresses = found.nodes().await?.into_iter().map(|node| (node.region, node.endpoint)).collect();
@@ -48,6 +53,14 @@ impl Site {
                 !options.demo.gateways || !gateways.is_empty(),
                 "that demo was started without --gateways"
             );
+            geography = Geography(found.regions().await?);
+            for users in geography.guests() {
+                _ = writeln!(
+                    std::io::stderr(),
+                    "the users of {users} are in {} here",
+                    geography.serving(users)
+                );
+            }
             (cluster, threads) = (Some(found), cores.div_ceil(6));
         }
         let own = cluster.as_ref().and_then(|demo| quorate_lab::Credentials::of_demo(demo.dir()));
@@ -56,14 +69,19 @@ impl Site {
             options.ca.clone().or(ca).as_deref(),
             options.token.clone().or(token).as_deref(),
         )?;
-        let mut nodes = Routes::default();
+        let mut nodes = Routes { geography, ..Routes::default() };
         for (region, address) in addresses {
-            nodes.endpoints[region.index()].push(Arc::new(Endpoint::new(&address, credentials.clone())?));
+            let endpoint = Arc::new(Endpoint::new(&address, credentials.clone())?);
+            geography
+                .served_in(region)
+                .for_each(|users| nodes.endpoints[users.index()].push(endpoint.clone()));
         }
         let (mut routes, has_gateways) = (nodes.clone(), !gateways.is_empty());
         for gateway in gateways {
-            let endpoint = Endpoint::new(&gateway.endpoint, Credentials::load(None, None)?)?;
-            routes.endpoints[gateway.region.index()] = vec![Arc::new(endpoint)];
+            let endpoint = Arc::new(Endpoint::new(&gateway.endpoint, Credentials::load(None, None)?)?);
+            for users in geography.served_in(gateway.region) {
+                routes.endpoints[users.index()] = vec![endpoint.clone()];
+            }
         }
         let threads = options.threads.unwrap_or(threads);
         let gather = Duration::from_micros(options.gather_us.into());
@@ -93,7 +111,24 @@ impl Site {
     }
 
     pub fn demo(&self) -> Result<&Cluster> {
-        self.cluster.as_ref().context("this benchmark injects faults, so it needs a demo and not --endpoints")
+        let demo = self
+            .cluster
+            .as_ref()
+            .context("this benchmark injects faults, so it needs a demo and not --endpoints")?;
+        ensure!(
+            self.generator.routes.geography.guests().count() == 0,
+            "this benchmark needs a demo of five or seven regions"
+        );
+        Ok(demo)
+    }
+}
+
+/// The address of a node that is a whole cluster: the only endpoint, if it has no region, or that of `quorate serve`.
+fn only_node(options: &SiteOptions) -> Option<String> {
+    match &options.endpoints[..] {
+        [] => Served::address(&options.demo.dir),
+        [address] if !address.contains('=') => Some(address.clone()),
+        _ => None,
     }
 }
 
@@ -115,6 +150,11 @@ async fn find_or_start(
         ensure!(
             !set_up && options.settings.is_empty() && site.server.is_none(),
             "that demo is running already, so its server and its settings cannot change"
+        );
+        let count = running.regions().await?.len();
+        ensure!(
+            options.regions.is_none_or(|asked| asked == count),
+            "that demo is running already, with {count} regions"
         );
         return Ok(running);
     }

@@ -56,6 +56,7 @@ fn flags(options: &DemoOptions) -> Vec<OsString> {
     let valued = [
         ("--dir", Some(options.dir.clone().into())),
         ("--port", options.port.map(|port| text(&port))),
+        ("--regions", options.regions.map(|count| text(&count))),
         ("--nodes-per-region", options.nodes_per_region.map(|count| text(&count))),
         ("--readers", options.readers.clone().map(OsString::from)),
         ("--indexes", options.indexes.clone().map(OsString::from)),

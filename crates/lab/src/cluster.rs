@@ -7,13 +7,13 @@ use anyhow::{Result, bail};
 use serde::{Deserialize, Serialize};
 
 use crate::control::{self, Request};
-use crate::{Fault, GatewayInfo, NodeInfo, NodeState, Region, probe};
+use crate::{Fault, GatewayInfo, MAX_REGIONS, NodeInfo, NodeState, Region, probe};
 
 /// Bytes of TCP payload that the WAN has delivered since the demo started.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Traffic {
     /// Indexed by the sending region, then the receiving one.
-    pub bytes: [[u64; 5]; 5],
+    pub bytes: [[u64; MAX_REGIONS]; MAX_REGIONS],
     /// Connections between regions that are open now.
     pub connections: u64,
 }
@@ -54,7 +54,7 @@ impl Cluster {
         &self.dir
     }
 
-    /// Every node, in the order of its port. The first five are one of each of [`Region::ALL`].
+    /// Every node, in the order of its port. The first are one of each region.
     pub async fn nodes(&self) -> Result<Vec<NodeInfo>> {
         control::call(&self.dir, &Request::Nodes).await
     }
@@ -80,6 +80,11 @@ impl Cluster {
             }
         }
         Ok(())
+    }
+
+    /// The regions that the demo was created with.
+    pub async fn regions(&self) -> Result<&'static [Region]> {
+        Ok(Region::of_demo(self.nodes().await?.iter().map(|node| node.region)))
     }
 
     /// Returns once the fault has taken effect.

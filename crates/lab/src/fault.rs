@@ -91,6 +91,19 @@ pub enum Fault {
     },
 }
 
+impl Fault {
+    /// The regions that it names.
+    pub(crate) fn regions(&self) -> Vec<Region> {
+        match *self {
+            Fault::Dark { region } | Fault::Slow { region, .. } | Fault::Bandwidth { region, .. } => {
+                vec![region]
+            }
+            Fault::Cut { a, b, .. } => vec![a, b],
+            _ => Vec::new(),
+        }
+    }
+}
+
 /// Says what holds once the fault has taken effect.
 impl fmt::Display for Fault {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -61,7 +61,7 @@ impl Layout {
 
         let mut saved = Saved::load(&dir.join("demo.json"))?.unwrap_or_else(|| Saved::new(options));
         saved.check_against(options, &dir)?;
-        let gateways = if options.gateways { Region::ALL.len() } else { 0 };
+        let gateways = if options.gateways { saved.all_regions().len() } else { 0 };
         let (first_port, claim) =
             ports::choose(options.port.unwrap_or(saved.first_port), saved.regions.len() + gateways)?;
         saved.first_port = first_port;
@@ -105,6 +105,7 @@ impl Layout {
 
     /// Makes room for one more node, and returns its index.
     pub fn add_node(&mut self, region: Region) -> Result<usize> {
+        self.saved.check_region(region)?;
         let index = self.saved.regions.len();
         let last = usize::from(self.saved.first_port.max(self.saved.first_peer_port)) + index + self.gateways;
         ensure!(last <= u16::MAX.into(), "there is no port left for another node");
@@ -164,9 +165,25 @@ impl Layout {
 }
 
 impl Saved {
+    pub fn all_regions(&self) -> &'static [Region] {
+        Region::of_demo(self.regions.iter().copied())
+    }
+
+    /// Fails unless the demo has that region.
+    pub fn check_region(&self, region: Region) -> Result<()> {
+        let names = Vec::from_iter(self.all_regions().iter().map(|region| region.name()));
+        ensure!(
+            names.contains(&region.name()),
+            "this demo has no {region}. Its regions are {}",
+            names.join(", ")
+        );
+        Ok(())
+    }
+
     fn new(options: &DemoOptions) -> Self {
         let per_region = options.nodes_per_region.unwrap_or(1);
-        let founders = usize::from(per_region) * Region::ALL.len();
+        let regions = &Region::SEVEN[..options.regions.unwrap_or(Region::ALL.len())];
+        let founders = usize::from(per_region) * regions.len();
         Self {
             format: FORMAT,
             cluster_id: format!("{:016x}", fastrand::u64(..)),
@@ -175,7 +192,7 @@ impl Saved {
             partitions: options.partitions.unwrap_or_else(|| default_partitions(founders)),
             first_port: DEFAULT_PORT,
             first_peer_port: 0,
-            regions: Region::ALL.into_iter().cycle().take(founders).collect(),
+            regions: regions.iter().copied().cycle().take(founders).collect(),
             founders,
             has_been_ready: false,
         }
@@ -192,8 +209,9 @@ impl Saved {
     }
 
     fn check_against(&self, options: &DemoOptions, dir: &Path) -> Result<()> {
-        let per_region = (self.founders / Region::ALL.len()) as u32;
+        let per_region = (self.founders / self.all_regions().len()) as u32;
         for (flag, asked, fixed) in [
+            ("--regions", options.regions.map(|count| count as u32), self.all_regions().len() as u32),
             ("--nodes-per-region", options.nodes_per_region.map(u32::from), per_region),
             ("--shards", options.shards, self.shards),
             ("--partitions", options.partitions, self.partitions),

@@ -1,4 +1,4 @@
-//! A five-region cluster on one machine, behind an emulated WAN.
+//! A cluster of several regions on one machine, behind an emulated WAN.
 //!
 //! [`Demo::start`] runs one for as long as the value lives; [`Cluster::attach`] finds one that
 //! another process runs. Both give a [`Cluster`], which lists nodes, injects faults and reads the
@@ -38,7 +38,7 @@ pub use gateways::GatewayInfo;
 pub use node_info::{NodeInfo, NodeState};
 pub use options::{DEFAULT_DIR, DemoOptions};
 pub use probe::get;
-pub use region::Region;
+pub use region::{MAX_REGIONS, Region};
 pub use secrets::Credentials;
 pub use served::{DEFAULT_SERVE_DIR, Served};
 pub use sys::prefer_this_thread;

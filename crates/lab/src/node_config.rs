@@ -30,7 +30,7 @@ impl Template {
             demo_control = (control.display().to_string())
             [cluster]
             id = (saved.cluster_id.as_str())
-            regions = (Region::ALL.map(Region::name).to_vec())
+            regions = (Vec::from_iter(saved.all_regions().iter().copied().map(Region::name)))
             shards = (saved.shards)
             partitions = (saved.partitions)
         };
@@ -38,7 +38,7 @@ impl Template {
             |key: &str, value: Option<Value>| settings.extend(value.map(|value| (key.into(), value)));
         set("readers", options.readers.clone().map(Value::from));
         set("catch_up_mbit", options.catch_up_budget.map(Value::from));
-        if saved.founders > Region::ALL.len() {
+        if saved.founders > saved.all_regions().len() {
             // A node's defaults suppose that it has the machine to itself.
             let cores = std::thread::available_parallelism().map_or(1, usize::from);
             set("workers", Some((cores.div_ceil(saved.founders).max(2) as u32).into()));

@@ -16,7 +16,10 @@ pub struct DemoOptions {
     /// free ones [default: as last time, at first 8081]
     #[arg(long, value_name = "FIRST")]
     pub port: Option<u16>,
-    /// Nodes in each of the five regions. Fixed when DIR is created [default: 1]
+    /// The number of regions: 3 in America, 5 with Europe, or 7. Fixed when DIR is created [default: 5]
+    #[arg(id = "region_count", long = "regions", value_name = "N", value_parser = parse_regions)]
+    pub regions: Option<usize>,
+    /// Nodes in each region. Fixed when DIR is created [default: 1]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=200))]
     pub nodes_per_region: Option<u16>,
     /// Also start a gateway in each region, on the ports after the nodes'
@@ -52,6 +55,16 @@ pub struct DemoOptions {
     /// Added to the nodes' environment: (node name, variable, value).
     #[arg(skip)]
     pub environment: Vec<(String, OsString, OsString)>,
+}
+
+fn parse_regions(text: &str) -> Result<usize, String> {
+    match text.parse() {
+        Ok(count @ (3 | 5 | 7)) => Ok(count),
+        Ok(count @ (2 | 4 | 6)) => {
+            Err(format!("{count} regions survive no more failures than {}. Use 3, 5 or 7", count - 1))
+        }
+        _ => Err("a demo has 3, 5 or 7 regions. For a single node, run `quorate serve`".into()),
+    }
 }
 
 impl DemoOptions {

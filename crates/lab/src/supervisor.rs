@@ -119,6 +119,7 @@ impl Supervisor {
     }
 
     async fn inject(&self, fault: Fault) -> Result<()> {
+        fault.regions().into_iter().try_for_each(|region| self.layout.borrow().saved.check_region(region))?;
         let wan = &self.wan;
         match fault {
             Fault::Dark { region } => wan.change(|now| now.dark[region.index()] = true),
@@ -220,7 +221,8 @@ impl Supervisor {
     }
 
     fn start_gateways(&self) -> Result<()> {
-        for region in Region::ALL.into_iter().filter(|_| self.options.gateways) {
+        let regions = self.layout.borrow().saved.all_regions();
+        for &region in regions.iter().filter(|_| self.options.gateways) {
             let mut gateway =
                 Gateway::new(region, &self.binary, &self.layout.borrow(), &self.list(), &self.wan)?;
             gateway.start()?;

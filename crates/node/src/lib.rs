@@ -34,6 +34,7 @@ pub use peer_rpc::Service;
 pub use quorate_cluster::{
     ClusterMap, Command, Damage, LostShard, MapVersion, Member, Place, Progress, Role, SYSTEM_GROUP, Share,
 };
+pub use quorate_protocol::Quorum;
 pub use quorate_route::{Error, WRITE_LIFE};
 pub use quorate_storage::unprivileged_owner;
 pub use quorate_transport::{

@@ -11,7 +11,7 @@ use crate::output::{print, remark, say};
 /// How long `add-node` waits for its node to be ready.
 const JOIN_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// Run five regions on this machine, behind an emulated WAN
+/// Run a cluster of several regions on this machine, behind an emulated WAN
 ///
 /// Each node is a process with its own sockets and folder. Data is kept across restarts. When the
 /// nodes are ready they are listed in DIR/cluster.json. Stop with Ctrl-C.
@@ -56,7 +56,7 @@ pub async fn run(args: Args) -> Result<()> {
 /// Runs until it is dropped, which stops the nodes.
 async fn serve(options: DemoOptions) -> Result<()> {
     let dir = options.dir.display().to_string();
-    remark!("Starting five regions in {dir} ...");
+    remark!("Starting the demo in {dir} ...");
     let demo = Demo::start(options).await?;
     // The demo is of use even if its output cannot be written.
     _ = print(welcome(&demo.nodes().await?, &demo.gateways().await?, &dir));
@@ -76,7 +76,10 @@ fn welcome(nodes: &[NodeInfo], gateways: &[GatewayInfo], dir: &str) -> String {
             _ => format!("{start}{}\n", endpoints.join("  ")),
         }
     };
-    let (count, regions, first) = (nodes.len(), Region::ALL.map(line).concat(), &nodes[0].endpoint);
+    let regions = Region::of_demo(nodes.iter().map(|node| node.region));
+    let victim = if regions.contains(&Region::EuWest) { Region::EuWest } else { Region::UsWest };
+    let (count, regions, first) =
+        (nodes.len(), String::from_iter(regions.iter().copied().map(line)), &nodes[0].endpoint);
     let credentials = Credentials::of_demo(dir.as_ref());
     let connect = match (gateways.first(), &credentials) {
         (Some(gateway), _) => format!("export DATASTORE_EMULATOR_HOST={}", gateway.endpoint),
@@ -93,7 +96,7 @@ fn welcome(nodes: &[NodeInfo], gateways: &[GatewayInfo], dir: &str) -> String {
         "\nQuorate is ready: {count} nodes, listed in {dir}/cluster.json\n\n{regions}\n\
          Connect   {connect}\n\
          Watch     {watch}\n\
-         Break     quorate fault --dir {dir} dark eu-west\n\
+         Break     quorate fault --dir {dir} dark {victim}\n\
          Mend      quorate fault --dir {dir} heal\n\
          Stop      Ctrl-C. The data is kept.\n"
     )

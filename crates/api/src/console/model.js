@@ -22,7 +22,7 @@ export class Model {
     this.#lastPoll = now;
     for (const region of regions) {
       const trips = regions.map((other) => roundTrip(region, other.name)).filter((ms) => ms != null);
-      region.floor = trips.sort((a, b) => a - b)[1];
+      region.floor = [0, ...trips].sort((a, b) => a - b)[(regions.length - 1) / 2];
     }
     return regions;
   }
@@ -105,7 +105,7 @@ function regionStatus(region, nodes, stale) {
   if (nodes.some((node) => node.recovering_replicas > 0)) return warn("recovering");
   if (nodes.some((node) => node.not_ready)) return warn("not ready");
   if (stale > 0) return warn("catching up");
-  if (nodes.some((node) => node.links.every((link) => link.peers > 0 && link.healthy === 0))) return warn("slow");
+  if (nodes.some((node) => node.links.length > 0 && node.links.every((link) => link.peers > 0 && link.healthy === 0))) return warn("slow");
   return { tone: "good", word: "serving", serves: true };
 }
 

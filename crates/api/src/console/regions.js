@@ -3,26 +3,32 @@
 import { count, el, millis, pill, quiet, table } from "./dom.js";
 import { HISTORY_MS, roundTrip } from "./model.js";
 
-/** In the order of the configuration, which for the demo puts America on the left. */
-const PLACES = [[210, 42], [52, 138], [110, 296], [368, 138], [310, 296]];
+/** By the number of regions, and then in the order of the configuration, which for the demo puts America on the left. */
+const PLACES = {
+  1: [[210, 169]],
+  3: [[340, 270], [210, 60], [80, 270]],
+  5: [[210, 42], [52, 138], [110, 296], [368, 138], [310, 296]],
+  7: [[210, 40], [78, 92], [44, 206], [342, 92], [284, 298], [136, 298], [376, 206]],
+};
 /** The right end of the latency bars, and the top of the timelines. */
 const BAR_MS = 250;
 const TIMELINE_MS = 1000;
+const WORDS = { 3: "three", 5: "five", 7: "seven" };
 const MAX_TROUBLES = 8;
 
 export function verdict(regions) {
   const serving = regions.filter((region) => region.serves).length;
   const troubles = regions.filter((region) => region.tone !== "good");
   const names = troubles.map((region) => `${region.name}: ${region.word}`).join(" · ");
-  if (serving < 3) {
-    return pill("bad", `No majority from here: ${serving} of 5 regions. Only snapshot reads are answered`);
+  if (2 * serving < regions.length) {
+    return pill("bad", `No majority from here: ${serving} of ${regions.length} regions. Only snapshot reads are answered`);
   }
-  if (troubles.length) return pill("warn", `Serving with ${serving} of 5 regions · ${names}`);
+  if (troubles.length) return pill("warn", `Serving with ${serving} of ${regions.length} regions · ${names}`);
   const cut = pairs(regions).filter(({ tone }) => tone !== "up");
   if (cut.length) {
     return pill("warn", `Serving · no healthy link: ${cut.map(({ a, b }) => `${a.name} to ${b.name}`).join(", ")}`);
   }
-  return pill("good", "All five regions are serving");
+  return pill("good", regions.length === 1 ? "The only node is serving" : `All ${WORDS[regions.length]} regions are serving`);
 }
 
 /** A link is as good as the worse of its two ends says. */
@@ -37,8 +43,9 @@ function assess(a, b) {
 }
 
 function pairs(regions) {
+  const places = PLACES[regions.length];
   const pair = (a, b, from, to) => ({ a, b, from, to, ...assess(a, b) });
-  return regions.flatMap((a, i) => regions.slice(i + 1).map((b, j) => pair(a, b, PLACES[i], PLACES[i + 1 + j])));
+  return regions.flatMap((a, i) => regions.slice(i + 1).map((b, j) => pair(a, b, places[i], places[i + 1 + j])));
 }
 
 export function map(regions) {
@@ -54,10 +61,10 @@ export function map(regions) {
       el("text", {}, link.text));
   };
   const place = (region, index) =>
-    el("g", { class: `place ${region.tone}`, transform: `translate(${PLACES[index].join(" ")})` },
+    el("g", { class: `place ${region.tone}`, transform: `translate(${PLACES[regions.length][index].join(" ")})` },
       el("circle", { r: 38 }),
       el("text", {}, region.name));
-  const picture = { viewBox: "0 0 420 338", role: "img", "aria-label": "The five regions and their links" };
+  const picture = { viewBox: "0 0 420 338", role: "img", "aria-label": "The regions and their links" };
   return el("svg", picture, links.map(line), links.map(label), regions.map(place));
 }
 

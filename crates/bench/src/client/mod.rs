@@ -26,6 +26,7 @@ pub use http2::Method;
 pub use session::{Reading, Session};
 pub use wire::{Listing, Path};
 
+use crate::geography::Geography;
 use crate::share::{Clock, Share, dice};
 
 /// Where each region's clients connect.
@@ -33,6 +34,7 @@ use crate::share::{Clock, Share, dice};
 pub struct Routes {
     /// Indexed by region.
     pub endpoints: [Vec<Arc<Endpoint>>; 5],
+    pub geography: Geography,
     pub moves: Vec<Move>,
 }
 
@@ -61,6 +63,7 @@ pub fn parse_region(name: &str) -> Result<Region> {
 
 /// One worker's connections.
 pub struct Client {
+    pub geography: Geography,
     channels: [Vec<Rc<Channel>>; 5],
     moves: Vec<Move>,
     share: Share,
@@ -70,7 +73,13 @@ pub struct Client {
 impl Client {
     pub fn new(routes: &Routes, share: Share, clock: Clock) -> Client {
         let open = |endpoints: &Vec<Arc<Endpoint>>| endpoints.iter().cloned().map(Channel::new).collect();
-        Client { channels: routes.endpoints.each_ref().map(open), moves: routes.moves.clone(), share, clock }
+        Client {
+            geography: routes.geography,
+            channels: routes.endpoints.each_ref().map(open),
+            moves: routes.moves.clone(),
+            share,
+            clock,
+        }
     }
 
     /// Connects ahead of the first request, which would otherwise pay for the handshake. Some nodes

@@ -1,8 +1,5 @@
 //! The populations of operations that are reported apart, and the floor that they are held to.
 
-use std::time::Duration;
-
-use quorate_lab::Region;
 use serde::{Deserialize, Serialize};
 
 /// "Alone" means that the client had no other write to the group in flight meanwhile. "Settled"
@@ -104,33 +101,4 @@ pub enum Count {
     DataBytes,
     /// All calls, with their resends.
     Calls,
-}
-
-/// The least that a commit from `origin` to a group led at `leader` can take, if `without` does
-/// not help.
-pub fn floor(origin: Region, leader: Region, without: Option<Region>) -> Duration {
-    let by_way_of = |third: Region| {
-        if third == origin || third == leader || Some(third) == without {
-            return Duration::MAX;
-        }
-        (origin.round_trip(leader) + leader.round_trip(third) + third.round_trip(origin)) / 2
-    };
-    let mut trips = Region::ALL.map(by_way_of);
-    trips.sort_unstable();
-    // Origin and leader are two votes if they differ, and otherwise one.
-    trips[usize::from(origin == leader)]
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use Region::*;
-
-    #[test]
-    fn floors_are_those_of_the_specification() {
-        let micros = |origin, leader, without| floor(origin, leader, without).as_micros();
-        assert_eq!(Region::ALL.map(|home| micros(home, home, None) / 1000), [65, 40, 65, 70, 95]);
-        assert_eq!(Region::ALL.map(|from| micros(from, EuEast, None) / 100), [1000, 1225, 1550, 1000, 950]);
-        assert_eq!(micros(UsCentral, UsCentral, Some(UsEast)), 95_000);
-    }
 }

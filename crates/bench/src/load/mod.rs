@@ -10,7 +10,7 @@ mod worker;
 
 pub use conductor::{Outcome, conduct, progress_bar};
 pub use histogram::Histogram;
-pub use measure::{Count, Measure, floor};
+pub use measure::{Count, Measure};
 pub use record::Record;
 pub use schedule::{Due, Phase, Schedule};
 pub use worker::{Generator, Worker};

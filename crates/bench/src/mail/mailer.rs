@@ -18,7 +18,7 @@ use super::ledger::{Ledger, Sight, Verdict};
 use super::users::{Kind, Popularity, Users};
 use crate::client::Reading;
 use crate::client::request::upsert;
-use crate::load::{Count, Due, Measure, Phase, Worker, dice, floor};
+use crate::load::{Count, Due, Measure, Phase, Worker, dice};
 
 /// One in this many remote writes is read back at the user's home, if another process plays it.
 const PROBE_EVERY: u32 = 50;
@@ -240,7 +240,7 @@ impl Mailer {
             file(at_home && alone, Measure::ReadHomeAlone, timing.whole);
             return file(bystander, Measure::ReadBystander, timing.whole);
         }
-        let floor = floor(origin, home, phase.lost_to(home));
+        let floor = self.worker.client.geography.floor(origin, home, phase.lost_to(home));
         let excess = |latency: Option<Duration>| latency.map(|latency| latency.saturating_sub(floor));
         let settled = at_home && alone && users.locality && users.second_region(user).is_none();
         let remote = !at_home && alone && Some(home) != faulty;
@@ -266,12 +266,16 @@ impl Mailer {
         }
         let faulty_for = schedule.faulty_for(due);
         let (measure, least) = match self.stand_ins.borrow_mut().entry((user, due.since_start - faulty_for)) {
-            Entry::Occupied(leader) => {
-                (Measure::CommitOrphanLaterExcess, floor(origin, *leader.get(), Some(home)))
-            }
+            Entry::Occupied(leader) => (
+                Measure::CommitOrphanLaterExcess,
+                self.worker.client.geography.floor(origin, *leader.get(), Some(home)),
+            ),
             Entry::Vacant(first) => {
                 first.insert(origin);
-                (Measure::CommitOrphanFirstExcess, 2 * floor(origin, origin, Some(home)))
+                (
+                    Measure::CommitOrphanFirstExcess,
+                    2 * self.worker.client.geography.floor(origin, origin, Some(home)),
+                )
             }
         };
         if timing.alone && faulty_for >= ORPHANED_AFTER {

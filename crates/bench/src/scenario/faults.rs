@@ -51,6 +51,7 @@ enum Ailment {
 }
 
 #[derive(Debug, clap::Args)]
+#[command(mut_arg("region_count", |count| count.long("demo-regions")))]
 struct Turns {
     /// The regions that take a turn [default: all]
     #[arg(long, value_name = "REGION,...", value_delimiter = ',')]

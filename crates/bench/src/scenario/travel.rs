@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use quorate_lab::Region;
 
 use crate::Report;
-use crate::load::{Clock, Due, Measure, Phase, Schedule, conduct, dice, floor};
+use crate::load::{Clock, Due, Measure, Phase, Schedule, conduct, dice};
 use crate::mail::{Kind, Mail, MailOptions, Mailer, Operation, Users};
 use crate::options::SiteOptions;
 use crate::report::LOCAL;
@@ -115,7 +115,11 @@ async fn stay(
         if !kind.is_write() && timing.whole.is_some_and(|took| took < LOCAL) {
             journey.local_read.get_or_insert(request);
         }
-        if kind.is_write() && timing.commit.is_some_and(|took| took < floor(origin, origin, None) + MARGIN) {
+        if kind.is_write()
+            && timing.commit.is_some_and(|took| {
+                took < mailer.worker.client.geography.floor(origin, origin, None) + MARGIN
+            })
+        {
             journey.commit_at_the_floor.get_or_insert(request);
         }
     }

@@ -4,18 +4,18 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Region;
+use crate::{MAX_REGIONS, Region};
 
 /// Arrays are indexed by region. The default is a healthy network.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Conditions {
-    pub dark: [bool; 5],
+    pub dark: [bool; MAX_REGIONS],
     /// Added to each of the region's round trips, half in each direction.
-    pub slow_ms: [u32; 5],
+    pub slow_ms: [u32; MAX_REGIONS],
     /// By sender, then receiver.
-    pub cut: [[bool; 5]; 5],
+    pub cut: [[bool; MAX_REGIONS]; MAX_REGIONS],
     pub loss_percent: f64,
-    pub cap_mbit: [Option<f64>; 5],
+    pub cap_mbit: [Option<f64>; MAX_REGIONS],
 }
 
 /// One direction between two regions.

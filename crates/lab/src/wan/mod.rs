@@ -25,7 +25,7 @@ pub use conditions::Conditions;
 use flight::Bottleneck;
 use worker::{Worker, Workers};
 
-use crate::{Region, Traffic};
+use crate::{MAX_REGIONS, Region, Traffic};
 
 /// Small, so that a sender feels backpressure soon after the emulated window is full.
 const SOCKET_BUFFER: u32 = 256 << 10;
@@ -46,7 +46,7 @@ impl Subnet {
     }
 
     fn region_of(self, address: Ipv4Addr) -> Option<Region> {
-        Region::ALL.into_iter().find(|&region| self.address(region) == address)
+        Region::SEVEN.into_iter().find(|&region| self.address(region) == address)
     }
 }
 
@@ -56,9 +56,9 @@ struct Network {
     /// The region of each node's client port on 127.0.0.1. Only gateways ask for those.
     client_ports: Mutex<HashMap<u16, Region>>,
     conditions: watch::Sender<Conditions>,
-    uplinks: [Bottleneck; 5],
-    downlinks: [Bottleneck; 5],
-    delivered: [[AtomicU64; 5]; 5],
+    uplinks: [Bottleneck; MAX_REGIONS],
+    downlinks: [Bottleneck; MAX_REGIONS],
+    delivered: [[AtomicU64; MAX_REGIONS]; MAX_REGIONS],
     connections: AtomicU64,
 }
 
@@ -84,7 +84,7 @@ impl Wan {
         let runtime = &workers.all()[0].runtime;
         let _inside = runtime.enter();
         let mut proxies = Vec::new();
-        for region in Region::ALL {
+        for region in Region::SEVEN {
             let socket = socket()?;
             // Not a region's address: a free port there may be one that a stopped node will want.
             socket.bind((Ipv4Addr::new(127, subnet.0[0], subnet.0[1], 100), 0).into())?;

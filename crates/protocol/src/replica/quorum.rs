@@ -4,13 +4,11 @@
 //! in any state, as long as only a minority of the disks are lost. Beyond that a replica refuses to
 //! recover, until an operator accepts the loss.
 
-use std::fmt;
-
 use super::recovery::Recovery;
 use super::{Mandate, Replica};
 use crate::context::Env;
 use crate::rules::Rule;
-use crate::{Claim, Consent, Handover, Instant, NodeId, RegionId, ReplicaStatus};
+use crate::{Claim, Consent, Handover, Instant, NodeId, Quorum, RegionId, ReplicaStatus};
 
 /// A peer that one attempt at recovery relies on.
 #[derive(Clone, Copy, Debug)]
@@ -57,29 +55,34 @@ pub(super) enum Obstacle {
     OthersSalvageFirst,
 }
 
-impl fmt::Display for Obstacle {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+impl Obstacle {
+    pub fn describe(&self, quorum: Quorum) -> String {
+        const WORDS: [&str; 8] = ["no", "one", "two", "three", "four", "five", "six", "seven"];
+        let [all, peers, majority] =
+            [quorum.count(), quorum.peers(), quorum.majority()].map(|count| WORDS[count]);
         match self {
             Obstacle::MoveLacksPeers { good } => {
-                write!(f, "a move needs the other four replicas in good standing, and {good} are")
+                format!("a move needs the other {peers} replicas in good standing, and {good} are")
             }
-            Obstacle::TooFewPeers { answering, good } => write!(
-                f,
-                "three other replicas in good standing, or all four in any state: {answering} answer, {good} in \
+            Obstacle::TooFewPeers { answering, .. } if peers == majority => {
+                format!("both other replicas: {answering} answer")
+            }
+            Obstacle::TooFewPeers { answering, good } => format!(
+                "{majority} other replicas in good standing, or all {peers} in any state: {answering} answer, {good} in \
                  good standing"
             ),
             Obstacle::MovingIn { good } => {
-                write!(f, "three other replicas in good standing, since it is moving in: {good} are")
+                format!("{majority} other replicas in good standing, since it is moving in: {good} are")
             }
             Obstacle::SilentPredecessor => {
-                f.write_str("a node that another replica is moving away from, which has its votes")
+                "a node that another replica is moving away from, which has its votes".into()
             }
             Obstacle::OthersSalvageFirst => {
-                f.write_str("another region to salvage the shard, from a copy that this one has no link to")
+                "another region to salvage the shard, from a copy that this one has no link to".into()
             }
-            Obstacle::TooManyEmpty => f.write_str(
-                "a disk with the data: three of the five are empty or have lost writes, so some of it may be on \
-                 none of them (see `quorate cluster salvage`)",
+            Obstacle::TooManyEmpty => format!(
+                "a disk with the data: {majority} of the {all} are empty or have lost writes, so some of it may be on \
+                 none of them (see `quorate cluster salvage`)"
             ),
         }
     }
@@ -161,7 +164,7 @@ impl Replica {
         Ok(counted)
     }
 
-    /// Whether a majority of the five disks is lost. It adds to `counted`, which has all four peers, the
+    /// Whether a majority of the disks is lost. It adds to `counted`, which has all peers, the
     /// predecessors of those that are moving in.
     pub(super) fn has_lost_a_majority(
         &self,

@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use super::pull::Pull;
-use super::quorum::{Counted, Obstacle};
+use super::quorum::Counted;
 use super::{Mandate, Replica};
 use crate::context::Env;
 use crate::lease::with_margin;
@@ -530,7 +530,7 @@ impl Replica {
                 .choose_counted(env, recovery)
                 .err()
                 .as_ref()
-                .map_or("its disk".into(), Obstacle::to_string),
+                .map_or("its disk".into(), |it| it.describe(env.quorum())),
             Step::Warming => "a first copy from the nearest peer".into(),
             Step::TakingBack => "its peers to hear that it is back".into(),
             Step::Stopped => "its node to start again".into(),

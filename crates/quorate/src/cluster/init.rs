@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use quorate_api::Hash;
-use quorate_node::{Config, Founder, issue_certificate};
+use quorate_node::{Config, Founder, Quorum, issue_certificate};
 use toml::toml;
 
 use crate::cert::DEFAULT_DAYS;
@@ -17,7 +17,7 @@ use crate::output::say;
 /// Write the configuration files and certificates of a new cluster's first nodes
 #[derive(clap::Args)]
 pub struct Args {
-    /// At least one node in each of five regions. The ports are 9081 and 8081 unless given
+    /// At least one node in each of 3, 5 or 7 regions, or a single node. The ports are 9081 and 8081 unless given
     #[arg(required = true, value_name = "REGION=HOST[:PEER_PORT[:CLIENT_PORT]]", value_parser = parse_machine)]
     machines: Vec<Machine>,
     /// The folder to make. Each node needs its own files from it, in the same layout
@@ -80,7 +80,8 @@ pub fn run(args: &Args) -> Result<()> {
     );
     let id = format!("q{:016x}", rand::random::<u64>());
     let (regions, founders) = name_founders(&args.machines);
-    ensure!(regions.len() == 5, "a cluster has five regions, and these nodes are in {}", regions.len());
+    let quorum = Quorum::try_from(regions.len())
+        .map_err(|why| anyhow!("these nodes are in {} regions, but {why}", regions.len()))?;
     let indexes = args.indexes.as_ref().map(|path| read_indexes(path)).transpose()?;
 
     let cluster = toml! {
@@ -118,6 +119,11 @@ pub fn run(args: &Args) -> Result<()> {
     say!("  quorate cluster create --config {}", out.join(format!("{}.toml", founders[0].name)).display())?;
     if !args.no_tls {
         say!("Keep {} off the nodes: it admits new members.", out.join("certs/ca.key").display())?;
+    }
+    if quorum == Quorum::THREE {
+        say!(
+            "With three regions, a reboot while one is dark stops the cluster, unless each file sets `durable_counter_dir`."
+        )?;
     }
     if let Some((secret, _)) = root {
         let path = out.join("root.token");

@@ -99,7 +99,9 @@ pub fn run(args: Args) -> Result<()> {
         Action::List => return show(&args.target.connect()?.get(PATH)?, args.json),
         Action::Add { mut nodes, new, region } => {
             if let Some(each) = new {
-                let regions = region.map_or(Region::ALL.to_vec(), |only| vec![only]);
+                let all =
+                    crate::block_on(async { Cluster::attach(args.target.dir()).await?.regions().await })?;
+                let regions = region.map_or(all.to_vec(), |only| vec![only]);
                 nodes.extend(start_demo_nodes(&args.target, &regions.repeat(each))?);
             }
             Command::Add { nodes }

@@ -47,7 +47,7 @@ pub fn run(args: &Args, client: &Client, no_wait: bool, json: bool) -> Result<()
     remark!("Salvaging {}.", numbers(&shards));
     if !no_wait {
         watch(client, &shards)?;
-        remark!("The salvage has ended. Run `quorate verify` to compare the five copies.");
+        remark!("The salvage has ended. Run `quorate verify` to compare the copies.");
     }
     Ok(())
 }

@@ -9,7 +9,7 @@ use quorate_api::admin::{ClusterStatus, Finding, Verdict};
 use crate::client::{Client, Target};
 use crate::output::{print_json, print_table};
 
-/// Compare the five replicas of every group, logs and rows, by checksum, while the cluster runs.
+/// Compare the replicas of every group, logs and rows, by checksum, while the cluster runs.
 ///
 /// Every replica reads all of its data, so this also finds damage that no client has run into.
 /// A node with `catch_up_window = 0` first fetches its stale groups.
