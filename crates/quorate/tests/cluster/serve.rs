@@ -1,0 +1,210 @@
+//! `quorate serve`: one node, in a folder or in memory.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::sync::Mutex;
+
+use futures_util::future::join_all;
+use tempfile::TempDir;
+
+use crate::client::pb::read_options::{ConsistencyType, ReadConsistency};
+use crate::client::{Client, key, put_noise, upsert};
+use crate::rig::{BINARY, eventually};
+
+struct Server {
+    process: Child,
+    address: String,
+}
+
+impl Server {
+    fn start(folder: &Path, flags: &[&str]) -> Server {
+        let mut command = Command::new(BINARY);
+        command.current_dir(folder).args(["serve", "--listen", "localhost:0"]).args(flags);
+        let mut process = command.stdout(Stdio::piped()).spawn().unwrap();
+        let line =
+            BufReader::new(process.stdout.take().unwrap()).lines().next().expect("it has ended").unwrap();
+        Server { process, address: line.strip_prefix("Quorate is ready at ").unwrap().into() }
+    }
+
+    fn client(&self) -> Client {
+        Client::new(&self.address)
+    }
+
+    fn ask(&self, method: &str, path: &str, headers: &[(&str, &str)]) -> (u16, String) {
+        let agent: ureq::Agent =
+            ureq::Agent::config_builder().proxy(None).http_status_as_error(false).build().into();
+        let request =
+            ureq::http::Request::builder().method(method).uri(format!("http://{}{path}", self.address));
+        let request = headers.iter().fold(request, |request, &(name, value)| request.header(name, value));
+        let mut response = agent.run(request.body("").unwrap()).unwrap();
+        (response.status().as_u16(), response.body_mut().read_to_string().unwrap())
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        _ = self.process.kill().and_then(|()| self.process.wait());
+    }
+}
+
+/// The output of a command, or its complaint.
+pub fn quorate(folder: &Path, arguments: &str) -> Result<String, String> {
+    let output = Command::new(BINARY).current_dir(folder).args(arguments.split(' ')).output().unwrap();
+    let text = |bytes| String::from_utf8(bytes).unwrap();
+    if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
+}
+
+#[tokio::test]
+async fn a_folder_keeps_every_write_through_kills_a_move_and_a_copy() {
+    let (folder, acknowledged) = (TempDir::new().unwrap(), Mutex::new(Vec::new()));
+    let folder = folder.path();
+    let change = |command: &str| {
+        assert!(Command::new("sh").args(["-c", command]).current_dir(folder).status().unwrap().success())
+    };
+    let steps = [("one", "true"), ("one", "mv one two"), ("two", "cp -r two three"), ("three", "true")];
+    for (round, (dir, afterwards)) in (0..).zip(steps) {
+        let server = Server::start(folder, &["--dir", dir]);
+        let (client, before) = (server.client(), acknowledged.lock().unwrap().clone());
+        for &(tally, mark) in &before {
+            assert!(client.count(tally).await.unwrap() >= mark, "mark {mark} of tally {tally} is lost");
+        }
+        let write = async |tally: i64| {
+            while let Ok(count) = client.mark(tally, 1).await {
+                acknowledged.lock().unwrap().push((tally, count));
+            }
+        };
+        let kill = async {
+            eventually("200 writes are done", async || {
+                acknowledged.lock().unwrap().len() > before.len() + 200
+            })
+            .await;
+            drop(server);
+        };
+        tokio::join!(join_all((1 + round..9 + round).map(write)), kill);
+        change(afterwards);
+    }
+    // The original is older than its copy by now, and both can run at once.
+    let [original, copy] = ["two", "three"].map(|dir| Server::start(folder, &["--dir", dir]));
+    assert_eq!(original.client().mark(11, 1).await.unwrap(), 1);
+    assert!(copy.client().mark(11, 1).await.unwrap() > 1);
+    for path in ["/reset", "/shutdown"] {
+        assert_eq!(copy.ask("POST", path, &[]).0, 404);
+    }
+}
+
+#[test]
+fn commands_find_the_node_by_its_folder_while_it_runs() {
+    let folder = TempDir::new().unwrap();
+    let (server, run) = (Server::start(folder.path(), &[]), |arguments| quorate(folder.path(), arguments));
+    assert_eq!(server.ask("GET", "/readyz", &[]).0, 200);
+    run("put User/ada/Message/1 subject=hello").unwrap();
+    assert!(run("get --dir quorate-data User/ada/Message/1").unwrap().contains("hello"));
+    assert!(run("status").unwrap().contains("local-1"));
+    run("bench mail --dir quorate-data --writes 40 --users 200 --warm-up 0 --seconds 1 --threads 1").unwrap();
+    assert!(
+        run("serve --listen 127.0.0.1:0")
+            .unwrap_err()
+            .contains(&format!("served already, at {}", server.address))
+    );
+    drop(server);
+    assert!(run("status --dir quorate-data").unwrap_err().contains("no `quorate serve`"));
+    assert!(run("demo --port 0 --dir quorate-data").unwrap_err().contains("no demo's folder"));
+}
+
+#[tokio::test]
+async fn memory_is_reset_and_shut_down_as_the_emulator_is_and_has_no_files() {
+    let folder = TempDir::new().unwrap();
+    let mut server = Server::start(folder.path(), &["--memory"]);
+    let client = server.client();
+    assert_eq!(server.ask("GET", "/", &[]), (200, "Ok\n".into()));
+    assert!(server.ask("GET", "/", &[("accept", "text/html,*/*")]).1.contains("<h2>Regions"));
+
+    // This is enough for checkpoints, for new segments of the log, and for several commits of the reset.
+    for part in 1..=60 {
+        client.commit(None, vec![put_noise(1, part, 1_000_000)]).await.unwrap();
+    }
+    for first in [1, 401, 801] {
+        let marks = (first..first + 400).map(|mark| upsert(key(&[("Tally", 2), ("Mark", mark)])));
+        client.commit(None, marks.collect()).await.unwrap();
+    }
+    client.mark(1, 1).await.unwrap();
+    let (id, transaction) = (client.allocate_id().await.unwrap(), client.begin().await.unwrap());
+    client
+        .lookup(ConsistencyType::Transaction(transaction.clone()), vec![key(&[("Tally", 1)])])
+        .await
+        .unwrap();
+    let first_part = || {
+        client.lookup(
+            ConsistencyType::ReadConsistency(ReadConsistency::Strong.into()),
+            vec![key(&[("Idle", 1), ("Part", 1)])],
+        )
+    };
+
+    let own = format!("http://{}", server.address);
+    for header in
+        [("origin", "https://example.com"), ("origin", "null"), ("origin", &own), ("host", "example.com")]
+    {
+        assert_eq!(["/reset", "/shutdown"].map(|path| server.ask("POST", path, &[header]).0), [403; 2]);
+    }
+    assert_eq!(["/reset", "/shutdown"].map(|path| server.ask("GET", path, &[]).0), [405; 2]);
+    assert_eq!(first_part().await.unwrap().len(), 1);
+    for descriptor in fs::read_dir(format!("/proc/{}/fd", server.process.id())).unwrap().skip(3) {
+        let target = fs::read_link(descriptor.unwrap().path()).unwrap_or_default();
+        assert!(!target.is_file(), "a kill would leave {} behind", target.display());
+    }
+
+    assert_eq!(server.ask("POST", "/reset", &[]), (200, "Resetting...\n".into()));
+    assert_eq!(first_part().await.unwrap(), []);
+    assert_eq!(client.batch(2, Default::default()).await.unwrap().entity_results, []);
+    let late = client.commit(Some(transaction), vec![upsert(key(&[("Tally", 1)]))]).await;
+    assert_eq!(late.unwrap_err().code(), tonic::Code::Aborted);
+    assert_ne!(client.allocate_id().await.unwrap(), id);
+    for _ in 0..2 {
+        assert_eq!([0; 2].map(|_| server.ask("POST", "/reset", &[]).0), [200; 2]);
+        assert_eq!(client.mark(1, 1).await.unwrap(), 1);
+    }
+
+    assert_eq!(server.ask("POST", "/shutdown", &[]), (200, "Shutting down...\n".into()));
+    assert!(server.process.wait().unwrap().success());
+    assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 0);
+}
+
+#[tokio::test]
+async fn a_damaged_store_is_refused_until_it_has_been_restored() {
+    let folder = TempDir::new().unwrap();
+    let folder = folder.path();
+    Server::start(folder, &[]).client().mark(1, 1).await.unwrap();
+    fs::write(folder.join("quorate-data/state/DAMAGED"), "a bad sector").unwrap();
+    for _ in 0..2 {
+        let complaint = quorate(folder, "serve --listen 127.0.0.1:0").unwrap_err();
+        assert!(complaint.contains("`quorate restore-store --dir quorate-data`"), "{complaint}");
+    }
+    quorate(folder, "restore-store --dir quorate-data").unwrap();
+    assert_eq!(Server::start(folder, &[]).client().mark(1, 2).await.unwrap(), 2);
+}
+
+#[test]
+fn bad_input_says_what_to_do_and_changes_nothing() {
+    let (folder, taken) = (TempDir::new().unwrap(), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let folder = folder.path();
+    ["mine/scratch", "member/state"].iter().for_each(|dir| fs::create_dir_all(folder.join(dir)).unwrap());
+    quorate_storage::write_label(&folder.join("member"), b"node a-1 of another cluster").unwrap();
+    let listing = || Command::new("ls").arg("-lR").arg(folder).output().unwrap().stdout;
+    let before = listing();
+    for (flags, advice) in [
+        (&*format!("--listen {}", taken.local_addr().unwrap()), "Choose another with --listen"),
+        ("--listen 0.0.0.0:0", "pass --insecure"),
+        ("--listen 0.0.0.0:0 --memory", "pass --insecure"),
+        ("--listen 8081", "as in 127.0.0.1:8081"),
+        ("--memory --dir data", "cannot be used with"),
+        ("--listen 127.0.0.1:0 --dir mine", "a new or empty --dir"),
+        ("--listen 127.0.0.1:0 --dir member", "Start that with `quorate node`"),
+        ("--listen 127.0.0.1:0 --dir member/state/LABEL", "Choose another --dir"),
+    ] {
+        let complaint = quorate(folder, &format!("serve {flags}")).unwrap_err();
+        assert!(complaint.contains(advice), "{flags}: {complaint}");
+        assert_eq!(listing(), before, "{flags}");
+    }
+}
