@@ -1,18 +1,17 @@
 //! A read under a lease reflects every slot that was released before it began.
 //!
-//! One replica reads, the other four grant, and there are two slots: the first may add or drop the
+//! One replica reads, its peers grant, and there are two slots: the first may add or drop the
 //! lease region. Time is true time, in halves of a lease, so the margins for drift are not modelled. A ping
 //! and its pong take no time, since delay only shortens a lease. The lease region hears of a vote as late
 //! as it can: with the next pong, or with the summary after a gap.
 
-use super::{MAJORITY, REGIONS};
 use quorate_protocol::rules::Rule;
 use stateright::{Model, Property};
 
 const LEASE: u8 = 2;
 const SLOTS: usize = 2;
 
-pub struct Leases {
+pub struct Leases<const PEERS: usize> {
     pub without: Option<Rule>,
     /// Whether the replica is a lease region before the first slot, and after it.
     pub is_lease_region: [bool; SLOTS],
@@ -31,10 +30,10 @@ struct Grantor {
     syncing: Option<(u8, u8)>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct State {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct State<const PEERS: usize> {
     /// Sorted, since they are alike.
-    grantors: [Grantor; REGIONS - 1],
+    grantors: [Grantor; PEERS],
     /// Time left until the grants that each slot's votes reported have run out.
     waits: [u8; SLOTS],
     released: u8,
@@ -47,6 +46,14 @@ pub struct State {
     /// How many slots an answer showed, and how many it should have.
     answer: Option<(u8, u8)>,
     faults: u8,
+}
+
+impl<const PEERS: usize> Default for State<PEERS> {
+    fn default() -> Self {
+        let (waits, released, lease_region_voted, heard, applied, read, answer, faults) = Default::default();
+        let grantors = [Grantor::default(); PEERS];
+        State { grantors, waits, released, lease_region_voted, heard, applied, read, answer, faults }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -71,7 +78,7 @@ impl Grantor {
     }
 }
 
-impl State {
+impl<const PEERS: usize> State<PEERS> {
     fn tick(&mut self) {
         let timers = self.grantors.iter_mut().flat_map(|grantor| {
             [&mut grantor.granted, &mut grantor.held]
@@ -82,7 +89,9 @@ impl State {
     }
 }
 
-impl Leases {
+impl<const PEERS: usize> Leases<PEERS> {
+    const MAJORITY: usize = PEERS / 2 + 1;
+
     fn keeps(&self, rule: Rule) -> bool {
         self.without != Some(rule)
     }
@@ -91,23 +100,23 @@ impl Leases {
         self.is_lease_region[usize::from(slots).min(SLOTS - 1)]
     }
 
-    fn may_release(&self, state: &State) -> bool {
+    fn may_release(&self, state: &State<PEERS>) -> bool {
         let index = usize::from(state.released);
         let votes = state.grantors.iter().filter(|grantor| grantor.voted[index]).count();
         let settled_by =
             if self.keeps(Rule::LeaseRegionsOfEarlierSlots) { state.released } else { state.released + 1 };
         let waited = state.waits[index] == 0 || !self.keeps(Rule::WaitOut);
         let lease_region_voted = state.lease_region_voted[index];
-        votes + usize::from(lease_region_voted) >= MAJORITY
+        votes + usize::from(lease_region_voted) >= Self::MAJORITY
             && (lease_region_voted || waited || !self.is_lease_region_after(settled_by))
     }
 
-    fn is_leased(&self, state: &State) -> bool {
+    fn is_leased(&self, state: &State<PEERS>) -> bool {
         let usable = |grantor: &&Grantor| grantor.held > 0 && !(grantor.gap && self.keeps(Rule::NoGap));
-        state.grantors.iter().filter(usable).count() + 1 >= MAJORITY
+        state.grantors.iter().filter(usable).count() + 1 >= Self::MAJORITY
     }
 
-    fn grantor_acts(&self, state: &mut State, index: usize, action: Action) -> Option<()> {
+    fn grantor_acts(&self, state: &mut State<PEERS>, index: usize, action: Action) -> Option<()> {
         let grantor = &mut state.grantors[index];
         match action {
             Action::Grant(_) => (grantor.granted, grantor.held) = (LEASE, LEASE),
@@ -136,15 +145,15 @@ impl Leases {
     }
 }
 
-impl Model for Leases {
-    type State = State;
+impl<const PEERS: usize> Model for Leases<PEERS> {
+    type State = State<PEERS>;
     type Action = Action;
 
-    fn init_states(&self) -> Vec<State> {
+    fn init_states(&self) -> Vec<State<PEERS>> {
         vec![State::default()]
     }
 
-    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+    fn actions(&self, state: &State<PEERS>, actions: &mut Vec<Action>) {
         use Action::*;
         if state.answer.is_some() {
             return;
@@ -160,7 +169,7 @@ impl Model for Leases {
         }
     }
 
-    fn next_state(&self, state: &State, action: Action) -> Option<State> {
+    fn next_state(&self, state: &State<PEERS>, action: Action) -> Option<State<PEERS>> {
         use Action::*;
         let mut next = *state;
         match action {
@@ -193,10 +202,10 @@ impl Model for Leases {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::always("no stale read", |_, state: &State| {
+            Property::always("no stale read", |_, state: &State<PEERS>| {
                 state.answer.is_none_or(|(shown, due)| shown >= due)
             }),
-            Property::sometimes("a read is answered", |_, state: &State| state.answer.is_some()),
+            Property::sometimes("a read is answered", |_, state: &State<PEERS>| state.answer.is_some()),
         ]
     }
 }

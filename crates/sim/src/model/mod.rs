@@ -32,6 +32,10 @@ pub enum Check {
     Leases { is_lease_region: [bool; 2], faults: u8 },
     /// Recovery keeps majorities intersecting, through these mishaps.
     Recovery { mishaps: &'static [(Mishap, usize)], draws: u8 },
+    /// Agreement, leases or recovery, with three regions in place of five.
+    ThreeRegions(&'static Check),
+    /// The same with seven.
+    SevenRegions(&'static Check),
 }
 
 /// The result of checking one model.
@@ -56,6 +60,19 @@ impl Check {
             Check::Recovery { mishaps: &[(Wipe, 0), (Wipe, 1)], draws: 2 },
             Check::Recovery { mishaps: &[(Replace, 0), (Replace, 0)], draws: 2 },
             Check::Recovery { mishaps: &[(Move, 0), (Wipe, 1), (Wipe, 2)], draws: 2 },
+            Check::ThreeRegions(&Check::Agreement { slots: 2, ballots: 2 }),
+            Check::ThreeRegions(&Check::Leases { is_lease_region: [true, false], faults: 3 }),
+            Check::ThreeRegions(&Check::Leases { is_lease_region: [true, true], faults: 2 }),
+            Check::ThreeRegions(&Check::Recovery { mishaps: &[(Wipe, 0), (Reboot, 1), (Wipe, 2)], draws: 3 }),
+            Check::ThreeRegions(&Check::Recovery {
+                mishaps: &[(Replace, 0), (Replace, 0), (Wipe, 1)],
+                draws: 3,
+            }),
+            Check::ThreeRegions(&Check::Recovery { mishaps: &[(Move, 0), (Wipe, 1), (Reboot, 2)], draws: 3 }),
+            Check::SevenRegions(&Check::Agreement { slots: 1, ballots: 2 }),
+            Check::SevenRegions(&Check::Recovery { mishaps: &[(Replace, 0)], draws: 1 }),
+            Check::SevenRegions(&Check::Leases { is_lease_region: [true, false], faults: 0 }),
+            Check::SevenRegions(&Check::Recovery { mishaps: &[(Wipe, 0), (Wipe, 1), (Wipe, 2)], draws: 1 }),
         ]
     };
 
@@ -84,8 +101,20 @@ impl Check {
 
     /// Visits every state of the model, perhaps with one safety rule switched off.
     pub fn run(&self, without: Option<Rule>, threads: usize) -> Verdict {
+        self.run_with::<5, 4>(without, threads)
+    }
+
+    fn run_with<const REGIONS: usize, const PEERS: usize>(
+        &self,
+        without: Option<Rule>,
+        threads: usize,
+    ) -> Verdict {
         match *self {
-            Check::Agreement { slots, ballots } => explore(Agreement { without, slots, ballots }, threads),
+            Check::ThreeRegions(check) => check.run_with::<3, 2>(without, threads),
+            Check::SevenRegions(check) => check.run_with::<7, 6>(without, threads),
+            Check::Agreement { slots, ballots } => {
+                explore(Agreement::<REGIONS> { without, slots, ballots }, threads)
+            }
             Check::Creation { founders, attempts, mishaps, bug } => {
                 explore(Creation { bug, founders, attempts, mishaps }, threads)
             }
@@ -93,10 +122,10 @@ impl Check {
                 explore(Farewells { without, starts, stops, draws }, threads)
             }
             Check::Leases { is_lease_region, faults } => {
-                explore(Leases { without, is_lease_region, faults }, threads)
+                explore(Leases::<PEERS> { without, is_lease_region, faults }, threads)
             }
             Check::Recovery { mishaps, draws } => {
-                explore(Recovery { without, mishaps: mishaps.to_vec(), draws }, threads)
+                explore(Recovery::<REGIONS> { without, mishaps: mishaps.to_vec(), draws }, threads)
             }
         }
     }
@@ -123,6 +152,3 @@ where
         counterexample: path.map(|path| format!("{:?}", path.into_actions())),
     }
 }
-
-const REGIONS: usize = quorate_protocol::Quorum::FIVE.count();
-const MAJORITY: usize = quorate_protocol::Quorum::FIVE.majority();

@@ -8,13 +8,12 @@
 //! learns tables only from answers. Delay and gossip would only make it discard more. A page of an
 //! inventory brings no table, since it may overtake one. Any node may try to take its replica at any time.
 
-use super::{MAJORITY, REGIONS};
 use quorate_protocol::rules::Rule;
 use stateright::{Model, Property};
 
-pub struct Recovery {
+pub struct Recovery<const REGIONS: usize> {
     pub without: Option<Rule>,
-    /// What happens, in this order, at any moments at which no more than two disks are then lost.
+    /// What happens, in this order, at any moments at which only a minority of the disks is then lost.
     pub mishaps: Vec<(Mishap, usize)>,
     /// Incarnations drawn in all, so attempts at recovery that get as far as fencing.
     pub draws: u8,
@@ -40,7 +39,7 @@ struct Holder {
     number: u8,
 }
 
-type Table = [Holder; REGIONS];
+type Table<const REGIONS: usize> = [Holder; REGIONS];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Status {
@@ -56,23 +55,23 @@ pub enum Deed {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-struct Node {
+struct Node<const REGIONS: usize> {
     region: u8,
     number: u8,
     status: Status,
     /// The incarnation under which it acts or recovers.
     own: Holder,
-    table: Table,
+    table: Table<REGIONS>,
     /// By deed.
     holds: [bool; 2],
     /// The node that it is moving in after.
     predecessor: Option<usize>,
-    attempt: Option<Attempt>,
+    attempt: Option<Attempt<REGIONS>>,
 }
 
 /// Sets of nodes, as bits.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-struct Attempt {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Attempt<const REGIONS: usize> {
     counted: u8,
     unrecorded: u8,
     uncopied: u8,
@@ -83,17 +82,17 @@ struct Attempt {
 }
 
 /// The answers gathered for one deed.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-struct Tally {
-    table: Table,
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Tally<const REGIONS: usize> {
+    table: Table<REGIONS>,
     regions: [bool; REGIONS],
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct State {
-    nodes: Vec<Node>,
+pub struct State<const REGIONS: usize> {
+    nodes: Vec<Node<REGIONS>>,
     /// By deed. `None` once it has had a majority.
-    tallies: [Option<Tally>; 2],
+    tallies: [Option<Tally<REGIONS>>; 2],
     /// The replicas whose newest node has lost its disk and not recovered since.
     lost: [bool; REGIONS],
     mishaps: u8,
@@ -129,9 +128,9 @@ fn members(set: u8) -> impl Iterator<Item = usize> + Clone {
     (0..8).filter(move |node| set & (1 << node) != 0)
 }
 
-impl Node {
-    fn new(region: usize, number: u8, status: Status) -> Node {
-        let (own, table, holds) = Default::default();
+impl<const REGIONS: usize> Node<REGIONS> {
+    fn new(region: usize, number: u8, status: Status) -> Node<REGIONS> {
+        let ((own, holds), table) = (Default::default(), [Holder::default(); REGIONS]);
         Node { region: region as u8, number, status, own, table, holds, predecessor: None, attempt: None }
     }
 
@@ -140,7 +139,7 @@ impl Node {
     }
 }
 
-impl State {
+impl<const REGIONS: usize> State<REGIONS> {
     /// No mishap strikes the replicas from `first` on, so they are alike, and may be put in order.
     fn sort(&mut self, first: usize) {
         for one in (first..REGIONS).flat_map(|_| first..REGIONS - 1) {
@@ -171,12 +170,14 @@ impl State {
     }
 }
 
-impl Recovery {
+impl<const REGIONS: usize> Recovery<REGIONS> {
+    const MAJORITY: usize = REGIONS / 2 + 1;
+
     fn keeps(&self, rule: Rule) -> bool {
         self.without != Some(rule)
     }
 
-    fn merge(&self, node: &mut Node, table: Table) {
+    fn merge(&self, node: &mut Node<REGIONS>, table: Table<REGIONS>) {
         node.table = std::array::from_fn(|region| node.table[region].max(table[region]));
         let superseded = node.table[node.region()] > node.own;
         if superseded && node.status == Status::Good && self.keeps(Rule::StopWhenSuperseded) {
@@ -193,7 +194,7 @@ impl Recovery {
         }
     }
 
-    fn hear(&self, state: &mut State, node: usize, peer: usize) {
+    fn hear(&self, state: &mut State<REGIONS>, node: usize, peer: usize) {
         let (peer, node) = (state.nodes[peer], &mut state.nodes[node]);
         match (peer.status, &mut node.attempt) {
             (Status::Superseded, attempt) => *attempt = None,
@@ -203,42 +204,42 @@ impl Recovery {
         self.merge(node, peer.table);
     }
 
-    fn may_count(&self, state: &State, node: usize, counted: u8) -> bool {
+    fn may_count(&self, state: &State<REGIONS>, node: usize, counted: u8) -> bool {
         let peers = members(counted).map(|peer| &state.nodes[peer]);
         let regions =
             peers.clone().fold(1 << state.nodes[node].region, |regions, peer| regions | (1u8 << peer.region));
         let count = peers.clone().count();
         let good = peers.clone().all(|peer| peer.status == Status::Good);
-        let enough = match count {
-            MAJORITY => good || !self.keeps(Rule::ThreeGoodOrAllFour),
-            _ => {
-                count == REGIONS - 1
-                    && peers.filter(|peer| peer.status == Status::Good).count() < MAJORITY
-                    && state.nodes[node].predecessor.is_none()
-            }
-        };
+        let enough = (count == Self::MAJORITY && (good || !self.keeps(Rule::ThreeGoodOrAllFour)))
+            || (count == REGIONS - 1
+                && peers.filter(|peer| peer.status == Status::Good).count() < Self::MAJORITY
+                && state.nodes[node].predecessor.is_none());
         enough && regions.count_ones() as usize == count + 1
     }
 
-    fn draw(&self, state: &mut State, node: usize, counted: u8, nonce: u8) -> Option<()> {
-        let attempt = Attempt { counted, unrecorded: counted, uncopied: counted, ..Attempt::default() };
+    fn draw(&self, state: &mut State<REGIONS>, node: usize, counted: u8, nonce: u8) -> Option<()> {
+        let attempt =
+            Attempt { counted, unrecorded: counted, uncopied: counted, reborn: 0, claims: [None; REGIONS] };
         members(counted).for_each(|peer| self.hear(state, node, peer));
         let (region, number) = (state.nodes[node].region(), state.nodes[node].number);
         let own = Holder { counter: state.nodes[node].table[region].counter + 1, nonce, number };
         let own =
             if self.keeps(Rule::IncarnationNonce) { own } else { Holder { nonce: 0, number: 0, ..own } };
+        // The model has no mandates, so a node may fence its own successor. That loses the successor's disk.
+        state.lost[region] |= state.nodes[node].table[region].number > number;
+        Self::check_losses(state)?;
         let drawer = &mut state.nodes[node];
         (drawer.own, drawer.table[region], drawer.attempt) = (own, own, Some(attempt));
         members(counted).for_each(|peer| self.hear(state, node, peer));
         state.draws += 1;
-        if counted.count_ones() as usize > MAJORITY {
+        if counted.count_ones() as usize == REGIONS - 1 {
             members(counted).try_for_each(|peer| self.ask_predecessor(state, node, peer))?;
         }
         state.nodes[node].attempt.map(drop)
     }
 
     /// It must have stopped, so that it gains nothing after the copy.
-    fn ask_predecessor(&self, state: &mut State, node: usize, heir: usize) -> Option<()> {
+    fn ask_predecessor(&self, state: &mut State<REGIONS>, node: usize, heir: usize) -> Option<()> {
         let Node { predecessor: Some(old), table, .. } = state.nodes[heir] else { return Some(()) };
         self.merge(&mut state.nodes[old], table);
         let Node { status, holds, .. } = state.nodes[old];
@@ -247,7 +248,7 @@ impl Recovery {
         (status == Status::Superseded).then_some(())
     }
 
-    fn suffer(&self, state: &mut State) -> Option<()> {
+    fn suffer(&self, state: &mut State<REGIONS>) -> Option<()> {
         let &(mishap, region) = self.mishaps.get(usize::from(state.mishaps))?;
         state.mishaps += 1;
         let index = state.nodes.iter().rposition(|node| node.region() == region)?;
@@ -269,10 +270,14 @@ impl Recovery {
             attempts.for_each(|attempt| attempt.reborn |= attempt.counted & (1 << index));
         }
         state.lost[region] |= matches!(mishap, Mishap::Wipe | Mishap::Replace);
-        (state.lost.iter().filter(|lost| **lost).count() <= REGIONS - MAJORITY).then_some(())
+        Self::check_losses(state)
     }
 
-    fn act(&self, state: &mut State, deed: Deed, node: usize) -> Option<()> {
+    fn check_losses(state: &State<REGIONS>) -> Option<()> {
+        (state.lost.iter().filter(|lost| **lost).count() <= REGIONS - Self::MAJORITY).then_some(())
+    }
+
+    fn act(&self, state: &mut State<REGIONS>, deed: Deed, node: usize) -> Option<()> {
         let node = &mut state.nodes[node];
         let tally = state.tallies[deed as usize].as_mut()?;
         node.holds[deed as usize] = true;
@@ -284,13 +289,13 @@ impl Recovery {
         }
         tally.regions[node.region()] |=
             node.own == tally.table[node.region()] || !self.keeps(Rule::IgnoreSuperseded);
-        if tally.regions.iter().filter(|counted| **counted).count() >= MAJORITY {
+        if tally.regions.iter().filter(|counted| **counted).count() >= Self::MAJORITY {
             state.tallies[deed as usize] = None;
         }
         Some(())
     }
 
-    fn copy(&self, state: &mut State, node: usize, peer: usize) -> Option<()> {
+    fn copy(&self, state: &mut State<REGIONS>, node: usize, peer: usize) -> Option<()> {
         let (source, node) = (state.nodes[peer], &mut state.nodes[node]);
         node.attempt.as_mut()?.uncopied &= !(1 << peer);
         for (deed, rule) in [(Deed::Vote, Rule::CopyVotes), (Deed::Promise, Rule::CopyPromises)] {
@@ -300,16 +305,16 @@ impl Recovery {
     }
 
     /// A disk only gains within one life, so the earliest copy is the worst, and the only one to try.
-    fn copy_at_once(&self, state: &mut State, node: usize) -> Option<()> {
+    fn copy_at_once(&self, state: &mut State<REGIONS>, node: usize) -> Option<()> {
         let recorded = state.nodes[node].attempt.filter(|attempt| attempt.unrecorded == 0);
         let Some(attempt) = recorded.filter(|_| self.keeps(Rule::PeerKeepsItsLife)) else { return Some(()) };
         (attempt.reborn == 0).then_some(())?;
         members(attempt.uncopied).try_for_each(|peer| self.copy(state, node, peer))
     }
 
-    fn finish(&self, state: &mut State, index: usize) -> Option<()> {
+    fn finish(&self, state: &mut State<REGIONS>, index: usize) -> Option<()> {
         let node = state.nodes[index];
-        let is_named = |peer: &Node| {
+        let is_named = |peer: &Node<REGIONS>| {
             node.table[peer.region()].number == peer.number || !self.keeps(Rule::IncarnationNonce)
         };
         let named = members(node.attempt?.counted).all(|peer| is_named(&state.nodes[peer]));
@@ -319,7 +324,13 @@ impl Recovery {
         (named || !self.keeps(Rule::IgnoreSuperseded)).then_some(())
     }
 
-    fn steps_of_attempt(&self, state: &State, node: usize, attempt: Attempt, actions: &mut Vec<Action>) {
+    fn steps_of_attempt(
+        &self,
+        state: &State<REGIONS>,
+        node: usize,
+        attempt: Attempt<REGIONS>,
+        actions: &mut Vec<Action>,
+    ) {
         let alive = |peers: u8| members(peers & !attempt.reborn);
         actions.extend(alive(attempt.unrecorded).map(|peer| Action::Record { node, peer }));
         if attempt.unrecorded == 0 || !self.keeps(Rule::RecordBeforeCopy) {
@@ -336,29 +347,29 @@ impl Recovery {
     }
 
     /// Nonces matter only between nodes of one region, which may draw them in either order.
-    fn nonces(&self, state: &State, region: usize) -> Vec<u8> {
+    fn nonces(&self, state: &State<REGIONS>, region: usize) -> Vec<u8> {
         let has_rivals = self.mishaps.iter().filter(|(_, struck)| *struck == region).count() > 1;
         let middle = self.draws;
         if has_rivals { vec![middle + state.draws + 1, middle - state.draws] } else { vec![middle] }
     }
 }
 
-impl Model for Recovery {
-    type State = State;
+impl<const REGIONS: usize> Model for Recovery<REGIONS> {
+    type State = State<REGIONS>;
     type Action = Action;
 
-    fn init_states(&self) -> Vec<State> {
+    fn init_states(&self) -> Vec<State<REGIONS>> {
         let nodes = (0..REGIONS).map(|region| Node::new(region, 0, Status::Good)).collect();
         vec![State {
             nodes,
-            tallies: [Some(Tally::default()); 2],
+            tallies: [Some(Tally { table: [Holder::default(); REGIONS], regions: [false; REGIONS] }); 2],
             lost: [false; REGIONS],
             mishaps: 0,
             draws: 0,
         }]
     }
 
-    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+    fn actions(&self, state: &State<REGIONS>, actions: &mut Vec<Action>) {
         actions.push(Action::Suffer);
         for (index, node) in state.nodes.iter().enumerate() {
             match (node.status, node.attempt) {
@@ -385,7 +396,7 @@ impl Model for Recovery {
         }
     }
 
-    fn next_state(&self, state: &State, action: Action) -> Option<State> {
+    fn next_state(&self, state: &State<REGIONS>, action: Action) -> Option<State<REGIONS>> {
         let mut state = state.clone();
         match action {
             Action::Suffer => self.suffer(&mut state)?,
@@ -408,10 +419,13 @@ impl Model for Recovery {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::always("majorities intersect", |_, state: &State| state.tallies != [None, None]),
-            Property::sometimes("a replica recovers and counts", |_, state: &State| {
-                let counts =
-                    |node: &Node| node.status == Status::Good && node.own.counter > 0 && node.holds[0];
+            Property::always("majorities intersect", |_, state: &State<REGIONS>| {
+                state.tallies != [None, None]
+            }),
+            Property::sometimes("a replica recovers and counts", |_, state: &State<REGIONS>| {
+                let counts = |node: &Node<REGIONS>| {
+                    node.status == Status::Good && node.own.counter > 0 && node.holds[0]
+                };
                 state.tallies[0].is_none() && state.nodes.iter().any(counts)
             }),
         ]
