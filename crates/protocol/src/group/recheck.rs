@@ -35,8 +35,10 @@ impl Group {
     pub(super) fn on_rechecked(&mut self, cx: &mut Cx, recheck: Option<Recheck>) {
         self.is_rechecking = false;
         // An apply or an install may have run beside the recheck, and either may have been reported first.
+        // And of a copy that has been mended, the disk may have executed more than this replica dared to assume.
+        // Script: confirm/a_mended_copy_can_be_rechecked
         let is_of_this_copy = |recheck: &Recheck| {
-            self.state.provenance.is_some_and(|it| it.installed == recheck.installed)
+            self.state.provenance.is_some_and(|it| it.installed >= recheck.installed)
                 && (recheck.slot > self.applied() || self.digest_after(recheck.slot) == Some(recheck.digest))
         };
         let Some(recheck) = recheck.filter(is_of_this_copy) else { return };

@@ -154,6 +154,7 @@ fn setup(options: &[(String, String)], base: Option<Settings>) -> Result<Setup, 
         match (name.as_str(), value.as_str()) {
             ("readers", "all") => settings.lease_policy = LeasePolicy::All,
             ("readers", "none") => settings.lease_policy = LeasePolicy::None,
+            ("regions", _) => settings.quorum = value.parse::<usize>()?.try_into()?,
             ("shards", _) => settings.shards = value.parse()?,
             ("lease", _) => settings.lease = Duration::from_millis(value.parse()?),
             ("request_timeout", _) => settings.request_timeout = Duration::from_millis(value.parse()?),
