@@ -28,7 +28,7 @@ use crate::report::Event;
 use crate::rules::Rule;
 use crate::{
     Answer, Choice, Confirmed, Digest, GroupMessage, History, IfAlone, Instant, MAX_REGIONS, NodeId,
-    Provenance, Record, RegionId, ReplicaStatus, Slot, Stop, Testimony, Ticket, TxnId,
+    Provenance, Quorum, Record, RegionId, ReplicaStatus, Slot, Stop, Testimony, Ticket, TxnId,
 };
 
 /// How many independent executions must agree. In a cluster of one region, nothing checks the only one.
@@ -439,6 +439,10 @@ impl Group {
         }
         if !self.state.is_confirmed(slot) {
             cx.env.count(Event::ReadAwaitedConfirmation);
+            // A crash has lost the confirmation, and no testimony will come to have the evidence weighed again.
+            if cx.quorum() == Quorum::ONE {
+                self.weigh(cx);
+            }
         }
         let expires = cx.now() + cx.env.settings.request_timeout;
         self.confirmations.reads.push(HeldRead { slot, ticket, if_alone, expires });

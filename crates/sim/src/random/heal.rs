@@ -4,8 +4,8 @@ use std::mem;
 
 use fastrand::Rng;
 use quorate_protocol::{
-    Answer, Freshness, GroupId, Host, LeasePolicy, RegionSet, ReplicaStatus, Report, Settings, Shard, Slot,
-    Stop,
+    Answer, Freshness, GroupId, Host, LeasePolicy, Quorum, RegionSet, ReplicaStatus, Report, Settings, Shard,
+    Slot, Stop,
 };
 
 use super::Plan;
@@ -23,6 +23,8 @@ const SILENCE: Micros = 1500 * MILLIS;
 
 /// Replicas that can settle a difference by themselves have done so long before.
 const OPERATOR_AFTER: Micros = 8 * SECOND;
+
+const READ_ALL: Ask = Ask::Read(Keys(u8::MAX >> 1), Freshness::Current);
 
 /// It is put off only by pages that really arrive, and by no more of them than there are.
 struct Limit {
@@ -47,6 +49,7 @@ struct Healing<'a> {
     world: &'a mut World,
     groups: Vec<GroupId>,
     last_value: u32,
+    only_reads: bool,
     /// When an operator next looks for groups that have stayed stopped, once all regions are back.
     operator_due: Option<Micros>,
 }
@@ -57,8 +60,15 @@ pub fn heal(world: &mut World, plan: &Plan, last_value: u32) {
         world,
         groups: (0..plan.groups).map(names::group).collect(),
         last_value,
+        only_reads: plan.quorum() == Quorum::ONE,
         operator_due: None,
     };
+    if healing.only_reads {
+        // No peer's message sets a lone replica going after a restart, and a commit would hide that.
+        healing.world.inject(Fault::Crash(Nodes::ALL));
+        healing.majority(plan.quorum().all(), "run: reads after a crash");
+        healing.only_reads = false;
+    }
     if plan.heal_majority_first {
         let mut regions = plan.quorum().each(|region| region);
         random.shuffle(&mut regions);
@@ -282,7 +292,10 @@ impl Healing<'_> {
             self.groups.iter().flat_map(|group| regions.iter().map(move |region| (*group, region)))
         {
             self.last_value += 1;
-            let ask = Ask::Commit(Write { keys: Keys(1), value: self.last_value }, 0);
+            let ask = match self.only_reads {
+                true => READ_ALL,
+                false => Ask::Commit(Write { keys: Keys(1), value: self.last_value }, 0),
+            };
             open.push(Request { node: self.world.node_for(self.world.shard_of(group), region), group, ask });
         }
         open.iter().for_each(|request| self.world.request(*request));
@@ -305,7 +318,7 @@ impl Healing<'_> {
                     Some(Answer::Readable) => drop(open.swap_remove(index)),
                     answer => {
                         if let Some(Answer::Decided(_)) = answer {
-                            open[index].ask = Ask::Read(Keys(u8::MAX >> 1), Freshness::Current);
+                            open[index].ask = READ_ALL;
                         }
                         self.world.request(open[index]);
                     }
