@@ -48,7 +48,7 @@ groups:
         for: 5m
         labels: { severity: page }
         annotations:
-          summary: "{{ $labels.instance }} has {{ $value }} stale groups, and is not gaining. Is catch_up_mbit below the write rate?"
+          summary: "{{ $labels.instance }} has {{ $value }} stale groups, and is not gaining. Is a link full, or catch_up_mbit below the write rate?"
       - alert: QuorateReadsStall
         expr: >
           histogram_quantile(0.99, sum by (region, le) (rate(quorate_call_seconds_bucket{call="read"}[1m]))) > 0.4

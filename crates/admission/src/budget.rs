@@ -42,12 +42,14 @@ impl SubAssign for Amount {
 pub struct Budget {
     pub max: Amount,
     pub held: Amount,
+    /// While the links are full, nothing more starts once this many bytes are held.
+    pub window: Option<usize>,
     by_tenant: FxHashMap<Tenant, Amount>,
 }
 
 impl Budget {
     pub fn new(max: Amount) -> Budget {
-        Budget { max, held: Amount::default(), by_tenant: FxHashMap::default() }
+        Budget { max, held: Amount::default(), window: None, by_tenant: FxHashMap::default() }
     }
 
     /// What a request of so many bytes counts as. One that is larger than a project's part has that part to itself.

@@ -2,10 +2,11 @@
 
 use std::time::{Duration, Instant};
 
-use quorate_protocol::Tenant;
+use quorate_protocol::{LinkState, Tenant};
 
 use crate::adaptive::{Adaptive, Level};
 use crate::budget::{Amount, Budget, HELD_PER_FREE};
+use crate::links::LinkWindow;
 use crate::load::{CROWDED, OVERLOADED, STRAINED};
 use crate::queue::{Part, Queue, Waiter};
 use crate::quota::{Accounts, Neighbours, project_mark};
@@ -58,6 +59,7 @@ pub struct Controller<W> {
     catch_up: Level,
     demand: Level,
     held_rate: Level,
+    link_window: LinkWindow,
     /// The pressure at the last adjustment.
     pressure: f64,
     ticked: Instant,
@@ -88,6 +90,8 @@ struct ClassState<W> {
     refusals_left: f64,
     /// How many of them may start before the next tick.
     held_starts_left: f64,
+    /// Whether a request has found the window used up since the last adjustment.
+    has_met_window: bool,
 }
 
 impl<W> Controller<W> {
@@ -104,6 +108,7 @@ impl<W> Controller<W> {
             catch_up: window(256, 256, settings.catch_up_window, STRAINED),
             demand: window(16, usize::MAX, settings.demand_window, CROWDED),
             held_rate: Level::new(HELD_RATE),
+            link_window: LinkWindow::default(),
             pressure: 0.0,
             ticked: now,
             adjusted: now,
@@ -120,6 +125,7 @@ impl<W> Controller<W> {
             Ok(()) => Limit::Queue,
             Err(limit) => limit,
         };
+        state.has_met_window |= limit == Limit::Links;
         let longest = now + state.rules.max_hold.unwrap_or(state.rules.max_wait);
         let until = request.deadline.map_or(longest, |deadline| deadline.min(longest));
         if until <= now || !state.may_wait_for(limit) {
@@ -136,7 +142,7 @@ impl<W> Controller<W> {
     pub fn release(&mut self, now: Instant, grant: Grant) {
         let state = &mut self.classes[grant.class as usize];
         state.budget.give_back(grant.tenant, grant.amount);
-        if state.rules.waits_for_room {
+        if state.rules.waits_for_room || state.budget.window.is_some() {
             state.serve(now, &self.neighbours, &mut self.decided);
         }
     }
@@ -311,6 +317,31 @@ impl<W> Controller<W> {
         let may_widen = load.is_catching_up && !self.is_overloaded();
         self.catch_up.adjust(pressure, self.catch_up.value(), may_widen, elapsed);
         self.demand.adjust(pressure, self.demand.value(), false, elapsed);
+
+        let commits = &mut self.classes[Class::Commit as usize];
+        let is_binding = std::mem::take(&mut commits.has_met_window) || commits.queue.len() > 0;
+        self.link_window.adjust(&load.links, commits.budget.held.bytes, is_binding, elapsed);
+        commits.budget.window = self.link_window.bytes();
+        // One large commit would keep hundreds of ordinary ones off the links.
+        let must_give_way = load.links.is_bulk_late || load.commits_wait_for_links;
+        self.classes[Class::LargeCommit as usize].budget.window = must_give_way.then_some(0);
+    }
+
+    /// How much room the links to a majority have.
+    pub fn link_state(&self) -> LinkState {
+        self.link_window.state()
+    }
+
+    /// Whether ordinary commits are waiting for room on the links.
+    pub fn do_commits_wait_for_links(&self) -> bool {
+        self.link_state() == LinkState::Full && self.waiting(Class::Commit) > 0
+    }
+
+    /// Whether the links limit commits, small or large.
+    pub fn are_links_full(&self) -> bool {
+        [Class::Commit, Class::LargeCommit]
+            .iter()
+            .any(|&it| self.classes[it as usize].budget.window.is_some())
     }
 
     /// As the node's queues begin to stand, work gives way in this order: catching up in the background, then
@@ -356,6 +387,7 @@ impl<W> ClassState<W> {
             usual_round: 0.0,
             refusals_left: 0.0,
             held_starts_left: 0.0,
+            has_met_window: false,
             rules,
         }
     }
@@ -389,6 +421,8 @@ impl<W> ClassState<W> {
     }
 
     fn refusal(&self, now: Instant, request: &Request, limit: Limit, neighbours: &Neighbours) -> Rejected {
+        // A queue that full links have caused must not send its requests over those links to other regions.
+        let limit = if limit == Limit::Queue && self.budget.window.is_some() { Limit::Links } else { limit };
         let usual = Rejected::new(self.class, limit);
         let debt = self.accounts.as_ref().and_then(|accounts| accounts.debt(now, request.tenant, neighbours));
         Rejected { retry_after: debt.unwrap_or_default().max(usual.retry_after), ..usual }
@@ -468,6 +502,11 @@ fn check(
         if accounts.is_some_and(|accounts| accounts.debt(now, request.tenant, neighbours).is_some()) {
             return Err(Limit::Quota);
         }
+    }
+    // Transactions that have begun go first, or the links would carry the beginnings of many that never end.
+    let room = |window| if request.priority == Priority::Prepaid { window + window / 4 } else { window };
+    if request.tenant != Tenant::default() && budget.window.is_some_and(|it| budget.held.bytes >= room(it)) {
+        return Err(Limit::Links);
     }
     budget.check(request.tenant, Amount::default(), budget.amount_of(request.bytes), HELD_PER_FREE)
 }

@@ -2,11 +2,12 @@
 //!
 //! Every kind of work that clients can cause is a [`Class`], and [`Class::rules`] is the one table of their limits.
 //! Work asks once, with [`Controller::admit`], and holds a [`Grant`] until it has ended. A class can be limited in
-//! three ways:
+//! four ways:
 //!
 //! - by what is **in progress**, in requests and in bytes, of which no project may take all (`budget`);
 //! - by what starts in one **turn** of a worker's event loop, so that votes and pings never wait for long;
-//! - by a **quota** for each project in each second (`quota`), which for some classes follows the load (`adaptive`).
+//! - by a **quota** for each project in each second (`quota`), which for some classes follows the load (`adaptive`);
+//! - by a **window** of the commits that full `links` to other regions can carry.
 //!
 //! What cannot start waits in the class's `queue`, or gets a [`Rejected`] that names the limit.
 //!
@@ -34,6 +35,7 @@ mod budget;
 mod class;
 mod controller;
 mod limit;
+mod links;
 mod load;
 mod queue;
 mod quota;

@@ -17,6 +17,8 @@ pub enum Limit {
     Queue,
     /// Too many transactions wait for one entity group. The protocol enforces this one.
     GroupQueue,
+    /// The links to a majority of the regions are full.
+    Links,
 }
 
 impl Limit {
@@ -29,6 +31,7 @@ impl Limit {
             Limit::Quota => "quota",
             Limit::Queue => "queue",
             Limit::GroupQueue => "group_queue",
+            Limit::Links => "links",
         }
     }
 }

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use quorate_protocol::LinkLoad;
+
 /// At this pressure, work that can wait gives way: large requests, and catching up in the background.
 pub const STRAINED: f64 = 0.125;
 /// At this pressure, fetching stale groups for clients gives way, since other regions can serve those.
@@ -14,7 +16,6 @@ pub const OVERLOADED: f64 = 1.0;
 const MAX_TURN: Duration = Duration::from_millis(60);
 const MAX_JOB_DELAY: Duration = Duration::from_millis(40);
 const MAX_SYNC_DELAY: Duration = Duration::from_millis(100);
-const MAX_LINK_DELAY: Duration = Duration::from_millis(100);
 
 /// What has been measured since the last adjustment. Each delay is a [`StandingDelay`].
 #[derive(Clone, Copy, Debug, Default)]
@@ -25,8 +26,10 @@ pub struct Load {
     pub jobs: Duration,
     /// The time that a sync of votes takes.
     pub sync: Duration,
-    /// The time that it would take to send what waits to go to a majority.
-    pub links: Duration,
+    /// The links to other regions. They have a limit of their own, and are no part of the pressure.
+    pub links: LinkLoad,
+    /// Whether ordinary commits are waiting for them.
+    pub commits_wait_for_links: bool,
     /// From 0 while the machine's cores are at ease, to 1 once they are nearly full.
     pub cpu: f64,
     /// Whether clients have been reading. While none is, work that can wait may fill the cores.
@@ -39,12 +42,7 @@ impl Load {
     /// The delay in the worst queue, as a share of what is tolerated there. Large requests come in lumps, with
     /// empty queues between them, so full cores count as strain too.
     pub fn pressure(&self) -> f64 {
-        let delays = [
-            (self.turn, MAX_TURN),
-            (self.jobs, MAX_JOB_DELAY),
-            (self.sync, MAX_SYNC_DELAY),
-            (self.links, MAX_LINK_DELAY),
-        ];
+        let delays = [(self.turn, MAX_TURN), (self.jobs, MAX_JOB_DELAY), (self.sync, MAX_SYNC_DELAY)];
         let of_cores = if self.has_readers { self.cpu * CROWDED } else { 0.0 };
         delays
             .into_iter()
@@ -59,7 +57,8 @@ impl Load {
             turn: self.turn.max(other.turn),
             jobs: self.jobs.max(other.jobs),
             sync: self.sync.max(other.sync),
-            links: self.links.max(other.links),
+            links: self.links.worse(other.links),
+            commits_wait_for_links: self.commits_wait_for_links || other.commits_wait_for_links,
             cpu: self.cpu.max(other.cpu),
             has_readers: self.has_readers || other.has_readers,
             is_catching_up: self.is_catching_up || other.is_catching_up,

@@ -106,10 +106,11 @@ impl Rejected {
         Rejected { class, limit, retry_after: Duration::from_millis(200) }
     }
 
-    /// Whether another region might serve the request. Limits on hot groups and on expensive work hold anywhere.
+    /// Whether another region might serve the request. Limits on hot groups and on expensive work hold anywhere,
+    /// and the way to another region leads over the same links.
     pub fn is_local(&self) -> bool {
         matches!(self.class, Class::Call | Class::Handoff | Class::Forwarded | Class::Commit)
-            && self.limit != Limit::GroupQueue
+            && !matches!(self.limit, Limit::GroupQueue | Limit::Links)
     }
 }
 
@@ -123,6 +124,7 @@ impl fmt::Display for Rejected {
             Limit::Quota => write!(f, "this project has reached the limit of its share for {what}"),
             Limit::Queue => write!(f, "its queue of {what} is full"),
             Limit::GroupQueue => write!(f, "this entity group has too many requests in progress"),
+            Limit::Links => write!(f, "its links to the other regions are too full for more {what}"),
         }?;
         write!(f, " (limit: {}/{})", self.class.name(), self.limit.name())
     }

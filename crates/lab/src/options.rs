@@ -43,7 +43,7 @@ pub struct DemoOptions {
     /// [default: as many as this machine's cores allow, from 1 to 8]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=64))]
     pub partitions: Option<u32>,
-    /// WAN bandwidth that a node may use to catch up, in Mbit/s
+    /// WAN bandwidth that a node may use to catch up, in Mbit/s [default: what its links have to spare]
     #[arg(long, value_name = "MBIT")]
     pub catch_up_budget: Option<u32>,
     /// Any other line of the nodes' configuration file, such as `cache_mib=64`. May be repeated

@@ -42,9 +42,8 @@ pub struct Config {
     /// Which regions may answer a group's current reads under a lease.
     #[serde(default)]
     pub readers: LeasePolicy,
-    /// What the node may fetch in the background, in Mbit/s.
-    #[serde(default = "number::<600>")]
-    pub catch_up_mbit: usize,
+    /// What the node may fetch in the background, in Mbit/s. Without it, that is whatever its links have to spare.
+    pub catch_up_mbit: Option<usize>,
     /// The most stale groups that it catches up at a time in the background.
     pub catch_up_window: Option<usize>,
     /// The most stale groups that it fetches at a time for clients.
@@ -328,7 +327,9 @@ impl Config {
             shards: self.cluster.shards,
             lease_policy: self.readers,
             cached_groups: self.cached_groups,
-            catch_up_budget: (self.catch_up_mbit as u64).saturating_mul(125_000),
+            catch_up_budget: self
+                .catch_up_mbit
+                .map_or(u64::MAX, |mbit| (mbit as u64).saturating_mul(125_000)),
             ..usual
         }
     }

@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use crate::context::Env;
+use crate::fetch_window::{self, FetchWindow};
 use crate::job::REPLY_BYTES;
+use crate::link::Links;
 use crate::{FetchItem, GroupId, Instant, Lane, Message, NodeId, Slot};
 
 const ITEMS_PER_FETCH: usize = 256;
-const FETCHES_PER_PEER: usize = 16;
 /// Unused catch-up budget is saved up for at most this many microseconds, which limits a burst of fetches.
 const BURST_MICROS: u64 = 50_000;
 /// A peer that answers no fetch for this long has a stuck bulk lane, however well its stream flows.
@@ -43,7 +44,7 @@ pub(crate) struct Backlog {
 #[derive(Clone, Debug, Default)]
 struct Source {
     items: VecDeque<FetchItem>,
-    in_flight: usize,
+    window: FetchWindow,
     /// When the peer last replied, or when it was sent a fetch while none was in flight.
     replied: Instant,
     given_up: Option<Instant>,
@@ -56,7 +57,7 @@ impl Source {
     /// Returns the budget that was reserved for their replies.
     fn drop_fetches(&mut self) -> i64 {
         (self.items, self.lateness) = (VecDeque::new(), 0);
-        (std::mem::take(&mut self.in_flight) * REPLY_BYTES) as i64
+        (self.window.forget() * REPLY_BYTES) as i64
     }
 }
 
@@ -92,24 +93,6 @@ impl Backlog {
         self.sources.values().any(|source| !source.items.is_empty())
     }
 
-    pub fn on_fetch_reply(&mut self, now: Instant, peer: NodeId, bytes: usize, background: bool) {
-        self.fetched_bytes += bytes as u64;
-        if let Some(source) = self.sources.get_mut(&peer).filter(|source| background && source.in_flight > 0)
-        {
-            source.in_flight -= 1;
-            source.replied = now;
-            self.allowance += REPLY_BYTES as i64;
-        }
-        // A fetch for a client cannot wait for the budget. Its bytes are charged too, but only so far that
-        // clients cannot stop the background for long.
-        let lowest = if background {
-            i64::MIN
-        } else {
-            self.allowance.min(-((FETCHES_PER_PEER * REPLY_BYTES) as i64))
-        };
-        self.allowance = (self.allowance - bytes as i64).max(lowest);
-    }
-
     /// Adds to the budget the size of an entry that has come live, and that must be fetched again because there
     /// was no room for it. Otherwise a group that is written faster than the budget would never catch up.
     /// Script: catch_up/a_group_that_is_written_faster_than_the_budget_catches_up
@@ -120,14 +103,16 @@ impl Backlog {
     /// Drops the fetches of each peer that has answered none for too long, or keeps answering late, so that their groups
     /// ask another peer. It must be called once a second.
     /// Scripts: catch_up/a_stuck_transfer_goes_to_another_peer, recovery/a_source_that_sends_its_pages_slowly_is_left
-    pub fn review_sources(&mut self, now: Instant) {
+    pub fn review_sources(&mut self, now: Instant, links: &Links) {
         let is_idle = |it: &Source| it.items.is_empty() && now.since(it.replied) > FORGET_AFTER;
         let are_idle = self.sources.values().all(is_idle);
-        for source in self.sources.values_mut() {
+        for (&peer, source) in &mut self.sources {
             source.left.take_if(|_| are_idle);
-            let owed = if source.in_flight > 0 { now.since(source.replied) } else { Duration::ZERO };
+            let owed = if source.window.in_flight() > 0 { now.since(source.replied) } else { Duration::ZERO };
             source.lateness = source.lateness.saturating_add_signed(if owed > LATE_REPLY { 1 } else { -1 });
-            if owed > GIVE_UP_AFTER {
+            let is_coming =
+                links.get(peer).is_some_and(|it| it.pressure.may_be_bringing(now, source.replied));
+            if owed > GIVE_UP_AFTER && !is_coming {
                 source.given_up = Some(now);
             } else if source.lateness >= LEAVE_AT_LATENESS && source.left.is_none() {
                 source.left = Some(now);
@@ -157,6 +142,26 @@ impl Backlog {
 }
 
 impl Env {
+    pub fn on_fetch_reply(&mut self, peer: NodeId, bytes: usize, background: bool) {
+        let is_room_needed =
+            background && (self.links.state.is_full() || self.link_load(self.now).is_bulk_late);
+        let backlog = &mut self.backlog;
+        backlog.fetched_bytes += bytes as u64;
+        if let Some(source) =
+            backlog.sources.get_mut(&peer).filter(|it| background && it.window.in_flight() > 0)
+            && let Some(link) = self.links.get(peer)
+        {
+            source.window.end(self.now, link.state(), bytes, is_room_needed);
+            source.replied = self.now;
+            backlog.allowance += REPLY_BYTES as i64;
+        }
+        // A fetch for a client cannot wait for the budget. Its bytes are charged too, but only so far that
+        // clients cannot stop the background for long.
+        let lowest =
+            if background { i64::MIN } else { backlog.allowance.min(-(fetch_window::MAX_BYTES as i64)) };
+        backlog.allowance = (backlog.allowance - bytes as i64).max(lowest);
+    }
+
     pub fn send_background_fetches(&mut self) {
         let backlog = &mut self.backlog;
         let earned = |micros: u64| (self.settings.catch_up_budget.saturating_mul(micros) / 1_000_000) as i64;
@@ -164,20 +169,26 @@ impl Env {
         let ceiling = earned(BURST_MICROS).max(REPLY_BYTES as i64);
         backlog.allowance = (backlog.allowance + earned(elapsed)).min(ceiling);
         for (&peer, source) in &mut backlog.sources {
-            if !self.links.get(peer).is_some_and(|link| link.is_reachable(self.now)) {
+            let Some(link) = self.links.get(peer).filter(|link| link.is_reachable(self.now)) else {
                 // The budget that is reserved for a silent peer's replies is given back, so that the others
                 // can use it.
-                backlog.allowance += (std::mem::take(&mut source.in_flight) * REPLY_BYTES) as i64;
+                backlog.allowance += (source.window.forget() * REPLY_BYTES) as i64;
                 continue;
-            }
-            while backlog.allowance > 0 && source.in_flight < FETCHES_PER_PEER && !source.items.is_empty() {
+            };
+            while backlog.allowance > 0
+                && !source.items.is_empty()
+                && let Some(max_bytes) = source.window.begin(self.now, link.state())
+            {
                 let items = source.items.drain(..source.items.len().min(ITEMS_PER_FETCH)).collect();
-                if source.in_flight == 0 {
+                if source.window.in_flight() == 1 {
                     source.replied = self.now;
                 }
-                source.in_flight += 1;
                 backlog.allowance -= REPLY_BYTES as i64;
-                self.out.messages.push((peer, Lane::Bulk, Message::Fetch { items, background: true }));
+                self.out.messages.push((
+                    peer,
+                    Lane::Bulk,
+                    Message::Fetch { items, background: true, max_bytes },
+                ));
             }
         }
     }

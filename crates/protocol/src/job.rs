@@ -90,6 +90,7 @@ pub(crate) enum Work {
         /// The groups among those whose state is known to be wrong, and is not to be sent.
         withheld: Vec<GroupId>,
         background: bool,
+        max_bytes: usize,
     },
     ListGroups {
         peer: NodeId,
@@ -445,12 +446,12 @@ impl Job {
                 disk.install(group, &page)?;
                 Finished::Written(Written::installed(disk, group, &page)?)
             }
-            Work::FetchReply { peer, items, withheld, background } => {
+            Work::FetchReply { peer, items, withheld, background, max_bytes } => {
                 let needs = items.iter().map(|item| (item.need, item.after)).collect();
                 Finished::FetchAnswered {
                     peer,
                     needs,
-                    fetched: answer_fetch(disk, items, &withheld)?,
+                    fetched: answer_fetch(disk, items, &withheld, max_bytes)?,
                     background,
                 }
             }
@@ -494,11 +495,13 @@ fn answer_fetch<D: Disk>(
     disk: &D,
     items: Vec<FetchItem>,
     withheld: &[GroupId],
+    max_bytes: usize,
 ) -> Result<Vec<(GroupId, Fetched)>, D::Error> {
     let mut bytes = 0;
     let answer = |item: FetchItem| {
         let is_withheld = withheld.contains(&item.group);
-        let fetched = if bytes < REPLY_BYTES { fetch_one(disk, &item, is_withheld)? } else { Fetched::Later };
+        let has_room = bytes < REPLY_BYTES.min(max_bytes);
+        let fetched = if has_room { fetch_one(disk, &item, is_withheld, max_bytes)? } else { Fetched::Later };
         bytes += fetched.size();
         Ok((item.group, fetched))
     };
@@ -508,7 +511,12 @@ fn answer_fetch<D: Disk>(
 /// Answers one item of a fetch: with entries if the log still has them, and otherwise with the state. A
 /// replica that has nothing of the group gets the state, which is smaller than its history, unless the state
 /// is damaged or withheld. Script: damage/a_damaged_replica_sends_its_log_to_one_that_has_nothing
-fn fetch_one<D: Disk>(disk: &D, item: &FetchItem, is_withheld: bool) -> Result<Fetched, D::Error> {
+fn fetch_one<D: Disk>(
+    disk: &D,
+    item: &FetchItem,
+    is_withheld: bool,
+    max_bytes: usize,
+) -> Result<Fetched, D::Error> {
     let Stored { acceptor, head, provenance, .. } = load(disk, item.group)?;
     let confirmed = provenance.map_or(Slot(0), |_| acceptor.confirmed.slot);
     let testimony = provenance.map(|it| Testimony::new(head.applied, it, confirmed, acceptor));
@@ -517,7 +525,7 @@ fn fetch_one<D: Disk>(disk: &D, item: &FetchItem, is_withheld: bool) -> Result<F
     if takes_entries && applied <= item.after {
         return report_missing(disk, item, head, decided);
     }
-    let limit = if item.need == Need::MoreEntries { LONG_REPLY_BYTES } else { REPLY_BYTES };
+    let limit = max_bytes.min(if item.need == Need::MoreEntries { LONG_REPLY_BYTES } else { REPLY_BYTES });
     // Whether the state may be wrong in slots that the peer has applied, and cannot give the next entry either.
     let is_doubtful = Cell::new(false);
     let entries = || {
@@ -682,7 +690,7 @@ mod tests {
 
     fn fetch(source: &Source, need: Need) -> Fetched {
         let item = FetchItem { group: GroupId([0; 16]), after: Slot(2), page: None, need };
-        let Ok(fetched) = fetch_one(source, &item, false);
+        let Ok(fetched) = fetch_one(source, &item, false, usize::MAX);
         fetched
     }
 

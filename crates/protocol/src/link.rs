@@ -5,6 +5,7 @@ use std::time::Duration;
 use crate::context::Env;
 use crate::dense_map::DenseMap;
 use crate::lease::{Lease, with_margin};
+use crate::pressure::{PATIENCE_WHILE_FULL, Pressure};
 use crate::rules::Rule;
 use crate::{
     ClockName, Health, Instant, LeasePolicy, LostTime, MAX_REGIONS, Message, NodeId, Notice, PeerClock,
@@ -34,6 +35,7 @@ pub(crate) struct Link {
     /// What the pongs of this session have told of the peer's clock.
     clock: Option<PeerClock>,
     round_trip: Duration,
+    pub pressure: Pressure,
     was_healthy: bool,
     /// How many of the slots that this node has proposed lately had to wait for the peer.
     waits: u32,
@@ -79,16 +81,30 @@ impl Link {
         self.pong.as_ref().map(|_| self.round_trip)
     }
 
+    /// Its queues, and its round trip.
+    pub fn state(&self) -> (&Pressure, Duration) {
+        (&self.pressure, self.round_trip)
+    }
+
     pub fn is_reachable(&self, now: Instant) -> bool {
         self.pong.as_ref().is_some_and(|&(_, at)| now.since(at) < SILENCE)
     }
 
-    fn is_prompt(&self, now: Instant, within: Duration) -> bool {
-        self.heard_until().is_some_and(|heard| now.since(heard) < within)
+    /// Whether either end is shedding commits for its links. The queue will then soon be short again, and to move leaders and
+    /// end leases would only add to it. Script: leases/full_links_keep_their_leases_and_leaders
+    fn is_draining(&self, are_own_full: bool) -> bool {
+        are_own_full || self.health().is_some_and(|health| health.are_links_full)
     }
 
-    fn is_healthy(&self, now: Instant, within: Duration) -> bool {
-        self.is_prompt(now, within) && self.health().is_some_and(|health| health.well)
+    fn is_prompt(&self, now: Instant, within: Duration, are_own_full: bool) -> bool {
+        self.pong.as_ref().is_some_and(|(pong, arrived)| {
+            let is_flowing = self.is_draining(are_own_full) && now.since(*arrived) < 2 * within;
+            now.since(pong.ping.sent) < if is_flowing { PATIENCE_WHILE_FULL * within } else { within }
+        })
+    }
+
+    fn is_healthy(&self, now: Instant, within: Duration, are_own_full: bool) -> bool {
+        self.is_prompt(now, within, are_own_full) && self.health().is_some_and(|health| health.well)
     }
 }
 
@@ -105,6 +121,9 @@ pub(crate) struct Links {
     round_trips: [Option<Duration>; MAX_REGIONS],
     /// Whether every link was up and healthy at the last tick, and this node well.
     pub are_healthy: bool,
+    pub state: crate::LinkState,
+    /// Until then, large entries go to all peers.
+    pub next_sparing: Instant,
     activity: Activity,
     /// One for each peer that has ever been heard. They outlast sessions, which a long pause ends.
     yardsticks: DenseMap<NodeId, Yardstick>,
@@ -208,7 +227,9 @@ impl Links {
     pub fn hurry(&mut self, peers: impl Iterator<Item = NodeId>) -> u64 {
         for peer in peers {
             if let Some(link) = self.all.get_mut(peer) {
-                link.next_ping = link.next_ping.min(link.last_ping + PING_SPACING);
+                // Behind a queue, more pings would gain a read little, and lengthen the queue.
+                let spacing = PING_SPACING.max(link.pressure.delay() / 4);
+                link.next_ping = link.next_ping.min(link.last_ping + spacing);
                 self.next_ping = self.next_ping.min(link.next_ping);
             }
         }
@@ -249,6 +270,7 @@ impl Links {
         // The estimate falls at once and rises slowly, so that it follows the path and not the queues on it.
         let sample = now.since(pong.ping.sent);
         link.round_trip = link.round_trip().map_or(sample, |old| sample.min((old * 15 + sample) / 16));
+        link.pressure.observe(pong.ping.sent, sample);
         if !self.resigned {
             link.lease.hold(pong.ping.sent, Duration::from_millis(pong.grant_ms.into()));
         }
@@ -262,7 +284,9 @@ impl Links {
 impl Env {
     /// Whether the peer answers promptly, and says that it is well.
     pub fn is_healthy(&self, peer: NodeId) -> bool {
-        self.links.get(peer).is_some_and(|link| link.is_healthy(self.now, self.settings.suspect_after))
+        self.links.get(peer).is_some_and(|link| {
+            link.is_healthy(self.now, self.settings.suspect_after, self.links.state.is_full())
+        })
     }
 
     pub fn is_reachable(&self, peer: NodeId) -> bool {
@@ -280,7 +304,11 @@ impl Env {
     pub fn hears_majority(&self) -> bool {
         let within = self.settings.suspect_after;
         let mut heard = RegionSet::NONE.with(self.me.region);
-        let mut prompt = self.links.all.iter().filter(|(_, link)| link.is_prompt(self.now, within));
+        let mut prompt = self
+            .links
+            .all
+            .iter()
+            .filter(|(_, link)| link.is_prompt(self.now, within, self.links.state.is_full()));
         self.quorum() == Quorum::ONE
             || prompt.any(|(peer, _)| {
                 heard = heard.with(peer.region);
@@ -326,6 +354,8 @@ impl Env {
     pub fn on_ping(&mut self, peer: NodeId, ping: Ping) {
         let grant = if !ping.resigned && self.may_grant(peer) { self.settings.lease } else { Duration::ZERO };
         let Some(link) = self.links.all.get_mut(peer) else { return };
+        let is_draining = link.is_draining(self.links.state.is_full());
+        let grant = if is_draining { crate::LONGEST_LEASE.min(2 * grant) } else { grant };
         link.has_resigned = ping.resigned;
         if ping.resigned {
             link.lease.peer_resigned();
@@ -365,6 +395,7 @@ impl Env {
         let suspended = self.links.all.iter().filter(|(_, link)| link.lease.is_suspended(self.now));
         Health {
             well: self.is_well(),
+            are_links_full: self.links.state.is_full(),
             trusted: self
                 .links
                 .all
@@ -389,6 +420,10 @@ impl Env {
     /// Losing its lease slows every read at the peer. So if only this link is bad and few slots wait, the
     /// grants go on, and the peer's region is dropped from those groups' lease regions instead.
     pub fn suspend_grants(&mut self, peer: NodeId) {
+        let is_draining = self.links.get(peer).is_some_and(|it| it.is_draining(self.links.state.is_full()));
+        if is_draining && self.is_healthy(peer) {
+            return;
+        }
         let can_drop = self.settings.lease_policy == LeasePolicy::Adaptive && self.is_cut_from(peer);
         let link = self.links.all.get_or_insert_with(peer, Link::default);
         link.waits += 1;
@@ -406,7 +441,7 @@ impl Env {
         self.links.measure_round_trips(now);
         self.links.are_healthy = well;
         for (peer, link) in self.links.all.iter_mut() {
-            let healthy = link.is_healthy(now, self.settings.suspect_after);
+            let healthy = link.is_healthy(now, self.settings.suspect_after, self.links.state.is_full());
             self.links.are_healthy &= healthy;
             if std::mem::replace(&mut link.was_healthy, healthy) != healthy {
                 self.out.notices.push(Notice::Health { peer, healthy });
@@ -446,6 +481,7 @@ mod tests {
                     standstills: 0,
                     health: Health {
                         well: false,
+                        are_links_full: false,
                         trusted: Vec::new(),
                         suspended: Vec::new(),
                         round_trips_ms: [0; 5].into(),

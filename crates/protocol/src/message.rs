@@ -21,8 +21,8 @@ pub enum Message {
     /// A message about one group's log.
     Group(GroupId, GroupMessage),
     /// Asks for released entries or states. Any replica may ask any other, because what has been released is
-    /// final.
-    Fetch { items: Vec<FetchItem>, background: bool },
+    /// final. The reply ends with the entry or the page that takes it past `max_bytes`, if not sooner.
+    Fetch { items: Vec<FetchItem>, background: bool, max_bytes: usize },
     /// Answers every item of one `Fetch`.
     FetchReply { fetched: Vec<(GroupId, Fetched)>, background: bool },
     /// The digests of groups in which the sender has just applied entries, for the listener to compare.
@@ -35,6 +35,8 @@ pub enum Message {
     Overrule { group: GroupId, number: u64 },
     /// Answers the `Overrule` with that number: the sender has stopped the group, durably.
     Overruled { group: GroupId, number: u64 },
+    /// A large message about the group is moving from the sender to that region, and may have taken long already.
+    Sending { group: GroupId, to: crate::RegionId, is_late: bool },
 }
 
 /// A heartbeat. Its answer shows that the peer is alive, passes barriers, and renews the sender's lease.
@@ -74,6 +76,8 @@ pub struct Pong {
 pub struct Health {
     /// Whether the node hears promptly from a majority, and its disk is not stalled.
     pub well: bool,
+    /// Whether it is holding commits back for its links.
+    pub are_links_full: bool,
     /// The peers that it finds healthy.
     pub trusted: Vec<NodeId>,
     /// The peers that it has had to wait out, and that should get no grants.

@@ -186,6 +186,7 @@ events! {
     Proposed "slot_proposed",
     Reproposed "slot_sent_again",
     LargeEntry "large_entry",
+    LargeEntrySpared "large_entry_sent_to_a_majority",
     WaitOut "wait_out",
     LeaseRegionsChanged "readers_changed",
     Turn "turn_given",

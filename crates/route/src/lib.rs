@@ -6,6 +6,7 @@
 
 #![warn(missing_docs)]
 
+mod budget;
 mod deadline;
 mod error;
 mod floors;
@@ -14,6 +15,7 @@ mod request;
 mod router;
 mod search;
 
+pub use budget::RetryBudget;
 pub use deadline::{WRITE_LIFE, WriteLife};
 pub use error::Error;
 pub use floors::Floors;

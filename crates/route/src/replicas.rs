@@ -41,6 +41,11 @@ pub trait Vantage {
     /// Whether the sender has so much work that hedges would only add to it.
     fn is_overloaded(&self) -> bool;
 
+    /// Whether the sender has measured that the links to other regions are full. A router also learns that from refusals.
+    fn are_links_full(&self) -> bool {
+        false
+    }
+
     /// Takes room for a request that has had no answer for long, if there is any.
     fn admit_stalled(&self, tenant: Tenant) -> impl Future<Output = Option<Self::Permit>>;
 }

@@ -20,13 +20,17 @@ pub struct Router<R> {
     pub(crate) floors: Arc<Floors>,
     /// When another region last had no room for this thread's overflow.
     pub(crate) overflow_refused: Cell<Option<Instant>>,
+    /// When a node last refused a request because its links were full.
+    pub(crate) links_refused: Cell<Option<Instant>>,
+    pub(crate) budget: crate::RetryBudget,
 }
 
 impl<R: Vantage> Router<R> {
     /// The routers of one process share their `floors`.
     pub fn new(replicas: R, floors: Arc<Floors>) -> Router<R> {
         LazyLock::force(&search::OVERFLOWED);
-        Router { replicas, floors, overflow_refused: Cell::new(None) }
+        let budget = crate::RetryBudget::new(Instant::now());
+        Router { replicas, floors, overflow_refused: Cell::new(None), links_refused: Cell::new(None), budget }
     }
 
     /// What the router chooses among.

@@ -3,6 +3,7 @@
 //! Sending a request to several nodes is always safe, because the log applies a transaction once. So a stale map,
 //! a dead node or a failover costs a hop, and the client sees none of them. A node that is merely slow is *hedged*:
 //! another is asked as well. What an overloaded node refuses may *overflow* to the nearest other region, once.
+//! Hedges and further rounds have a [budget](crate::RetryBudget).
 
 use std::collections::BTreeSet;
 use std::pin::{Pin, pin};
@@ -13,7 +14,7 @@ use futures_util::future::LocalBoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use prometheus::{IntCounter, register_int_counter};
-use quorate_admission::Rejected;
+use quorate_admission::{Limit, Rejected};
 use quorate_protocol::{NodeId, Quorum, RegionId, RegionSet, Shard, Tenant};
 use tokio::time::{sleep_until, timeout_at};
 
@@ -32,6 +33,8 @@ const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(100);
 /// When all regions are overloaded, a second refusal must not add much to the cost of the first. So after
 /// one, nothing overflows for this long. See `journal/speed/the-slowest-of-sixty.md`.
 const NO_OVERFLOW_FOR: Duration = Duration::from_millis(500);
+/// The links count as full for this long after a node has said so.
+const LINKS_FULL_FOR: Duration = Duration::from_secs(1);
 
 pub static OVERFLOWED: LazyLock<IntCounter> = LazyLock::new(|| {
     let help = "Requests that another region served, because this one's node was overloaded.";
@@ -55,6 +58,10 @@ struct Plan {
 struct Search<'a, T> {
     running: FuturesUnordered<LocalBoxFuture<'a, (NodeId, Result<T, AttemptError>)>>,
     asked: BTreeSet<NodeId>,
+    /// The nodes whose attempts have failed.
+    failed: BTreeSet<NodeId>,
+    /// The node of each attempt that the budget has paid for.
+    paid: Vec<NodeId>,
     silent: RegionSet,
     stopped: RegionSet,
     /// An attempt that has ended may have had an effect.
@@ -84,7 +91,10 @@ impl<R: Vantage> Router<R> {
         let (hedge, mut look) = (give_up.min(began + hedge_after), began + FIRST_LOOK);
         let failure = loop {
             match timeout_at(look.min(hedge).into(), &mut opening).await {
-                Ok(Ok(answer)) => return Ok(answer),
+                Ok(Ok(answer)) => {
+                    self.budget.note_answer();
+                    return Ok(answer);
+                }
                 Ok(Err(AttemptError::Refused(rejected))) if rejected.is_local() => {
                     return Box::pin(self.overflow(plan, rejected, attempt)).await;
                 }
@@ -118,17 +128,24 @@ impl<R: Vantage> Router<R> {
             }
             let mut wait = hedge_after;
             match untried.pop() {
-                // When nodes are slow because they are busy, hedges only make them slower.
-                Some(node) if self.replicas.is_overloaded() && !search.running.is_empty() => {
-                    untried.push(node)
-                }
                 Some(node) if search.asked.contains(&node) => continue,
-                Some(node) => search.add(node, attempt(node, false, give_up)),
+                Some(node) if self.may_ask(&mut search, node) => {
+                    search.add(node, attempt(node, false, give_up))
+                }
+                Some(_) if search.running.is_empty() => continue,
+                Some(node) => {
+                    untried.push(node);
+                    wait = PAUSE_BETWEEN_ROUNDS;
+                }
                 None => (untried, wait) = (self.candidates(shard), PAUSE_BETWEEN_ROUNDS),
             }
             tokio::select! {
                 Some((node, result)) = search.running.next() => match result {
-                    Ok(answer) => return Ok(answer),
+                    Ok(answer) => {
+                        self.budget.note_answer();
+                        self.budget.refund(if search.paid.contains(&node) { search.paid.len() } else { 0 });
+                        return Ok(answer);
+                    }
                     Err(error) => self.note(&mut search, node, error)?,
                 },
                 () = sleep_until(give_up.min(Instant::now() + wait).into()) => {}
@@ -144,6 +161,24 @@ impl<R: Vantage> Router<R> {
                 Error::Deadline { sent: search.may_take_effect() }
             },
         )
+    }
+
+    /// Whether one more node may be asked now. Each node's first turn after a failure is free, unless the way to it is full.
+    fn may_ask<T>(&self, search: &mut Search<T>, node: NodeId) -> bool {
+        let (is_hedge, is_abroad) = (!search.running.is_empty(), node.region != self.replicas.region());
+        let was_refused = self.links_refused.get().is_some_and(|at| at.elapsed() < LINKS_FULL_FOR);
+        let is_way_full = is_abroad && (was_refused || self.replicas.are_links_full());
+        // When nodes or links are slow because they are busy, hedges only make them slower.
+        if is_hedge && (is_way_full || self.replicas.is_overloaded()) {
+            return false;
+        }
+        if is_hedge || is_way_full || (is_abroad && search.failed.contains(&node)) {
+            if !self.budget.try_spend(Instant::now()) {
+                return false;
+            }
+            search.paid.push(node);
+        }
+        true
     }
 
     /// The first choice has refused the request, and done nothing. Of many machines, some are always slow, and
@@ -190,6 +225,15 @@ impl<R: Vantage> Router<R> {
     fn note<T>(&self, search: &mut Search<T>, node: NodeId, error: AttemptError) -> Result<(), Error> {
         search.asked.remove(&node);
         search.sent |= error.may_take_effect();
+        match error {
+            AttemptError::Unreachable { sent: false } => {
+                self.budget.refund(search.paid.extract_if(.., |paid| *paid == node).count())
+            }
+            _ => _ = search.failed.insert(node),
+        }
+        if let AttemptError::Refused(Rejected { limit: Limit::Links, .. }) = error {
+            self.links_refused.set(Some(Instant::now()));
+        }
         match error {
             AttemptError::Refused(rejected) if search.running.is_empty() => {
                 return Err(self.refusal_by(node, rejected, search.sent));
@@ -257,8 +301,8 @@ fn why_unserved(quorum: Quorum, silent: &[&str]) -> String {
 
 impl<'a, T> Search<'a, T> {
     fn new() -> Self {
-        let (running, asked, silent, stopped, sent, refusal) = Default::default();
-        Search { running, asked, silent, stopped, sent, refusal }
+        let (running, asked, failed, paid, silent, stopped, sent, refusal) = Default::default();
+        Search { running, asked, failed, paid, silent, stopped, sent, refusal }
     }
 
     fn add(&mut self, node: NodeId, attempt: impl Future<Output = Result<T, AttemptError>> + 'a) {

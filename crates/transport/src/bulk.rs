@@ -4,7 +4,7 @@
 //! message of the bulk lane. All that is ever left out is a request for a vote, which a leader repeats for as long as it
 //! needs that vote.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use quorate_protocol::{Ballot, GroupId, GroupMessage, Lane, Message, NodeId, Quorum, Slot};
@@ -41,6 +41,8 @@ pub struct OnTheirWay {
     last_serial: u64,
     /// The size of each connection's parcels.
     bytes: [usize; BULK_CONNECTIONS],
+    /// When the peer last said that each connection had brought something.
+    moved: [Option<Instant>; BULK_CONNECTIONS],
 }
 
 struct Parcel {
@@ -48,6 +50,8 @@ struct Parcel {
     connection: usize,
     bytes: usize,
     proposal: Option<Proposal>,
+    /// The group that waits for it, if one does.
+    group: Option<GroupId>,
     sent: Instant,
 }
 
@@ -55,12 +59,12 @@ impl Parcel {
     /// A second copy would only take the link from the first. Leaders that take turns would also send every undecided entry
     /// again under each ballot, faster than the link carries them, so a ballot waits for an earlier one's overdue entries.
     ///
-    /// That holds only if the connection that the new entry would take is late too. If it is not, this parcel's connection
+    /// That holds only if this parcel is moving, or the connection that the new entry would take is late too. Otherwise this parcel's connection
     /// may be hanging, and ten seconds would pass before the link was made again (bug 893).
-    fn holds_back(&self, new: Proposal, is_connection_late: bool) -> bool {
+    fn holds_back(&self, new: Proposal, is_link_slow: bool) -> bool {
         self.proposal.is_some_and(|old| match self.is_overdue() {
             false => old == new,
-            true => is_connection_late && (old == new || (old.group == new.group && old.ballot < new.ballot)),
+            true => is_link_slow && (old == new || (old.group == new.group && old.ballot < new.ballot)),
         })
     }
 
@@ -79,7 +83,9 @@ impl OnTheirWay {
         let is_late =
             self.parcels.iter().any(|parcel| parcel.connection == connection && parcel.is_overdue());
         let proposal = Proposal::of(message);
-        if proposal.is_some_and(|new| self.parcels.iter().any(|parcel| parcel.holds_back(new, is_late))) {
+        if proposal.is_some_and(|new| {
+            self.parcels.iter().any(|parcel| parcel.holds_back(new, is_late || self.has_moved(parcel)))
+        }) {
             return None;
         }
         self.last_serial += 1;
@@ -89,6 +95,11 @@ impl OnTheirWay {
             connection,
             bytes,
             proposal,
+            group: match message {
+                Message::Group(group, _) => Some(*group),
+                Message::FetchReply { fetched, background: false } => fetched.first().map(|it| it.0),
+                _ => None,
+            },
             sent: Instant::now(),
         });
         Some((self.last_serial, connection))
@@ -100,6 +111,24 @@ impl OnTheirWay {
         if let Some(parcel) = index.ok().and_then(|index| self.parcels.remove(index)) {
             self.bytes[parcel.connection] -= parcel.bytes;
         }
+    }
+
+    /// The peer has said that a part of the message with that serial number has arrived.
+    pub fn note_movement(&mut self, serial: u64) {
+        if let Ok(index) = self.parcels.binary_search_by_key(&serial, |parcel| parcel.serial) {
+            self.moved[self.parcels[index].connection] = Some(Instant::now());
+        }
+    }
+
+    fn has_moved(&self, parcel: &Parcel) -> bool {
+        self.moved[parcel.connection].is_some_and(|at| at.elapsed() < LAGS_AFTER)
+    }
+
+    /// The groups that wait for a message, each with the age of its oldest. Connections that hang are left out.
+    pub fn moving(&self) -> BTreeMap<GroupId, Duration> {
+        let is_moving = |parcel: &&Parcel| !parcel.is_overdue() || self.has_moved(parcel);
+        let newest_first = self.parcels.iter().rev().filter(is_moving);
+        newest_first.filter_map(|parcel| Some((parcel.group?, parcel.sent.elapsed()))).collect()
     }
 
     /// Whether a large entry has been on its way for long.
@@ -141,7 +170,7 @@ mod tests {
     use quorate_protocol::{Entry, RegionId};
 
     use super::*;
-    use crate::session::Session;
+    use crate::session::{Frame, Session};
 
     fn node(region: usize) -> NodeId {
         NodeId { region: RegionId::new(region), number: 0 }
@@ -198,6 +227,21 @@ mod tests {
         assert!(on_their_way.begin(&accept(1), 1).is_none());
         serials.into_iter().for_each(|serial| on_their_way.end(serial));
         assert!(!on_their_way.lags() && on_their_way.begin(&again, 1).is_some());
+    }
+
+    /// Bug 892.
+    #[test]
+    fn an_entry_that_is_moving_is_not_sent_again_however_late_it_is() {
+        let mut on_their_way = OnTheirWay::default();
+        let (serial, _) = on_their_way.begin(&accept(1), 1).unwrap();
+        make_overdue(&mut on_their_way);
+        assert!(on_their_way.moving().is_empty());
+        let frame = postcard::to_stdvec(&Frame::Bulk(serial, accept(1))).unwrap();
+        on_their_way.note_movement(Frame::serial_in(&frame[..4]).unwrap());
+        assert_eq!(on_their_way.moving().len(), 1);
+        for again in [accept(1), accept_under_next_ballot(1)] {
+            assert!(on_their_way.begin(&again, 1).is_none());
+        }
     }
 
     /// Bug 893.

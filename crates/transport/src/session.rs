@@ -34,6 +34,17 @@ pub enum Frame {
     Bulk(u64, Message),
     /// Says, on the stream, that the message with that serial number has arrived. See [`bulk`](crate::bulk).
     Arrived(u64),
+    /// Says, on the stream, that more of the message with that serial number has arrived.
+    Arriving(u64),
+}
+
+impl Frame {
+    /// The serial number of the [`Frame::Bulk`] that begins with these bytes, if one does.
+    pub fn serial_in(beginning: &[u8]) -> Option<u64> {
+        const BULK_VARIANT: u32 = 3;
+        let ((variant, serial), _) = postcard::take_from_bytes::<(u32, u64)>(beginning).ok()?;
+        (variant == BULK_VARIANT).then_some(serial)
+    }
 }
 
 /// One session of a link. When any of its connections ends, the whole session does.
@@ -57,6 +68,8 @@ pub struct Session {
     pub heard: AtomicBool,
     /// For each bulk connection, whether it has brought anything since then.
     pub heard_in_bulk: [AtomicBool; BULK_CONNECTIONS],
+    /// For each, the message of which it has last brought a part since then.
+    pub arriving: Mutex<[Option<u64>; BULK_CONNECTIONS]>,
     /// For each, whether this node is working on what it brought, and so is not listening to it.
     pub is_digesting: [AtomicBool; BULK_CONNECTIONS],
     /// Whether anything has been sent on the stream since the link was last inspected.
@@ -79,6 +92,7 @@ impl Session {
             merge: Mutex::new(Merge::default()),
             heard: true.into(),
             heard_in_bulk: Default::default(),
+            arriving: Mutex::default(),
             is_digesting: Default::default(),
             spoke: false.into(),
             wanted_by_peer: true.into(),

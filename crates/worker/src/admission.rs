@@ -255,6 +255,11 @@ impl Admission {
         self.own.look(Controller::is_overloaded)
     }
 
+    /// Whether this worker is holding commits back, small or large, because its links to a majority are full.
+    pub fn are_links_full(&self) -> bool {
+        self.own.look(Controller::are_links_full)
+    }
+
     /// How many requests of that class are in progress, and how many are waiting.
     pub fn counts(&self, class: Class) -> (usize, usize) {
         self.cell(class).look(|controller| (controller.in_progress(class), controller.waiting(class)))

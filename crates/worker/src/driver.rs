@@ -250,16 +250,8 @@ impl Driver {
         std::mem::take(&mut self.state.borrow_mut().notices)
     }
 
-    /// Bytes that wait to be sent, to the region that completes the least congested majority.
-    pub(crate) fn majority_backlog(&self) -> usize {
-        let quorum = self.state.borrow().host.quorum();
-        let mut backlogs = quorum.each(|_| None);
-        for session in self.state.borrow().sessions.values() {
-            let backlog = &mut backlogs[session.peer.region.index()];
-            *backlog = Some(session.stream.backlog()).max(*backlog);
-        }
-        backlogs.sort_unstable();
-        backlogs.iter().flatten().copied().nth(quorum.spare().saturating_sub(1)).unwrap_or(0)
+    pub(crate) fn admission(&self) -> &Admission {
+        &self.admission
     }
 
     /// Gives up on the requests that are waiting, after the disk has failed.

@@ -75,9 +75,16 @@ impl Links {
             inspections.tick().await;
             let halted = self.shared.failure.has_happened();
             let wanted = if halted { BTreeSet::new() } else { self.driver.look(|host, _| host.peers()) };
+            // A full link loses packets too, and copies would triple what it has to carry.
+            let copies = if self.driver.admission().are_links_full() {
+                Copies::Never
+            } else {
+                self.shared.options.copies
+            };
             let mut live = self.live.borrow_mut();
             live.retain(|peer, link| {
-                link.decide_on_copies(self.shared.options.copies);
+                link.decide_on_copies(copies);
+                self.report_large_messages(&link.session);
                 let end = if halted {
                     Some("this node's disk failed")
                 } else {
@@ -89,6 +96,19 @@ impl Links {
             for peer in wanted.into_iter().filter(|peer| live.get(peer).is_none_or(Link::is_replaceable)) {
                 spawn_local(self.clone().dial(peer, attempts.entry(peer).or_default().clone()));
             }
+        }
+    }
+
+    /// Tells the protocol of the large messages that are on their way, so that it does not take them for lost.
+    fn report_large_messages(&self, session: &Session) {
+        let arriving = std::mem::take(&mut *session.arriving.lock());
+        for serial in arriving.into_iter().flatten() {
+            session.stream.send(&Frame::Arriving(serial));
+            self.driver.act(|host, now| host.note_receiving(now, session.peer));
+        }
+        let moving = session.on_their_way.lock().moving();
+        for (group, age) in moving {
+            self.driver.act(|host, now| host.note_sending(now, session.peer, group, age));
         }
     }
 
@@ -315,10 +335,14 @@ async fn listen(
                         .push(validate_in_background(&links.shared.pools.bulk, session.peer, message).await);
                 }
                 Frame::Arrived(serial) => session.on_their_way.lock().end(serial),
+                Frame::Arriving(serial) => session.on_their_way.lock().note_movement(serial),
                 Frame::KeepAlive { wanted } if is_stream => session.wanted_by_peer.store(wanted, Relaxed),
                 Frame::KeepAlive { .. } => {}
                 Frame::Copy(copy) => copies.push(copy.map(|message| validate(session.peer, message))),
             }
+        }
+        if let Some((index, (_, beginning))) = bulk.zip(inbox.next_frame()) {
+            session.arriving.lock()[index] = Frame::serial_in(beginning);
         }
         if is_stream || !copies.is_empty() {
             let mut merge = session.merge.lock();

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use quorate_admission::{CatchUpWindows, Class, Load, Rejected, Request, StandingDelay};
-use quorate_protocol::{Answer, GroupId, Partition, RegionId, Saved, Stop};
+use quorate_protocol::{Answer, GroupId, Host, LinkLoad, LinkState, Partition, RegionId, Saved, Stop};
 use tokio::task::{spawn_local, yield_now};
 use tokio::time::{sleep, timeout};
 
@@ -27,8 +27,6 @@ pub(crate) const TICK: Duration = Duration::from_millis(5);
 pub(crate) const ADJUST_EVERY: Duration = Duration::from_millis(50);
 const EXPIRE_EVERY: Duration = Duration::from_secs(1);
 const READS_MATTER_FOR: Duration = Duration::from_secs(1);
-/// The nominal speed of a link, by which its backlog is turned into a delay.
-const LINK_BYTES_PER_SECOND: f64 = 40e6;
 
 /// One worker's state. Only its own thread can use it.
 pub struct Worker {
@@ -56,6 +54,7 @@ pub(crate) struct Meters {
     adjusted: (Instant, Duration),
     expired: Instant,
     was_overloaded: bool,
+    link_state: LinkState,
 }
 
 impl Worker {
@@ -99,6 +98,7 @@ impl Worker {
             adjusted: (now, thread_time()),
             expired: now,
             was_overloaded: false,
+            link_state: LinkState::Free,
         };
         let meters = RefCell::new(meters);
         let worker = Rc::new(Worker { index, shared, workers, partitions, admission, snapshots, meters });
@@ -293,12 +293,15 @@ impl Worker {
         let requests_per_second = (requests * self.workers.workers()) as f64 / (now - then).as_secs_f64();
         batch_window::adjust(Demand { busy, requests_per_second, cpu }, &self.options().batch_window);
 
-        let backlog = self.drivers().map(|driver| driver.majority_backlog()).max().unwrap_or(0);
         let load = Load {
             turn: meters.turns.take(),
             jobs: meters.jobs.take(),
             sync: meters.syncs.take(),
-            links: Duration::from_secs_f64(backlog as f64 / LINK_BYTES_PER_SECOND),
+            links: self
+                .drivers()
+                .map(|it| it.look(Host::link_load))
+                .fold(LinkLoad::default(), LinkLoad::worse),
+            commits_wait_for_links: self.admission.own.look(|it| it.do_commits_wait_for_links()),
             cpu,
             has_readers: meters.last_read.is_some_and(|read| now < read + READS_MATTER_FOR),
             is_catching_up: self.drivers().any(|driver| driver.look(|host, _| host.is_catching_up())),
@@ -308,6 +311,10 @@ impl Worker {
         self.admission.own.act(|controller, now| controller.adjust(now, &load));
         if self.admission.own.look(|controller| controller.catch_up_windows()) != before {
             self.set_windows();
+        }
+        let state = self.admission.own.look(|controller| controller.link_state());
+        if std::mem::replace(&mut meters.link_state, state) != state {
+            self.drivers().for_each(|driver| driver.act(|host, _| host.set_link_state(state)));
         }
         let is_overloaded = self.admission.is_overloaded();
         match (std::mem::replace(&mut meters.was_overloaded, is_overloaded), is_overloaded) {

@@ -7,6 +7,7 @@ mod fleet;
 mod hostile;
 mod hot;
 mod large;
+mod links;
 mod mail;
 mod neighbour;
 mod parts;
@@ -33,6 +34,7 @@ pub enum Benchmark {
     Sick(sick::Options),
     Hot(hot::Options),
     Large(large::Options),
+    Links(links::Options),
     Rejoin(rejoin::Options),
     Travel(travel::Options),
     Grow(fleet::Grow),
@@ -54,6 +56,7 @@ impl Benchmark {
             Benchmark::Sick(options) => options.run().await,
             Benchmark::Hot(options) => options.run().await,
             Benchmark::Large(options) => options.run().await,
+            Benchmark::Links(options) => options.run().await,
             Benchmark::Rejoin(options) => options.run().await,
             Benchmark::Travel(options) => options.run().await,
             Benchmark::Grow(options) => options.run().await,

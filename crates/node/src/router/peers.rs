@@ -70,6 +70,10 @@ impl Vantage for Peers {
         self.worker.admission().is_overloaded()
     }
 
+    fn are_links_full(&self) -> bool {
+        self.worker.admission().are_links_full()
+    }
+
     async fn admit_stalled(&self, tenant: Tenant) -> Option<Permit> {
         self.worker.admission().admit(Request::new(Class::Stalled, tenant)).await.ok()
     }

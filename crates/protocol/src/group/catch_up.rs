@@ -224,7 +224,7 @@ impl Group {
             let goal = if cx.replica.is_good() { self.learner.heard } else { self.learner.released.applied };
             return cx.env.backlog.admit(self.id, goal);
         }
-        let is_stuck = cx.has_waited(self.progressed, STUCK_AFTER);
+        let is_stuck = cx.has_waited(self.progressed, STUCK_AFTER) && !self.awaits_transit(cx);
         // If only this node's link to a lease region is cut, its peers have released the slot, and can send
         // it.
         let is_held_up = || self.has_clients() && self.silent_lease_regions(cx).is_some();
@@ -305,7 +305,7 @@ impl Group {
         if background {
             cx.env.backlog.item(peer, item);
         } else {
-            cx.env.send(peer, Message::Fetch { items: vec![item], background });
+            cx.env.send(peer, Message::Fetch { items: vec![item], background, max_bytes: usize::MAX });
         }
     }
 
@@ -328,13 +328,14 @@ impl Group {
     /// has no time limit of its own, because the budget may hold it back for long.
     fn is_answer_coming(&mut self, cx: &Cx, background: bool) -> bool {
         let Some(asked) = self.catch_up.asked else { return false };
+        let doublings = if self.awaits_transit(cx) { 3 } else { self.catch_up.misses.min(3) };
         let is_left = asked.background && cx.env.backlog.left(asked.peer) >= Some(asked.at);
         let is_lost = is_left || (asked.background && cx.env.backlog.has_given_up(asked.peer, asked.at));
         if is_lost || !cx.env.links.is_up_since(asked.peer, asked.at) || !cx.env.is_reachable(asked.peer) {
             self.catch_up.transfer = None;
         } else if asked.background {
             return background;
-        } else if cx.now().since(asked.at) < ASK_ANOTHER_AFTER * (1 << self.catch_up.misses.min(3)) {
+        } else if cx.now().since(asked.at) < cx.env.patience(ASK_ANOTHER_AFTER) * (1 << doublings) {
             return true;
         }
         (self.catch_up.asked, self.catch_up.has_more_entries) = (None, false);

@@ -132,9 +132,9 @@ impl Confirmations {
     }
 
     /// Votes have released a slot, so the peers are about to testify by themselves.
-    pub fn expect_testimony(&mut self, now: Instant) {
+    pub fn expect_testimony(&mut self, cx: &Cx) {
         if !self.has_clients() {
-            self.ask_at = now + ASK_AFTER;
+            self.ask_at = cx.now() + cx.env.patience(ASK_AFTER);
         }
     }
 }
@@ -403,7 +403,8 @@ impl Group {
         }
         let digest = self.digest_after(slot).unwrap_or_default();
         self.state.acceptor.confirmed = Confirmed { slot, digest };
-        (self.confirmations.ask_at, self.confirmations.has_asked) = (cx.now() + ASK_AFTER, false);
+        (self.confirmations.ask_at, self.confirmations.has_asked) =
+            (cx.now() + cx.env.patience(ASK_AFTER), false);
         // Two other executions have shown that it was the recheck which went wrong.
         if self.state.provenance.is_some_and(|it| it.installed <= slot) {
             cx.env.disputes.forget_failed_recheck(self.id);
@@ -480,7 +481,7 @@ impl Group {
             false
         });
         if it.has_clients() && it.ask_at <= now {
-            (it.ask_at, it.has_asked) = (now + ASK_AFTER, true);
+            (it.ask_at, it.has_asked) = (now + cx.env.patience(ASK_AFTER), true);
             self.ask_for_testimony(cx);
             self.recheck_if_useful(cx);
         }

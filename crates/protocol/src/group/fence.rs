@@ -81,7 +81,7 @@ impl Group {
     /// Asks the peers what has been proposed. They may know if only this replica's link is cut, or a summary is still on its way.
     /// Script: late/a_peer_tells_a_reader_of_a_vote_that_it_has_declined
     pub(super) fn ask_for_proposals(&mut self, cx: &mut Cx) {
-        let is_due = self.reads.asked.is_none_or(|at| cx.now().since(at) > ASK_AGAIN_AFTER);
+        let is_due = self.reads.asked.is_none_or(|at| cx.now().since(at) > cx.env.patience(ASK_AGAIN_AFTER));
         if is_due && self.state.can_learn_of_proposals(cx) {
             self.reads.asked = Some(cx.now());
             let question = GroupMessage::AskProposals { leader: self.state.leader, sent: cx.now() };

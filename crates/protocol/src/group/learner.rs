@@ -317,7 +317,7 @@ impl Group {
         while let Some((ballot, entry)) = self.try_release(cx) {
             let was_lease_region = self.learner.released.lease_regions.contains(cx.region());
             self.learner.push_released(entry);
-            self.confirmations.expect_testimony(cx.now());
+            self.confirmations.expect_testimony(cx);
             self.note_progress(cx);
             self.note_release(cx);
             // A lease region that refused the slot, because it was taking the group over, has now learnt it

@@ -16,6 +16,7 @@ mod reads;
 mod recheck;
 mod route;
 mod tally;
+mod transit;
 mod turns;
 
 use std::time::Duration;
@@ -30,6 +31,7 @@ use proposer::Proposer;
 use queue::{Queue, Requester};
 use reads::Reads;
 use route::Route;
+use transit::Transit;
 use turns::Turns;
 
 use crate::context::Cx;
@@ -83,6 +85,10 @@ pub(crate) enum Input {
     /// These entries, which follow that slot, have proved to be the chosen ones.
     Proved(Slot, Vec<Entry>),
     Written(Change),
+    /// A large message about the group is on its way between two replicas.
+    Sending {
+        is_to_here: bool,
+    },
     /// Time has passed, or a barrier has been passed, so something may have become possible.
     Poll,
 }
@@ -187,6 +193,7 @@ pub(crate) struct Group {
     given_way: Option<GivenWay>,
     /// When a slot was last released, or there was last nothing to wait for.
     progressed: Instant,
+    transit: Transit,
     pub next_review: Instant,
 }
 
@@ -206,6 +213,7 @@ impl Group {
             withheld: Vec::new(),
             given_way: None,
             progressed: now,
+            transit: Transit::default(),
             next_review: now + REVIEW_EVERY,
         }
     }
@@ -226,11 +234,12 @@ impl Group {
             withheld,
             given_way,
             progressed,
+            transit,
             next_review,
         } = self;
         (*own_id, *own_state, *progressed, *next_review) = (id, *state, now, now + REVIEW_EVERY);
         learner.reset(state.head);
-        *arriving_choice = None;
+        (*arriving_choice, *transit) = Default::default();
         (*proposer, *queue, *reads, *confirmations, *is_rechecking, *catch_up, *withheld, *given_way) =
             Default::default();
     }
@@ -343,6 +352,7 @@ impl Group {
             Input::Fetched(peer, fetched) => self.on_fetched(cx, peer, fetched),
             Input::Proved(after, entries) => self.take_released(cx, after, entries, Event::ProvedByDigest),
             Input::Written(change) => self.on_written(cx, change),
+            Input::Sending { is_to_here } => self.transit.note(cx.now(), is_to_here),
             Input::Message(..) | Input::Copy(_) | Input::Exported | Input::Undecided | Input::Poll => {}
         }
     }

@@ -16,6 +16,8 @@ use crate::{
 /// A request is repeated after this long. A link loses nothing while it is up, but a peer may have declined
 /// to answer.
 const SEND_AGAIN_AFTER: Duration = Duration::from_secs(1);
+/// While a large entry is still on its way to some replicas, the others are asked only after this long.
+const SEND_AGAIN_IN_TRANSIT_AFTER: Duration = Duration::from_millis(2750);
 const CHOOSE_WITHIN: Duration = Duration::from_millis(500);
 const FIRST_BACKOFF: Duration = Duration::from_millis(50);
 /// With this many slots in flight, the next waits `SPACING` for more transactions to share it.
@@ -375,7 +377,8 @@ impl Group {
             self.proposer.last_lease_regions = (slot, lease_regions);
         }
         self.queue.seen_in_log(slot, ballot, &entry);
-        self.vote(cx, Vote { slot, ballot, entry }, self.known_decided(), Some(cx.quorum().all()));
+        let asked = self.first_asked(cx, &entry);
+        self.vote(cx, Vote { slot, ballot, entry }, self.known_decided(), Some(asked));
     }
 
     /// The last slot that this leader knows to be decided. Each of its requests says so.
@@ -386,7 +389,8 @@ impl Group {
     /// Asks again for the votes that unreleased slots lack.
     pub(super) fn resend(&mut self, cx: &mut Cx) {
         let due = due(self.proposer.sent, cx);
-        if due == RegionSet::NONE {
+        let is_early = |sent: Sent| cx.now().since(sent.at) < SEND_AGAIN_IN_TRANSIT_AFTER;
+        if due == RegionSet::NONE || (self.is_in_transit(cx) && self.proposer.sent.is_some_and(is_early)) {
             return;
         }
         self.proposer.sent = Sent::now(cx);

@@ -296,7 +296,9 @@ impl Group {
         if self.queue.reviewed.replace((leader, route)) == Some((leader, route)) && !is_review {
             return;
         }
+        let is_in_transit = self.is_in_transit(cx);
         for (&id, pending) in &mut self.queue.pending {
+            let may_be_crawling = is_in_transit && pending.txn.body.len() > cx.env.settings.large_entry;
             let is_lost = |&mut (ballot, place): &mut (Ballot, Place)| match place {
                 _ if ballot < leader => true,
                 // A leader that has lost its majority hands on what it has proposed.
@@ -304,9 +306,11 @@ impl Group {
                     slot <= applied || (ballot.region == cx.region() && matches!(route, Route::Via(_)))
                 }
                 Place::Peer(peer, at) => {
-                    route != Route::Via(peer)
+                    // Behind full links, the best route changes often, and the first copy is merely late.
+                    (route != Route::Via(peer)
+                        && !(cx.env.links.state.is_full() && cx.env.is_reachable(peer)))
                         || !cx.env.links.is_up_since(peer, at)
-                        || cx.heard_since(peer, at) > SEND_AGAIN_AFTER
+                        || (cx.heard_since(peer, at) > SEND_AGAIN_AFTER && !may_be_crawling)
                 }
             };
             if pending.sent.take_if(is_lost).is_some() {
@@ -342,7 +346,10 @@ impl Group {
             );
         }
         let slot = self.proposer.fill_to;
-        let is_due = self.proposer.asked_to_fill.is_none_or(|at| cx.now().since(at) > FILL_AGAIN_AFTER);
+        let is_due = self
+            .proposer
+            .asked_to_fill
+            .is_none_or(|at| cx.now().since(at) > cx.env.patience(FILL_AGAIN_AFTER));
         if slot > self.learner.released.applied && is_due {
             self.proposer.asked_to_fill = Some(cx.now());
             cx.tell(peer, self.id, GroupMessage::Fill { slot, leader });

@@ -149,6 +149,12 @@ impl Group {
         let is_suspect = self.is_leading(cx) && self.learner.has_own_votes_of(cx.env.settings.large_entry);
         let place = if is_suspect { cx.quorum().count() } else { cx.region().index() };
         let timeout = stalled * (1 << self.proposer.attempts.min(4)) + stalled / 10 * place as u32;
+        // A new leader would send every large entry again. That is of use only if it may have better links.
+        let timeout = match self.is_in_transit(cx) {
+            true if cx.has_none_to_spare() || cx.env.links.state.is_full() => timeout * 8,
+            true => timeout * 3 / 2,
+            false => timeout,
+        };
         cx.has_waited(self.progressed, timeout) && !self.is_merely_behind(cx)
     }
 

@@ -3,6 +3,7 @@
 mod barrier;
 mod digests;
 mod groups;
+mod narrow_links;
 mod replicas;
 
 use std::collections::BTreeSet;
@@ -202,7 +203,8 @@ impl Host {
                 self.hear_dispute(peer, group, |env, replica| env.on_order(replica, group, peer, number))
             }
             Message::Overruled { group, number } => self.env.on_order_confirmed(group, peer, number),
-            Message::Fetch { items, background } => {
+            Message::Sending { group, to, is_late } => self.on_sending(peer, group, to, is_late),
+            Message::Fetch { items, background, max_bytes } => {
                 // A state that will be withheld must not be chosen in place of entries, or of the log's digest. An overruled
                 // replica is left out, or the chosen one could lose its copy, execute the log anew, and impose the result.
                 // Scripts: damage/a_condemned_replica_sends_its_log_to_one_that_has_nothing,
@@ -216,10 +218,10 @@ impl Host {
                 let withheld =
                     items.iter().filter(|item| item.need != Need::LastResort && is_wrong(item.group));
                 let withheld = withheld.map(|item| item.group).collect();
-                self.env.start(Work::FetchReply { peer, items, withheld, background })
+                self.env.start(Work::FetchReply { peer, items, withheld, background, max_bytes })
             }
             Message::FetchReply { fetched, background } => {
-                self.env.backlog.on_fetch_reply(now, peer, size_of_all(&fetched), background);
+                self.env.on_fetch_reply(peer, size_of_all(&fetched), background);
                 for (group, fetched) in fetched {
                     if self.groups.is_busy(group) {
                         self.enter(group, Input::Fetched(peer, fetched));
@@ -462,7 +464,7 @@ impl Host {
             self.resend_missed_digests();
             self.replicas.values_mut().for_each(|replica| replica.review_damage(&mut self.env));
             self.age_cache();
-            self.env.backlog.review_sources(now);
+            self.env.backlog.review_sources(now, &self.env.links);
             self.env.writer.flush(now);
         }
         self.finish();

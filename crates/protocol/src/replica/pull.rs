@@ -108,9 +108,11 @@ impl Pull {
     }
 
     fn advance(&mut self, env: &mut Env, shard: Shard, budget: &mut PageBudget) {
+        let is_coming =
+            |at| env.links.get(self.peer).is_some_and(|it| it.pressure.may_be_bringing(env.now, at));
         let token = match self.stage {
             Stage::Due if budget.admit(self) => env.random.draw(),
-            Stage::Asked { token, at } if env.now.since(at) > ASK_AGAIN_AFTER => token,
+            Stage::Asked { token, at } if env.now.since(at) > ASK_AGAIN_AFTER && !is_coming(at) => token,
             _ => return,
         };
         self.stage = Stage::Asked { token, at: env.now };

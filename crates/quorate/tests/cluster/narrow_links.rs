@@ -6,8 +6,22 @@ use quorate_lab::Region::{EuEast, EuWest, UsEast, UsWest};
 use crate::client::put_noise;
 use crate::rig::{Rig, eventually};
 
-/// The link carries each of these writes in two seconds, and a call may take ten. But the leaders take turns, and each sends every
-/// undecided entry again.
+/// Bug 892. Each of these takes longer than a leader used to be given, and any second copy would make it too late.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_large_write_crosses_a_narrow_link_once() {
+    let rig = Rig::start().await;
+    let client = rig.client(UsEast);
+    rig.inject(Fault::Dark { region: UsWest }).await;
+    rig.inject(Fault::Dark { region: EuWest }).await;
+    eventually("a small write succeeds", async || client.mark(1, 1).await.is_ok()).await;
+    rig.inject(Fault::Bandwidth { region: EuEast, mbit: 1.5 }).await;
+    for _ in 0..3 {
+        client.commit(None, vec![put_noise(1, 1, 500_000)]).await.unwrap();
+    }
+}
+
+/// The link carries each of these writes in two seconds, and a call may take ten. But in the second before the link is found
+/// narrow, its sockets are given twenty seconds' worth of entries.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "known issue 892:")]
 async fn known_issue_892_large_writes_go_on_through_a_narrow_link() {

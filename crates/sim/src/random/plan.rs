@@ -56,6 +56,7 @@ impl Plan {
             rows_per_page: random.one_of(&[2, 8, 1000]),
             link_timeout: random.one_of(&[100 * MILLIS, SECOND, 60 * SECOND]),
             conflicts: seed.is_multiple_of(5),
+            strained_until: if seed % 17 == 3 { 5 * SECOND } else { 0 },
             seed: random.u64(..),
         };
         let length = random.u64(2 * SECOND..12 * SECOND);

@@ -181,6 +181,7 @@ fn setup(options: &[(String, String)], base: Option<Settings>) -> Result<Setup, 
         rows_per_page: 2,
         link_timeout: 10 * LIMIT,
         conflicts: false,
+        strained_until: 0,
         seed: 0,
     })
 }

@@ -1,7 +1,9 @@
 //! What can go wrong, and be put right. Each variant is also a command of the scripts.
 
 use quorate_protocol::rules::{self, Rule};
-use quorate_protocol::{Entry, GroupMessage, Handover, Host, Mandate, Message, NodeId, Shard, Slot};
+use quorate_protocol::{
+    Entry, GroupMessage, Handover, Host, LinkState, Mandate, Message, NodeId, Shard, Slot,
+};
 
 use super::machine::Machine;
 use super::time::Clock;
@@ -17,6 +19,12 @@ pub enum Fault {
     Mute(Nodes, Nodes),
     /// Holds up the bulk lane from the first set of nodes to the second.
     Clog(Nodes, Nodes),
+    /// The same, but the senders see that their messages are moving, as they do on a narrow link.
+    Crawl(Nodes, Nodes),
+    /// These processes are told that their links are busy.
+    BusyLinks(Nodes),
+    /// These processes are told that their links are full.
+    FullLinks(Nodes),
     /// Cuts these nodes off from all others.
     Isolate(Nodes),
     /// Adds milliseconds to each direction between two sets of nodes.
@@ -168,6 +176,12 @@ impl World {
             Fault::Mute(from, to) => {
                 pairs(from, to).for_each(|(from, to)| self.network.pipe(from, to).cut = true)
             }
+            Fault::Crawl(from, to) => pairs(from, to).for_each(|(from, to)| {
+                let pipe = self.network.pipe(from, to);
+                (pipe.clogged, pipe.crawls) = (true, true);
+            }),
+            Fault::BusyLinks(nodes) => self.set_link_state(nodes, LinkState::Busy),
+            Fault::FullLinks(nodes) => self.set_link_state(nodes, LinkState::Full),
             Fault::Clog(from, to) => {
                 pairs(from, to).for_each(|(from, to)| self.network.pipe(from, to).clogged = true)
             }

@@ -16,7 +16,8 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use quorate_protocol::{
-    Done, GroupId, Job, NodeId, Notice, PerRegion, Quorum, ReplicaRecord, Settings, Shard, Slot, Stop,
+    Done, GroupId, Job, LinkState, NodeId, Notice, PerRegion, Quorum, ReplicaRecord, Settings, Shard, Slot,
+    Stop,
 };
 
 pub use self::clients::{Ask, Reply, Request};
@@ -47,6 +48,8 @@ pub struct Setup {
     pub link_timeout: Micros,
     /// Every replica says that its transactions keep losing, so that leaders give turns.
     pub conflicts: bool,
+    /// Until then, hosts are told at random how full their links are, and every clogged lane crawls.
+    pub strained_until: Micros,
     pub seed: u64,
 }
 
@@ -167,10 +170,22 @@ impl World {
 
     fn housekeeping(&mut self) {
         self.follow_map();
+        self.strain_at_random();
         self.tend_links();
         self.report_damage();
         self.check_timeouts();
         self.agenda.add(HOUSEKEEPING_EVERY, Event::Housekeeping);
+    }
+
+    fn strain_at_random(&mut self) {
+        if self.setup.strained_until == 0 {
+            return;
+        }
+        for node in self.awake().iter() {
+            let drawn = [LinkState::Free, LinkState::Busy, LinkState::Full].get(self.random.usize(..12));
+            let state = if self.now() < self.setup.strained_until { drawn } else { Some(&LinkState::Free) };
+            state.into_iter().for_each(|&state| self.set_link_state(node.into(), state));
+        }
     }
 
     /// How often each path was taken, by all processes so far.

@@ -1,8 +1,9 @@
 //! Sessions between nodes. Each end learns of a session's beginning and end in its own time.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
-use quorate_protocol::{Entry, GroupMessage, Lane, Message, ShardMessage, Vote};
+use quorate_protocol::{Entry, GroupMessage, Lane, LinkState, Message, ShardMessage, Vote};
 
 use super::{Cue, Event, Local, MILLIS, Micros, World};
 use crate::names::{Node, Nodes};
@@ -20,6 +21,8 @@ pub struct Pipe {
     pub cut: bool,
     /// The same, for the bulk lane alone.
     pub clogged: bool,
+    /// The sender takes the clogged lane to be moving.
+    pub crawls: bool,
     pub delay: Micros,
     /// The stream lane, in order of sending, and the bulk lane, in order of arrival.
     lanes: [VecDeque<Flight>; 2],
@@ -178,7 +181,7 @@ impl World {
     /// Ends cuts and delays in one direction.
     pub(super) fn join(&mut self, from: Node, to: Node) {
         let pipe = self.network.pipe(from, to);
-        pipe.delay = 0;
+        (pipe.delay, pipe.crawls) = (0, false);
         if std::mem::take(&mut pipe.cut) | std::mem::take(&mut pipe.clogged) {
             if let (false, session @ 1..) = (pipe.open, pipe.session) {
                 let latency = self.latency(from, to);
@@ -197,6 +200,22 @@ impl World {
         }
     }
 
+    pub(super) fn set_link_state(&mut self, nodes: Nodes, state: LinkState) {
+        (nodes & self.awake()).iter().for_each(|node| self.process(node).host.set_link_state(state));
+    }
+
+    /// Tells a sender of its large messages that crawl.
+    fn report_crawling(&mut self, from: Node, to: Node) {
+        let now = self.now();
+        let groups = self.network.pipe(from, to).lanes[1].iter().filter_map(|flight| match flight.message {
+            Message::Group(group, _) => Some((group, Duration::from_micros(now.saturating_sub(flight.due)))),
+            _ => None,
+        });
+        for (group, age) in Vec::from_iter(groups) {
+            self.call(from, |host, now| host.note_sending(now, to.id(), group, age));
+        }
+    }
+
     /// Dials the peers that hosts want, and ends sessions that are stuck or that neither end wants.
     pub(super) fn tend_links(&mut self) {
         let running: Nodes = self.nodes.iter().filter(|&node| self.host(node).is_some()).collect();
@@ -206,6 +225,11 @@ impl World {
         }
         let (awake, overdue) = (self.awake(), self.now().saturating_sub(self.setup.link_timeout));
         for (one, other) in running.iter().flat_map(|one| running.iter().map(move |other| (one, other))) {
+            let pipe = self.network.pipe(one, other);
+            if pipe.clogged && (pipe.crawls || self.now() < self.setup.strained_until) && awake.contains(one)
+            {
+                self.report_crawling(one, other);
+            }
             let items = wanted[one.index()].contains(other);
             let pipe = self.network.pipe(one, other);
             let stuck = pipe.lanes[0].front().is_some_and(|first| first.due < overdue);

@@ -1,0 +1,196 @@
+//! The window of commits that full links can carry.
+//!
+//! The limit is on the bytes in progress, and not on a rate. Commits end at the pace of the links, so a window bounds
+//! the queue before them even while the news of that queue is still on its way.
+//!
+//! All that can be measured is how far the round trip is above its shortest. A longer path, or one that loses packets, shows
+//! in the same way, and shedding would not help. So a delay is *tolerated* if it came in a step and then stood still,
+//! or if it stayed the same while the window was cut. `journal/network/a-full-wan.md` has the trials.
+
+use std::time::Duration;
+
+use quorate_protocol::{LinkLoad, LinkState, MAX_REGIONS};
+
+/// The links are busy for some seconds after the queue to the best majority has been so many seconds long.
+const BUSY: f64 = 0.005;
+const BUSY_FOR: f64 = 3.0;
+/// The links are full once the queue to the best majority is so many seconds long.
+const FULL: f64 = 0.06;
+/// The longest queue is then held at this. Most of what a region sends and receives is for other regions' commits, so it cannot
+/// empty its queues alone.
+const TARGET: f64 = 0.1;
+/// Below this, a link has room.
+const CALM: f64 = 0.02;
+/// Once a majority has had room for so many seconds, the other regions' links are narrow, and no longer count.
+const NARROW_AFTER: f64 = 2.0;
+/// Nor does one with a queue of this length.
+const HOPELESS: f64 = 2.0;
+/// Links that were full for less than so many seconds in all have only had a hiccup.
+const HICCUP: f64 = 0.5;
+/// A window also ends when it has held nothing back for so many seconds.
+const UNUSED_AFTER: f64 = 2.0;
+/// The window moves by this many times a second of what would bring the queue to its target. Each change shows only a third of a
+/// second later, so with more it would swing.
+const GAIN: f64 = 2.0;
+/// About how many seconds a commit takes without a queue.
+const USUAL_COMMIT: f64 = 0.15;
+/// About two commits with a message each.
+const MIN_BYTES: f64 = 8e3;
+/// Every window that is used up grows by so many bytes a second, which evens out those of the nodes that share a link.
+const GROWTH: f64 = 24e3;
+/// A delay that rises by this much at once may be a longer path. That comes in at most two steps, one for each direction.
+const STEP: f64 = 0.04;
+const MAX_STEPS: u8 = 2;
+/// If the delay rises further within so many seconds, the steps were the beginning of a queue.
+const STEPS_SETTLE_IN: f64 = 1.0;
+/// A queue would have changed in so many seconds, and twice its own length.
+const TEST_FOR: f64 = 2.0;
+/// What has passed that test is trusted for so many seconds, in which the window grows back.
+const TRUST_FOR: f64 = 8.0;
+/// While commits wait, this part of what is tolerated is put to the test in each second.
+const TOLERANCE_DECAY: f64 = 0.1;
+
+/// The state of one worker's window. Times are in seconds.
+#[derive(Default)]
+pub struct LinkWindow {
+    episode: Option<Episode>,
+    stays_busy_for: f64,
+    paths: [Path; MAX_REGIONS],
+}
+
+/// A window that is in force.
+struct Episode {
+    bytes: f64,
+    /// For how long the majority's links have been full in all, and for how long they have had room since.
+    full_for: f64,
+    calm_for: f64,
+    /// For how long no commit has waited, and the queue has been short.
+    unused_for: f64,
+}
+
+/// What is known of the delay to one region.
+#[derive(Default)]
+struct Path {
+    delay: f64,
+    tolerated: f64,
+    /// For how much longer that is not put to the test again.
+    trusted_for: f64,
+    steps: Option<Steps>,
+    steady: Option<Steady>,
+}
+
+/// Steps of the delay that have not settled.
+struct Steps {
+    count: u8,
+    age: f64,
+    tolerated_before: f64,
+}
+
+/// A long delay that has hardly changed, and the window when it began.
+struct Steady {
+    delay: f64,
+    bytes: f64,
+    age: f64,
+}
+
+impl LinkWindow {
+    /// The bytes of commits that may be in progress, while the links are full.
+    pub fn bytes(&self) -> Option<usize> {
+        self.episode.as_ref().map(|episode| episode.bytes as usize)
+    }
+
+    pub fn state(&self) -> LinkState {
+        match self.episode {
+            Some(_) => LinkState::Full,
+            None if self.stays_busy_for > 0.0 => LinkState::Busy,
+            None => LinkState::Free,
+        }
+    }
+
+    /// `held` is the bytes in progress, and `is_binding` says that commits have had to wait since the last call.
+    pub fn adjust(&mut self, load: &LinkLoad, held: usize, is_binding: bool, elapsed: Duration) {
+        let (seconds, mut queues) = (elapsed.as_secs_f64().min(0.25), vec![0.0]);
+        let window = self.episode.as_ref().map(|episode| episode.bytes);
+        for (path, delay) in self.paths.iter_mut().zip(load.delays) {
+            let Some(delay) = delay else { continue };
+            path.follow(delay.as_secs_f64(), self.episode.is_none(), is_binding, seconds);
+            if let Some((episode, before)) = self.episode.as_mut().zip(path.test(window, seconds)) {
+                episode.bytes = episode.bytes.max(before);
+            }
+            queues.push(path.queue());
+        }
+        queues.sort_by(f64::total_cmp);
+        let of_majority = queues.get(load.needed).copied().unwrap_or(0.0);
+        self.stays_busy_for = if of_majority > BUSY { BUSY_FOR } else { self.stays_busy_for - seconds };
+        if of_majority > FULL && self.episode.is_none() {
+            // The queue has already swollen what is in progress.
+            let bytes = held as f64 * (USUAL_COMMIT + FULL) / (USUAL_COMMIT + of_majority);
+            self.episode = Some(Episode { bytes, full_for: 0.0, calm_for: 0.0, unused_for: 0.0 });
+        }
+        let Some(Episode { bytes, full_for, calm_for, unused_for }) = &mut self.episode else { return };
+        *full_for += if of_majority > FULL { seconds } else { 0.0 };
+        *calm_for = if of_majority < CALM { *calm_for + seconds } else { 0.0 };
+        let is_over = *calm_for > full_for.min(NARROW_AFTER);
+        let worst = queues.into_iter().rfind(|&queue| queue < HOPELESS && !is_over).unwrap_or(0.0);
+        let queue = worst.max(of_majority);
+        let factor = (GAIN * seconds * (TARGET - queue) / (queue + USUAL_COMMIT)).exp();
+        let may_grow = is_binding && queue < TARGET;
+        *bytes = MIN_BYTES.max(if may_grow {
+            *bytes * factor + GROWTH * seconds
+        } else {
+            *bytes * factor.min(1.0)
+        });
+        *unused_for = if is_binding || of_majority > TARGET { 0.0 } else { *unused_for + seconds };
+        if *unused_for > UNUSED_AFTER {
+            let harmless = self.paths.iter_mut().filter(|path| path.queue() < TARGET);
+            harmless.for_each(|path| path.tolerated = path.tolerated.max(path.delay - CALM));
+            self.episode = None;
+        } else if is_over && (*full_for < HICCUP || !is_binding) {
+            // After more than a hiccup, the commits that have piled up must not start all at once.
+            self.episode = None;
+        }
+    }
+}
+
+impl Path {
+    fn queue(&self) -> f64 {
+        (self.delay - self.tolerated).max(0.0)
+    }
+
+    fn follow(&mut self, delay: f64, may_step: bool, is_binding: bool, seconds: f64) {
+        let was_level = self.queue() < STEP;
+        let rise = delay - std::mem::replace(&mut self.delay, delay);
+        self.trusted_for -= seconds;
+        self.steps.iter_mut().for_each(|steps| steps.age += seconds);
+        self.steps.take_if(|it| it.age > STEPS_SETTLE_IN + delay || delay < it.tolerated_before + CALM);
+        if delay < self.tolerated {
+            self.tolerated -= (self.tolerated - delay) * seconds;
+        } else if may_step && was_level && rise > STEP {
+            let steps =
+                self.steps.get_or_insert(Steps { count: 0, age: 0.0, tolerated_before: self.tolerated });
+            if steps.count < MAX_STEPS {
+                (steps.count, steps.age, self.tolerated) = (steps.count + 1, 0.0, delay);
+            }
+        } else if is_binding && self.trusted_for <= 0.0 {
+            self.tolerated -= self.tolerated * TOLERANCE_DECAY * seconds;
+        }
+        if let (true, Some(steps)) = (self.queue() > STEP, &mut self.steps) {
+            (steps.count, self.tolerated) = (MAX_STEPS, steps.tolerated_before);
+        }
+    }
+
+    /// Tolerates a delay that cutting the window by a third has not changed, and then returns the window from before.
+    fn test(&mut self, window: Option<f64>, seconds: f64) -> Option<f64> {
+        let (delay, is_tested) = (self.delay, window.is_some() && self.queue() > TARGET);
+        self.steady
+            .take_if(|steady| !is_tested || (delay - steady.delay).abs() > TARGET.min(steady.delay / 4.0));
+        let bytes = window?;
+        let steady = self.steady.get_or_insert(Steady { delay, bytes, age: 0.0 });
+        steady.age += seconds;
+        if steady.age < TEST_FOR + 2.0 * delay || bytes > (steady.bytes * 2.0 / 3.0).max(MIN_BYTES) {
+            return None;
+        }
+        (self.tolerated, self.trusted_for, self.steps) = (delay, TRUST_FOR, None);
+        Some(steady.bytes)
+    }
+}

@@ -1,0 +1,135 @@
+//! Five regions' commits on a simulated link that they share, with simulated time.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use quorate_admission::*;
+use quorate_protocol::{LinkLoad, Tenant};
+
+const STEP: Duration = Duration::from_millis(5);
+/// Each region offers one commit in each step.
+const NEED: f64 = 5.0;
+/// A commit takes so many steps without a queue, and news of the queue as long again.
+const ROUND_TRIP: usize = 25;
+
+struct Wan {
+    regions: Vec<Controller<()>>,
+    now: Instant,
+    steps: usize,
+    queued: VecDeque<(usize, Grant)>,
+    passed: VecDeque<(usize, usize, Grant)>,
+    /// The wait of the commit that last left the queue, for each of the last steps.
+    waits: VecDeque<Duration>,
+}
+
+#[derive(Debug, Default)]
+struct Tally {
+    done: usize,
+    /// Commits that had to wait, or were refused.
+    held: usize,
+    longest_queue: Duration,
+}
+
+impl Wan {
+    fn new() -> Wan {
+        let now = Instant::now();
+        let regions = (0..5).map(|_| Controller::new(&Settings::default(), now)).collect();
+        let (queued, passed, waits) =
+            (VecDeque::new(), VecDeque::new(), [Duration::ZERO; 2 * ROUND_TRIP].into());
+        let mut wan = Wan { regions, now, steps: 0, queued, passed, waits };
+        wan.run(1000, 100.0, |_, _| 0);
+        wan
+    }
+
+    /// The link carries `share` of the need. `extra` gives the milliseconds that something else adds for a peer at a time.
+    fn run(&mut self, millis: u64, share: f64, extra: impl Fn(usize, u64) -> u64) -> Tally {
+        let (mut tally, mut room) = (Tally::default(), 0.0);
+        for time in (0..millis).step_by(5) {
+            (self.now, self.steps) = (self.now + STEP, self.steps + 1);
+            let (now, seen) = (self.now, self.waits.pop_front().unwrap());
+            let delay = |peer| (peer < 4).then(|| seen + Duration::from_millis(extra(peer, time)));
+            let links = LinkLoad { delays: std::array::from_fn(delay), needed: 2, is_bulk_late: false };
+            for (region, controller) in self.regions.iter_mut().enumerate() {
+                match controller.admit(now, Request::new(Class::Commit, Tenant(1)).holding(3000), || ()) {
+                    Decision::Admitted(grant) => self.queued.push_back((region, grant)),
+                    _ => tally.held += 1,
+                }
+                controller.tick(now);
+                if self.steps.is_multiple_of(10) {
+                    controller.adjust(now, &Load { links, ..Load::default() });
+                }
+                for (_, answer) in controller.take_decided() {
+                    match answer {
+                        Ok(grant) => self.queued.push_back((region, grant)),
+                        Err(refusal) => assert!(refusal.limit == Limit::Links && !refusal.is_local()),
+                    }
+                }
+            }
+            room = f64::fract(room) + share * NEED;
+            let back = self.steps + ROUND_TRIP + extra(1, time) as usize / 5;
+            let through = self.queued.drain(..self.queued.len().min(room as usize));
+            self.passed.extend(through.map(|(region, grant)| (back, region, grant)));
+            while let Some((_, region, grant)) = self.passed.pop_front_if(|(back, ..)| *back <= self.steps) {
+                self.regions[region].release(now, grant);
+                tally.done += 1;
+            }
+            let wait = STEP.mul_f64(self.queued.len() as f64 / (share * NEED));
+            self.waits.push_back(wait);
+            tally.longest_queue = tally.longest_queue.max(wait);
+        }
+        tally
+    }
+}
+
+#[test]
+fn narrow_links_are_kept_full_behind_a_short_queue_and_the_limit_goes_when_they_widen() {
+    for share in [0.95, 0.75, 0.5, 0.2] {
+        let mut wan = Wan::new();
+        wan.run(15_000, share, |_, _| 0);
+        let tally = wan.run(600_000, share, |_, _| 0);
+        assert!(tally.done as f64 > 0.95 * share * 600_000.0, "{share}: {tally:?}");
+        assert!(tally.longest_queue < Duration::from_millis(500), "{share}: {tally:?}");
+        wan.run(5000, 2.0, |_, _| 0);
+        assert!(!wan.regions.iter().any(Controller::are_links_full), "{share}");
+    }
+}
+
+#[test]
+fn longer_paths_hold_no_commit_back_and_a_queue_on_them_still_shows() {
+    for longer in [50, 100, 200, 500, 2000] {
+        let mut wan = Wan::new();
+        // The pings that are under way are delayed in one direction only.
+        let in_two_steps = |_, time| if time < longer / 2 { longer / 2 } else { longer };
+        assert_eq!(wan.run(60_000, 100.0, in_two_steps).held, 0, "{longer} ms");
+        assert!(wan.run(60_000, 0.75, |_, _| longer).longest_queue < Duration::from_secs(1), "{longer} ms");
+    }
+}
+
+#[test]
+fn a_minoritys_narrow_links_hold_no_commit_back() {
+    assert_eq!(Wan::new().run(60_000, 100.0, |peer, time| if peer >= 2 { time / 4 } else { 0 }).held, 0);
+}
+
+#[test]
+fn a_delay_that_shedding_does_not_cure_is_tolerated() {
+    for delay in [80, 150, 300, 600, 1500] {
+        let mut wan = Wan::new();
+        wan.run(30_000, 100.0, |_, time| delay.min(time / 4));
+        assert_eq!(wan.run(60_000, 100.0, |_, _| delay).held, 0, "{delay} ms");
+    }
+}
+
+#[test]
+fn large_commits_wait_while_earlier_ones_are_late_or_ordinary_ones_wait() {
+    let late = Load { links: LinkLoad { is_bulk_late: true, ..LinkLoad::default() }, ..Load::default() };
+    for load in [late, Load { commits_wait_for_links: true, ..Load::default() }] {
+        let now = Instant::now();
+        let mut controller = Controller::new(&Settings::default(), now);
+        controller.adjust(now, &load);
+        let commit = Request::new(Class::LargeCommit, Tenant(1)).holding(500_000);
+        assert!(matches!(controller.admit(now, commit, || ()), Decision::Queued));
+        controller.adjust(now, &Load::default());
+        controller.tick(now);
+        assert!(matches!(controller.take_decided()[..], [((), Ok(_))]));
+    }
+}
