@@ -312,6 +312,10 @@ impl<'a> Conversation<'a> {
             Some(Err(why)) if why.code() == Code::Unauthenticated => Condition::Refusing,
             _ => Condition::CutOff,
         };
+        if of_token == Condition::Well {
+            // Otherwise pings alone would put the connection in a slow class, and a flood there would make this node look sick.
+            self.dispatcher.note_outcome(Code::Ok);
+        }
         let condition = worker
             .drivers()
             .map(|driver| driver.look(|host, _| condition_of(host)))

@@ -64,8 +64,8 @@ pub struct Signs {
 
 #[derive(Default)]
 pub struct Health {
-    /// The path's own round trip. It follows the lowest samples.
-    path: Option<Duration>,
+    /// The round trips of the last pings, newest first.
+    samples: [Option<Duration>; 3],
     /// The smoothed round trip, with the time that pings wait at the node.
     delay: Option<Duration>,
     trouble: Duration,
@@ -73,8 +73,9 @@ pub struct Health {
 }
 
 impl Health {
+    /// The round trip of the path itself.
     pub fn path(&self) -> Option<Duration> {
-        self.path
+        self.samples.into_iter().flatten().min()
     }
 
     pub fn delay(&self) -> Option<Duration> {
@@ -83,17 +84,16 @@ impl Health {
 
     /// Takes in the round trip of a ping.
     pub fn measure(&mut self, round_trip: Duration, is_overloaded: bool) {
-        let path = self.path.unwrap_or(round_trip).min(round_trip);
+        self.samples = [Some(round_trip), self.samples[0], self.samples[1]];
         // A pause has been counted as silence already, and would otherwise outweigh many good samples.
-        let round_trip = round_trip.min(path + LAST_PATIENCE);
-        self.path = Some(path + (round_trip - path) / 64);
+        let round_trip = round_trip.min(self.path().unwrap_or_default() + LAST_PATIENCE);
         let sample = round_trip + if is_overloaded { OVERLOAD_DELAY } else { Duration::ZERO };
         self.delay = Some(self.delay.map_or(sample, |delay| (7 * delay + sample) / 8));
     }
 
     /// Grades the node. These signs have held for the last `elapsed`.
     pub fn judge(&mut self, now: Instant, elapsed: Duration, signs: Signs) -> Grade {
-        let overdue = signs.silence.saturating_sub(self.path.unwrap_or(LAST_PATIENCE));
+        let overdue = signs.silence.saturating_sub(self.path().unwrap_or(LAST_PATIENCE));
         let is_slow = self.delay.zip(signs.alternative).is_some_and(|(own, other)| own > other + MARGIN);
         let grade = match signs.condition {
             _ if signs.is_down => Grade::Down,
@@ -142,6 +142,16 @@ mod tests {
         assert_eq!([grades[350], grades[2000]], [Grade::Silent, Grade::OnProbation]);
         assert!(!grades[100..20_000].contains(&Grade::Healthy));
         assert!(grades[21_000..].iter().all(|&grade| grade == Grade::Healthy));
+    }
+
+    #[test]
+    fn a_path_that_has_become_long_is_soon_no_longer_taken_for_silence() {
+        let (mut health, signs) = (Health::default(), Signs { silence: millis(520), ..Signs::default() });
+        let is_silent = [30, 530, 530, 530].map(|round_trip| {
+            health.measure(millis(round_trip), false);
+            health.judge(Instant(0), Duration::ZERO, signs) == Grade::Silent
+        });
+        assert_eq!(is_silent, [true, true, true, false]);
     }
 
     #[test]

@@ -110,7 +110,11 @@ impl Cluster {
             Some(peer) => (peer.grade.get(), peer.state.borrow().health.delay()),
             None => (Grade::Healthy, None),
         };
-        (grade, self.known.home.get() != Some(id.region), delay.or(of_region).unwrap_or(Duration::MAX))
+        match self.known.home.get() == Some(id.region) {
+            // A call that any node can answer keeps to one, which then has a stock of ids, and the states of long reads.
+            true => (grade, false, Duration::from_nanos((usize::from(id.number) ^ self.lot) as u64)),
+            false => (grade, true, delay.or(of_region).unwrap_or(Duration::MAX)),
+        }
     }
 
     /// The best node for a call that is not `excluded`: one that holds the group, unless all of those are failing and

@@ -200,8 +200,16 @@ impl Nodes for Rc<Cluster> {
         let began = uptime();
         let mut now = began;
         while now < copies.expires && !copies.is_in_doubt {
-            // A home without a majority can still answer reads, from its snapshot.
-            if home.grade.get() >= if order.method.reads() { Grade::Silent } else { Grade::CutOff } {
+            // A home without a majority can still answer reads, from its snapshot. And while all nodes are failing, the
+            // home is as likely to recover as any.
+            let is_failing =
+                home.grade.get() >= if order.method.reads() { Grade::Silent } else { Grade::CutOff };
+            let is_lost = || match home.grade.get() {
+                Grade::Down => true,
+                Grade::CutOff if copies.running.is_empty() => true,
+                _ => self.choose(Some(group), &[node]).is_some_and(|other| !other.grade.get().is_failing()),
+            };
+            if is_failing && is_lost() {
                 break;
             }
             let is_sent = !copies.running.is_empty() || copies.send(&home, now);
@@ -280,7 +288,11 @@ impl Cluster {
     }
 
     /// Waits for something that contact with the nodes brings, for as long as a call would.
-    async fn wait_for<T>(&self, at_most: Duration, look: impl Fn() -> Option<T>) -> Result<T, Status> {
+    pub(super) async fn wait_for<T>(
+        &self,
+        at_most: Duration,
+        look: impl Fn() -> Option<T>,
+    ) -> Result<T, Status> {
         let waiting = async {
             loop {
                 if let Some(found) = look().map(Ok).or_else(|| self.refusal_of_token().map(Err)) {

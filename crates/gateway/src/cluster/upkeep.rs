@@ -347,14 +347,15 @@ impl Cluster {
         dialed
     }
 
-    /// Asks a healthy node for another's address.
+    /// Asks a healthy node for another's address. At the start, none is connected yet.
     async fn locate(&self, wanted: &Peer) -> Option<String> {
-        let link = {
+        let link = || {
             let peers = self.known.peers.borrow();
             let connected =
                 peers.values().filter_map(|peer| Some((peer.id, peer.state.borrow().any_link()?)));
-            connected.min_by_key(|&(id, _)| self.rank(id))?.1
+            Some(connected.min_by_key(|&(id, _)| self.rank(id))?.1)
         };
+        let link = self.wait_for(LAST_REDIAL, link).await.ok()?;
         match timeout(QUESTION_TIMEOUT, link.ask("", &Request::Locate(wanted.id))).await {
             Ok(Some(Reply::Address(address))) => Some(address),
             _ => None,

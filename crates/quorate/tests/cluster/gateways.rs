@@ -259,3 +259,28 @@ async fn a_node_whose_clocks_stood_still_gives_no_stale_read_through_a_gateway()
     assert!(counts.iter().flatten().all(|&count| count == 2), "{counts:?}");
     eventually("the node serves again", async || client.count(1).await.is_ok_and(|count| count == 2)).await;
 }
+
+#[tokio::test]
+async fn a_node_answers_or_ignores_any_request_of_a_gateway_and_goes_on() {
+    use quorate_api::wire::{Head, Preface, Reply, Request, VERSION};
+
+    let (rig, mut random) = (Rig::start().await, fastrand::Rng::with_seed(1));
+    let mut socket = tokio::net::TcpStream::connect(&rig.nodes[0].endpoint).await.unwrap();
+    let preface =
+        Preface { version: VERSION, is_encrypted: false, partition: quorate_protocol::Partition(u16::MAX) };
+    socket.write_all(&preface.encode()).await.unwrap();
+    let mut connection = quorate_transport::frame::Connection::over(socket);
+    connection.inbox.trust();
+    connection.send(&(Head::of(1), Request::Hello(None))).await.unwrap();
+    for batch in 1..=50 {
+        for _ in 0..200 {
+            // Small numbers make most of the bytes a variant, a length or a region that exists, or nearly does.
+            let request: [u8; 24] =
+                std::array::from_fn(|_| if random.bool() { random.u8(..2) } else { random.u8(..10) });
+            connection.send(&(Head::of(random.u64(..100)), request)).await.unwrap();
+        }
+        connection.send(&(Head::of(100 + batch), Request::Ping)).await.unwrap();
+        while connection.inbox.next::<(u64, Reply)>().await.unwrap().0 != 100 + batch {}
+    }
+    assert_eq!(rig.client(Region::UsEast).mark(1, 1).await.unwrap(), 1);
+}
