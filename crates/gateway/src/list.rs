@@ -10,7 +10,7 @@ use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, anyhow, ensure};
 use quorate_protocol::Instant;
@@ -30,6 +30,8 @@ const KEPT_FOR: Duration = Duration::from_secs(30 * 60);
 const DROP_EVERY: Duration = Duration::from_secs(1);
 /// So much is read at a time. No record is larger.
 const BATCH_BYTES: u64 = 32 << 10;
+/// The kernel notes the time of a change only roughly.
+const CHANGE_TIME_SLACK: Duration = Duration::from_millis(100);
 /// A checksum and a length precede the header and each record.
 const SEAL_BYTES: usize = 10;
 
@@ -37,8 +39,12 @@ const SEAL_BYTES: usize = 10;
 struct Header {
     format: u8,
     name: [u8; 8],
-    /// A hash of the machine's boot and of the file's identity. A copy may lack records, and so may a file after a reboot.
-    origin: u64,
+    /// A hash of the id of the machine's boot. After another, the file may lack anything, and its times mean nothing.
+    boot: u64,
+    /// The file's number, and the time of this write. A copy may lack records. It has another number, or, if it was
+    /// written over the original, a later time of change.
+    inode: u64,
+    written: SystemTime,
     complete_from: u64,
     /// The records lie between these positions, which count all bytes that were ever written.
     head: u64,
@@ -88,7 +94,7 @@ fn damage() -> io::Error {
 }
 
 impl ListFile {
-    /// Opens the list, or begins a new one if there is none that was written here.
+    /// Opens the list, or begins one. It keeps its name only if it is sure to have all that was ever put in it.
     pub fn open(path: &Path) -> anyhow::Result<ListFile> {
         ListFile::open_with(path, RING_BYTES)
     }
@@ -111,9 +117,17 @@ impl ListFile {
         );
         let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id")
             .context("cannot read the boot's id")?;
-        let origin = xxh3_64(format!("{boot} {} {:?}", about.ino(), about.created().ok()).as_bytes());
-        let header =
-            Header { format: FORMAT, name: rand::random(), origin, complete_from: 0, head: 0, tail: 0 };
+        let (boot, inode, written) = (xxh3_64(boot.as_bytes()), about.ino(), SystemTime::now());
+        let header = Header {
+            format: FORMAT,
+            name: rand::random(),
+            boot,
+            inode,
+            written,
+            complete_from: 0,
+            head: 0,
+            tail: 0,
+        };
         let (index, next_drop) = Default::default();
         let mut list = ListFile { path: path.into(), file, ring_bytes, header, index, next_drop };
         if about.len() > 0 {
@@ -134,11 +148,19 @@ impl ListFile {
         let stored =
             unseal::<Header>(&page[..length], u64::MAX).filter(|(stored, _)| stored.format == FORMAT);
         let (stored, _) = stored.ok_or_else(damage)?;
-        if stored.origin != self.header.origin {
-            tracing::warn!("the commit list is a copy, or is from before a reboot, so a new one begins");
+        if stored.boot != self.header.boot {
             return self.file.set_len(0);
         }
-        self.header = stored;
+        let (Header { name, inode, .. }, about) =
+            (std::mem::replace(&mut self.header, stored), self.file.metadata()?);
+        let changed =
+            SystemTime::UNIX_EPOCH + Duration::new(about.ctime().max(0) as u64, about.ctime_nsec() as u32);
+        if stored.inode != inode || changed > stored.written + CHANGE_TIME_SLACK {
+            tracing::warn!(
+                "the commit list may be an older copy, so earlier transactions may end with UNKNOWN"
+            );
+            self.header = Header { name, inode, ..stored };
+        }
         let (mut position, mut index) = (stored.head, BTreeMap::new());
         while position < stored.tail {
             position = self.visit_batch(position, |record, place| {
@@ -178,7 +200,7 @@ impl ListFile {
     }
 
     fn write_header(&mut self, header: Header) -> io::Result<()> {
-        self.file.write_all_at(&seal(&header, u64::MAX), 0)?;
+        self.file.write_all_at(&seal(&Header { written: SystemTime::now(), ..header }, u64::MAX), 0)?;
         self.header = header;
         Ok(())
     }
@@ -335,7 +357,8 @@ mod tests {
         let file = tempfile::NamedTempFile::new().unwrap();
         let (path, mut list) = (file.path(), ListFile::open(file.path()).unwrap());
         (1..4).for_each(|number| add(&mut list, number));
-        let (whole, header_bytes) = (std::fs::read(path).unwrap(), seal(&list.header, 0).len());
+        let (whole, header_bytes) =
+            (std::fs::read(path).unwrap(), usize::from(std::fs::read(path).unwrap()[8]));
         list.file.write_all_at(b"?", whole.len() as u64 - 1).unwrap();
         assert!(list.get(key(3)).unwrap_err().contains("damaged"));
         drop(list);
@@ -355,6 +378,11 @@ mod tests {
         let list = ListFile::open(file.path()).unwrap();
         assert!(refusal(file.path()).contains("locked"));
         std::fs::copy(file.path(), copy.path()).unwrap();
-        assert_ne!(ListFile::open(copy.path()).unwrap().name(), list.name());
+        let (name, bytes) = (list.name(), std::fs::read(file.path()).unwrap());
+        assert_ne!(ListFile::open(copy.path()).unwrap().name(), name);
+        drop(list);
+        std::thread::sleep(2 * CHANGE_TIME_SLACK);
+        std::fs::write(file.path(), bytes).unwrap();
+        assert_ne!(ListFile::open(file.path()).unwrap().name(), name);
     }
 }
