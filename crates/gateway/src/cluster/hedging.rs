@@ -1,30 +1,37 @@
 //! When a call to a node that seems healthy is sent to another as well, and how many may be.
 
 use std::cell::Cell;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-/// Each success pays for this part of a further copy.
-const SHARE: f64 = 0.05;
-const MAX_SAVED: f64 = 50.0;
+use quorate_route::RetryBudget;
+
 /// The estimate of a percentile moves by about this factor with each sample.
 const STEP: f64 = 0.02;
 const MIN_WAIT: Duration = Duration::from_millis(20);
 const MAX_WAIT: Duration = Duration::from_secs(1);
 
-#[derive(Default)]
 pub struct Hedging {
-    /// How far the budget is below [`MAX_SAVED`].
-    spent: Cell<f64>,
+    pub budget: RetryBudget,
     /// The recent 95th percentiles of reads and of writes.
     percentiles: [Cell<Option<Duration>>; 2],
     /// The round trip from the gateway to a majority of the regions.
     pub round: Cell<Duration>,
 }
 
+impl Default for Hedging {
+    fn default() -> Hedging {
+        Hedging {
+            budget: RetryBudget::new(Instant::now()),
+            percentiles: Default::default(),
+            round: Cell::default(),
+        }
+    }
+}
+
 impl Hedging {
     /// Takes note of a call that has succeeded.
     pub fn note_success(&self, is_write: bool, took: Duration) {
-        self.spent.set((self.spent.get() - SHARE).max(0.0));
+        self.budget.note_answer();
         let cell = &self.percentiles[usize::from(is_write)];
         let estimate = cell.get().unwrap_or(2 * took).clamp(MIN_WAIT / 2, MAX_WAIT);
         // The steps up and down cancel when one sample in twenty lies above.
@@ -40,9 +47,7 @@ impl Hedging {
 
     /// Takes one further copy from the budget, if it has that much.
     pub fn spend(&self) -> bool {
-        let has_enough = self.spent.get() + 1.0 <= MAX_SAVED;
-        self.spent.set(self.spent.get() + f64::from(u8::from(has_enough)));
-        has_enough
+        self.budget.try_spend(Instant::now())
     }
 }
 

@@ -10,6 +10,8 @@ mod link;
 mod peer;
 mod readings;
 mod search;
+#[cfg(test)]
+mod tests;
 mod upkeep;
 
 use std::cell::{Cell, RefCell};
