@@ -37,6 +37,7 @@ test: setup-test ## all that CI runs
 soak: setup-test ## long runs, which take about an hour
 	cargo run $(SIM) -- seeds 500000 --first $$(date +%s)000 --threads $$(nproc)
 	cargo run $(SIM) -- models --long
+	QUORATE_SEEDS=50000 cargo test $(SIM) --test transactions keep_their_promises
 	$(IN_TURN) test-floods dist check CHECK="--length 15m"
 	tests/packages
 	cargo test $(PRODUCT) --test cluster -- --ignored twenty_thousand

@@ -34,3 +34,9 @@ the caller has left. The review found no late write over gRPC or HTTP, also with
 ## The cost
 
 Without a majority, such a commit fails after ten seconds instead of 4.5, and Go and ndb no longer try again by themselves.
+
+## Through a gateway
+
+[A gateway](../transactions/a-gateway-decides-how-a-transaction-ends.md) closes the open part for every failure of nodes and networks.
+`commits_without_an_id_apply_once_and_do_not_fail_when_their_node_is_killed` and `a_librarys_copy_of_a_commit_is_not_applied_after_a_crash_or_a_hang_up` show it.
+It remains for direct callers, and for a gateway that crashes and loses its list while the application lives on. [Bug 1520](bug-1520-java-sends-a-commit-in-doubt-again.md) ended Java's copy after `DEADLINE_EXCEEDED` for both.

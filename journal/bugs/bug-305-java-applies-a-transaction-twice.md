@@ -26,3 +26,9 @@ expected to fail.
 ## The cost
 
 That of bug 304.
+
+## Through a gateway
+
+[A gateway](../transactions/a-gateway-decides-how-a-transaction-ends.md) closes the open part for every failure of nodes and networks.
+`a_transaction_is_settled_without_its_home_and_its_gateways_memory_but_not_without_the_list` shows it.
+It remains for direct callers, and for a gateway that stays down for 40 s.

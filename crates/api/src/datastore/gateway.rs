@@ -53,8 +53,11 @@ pub struct Naming {
     /// The id is a hash of these, and of the request's project and database.
     pub terms: Terms,
     /// Where each mutation stood in the client's commit, unless the request is all of that. Ids for incomplete keys follow it.
-    pub places: Vec<usize>,
+    pub places: Vec<Place>,
 }
+
+/// A mutation's place in a commit, big-endian. It takes no more memory than it does on the wire, where it is charged for.
+pub type Place = [u8; 4];
 
 impl Order {
     /// A call that a node answers as if its client had made it there.
@@ -101,18 +104,16 @@ impl Answer {
 
 /// A gateway's step while a node takes it. The call may move to another worker, and may end at any of its waits.
 pub struct Errand {
-    step: Step,
+    pub(super) step: Step,
     pub(super) naming: Option<Naming>,
     /// The ticket that the step shows, or that of the home which it opens.
     pub(super) ticket: Option<Ticket>,
     fate: Mutex<Fate>,
 }
 
-impl Errand {
-    /// The right that the step needs. A reader's transactions may read, since only a cancellation would reach a log.
-    pub(super) fn access(&self) -> Access {
-        if matches!(self.step, Step::Read(_) | Step::Release(_)) { Access::Read } else { Access::Write }
-    }
+/// The right that a step needs. A reader's transactions may read, since only a cancellation would reach a log.
+pub(super) fn access_for(step: &Step) -> Access {
+    if matches!(step, Step::Read(_) | Step::Release(_)) { Access::Read } else { Access::Write }
 }
 
 impl Datastore {

@@ -81,7 +81,7 @@ impl<'a> Sender<'a> {
             grant,
             habits,
             naming: errand.and_then(|it| it.naming.as_ref()),
-            access_of_step: errand.map(|it| it.access()),
+            access_of_step: errand.map(|it| super::gateway::access_for(&it.step)),
         }
     }
 }
@@ -235,7 +235,9 @@ fn commit(
     let light = encoded.iter().copied().take_while(|mutation| {
         check_weight(Part::Mutation, mutation).map_err(|why| all_are_light = Err(why)).is_ok()
     });
-    let first_place = |place| naming.and_then(|it| it.places.get(place).copied()).unwrap_or(place);
+    let first_place = |place: usize| {
+        naming.and_then(|it| it.places.get(place)).map_or(place, |&it| u32::from_be_bytes(it) as usize)
+    };
     let mutations =
         Mutation::parse_commit(scope, light, transactional, |place| ids::derive(id, first_place(place)));
     all_are_light?;
@@ -318,6 +320,23 @@ mod tests {
             Action::Read(reads, _) => Ok(reads),
             _ => unreachable!("the request is a read"),
         }
+    }
+
+    #[test]
+    fn a_readers_gateway_may_release_a_transaction_but_not_settle_it() {
+        use quorate_txn::{Issuer, Step, Terms, Ticket};
+        let terms =
+            Terms { issuer: Issuer::Gateway { list: [0; 8] }, begun: 1, read_only: true, secret: [0; 16] };
+        let rollback = request(1, &[&Handle::new(["mail", ""], terms).to_bytes(["mail", ""])]).into();
+        let grant = Some(&Grant { access: Access::Read, ..Grant::EVERYTHING });
+        let refusal = |step| {
+            let access_of_step = Some(crate::datastore::gateway::access_for(&step));
+            prepare(Method::Rollback, &rollback, Sender { grant, access_of_step, ..Sender::default() })
+                .err()
+                .map(|it| it.code())
+        };
+        assert_eq!(refusal(Step::Release(Ticket { partition: Default::default(), secret: [0; 16] })), None);
+        assert_eq!(refusal(Step::Settle(Bytes::new())), Some(tonic::Code::PermissionDenied));
     }
 
     #[test]

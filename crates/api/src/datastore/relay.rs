@@ -13,6 +13,7 @@ use tonic::Status;
 use super::commit::Writes;
 use super::envelope::{self, Envelope};
 pub use super::errors::{may_be_an_echo, unlisted};
+use super::gateway::Place;
 use super::lifecycle::is_read_only;
 pub use super::parts::{Failure, commit_parts};
 use super::prepare::{Action, Bulk, Sender, prepare, set_apart};
@@ -67,7 +68,7 @@ pub struct Part {
     /// A commit that has only its mutations.
     pub request: Bytes,
     /// As in [`Naming::places`].
-    pub places: Vec<usize>,
+    pub places: Vec<Place>,
 }
 
 /// Whether a request is a commit that names no transaction.
@@ -153,6 +154,7 @@ fn split(request: &Bytes, mutations: &[Mutation]) -> Vec<Part> {
     let part = |(group, places): (GroupId, Vec<usize>)| {
         let mut request = others.clone();
         places.iter().for_each(|&place| put_field(&mut request, MUTATIONS_FIELD, encoded[place]));
+        let places = places.into_iter().map(|place| (place as u32).to_be_bytes()).collect();
         Part { group, request: request.into(), places }
     };
     groups.into_iter().map(part).collect()
@@ -165,7 +167,7 @@ fn put_field(out: &mut Vec<u8>, number: u32, content: &[u8]) {
 }
 
 /// The reply to a whole commit, from the [places](Part::places) and the reply of each part.
-pub fn join(library: Library, replies: &[(Vec<usize>, Bytes)]) -> Result<Message, Status> {
+pub fn join(library: Library, replies: &[(Vec<Place>, Bytes)]) -> Result<Message, Status> {
     if let [(_, reply)] = replies {
         return Ok(splice(reply, None));
     }

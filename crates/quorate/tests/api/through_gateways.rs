@@ -42,11 +42,27 @@ async fn transactions_tell_the_truth_through_a_gateway() {
         a_commit_of_many_groups_has_its_results_in_order(one),
         a_read_may_begin_a_transaction(one),
     );
+    // With a referral, each would take two slots.
+    let before = slots_proposed(&running.nodes[0]).await;
+    for _ in 0..10 {
+        let transaction = &one.begin().await.unwrap();
+        one.get(Some(transaction), "resent").await.unwrap();
+        one.commit(Some(transaction), &[add("resent", 1)]).await.unwrap();
+    }
+    assert!(slots_proposed(&running.nodes[0]).await - before < 20);
+
     // A transaction that a node has begun can end at a gateway.
     let direct = &Client::plain(&running.nodes[1]).begin().await.unwrap();
     assert_eq!(one.get(Some(direct), "direct").await.unwrap(), 0);
     one.commit(Some(direct), &[add("direct", 1)]).await.unwrap();
     assert_eq!(code(one.rollback(direct).await), Code::Unknown);
+}
+
+async fn slots_proposed(node: &NodeInfo) -> u64 {
+    let metrics = quorate_lab::get(&node.endpoint, "/metrics").await.unwrap();
+    let count =
+        metrics.lines().find_map(|line| line.strip_prefix("quorate_events_total{event=\"slot_proposed\"} "));
+    count.unwrap().parse().unwrap()
 }
 
 async fn a_commit_of_many_groups_has_its_results_in_order(client: &Client) {

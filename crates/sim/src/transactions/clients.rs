@@ -131,7 +131,7 @@ impl World {
         let name = |text: String| {
             text.split(|letter: char| !letter.is_alphabetic()).next().map(String::from).unwrap_or_default()
         };
-        let ending = ending.map_or("nothing".into(), |ending| {
+        let ending = ending.map_or("silence".into(), |ending| {
             if is_relayed { format!("{:?}", last.fate) } else { format!("{ending:?}") }
         });
         self.count(format!("{} hears {}", name(format!("{:?}", call.ask)), name(ending)));
