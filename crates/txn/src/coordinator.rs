@@ -329,6 +329,11 @@ impl Coordinator {
         {
             _ = self.note(call, Record::Sent(primary.clone()));
         }
+        // A direct call would have gone on waiting, but no copy from a gateway lives that long.
+        if heard.fate == Fate::Deferred && (step == Step::Part || !call.has_strays) {
+            call.began = now;
+            return Next::Send(PAUSES[0], to, step);
+        }
         let unless_in_doubt = if call.has_strays { Ending::InDoubt } else { Ending::AsHeard };
         Next::End(match (step, call.ask.clone()) {
             (Step::Read(_), _) => return self.hear_read(call, heard, now),

@@ -77,6 +77,8 @@ pub enum Fate {
     Nothing,
     /// The same, because the home that it names is gone.
     NoHome,
+    /// The same, because its time ran out while it waited for its project's quota. Its home, if any, is still open.
+    Deferred,
     /// It may have reached a log, or still may.
     Unknown,
     /// The log has taken the commit.
@@ -110,7 +112,7 @@ impl Fate {
             Fate::Committed => Some(TxnStatus::Committed),
             Fate::Refused => Some(TxnStatus::Refused),
             Fate::Cancelled => Some(TxnStatus::Abandoned),
-            Fate::Nothing | Fate::NoHome | Fate::Unknown | Fate::Forgotten => None,
+            Fate::Nothing | Fate::NoHome | Fate::Deferred | Fate::Unknown | Fate::Forgotten => None,
         }
     }
 

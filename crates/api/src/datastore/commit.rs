@@ -4,12 +4,12 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use quorate_admission::{Class, Priority, Request};
+use quorate_admission::{Class, Limit, Priority, Request};
 use quorate_entity::pb::commit_request::{Mode, TransactionSelector};
 use quorate_entity::{Commit, Committed, Fingerprint, Mutation, Outcome, ReadSet, pb};
 use quorate_node::Error;
 use quorate_protocol::{GroupId, Txn, TxnId};
-use quorate_txn::{PATIENCE, Refusal};
+use quorate_txn::{Fate, PATIENCE, Refusal};
 use quorate_worker::{CommitRequest, in_own_task, uptime};
 use tonic::{Code, Status};
 
@@ -106,7 +106,15 @@ impl Call<'_> {
             .errand_sends_mutations()
             .unwrap_or_else(|| self.handle.is_none_or(|handle| self.is_open(handle)))
         {
-            let paid = self.router.worker().pay_for_commit(self.tenant, size, self.deadline).await;
+            // A gateway's copy must keep most of its short life for the log. The gateway sends another if the wait is longer.
+            let left = || self.deadline.saturating_duration_since(Instant::now());
+            let until = self.caller.errand().map_or(self.deadline, |_| self.deadline - left() * 2 / 3);
+            let paid = self.router.worker().pay_for_commit(self.tenant, size, until).await;
+            if let Some(errand) = self.caller.errand()
+                && paid.is_err_and(|why| why.limit == Limit::Quota || Instant::now() >= until)
+            {
+                *errand.fate.lock() = Fate::Deferred;
+            }
             paid.map_err(|why| self.refusal(why))?;
         }
         let sorting = move || {
@@ -363,7 +371,7 @@ fn sort(mutations: Vec<Mutation>) -> Destination {
 mod tests {
     use std::future::ready;
 
-    use quorate_admission::{Limit, Rejected};
+    use quorate_admission::Rejected;
 
     use super::*;
 

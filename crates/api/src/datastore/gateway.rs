@@ -93,12 +93,12 @@ impl Answer {
     /// Whether it is a failure that another node, or a later try, may not meet.
     pub fn may_differ_elsewhere(&self) -> bool {
         let may_pass = |why: &(i32, _)| matches!(why.0.into(), Code::Unavailable | Code::DeadlineExceeded);
-        !self.report.fate.is_final() && self.result.as_ref().is_err_and(may_pass)
+        matches!(self.report.fate, Fate::Nothing | Fate::Unknown) && self.result.as_ref().is_err_and(may_pass)
     }
 
     /// Whether the order may have had an effect, or still may.
     pub fn may_take_effect(&self) -> bool {
-        !matches!(self.report.fate, Fate::Nothing | Fate::NoHome)
+        !matches!(self.report.fate, Fate::Nothing | Fate::NoHome | Fate::Deferred)
     }
 }
 
@@ -108,7 +108,7 @@ pub struct Errand {
     pub(super) naming: Option<Naming>,
     /// The ticket that the step shows, or that of the home which it opens.
     pub(super) ticket: Option<Ticket>,
-    fate: Mutex<Fate>,
+    pub(super) fate: Mutex<Fate>,
 }
 
 /// The right that a step needs. A reader's transactions may read, since only a cancellation would reach a log.

@@ -30,13 +30,15 @@ impl Failure {
 /// begun. Those that have been are awaited, because the error depends on whether any of them may apply.
 pub async fn commit_parts<P>(
     library: Library,
-    parts: impl IntoIterator<Item = P>,
+    parts: impl IntoIterator<Item = P, IntoIter: ExactSizeIterator>,
     width: impl Fn() -> usize,
     pay: impl AsyncFn() -> Result<(), Status>,
     commit: impl AsyncFn(P) -> Result<(), Failure>,
 ) -> Result<(), Status> {
     let (has_failed, pay, commit) = (&Cell::new(false), &pay, &commit);
-    let parts = in_slices(parts.into_iter().take_while(|_| !has_failed.get()));
+    let parts = parts.into_iter();
+    let spans_groups = parts.len() > 1;
+    let parts = in_slices(parts.take_while(|_| !has_failed.get()));
     // Only the next part waits for the project's share. Thousands that did would keep waking each other.
     let paid = StreamExt::boxed_local(parts.then(|part| async move { (pay().await, part) }));
     let commits = paid.map(|(paid, part)| async move {
@@ -53,7 +55,7 @@ pub async fn commit_parts<P>(
     }
     match first_failure {
         None => Ok(()),
-        Some(failure) if any_may_apply => Err(errors::partly_done(library, failure)),
+        Some(failure) if any_may_apply && spans_groups => Err(errors::partly_done(library, failure)),
         Some(failure) => Err(failure),
     }
 }
@@ -76,4 +78,18 @@ fn run_at_once<F: Future>(
             polled => polled,
         }
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn only_a_commit_of_several_groups_is_said_to_span_them() {
+        for count in [1, 2] {
+            let fail = async |_| Err(Failure::in_doubt(Library::Go, Status::unavailable("")));
+            let failure = commit_parts(Library::Go, 0..count, || 2, async || Ok(()), fail).await.unwrap_err();
+            assert_eq!(failure.message().contains("spans entity groups"), count > 1);
+        }
+    }
 }

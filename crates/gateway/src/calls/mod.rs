@@ -83,10 +83,10 @@ impl Calls {
             order.naming = Some(Naming { terms, places: Vec::new() });
         }
         let begun = begins.and(handle).map(|handle| handle.to_bytes(database));
-        let call = Call { coordinator: &self.coordinator, nodes, caller, database, deadline };
+        let call = Call { coordinator: &self.coordinator, nodes, caller, database, deadline, end };
         // A client that can ask again hears within five seconds.
-        let soon = end.min(Instant::now() + WRITE_LIFE);
-        let (handle, ask, end) = match (handle, intent) {
+        let soon = call.within(WRITE_LIFE);
+        let (handle, ask, patience) = match (handle, intent) {
             (_, Intent::Begin) => {
                 return Ok(Message::of(&pb::BeginTransactionResponse {
                     transaction: begun.unwrap_or_default(),
@@ -101,14 +101,16 @@ impl Calls {
                 return Ok(relay::splice(&call.send(To::Group(None), &order, soon).await.1?, None));
             }
             (Some(handle), Intent::Write { content, parts }) => {
-                return Box::pin(self.write(&call, handle, content, parts, end)).await;
+                return Box::pin(self.write(&call, handle, content, parts)).await;
             }
-            (Some(handle), Intent::Read(group, _)) => (handle, Ask::Read(group), soon),
-            (Some(handle), Intent::Commit(Some(primary))) => (handle, Ask::Commit(primary), soon),
-            (Some(handle), Intent::Commit(None)) => (handle, Ask::CommitNothing(micros_since_1970()), soon),
-            (Some(handle), Intent::Rollback) => (handle, Ask::Rollback, end),
+            (Some(handle), Intent::Read(group, _)) => (handle, Ask::Read(group), WRITE_LIFE),
+            (Some(handle), Intent::Commit(Some(primary))) => (handle, Ask::Commit(primary), WRITE_LIFE),
+            (Some(handle), Intent::Commit(None)) => {
+                (handle, Ask::CommitNothing(micros_since_1970()), WRITE_LIFE)
+            }
+            (Some(handle), Intent::Rollback) => (handle, Ask::Rollback, PATIENCE),
         };
-        let (ending, _, last) = call.exchange(handle, ask, &mut order, end).await;
+        let (ending, _, last) = call.exchange(handle, ask, &mut order, patience).await;
         Ok(relay::splice(&relay::conclude(method, ending, last)?, begun.as_ref()))
     }
 
@@ -124,7 +126,6 @@ impl Calls {
         handle: Handle,
         content: [u8; 16],
         parts: Vec<Part>,
-        end: Instant,
     ) -> Result<Message, Status> {
         let (library, is_one_of_several, replies) =
             (call.caller.library, parts.len() > 1, RefCell::new(Vec::new()));
@@ -139,8 +140,8 @@ impl Calls {
         let commit = async |Part { group, request, places }| {
             let naming = Some(Naming { terms: *handle, places });
             let mut order = Order { naming, ..Order::plain(Method::Commit, library, request) };
-            let (ask, end) = (Ask::Part { group, is_one_of_several }, end.min(Instant::now() + PATIENCE));
-            let (ending, fate, last) = call.exchange(handle, ask, &mut order, end).await;
+            let ask = Ask::Part { group, is_one_of_several };
+            let (ending, fate, last) = call.exchange(handle, ask, &mut order, PATIENCE).await;
             let reply = relay::conclude_part(
                 library,
                 ending,

@@ -5,11 +5,13 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use prost::Message;
-use quorate_api::{Caller, Method, Order, failed_harmlessly};
-use quorate_entity::pb;
+use quorate_api::{Caller, Method, Order, failed_harmlessly, wire};
+use quorate_entity::{pb, tenant_of};
 use quorate_route::Error;
 use quorate_transport::uptime;
 use quorate_txn::{Ask, Coordinator, Ending, Exchange, Fate, Handle, Heard, Home, Next, Report, Step, To};
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::timeout_at;
 use tonic::{Code, Status};
 
 use super::{Answered, Limit, Nodes};
@@ -18,6 +20,10 @@ use super::{Answered, Limit, Nodes};
 const MAX_HEDGED_BYTES: usize = 64 << 10;
 /// A node's deadline is a little earlier than the gateway's, since their clocks may run apart.
 const DEADLINE_SLACK: Duration = Duration::from_millis(300);
+/// A node takes large requests in at a limited rate. One that waited there would use up its life, and end in doubt. So each
+/// project has only so many bytes of large commits on their way, and the others wait here.
+const UPLOAD_BYTES: usize = 12 << 20;
+static UPLOADS: [Semaphore; 64] = [const { Semaphore::const_new(UPLOAD_BYTES) }; 64];
 
 /// One call of a client, and what sending its steps needs.
 pub struct Call<'a, N> {
@@ -28,17 +34,25 @@ pub struct Call<'a, N> {
     pub database: [&'a str; 2],
     /// When the client stops waiting.
     pub deadline: Instant,
+    /// When the call must have its answer.
+    pub end: Instant,
 }
 
 impl<N: Nodes> Call<'_, N> {
-    /// Takes steps until the coordinator has an ending, and sends none after `end`. Also returns what came of the last step.
+    /// Takes steps until the coordinator has an ending, and also returns what came of the last. They take `patience` at most,
+    /// beside the time for which a large commit waits for its turn.
     pub async fn exchange(
         &self,
         handle: Handle,
         ask: Ask,
         order: &mut Order,
-        end: Instant,
+        patience: Duration,
     ) -> (Ending, Fate, Result<Bytes, Status>) {
+        let _room = match order.method.writes() && order.size() > wire::LARGE {
+            true => Box::pin(self.await_room(order.size())).await,
+            false => None,
+        };
+        let mut end = self.within(patience);
         let (mut exchange, mut fate, mut last) =
             (Exchange::new(handle, ask, uptime()), Fate::Nothing, Ok(Bytes::new()));
         let mut next = self.coordinator.borrow_mut().start(&mut exchange, uptime());
@@ -57,8 +71,22 @@ impl<N: Nodes> Call<'_, N> {
                 }
                 (heard, last) = self.send(to, order, end).await;
             }
+            if heard.fate == Fate::Deferred {
+                end = self.within(patience);
+            }
             (fate, next) = (heard.fate, self.coordinator.borrow_mut().hear(&mut exchange, heard, uptime()));
         }
+    }
+
+    /// The end of a wait of so long that begins now, unless the call ends sooner.
+    pub fn within(&self, patience: Duration) -> Instant {
+        self.end.min(Instant::now() + patience)
+    }
+
+    /// Waits until a large commit may be sent. If the call ends first, nothing is sent anyway.
+    async fn await_room(&self, bytes: usize) -> Option<SemaphorePermit<'static>> {
+        let room = &UPLOADS[tenant_of(self.database[0].as_bytes()).0 as usize % UPLOADS.len()];
+        timeout_at(self.end.into(), room.acquire_many(bytes.min(UPLOAD_BYTES) as u32)).await.ok()?.ok()
     }
 
     fn release(&self, handle: Handle, home: Home) {

@@ -124,10 +124,12 @@ impl World {
             (_, _, Fate::Nothing) if is_relayed => {}
             _ => work.was_in_doubt = true,
         }
+        let is_given_up = is_relayed && last.fate == Fate::Deferred;
         if let Some(value) = last.value.filter(|_| is_relayed) {
             let is_one_state = *work.read.get_or_insert(value) == value;
             self.require(is_one_state, call.work, "has read two states");
         }
+        self.require(!is_given_up, call.work, "has failed, although it only had to wait for its quota");
         let name = |text: String| {
             text.split(|letter: char| !letter.is_alphabetic()).next().map(String::from).unwrap_or_default()
         };

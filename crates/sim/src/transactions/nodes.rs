@@ -121,7 +121,8 @@ impl World {
 
     pub(super) fn serve(&mut self, node: usize, call: Call, step: Step, expires: Instant, reply: Reply) {
         if self.has_trouble() {
-            return reply(self, Answer::of(Fate::Nothing));
+            let is_deferred = matches!(step, Step::Commit { .. } | Step::Part) && self.random.bool();
+            return reply(self, Answer::of(if is_deferred { Fate::Deferred } else { Fate::Nothing }));
         }
         let Call { work, group, handle, mutations, .. } = call;
         let (now, id, homes) = (self.now, primary(group).group, &mut self.homes[node]);
