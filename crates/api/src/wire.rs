@@ -160,6 +160,8 @@ pub struct Pong {
     pub condition: Condition,
     /// Whether it is keeping calls waiting.
     pub is_overloaded: bool,
+    /// Whether its links to other regions are full. Sending calls there would then only add to that.
+    pub are_links_full: bool,
 }
 
 /// What a worker knows of its own health.

@@ -328,6 +328,7 @@ impl<'a> Conversation<'a> {
             chart: node.map().version,
             condition: if is_confirmed { condition } else { condition.max(Condition::Unwell) },
             is_overloaded: worker.admission().is_overloaded(),
+            are_links_full: worker.admission().are_links_full(),
         }
     }
 

@@ -11,7 +11,9 @@ const MIN_WAIT: Duration = Duration::from_millis(20);
 const MAX_WAIT: Duration = Duration::from_secs(1);
 
 pub struct Hedging {
-    pub budget: RetryBudget,
+    budget: RetryBudget,
+    /// Nothing is spent before this.
+    paused_until: Cell<Instant>,
     /// The recent 95th percentiles of reads and of writes.
     percentiles: [Cell<Option<Duration>>; 2],
     /// The round trip from the gateway to a majority of the regions.
@@ -22,6 +24,7 @@ impl Default for Hedging {
     fn default() -> Hedging {
         Hedging {
             budget: RetryBudget::new(Instant::now()),
+            paused_until: Cell::new(Instant::now()),
             percentiles: Default::default(),
             round: Cell::default(),
         }
@@ -47,7 +50,13 @@ impl Hedging {
 
     /// Takes one further copy from the budget, if it has that much.
     pub fn spend(&self) -> bool {
-        self.budget.try_spend(Instant::now())
+        let now = Instant::now();
+        now >= self.paused_until.get() && self.budget.try_spend(now)
+    }
+
+    /// The way to other regions is full, so further copies would slow every call.
+    pub fn note_full_links(&self) {
+        self.paused_until.set(Instant::now() + MAX_WAIT);
     }
 }
 

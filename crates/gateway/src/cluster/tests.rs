@@ -48,7 +48,14 @@ async fn converse(
     while !is_dead.get() {
         let (head, request): (Head, Request) = connection.inbox.next().await?;
         let (clock, condition) = (quorate_transport::uptime(), Condition::Well);
-        let pong = Pong { clock, running_time: None, chart: 0, condition, is_overloaded: false };
+        let pong = Pong {
+            clock,
+            running_time: None,
+            chart: 0,
+            condition,
+            is_overloaded: false,
+            are_links_full: false,
+        };
         let answer = |result, fate| Reply::Answer(Answer { result, report: Report { fate, ticket: None } });
         let reply = match (request, habit) {
             (Request::Hello(_), _) => {

@@ -260,7 +260,13 @@ impl Cluster {
         let (known, now) = (&self.known, uptime());
         // A gateway that was held up meanwhile has not measured the node.
         if asked >= known.attentive_since.get() && now.since(known.ticked.get()) < HELD_UP {
-            peer.state.borrow_mut().health.measure(now.since(asked), pong.is_overloaded);
+            peer.state
+                .borrow_mut()
+                .health
+                .measure(now.since(asked), pong.is_overloaded && !pong.are_links_full);
+        }
+        if pong.are_links_full && known.home.get() == Some(peer.id.region) {
+            known.hedging.note_full_links();
         }
         if let Some(time) = pong.running_time
             && known.running_time.get().is_none_or(|(_, last)| last <= asked)
