@@ -7,13 +7,13 @@ use anyhow::{Result, bail};
 use serde::{Deserialize, Serialize};
 
 use crate::control::{self, Request};
-use crate::{Fault, GatewayInfo, MAX_REGIONS, NodeInfo, NodeState, Region, probe};
+use crate::{Fault, GatewayInfo, NodeInfo, NodeState, Region, probe};
 
 /// Bytes of TCP payload that the WAN has delivered since the demo started.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Traffic {
-    /// Indexed by the sending region, then the receiving one.
-    pub bytes: [[u64; MAX_REGIONS]; MAX_REGIONS],
+    /// Indexed by the sending region, then the receiving one. The demo of another version may know fewer regions.
+    pub bytes: Vec<Vec<u64>>,
     /// Connections between regions that are open now.
     pub connections: u64,
 }
@@ -21,12 +21,12 @@ pub struct Traffic {
 impl Traffic {
     /// What a region has sent to the others.
     pub fn sent(&self, region: Region) -> u64 {
-        self.bytes[region.index()].iter().sum()
+        self.bytes.get(region.index()).into_iter().flatten().sum()
     }
 
     /// What a region has received from the others.
     pub fn received(&self, region: Region) -> u64 {
-        self.bytes.iter().map(|from| from[region.index()]).sum()
+        self.bytes.iter().filter_map(|from| from.get(region.index())).sum()
     }
 
     /// What all regions have sent.
@@ -125,5 +125,17 @@ impl Cluster {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// `quorate bench --server` reads it from the demo of `c64d4c4`.
+    #[test]
+    fn the_traffic_of_a_demo_that_knows_only_five_regions_can_be_read() {
+        let answer = serde_json::json!({ "bytes": ([[1; 5]; 5]), "connections": 0 });
+        assert_eq!(serde_json::from_value::<Traffic>(answer).unwrap().received(Region::EuEast), 5);
     }
 }

@@ -116,7 +116,12 @@ impl Wan {
 
     pub fn traffic(&self) -> Traffic {
         Traffic {
-            bytes: self.network.delivered.each_ref().map(|from| from.each_ref().map(|to| to.load(Relaxed))),
+            bytes: self
+                .network
+                .delivered
+                .each_ref()
+                .map(|from| from.each_ref().map(|to| to.load(Relaxed)).into())
+                .into(),
             connections: self.network.connections.load(Relaxed),
         }
     }
