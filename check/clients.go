@@ -58,7 +58,7 @@ type dialer map[demo.Node]*client.Node
 func (d dialer) dial(nodes []demo.Node) (connections []*client.Node, err error) {
 	for _, node := range nodes {
 		if d[node] == nil {
-			if d[node], err = client.Dial(node.Name, node.Region, node.Endpoint); err != nil {
+			if d[node], err = client.Dial(client.Address{Name: node.Name, Region: node.Region, Endpoint: node.Endpoint, Host: node.Host, HTTP: true}); err != nil {
 				return nil, err
 			}
 		}
@@ -74,7 +74,7 @@ func (c *clients) metrics() map[string]string {
 	var asking sync.WaitGroup
 	for _, node := range *c.nodes.Load() {
 		asking.Go(func() {
-			if page, err := node.Get("/metrics"); err == nil {
+			if page, err := node.Get("/metrics"); err == nil && !node.IsGateway() {
 				mutex.Lock()
 				defer mutex.Unlock()
 				pages[node.Name] = page

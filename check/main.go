@@ -24,7 +24,7 @@ type options struct {
 	seed                    uint64
 	rate                    float64
 	keepGoing               bool
-	secure                  bool
+	secure, direct          bool
 	dir                     string
 
 	binary, readers, faults string
@@ -36,8 +36,8 @@ type options struct {
 	hostile string
 	calm    time.Duration
 
-	endpoints, survivors string
-	judge                string
+	endpoints, gateways, survivors string
+	judge                          string
 }
 
 func parseFlags() options {
@@ -53,12 +53,14 @@ func parseFlags() options {
 	flag.StringVar(&o.readers, "readers", "adaptive", "the demo's reader policy: adaptive, all or none")
 	flag.StringVar(&o.faults, "faults", strings.Join(demo.FaultNames(), ","), "the kinds of fault to draw from")
 	flag.BoolVar(&o.secure, "secure", false, "run the demo with TLS and tokens, and revoke tokens during the run")
+	flag.BoolVar(&o.direct, "direct", false, "start no gateways, and send every call straight to a node")
 	flag.IntVar(&o.nodesPerRegion, "nodes-per-region", 1, "the demo's size")
 	flag.IntVar(&o.partitions, "partitions", 4, "the demo's partitions; each start of a node draws between one worker and this many")
 	flag.IntVar(&o.port, "port", 0, "the demo's first port (default: free ones)")
 	flag.StringVar(&o.hostile, "hostile", strings.Join(hostile.Names(), ","), "the kinds of hostile client that run beside the ordinary load")
 	flag.DurationVar(&o.calm, "calm", 15*time.Second, "how long the demo is left without faults, before every sixth round; no ordinary request may fail then")
 	flag.StringVar(&o.endpoints, "endpoints", "", "examine this cluster instead of a demo, and leave the faults to you: `REGION=HOST:PORT,...`")
+	flag.StringVar(&o.gateways, "gateways", "", "with --endpoints, gateways of that cluster, which must keep their commit lists: `REGION=HOST:PORT,...`")
 	flag.StringVar(&o.survivors, "survivors", "", "with --endpoints, the `REGION,...` that must answer the final audit (default all)")
 	flag.StringVar(&o.judge, "judge", "", "only judge the history in this `FILE`")
 	flag.Parse()

@@ -45,17 +45,29 @@ func inFolder(o options, examine func(run) error) error {
 	return os.RemoveAll(folder)
 }
 
-func (r run) examineEndpoints(ctx context.Context) error {
-	var nodes []demo.Node
-	var regions []string
-	for entry := range strings.SplitSeq(r.endpoints, ",") {
+// parseEndpoints reads a list of REGION=HOST:PORT.
+func parseEndpoints(list string, gateways bool) (nodes []demo.Node, err error) {
+	for _, entry := range strings.FieldsFunc(list, func(c rune) bool { return c == ',' }) {
 		region, endpoint, found := strings.Cut(entry, "=")
 		if !found {
-			return fmt.Errorf("the endpoint %q is not REGION=HOST:PORT", entry)
+			return nil, fmt.Errorf("the endpoint %q is not REGION=HOST:PORT", entry)
 		}
-		nodes = append(nodes, demo.Node{Name: entry, Region: region, Endpoint: endpoint})
-		if !slices.Contains(regions, region) {
-			regions = append(regions, region)
+		nodes = append(nodes, demo.Node{Name: entry, Region: region, Endpoint: endpoint, Host: &client.Host{Gateway: gateways}})
+	}
+	return nodes, nil
+}
+
+func (r run) examineEndpoints(ctx context.Context) error {
+	nodes, err := parseEndpoints(r.endpoints, false)
+	gateways, gatewaysErr := parseEndpoints(r.gateways, true)
+	if err := errors.Join(err, gatewaysErr); err != nil {
+		return err
+	}
+	nodes = append(nodes, gateways...)
+	var regions []string
+	for _, node := range nodes {
+		if !slices.Contains(regions, node.Region) {
+			regions = append(regions, node.Region)
 		}
 	}
 	survivors := regions
@@ -85,6 +97,9 @@ func (r run) examineDemo(ctx context.Context) error {
 		"--nodes-per-region", strconv.Itoa(r.nodesPerRegion), "--partitions", strconv.Itoa(r.partitions)}, demo.Flags(kinds), r.demoFlags)
 	if r.secure {
 		flags = append(flags, "--secure")
+	}
+	if !r.direct {
+		flags = append(flags, "--gateways")
 	}
 	cluster, err := demo.Start(r.binary, filepath.Join(r.folder, "demo"), flags)
 	if err != nil {

@@ -5,8 +5,6 @@ import (
 	"time"
 
 	pb "cloud.google.com/go/datastore/apiv1/datastorepb"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/metadata"
 
 	"quorate/check/history"
 )
@@ -44,11 +42,17 @@ func NewCommit(op *history.Op, transaction []byte) *Commit {
 	switch {
 	case transaction != nil:
 		c.request.TransactionSelector = &pb.CommitRequest_Transaction{Transaction: transaction}
-	case len(c.request.Mutations) == 1:
-		c.request.Mode = pb.CommitRequest_NON_TRANSACTIONAL // One mutation is atomic anyway.
+	case len(c.request.Mutations) == 1 || op.ID%2 == 1:
+		c.NonTransactional()
 	default:
 		c.request.TransactionSelector = &pb.CommitRequest_SingleUseTransaction{SingleUseTransaction: transactionOptions(ReadWrite)}
 	}
+	return c
+}
+
+// NonTransactional lets a commit without an id span groups, and returns c. It stays atomic within each.
+func (c *Commit) NonTransactional() *Commit {
+	c.request.Mode, c.request.TransactionSelector = pb.CommitRequest_NON_TRANSACTIONAL, nil
 	return c
 }
 
@@ -79,14 +83,25 @@ func increment(op *history.Op, cell string, amount int64) *pb.Mutation {
 
 // Commit sends the request once.
 func (n *Node) Commit(c *Commit, timeout time.Duration) history.Answer {
+	return n.commit(Library{}, c, timeout)
+}
+
+func (n *Node) commit(library Library, c *Commit, timeout time.Duration) history.Answer {
 	var sums history.Cells
-	answer := n.call(timeout, func(ctx context.Context) error {
-		reply, err := n.api().Commit(ctx, c.request)
+	var results []history.Result
+	answer := n.callAs(library, timeout, func(ctx context.Context, api pb.DatastoreClient) error {
+		reply, err := api.Commit(ctx, c.request)
 		if err != nil {
 			return err
 		}
 		if got, want := len(reply.MutationResults), len(c.request.Mutations); got != want {
 			return malformedf("A commit of %d mutations has %d results.", want, got)
+		}
+		for _, result := range reply.MutationResults {
+			results = append(results, history.Result{Version: result.Version, Conflict: result.ConflictDetected})
+			if path := result.GetKey().GetPath(); len(path) > 0 {
+				results[len(results)-1].NewID = path[len(path)-1].GetId()
+			}
 		}
 		sums = history.Cells{}
 		for i, cell := range c.counters {
@@ -98,18 +113,16 @@ func (n *Node) Commit(c *Commit, timeout time.Duration) history.Answer {
 		}
 		return nil
 	})
-	answer.Sums = sums
+	answer.Sums, answer.Results = sums, results
 	return answer
 }
 
 // Rollback asks that a transaction of the group's project never commit.
 func (n *Node) Rollback(group string, transaction []byte, timeout time.Duration) history.Answer {
-	var trailer metadata.MD
-	answer := n.call(timeout, func(ctx context.Context) error {
-		_, err := n.api().Rollback(ctx, &pb.RollbackRequest{ProjectId: Project(group), Transaction: transaction}, grpc.Trailer(&trailer))
+	answer := n.Call(timeout, func(ctx context.Context, api pb.DatastoreClient) error {
+		_, err := api.Rollback(ctx, &pb.RollbackRequest{ProjectId: Project(group), Transaction: transaction})
 		return err
 	})
-	// Every error that a node sends has a content type among its trailers.
-	answer.Rollback, answer.NoReply = true, answer.Code != history.OK && len(trailer) == 0
+	answer.Rollback = true
 	return answer
 }

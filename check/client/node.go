@@ -1,12 +1,14 @@
-// Package client makes single Datastore calls over plain gRPC, and translates
-// between entities and the record's cells. It never retries: every request
+// Package client makes single Datastore calls over gRPC and HTTP/1.1, and translates
+// between entities and the record's cells. Nothing is retried unseen: every request
 // that is sent is one that the record knows of.
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	pb "cloud.google.com/go/datastore/apiv1/datastorepb"
@@ -23,18 +25,32 @@ import (
 // its workers, so the calls of one transaction arrive on different workers.
 const connectionsToANode = 4
 
-// Node is a client of one node of the store. It sends each call on a connection that is chosen at random.
+// Address is where a node or a gateway takes calls.
+type Address struct {
+	Name, Region, Endpoint string
+	// Host may be nil for a node.
+	Host *Host
+	// HTTP sends some calls as protobuf over HTTP/1.1.
+	HTTP bool
+}
+
+// Node is a client of one node or gateway. It sends each call on a connection that is chosen at random.
 type Node struct {
-	Name, Region string
-	connections  []*grpc.ClientConn
+	Address
+	access access
+	// connections has one more at its end, on which the client passes for ndb.
+	connections []*grpc.ClientConn
 }
 
 // Dial connects lazily, and reconnects eagerly: a node's first moments after a
 // restart are among those most worth examining.
-func Dial(name, region, endpoint string) (*Node, error) {
-	node := &Node{Name: name, Region: region}
-	for range connectionsToANode {
-		c, err := connect(endpoint)
+func Dial(address Address) (*Node, error) {
+	node := &Node{Address: address, access: toNodes}
+	if node.Host = cmp.Or(node.Host, &Host{}); node.Host.Gateway {
+		node.access = toGateways
+	}
+	for _, agent := range append(make([]string, connectionsToANode), ndbAgent) {
+		c, err := node.connect(agent)
 		if err != nil {
 			return nil, errors.Join(err, node.Close())
 		}
@@ -43,9 +59,10 @@ func Dial(name, region, endpoint string) (*Node, error) {
 	return node, nil
 }
 
-func connect(endpoint string) (*grpc.ClientConn, error) {
+func (n *Node) connect(agent string) (*grpc.ClientConn, error) {
 	const window = 16 << 20
-	return grpc.NewClient("passthrough:///"+endpoint, append(Credentials(),
+	return grpc.NewClient("passthrough:///"+n.Endpoint, append(slices.Clone(n.access.options),
+		grpc.WithUserAgent(agent),
 		grpc.WithNoProxy(),
 		grpc.WithDisableRetry(),
 		grpc.WithInitialWindowSize(window),
@@ -56,10 +73,6 @@ func connect(endpoint string) (*grpc.ClientConn, error) {
 		}))...)
 }
 
-func (n *Node) anyConnection() *grpc.ClientConn { return n.connections[rand.IntN(len(n.connections))] }
-
-func (n *Node) api() pb.DatastoreClient { return pb.NewDatastoreClient(n.anyConnection()) }
-
 // Close ends the connections.
 func (n *Node) Close() (err error) {
 	for _, c := range n.connections {
@@ -68,14 +81,25 @@ func (n *Node) Close() (err error) {
 	return err
 }
 
-// call runs one request and says how it ended.
-func (n *Node) call(timeout time.Duration, request func(context.Context) error) history.Answer {
+// Request makes the requests of one call.
+type Request = func(context.Context, pb.DatastoreClient) error
+
+// Call runs one request and says how it ended.
+func (n *Node) Call(timeout time.Duration, request Request) history.Answer {
+	return n.callAs(Library{}, timeout, request)
+}
+
+func (n *Node) callAs(library Library, timeout time.Duration, request Request) history.Answer {
+	// HTTP is the default of Java's library.
+	c := &channel{node: n, library: library, overHTTP: n.HTTP && (library.Name == java.Name) != (rand.IntN(10) == 0)}
+	sent := history.Now()
 	deadline := time.Now().Add(timeout)
 	ctx, cancel := context.WithDeadline(context.Background(), deadline)
 	defer cancel()
-	err := request(ctx)
+	err := request(ctx, pb.NewDatastoreClient(c))
 	result := status.Convert(err)
-	answer := history.Answer{At: history.Now(), Node: n.Name, Code: history.Code(code.Code(result.Code()).String()), Message: result.Message()}
+	answer := history.Answer{Sent: sent, At: history.Now(), Node: n.Name, HTTP: c.overHTTP, NoReply: c.noReply, Stranger: c.stranger,
+		Code: history.Code(code.Code(result.Code()).String()), Message: result.Message()}
 	if errors.As(err, new(malformed)) {
 		answer.Code = history.Malformed
 	}

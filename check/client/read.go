@@ -68,8 +68,8 @@ func (v *View) adopt(transaction []byte) error {
 // Begin starts the transaction with a call of its own.
 func (v *View) Begin() history.Answer {
 	v.Op.How += ", begin"
-	return v.Node.call(v.Timeout, func(ctx context.Context) error {
-		reply, err := v.Node.api().BeginTransaction(ctx, &pb.BeginTransactionRequest{
+	return v.Node.Call(v.Timeout, func(ctx context.Context, api pb.DatastoreClient) error {
+		reply, err := api.BeginTransaction(ctx, &pb.BeginTransactionRequest{
 			ProjectId: Project(v.Op.Group), TransactionOptions: transactionOptions(v.Mode)})
 		if err != nil {
 			return err
@@ -87,10 +87,10 @@ func (v *View) Lookup(cells []string) history.Answer {
 	for _, cell := range cells {
 		request.Keys = append(request.Keys, cellKey(v.Op.Group, cell))
 	}
-	return v.Node.call(v.Timeout, func(ctx context.Context) error {
+	return v.Node.Call(v.Timeout, func(ctx context.Context, api pb.DatastoreClient) error {
 		whole := &pb.LookupResponse{}
 		for len(request.Keys) > 0 {
-			reply, err := v.Node.api().Lookup(ctx, request)
+			reply, err := api.Lookup(ctx, request)
 			if err != nil {
 				return err
 			}
@@ -146,10 +146,10 @@ func (v *View) Query(scan history.Scan) history.Answer {
 		PartitionId: &pb.PartitionId{ProjectId: Project(v.Op.Group)},
 		QueryType:   &pb.RunQueryRequest_Query{Query: query(v.Op.Group, scan)},
 	}
-	return v.Node.call(v.Timeout, func(ctx context.Context) error {
+	return v.Node.Call(v.Timeout, func(ctx context.Context, api pb.DatastoreClient) error {
 		for rest := request.GetQuery(); rest != nil; {
 			request.ReadOptions, request.QueryType = v.options(), &pb.RunQueryRequest_Query{Query: rest}
-			reply, err := v.Node.api().RunQuery(ctx, request)
+			reply, err := api.RunQuery(ctx, request)
 			if err != nil {
 				return err
 			}

@@ -18,6 +18,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"quorate/check/client"
 )
 
 // commandLimit bounds a command, and the demo's start and stop.
@@ -29,7 +31,12 @@ type Node struct {
 	// Peer is the address that the demo gave the node for its peers, and Config its configuration file.
 	Peer, Config string
 	Pid          int
+	// Host is shared with the clients. It is nil for a clone.
+	Host *client.Host `json:"-"`
 }
+
+// IsGateway reports whether the entry is a gateway's.
+func (n Node) IsGateway() bool { return n.Host != nil && n.Host.Gateway }
 
 // Demo is a running cluster.
 type Demo struct {
@@ -110,28 +117,43 @@ func (d *Demo) Stop() {
 	}
 }
 
-// Nodes reads cluster.json.
+// Nodes reads the nodes and gateways of cluster.json.
 func (d *Demo) Nodes() ([]Node, error) {
 	text, err := os.ReadFile(filepath.Join(d.dir, "cluster.json"))
 	if err != nil {
 		return nil, err
 	}
-	var cluster struct{ Nodes []Node }
+	var cluster struct{ Nodes, Gateways []Node }
 	err = json.Unmarshal(text, &cluster)
+	for i := range cluster.Nodes {
+		cluster.Nodes[i].Host = &client.Host{}
+	}
+	for _, gateway := range cluster.Gateways {
+		gateway.Name, gateway.Host = gateway.Region+"-gateway", &client.Host{Gateway: true}
+		cluster.Nodes = append(cluster.Nodes, gateway)
+	}
 	return cluster.Nodes, err
+}
+
+func (d *Demo) pid(name string) (int, error) {
+	nodes, err := d.Nodes()
+	i := slices.IndexFunc(nodes, func(n Node) bool { return n.Name == name && n.Pid > 0 })
+	if i < 0 {
+		return 0, errors.Join(err, fmt.Errorf("%s is not running", name))
+	}
+	return nodes[i].Pid, nil
 }
 
 // terminate asks a running node to stop, and waits until it has.
 func (d *Demo) terminate(name string) error {
-	nodes, err := d.Nodes()
-	i := slices.IndexFunc(nodes, func(n Node) bool { return n.Name == name && n.Pid > 0 })
-	if i < 0 {
-		return errors.Join(err, fmt.Errorf("%s is not running", name))
+	pid, err := d.pid(name)
+	if err != nil {
+		return err
 	}
-	if err := syscall.Kill(nodes[i].Pid, syscall.SIGTERM); err != nil {
+	if err := syscall.Kill(pid, syscall.SIGTERM); err != nil {
 		return fmt.Errorf("%s has died by itself: %w", name, err)
 	}
-	for deadline := time.Now().Add(commandLimit); syscall.Kill(nodes[i].Pid, 0) == nil; {
+	for deadline := time.Now().Add(commandLimit); syscall.Kill(pid, 0) == nil; {
 		if time.Now().After(deadline) {
 			return fmt.Errorf("%s still runs, %s after SIGTERM", name, commandLimit)
 		}

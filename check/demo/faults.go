@@ -42,10 +42,15 @@ var faults = []fault{
 	{"revenant", 2, (*Storms).revenant},
 	{"readdress", 2, (*Storms).readdress},
 	{"tokens", 4, (*Storms).turnOverTokens},
+	{"standstill", 3, (*Storms).standstill},
+	{"gateway-kill", 5, func(s *Storms) bool { return s.onGateways(s.killGateway) }},
+	{"gateway-stop", 2, func(s *Storms) bool { return s.onGateways(s.stopGateway) }},
+	{"gateway-pause", 3, (*Storms).pauseGateways},
+	{"gateway-wipe", 3, func(s *Storms) bool { return s.onGateways(s.wipeGateway) }},
 }
 
 // needMachines are the kinds of fault that need the preloaded library.
-var needMachines = []string{"full-disk", "power-cut", "clock"}
+var needMachines = []string{"full-disk", "power-cut", "clock", "standstill"}
 
 // moves is the kind of fault that adds, drains and replaces nodes.
 const moves = "moves"

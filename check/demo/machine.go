@@ -34,6 +34,7 @@ const (
 	bytesLeft
 	copyOnWrite
 	refusedWrites
+	lostNanoseconds
 )
 
 // newMachines compiles the shim into the file library, which needs a C compiler.

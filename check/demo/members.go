@@ -51,7 +51,11 @@ func (s *Storms) discover() error {
 	for _, node := range nodes {
 		if !s.known[node.Name] {
 			s.known[node.Name] = true
-			s.members = append(s.members, &member{Node: node, address: node.Peer})
+			if node.IsGateway() {
+				s.gateways = append(s.gateways, &member{Node: node})
+			} else {
+				s.members = append(s.members, &member{Node: node, address: node.Peer})
+			}
 		}
 		if !slices.Contains(s.regions, node.Region) {
 			s.regions = append(s.regions, node.Region)
@@ -60,10 +64,10 @@ func (s *Storms) discover() error {
 	return err
 }
 
-// Nodes returns the nodes that clients should use.
+// Nodes returns the nodes and gateways that clients should use.
 func (s *Storms) Nodes() []Node {
 	var nodes []Node
-	for _, m := range s.members {
+	for _, m := range slices.Concat(s.members, s.gateways) {
 		nodes = append(nodes, m.Node)
 	}
 	return nodes
@@ -75,7 +79,8 @@ func (s *Storms) changeAudience(change func()) {
 	defer s.audienceMutex.Unlock()
 	change()
 	nodes := append(s.Nodes(), s.visitors...)
-	s.audience.Store(&nodes)
+	probed := slices.DeleteFunc(slices.Clone(nodes), Node.IsGateway) // A gateway shows its own token.
+	s.audience.Store(&probed)
 	if s.NodesChanged != nil {
 		s.fail(s.NodesChanged(nodes))
 	}

@@ -32,10 +32,11 @@ type Storms struct {
 	random   *rand.Rand
 	log      io.Writer
 	members  []*member
+	gateways []*member
 	// retired are the nodes that were replaced in earlier storms, and are down.
 	retired []*member
-	// toldOfRetirement has the names of those that have logged their refusal.
-	toldOfRetirement sync.Map
+	// trustedFrom has the time from which a node must refuse revoked tokens again, if its clock has stood still.
+	trustedFrom sync.Map
 	// visitors are the clones and retired nodes that clients use just now. The audience is these and the members.
 	visitors      []Node
 	audience      atomic.Pointer[[]Node]
@@ -192,7 +193,7 @@ func (s *Storms) awaitReady() error {
 			return fmt.Errorf("BROKEN: nodes recover by themselves\n%s has ended, and its log ends with:\n%s", m.Name, log[max(0, len(log)-1000):])
 		}
 	}
-	for _, m := range s.members {
+	for _, m := range slices.Concat(s.members, s.gateways) {
 		if m.replaced {
 			continue
 		}

@@ -12,7 +12,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -22,6 +21,7 @@ import (
 	pb "cloud.google.com/go/datastore/apiv1/datastorepb"
 	"google.golang.org/protobuf/proto"
 
+	"quorate/check/client"
 	"quorate/check/history"
 )
 
@@ -31,21 +31,16 @@ const probeEvery = 25 * time.Millisecond
 // token is an admin token that the check has made, or the root token.
 type token struct {
 	secret string
-	// refused says since when every node must refuse each kind of read, and is nil until then.
-	refused [2]atomic.Pointer[int64]
-	// untold are the retired nodes that the revocation named as not having been told. It is set before refused.
-	untold []string
+	// refused says since when every node must refuse it, also one that is cut off or retired. It is nil until then.
+	refused atomic.Pointer[int64]
 }
 
 // use is a kind of request with which a token is tried.
 type use int
 
 const (
-	// currentRead must be refused once a majority has confirmed the revocation.
 	currentRead use = iota
-	// snapshotRead needs no peer, so it must be refused only once every node has.
 	snapshotRead
-	// commit and newToken need a majority, as a current read does.
 	commit
 	newToken
 	// uses is the number of these kinds.
@@ -75,14 +70,6 @@ func (u use) request() (path, kind string, body []byte) {
 	return "/v1/projects/check:" + path, "application/x-protobuf", body
 }
 
-// refusedSince says since when every node must refuse that use of the token, or is nil.
-func (t *token) refusedSince(kind use) *int64 {
-	if kind == snapshotRead {
-		return t.refused[snapshotRead].Load()
-	}
-	return t.refused[currentRead].Load()
-}
-
 // tokens holds the store to one promise: once a revocation has been confirmed, no node honours the token again.
 type tokens struct {
 	web *http.Client
@@ -97,8 +84,8 @@ type tokens struct {
 
 // tokenChange is what `quorate token --json` prints.
 type tokenChange struct {
-	Token                string
-	Unconfirmed, Retired []string
+	Token       string
+	Unconfirmed []string
 	// Provisional means that no majority has stored the change.
 	Provisional *bool
 }
@@ -112,7 +99,8 @@ func (s *Storms) Secure(ctx context.Context) (*tls.Config, string, error) {
 	}
 	trust := &tls.Config{RootCAs: x509.NewCertPool(), ServerName: "localhost"}
 	trust.RootCAs.AppendCertsFromPEM(authority)
-	root, err := os.ReadFile(filepath.Join(s.demo.dir, "root.token"))
+	tokenFile := filepath.Join(s.demo.dir, "root.token")
+	root, err := os.ReadFile(tokenFile)
 	if err != nil {
 		return nil, "", err
 	}
@@ -121,6 +109,14 @@ func (s *Storms) Secure(ctx context.Context) (*tls.Config, string, error) {
 		return nil, "", err
 	}
 	s.demo.token = own.Token
+	// The demo's gateways read that file, and must take up a token with only a client's rights.
+	theirs, err := s.changeToken(s.running(), "create", "--access", "write", "--project", client.Project(""), "--project", client.Project(client.Hostile))
+	if err == nil {
+		err = editConfig(tokenFile, tokenFile, func(string) string { return theirs.Token })
+	}
+	if err != nil {
+		return nil, "", err
+	}
 	s.tokens = &tokens{
 		web:   &http.Client{Timeout: 15 * time.Second, Transport: &http.Transport{TLSClientConfig: trust.Clone(), MaxIdleConnsPerHost: 8}},
 		valid: []*token{{secret: strings.TrimSpace(string(root))}},
@@ -199,12 +195,8 @@ func (s *Storms) revoke(via *member, victim *token) error {
 	time.Sleep(100 * time.Millisecond)
 	change, err := s.changeToken(via, "revoke", victim.secret)
 	now, everywhere := history.Now(), err == nil && len(change.Unconfirmed) == 0
-	if everywhere {
-		victim.untold = change.Retired
-		victim.refused[snapshotRead].Store(&now)
-	}
 	byMajority := everywhere || err == nil && change.Provisional != nil && !*change.Provisional
-	if byMajority && victim.refused[currentRead].CompareAndSwap(nil, &now) {
+	if byMajority && victim.refused.CompareAndSwap(nil, &now) {
 		s.tokens.add(&s.tokens.revoked, victim)
 	}
 	s.note("revoke %s through %s: confirmed by a majority %t, by all %t", victim, via.Name, byMajority, everywhere)
@@ -217,15 +209,13 @@ func (s *Storms) revoke(via *member, victim *token) error {
 
 // hold sends all of a request but its last byte, and that byte once release is closed.
 func (s *Storms) hold(node Node, victim *token, kind use, release <-chan struct{}) {
-	var since *int64
+	var judged atomic.Bool
 	wait := readFunc(func([]byte) (int, error) {
 		<-release
-		since = victim.refusedSince(kind)
+		judged.Store(victim.refused.Load() != nil && !s.mayHonourRevokedTokens(node))
 		return 0, io.EOF
 	})
-	knewOfRetirement := s.knowsOfRetirement(node)
-	status, _ := s.tokens.show(node, victim, kind, wait)
-	if status == http.StatusOK && since != nil && (knewOfRetirement || !victim.leavesOut(node, kind)) {
+	if status, _ := s.tokens.show(node, victim, kind, wait); status == http.StatusOK && judged.Load() {
 		s.honoured(node, victim, kind, "was completed")
 	}
 }
@@ -274,15 +264,12 @@ func (s *Storms) probe(ctx context.Context) {
 		// The first is the root token, which every configuration file still names.
 		victim := []*token{revoked[0], revoked[len(revoked)-1], revoked[turn/3%len(revoked)]}[turn%3]
 		kind := use(turn) % uses
-		if victim.refusedSince(kind) == nil {
-			continue
-		}
 		for _, node := range *s.audience.Load() {
 			key := [2]any{node, kind}
 			if _, busy := waiting.LoadOrStore(key, true); !busy {
 				go func() {
 					defer waiting.Delete(key)
-					judged := !victim.leavesOut(node, kind) || s.knowsOfRetirement(node)
+					judged := !s.mayHonourRevokedTokens(node)
 					status, err := s.tokens.show(node, victim, kind, http.NoBody)
 					if err == nil {
 						s.tokens.shown.Add(1)
@@ -296,27 +283,9 @@ func (s *Storms) probe(ctx context.Context) {
 	}
 }
 
-// leavesOut reports whether the revocation itself warned that this read may still be served. A retired
-// node that has not heard of its retirement cannot tell itself from a member that is cut off.
-func (t *token) leavesOut(node Node, kind use) bool {
-	return kind == snapshotRead && slices.Contains(t.untold, node.Name)
-}
-
-// retirementNotice is logged by the process that takes the place of a retired node, so nothing is served after it.
-var retirementNotice = regexp.MustCompile(`the cluster has refused this node.*has been retired`)
-
-// knowsOfRetirement reports whether the node has ever been told that it is retired.
-func (s *Storms) knowsOfRetirement(node Node) bool {
-	if _, told := s.toldOfRetirement.Load(node.Name); !told && retirementNotice.Match(node.log()) {
-		s.toldOfRetirement.Store(node.Name, true)
-	}
-	_, told := s.toldOfRetirement.Load(node.Name)
-	return told
-}
-
 func (s *Storms) honoured(node Node, victim *token, kind use, how string) {
 	s.fail(fmt.Errorf("BROKEN: a revoked token is never honoured again\nAt %s, %s served %s that %s after the revocation of %s was confirmed at %s",
-		history.Clock(history.Now()), node.Name, kind, how, victim, history.Clock(*victim.refusedSince(kind))))
+		history.Clock(history.Now()), node.Name, kind, how, victim, history.Clock(*victim.refused.Load())))
 }
 
 // RevokedTokensShown returns how many requests with a revoked token have been answered.

@@ -61,7 +61,7 @@ func serve(t *testing.T, region string, r replica) *client.Node {
 	server := grpc.NewServer(grpc.MaxRecvMsgSize(10 << 20))
 	pb.RegisterDatastoreServer(server, r)
 	go server.Serve(listener)
-	node, err := client.Dial(region, region, listener.Addr().String())
+	node, err := client.Dial(client.Address{Name: region, Region: region, Endpoint: listener.Addr().String()})
 	if err != nil {
 		t.Fatal(err)
 	}

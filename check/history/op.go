@@ -59,6 +59,10 @@ type Op struct {
 	Call int64  `json:"call"`
 	// Excuse says why the store may refuse the request with an error that is not retryable.
 	Excuse Excuse `json:"excuse,omitempty"`
+	// Library names the client library that a commit without an id has imitated, if any.
+	Library string `json:"library,omitempty"`
+	// ForWrite marks what a read-write transaction has read, or the condition of a write.
+	ForWrite bool `json:"for_write,omitempty"`
 	// Result describes what a probe returned. It is for people, not for the judge.
 	Result string `json:"result,omitempty"`
 	// ID is set in a logged group, where every write also appends its ID to one
@@ -77,11 +81,16 @@ type Op struct {
 
 // Answer is one reply, or the client's own time-out.
 type Answer struct {
+	Sent int64  `json:"sent,omitempty"`
 	At   int64  `json:"at"`
 	Node string `json:"node,omitempty"`
+	HTTP bool   `json:"http,omitempty"`
+	// Stranger marks a call of a gateway's transaction that went to a node, to another gateway, or to
+	// that gateway after it had lost its commit list. None of these need know how the transaction has ended.
+	Stranger bool `json:"stranger,omitempty"`
 	// Rollback marks the reply to a Rollback of the write's transaction.
 	Rollback bool `json:"rollback,omitempty"`
-	// NoReply marks an error of a Rollback that came from the client's own gRPC, and not from a node.
+	// NoReply marks an error that the client itself has made of a time-out or a broken connection, and that no node has sent.
 	NoReply bool `json:"no_reply,omitempty"`
 	// Read marks the reply to a read in the write's transaction.
 	Read    bool   `json:"read,omitempty"`
@@ -89,7 +98,20 @@ type Answer struct {
 	Message string `json:"message,omitempty"`
 	// Sums are the results of the write's increments.
 	Sums Cells `json:"sums,omitempty"`
+	// Results are those of the write's mutations.
+	Results []Result `json:"results,omitempty"`
 }
+
+// Result is what a commit says of one mutation.
+type Result struct {
+	Version int64 `json:"version"`
+	// NewID completes an incomplete key.
+	NewID    int64 `json:"new_id,omitempty"`
+	Conflict bool  `json:"conflict,omitempty"`
+}
+
+// Java is the Library whose commits get UNKNOWN when they are in doubt.
+const Java = "Java"
 
 // OfCommit reports whether an answer in a write's record is the reply to a commit.
 func (a Answer) OfCommit() bool { return !a.Rollback && !a.Read }
@@ -128,6 +150,9 @@ const (
 func (c Code) Retryable() bool {
 	return c == Aborted || c == Unavailable || c == DeadlineExceeded || c == ResourceExhausted
 }
+
+// Last returns the last answer.
+func (op *Op) Last() Answer { return op.Answers[len(op.Answers)-1] }
 
 // Success returns the first answer that acknowledged the operation, or nil.
 func (op *Op) Success() *Answer {

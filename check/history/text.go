@@ -23,6 +23,9 @@ func (op *Op) String() string {
 	if op.How != "" {
 		fmt.Fprintf(&text, " (%s)", op.How)
 	}
+	if op.Library != "" {
+		fmt.Fprintf(&text, " as %s", op.Library)
+	}
 	text.WriteString(op.Reads.labelled("saw"))
 	for _, scan := range op.Scans {
 		fmt.Fprintf(&text, " query(colour %d, by %s, limit %d)=%v", scan.Colour, scan.Order, scan.Limit, scan.Rows)
@@ -46,6 +49,12 @@ func (a Answer) String() string {
 		verb = " Rollback"
 	} else if a.Read {
 		verb = " read"
+	}
+	if a.HTTP {
+		a.Node += " over HTTP"
+	}
+	if a.Stranger {
+		a.Node += ", a stranger"
 	}
 	text := fmt.Sprintf("%s %s:%s %s%s %s", Clock(a.At), a.Node, verb, a.Code, a.Sums.labelled("sums"), a.Message)
 	return strings.TrimSpace(text)

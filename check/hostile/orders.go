@@ -86,7 +86,7 @@ func (t *Trial) misuse(id int64, calls []call) {
 	m.write, m.request = t.newCommit(home, how, m.signed("transaction"))
 
 	// Like a client behind a load balancer that fails over, it mostly commits at home and does the rest at one other node.
-	away := t.anyNode()
+	away := pick(t, t.anyNode(), t.anyNode(), home.node)
 	nodes := each(calls, func(c call) *client.Node {
 		if c == commit {
 			return pick(t, home.node, home.node, away, t.anyNode())

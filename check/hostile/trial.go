@@ -135,13 +135,13 @@ func (t *Trial) newCommit(c caller, how string, mutations ...*pb.Mutation) (*his
 	return op, client.NewCommit(op, c.transaction).With(mutations...)
 }
 
-// commit sends a transaction's commit, and sends it again elsewhere while it is in doubt.
+// commit sends a transaction's commit, and sends it again, there or elsewhere, while it is in doubt.
 func (t *Trial) commit(c caller, how string, mutations ...*pb.Mutation) *history.Op {
 	op, request := t.newCommit(c, how, mutations...)
 	op.Answers = append(op.Answers, c.node.Commit(request, c.timeout()))
 	for op.InDoubt() && len(op.Answers) < commitTries && t.ctx.Err() == nil {
 		sleep(t.ctx, t.clients.options.Pause/4)
-		op.Answers = append(op.Answers, t.anyNode().Commit(request, load.LongTimeout))
+		op.Answers = append(op.Answers, pick(t, c.node, t.anyNode()).Commit(request, load.LongTimeout))
 	}
 	return op
 }

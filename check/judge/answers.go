@@ -22,7 +22,7 @@ func checkConsistentAnswers(op *history.Op) *Violation {
 		if answer.SaysCommitted() && slices.ContainsFunc(op.Answers, invitesSecondRun) {
 			return broken(AbortedIsFinal, "Rollback was told that the transaction has committed, and another call that it never does.", op)
 		}
-		if answer.Code == history.OK && answer.OfCommit() && !maps.Equal(answer.Sums, success.Sums) {
+		if answer.Code == history.OK && answer.OfCommit() && (!maps.Equal(answer.Sums, success.Sums) || !slices.Equal(answer.Results, success.Results)) {
 			return broken(AtMostOnce, "The same commit gave two different results.", op)
 		}
 	}
@@ -64,6 +64,8 @@ func acceptable(op *history.Op, answer history.Answer, before []history.Answer) 
 		return true
 	}
 	switch answer.Code {
+	case history.Unknown:
+		return answer.Stranger || op.Library == history.Java
 	case history.AlreadyExists:
 		return requires(op, history.Absent)
 	case history.NotFound:

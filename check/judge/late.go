@@ -38,3 +38,23 @@ func (run *serial) checkNoLateWrites() *Violation {
 	}
 	return nil
 }
+
+// fence is how long after its last chance a write may still be missed by a current read, and then apply.
+const fence = 3 * time.Second
+
+// checkMissedWrites looks for a write in doubt that has applied after a late enough read had missed it.
+func (run *serial) checkMissedWrites(ops []*history.Op) *Violation {
+	for n, write := range run.writes {
+		if write.Success() != nil {
+			continue
+		}
+		ended := lastChance(write)
+		for _, read := range ops {
+			counts := read.Kind == history.Read && !read.ForWrite && read.Call-int64(fence) > ended && read.Success() != nil
+			if counts && run.position[read] <= n && run.lastShowing(read, len(run.writes)) == n {
+				return broken(NoLateWrites, "The write applied although this read, over eight seconds after its failure, had missed it.", write, read)
+			}
+		}
+	}
+	return nil
+}

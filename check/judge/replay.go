@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -33,7 +34,7 @@ func replay(ops []*history.Op) *Violation {
 	if violation := run.checkRealTime(ops); violation != nil {
 		return violation
 	}
-	return run.checkNoLateWrites()
+	return cmp.Or(run.checkNoLateWrites(), run.checkMissedWrites(ops))
 }
 
 // longestLog returns the read that saw most, if all others saw a prefix of that.

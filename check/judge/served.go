@@ -16,6 +16,12 @@ func Served(ops []*history.Op, calm history.Span, patience time.Duration) *Viola
 			if op.Call < calm.From || answer.At > calm.To {
 				continue
 			}
+			if success := op.Success(); answer.Stranger && answer.Code == history.Unknown {
+				if op.Kind == history.Write && answer.OfCommit() && success != nil && success.At < answer.Sent && !outlastedItsClient(answer) {
+					return broken(AtMostOnce, "A commit that had been acknowledged was not given its results again, while no fault was active.", op)
+				}
+				continue
+			}
 			if !failed(answer) || outlastedItsClient(answer) && time.Duration(answer.At-op.Call) < patience {
 				continue
 			}
@@ -32,7 +38,7 @@ func failed(a history.Answer) bool {
 	if a.Rollback {
 		return a.Code != history.OK && !a.SaysCommitted()
 	}
-	return a.Code == history.Unavailable || a.Code == history.ResourceExhausted || a.Code == history.DeadlineExceeded
+	return a.Code == history.Unavailable || a.Code == history.ResourceExhausted || a.Code == history.DeadlineExceeded || a.Code == history.Unknown
 }
 
 // outlastedItsClient reports whether a call failed at its client's deadline. The code alone does not show that: a

@@ -46,3 +46,26 @@ func TestARefusalInACalmSpellIsKnownByItsWords(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyStrangersAndJavaMayBeToldUnknown(t *testing.T) {
+	unknown := history.Answer{Sent: 5, At: 6, Code: history.Unknown}
+	stranger := unknown
+	stranger.Stranger = true
+	for name, c := range map[string]struct {
+		library         string
+		answers         []history.Answer
+		inStorm, inCalm bool
+	}{
+		"at its own gateway":               {"", []history.Answer{unknown}, false, false},
+		"ndb":                              {"ndb", []history.Answer{unknown}, false, false},
+		"Java":                             {history.Java, []history.Answer{unknown}, true, false},
+		"at a stranger, racing":            {"", []history.Answer{stranger, {At: 6, Code: history.OK}}, true, true},
+		"at a stranger, once acknowledged": {"", []history.Answer{{At: 4, Code: history.OK}, stranger}, true, false},
+	} {
+		op := &history.Op{Kind: history.Write, Library: c.library, Answers: c.answers}
+		storm, calm := checkRetryable(op), Served([]*history.Op{op}, history.Span{To: 20}, time.Second)
+		if (storm == nil) != c.inStorm || (calm == nil) != c.inCalm {
+			t.Errorf("%s: the judge says %v in a storm, and %v in a calm", name, storm, calm)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package load
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"quorate/check/client"
@@ -17,11 +18,11 @@ type Auditor struct {
 	Patience time.Duration
 }
 
-// Audit reads the group, rolls back what its clients have left unsettled, commits to it once more, and reads it in every region.
-// It returns the last try of an operation that would not succeed, or nil.
+// Audit reads the group, rolls back what its clients have left unsettled, sends some old commits again, commits to it once more,
+// and reads it in every region. It returns the last try of an operation that would not succeed, or nil.
 func (au Auditor) Audit(group *Group) *history.Op {
 	a := au.action(group)
-	if read := au.read(a, pick(a.random, au.Regions)); read.Success() == nil {
+	if read := au.read(a, au.Load.wayIn(pick(a.random, au.Regions), a.random)); read.Success() == nil {
 		return read
 	}
 	for _, left := range group.unsettled {
@@ -29,11 +30,17 @@ func (au Auditor) Audit(group *Group) *history.Op {
 			return failed
 		}
 	}
+	for _, left := range group.acknowledged {
+		if time.Since(left.left) < remembered {
+			left.write.Answers = append(left.write.Answers, au.settler(a, left).Commit(left.commit, LongTimeout))
+		}
+	}
+	group.unsettled, group.acknowledged = nil, nil
 	writer := pick(a.random, au.Regions)
 	write := au.persist(func() *history.Op {
 		op := group.newWrite(a.random, "audit", nil)
 		op.Adds[tally] = 1
-		a.commitOnce(au.Load.nodeIn(writer, a.random), op)
+		au.Load.wayIn(writer, a.random).Put(client.Library{}, op, client.NewCommit(op, nil), LongTimeout)
 		group.Record(op)
 		return op
 	})
@@ -41,7 +48,7 @@ func (au Auditor) Audit(group *Group) *history.Op {
 		return write
 	}
 	for _, region := range au.Regions {
-		if read := au.read(a, region); read.Success() == nil {
+		if read := au.read(a, au.Load.nodeIn(region, a.random)); read.Success() == nil {
 			return read
 		}
 	}
@@ -52,12 +59,12 @@ func (au Auditor) Audit(group *Group) *history.Op {
 const remembered = 20 * time.Minute
 
 // settle demands that a Rollback in a healthy region succeed, or say that the transaction has committed, whatever
-// has become of the node that began it. It returns the last try if it does neither, or nil.
-func (au Auditor) settle(a action, left unsettled) *history.Op {
+// has become of the node that began it. Only a stranger need not know. It returns the last try if it does neither, or nil.
+func (au Auditor) settle(a action, left leftover) *history.Op {
 	if time.Since(left.left) > remembered {
 		return nil
 	}
-	node := au.Load.nodeIn(pick(a.random, au.Regions), a.random)
+	node := au.settler(a, left)
 	for deadline := time.Now().Add(au.Patience); ; time.Sleep(au.Patience / 50) {
 		op := a.rollBack(node, left.transaction, LongTimeout)
 		answer := op.Answers[0]
@@ -66,7 +73,7 @@ func (au Auditor) settle(a action, left unsettled) *history.Op {
 		} else {
 			a.group.Record(op)
 		}
-		if answer.Code == history.OK || answer.SaysCommitted() && left.write != nil {
+		if answer.Code == history.OK || answer.SaysCommitted() && left.write != nil || answer.Stranger && answer.Code == history.Unknown {
 			return nil
 		}
 		if time.Now().After(deadline) {
@@ -75,19 +82,26 @@ func (au Auditor) settle(a action, left unsettled) *history.Op {
 	}
 }
 
+// settler returns the gateway that began the transaction, if that must be healthy, and otherwise any way in.
+func (au Auditor) settler(a action, left leftover) *client.Node {
+	if left.origin.Host.Gateway && slices.Contains(au.Regions, left.origin.Region) {
+		return left.origin
+	}
+	return au.Load.wayIn(pick(a.random, au.Regions), a.random)
+}
+
 // Reread reads a group that was audited before, in one region, and returns the last try.
 func (au Auditor) Reread(group *Group) *history.Op {
 	a := au.action(group)
-	return au.read(a, pick(a.random, au.Regions))
+	return au.read(a, au.Load.nodeIn(pick(a.random, au.Regions), a.random))
 }
 
 func (au Auditor) action(group *Group) action {
 	return action{au.Load, group, rand.New(rand.NewPCG(rand.Uint64(), 0))}
 }
 
-// read keeps to one node, so that a stuck one cannot hide behind its neighbours.
-func (au Auditor) read(a action, region string) *history.Op {
-	node := au.Load.nodeIn(region, a.random)
+// read keeps to one node, so that a stuck one cannot hide behind its neighbours or a gateway.
+func (au Auditor) read(a action, node *client.Node) *history.Op {
 	return au.persist(func() *history.Op {
 		view := a.view(node, client.Strong)
 		view.Op.How, view.Timeout = "audit", LongTimeout

@@ -67,25 +67,29 @@ type Group struct {
 	// lastAudit is the latest successful read of the whole group.
 	lastAudit *history.Op
 	// unsettled are the latest transactions whose clients never learnt how they ended.
-	unsettled []unsettled
+	unsettled []leftover
+	// acknowledged are some that have committed.
+	acknowledged []leftover
 }
 
-// unsettled is a transaction that the audit will roll back.
-type unsettled struct {
+// leftover is a transaction that the audit will roll back, or commit again.
+type leftover struct {
 	transaction []byte
-	// write is its commit, or nil if it sent none.
-	write *history.Op
-	left  time.Time
+	origin      *client.Node
+	// write and commit are nil if it sent none.
+	write  *history.Op
+	commit *client.Commit
+	left   time.Time
 }
 
-// maxUnsettled is small, so that most writes in doubt keep their chance to come late.
-const maxUnsettled = 2
+// maxLeftovers is small, so that most writes in doubt keep their chance to come late.
+const maxLeftovers = 2
 
-func (g *Group) leaveUnsettled(transaction []byte, write *history.Op) {
+func (g *Group) leave(list *[]leftover, l leftover) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.unsettled = append(g.unsettled, unsettled{transaction, write, time.Now()})
-	g.unsettled = g.unsettled[max(0, len(g.unsettled)-maxUnsettled):]
+	l.left = time.Now()
+	*list = append((*list)[max(0, len(*list)+1-maxLeftovers):], l)
 }
 
 func newGroup(run string, number int, class *class, regions []string) *Group {

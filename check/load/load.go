@@ -135,11 +135,27 @@ func (l *Load) Retire(all bool) []*Group {
 	return slices.DeleteFunc(retired, func(group *Group) bool { return len(group.ops) == 0 })
 }
 
-func (l *Load) nodeIn(region string, random *rand.Rand) *client.Node {
-	nodes := *l.nodes.Load()
-	for {
-		if node := pick(random, nodes); node.Region == region {
-			return node
-		}
+// directShare is the part of the calls that go past a region's gateway.
+const directShare = 0.15
+
+// wayIn returns what a client in the region calls: mostly its gateway, if it has one.
+func (l *Load) wayIn(region string, random *rand.Rand) *client.Node {
+	if gateways := l.in(region, true); len(gateways) > 0 && random.Float64() >= directShare {
+		return pick(random, gateways)
 	}
+	return l.nodeIn(region, random)
+}
+
+// nodeIn returns one of the region's nodes, or a gateway if none is known.
+func (l *Load) nodeIn(region string, random *rand.Rand) *client.Node {
+	if nodes := l.in(region, false); len(nodes) > 0 {
+		return pick(random, nodes)
+	}
+	return pick(random, l.in(region, true))
+}
+
+func (l *Load) in(region string, gateways bool) []*client.Node {
+	return slices.DeleteFunc(slices.Clone(*l.nodes.Load()), func(n *client.Node) bool {
+		return n.Region != region || n.Host.Gateway != gateways
+	})
 }

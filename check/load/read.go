@@ -47,9 +47,9 @@ func (a action) timeout() time.Duration {
 // node returns a node where the group's users are, or with some chance any node.
 func (a action) node(anywhere float64) *client.Node {
 	if a.chance(anywhere) {
-		return a.load.nodeIn(pick(a.random, a.load.regions), a.random)
+		return a.load.wayIn(pick(a.random, a.load.regions), a.random)
 	}
-	return a.load.nodeIn(a.group.users.Load()[a.random.IntN(2)], a.random)
+	return a.load.wayIn(a.group.users.Load()[a.random.IntN(2)], a.random)
 }
 
 func (a action) view(node *client.Node, mode client.Mode) *client.View {
@@ -57,7 +57,9 @@ func (a action) view(node *client.Node, mode client.Mode) *client.View {
 	if mode == client.Eventual {
 		kind = history.Snapshot
 	}
-	return &client.View{Node: node, Mode: mode, Timeout: a.timeout(), Op: a.group.newRead(kind, string(mode))}
+	op := a.group.newRead(kind, string(mode))
+	op.ForWrite = mode == client.ReadWrite
+	return &client.View{Node: node, Mode: mode, Timeout: a.timeout(), Op: op}
 }
 
 // finish records a view's reads, with the answer to the last of them.
@@ -113,6 +115,7 @@ func (a action) readSomething(view *client.View, most int) history.Answer {
 // readInTransaction makes up to three calls, sometimes with time for others to
 // commit in between. All that they return must fit one state.
 func (a action) readInTransaction(view *client.View) bool {
+	origin := view.Node
 	if a.chance(0.3) {
 		if answer := view.Begin(); answer.Code != history.OK {
 			return a.finish(view, answer)
@@ -124,12 +127,15 @@ func (a action) readInTransaction(view *client.View) bool {
 			a.sleep(150 * time.Millisecond)
 		}
 		if a.chance(0.1) {
-			view.Node = a.load.nodeIn(view.Node.Region, a.random) // As a load balancer might.
+			view.Node = a.load.wayIn(view.Node.Region, a.random) // As a load balancer might.
 		}
 		answer = a.readSomething(view, 2)
 	}
 	if answer.Code != history.OK && view.Transaction != nil {
-		a.group.leaveUnsettled(view.Transaction, nil)
+		a.group.leave(&a.group.unsettled, leftover{transaction: view.Transaction, origin: origin})
+	}
+	if origin.Host.Gateway {
+		view.Node = origin // Nobody else can commit the transaction.
 	}
 	return a.finish(view, answer)
 }

@@ -13,6 +13,9 @@ import (
 // Stunts that race with a commit spread themselves over it.
 const commitTime = 160 * time.Millisecond
 
+// dawdling is long enough for a transaction's node or gateway to be restarted before the commit.
+const dawdling = time.Second
+
 func (a action) write() {
 	node := a.node(max(0.4, a.group.class.strangers))
 	var op *history.Op
@@ -23,7 +26,7 @@ func (a action) write() {
 		op = a.conditionalWrite(node)
 	default:
 		op = a.newWrite("blind", someItems(a.random, 3))
-		a.commitOnce(node, op)
+		a.put(node, op)
 	}
 	if op != nil {
 		a.group.Record(op)
@@ -44,11 +47,9 @@ func (a action) newWrite(how string, cells []string) *history.Op {
 	return op
 }
 
-// commitOnce is for commits that have no id, and so must not be sent again.
-func (a action) commitOnce(node *client.Node, op *history.Op) {
-	commit := client.NewCommit(op, nil)
-	op.Call = history.Now()
-	op.Answers = append(op.Answers, node.Commit(commit, LongTimeout))
+// put sends a commit that has no id, as one of the libraries would.
+func (a action) put(node *client.Node, op *history.Op) {
+	node.Put(pick(a.random, client.Libraries), op, client.NewCommit(op, nil), LongTimeout)
 }
 
 // conditionalWrite inserts or updates one item. A refusal is a read of it.
@@ -60,10 +61,10 @@ func (a action) conditionalWrite(node *client.Node) *history.Op {
 		op.How, required, otherwise, refusal = "insert", history.Absent, history.Present, history.AlreadyExists
 	}
 	op.Reads = history.Cells{cell: required}
-	a.commitOnce(node, op)
-	if answer := op.Answers[0]; answer.Code == refusal {
+	a.put(node, op)
+	if answer := op.Last(); answer.Code == refusal {
 		answer.Code = history.OK
-		a.group.Record(&history.Op{Group: op.Group, Kind: history.Read, How: "refused " + op.How, Call: op.Call,
+		a.group.Record(&history.Op{Group: op.Group, Kind: history.Read, How: "refused " + op.How, Call: op.Call, ForWrite: true,
 			Reads: history.Cells{cell: otherwise}, Answers: []history.Answer{answer}})
 	}
 	return op
@@ -75,6 +76,9 @@ func (a action) transaction(node *client.Node) *history.Op {
 	view := a.view(node, client.ReadWrite)
 	if !a.readInTransaction(view) {
 		return nil
+	}
+	if a.chance(0.05) {
+		a.sleep(dawdling)
 	}
 	unread := func(cell string) bool { _, saw := view.Op.Reads[cell]; return !saw }
 	cells := slices.DeleteFunc(slices.Clone(items), unread)
@@ -116,8 +120,11 @@ func (s sending) run() {
 			s.note(s.rollback())
 		}
 	}
+	left := leftover{transaction: s.transaction, origin: s.origin, write: s.op, commit: s.commit}
 	if s.op.InDoubt() {
-		s.group.leaveUnsettled(s.transaction, s.op)
+		s.group.leave(&s.group.unsettled, left)
+	} else if s.op.Success() != nil && s.chance(0.1) {
+		s.group.leave(&s.group.acknowledged, left)
 	}
 }
 

@@ -1,6 +1,6 @@
 // A library that the check preloads into every node, to stand for the node's machine.
 //
-// It can fill the disk, hold syncs back and set the wall clock, and it notes which writes and new
+// It can fill the disk, hold syncs back, set the wall clock and hold the others back, and it notes which writes and new
 // files have not been synced, so that a power cut can undo those and no others. It knows nothing about the store's
 // files. It sees only calls that go through the C library. ../machine.go is the other half.
 #define _GNU_SOURCE
@@ -9,7 +9,9 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <limits.h>
+#include <linux/futex.h>
 #include <pthread.h>
+#include <stdarg.h>
 #include <stdatomic.h>
 #include <stdint.h>
 #include <stdio.h>
@@ -17,6 +19,7 @@
 #include <string.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/uio.h>
 #include <time.h>
 #include <unistd.h>
@@ -39,6 +42,8 @@ static struct controls {
     _Atomic int64_t copy_on_write;
     // The library counts the writes that it has refused for lack of room.
     _Atomic int64_t refused_writes;
+    // How long the monotonic and boot clocks have stood still. It changes only while the node is stopped.
+    _Atomic int64_t lost_nanoseconds;
 } *controls;
 
 // One write that has not been synced. The bytes that it overwrote follow it.
@@ -196,8 +201,26 @@ int fsync(int descriptor) { return sync_file(descriptor, REAL(fsync)); }
 
 int fdatasync(int descriptor) { return sync_file(descriptor, REAL(fdatasync)); }
 
+static int64_t lost_by(clockid_t clock) {
+    int stops = clock == CLOCK_BOOTTIME || clock == CLOCK_MONOTONIC || clock == CLOCK_MONOTONIC_COARSE || clock == CLOCK_MONOTONIC_RAW;
+    return controls && stops ? controls->lost_nanoseconds : 0;
+}
+
+static struct timespec shifted(struct timespec time, int64_t nanoseconds) {
+    const int64_t second = 1000000000;
+    if (time.tv_sec > INT64_MAX / 2) return time;
+    int64_t part = time.tv_nsec + nanoseconds % second + second;
+    return (struct timespec){time.tv_sec + nanoseconds / second + part / second - 1, part % second};
+}
+
 int clock_gettime(clockid_t clock, struct timespec *now) {
-    int failed = REAL(clock_gettime)(clock, now);
+    int64_t lost;
+    int failed;
+    do { // The node may be stopped between the two readings.
+        lost = lost_by(clock);
+        failed = REAL(clock_gettime)(clock, now);
+    } while (lost != lost_by(clock));
+    if (lost) *now = shifted(*now, -lost);
     if (controls && (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE)) now->tv_sec += controls->clock_offset_seconds;
     return failed;
 }
@@ -209,4 +232,29 @@ int pthread_cond_timedwait(pthread_cond_t *condition, pthread_mutex_t *mutex, co
     int64_t offset = controls ? controls->clock_offset_seconds : 0, ahead = meant.tv_sec - time(NULL);
     if (llabs(ahead - offset) < llabs(ahead)) meant.tv_sec -= offset;
     return REAL(pthread_cond_timedwait)(condition, mutex, &meant);
+}
+
+// The other waits for a moment of a clock that may have stood still. Rust's library makes its own through syscall.
+int pthread_cond_clockwait(pthread_cond_t *condition, pthread_mutex_t *mutex, clockid_t clock, const struct timespec *deadline) {
+    struct timespec meant = shifted(*deadline, lost_by(clock));
+    return REAL(pthread_cond_clockwait)(condition, mutex, clock, &meant);
+}
+
+int clock_nanosleep(clockid_t clock, int flags, const struct timespec *time, struct timespec *left) {
+    struct timespec meant = shifted(*time, flags & TIMER_ABSTIME ? lost_by(clock) : 0);
+    return REAL(clock_nanosleep)(clock, flags, &meant, left);
+}
+
+long syscall(long number, ...) {
+    long with[6];
+    va_list arguments;
+    va_start(arguments, number);
+    for (int i = 0; i < 6; i++) with[i] = va_arg(arguments, long);
+    va_end(arguments);
+    struct timespec meant;
+    if (number == SYS_futex && ((int)with[1] & ~FUTEX_PRIVATE_FLAG) == FUTEX_WAIT_BITSET && with[3]) {
+        meant = shifted(*(struct timespec *)with[3], lost_by(CLOCK_MONOTONIC));
+        with[3] = (long)&meant;
+    }
+    return REAL(syscall)(number, with[0], with[1], with[2], with[3], with[4], with[5]);
 }

@@ -1,0 +1,114 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"path"
+	"strings"
+
+	pb "cloud.google.com/go/datastore/apiv1/datastorepb"
+	statuspb "google.golang.org/genproto/googleapis/rpc/status"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+)
+
+// channel carries the requests of one call, and notes what the record must know of the last one.
+type channel struct {
+	// The API has no streams, so Invoke is all that is used.
+	grpc.ClientConnInterface
+	node     *Node
+	library  Library
+	overHTTP bool
+
+	noReply, stranger bool
+}
+
+type namesTransaction interface{ GetTransaction() []byte }
+
+func transactionOf(message any) []byte {
+	if read, ok := message.(interface{ GetReadOptions() *pb.ReadOptions }); ok {
+		message = read.GetReadOptions()
+	}
+	if named, ok := message.(namesTransaction); ok {
+		return named.GetTransaction()
+	}
+	return nil
+}
+
+func (c *channel) Invoke(ctx context.Context, method string, request, reply any, _ ...grpc.CallOption) (err error) {
+	host := c.node.Host
+	list := host.list()
+	switch c.noReply = true; {
+	case host.Shunned.Load():
+		return status.Error(codes.Unavailable, "The check keeps away from this node. This call did nothing.")
+	case c.overHTTP:
+		err = c.post(ctx, path.Base(method), request.(proto.Message), reply.(proto.Message))
+	default:
+		err = c.invoke(ctx, method, request, reply)
+	}
+	if sent := transactionOf(request); len(sent) > 0 {
+		c.stranger = host.isStrangerTo(sent)
+	} else {
+		list.issued(transactionOf(reply))
+	}
+	return err
+}
+
+func (c *channel) invoke(ctx context.Context, method string, request, reply any) error {
+	connection := c.node.connections[rand.IntN(connectionsToANode)]
+	if c.library.Name == ndb.Name {
+		connection = c.node.connections[connectionsToANode]
+	} else if c.library.header != "" {
+		ctx = metadata.AppendToOutgoingContext(ctx, libraryHeader, c.library.header)
+	}
+	var trailer metadata.MD
+	err := connection.Invoke(ctx, method, request, reply, grpc.Trailer(&trailer))
+	// Every error that a node sends has a content type among its trailers.
+	c.noReply = err != nil && len(trailer) == 0
+	return err
+}
+
+// post makes the call over HTTP/1.1, where it has no deadline that the store could see.
+func (c *channel) post(ctx context.Context, method string, request, reply proto.Message) error {
+	body, err := proto.Marshal(request)
+	if err != nil {
+		return err
+	}
+	project := request.(interface{ GetProjectId() string }).GetProjectId()
+	url := c.node.access.scheme + "://" + c.node.Endpoint + "/v1/projects/" + project + ":" + strings.ToLower(method[:1]) + method[1:]
+	post, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	for name, value := range map[string]string{"Content-Type": "application/x-protobuf", "Authorization": c.node.access.authorization, libraryHeader: c.library.header} {
+		if value != "" {
+			post.Header.Set(name, value)
+		}
+	}
+	answer, err := c.node.access.web.RoundTrip(post)
+	if err == nil {
+		defer answer.Body.Close()
+		body, err = io.ReadAll(answer.Body)
+	}
+	switch {
+	case err != nil && ctx.Err() != nil:
+		return status.FromContextError(ctx.Err()).Err()
+	case err != nil:
+		return status.Error(codes.Unavailable, err.Error())
+	}
+	c.noReply = false
+	refusal := &statuspb.Status{}
+	if answer.StatusCode != http.StatusOK {
+		reply = refusal
+	}
+	if err := proto.Unmarshal(body, reply); err != nil || (answer.StatusCode == http.StatusOK) != (refusal.Code == 0) {
+		return malformedf("The answer %s has the body %.200q.", answer.Status, body)
+	}
+	return status.ErrorProto(refusal)
+}
