@@ -84,7 +84,7 @@ func (r run) examineEndpoints(ctx context.Context) error {
 		return err
 	}
 	r.calm = 0 // Nothing is known about when this cluster is free of faults.
-	return r.examine(ctx, clients, exam.Outside{Survivors: survivors})
+	return r.examine(ctx, clients, exam.Outside{Survivors: survivors}, nil)
 }
 
 func (r run) examineDemo(ctx context.Context) error {
@@ -134,7 +134,7 @@ func (r run) examineDemo(ctx context.Context) error {
 		return err
 	}
 	storms.NodesChanged = clients.use
-	if err = r.examine(ctx, clients, storms); err == nil {
+	if err = r.examine(ctx, clients, storms, storms.Groups); err == nil {
 		err = errors.Join(storms.Verify(), storms.Effects.Check())
 	}
 	total := 0
@@ -146,17 +146,17 @@ func (r run) examineDemo(ctx context.Context) error {
 	return err
 }
 
-func (r run) examine(ctx context.Context, clients *clients, weather exam.Weather) error {
+func (r run) examine(ctx context.Context, clients *clients, weather exam.Weather, groups func() ([]string, error)) error {
 	start := time.Now()
 	e := exam.Exam{
-		Load: clients.ordinary, Hostile: clients.hostile, Metrics: clients.metrics, CalmSpell: r.calm,
+		Load: clients.ordinary, Hostile: clients.hostile, Metrics: clients.metrics, Groups: groups, CalmSpell: r.calm,
 		Weather: weather, Length: r.length, Patience: r.patience, KeepGoing: r.keepGoing,
 		Progress: func(t exam.Totals) {
 			fmt.Printf("%7s  round %d: %d operations judged\n", time.Since(start).Round(time.Second), t.Rounds, t.Operations())
 		},
 	}
 	err := e.Run(ctx)
-	fmt.Printf("%.0f s, %s\n", time.Since(start).Seconds(), e.Totals)
+	fmt.Printf("%.0f s, %s; %d scans of all groups\n", time.Since(start).Seconds(), e.Totals, e.Scans.Load())
 	fmt.Println("hostile trials that ran to their end:", clients.hostile)
 	return errors.Join(err, report(e.Findings, e.Totals, r.folder))
 }

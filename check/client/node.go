@@ -98,7 +98,7 @@ func (n *Node) callAs(library Library, timeout time.Duration, request Request) h
 	defer cancel()
 	err := request(ctx, pb.NewDatastoreClient(c))
 	result := status.Convert(err)
-	answer := history.Answer{Sent: sent, At: history.Now(), Node: n.Name, HTTP: c.overHTTP, NoReply: c.noReply, Stranger: c.stranger,
+	answer := history.Answer{Sent: sent, Deadline: sent + int64(timeout), At: history.Now(), Node: n.Name, HTTP: c.overHTTP, NoReply: c.noReply, Stranger: c.stranger,
 		Code: history.Code(code.Code(result.Code()).String()), Message: result.Message()}
 	if errors.As(err, new(malformed)) {
 		answer.Code = history.Malformed

@@ -4,11 +4,14 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"quorate/check/client"
 )
 
 // mostNodes bounds a region's growth.
@@ -242,6 +245,16 @@ func (s *Storms) awaitAnswers(via *member) error {
 			return fmt.Errorf("BROKEN: nodes recover by themselves\n%s does not hear every node, %s after a heal: %w", via.Name, recoveryLimit, err)
 		}
 	}
+}
+
+// Groups has any node list the ordinary project's groups. It may be called during a storm.
+func (s *Storms) Groups() ([]string, error) {
+	nodes := *s.audience.Load()
+	node := nodes[rand.IntN(len(nodes))]
+	text, err := s.demo.Output("groups", "--project", client.Project(""), "--via", strings.TrimSuffix(node.Name, ".clone"))
+	groups := strings.Fields(strings.ReplaceAll(string(text), "Group/", ""))
+	s.note("%s has listed %d groups, and failed: %t", node.Name, len(groups), err != nil)
+	return groups, err
 }
 
 // Verify has the store compare its replicas. The cluster must be calm.

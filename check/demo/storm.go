@@ -99,7 +99,8 @@ func NewStorms(demo *Demo, seed uint64, length time.Duration, kinds []string, lo
 		}
 		s.kinds = append(s.kinds, slices.Repeat(faults[i:i+1], faults[i].weight)...)
 	}
-	return s, s.discover()
+	s.changeAudience(func() { s.fail(s.discover()) })
+	return s, s.err()
 }
 
 // Storm implements exam.Weather.

@@ -122,7 +122,6 @@ func (s *Storms) Secure(ctx context.Context) (*tls.Config, string, error) {
 		valid: []*token{{secret: strings.TrimSpace(string(root))}},
 	}
 	admin.web, admin.scheme, admin.token = s.tokens.web, "https", own.Token
-	s.changeAudience(func() {})
 	go s.probe(ctx)
 	return trust, own.Token, s.reconcileTokens()
 }

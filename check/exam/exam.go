@@ -54,6 +54,9 @@ type Exam struct {
 	Weather Weather
 	// Metrics returns the page of metrics of each node that answers, by the node's name.
 	Metrics func() map[string]string
+	// Groups lists the ordinary project's groups. It is nil if nothing can. Scans counts the lists that were judged.
+	Groups func() ([]string, error)
+	Scans  atomic.Int64
 	// Length is the time after which no further round begins. Calm spells do not count towards it.
 	Length time.Duration
 	// CalmSpell is the least length of the spells without faults. Zero means that there are none.
@@ -79,6 +82,9 @@ func (e *Exam) Run(ctx context.Context) error {
 	var watcher, clients sync.WaitGroup
 	watching, stopWatching := context.WithCancel(context.Background())
 	watcher.Go(func() { e.watchMetrics(watching) })
+	if e.Groups != nil {
+		watcher.Go(func() { e.watchScans(watching) })
+	}
 	defer watcher.Wait()
 	defer stopWatching()
 	ctx, cancel := context.WithCancel(ctx)
@@ -108,11 +114,14 @@ func (e *Exam) Run(ctx context.Context) error {
 		e.Totals.Rounds++
 		e.Progress(e.Totals)
 		if e.stuck.Load() || e.hasFindings() && !e.KeepGoing {
-			break // Leave the cluster as it is, for whoever looks into it.
+			return nil // Leave the cluster as it is, for whoever looks into it.
 		}
 		if err := e.Weather.Calm(); err != nil {
 			return err
 		}
+	}
+	if e.Groups != nil {
+		e.demandScan()
 	}
 	return nil
 }

@@ -9,43 +9,54 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	pb "cloud.google.com/go/datastore/apiv1/datastorepb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"quorate/check/client"
 )
 
 // These bugs show only to the hostile clients, or only beside them.
 const (
-	cursorsRepeat    bug = "a cursor gives the result that it names again"
-	cursorsByReplica bug = "a damaged cursor means something else at one replica"
-	arrivalsUnseen   bug = "an entity that enters a result is no conflict"
-	leaversUnseen    bug = "an entity that leaves a result is no conflict"
-	oldQueriesPass   bug = "a query that is many hundreds of changes old is not checked"
-	offsetsUnseen    bug = "a change among the results that an offset skips is no conflict"
-	kindsConflict    bug = "any change to a query's kind is a conflict"
-	limitsIgnored    bug = "a change beyond a query's limit is a conflict"
-	limitsDrop       bug = "with a limit, an aggregation drops entities that lack a property"
-	sumsByReplica    bug = "one replica adds doubles in another order"
-	readsAbort       bug = "a transaction commits after a read was told ABORTED"
-	twoGroups        bug = "a transaction reads one group and commits to another"
-	twoCommits       bug = "a transaction commits to two groups"
-	oddByReplica     bug = "one replica orders the results of a projection differently"
-	oddUnchecked     bug = "a query with distinct_on is not checked at the commit"
-	readOnlyWrites   bug = "a read-only transaction writes"
-	readsAfterCommit bug = "a read after the commit shows the transaction's write"
-	forgeryLocks     bug = "a forged transaction id makes its group refuse others"
-	refusalApplies   bug = "a commit that is refused for a limit is applied"
-	refusalHalfDone  bug = "a commit that is refused for a limit writes some entities"
-	vagueRefusals    bug = "a refusal names no limit"
-	deferredMovesOn  bug = "a read-only transaction's deferred keys come from a later state"
-	lookupsMoveOn    bug = "one group's keys are deferred outside a transaction"
-	batchesMoveOn    bug = "a query's second batch comes from a later state"
-	dearQueriesStop  bug = "an expensive query makes the other project's calls fail"
-	quietRepair      bug = "a replica differs, and is repaired before any client notices"
+	cursorsRepeat      bug = "a cursor gives the result that it names again"
+	cursorsByReplica   bug = "a damaged cursor means something else at one replica"
+	arrivalsUnseen     bug = "an entity that enters a result is no conflict"
+	leaversUnseen      bug = "an entity that leaves a result is no conflict"
+	oldQueriesPass     bug = "a query that is many hundreds of changes old is not checked"
+	offsetsUnseen      bug = "a change among the results that an offset skips is no conflict"
+	kindsConflict      bug = "any change to a query's kind is a conflict"
+	limitsIgnored      bug = "a change beyond a query's limit is a conflict"
+	limitsDrop         bug = "with a limit, an aggregation drops entities that lack a property"
+	sumsByReplica      bug = "one replica adds doubles in another order"
+	readsAbort         bug = "a transaction commits after a read was told ABORTED"
+	twoGroups          bug = "a transaction reads one group and commits to another"
+	twoCommits         bug = "a transaction commits to two groups"
+	oddByReplica       bug = "one replica orders the results of a projection differently"
+	oddUnchecked       bug = "a query with distinct_on is not checked at the commit"
+	readOnlyWrites     bug = "a read-only transaction writes"
+	readsAfterCommit   bug = "a read after the commit shows the transaction's write"
+	forgeryLocks       bug = "a forged transaction id makes its group refuse others"
+	refusalApplies     bug = "a commit that is refused for a limit is applied"
+	refusalHalfDone    bug = "a commit that is refused for a limit writes some entities"
+	vagueRefusals      bug = "a refusal names no limit"
+	deferredMovesOn    bug = "a read-only transaction's deferred keys come from a later state"
+	lookupsMoveOn      bug = "one group's keys are deferred outside a transaction"
+	batchesMoveOn      bug = "a query's second batch comes from a later state"
+	dearQueriesStop    bug = "an expensive query makes the other project's calls fail"
+	twinsAcknowledged  bug = "a different commit under one id gets the first one's results"
+	doubtInvitesCopies bug = "a commit without an id that has applied gets a code on which libraries resend"
+	wrongNewIDs        bug = "an incomplete key is stored under another id than its client is given"
+	idsRepeat          bug = "one replica allocates ids again"
+	reservationsLost   bug = "reserved ids are allocated"
+	conditionsIgnored  bug = "a stale version is no conflict"
+	namespacesMix      bug = "namespaces share their groups"
+	oldPages           bug = "a query from a cursor reads the state that the cursor came from"
+	oldBatches         bug = "a new query from an unfinished batch's cursor reads that batch's state"
+	quietRepair        bug = "a replica differs, and is repaired before any client notices"
 )
 
 // library is the stand-in's store for the hostile project. It knows more of the
@@ -56,7 +67,13 @@ type library struct {
 	groups   map[string]version
 	sessions map[string]*session
 	locked   map[string]bool
-	// unfinished holds the rows that are left of each long query, by the cursor that asks for them.
+	// versions has every entity that was ever written. Ids and versions come from one counter.
+	versions sync.Map
+	counter  int64
+	reserved map[int64]bool
+	// firstPages has the state that each group's last query without a cursor has read, under oldPages.
+	firstPages sync.Map
+	// unfinished holds what is left of each long query, by the cursor that asks for them.
 	unfinished sync.Map
 	// overwhelmed is set for good by the first expensive query, under dearQueriesStop.
 	overwhelmed atomic.Bool
@@ -70,6 +87,7 @@ type session struct {
 	view         version
 	keys         []string
 	queries      []*pb.Query
+	request      *pb.CommitRequest
 	result       *pb.CommitResponse
 	refusal      error
 }
@@ -82,6 +100,13 @@ type replica struct {
 }
 
 func isHostile(project string) bool { return project == client.Project(client.Hostile) }
+
+func (r replica) groupOf(key *pb.Key) string {
+	if r.bug == namespacesMix {
+		return key.Path[0].GetName()
+	}
+	return key.PartitionId.DatabaseId + "/" + key.PartitionId.NamespaceId + "/" + key.Path[0].GetName()
+}
 
 func entityName(key *pb.Key) string {
 	return fmt.Sprintf("%s/%s/%09d", key.Path[1].Kind, key.Path[1].GetName(), key.Path[1].GetId())
@@ -151,7 +176,7 @@ func (r replica) Lookup(ctx context.Context, request *pb.LookupRequest) (*pb.Loo
 	reply, size, views := &pb.LookupResponse{}, 0, map[string]version{}
 	mayDeferAny, begun := request.ReadOptions.GetTransaction() != nil || r.bug == lookupsMoveOn, map[string]bool{}
 	for _, key := range request.Keys {
-		group := key.Path[0].GetName()
+		group := r.groupOf(key)
 		view, err := r.enter(request.ReadOptions, group, func(s *session) { s.keys = append(s.keys, entityName(key)) })
 		if err != nil {
 			return nil, err
@@ -166,7 +191,8 @@ func (r replica) Lookup(ctx context.Context, request *pb.LookupRequest) (*pb.Loo
 		case entity == nil:
 			reply.Missing = append(reply.Missing, &pb.EntityResult{Entity: &pb.Entity{Key: key}})
 		default:
-			reply.Found, size = append(reply.Found, &pb.EntityResult{Entity: entity}), size+proto.Size(entity)
+			found := &pb.EntityResult{Entity: entity, Version: r.versionOf(entity), UpdateTime: timestamppb.New(time.UnixMicro(r.versionOf(entity)))}
+			reply.Found, size = append(reply.Found, found), size+proto.Size(entity)
 		}
 	}
 	return reply, nil
@@ -178,7 +204,7 @@ func (r replica) Commit(ctx context.Context, request *pb.CommitRequest) (*pb.Com
 	}
 	r.library.mutex.Lock()
 	defer r.library.mutex.Unlock()
-	group, s := keyOf(request.Mutations[0]).Path[0].GetName(), &session{}
+	group, s := r.groupOf(keyOf(request.Mutations[0])), &session{}
 	if id := request.GetTransaction(); id != nil {
 		s = r.library.sessions[string(id)]
 	}
@@ -192,6 +218,8 @@ func (r replica) Commit(ctx context.Context, request *pb.CommitRequest) (*pb.Com
 		return r.write(request.Mutations)
 	case s.wrote != "" && s.wrote != group:
 		return nil, errTwoGroups
+	case s.result != nil && !proto.Equal(request, s.request) && r.bug != twinsAcknowledged:
+		return nil, errEnded
 	case s.result != nil || s.refusal != nil:
 	case s.ended, s.readOnly && r.bug != readOnlyWrites:
 		s.refusal = errEnded
@@ -201,6 +229,10 @@ func (r replica) Commit(ctx context.Context, request *pb.CommitRequest) (*pb.Com
 		s.refusal = errAborted
 	default:
 		s.result, s.refusal = r.write(request.Mutations)
+		s.request = request
+	}
+	if request.GetTransaction() == nil && r.sometimes(doubtInvitesCopies) {
+		return nil, errUnavailable
 	}
 	s.ended, s.wrote = true, group
 	return s.result, s.refusal
@@ -226,12 +258,26 @@ func (r replica) write(mutations []*pb.Mutation) (reply *pb.CommitResponse, refu
 	}
 	reply, next := &pb.CommitResponse{}, map[string]version{}
 	for _, m := range mutations {
-		group, name, result := keyOf(m).Path[0].GetName(), entityName(keyOf(m)), &pb.MutationResult{}
+		r.library.counter++
+		result := &pb.MutationResult{Version: r.library.counter}
+		if keyOf(m).Path[1].IdType == nil {
+			m = proto.CloneOf(m)
+			keyOf(m).Path[1].IdType = &pb.Key_PathElement_Id{Id: r.library.counter}
+			if result.Key = proto.CloneOf(keyOf(m)); r.bug == wrongNewIDs {
+				result.Key.Path[1].IdType = &pb.Key_PathElement_Id{Id: 1}
+			}
+		}
+		group, name := r.groupOf(keyOf(m)), entityName(keyOf(m))
 		if next[group] == nil {
 			next[group] = version{}
 			maps.Copy(next[group], r.library.groups[group])
 		}
-		entity := m.GetUpsert()
+		base := cmp.Or(m.GetBaseVersion(), m.GetUpdateTime().AsTime().UnixMicro())
+		if base != 0 && base != r.versionOf(next[group][name]) && r.bug != conditionsIgnored {
+			reply.MutationResults = append(reply.MutationResults, &pb.MutationResult{ConflictDetected: true})
+			continue
+		}
+		entity := cmp.Or(m.GetUpsert(), m.GetInsert())
 		for _, transform := range m.PropertyTransforms {
 			value := transformed(next[group][name].GetProperties()[transform.Property], transform)
 			entity = &pb.Entity{Key: entity.Key, Properties: with(entity.Properties, transform.Property, value)}
@@ -246,6 +292,36 @@ func (r replica) write(mutations []*pb.Mutation) (reply *pb.CommitResponse, refu
 		return nil, refusal
 	}
 	return reply, nil
+}
+
+func (r replica) versionOf(entity *pb.Entity) int64 {
+	stored, _ := r.library.versions.Load(entity)
+	version, _ := stored.(int64)
+	return version
+}
+
+func (r replica) AllocateIds(_ context.Context, request *pb.AllocateIdsRequest) (*pb.AllocateIdsResponse, error) {
+	r.library.mutex.Lock()
+	defer r.library.mutex.Unlock()
+	for _, key := range request.Keys {
+		for r.library.counter++; r.library.reserved[r.library.counter]; {
+			r.library.counter++
+		}
+		key.Path[0].IdType = &pb.Key_PathElement_Id{Id: r.library.counter}
+	}
+	if r.bug == idsRepeat && r.first {
+		r.library.counter--
+	}
+	return &pb.AllocateIdsResponse{Keys: request.Keys}, nil
+}
+
+func (r replica) ReserveIds(_ context.Context, request *pb.ReserveIdsRequest) (*pb.ReserveIdsResponse, error) {
+	r.library.mutex.Lock()
+	defer r.library.mutex.Unlock()
+	for _, key := range request.Keys {
+		r.library.reserved[key.Path[0].GetId()] = r.bug != reservationsLost
+	}
+	return &pb.ReserveIdsResponse{}, nil
 }
 
 func with(properties map[string]*pb.Value, name string, value *pb.Value) map[string]*pb.Value {
@@ -291,22 +367,53 @@ func (r replica) ask(options *pb.ReadOptions, query *pb.Query) ([]*pb.Entity, er
 	if len(filters) > 10 && r.bug == dearQueriesStop {
 		r.library.overwhelmed.Store(true)
 	}
-	group := filters[0].GetPropertyFilter().Value.GetKeyValue().Path[0].GetName()
+	group := r.groupOf(filters[0].GetPropertyFilter().Value.GetKeyValue())
 	view, err := r.enter(options, group, func(s *session) { s.queries = append(s.queries, query) })
 	if err != nil {
 		return nil, err
 	}
+	if r.bug == oldPages && query.StartCursor == nil {
+		r.library.firstPages.Store(group, view)
+	} else if old, ok := r.library.firstPages.Load(group); ok {
+		view = old.(version)
+	}
 	return r.search(view, query)
+}
+
+// remainder is what a long query has yet to give.
+type remainder struct {
+	rows  []*pb.Entity
+	after []byte
+	limit int32
+}
+
+// rowsOf goes on with the old rows only if the request cannot be a new current query.
+func (r replica) rowsOf(request *pb.RunQueryRequest) ([]*pb.Entity, error) {
+	query := proto.CloneOf(request.GetQuery())
+	stored, ok := r.library.unfinished.Load(string(query.StartCursor))
+	if !ok {
+		return r.ask(request.ReadOptions, query)
+	}
+	left := stored.(remainder)
+	if request.ReadOptions != nil || query.Limit.GetValue() == left.limit || r.bug == oldBatches {
+		return left.rows, nil
+	}
+	query.StartCursor = left.after
+	rows, err := r.ask(nil, query)
+	if query.Limit == nil && !slices.Equal(rows, left.rows) {
+		query.StartCursor, query.EndCursor = nil, left.after
+		if shown, _ := r.ask(nil, query); r.versionOf(shown[0]) > r.versionOf(left.rows[0]) {
+			return nil, errAborted
+		}
+	}
+	return rows, err
 }
 
 func (r replica) RunQuery(ctx context.Context, request *pb.RunQueryRequest) (*pb.RunQueryResponse, error) {
 	if !isHostile(request.ProjectId) {
 		return r.standIn.RunQuery(ctx, request)
 	}
-	rows, err := r.ask(request.ReadOptions, request.GetQuery())
-	if left, ok := r.library.unfinished.Load(string(request.GetQuery().StartCursor)); ok {
-		rows, err = left.([]*pb.Entity), nil
-	}
+	rows, err := r.rowsOf(request)
 	if r.bug == oddByReplica && r.first && len(request.GetQuery().Projection) > 1 {
 		slices.Reverse(rows)
 	}
@@ -318,8 +425,9 @@ func (r replica) RunQuery(ctx context.Context, request *pb.RunQueryRequest) (*pb
 	}
 	if count < len(rows) {
 		if batch.MoreResults = pb.QueryResultBatch_NOT_FINISHED; r.bug != batchesMoveOn {
+			left := remainder{rows[count:], batch.EndCursor, request.GetQuery().Limit.GetValue() - int32(count)}
 			batch.EndCursor = []byte(rand.Text())
-			r.library.unfinished.Store(string(batch.EndCursor), rows[count:])
+			r.library.unfinished.Store(string(batch.EndCursor), left)
 		}
 	}
 	return &pb.RunQueryResponse{Batch: batch}, err

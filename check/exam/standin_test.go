@@ -42,6 +42,7 @@ const (
 	lyingRollback  bug = "Rollback always succeeds"
 	internalErrors bug = "a failure is INTERNAL"
 	flippedBits    bug = "a body is damaged"
+	shortScans     bug = "a scan leaves out a group"
 	stuck          bug = "groups stop answering"
 )
 

@@ -52,6 +52,17 @@ func (s *standIn) metrics() map[string]string {
 		"quorate_groups_diverged_total 0\nquorate_groups_repaired_total %d\nquorate_groups_stopped 0\n", repairs)}
 }
 
+func (s *standIn) list() (names []string, _ error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for name := range s.groups {
+		if !s.sometimes(shortScans) {
+			names = append(names, name)
+		}
+	}
+	return names, nil
+}
+
 // serve gives a node a server of its own.
 func serve(t *testing.T, region string, r replica) *client.Node {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -76,7 +87,7 @@ func serve(t *testing.T, region string, r replica) *client.Node {
 // hostile clients of some kinds, it begins with a calm spell.
 func examine(t *testing.T, b bug, kinds ...string) *exam.Exam {
 	store := &standIn{bug: b, groups: map[string]*group{}, transactions: map[string]*transaction{}}
-	shared := &library{groups: map[string]version{}, sessions: map[string]*session{}, locked: map[string]bool{}}
+	shared := &library{groups: map[string]version{}, sessions: map[string]*session{}, locked: map[string]bool{}, reserved: map[int64]bool{}}
 	var nodes []*client.Node
 	for i, region := range regions {
 		nodes = append(nodes, serve(t, region, replica{store, shared, i == 0}))
@@ -90,7 +101,7 @@ func examine(t *testing.T, b bug, kinds ...string) *exam.Exam {
 		t.Fatal(err)
 	}
 	e := &exam.Exam{
-		Load: load.New(options, nodes), Hostile: others, Metrics: store.metrics,
+		Load: load.New(options, nodes), Hostile: others, Metrics: store.metrics, Groups: store.list,
 		Weather: rounds{store}, Length: 2 * time.Second, Patience: 30 * time.Second, Progress: func(exam.Totals) {},
 	}
 	if len(kinds) > 0 {
@@ -140,6 +151,7 @@ func TestEveryPlantedBugIsCaughtAndNamed(t *testing.T) {
 		rashRollback:   judge.RetryableErrors,
 		internalErrors: judge.RetryableErrors,
 		flippedBits:    judge.IntactData,
+		shortScans:     judge.WholeScans,
 		stuck:          judge.Progress,
 	} {
 		mustCatch(t, b, promise)
@@ -151,32 +163,41 @@ func TestEveryBugPlantedForTheHostileClientsIsCaughtAndNamed(t *testing.T) {
 		promise judge.Promise
 		kind    string
 	}{
-		cursorsRepeat:    {judge.ExactQueries, "cursors"},
-		cursorsByReplica: {judge.SameAnswers, "cursors"},
-		arrivalsUnseen:   {judge.Serializable, "overlap"},
-		leaversUnseen:    {judge.Serializable, "overlap"},
-		oldQueriesPass:   {judge.Serializable, "overlap"},
-		offsetsUnseen:    {judge.Serializable, "overlap"},
-		kindsConflict:    {judge.NoFalseConflicts, "overlap"},
-		limitsIgnored:    {judge.NoFalseConflicts, "overlap"},
-		limitsDrop:       {judge.ExactQueries, "aggregations"},
-		sumsByReplica:    {judge.SameAnswers, "aggregations"},
-		readsAbort:       {judge.AbortedIsFinal, "call-orders"},
-		twoGroups:        {judge.Serializable, "call-orders"},
-		twoCommits:       {judge.AtMostOnce, "call-orders"},
-		oddByReplica:     {judge.SameAnswers, "odd-queries"},
-		oddUnchecked:     {judge.Serializable, "odd-queries"},
-		readOnlyWrites:   {judge.Serializable, "call-orders"},
-		readsAfterCommit: {judge.CommittedPrefix, "call-orders"},
-		forgeryLocks:     {judge.RetryableErrors, "forged-ids"},
-		refusalApplies:   {judge.AbortedIsFinal, "transforms"},
-		refusalHalfDone:  {judge.AbortedIsFinal, "masks"},
-		vagueRefusals:    {judge.RetryableErrors, "transforms"},
-		deferredMovesOn:  {judge.CommittedPrefix, "large-entities"},
-		lookupsMoveOn:    {judge.CommittedPrefix, "long-reads"},
-		batchesMoveOn:    {judge.CommittedPrefix, "long-reads"},
-		dearQueriesStop:  {judge.Isolation, "dear-queries"},
-		quietRepair:      {judge.NoDivergence, "forged-ids"},
+		cursorsRepeat:      {judge.ExactQueries, "cursors"},
+		cursorsByReplica:   {judge.SameAnswers, "cursors"},
+		arrivalsUnseen:     {judge.Serializable, "overlap"},
+		leaversUnseen:      {judge.Serializable, "overlap"},
+		oldQueriesPass:     {judge.Serializable, "overlap"},
+		offsetsUnseen:      {judge.Serializable, "overlap"},
+		kindsConflict:      {judge.NoFalseConflicts, "overlap"},
+		limitsIgnored:      {judge.NoFalseConflicts, "overlap"},
+		limitsDrop:         {judge.ExactQueries, "aggregations"},
+		sumsByReplica:      {judge.SameAnswers, "aggregations"},
+		readsAbort:         {judge.AbortedIsFinal, "call-orders"},
+		twoGroups:          {judge.Serializable, "call-orders"},
+		twoCommits:         {judge.AtMostOnce, "call-orders"},
+		oddByReplica:       {judge.SameAnswers, "odd-queries"},
+		oddUnchecked:       {judge.Serializable, "odd-queries"},
+		readOnlyWrites:     {judge.Serializable, "call-orders"},
+		readsAfterCommit:   {judge.CommittedPrefix, "call-orders"},
+		forgeryLocks:       {judge.RetryableErrors, "forged-ids"},
+		refusalApplies:     {judge.AbortedIsFinal, "transforms"},
+		refusalHalfDone:    {judge.AbortedIsFinal, "masks"},
+		vagueRefusals:      {judge.RetryableErrors, "transforms"},
+		deferredMovesOn:    {judge.CommittedPrefix, "large-entities"},
+		lookupsMoveOn:      {judge.CommittedPrefix, "long-reads"},
+		batchesMoveOn:      {judge.CommittedPrefix, "long-reads"},
+		dearQueriesStop:    {judge.Isolation, "dear-queries"},
+		twinsAcknowledged:  {judge.AtMostOnce, "twins"},
+		doubtInvitesCopies: {judge.AtMostOnce, "new-keys"},
+		wrongNewIDs:        {judge.Durable, "new-keys"},
+		idsRepeat:          {judge.FreshIDs, "allocated-ids"},
+		reservationsLost:   {judge.FreshIDs, "allocated-ids"},
+		conditionsIgnored:  {judge.Versions, "versions"},
+		namespacesMix:      {judge.IntactData, "places"},
+		oldPages:           {judge.ExactQueries, "stored-cursors"},
+		oldBatches:         {judge.CurrentReads, "unfinished-cursors"},
+		quietRepair:        {judge.NoDivergence, "forged-ids"},
 	} {
 		mustCatch(t, b, want.promise, want.kind)
 	}

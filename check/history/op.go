@@ -81,10 +81,11 @@ type Op struct {
 
 // Answer is one reply, or the client's own time-out.
 type Answer struct {
-	Sent int64  `json:"sent,omitempty"`
-	At   int64  `json:"at"`
-	Node string `json:"node,omitempty"`
-	HTTP bool   `json:"http,omitempty"`
+	Sent     int64  `json:"sent,omitempty"`
+	At       int64  `json:"at"`
+	Deadline int64  `json:"deadline,omitempty"`
+	Node     string `json:"node,omitempty"`
+	HTTP     bool   `json:"http,omitempty"`
 	// Stranger marks a call of a gateway's transaction that went to a node, to another gateway, or to
 	// that gateway after it had lost its commit list. None of these need know how the transaction has ended.
 	Stranger bool `json:"stranger,omitempty"`

@@ -38,6 +38,13 @@ var kinds = []kind{
 	{"aggregations", aggregations, 1},
 	{"call-orders", callOrders, 8},
 	{"forged-ids", forgedIDs, 1},
+	{"twins", twins, 1},
+	{"new-keys", newKeys, 3},
+	{"allocated-ids", allocatedIDs, 2},
+	{"versions", versions, 1},
+	{"places", places, 1},
+	{"stored-cursors", storedCursors, 1},
+	{"unfinished-cursors", unfinishedCursors, 0},
 	{"dear-queries", dearQueries, 0},
 	{"dear-transactions", dearTransaction, 0},
 	{"masks", masks, 0},
@@ -83,6 +90,8 @@ type Clients struct {
 	// calmSince is when the last fault was undone, or zero while faults may be active.
 	calmSince atomic.Int64
 	started   atomic.Uint64
+	// allocated and reserved have the call that took each id.
+	allocated, reserved sync.Map
 
 	mutex    sync.Mutex
 	finished []*Trial

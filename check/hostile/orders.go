@@ -219,6 +219,37 @@ func (m *misuse) judgeTwoCommits(mode client.Mode, committed bool) {
 	}
 }
 
+// twins sends two different commits for one group under one id, in turn or at once. At most one may
+// apply, and the other must then neither be acknowledged nor invite its client to run the transaction again.
+func twins(t *Trial) {
+	for id := int64(1); id < 8; id += 2 {
+		c := t.begin(t.anyNode(), client.ReadWrite).excused(history.Irregular)
+		keys := []*pb.Key{t.key(noteKind, id), t.key(noteKind, id+1)}
+		if t.chance(0.5) {
+			t.lookup(c, nil, keys...)
+		}
+		var ops []*history.Op
+		var sending sync.WaitGroup
+		for _, key := range keys {
+			op, request := t.newCommit(c, "one of two commits under one id", upsert(&pb.Entity{Key: key}))
+			node := pick(t, c.node, c.node, t.anyNode())
+			sending.Go(func() { op.Answers = []history.Answer{node.Commit(request, c.timeout())} })
+			if ops = append(ops, op); t.chance(0.5) {
+				sending.Wait()
+			}
+		}
+		sending.Wait()
+		read, reply := t.lookup(caller{node: t.anyNode()}, nil, keys...)
+		isAborted := func(op *history.Op) bool { return op.Last().Code == history.Aborted }
+		switch applied := len(reply.GetFound()); {
+		case applied == 2 || succeeded(ops[0]) && succeeded(ops[1]):
+			t.object(judge.AtMostOnce, "Two different commits under one id were both applied, or both acknowledged.", ops[0], ops[1], read)
+		case applied == 1 && slices.ContainsFunc(ops, isAborted):
+			t.object(judge.AbortedIsFinal, "A transaction was told ABORTED, and committed.", ops[0], ops[1], read)
+		}
+	}
+}
+
 // forgedIDs reads and commits with damaged transaction ids. Whatever such a commit
 // is told must be true, and it must not keep later transactions from committing.
 func forgedIDs(t *Trial) {

@@ -109,7 +109,11 @@ func orderBy(property string, descending bool) *pb.PropertyOrder {
 
 // query asks for the entities of one kind in the trial's group that pass all the filters.
 func (t *Trial) query(kind string, filters ...*pb.Filter) *pb.Query {
-	root := keyValue(client.GroupKey(t.Group.Name))
+	return queryIn(t.Group.Name, kind, filters...)
+}
+
+func queryIn(group, kind string, filters ...*pb.Filter) *pb.Query {
+	root := keyValue(client.GroupKey(group))
 	all := append([]*pb.Filter{where(keyProperty, pb.PropertyFilter_HAS_ANCESTOR, root)}, filters...)
 	return &pb.Query{
 		Kind:   []*pb.KindExpression{{Name: kind}},

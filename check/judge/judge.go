@@ -34,6 +34,9 @@ const (
 	NoFalseConflicts Promise = "a transaction commits if nothing that it read has changed"
 	Isolation        Promise = "an expensive request delays nobody outside its own group"
 	NoDivergence     Promise = "the replicas never report a difference among themselves"
+	FreshIDs         Promise = "an allocated id is new, and not a reserved one"
+	Versions         Promise = "versions rise, are the same everywhere, and decide conditional writes"
+	WholeScans       Promise = "a scan lists each group that had an entity when it began"
 	// Undecided is no promise of the store's. A record that cannot be judged fails too.
 	Undecided Promise = "the record can be judged"
 )

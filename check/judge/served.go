@@ -41,11 +41,12 @@ func failed(a history.Answer) bool {
 	return a.Code == history.Unavailable || a.Code == history.ResourceExhausted || a.Code == history.DeadlineExceeded || a.Code == history.Unknown
 }
 
-// outlastedItsClient reports whether a call failed at its client's deadline. The code alone does not show that: a
-// Rollback gets UNKNOWN for any reason, and a commit without an id gets DEADLINE_EXCEEDED whenever it is left in doubt.
+// deadlineSlack is how much sooner than its client the store may take a deadline to have passed.
+const deadlineSlack = 10 * time.Millisecond
+
+// outlastedItsClient reports whether a call failed at its client's deadline, and because of it. The code
+// alone does not show that, since a Rollback or a commit in doubt gets one code for any reason.
 func outlastedItsClient(a history.Answer) bool {
-	if a.Code == history.Unknown || a.Code == history.DeadlineExceeded && strings.Contains(a.Message, "may still commit") {
-		return strings.Contains(a.Message, "deadline passed")
-	}
-	return a.Code == history.DeadlineExceeded
+	saysSo := strings.Contains(a.Message, "deadline passed") || a.Code == history.DeadlineExceeded && !strings.Contains(a.Message, "may still commit")
+	return saysSo && a.At >= a.Deadline-int64(deadlineSlack)
 }

@@ -39,6 +39,8 @@ func TestARefusalInACalmSpellIsKnownByItsWords(t *testing.T) {
 		{history.Answer{Rollback: true, Code: history.Unknown, Message: "the request's deadline passed"}, false},
 		{history.Answer{Code: history.DeadlineExceeded, Message: "a refused this call. The write may still commit"}, true},
 		{history.Answer{Code: history.DeadlineExceeded, Message: "the request's deadline passed. The write may still commit"}, false},
+		{history.Answer{Code: history.Unavailable, Message: "the request's deadline passed. The write may still commit"}, false},
+		{history.Answer{Code: history.DeadlineExceeded, Message: "the request's deadline passed", Deadline: int64(time.Second)}, true},
 	} {
 		op := &history.Op{Answers: []history.Answer{c.answer}}
 		if got := Served([]*history.Op{op}, history.Span{To: 20}, time.Second); (got != nil) != c.broken {

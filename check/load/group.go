@@ -61,6 +61,8 @@ type Group struct {
 	users                    atomic.Pointer[[2]string]
 	writes, inFlight, doubts atomic.Int64
 	actions                  sync.WaitGroup
+	// lasting is called at each acknowledged write to a counter, which is never deleted.
+	lasting func()
 
 	mutex sync.Mutex
 	ops   []*history.Op
@@ -100,7 +102,7 @@ func newGroup(run string, number int, class *class, regions []string) *Group {
 
 // NewLoggedGroup returns a group for clients outside this package, which is audited like any other.
 func NewLoggedGroup(name string) *Group {
-	return &Group{Name: name, class: &class{logged: true}}
+	return &Group{Name: name, class: &class{logged: true}, lasting: func() {}}
 }
 
 // NewEntry returns a write that only appends itself to the group's log.
@@ -150,6 +152,8 @@ func (g *Group) allCells() []string {
 func (g *Group) Record(op *history.Op) {
 	if op.InDoubt() {
 		g.doubts.Add(1)
+	} else if len(op.Adds) > 0 && op.Success() != nil {
+		g.lasting()
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()

@@ -41,6 +41,7 @@ type Load struct {
 	live    [][]*Group
 	spent   []*Group
 	created int
+	written []string
 }
 
 // New prepares a load on the given nodes.
@@ -67,7 +68,20 @@ func (l *Load) SetNodes(nodes []*client.Node) { l.nodes.Store(&nodes) }
 
 func (l *Load) newGroup(class *class) *Group {
 	l.created++
-	return newGroup(l.options.Run, l.created, class, l.regions)
+	group := newGroup(l.options.Run, l.created, class, l.regions)
+	group.lasting = sync.OnceFunc(func() {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.written = append(l.written, group.Name)
+	})
+	return group
+}
+
+// Written returns the groups that are known to have an entity, now and for good.
+func (l *Load) Written() []string {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.Clip(l.written)
 }
 
 // Run starts actions until ctx ends.
