@@ -4,7 +4,7 @@
 # apart from the rest: it turns on the protocol's planted bugs, which no binary of ours may have.
 
 .PHONY: build demo dist quick test soak journal checker check setup-lint setup-test compile-tests install-clients
-.PHONY: lint lint-rust lint-scripts test-go test-rust test-crashes test-floods test-sim test-check test-console test-clients
+.PHONY: lint lint-rust lint-scripts test-go test-rust test-crashes test-floods test-sim test-check test-planted-bugs test-console test-clients
 
 export PATH := $(CURDIR)/target/tools/bin:$(PATH)
 PRODUCT := --release --locked --workspace --exclude quorate-sim
@@ -38,7 +38,7 @@ soak: setup-test ## long runs, which take about an hour
 	cargo run $(SIM) -- seeds 500000 --first $$(date +%s)000 --threads $$(nproc)
 	cargo run $(SIM) -- models --long
 	QUORATE_SEEDS=50000 cargo test $(SIM) --test transactions keep_their_promises
-	$(IN_TURN) test-floods dist check CHECK="--length 15m"
+	$(IN_TURN) test-floods test-planted-bugs dist check CHECK="--length 15m"
 	tests/packages
 	cargo test $(PRODUCT) --test cluster -- --ignored twenty_thousand
 	@# Four times as many tests at once as the cores can carry.
@@ -104,8 +104,21 @@ check: build checker ## try to break the promises of docs/guarantees.md; pass fl
 
 test-check: build checker
 	target/release/quorate-check --length 45s --storm 10s --rate 400
-	target/release/quorate-check --length 25s --storm 8s --rate 400 --secure --hostile "" --calm 0 \
-		--faults full-disk,power-cut,damage,clone,readdress,clock,tokens,cut
+	target/release/quorate-check --length 25s --storm 8s --rate 400 --direct --secure --hostile "" --calm 0 \
+		--faults full-disk,power-cut,damage,clone,readdress,clock,tokens,cut,standstill
+
+# The check must name the promise that a planted bug breaks.
+CATCH = QUORATE_SABOTAGE=$(1) target/release/quorate-check --binary target/sabotage/quorate --dir target/sabotage \
+	--length 2m --storm 10s --rate 400 --calm 0 --hostile call-orders,forged-ids --faults gateway-kill,gateway-pause,gateway-wipe \
+	> target/sabotage/$(1).log; cat target/sabotage/$(1).log; grep -qE 'cases break "($(2))' target/sabotage/$(1).log
+
+test-planted-bugs: checker ## the check catches gateways that break a safety rule
+	cargo build --release --locked -p quorate --features sabotage
+	mkdir -p target/sabotage && mv target/release/quorate target/sabotage/
+	$(IN_TURN) build
+	$(call CATCH,RecordBeforeSending,an aborted or refused|Rollback succeeds)
+	$(call CATCH,OnlyOpenTransactionsWrite,transactions are strictly serializable)
+	rm -r target/sabotage
 
 test-console: build
 	npm ci --prefix tests/console --no-audit --no-fund --ignore-scripts

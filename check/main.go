@@ -29,7 +29,7 @@ type options struct {
 
 	binary, readers, faults string
 	nodesPerRegion, port    int
-	partitions              int
+	partitions, regions     int
 	// demoFlags are whatever follows "--".
 	demoFlags []string
 
@@ -54,6 +54,7 @@ func parseFlags() options {
 	flag.StringVar(&o.faults, "faults", strings.Join(demo.FaultNames(), ","), "the kinds of fault to draw from")
 	flag.BoolVar(&o.secure, "secure", false, "run the demo with TLS and tokens, and revoke tokens during the run")
 	flag.BoolVar(&o.direct, "direct", false, "start no gateways, and send every call straight to a node")
+	flag.IntVar(&o.regions, "regions", 5, "the demo's regions: 3, 5 or 7")
 	flag.IntVar(&o.nodesPerRegion, "nodes-per-region", 1, "the demo's size")
 	flag.IntVar(&o.partitions, "partitions", 4, "the demo's partitions; each start of a node draws between one worker and this many")
 	flag.IntVar(&o.port, "port", 0, "the demo's first port (default: free ones)")

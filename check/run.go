@@ -93,7 +93,7 @@ func (r run) examineDemo(ctx context.Context) error {
 		return err
 	}
 	kinds := strings.FieldsFunc(r.faults, func(c rune) bool { return c == ',' })
-	flags := slices.Concat([]string{"--port", strconv.Itoa(r.port), "--readers", r.readers, "--indexes", indexes,
+	flags := slices.Concat([]string{"--port", strconv.Itoa(r.port), "--readers", r.readers, "--indexes", indexes, "--regions", strconv.Itoa(r.regions),
 		"--nodes-per-region", strconv.Itoa(r.nodesPerRegion), "--partitions", strconv.Itoa(r.partitions)}, demo.Flags(kinds), r.demoFlags)
 	if r.secure {
 		flags = append(flags, "--secure")

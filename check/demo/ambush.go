@@ -28,8 +28,11 @@ var ambushes = []ambush{
 // the new node has superseded the old one, and has not yet copied the votes.
 func (s *Storms) handover(region string) {
 	others := shuffled(s.random, s.regionsBut(region))
-	witnesses, absent := others[:2], others[2:]
-	older := map[string]bool{witnesses[0]: s.random.IntN(4) > 0, witnesses[1]: s.random.IntN(2) > 0}
+	witnesses, absent := others[:s.spare()], others[s.spare():]
+	older := map[string]bool{witnesses[0]: s.random.IntN(4) > 0}
+	for _, witness := range witnesses[1:] {
+		older[witness] = s.random.IntN(2) > 0
+	}
 	for _, m := range s.idle(func(m *member) bool { return older[m.Region] && !m.copied }) {
 		m.copied = true
 		s.copyFolder(m, 0)
@@ -45,8 +48,9 @@ func (s *Storms) handover(region string) {
 	s.inject("heal")
 	for _, witness := range witnesses {
 		s.inject("slow", witness, "700")
-		s.inject("cut", witness, absent[0])
-		s.inject("cut", witness, absent[1])
+		for _, other := range absent {
+			s.inject("cut", witness, other)
+		}
 	}
 	time.Sleep(s.within(2500 * time.Millisecond))
 	for _, m := range s.idle(in(witnesses...)) {
@@ -75,7 +79,7 @@ func (s *Storms) relapse(region string) {
 	s.inject("dark", others[0])
 	time.Sleep(3 * time.Second)
 	s.episode(target, s.lasting(), s.loseDisk(target, true))
-	s.rebootAll(others[s.random.IntN(3):])
+	s.rebootAll(others[s.random.IntN(s.spare()+1):])
 	time.Sleep(time.Second)
 	s.inject("heal")
 }
@@ -112,7 +116,7 @@ func (s *Storms) moveShards(region string) (sources, targets []*member) {
 // heir replaces a node in one region or two, and reboots all the others. Every shard of
 // the dead, perhaps the map's own, then needs its heirs in order to recover.
 func (s *Storms) heir(region string) {
-	bereaved := append([]string{region}, shuffled(s.random, s.regionsBut(region))[:s.random.IntN(2)]...)
+	bereaved := append([]string{region}, shuffled(s.random, s.regionsBut(region))[:s.random.IntN(s.spare())]...)
 	s.restoreAddresses() // A spare may be needed.
 	var wills []will
 	for _, region := range bereaved {
@@ -132,8 +136,8 @@ func (s *Storms) heir(region string) {
 	}
 }
 
-// twoOrders is about how long it takes to replace two nodes, since each is first given time to answer.
-const twoOrders = 7 * time.Second
+// allOrders is about how long it takes to replace a node in each spare region, since each is first given time to answer.
+func (s *Storms) allOrders() time.Duration { return time.Duration(s.spare()) * 3500 * time.Millisecond }
 
 // will says which node is to die, and one that inherits from it.
 type will struct {
@@ -158,9 +162,9 @@ func (s *Storms) drawWill(region string) will {
 func (s *Storms) execute(w will) {
 	if w.sole {
 		s.order("replace", w.dead.Name, "--with", w.heir.Name) // Refused unless the heir answers.
-		s.waylayHeir(w.heir, twoOrders)
+		s.waylayHeir(w.heir, s.allOrders())
 	} else {
-		s.waylayHeir(w.heir, twoOrders)
+		s.waylayHeir(w.heir, s.allOrders())
 		s.order("replace", w.dead.Name)
 	}
 	// The dead node mostly stays silent: as a zombie it could stand in for its heir.

@@ -11,9 +11,6 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// mostWrongClocks keeps most regions' wall clocks right, so that update times can be judged.
-const mostWrongClocks = 2
-
 // clockErrors stay within the lifetime of a certificate.
 var clockErrors = []time.Duration{3 * time.Second, 11 * time.Minute, 6 * time.Hour, 365 * 24 * time.Hour}
 
@@ -21,11 +18,11 @@ var clockErrors = []time.Duration{3 * time.Second, 11 * time.Minute, 6 * time.Ho
 // may be restarted, so that they have never known the right time, and may hear only one other region.
 func (s *Storms) wrongClock() bool {
 	region := pick(s.random, s.targets)
-	if len(s.clockErrors) == mostWrongClocks {
+	if len(s.clockErrors) == s.spare() { // Most clocks stay right, so that update times can be judged.
 		region = pick(s.random, slices.Sorted(maps.Keys(s.clockErrors)))
 	}
 	offset := pick(s.random, clockErrors) * pick(s.random, []time.Duration{1, 1, -1})
-	if s.random.IntN(2) == 0 {
+	if len(s.targets) > 1 && s.random.IntN(2) == 0 {
 		others := slices.DeleteFunc(slices.Clone(s.targets), func(other string) bool { return other == region })
 		for _, far := range s.regionsBut(region, pick(s.random, others)) {
 			s.inject("cut", region, far)

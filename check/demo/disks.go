@@ -22,7 +22,7 @@ func (s *Storms) mayLoseDisk(victim *member) bool {
 			others[m.Region] = true
 		}
 	}
-	return len(others) < 2
+	return len(others) < s.spare()
 }
 
 func (s *Storms) wipe() bool {
@@ -104,11 +104,11 @@ func (s *Storms) amnesia() bool {
 	m := nodes[max(0, slices.IndexFunc(nodes, func(m *member) bool { return m.copied }))]
 	others := shuffled(s.random, s.regionsBut(m.Region))
 	s.inject("heal")
-	s.splitOff(others[:2])
+	s.splitOff(others[:s.spare()])
 	time.Sleep(2 * time.Second)
 	s.episode(m, 0, s.loseDisk(m, m.copied))
 	s.inject("heal")
-	for _, witness := range others[2:] {
+	for _, witness := range others[s.spare():] {
 		s.inject("dark", witness)
 	}
 	time.Sleep(2 * time.Second)

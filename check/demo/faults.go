@@ -87,13 +87,13 @@ func (s *Storms) cut(flags ...string) bool {
 
 // split leaves two regions that hear each other, and nobody else.
 func (s *Storms) split() bool {
-	s.splitOff(shuffled(s.random, s.targets)[:2])
+	s.splitOff(shuffled(s.random, s.targets)[:s.spare()])
 	return true
 }
 
-func (s *Storms) splitOff(pair []string) {
-	for _, inside := range pair {
-		for _, outside := range s.regionsBut(pair...) {
+func (s *Storms) splitOff(minority []string) {
+	for _, inside := range minority {
+		for _, outside := range s.regionsBut(minority...) {
 			s.inject("cut", inside, outside)
 		}
 	}

@@ -53,13 +53,17 @@ func (s *Storms) lastCopy(region string) {
 	keeper := s.oneOfSeveralHolders(region)
 	others := shuffled(s.random, s.regionsBut(region))
 	// The regions that forget have second holders, so that the shard map may be outside the damage.
-	forgetful := []*member{s.oneOfSeveralHolders(others[0]), s.oneOfSeveralHolders(others[1])}
+	var forgetful []*member
+	for _, other := range others[:s.spare()] {
+		forgetful = append(forgetful, s.oneOfSeveralHolders(other))
+	}
 	s.fail(s.takeNewCopy(forgetful[0]))
-	s.splitOff(others[2:])
+	s.splitOff(others[s.spare():])
 	time.Sleep(3 * time.Second)
 	s.episode(keeper, rebuildAfter+14*time.Second, s.crash)
-	s.episode(forgetful[0], 0, s.loseDisk(forgetful[0], true))
-	s.episode(forgetful[1], 0, s.loseDisk(forgetful[1], false))
+	for i, m := range forgetful {
+		s.episode(m, 0, s.loseDisk(m, i == 0))
+	}
 	time.Sleep(500 * time.Millisecond)
 	s.inject("heal")
 	s.episodes.Wait()

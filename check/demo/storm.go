@@ -22,8 +22,8 @@ const recoveryLimit = 90 * time.Second
 // Storms draws faults at random, and lets them overlap.
 //
 // A wild storm may hit everything, and ends with a heal after which all
-// regions must answer. Every third storm hits only two regions, and the other
-// three must answer while those are still broken.
+// regions must answer. Every third storm hits only a minority of the regions, and the
+// others must answer while those are still broken.
 type Storms struct {
 	demo     *Demo
 	length   time.Duration
@@ -109,7 +109,7 @@ func (s *Storms) Storm(ctx context.Context) ([]string, error) {
 	s.targets = s.regions
 	minority := s.storms%3 == 0 && len(s.kinds) > 0
 	if minority {
-		s.targets = shuffled(s.random, s.regions)[:2]
+		s.targets = shuffled(s.random, s.regions)[:s.spare()]
 	}
 	s.note("storm %d, on %s", s.storms, strings.Join(s.targets, " "))
 	if s.reshapes && ctx.Err() == nil && s.random.IntN(2) == 0 {
@@ -205,6 +205,9 @@ func (s *Storms) awaitReady() error {
 	}
 	return nil
 }
+
+// spare is how many regions the cluster can do without. The comments in this package speak of five regions, and so of two.
+func (s *Storms) spare() int { return len(s.regions) / 2 }
 
 func (s *Storms) regionsBut(these ...string) []string {
 	return slices.DeleteFunc(slices.Clone(s.regions), func(region string) bool { return slices.Contains(these, region) })

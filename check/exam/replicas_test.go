@@ -67,7 +67,7 @@ type library struct {
 	groups   map[string]version
 	sessions map[string]*session
 	locked   map[string]bool
-	// versions has every entity that was ever written. Ids and versions come from one counter.
+	// versions has every entity that was ever written with an edition. Ids and versions come from one counter.
 	versions sync.Map
 	counter  int64
 	reserved map[int64]bool
@@ -282,6 +282,9 @@ func (r replica) write(mutations []*pb.Mutation) (reply *pb.CommitResponse, refu
 			value := transformed(next[group][name].GetProperties()[transform.Property], transform)
 			entity = &pb.Entity{Key: entity.Key, Properties: with(entity.Properties, transform.Property, value)}
 			result.TransformResults = append(result.TransformResults, value)
+		}
+		if entity.GetProperties()["edition"] != nil {
+			r.library.versions.Store(entity, result.Version)
 		}
 		if next[group][name] = entity; entity == nil {
 			delete(next[group], name)
