@@ -117,7 +117,7 @@ test-planted-bugs: checker ## the check catches gateways that break a safety rul
 	mkdir -p target/sabotage && mv target/release/quorate target/sabotage/
 	$(IN_TURN) build
 	$(call CATCH,RecordBeforeSending,an aborted or refused|Rollback succeeds)
-	$(call CATCH,OnlyOpenTransactionsWrite,transactions are strictly serializable)
+	$(call CATCH,OnlyOpenTransactionsWrite,an aborted or refused|transactions are strictly serializable)
 	rm -r target/sabotage
 
 test-console: build

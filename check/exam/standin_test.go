@@ -7,12 +7,14 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	pb "cloud.google.com/go/datastore/apiv1/datastorepb"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 )
@@ -79,6 +81,17 @@ var (
 	errUnavailable = status.Error(codes.Unavailable, "the answer was dropped")
 	errDidNothing  = status.Error(codes.Unavailable, "This call did nothing.")
 )
+
+// inDoubt gives a commit without an id a code after which its library does not send it again.
+func inDoubt(ctx context.Context, request *pb.CommitRequest) error {
+	switch library := strings.Join(metadata.ValueFromIncomingContext(ctx, "x-goog-api-client"), " "); {
+	case request.GetTransaction() != nil:
+		return errUnavailable
+	case strings.Contains(library, "gl-java/"):
+		return errInDoubt
+	}
+	return status.Error(codes.DeadlineExceeded, "the write may still commit")
+}
 
 func (s *standIn) sometimes(b bug) bool { return s.bug == b && rand.IntN(5) == 0 }
 
@@ -216,7 +229,7 @@ func keyOf(m *pb.Mutation) *pb.Key {
 	return cmp.Or(m.GetDelete(), cmp.Or(m.GetUpsert(), m.GetInsert(), m.GetUpdate()).GetKey())
 }
 
-func (s *standIn) Commit(_ context.Context, request *pb.CommitRequest) (*pb.CommitResponse, error) {
+func (s *standIn) Commit(ctx context.Context, request *pb.CommitRequest) (*pb.CommitResponse, error) {
 	time.Sleep(rand.N(20 * time.Millisecond))
 	s.mutex.Lock()
 	g := s.group(keyOf(request.Mutations[0]))
@@ -229,7 +242,7 @@ func (s *standIn) Commit(_ context.Context, request *pb.CommitRequest) (*pb.Comm
 	g.released = max(g.released, made)
 	switch {
 	case s.drops():
-		return nil, errUnavailable
+		return nil, inDoubt(ctx, request)
 	case s.sometimes(abortedCommits):
 		return nil, status.Error(codes.Aborted, "not really")
 	case s.sometimes(falseComfort):
