@@ -4,8 +4,10 @@
 //! [`Disk::install`] are visible when they return, and need no sync of their own. All of them are
 //! atomic, and a crash may lose only a suffix of them, in the order in which they became visible.
 
+use std::any::Any;
 use std::cmp::Ordering;
 use std::ops::{ControlFlow, RangeInclusive};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -487,6 +489,35 @@ pub struct Advance {
     pub head: Head,
     /// This copy is confirmed up to here. The disk keeps what a [`Recheck`] needs of all later slots.
     pub confirmed: Slot,
+    /// What the first few of the entries were forecast to do. The disk need not execute those again, unless the rows have
+    /// changed since.
+    pub forecasts: Vec<Forecast>,
+}
+
+/// A request to execute some entries that may yet be chosen, and to change nothing.
+#[derive(Clone, Debug)]
+pub struct Outlook {
+    /// The group for whose log the entries have been proposed.
+    pub group: GroupId,
+    /// The last slot that the group has applied.
+    pub after: Slot,
+    /// The forecasts of the slots that follow that one, in order.
+    pub earlier: Vec<Forecast>,
+    /// The entries of the slots that follow those, in order.
+    pub entries: Vec<Entry>,
+}
+
+/// What an entry will do to a copy, if it is chosen after the very entries that were executed before it.
+#[derive(Clone, Debug)]
+pub struct Forecast {
+    /// The entry's slot.
+    pub slot: Slot,
+    /// The digest that the copy will have after that slot.
+    pub digest: Digest,
+    /// As in [`History::installed`], for the copy on which the entry was executed.
+    pub installed: Slot,
+    /// The rows and the outcomes, which only the [`Disk`] can interpret.
+    pub result: Arc<dyn Any + Send + Sync>,
 }
 
 /// What came of executing again all the slots of a copy that were not confirmed when it was last written, here or
@@ -535,7 +566,7 @@ pub struct Advanced {
 }
 
 /// The blocking side of storage, for [`Job`](crate::Job)s. Calls may run side by side, but never
-/// two of `advance` and `install` for one group.
+/// two of `advance`, `forecast` and `install` for one group.
 ///
 /// Rows that cannot be read are not an error of any of these calls. The disk marks their group as *damaged*
 /// until the last page of another state is installed. A damaged group keeps its acceptor state, its votes and
@@ -566,6 +597,12 @@ pub trait Disk {
     /// are not in use are only catching up, and are not worth caching.
     fn advance_in_bulk(&self, advances: &[Advance], _in_use: bool) -> Result<Vec<Advanced>, Self::Error> {
         advances.iter().map(|advance| self.advance(advance, Effort::Quick)).collect()
+    }
+
+    /// Executes as many of the first entries as a quick apply would, and changes nothing. That is none if the group is damaged,
+    /// or if the earlier forecasts do not continue its state.
+    fn forecast(&self, _: &Outlook) -> Result<Vec<Forecast>, Self::Error> {
+        Ok(Vec::new())
     }
 
     /// The group's digest after that slot, unless the slot has not been applied or has been trimmed.

@@ -144,7 +144,7 @@ impl Image {
                 batch.records.iter().for_each(|record| self.record(record, shards));
                 self.stamp = batch.stamp;
             }
-            Change::Apply(Advance { group, entries, head, confirmed }, mistake) => {
+            Change::Apply(Advance { group, entries, head, confirmed, .. }, mistake) => {
                 let group = self.groups.entry(*group).or_default();
                 if !group.is_damaged {
                     group.undo.after = group.undo.after.max(*confirmed);
@@ -457,7 +457,7 @@ impl Disk for Lent<'_> {
 
     fn advance(&self, advance: &Advance, effort: Effort) -> Result<Advanced, Infallible> {
         let mut drive = self.0.borrow_mut();
-        let Advance { group, entries, head, confirmed } = advance;
+        let Advance { group, entries, head, confirmed, .. } = advance;
         let quick = entries.iter().take_while(|entry| !entry.txns.iter().any(is_expensive)).count();
         let is_damaged = drive.visible.is_damaged(*group);
         let taken = match effort {
@@ -476,7 +476,13 @@ impl Disk for Lent<'_> {
         if let Some(first) = taken.first() {
             let mistake = drive.next_mistake.take_if(|_| !first.txns.is_empty() && !is_damaged);
             let head = taken.iter().fold(before, Head::after);
-            let taken = Advance { group: *group, entries: taken.to_vec(), head, confirmed: *confirmed };
+            let taken = Advance {
+                group: *group,
+                entries: taken.to_vec(),
+                head,
+                confirmed: *confirmed,
+                forecasts: Vec::new(),
+            };
             outcomes = drive.change(Change::Apply(taken, mistake));
         }
         let (head, digest) = stored(&drive).unwrap_or_default();

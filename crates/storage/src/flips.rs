@@ -85,7 +85,10 @@ impl Replica {
         let entry = Entry { txns: [commit.into_txn()].into(), ..Entry::default() };
         let (head, confirmed) = (head.after(&entry), head.applied);
         self.store
-            .advance(&Advance { group: group(), entries: vec![entry], head, confirmed }, Effort::Long)
+            .advance(
+                &Advance { group: group(), entries: vec![entry], head, confirmed, forecasts: Vec::new() },
+                Effort::Long,
+            )
             .unwrap();
     }
 

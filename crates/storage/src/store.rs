@@ -172,7 +172,13 @@ impl Store {
     pub fn apply(&self, group: GroupId, mut entries: &[Entry], head: Head) -> Result<Vec<Option<Bytes>>> {
         let mut outcomes = Vec::new();
         while !entries.is_empty() {
-            let advance = Advance { group, entries: entries.to_vec(), head, confirmed: head.applied };
+            let advance = Advance {
+                group,
+                entries: entries.to_vec(),
+                head,
+                confirmed: head.applied,
+                forecasts: Vec::new(),
+            };
             let advanced = self.advance(&advance, Effort::Long)?;
             entries = &entries[entries.len() - head.applied.since(advanced.head.applied) as usize..];
             outcomes.extend(advanced.outcomes);

@@ -171,7 +171,10 @@ mod tests {
         let entry = Entry { txns: [commit.into_txn()].into(), ..Entry::default() };
         let head = store.load(group).unwrap().head.after(&entry);
         store
-            .advance(&Advance { group, entries: vec![entry], head, confirmed: Slot(0) }, Effort::Long)
+            .advance(
+                &Advance { group, entries: vec![entry], head, confirmed: Slot(0), forecasts: Vec::new() },
+                Effort::Long,
+            )
             .unwrap();
         store.view(group, Reach::Disk).unwrap()
     }

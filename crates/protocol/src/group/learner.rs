@@ -425,7 +425,13 @@ impl Group {
         // A damaged copy may be mended at any moment, and need not turn out to be the confirmed one.
         let may_trim = self.state.provenance.is_some() && self.is_choice_saved(cx);
         let confirmed = if may_trim { self.confirmed() } else { Slot(0) };
-        let advance = Advance { group: self.id, entries: offered.cloned().collect(), head, confirmed };
+        let advance = Advance {
+            group: self.id,
+            entries: offered.cloned().collect(),
+            head,
+            confirmed,
+            forecasts: Vec::new(),
+        };
         if is_long {
             cx.env.count(Event::LongApply);
             cx.env.start(Work::ApplyAtLength { advance, background: self.is_background(cx) });

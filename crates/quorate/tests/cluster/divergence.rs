@@ -94,7 +94,10 @@ async fn with_one_execution(is_repeatable: bool) -> Rig {
     let (entry, digest) = (Entry::default(), before.provenance.unwrap().digest.0);
     let (head, confirmed) = (before.head.after(&entry), before.head.applied);
     stores[0]
-        .advance(&Advance { group: group(), entries: vec![entry], head, confirmed }, Effort::Long)
+        .advance(
+            &Advance { group: group(), entries: vec![entry], head, confirmed, forecasts: Vec::new() },
+            Effort::Long,
+        )
         .unwrap();
     // An execution that begins with another digest ends with another one.
     let page = quorate_storage::rewrite_page(&stores[0].export(group(), None).unwrap().unwrap(), |_, row| {
@@ -151,7 +154,13 @@ fn increment(id: u8) -> Entry {
 fn execute(store: &Store, entries: &[Entry]) {
     for entry in entries {
         let head = store.load(group()).unwrap().head.after(entry);
-        let advance = Advance { group: group(), entries: vec![entry.clone()], head, confirmed: Slot(0) };
+        let advance = Advance {
+            group: group(),
+            entries: vec![entry.clone()],
+            head,
+            confirmed: Slot(0),
+            forecasts: Vec::new(),
+        };
         store.advance(&advance, Effort::Long).unwrap();
     }
     store.sync().unwrap();
@@ -457,6 +466,7 @@ async fn restarted_nodes_without_a_majority_serve_snapshot_reads_from_what_is_co
         head: before.after(&entry),
         entries: vec![entry],
         confirmed: before.applied,
+        forecasts: Vec::new(),
     };
     let outcome = stores[0].advance(&advance, Effort::Long).unwrap().outcomes.remove(0).unwrap();
     assert!(matches!(Outcome::decode(&outcome), Ok(Outcome::Committed(_))));

@@ -113,7 +113,13 @@ pub fn replay(parts: &Parts, record: Applied, at: Position, entry: Option<Entry>
     let is_same_copy =
         record.confirmed > Slot(0) && state().is_ok_and(|it| it.digest == record.digest_before);
     let confirmed = if is_same_copy { record.confirmed } else { Slot(0) };
-    let advance = Advance { group, entries, head: Head { applied: slot, ..Head::default() }, confirmed };
+    let advance = Advance {
+        group,
+        entries,
+        head: Head { applied: slot, ..Head::default() },
+        confirmed,
+        forecasts: Vec::new(),
+    };
     let decided =
         decide_or_mark(parts, &advance, Effort::Long, During::Replay).map_err(|error| match error {
             Error::Refused(why) => {
@@ -209,7 +215,8 @@ fn decide<'a>(parts: &'a Parts, advance: &'a Advance, effort: Effort, reach: Rea
 /// Executes the next of the entries that a damaged group has passed over, on the `view` of what is beneath its mark.
 pub fn make_up_for(lock: GroupLock<'_>, view: &View, catalog: &Catalog, entry: Entry) -> Result<()> {
     let head = view.head().after(&entry);
-    let advance = Advance { group: lock.group, entries: vec![entry], head, confirmed: Slot(0) };
+    let advance =
+        Advance { group: lock.group, entries: vec![entry], head, confirmed: Slot(0), forecasts: Vec::new() };
     let Decided { lock, write, work, .. } =
         match execute(lock, view, &advance, Effort::Long, catalog, Window::default())? {
             Attempt::Decided(decided) => decided,
@@ -235,7 +242,7 @@ fn execute<'a>(
     catalog: &Catalog,
     mut window: Window,
 ) -> Result<Attempt<'a>> {
-    let &Advance { group, ref entries, head, confirmed } = advance;
+    let &Advance { group, ref entries, head, confirmed, .. } = advance;
     let before = view.record().state;
     if before.head.applied.0.checked_add(entries.len() as u64) != Some(head.applied.0) {
         return Err(Error::Refused(format!(

@@ -62,6 +62,7 @@ impl Mailboxes {
             head: head.after(&entry),
             entries: vec![entry.clone()],
             confirmed: head.applied,
+            forecasts: Vec::new(),
         };
         // A store that is behind may block, or apply nothing.
         while *head != advance.head {

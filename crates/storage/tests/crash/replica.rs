@@ -174,6 +174,7 @@ impl<'a> Replica<'a> {
             entries,
             head: moments[moments.len() - 1].head,
             confirmed: Slot(moments[0].head.applied.0.saturating_sub(2)),
+            forecasts: Vec::new(),
         }
     }
 
@@ -273,6 +274,7 @@ impl<'a> Replica<'a> {
                 entries: vec![moment.entry.clone()],
                 head: moment.head,
                 confirmed: moment.head.applied,
+                forecasts: Vec::new(),
             };
             assert!(moment.has_digest(peer.advance(&advance, Effort::Long).unwrap().digest));
         }

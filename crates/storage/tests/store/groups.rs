@@ -221,7 +221,13 @@ fn applying_in_bulk_does_the_same_as_one_by_one_or_nothing_at_all() {
     for slot in 1..=2 {
         let advance = |user| {
             let entries = vec![delivery(user, slot, 10 * user as usize)];
-            Advance { group: group(user), entries, head: head(slot as u64), confirmed: Slot(0) }
+            Advance {
+                group: group(user),
+                entries,
+                head: head(slot as u64),
+                confirmed: Slot(0),
+                forecasts: Vec::new(),
+            }
         };
         let mut advances: Vec<_> = users.clone().map(advance).collect();
         let apply = |it: &Advance| one_by_one.store.apply(it.group, &it.entries, it.head).unwrap();
@@ -255,6 +261,7 @@ fn an_entry_is_not_executed_after_a_gap() {
         head: entries.iter().fold(Head::default(), Head::after),
         entries,
         confirmed: Slot(0),
+        forecasts: Vec::new(),
     };
 
     let disk = Fixture::new();

@@ -34,6 +34,7 @@ fn a_view_is_one_moment_and_no_older_than_any_before_it() {
                     entries: vec![entry],
                     head: head(message),
                     confirmed: head(message - 1).applied,
+                    forecasts: Vec::new(),
                 };
                 disk.store.advance_in_bulk(&[advance], message % 2 == 0).unwrap();
             } else {

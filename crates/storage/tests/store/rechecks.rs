@@ -23,8 +23,13 @@ fn advance(disk: &Fixture, mut entries: &[Entry], confirmed: u64) {
     while !entries.is_empty() {
         let before = disk.store.load(group(1)).unwrap().head;
         let head = entries.iter().fold(before, Head::after);
-        let advance =
-            Advance { group: group(1), entries: entries.to_vec(), head, confirmed: Slot(confirmed) };
+        let advance = Advance {
+            group: group(1),
+            entries: entries.to_vec(),
+            head,
+            confirmed: Slot(confirmed),
+            forecasts: Vec::new(),
+        };
         let after = disk.store.advance(&advance, Effort::Long).unwrap().head;
         entries = &entries[after.applied.since(before.applied) as usize..];
     }

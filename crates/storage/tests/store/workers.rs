@@ -19,6 +19,7 @@ fn the_usual_write_never_leaves_memory() {
             entries: vec![entry],
             head: head(slot),
             confirmed: head(slot - 1).applied,
+            forecasts: Vec::new(),
         };
         digests.push(Some(memory.advance(&advance, Effort::Quick).unwrap().digest));
         disk.store.checkpoint().unwrap();
@@ -40,6 +41,7 @@ fn an_apply_that_would_block_changes_nothing() {
         entries: vec![delivery(1, 1, 10)],
         head: head(2),
         confirmed: head(1).applied,
+        forecasts: Vec::new(),
     };
     assert_eq!(disk.store.cached().advance(&advance, Effort::Quick), Err(Error::WouldBlock));
     assert_eq!(disk.checksum(1), before);
