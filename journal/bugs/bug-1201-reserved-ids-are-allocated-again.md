@@ -32,6 +32,10 @@ and would leave the equal chance that the id was drawn just before its reservati
 ## The cost
 
 `AllocateIds` needs a majority or a lease. A region's first few calls for a ledger take a round trip, until it is a lease region of that ledger. Reservations are never deleted.
+
+In single runs of the demo, with all six nodes on three shared cores, a call for one id took 0.3 ms before and after. Random counted ids were reserved at 12,000 to 15,500 a second, which filled those cores:
+160 µs for each over all nodes, five times what writing a small entity took. The profile is flat, and mostly the store's random reads and writes. Passing a run of 300,000 reserved ids took 0.18 s.
+A demo that `c64d4c4` had created went on with the very next block.
 The ledgers suit billions of counted ids, but not the 120 billion of the whole main job.
 
 ## The tests

@@ -51,6 +51,9 @@ Python drops the end cursor after its first request. A query that could suffer f
 A later batch that may be new needs a majority. In a group that has been written meanwhile, it is also evaluated in the snapshot. An iterator without a limit gets `ABORTED` if
 existing entities change on both sides of its cursor, where it used to succeed for ten seconds.
 
+A current batch also waits for a write that is under way. With deliveries back to back, an export of 50,000 small entities took 3.6 to 3.7 s instead of 0.6 to 0.75 s, at one round trip for each batch, and 0.25 s in a quiet
+group as before (three runs each, on shared cores). So from the fifth on, such batches fill their replies.
+
 ## The tests
 
 `a_cursor_gives_only_results_that_are_current_and_fit_the_earlier_ones`, `a_query_without_a_limit_ends_while_mail_arrives_and_each_batch_is_current`, three tests in `entity/tests/entity/replies.rs`, and Python's

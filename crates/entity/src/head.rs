@@ -43,9 +43,9 @@ pub struct HeadSummary {
 
 impl Head {
     /// The head of a group that nobody has written.
-    pub fn new(indexes: Vec<GroupIndex>) -> Head {
+    pub fn unwritten() -> Head {
         Head {
-            indexes,
+            indexes: Vec::new(),
             version: UNWRITTEN,
             missing_since: UNWRITTEN,
             written: Slot(0),

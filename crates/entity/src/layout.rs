@@ -6,6 +6,7 @@
 //! | `e` kind path | the entity, as an encoded `EntityResult` |
 //! | `h` | the [head](crate::head::Head) |
 //! | `i` number \[ancestor\] values path | an [index row](crate::index::Row), local to a replica |
+//! | `i` number 0 path | the one index row of an [outsized](crate::index::Profile::has_outsized) entity |
 //! | `o` stamp id | an outcome that has no room in the head |
 //! | `r` number | a page of the [record of recent changes](crate::write::RecentChanges) |
 //! | `u` \[number\] | what the store keeps to undo the slots that are not confirmed, local to a replica |
@@ -103,6 +104,11 @@ pub fn index_prefix(number: u32) -> ShortBytes {
     row.push(INDEX);
     ordered::integer(&mut row, i64::from(number));
     row
+}
+
+/// What the keys of the rows of an index's outsized entities begin with. A path follows.
+pub fn outsized_prefix(number: u32) -> ShortBytes {
+    ShortBytes::join(&[&index_prefix(number), &[0]])
 }
 
 /// The key of an outcome's row. Outcomes sort by age, so the oldest are found without looking at the others.

@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use crate::error::require;
 use crate::head::Head;
 use crate::meter::cost;
-use crate::query::{Order, Probe, Query, Searcher};
+use crate::query::{Detail, Order, Probe, Query, Searcher};
 use crate::short_bytes::ShortBytes;
 use crate::stored::Stored;
 use crate::write::{Budget, Changed, Interrupt, Refusal, Subject, Window, Work};
@@ -119,10 +119,10 @@ impl ReadSet {
         query: Query,
     ) -> Result<(), R::Error> {
         let (mut hashes, meter) = (Vec::new(), searcher.meter);
-        searcher.each(&query, Order::Any, usize::MAX, &mut |hit| {
-            let entity = Stored::parse(hit.row)?;
-            meter.note(cost::FIELD * entity.encoded_key()?.len() / 2);
-            hashes.push(layout::row_hash(&layout::entity_row(&entity.key()?)));
+        searcher.each(&query, Order::Any, Detail::Places, usize::MAX, &mut |hit| {
+            let row = ShortBytes::join(&hit.key);
+            meter.note(cost::FIELD * row.len());
+            hashes.push(layout::row_hash(&row));
             Ok(if hashes.len() > MAX_LISTED_RESULTS {
                 ControlFlow::Break(())
             } else {

@@ -29,9 +29,12 @@ pub fn has_room_for(held: &[GroupIndex], index: &Index) -> bool {
 pub fn wish_for(held: &[GroupIndex], index: Index) -> Option<IndexRequest> {
     let columns = index.columns.iter().map(|sort| 16 + sort.property.len());
     let is_short = index.kind.len() + columns.sum::<usize>() <= MAX_AUTOMATIC_BYTES;
-    let is_new = held.iter().all(|held| held.index != index);
-    (is_short && is_new)
-        .then(|| if is_full(held) { IndexRequest::MakeRoom } else { IndexRequest::Build(index) })
+    match held.iter().find(|held| held.index == index) {
+        Some(same) => same.is_outdated().then_some(IndexRequest::Build(index)),
+        None => {
+            is_short.then(|| if is_full(held) { IndexRequest::MakeRoom } else { IndexRequest::Build(index) })
+        }
+    }
 }
 
 fn is_full(held: &[GroupIndex]) -> bool {
@@ -44,7 +47,7 @@ fn is_full(held: &[GroupIndex]) -> bool {
 pub fn make_room<R: Rows>(rows: &R) -> Result<Option<Changes>, R::Error> {
     let Some(mut head) = Head::load(rows)?.filter(|head| is_full(&head.indexes)) else { return Ok(None) };
     if let Some(oldest) = head.indexes.iter_mut().find(|held| !held.declared) {
-        oldest.state = State::Clearing { next: Vec::new(), unfit: false };
+        oldest.state = State::DROPPED;
     }
     Ok(Some(Changes::from([(layout::HEAD.to_vec(), Some(head.encode()))])))
 }

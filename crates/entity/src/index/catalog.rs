@@ -3,18 +3,18 @@
 use std::collections::BTreeSet;
 use std::fmt;
 
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
-use super::{GroupIndex, Index, Sort, State};
+use super::{Index, Sort};
 use crate::Invalid;
 use crate::error::require;
 use crate::key::check_name;
 use crate::query::KEY_PROPERTY;
 
-const MAX_INDEXES: usize = 200;
 const MAX_PROPERTIES: usize = 100;
 
-/// The indexes that every group is to have.
+/// The indexes that every group is to have, once it has an entity of their kind.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Catalog {
     /// The declared indexes.
@@ -24,6 +24,9 @@ pub struct Catalog {
 #[derive(Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct File {
+    /// Old files name their App Engine application.
+    #[serde(default, rename = "application", skip_serializing)]
+    _application: IgnoredAny,
     #[serde(default)]
     indexes: Option<Vec<Declaration>>,
 }
@@ -35,7 +38,8 @@ struct Declaration {
     /// Every index lies within a group, so this setting changes nothing.
     #[serde(default)]
     ancestor: serde_norway::Value,
-    properties: Vec<Property>,
+    #[serde(default)]
+    properties: Option<Vec<Property>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -43,13 +47,15 @@ struct Declaration {
 struct Property {
     name: String,
     #[serde(default)]
-    direction: Direction,
+    direction: Option<Direction>,
+    /// No query of the v1 API can tell a geospatial index from another.
+    #[serde(default, rename = "mode", skip_serializing)]
+    _mode: IgnoredAny,
 }
 
-#[derive(Default, PartialEq, Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 enum Direction {
-    #[default]
     #[serde(alias = "ascending")]
     Asc,
     #[serde(alias = "descending")]
@@ -59,10 +65,9 @@ enum Direction {
 impl Catalog {
     /// Reads and checks a file in the format of Datastore's `index.yaml`.
     pub fn from_yaml(text: &str) -> Result<Catalog, Invalid> {
-        let file: Option<File> = serde_norway::from_str(text)
+        let file: Option<File> = serde_norway::from_str(text.trim_start_matches('\u{feff}'))
             .map_err(|error| Invalid::Argument(format!("this is not an index.yaml: {error}")))?;
         let declared = file.unwrap_or_default().indexes.unwrap_or_default();
-        require!(declared.len() <= MAX_INDEXES, "there are more than {MAX_INDEXES} indexes");
         Ok(Catalog { indexes: declared.into_iter().map(Index::try_from).collect::<Result<_, _>>()? })
     }
 
@@ -71,26 +76,25 @@ impl Catalog {
         let declare = |index: &Index| Declaration {
             kind: index.kind.to_string(),
             ancestor: true.into(),
-            properties: (index.declared_columns())
-                .map(|sort| Property {
-                    name: sort.property.to_string(),
-                    direction: if sort.descending { Direction::Desc } else { Direction::Asc },
-                })
-                .collect(),
+            properties: Some(
+                index
+                    .declared_columns()
+                    .map(|sort| Property {
+                        name: sort.property.to_string(),
+                        direction: Some(if sort.descending { Direction::Desc } else { Direction::Asc }),
+                        _mode: IgnoredAny,
+                    })
+                    .collect(),
+            ),
         };
-        let file = File { indexes: Some(self.indexes.iter().map(declare).collect()) };
+        let file = File { indexes: Some(self.indexes.iter().map(declare).collect()), ..File::default() };
         serde_norway::to_string(&file).expect("strings and lists can be written as YAML")
     }
 
-    /// The indexes of a new group. They are complete at once, because the group has no entities yet.
-    pub(crate) fn initial_indexes(&self) -> Vec<GroupIndex> {
-        let held = |(number, index): (u32, &Index)| GroupIndex {
-            number,
-            index: index.clone(),
-            declared: true,
-            state: State::Ready,
-        };
-        (0..).zip(&self.indexes).map(held).collect()
+    /// The indexes of one kind.
+    pub(super) fn of_kind(&self, kind: &str) -> impl Iterator<Item = &Index> {
+        let first = Index { kind: kind.into(), depth: 0, columns: Vec::new() };
+        self.indexes.range(first..).take_while(move |index| index.kind == kind)
     }
 }
 
@@ -99,18 +103,18 @@ impl TryFrom<Declaration> for Index {
 
     fn try_from(Declaration { kind, properties, .. }: Declaration) -> Result<Index, Invalid> {
         check_name("an index's kind", &kind)?;
+        let properties = properties.unwrap_or_default();
         require!(
-            (1..=MAX_PROPERTIES).contains(&properties.len()),
-            "an index of {kind} must have 1 to {MAX_PROPERTIES} properties"
+            properties.len() <= MAX_PROPERTIES,
+            "an index of {kind} has more than {MAX_PROPERTIES} properties"
         );
         let mut columns: Vec<Sort> = Vec::new();
-        for Property { name, direction } in properties {
+        for Property { name, direction, .. } in properties {
             check_name("an index's property", &name)?;
-            require!(
-                columns.iter().all(|sort| sort.property != KEY_PROPERTY),
-                "{KEY_PROPERTY} must come last in an index"
-            );
-            columns.push(Sort { property: name.into(), descending: direction == Direction::Desc });
+            // No two entities have the same key, so later columns change no order.
+            if columns.last().is_none_or(|sort| sort.property != KEY_PROPERTY) {
+                columns.push(Sort { property: name.into(), descending: direction == Some(Direction::Desc) });
+            }
         }
         if columns.iter().all(|sort| sort.property != KEY_PROPERTY) {
             columns.push(Sort::ascending(KEY_PROPERTY));

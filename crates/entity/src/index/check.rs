@@ -14,7 +14,8 @@ use crate::{Changes, Rows, layout};
 pub fn wrong_indexes<R: Rows>(rows: &R) -> Result<Vec<u32>, R::Error> {
     let hash = |key: &[u8], value: &[u8]| xxh3_64_with_seed(value, xxh3_64(key));
     let (indexes, mut wrong) = (Head::load(rows)?.map(|head| head.indexes).unwrap_or_default(), Vec::new());
-    for mut held in indexes.into_iter().filter(|held| held.state == State::Ready) {
+    for mut held in indexes.into_iter().filter(|held| held.state.ready().is_some()) {
+        let profile = held.state.ready();
         // The two scans find the rows in different orders, which a sum does not depend on.
         let (mut wanted, mut found) = (0u64, 0u64);
         let (kind, prefix) = (layout::kind_prefix(&held.index.kind), layout::index_prefix(held.number));
@@ -29,13 +30,13 @@ pub fn wrong_indexes<R: Rows>(rows: &R) -> Result<Vec<u32>, R::Error> {
             found = found.wrapping_add(hash(key, value));
             Ok(ControlFlow::Continue(()))
         })?;
-        wrong.extend((wanted != found).then_some(held.number));
+        wrong.extend((wanted != found || held.state.ready() != profile).then_some(held.number));
     }
     Ok(wrong)
 }
 
 /// Whether the index rows among the `changes` of an apply are those that its entities call for, and whether each index is `after`
-/// it what it was `before`, unless it has been given up.
+/// it what it was `before`, but for a wider profile, unless it has been given up.
 pub fn have_followed<R: Rows>(
     rows: &R,
     before: &[GroupIndex],
@@ -43,13 +44,19 @@ pub fn have_followed<R: Rows>(
     changes: &Changes,
 ) -> Result<bool, R::Error> {
     let under = |prefix: &[u8]| within(changes, prefix..&Edge::LAST.under(prefix), false);
-    let is_given_up =
-        |held: &GroupIndex| matches!(&held.state, State::Clearing { next, .. } if next.is_empty());
-    if !before.iter().zip(&after).all(|(old, new)| old == new || old.number == new.number && is_given_up(new))
-    {
+    let may_follow = |(old, new): (&GroupIndex, &GroupIndex)| match (old.state.kept(), new.state.kept()) {
+        (Some((was_next, was)), Some((next, profile))) => {
+            (old.number, &old.index, old.declared, was_next, was.with(profile))
+                == (new.number, &new.index, new.declared, next, profile)
+        }
+        _ => old == new || old.number == new.number && new.state == State::DROPPED,
+    };
+    if !before.iter().zip(&after).all(may_follow) {
         return Ok(false);
     }
     for mut held in after.into_iter().filter(GroupIndex::is_kept_up) {
+        let profile_of = |held: &GroupIndex| held.state.kept().map(|(_, profile)| profile);
+        let profile = profile_of(&held);
         let mut wanted = Changes::new();
         for (key, entity) in under(&layout::kind_prefix(&held.index.kind)) {
             row::replace(&mut held, key, [rows.get(key)?.as_deref(), entity.as_deref()], &mut wanted)?;
@@ -64,7 +71,7 @@ pub fn have_followed<R: Rows>(
                 return Ok(false);
             }
         }
-        if !wanted.is_empty() {
+        if !wanted.is_empty() || profile_of(&held) != profile {
             return Ok(false);
         }
     }
@@ -76,7 +83,7 @@ pub fn have_followed<R: Rows>(
 pub fn drop_indexes<R: Rows>(rows: &R, numbers: &[u32]) -> Result<Option<Changes>, R::Error> {
     let Some(mut head) = Head::load(rows)? else { return Ok(None) };
     for held in head.indexes.iter_mut().filter(|held| numbers.contains(&held.number)) {
-        held.state = State::Clearing { next: Vec::new(), unfit: false };
+        held.state = State::DROPPED;
     }
     Ok(Some(Changes::from([(layout::HEAD.to_vec(), Some(head.encode()))])))
 }

@@ -6,6 +6,7 @@
 mod automatic;
 mod catalog;
 mod check;
+pub mod excerpt;
 mod row;
 mod upkeep;
 
@@ -15,7 +16,7 @@ pub use check::{drop_indexes, have_followed, wrong_indexes};
 use compact_str::CompactString;
 pub use row::{Row, follows, revise};
 use serde::{Deserialize, Serialize};
-pub use upkeep::{carry_indexes, upkeep};
+pub use upkeep::{carry_indexes, enlist_kind, upkeep};
 
 /// An order in which the entities of one kind are kept.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -60,20 +61,81 @@ pub struct GroupIndex {
 /// How far an index has been built or deleted.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum State {
-    /// Writes maintain the index already, but the entities from the row `next` on may be missing from it.
+    /// As [`State::Kept`] with a `next`, in an index that store format 11 has begun.
     Building { next: Vec<u8> },
-    /// The index is complete. This is the only state in which queries use it.
+    /// As [`State::Kept`] without one, in such an index.
     Ready,
-    /// The index is being dropped, and its rows from `next` on remain. If it is `unfit`, it becomes
-    /// [`State::Unfit`] afterwards.
+    /// The index is being dropped, and its rows from `next` on remain. Only store format 11 has set `unfit`.
     Clearing { next: Vec<u8>, unfit: bool },
-    /// Some entity's arrays multiply into too many rows, so the index has been given up. That entity's write
-    /// could not be refused, because other replicas may lack the index. This state keeps the index from being
-    /// built again and again.
+    /// Store format 11 has given the index up for an outsized entity, and has deleted its rows.
     Unfit,
+    /// Writes maintain the index. While it has a `next`, the entities from that row on may be missing, and no query uses it.
+    Kept { next: Option<Vec<u8>>, profile: Profile },
+}
+
+/// What is known of the entities that have ever been put in an index. It holds of those that are left, too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Profile {
+    /// A bit for each column of which some entity may have no value. Such an entity has no row.
+    pub gaps: u128,
+    /// A bit for each column of which some entity may have several values.
+    pub arrays: u128,
+    /// Some entity may be *outsized*: it would have too many rows, or too long ones. Its write cannot be refused, because
+    /// other replicas may lack the index. So it has one row apart from the others, which every query looks at.
+    pub has_outsized: bool,
+    /// The rows of large entities hold [excerpts](excerpt).
+    pub has_excerpts: bool,
+}
+
+impl Profile {
+    /// The profile of an index that has no entities yet.
+    const EMPTY: Profile = Profile { gaps: 0, arrays: 0, has_outsized: false, has_excerpts: true };
+    /// The profile of every index that store format 11 has begun.
+    const UNKNOWN: Profile =
+        Profile { gaps: u128::MAX, arrays: u128::MAX, has_outsized: false, has_excerpts: false };
+
+    /// The bit for the column at this place.
+    pub fn bit(column: usize) -> u128 {
+        1 << column.min(127)
+    }
+
+    /// The profile after the entities of `other` have been added.
+    fn with(self, other: Profile) -> Profile {
+        let (gaps, arrays) = (self.gaps | other.gaps, self.arrays | other.arrays);
+        Profile { gaps, arrays, has_outsized: self.has_outsized || other.has_outsized, ..self }
+    }
+}
+
+impl State {
+    /// The state of an index whose building has yet to begin.
+    const UNBUILT: State = State::Kept { next: Some(Vec::new()), profile: Profile::EMPTY };
+    /// The state of an index whose rows have yet to be deleted.
+    const DROPPED: State = State::Clearing { next: Vec::new(), unfit: false };
+
+    /// The fields of [`State::Kept`], if writes maintain the index.
+    fn kept(&self) -> Option<(Option<&[u8]>, Profile)> {
+        match self {
+            State::Kept { next, profile } => Some((next.as_deref(), *profile)),
+            State::Building { next } => Some((Some(next), Profile::UNKNOWN)),
+            State::Ready => Some((None, Profile::UNKNOWN)),
+            State::Clearing { .. } | State::Unfit => None,
+        }
+    }
+
+    /// The index's profile, if it is complete.
+    pub fn ready(&self) -> Option<Profile> {
+        self.kept().and_then(|(next, profile)| next.is_none().then_some(profile))
+    }
+
+    /// Adds an entity's profile to that of the index.
+    fn note(&mut self, entity: Profile) {
+        if let Some((next, profile)) = self.kept().filter(|(_, profile)| profile.with(entity) != *profile) {
+            *self = State::Kept { next: next.map(Vec::from), profile: profile.with(entity) };
+        }
+    }
 }
 
 /// Whether any of a group's indexes is half built or half deleted.
 pub fn needs_upkeep(held: &[GroupIndex]) -> bool {
-    held.iter().any(|held| matches!(held.state, State::Building { .. } | State::Clearing { .. }))
+    held.iter().any(|held| held.state.ready().is_none())
 }

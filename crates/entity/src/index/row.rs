@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use smallvec::SmallVec;
 
-use super::{GroupIndex, Index, State};
+use super::{GroupIndex, Index, Profile, State, excerpt};
 use crate::indexed::each_indexed;
 use crate::message::wire::{put_varint, take_bytes, take_varint, varint_size};
 use crate::short_bytes::ShortBytes;
@@ -13,11 +13,14 @@ use crate::{Changes, Corrupt, Meter, layout, ordered};
 
 /// An entity up to this size is copied into its index row, so that a listing is one scan.
 const MAX_COVERED_BYTES: usize = 1000;
+/// A larger one's excerpt is copied instead, if it has at most this size, and all its copies take at most a quarter of the entity's.
+const MAX_EXCERPT_BYTES: usize = 4096;
 /// An entity with arrays has a row for each combination of its values. The keys of those rows may take this
 /// many times the entity's size, which keeps the cost of a write in proportion to the request.
 const MAX_GROWTH: usize = 32;
-/// A writer can pad an entity at no cost, so the keys of its rows have an absolute limit too.
-const MAX_KEY_BYTES: usize = 256 << 10;
+/// A writer can pad an entity at no cost, so its rows have absolute limits too. They admit as many as Datastore does.
+const MAX_ROWS: usize = 20_000;
+const MAX_KEY_BYTES: usize = 4 << 20;
 /// One key may hold two of the longest values that can be indexed, and a long path. The store's tables repeat long
 /// keys in their own indexes, and a small entity must not fill those.
 const MAX_BYTES_PER_KEY: usize = 4096;
@@ -30,6 +33,7 @@ const WORK_PER_ENTITY_BYTE: Work = 2;
 // The flags with which the value of an index row begins.
 const ONLY: u8 = 1;
 const COVERED: u8 = 2;
+const EXCERPT: u8 = 4;
 
 /// The value of an index row.
 pub struct Row<'a> {
@@ -37,8 +41,10 @@ pub struct Row<'a> {
     pub only: bool,
     /// The entity's path takes this much of the end of the row's key.
     pub path_length: usize,
-    /// A copy of the entity's row, if that is small and the entity has only this row in the index.
+    /// A copy of the entity's row, if that is small and the entity has only this row in the index, or else of its excerpt.
     pub covered: Option<&'a [u8]>,
+    /// The copy is an [excerpt].
+    pub is_excerpt: bool,
 }
 
 impl<'a> Row<'a> {
@@ -46,10 +52,10 @@ impl<'a> Row<'a> {
     #[inline]
     pub fn parse(mut value: &'a [u8]) -> Result<Row<'a>, Corrupt> {
         let mut parse = || {
-            let flags = value.split_off_first().filter(|&&flags| flags <= ONLY | COVERED)?;
+            let flags = value.split_off_first().filter(|&&flags| flags <= ONLY | COVERED | EXCERPT)?;
             let path_length = take_varint(&mut value)?.try_into().ok()?;
             let covered = if flags & COVERED == 0 { None } else { Some(take_bytes(&mut value)?) };
-            Some(Row { only: flags & ONLY != 0, path_length, covered })
+            Some(Row { only: flags & ONLY != 0, path_length, covered, is_excerpt: flags & EXCERPT != 0 })
         };
         parse().ok_or(Corrupt("an index row"))
     }
@@ -58,7 +64,10 @@ impl<'a> Row<'a> {
         let size = |number: usize| varint_size(number as u64);
         let copy_size = self.covered.map_or(0, |copy| size(copy.len()) + copy.len());
         let mut value = Vec::with_capacity(1 + size(self.path_length) + copy_size);
-        value.push(if self.only { ONLY } else { 0 } | if self.covered.is_some() { COVERED } else { 0 });
+        let flag = |is_set: bool, flag: u8| if is_set { flag } else { 0 };
+        value.push(
+            flag(self.only, ONLY) | flag(self.covered.is_some(), COVERED) | flag(self.is_excerpt, EXCERPT),
+        );
         put_varint(&mut value, self.path_length as u64);
         if let Some(copy) = self.covered {
             put_varint(&mut value, copy.len() as u64);
@@ -94,7 +103,12 @@ pub fn follows(indexes: &[GroupIndex], row: &[u8]) -> bool {
 impl GroupIndex {
     /// Whether writes maintain it.
     pub(super) fn is_kept_up(&self) -> bool {
-        matches!(self.state, State::Building { .. } | State::Ready)
+        self.state.kept().is_some()
+    }
+
+    /// Whether store format 11 has left it in a state from which building it again would make it serve more.
+    pub(super) fn is_outdated(&self) -> bool {
+        self.state == State::Unfit || self.state.ready().is_some_and(|profile| !profile.has_excerpts)
     }
 
     pub(super) fn follows(&self, row: &[u8]) -> bool {
@@ -118,7 +132,7 @@ pub fn revise<E: From<Corrupt>>(
         let can_look = budget.index((bytes * columns) as Work * WORK_PER_ENTITY_BYTE)?;
         let (mut old, mut new) = (Several::new(), EntityRows::default());
         if let Some(before) = before.filter(|_| can_look) {
-            old = keys(held, path, before)?.unwrap_or_default();
+            old = keys(held, path, before)?.0;
         }
         if let Some(after) = after.filter(|_| can_look) {
             new = rows(held, path, after)?;
@@ -129,8 +143,8 @@ pub fn revise<E: From<Corrupt>>(
                 changes.extend(old.iter().map(|key| (key.to_vec(), None)));
             }
             changes.extend(new.into_changes());
-        } else if held.follows(row) {
-            held.state = State::Clearing { next: Vec::new(), unfit: false };
+        } else {
+            held.state = State::DROPPED;
         }
     }
     Ok(())
@@ -145,7 +159,7 @@ pub(super) fn replace(
 ) -> Result<(), Corrupt> {
     let (_, path) = layout::split_entity_row(row)?;
     if let Some(before) = before {
-        changes.extend(keys(held, path, before)?.iter().flatten().map(|key| (key.to_vec(), None)));
+        changes.extend(keys(held, path, before)?.0.iter().map(|key| (key.to_vec(), None)));
     }
     if let Some(after) = after {
         changes.extend(rows(held, path, after)?.into_changes());
@@ -153,29 +167,40 @@ pub(super) fn replace(
     Ok(())
 }
 
-/// The rows of an entity in one index. If they are too many or too long, this marks the index as given up, and
-/// returns none.
+/// The rows of an entity in one index, whose profile takes note of it.
 pub(super) fn rows(held: &mut GroupIndex, path: &[u8], entity: &[u8]) -> Result<EntityRows, Corrupt> {
-    let Some(keys) = keys(held, path, entity)? else {
-        held.state = State::Clearing { next: Vec::new(), unfit: true };
-        return Ok(EntityRows::default());
-    };
+    let (keys, profile) = keys(held, path, entity)?;
+    held.state.note(profile);
     let only = keys.len() == 1;
-    let covered = (only && entity.len() <= MAX_COVERED_BYTES).then_some(entity);
-    Ok(EntityRows { keys, value: Row { only, path_length: path.len(), covered }.encode() })
+    let mut excerpt = None;
+    if entity.len() > MAX_COVERED_BYTES
+        && !keys.is_empty()
+        && held.state.kept().is_some_and(|(_, profile)| profile.has_excerpts)
+    {
+        let room = MAX_EXCERPT_BYTES.min(entity.len() / 4 / keys.len());
+        excerpt = Some(excerpt::of(entity)?).filter(|excerpt| excerpt.len() <= room);
+    }
+    let covered = (only && entity.len() <= MAX_COVERED_BYTES).then_some(entity).or(excerpt.as_deref());
+    let value = Row { only, path_length: path.len(), covered, is_excerpt: excerpt.is_some() }.encode();
+    Ok(EntityRows { keys, value })
 }
 
-/// The keys of an entity's rows, unless they are too many or too long.
-fn keys(held: &GroupIndex, path: &[u8], entity: &[u8]) -> Result<Option<Several>, Corrupt> {
+/// The keys of an entity's rows, and the profile of an index that has only this entity.
+fn keys(held: &GroupIndex, path: &[u8], entity: &[u8]) -> Result<(Several, Profile), Corrupt> {
+    let outsized = || {
+        let key = ShortBytes::join(&[&layout::outsized_prefix(held.number), path]);
+        Ok((Several::from_buf([key]), Profile { has_outsized: true, ..Profile::EMPTY }))
+    };
+    let mut profile = Profile::EMPTY;
     let Index { depth, columns, .. } = &held.index;
     let (Some(lineage), Some((by_key, by_values))) = (layout::lineage_at(path, *depth), columns.split_last())
     else {
-        return Ok(Some(Several::new()));
+        return Ok((Several::new(), profile));
     };
     let (stored, meter) = (Stored::parse(entity)?, Meter::allowing(u64::MAX));
     let (mut keys, mut values) = (Several::from_buf([layout::index_prefix(held.number)]), Several::new());
     keys[0].append(lineage);
-    for sort in by_values {
+    for (column, sort) in by_values.iter().enumerate() {
         values.clear();
         each_indexed(stored.entity, &[&sort.property], &meter, &mut |found| {
             if let Some(value) = ordered::value(found.content) {
@@ -188,10 +213,11 @@ fn keys(held: &GroupIndex, path: &[u8], entity: &[u8]) -> Result<Option<Several>
         }
         let bytes = |parts: &[ShortBytes]| parts.iter().map(|part| part.len()).sum::<usize>();
         let grown = (bytes(&keys) + keys.len() * path.len()) * values.len() + keys.len() * bytes(&values);
-        if grown > MAX_KEY_BYTES.min(MAX_GROWTH * entity.len()) {
-            return Ok(None);
+        if grown > MAX_KEY_BYTES.min(MAX_GROWTH * entity.len()) || keys.len() * values.len() > MAX_ROWS {
+            return outsized();
         }
         if values.len() != 1 {
+            *if values.is_empty() { &mut profile.gaps } else { &mut profile.arrays } |= Profile::bit(column);
             keys = keys.into_iter().flat_map(|key| std::iter::repeat_n(key, values.len())).collect();
         }
         for (key, value) in keys.iter_mut().zip(values.iter().cycle()) {
@@ -199,5 +225,5 @@ fn keys(held: &GroupIndex, path: &[u8], entity: &[u8]) -> Result<Option<Several>
         }
     }
     keys.iter_mut().for_each(|key| ordered::directed(key, path, by_key.descending));
-    Ok(keys.iter().all(|key| key.len() <= MAX_BYTES_PER_KEY).then_some(keys))
+    if keys.iter().all(|key| key.len() <= MAX_BYTES_PER_KEY) { Ok((keys, profile)) } else { outsized() }
 }

@@ -1,17 +1,20 @@
 //! Building and dropping a group's indexes, in steps short enough for writes to go on between them.
 
-use super::{Catalog, GroupIndex, Index, State, has_room_for, row};
+use std::ops::ControlFlow;
+
+use super::{Catalog, GroupIndex, Index, Profile, State, has_room_for, row};
 use crate::head::{Head, HeadSummary};
 use crate::ordered::Edge;
 use crate::rows::{continue_if, memory_of_change, try_scan};
 use crate::short_bytes::ShortBytes;
+use crate::stored::Stored;
 use crate::{Changes, Rows, layout};
 
 /// One step looks at about this many rows, and at about this many bytes of entities.
 const STEP_ROWS: usize = 256;
 const STEP_BYTES: usize = 1 << 20;
 
-/// Takes one step towards the group having the catalog's indexes and `wanted`, and no rows of dropped ones.
+/// Takes one step towards the group having the catalog's indexes for its kinds and `wanted`, and no rows of dropped ones.
 /// Returns `None` if nothing is left to do. Nothing else may write the group between taking `rows` and
 /// writing the changes.
 pub fn upkeep<R: Rows>(
@@ -21,19 +24,18 @@ pub fn upkeep<R: Rows>(
 ) -> Result<Option<Changes>, R::Error> {
     let Some(mut head) = Head::load(rows)? else { return Ok(None) };
     let before = head.encode();
-    enlist(&mut head.indexes, catalog, wanted);
+    enlist(rows, &mut head.indexes, catalog, wanted)?;
 
     let mut changes = Changes::new();
     for place in 0..head.indexes.len() {
         let held = &mut head.indexes[place];
-        match &held.state {
-            State::Ready | State::Unfit => continue,
-            State::Building { next } => build(rows, next[..].into(), held, &mut changes)?,
-            &State::Clearing { ref next, unfit } => match clear(rows, held.number, next, &mut changes)? {
-                Some(next) => held.state = State::Clearing { next, unfit },
-                None if unfit => held.state = State::Unfit,
+        match (&held.state, held.state.kept()) {
+            (_, Some((Some(next), profile))) => build(rows, next.into(), profile, held, &mut changes)?,
+            (State::Clearing { next, .. }, _) => match clear(rows, held.number, next, &mut changes)? {
+                Some(next) => held.state = State::Clearing { next, unfit: false },
                 None => drop(head.indexes.remove(place)),
             },
+            _ => continue,
         }
         break;
     }
@@ -55,7 +57,7 @@ pub fn carry_indexes<'a, R: Rows>(
     let mut changes = Changes::new();
     let Some(mut head) = Head::load(other)? else { return Ok(changes) };
     head.indexes = HeadSummary::load(now)?.indexes;
-    head.indexes.retain(|held| held.state == State::Ready);
+    head.indexes.retain(|held| held.state.ready().is_some());
     'rows: for key in changed {
         if row::follows(&head.indexes, key) {
             let (from, to) = (now.get(key)?, other.get(key)?);
@@ -77,23 +79,86 @@ pub fn carry_indexes<'a, R: Rows>(
 }
 
 /// Marks the indexes that are to be dropped, and adds those that are to be built.
-fn enlist(indexes: &mut Vec<GroupIndex>, catalog: &Catalog, wanted: Option<&Index>) {
+fn enlist<R: Rows>(
+    rows: &R,
+    indexes: &mut Vec<GroupIndex>,
+    catalog: &Catalog,
+    wanted: Option<&Index>,
+) -> Result<(), R::Error> {
     for held in indexes.iter_mut() {
         let declared = catalog.indexes.contains(&held.index);
         if held.declared && !declared {
-            held.state = State::Clearing { next: Vec::new(), unfit: false };
+            held.state = State::DROPPED;
+        } else if held.state == State::Unfit || wanted == Some(&held.index) && held.is_outdated() {
+            held.state = State::UNBUILT;
         }
         held.declared = declared;
     }
-    for (index, declared) in
-        catalog.indexes.iter().map(|index| (index, true)).chain(wanted.map(|index| (index, false)))
-    {
-        let is_new = indexes.iter().all(|held| held.index != *index);
-        if is_new && (declared || has_room_for(indexes, index)) {
-            let number = (0..u32::MAX).find(|&number| indexes.iter().all(|held| held.number != number));
-            let state = State::Building { next: Vec::new() };
-            indexes.extend(number.map(|number| GroupIndex { number, index: index.clone(), declared, state }));
+    if let Some(index) = wanted.filter(|index| has_room_for(indexes, index)) {
+        add(indexes, index, catalog.indexes.contains(index), State::UNBUILT);
+    }
+    // The catalog is in the order of the rows, so one look at the rows rules out all kinds before the next entity's.
+    let mut next_entity = Some(ShortBytes::new());
+    for index in &catalog.indexes {
+        if indexes.iter().all(|held| held.index.kind != index.kind) {
+            let kind = layout::kind_prefix(&index.kind);
+            if next_entity.as_ref().is_some_and(|row| *row < kind) {
+                next_entity = first_row(rows, kind.clone(), &[layout::ENTITY])?;
+            }
+            if !next_entity.as_ref().is_some_and(|row| row.starts_with(&kind)) {
+                continue;
+            }
         }
+        add(indexes, index, true, State::UNBUILT);
+    }
+    Ok(())
+}
+
+/// Gives a group the declared indexes for the kind of an `entity` that is about to be written to `row`, unless it has an
+/// index of that kind. Every write rewrites the head, so that lists no index of a kind which the group has never had.
+/// The `rows` are those before the apply, and `is_new` says that they have no entities.
+pub fn enlist_kind<R: Rows>(
+    rows: &R,
+    indexes: &mut Vec<GroupIndex>,
+    catalog: &Catalog,
+    [row, entity]: [&[u8]; 2],
+    is_new: bool,
+) -> Result<(), R::Error> {
+    if catalog.indexes.is_empty()
+        || indexes.iter().any(|held| layout::is_of_kind(row, held.index.kind.as_bytes()))
+    {
+        return Ok(());
+    }
+    let key = Stored::parse(entity)?.key()?;
+    let kind = String::from_utf8_lossy(key.path.last().map_or(&[][..], |last| last.kind));
+    let mut declared = catalog.of_kind(&kind).peekable();
+    if declared.peek().is_some() {
+        let prefix = layout::kind_prefix(&*kind);
+        let is_first = is_new || first_row(rows, prefix.clone(), &prefix)?.is_none();
+        // If the catalog has only just changed, `upkeep` must build them. It does so for any that are dropped.
+        let state =
+            || if is_first { State::Kept { next: None, profile: Profile::EMPTY } } else { State::DROPPED };
+        declared.for_each(|index| add(indexes, index, true, state()));
+    }
+    Ok(())
+}
+
+/// The first key that begins with `prefix`, and is not before `from`.
+fn first_row<R: Rows>(rows: &R, from: ShortBytes, prefix: &[u8]) -> Result<Option<ShortBytes>, R::Error> {
+    let mut first = None;
+    try_scan(rows, &(from..Edge::LAST.under(prefix)), false, |key, _| {
+        first = Some(key.into());
+        Ok(ControlFlow::Break(()))
+    })?;
+    Ok(first)
+}
+
+/// Adds an index under a free number, unless the group has it.
+fn add(indexes: &mut Vec<GroupIndex>, index: &Index, declared: bool, state: State) {
+    if indexes.iter().all(|held| held.index != *index) {
+        let number =
+            (indexes.len() as u32..u32::MAX).find(|&number| indexes.iter().all(|held| held.number != number));
+        indexes.extend(number.map(|number| GroupIndex { number, index: index.clone(), declared, state }));
     }
 }
 
@@ -101,20 +166,23 @@ fn enlist(indexes: &mut Vec<GroupIndex>, catalog: &Catalog, wanted: Option<&Inde
 fn build<R: Rows>(
     rows: &R,
     from: ShortBytes,
+    profile: Profile,
     held: &mut GroupIndex,
     changes: &mut Changes,
 ) -> Result<(), R::Error> {
     let kind = layout::kind_prefix(&held.index.kind);
     let (mut seen, mut bytes) = (0, 0);
-    held.state = State::Ready;
+    held.state = State::Kept { next: None, profile };
     try_scan(rows, &(from.max(kind.clone())..Edge::LAST.under(&kind)), false, |key, entity| {
-        if seen == STEP_ROWS || bytes >= STEP_BYTES || changes.len() >= 4 * STEP_ROWS {
-            held.state = State::Building { next: key.to_vec() };
-        } else {
-            changes.extend(row::rows(held, layout::split_entity_row(key)?.1, entity)?.into_changes());
-            (seen, bytes) = (seen + 1, bytes + entity.len());
+        if let State::Kept { next, .. } = &mut held.state
+            && (seen == STEP_ROWS || bytes >= STEP_BYTES || changes.len() >= 4 * STEP_ROWS)
+        {
+            *next = Some(key.to_vec());
+            return Ok(ControlFlow::Break(()));
         }
-        Ok(continue_if(held.state == State::Ready))
+        changes.extend(row::rows(held, layout::split_entity_row(key)?.1, entity)?.into_changes());
+        (seen, bytes) = (seen + 1, bytes + entity.len());
+        Ok(ControlFlow::Continue(()))
     })
 }
 

@@ -11,7 +11,7 @@ use super::exact_sum::ExactSum;
 use super::filter::checked_name;
 use super::listing::Shape;
 use super::search::Hit;
-use super::{KEY_PROPERTY, Listing, Order, Searcher};
+use super::{Detail, KEY_PROPERTY, Listing, Order, Searcher};
 use crate::error::{refuse, require};
 use crate::indexed::each_indexed;
 use crate::message::{Content, Partition};
@@ -108,7 +108,7 @@ impl Aggregation {
         met: &mut BTreeSet<u128>,
         meter: &Meter,
     ) -> Result<(), Corrupt> {
-        let (stored, names) = (Stored::parse(hit.row)?, self.over.shape.projected());
+        let names = self.over.shape.projected();
         let mut is_first = (!self.over.query.is_spread()).then_some(true);
         for (measure, total) in self.measures.values().zip(totals) {
             let Some(property) = measure.property() else {
@@ -119,6 +119,7 @@ impl Aggregation {
                 total.add(&self.over.project(names, hit, meter)?.encode_to_vec(), property, meter)?;
                 continue;
             }
+            let stored = Stored::parse(hit.row)?;
             let key = stored.encoded_key()?;
             if *is_first.get_or_insert_with(|| {
                 meter.note(WORK_TO_REMEMBER + key.len());
@@ -138,8 +139,16 @@ impl Aggregation {
         let mut totals = Vec::from_iter(self.measures.keys().map(|_| Total::default()));
         let mut stopped = (needs == 0).then(|| query.start.clone());
         let (mut seen, mut met, meter) = (0, BTreeSet::new(), searcher.meter);
+        let names = Vec::from_iter(self.measures.values().filter_map(Measure::property));
+        let detail = match names[..] {
+            [] => Detail::Places,
+            [name, ..] if self.measures.values().all(|it| it.property() == Some(name)) => {
+                Detail::ValuesOfOnly(name)
+            }
+            _ => Detail::Values(&names),
+        };
         if needs > 0 {
-            searcher.each(query, order, needs, &mut |hit| {
+            searcher.each(query, order, detail, needs, &mut |hit| {
                 seen += 1;
                 if seen > *offset {
                     self.add(&hit, &mut totals, &mut met, meter)?;

@@ -65,7 +65,7 @@ pub(super) struct Past {
     pub start: Edge,
     /// A hash of the results, in their order. With 64 bits, two keys that collide could be found in minutes (bug 1060).
     pub digest: [u8; 16],
-    /// It is zero only if the query's limit has been [counted down](super::sequel::Paging::Counted) in every request.
+    /// How many batches there have been since the query's limit was last [counted down](super::sequel::Paging::Counted).
     pub uncounted: u8,
 }
 

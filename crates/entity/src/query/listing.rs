@@ -7,12 +7,11 @@ use bytes::{Buf, Bytes};
 use compact_str::CompactString;
 use prost::Message;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::cursor::{Continuation, HEADER, Past, QueryFingerprint};
 use super::search::Hit;
-use super::sequel::{Overlap, Paging};
-use super::{Query, Searcher};
+use super::sequel::{Digest, Overlap, Paging};
+use super::{Detail, Query, Searcher};
 use crate::indexed::each_indexed;
 use crate::mask::{Mask, masked};
 use crate::message::wire;
@@ -23,7 +22,7 @@ use crate::pb::query_result_batch::MoreResultsType as More;
 use crate::rows::continue_if;
 use crate::short_bytes::ShortBytes;
 use crate::stored::{self, Stored};
-use crate::{Corrupt, Reply, Rows, codec, pb, value};
+use crate::{Corrupt, Reply, Rows, pb, value};
 
 /// The most results that one batch returns, and that it skips. Clients ask for the rest by themselves.
 pub(super) const MAX_RETURNED: usize = 1000;
@@ -33,6 +32,8 @@ const MAX_RETURNED_IF_COUNTED: usize = 997;
 const MAX_SKIPPED: usize = 9_999;
 /// A batch takes no more results once it is this long.
 const FULL_BATCH: usize = 2 << 20;
+/// After this many, batches that must each be current take all that fits in a reply, since each may wait for a write.
+const SHORT_BATCHES: u8 = 4;
 /// More than a batch takes beside its results and the positions in its cursors.
 const FRAMING: usize = 256;
 
@@ -88,7 +89,12 @@ impl Shape {
         }
     }
 
-    fn result_type(&self) -> ResultType {
+    /// How much of each entity it takes. What is projected is matched too, and so need not be named.
+    pub fn detail(&self) -> Detail<'static> {
+        if let Shape::Whole(_) = self { Detail::Entities } else { Detail::Values(&[]) }
+    }
+
+    pub fn result_type(&self) -> ResultType {
         match self {
             Shape::Whole(_) => ResultType::Full,
             Shape::Projected(names) if names.is_empty() => ResultType::KeyOnly,
@@ -113,16 +119,6 @@ impl Listing {
         self.offset.saturating_add(self.limit.unwrap_or(usize::MAX))
     }
 
-    /// Adds one result to [`Past::digest`]. A query for keys alone shows nothing of the row. A quick hash will do for
-    /// the row, because every write changes its version.
-    pub(super) fn digest_after(&self, digest: [u8; 16], hit: &Hit) -> Result<[u8; 16], Corrupt> {
-        let row = match self.shape.result_type() {
-            ResultType::KeyOnly => None,
-            _ => Some((Stored::parse(hit.row)?.version, xxh3_64(hit.row))),
-        };
-        Ok(codec::with_encoded(&(digest, hit.position, row), codec::strong_hash))
-    }
-
     /// Returns a reply that holds an encoded `RunQueryResponse`, and the edge at which it stopped early, if it did.
     /// If the earlier batches have shown the state of an `earlier` version, the reply has its overlap with that state.
     pub(super) fn run<R: Rows>(
@@ -131,8 +127,10 @@ impl Listing {
         version: u64,
         earlier: Option<u64>,
     ) -> Result<(Reply, Option<Edge>), R::Error> {
+        let uncounted = self.continuation.as_ref().map_or(0, |rest| rest.past.uncounted);
+        let is_export = self.paging == Paging::Open && uncounted >= SHORT_BATCHES;
         let (returned, full) = match self.paging {
-            _ if self.may_lose_its_end => (Reply::MAX_BYTES, Reply::MAX_BYTES),
+            _ if self.may_lose_its_end || is_export => (Reply::MAX_BYTES, Reply::MAX_BYTES),
             Paging::Counted => (MAX_RETURNED_IF_COUNTED, FULL_BATCH),
             Paging::Hidden | Paging::Open => (MAX_RETURNED, FULL_BATCH),
         };
@@ -144,51 +142,52 @@ impl Listing {
         let mut edge = self.query.start.clone();
         let (mut seen, mut paused, mut is_full, meter) = (0, None, false, searcher.meter);
         let (start, mut digest) = match &self.continuation {
-            Some(Continuation { past, .. }) => (&past.start, past.digest),
-            None => (&self.query.start, [0; 16]),
+            Some(Continuation { past, .. }) => (&past.start, Digest::after(past.digest)),
+            None => (&self.query.start, Digest::default()),
         };
         let (end, unclear_end) =
             (self.unclear_end().unwrap_or(&self.query.end), self.unclear_end().map(|end| end.under(&[])));
-        let (mut overlapping, mut is_past_unclear_end) = ([0; 16], false);
+        let (mut overlapping, mut is_past_unclear_end) = (Digest::default(), false);
         if most > 0 {
             // A full batch looks for one more result. If it were followed by an empty one, the Go client would give its
             // program this batch's cursor as the query's last, which programs keep, and which should be only a position.
-            paused = searcher.batch(&self.query, self.needs().min(most + 1), &mut |hit| {
-                if unclear_end.as_ref().is_some_and(|end| hit.position >= &end[..]) {
-                    is_past_unclear_end = true;
-                    return Ok(ControlFlow::Break(()));
-                }
-                if seen == most || batch.len() >= full {
-                    is_full = true;
-                    return Ok(ControlFlow::Break(()));
-                }
-                if seen >= self.offset {
-                    let result = match self.shape {
-                        Shape::Whole(None) => Cow::Borrowed(hit.row),
-                        _ => self.result(&hit, meter)?,
-                    };
-                    // A position can be long, and the last one is sent twice.
-                    let cursors = 2 * hit.identity.len() + start.at.len() + end.at.len() + FRAMING;
-                    if seen > 0 && batch.len() + result.len() + cursors > Reply::MAX_BYTES {
+            paused =
+                searcher.batch(&self.query, self.shape.detail(), self.needs().min(most + 1), &mut |hit| {
+                    if unclear_end.as_ref().is_some_and(|end| hit.position >= &end[..]) {
+                        is_past_unclear_end = true;
+                        return Ok(ControlFlow::Break(()));
+                    }
+                    if seen == most || batch.len() >= full {
                         is_full = true;
                         return Ok(ControlFlow::Break(()));
                     }
-                    put_result(&mut batch, &result, &cursor_header, hit.identity);
-                } else if seen + 1 == self.offset {
-                    wire::put_bytes(&mut batch, SKIPPED_CURSOR, &[&cursor_header, hit.identity]);
-                }
-                seen += 1;
-                digest = self.digest_after(digest, &hit)?;
-                if let Some(earlier) = earlier
-                    && self.overlaps(&hit, earlier)?
-                {
-                    overlapping = self.digest_after(overlapping, &hit)?;
-                }
-                edge.at.truncate(0);
-                edge.at.append(hit.identity);
-                edge.past = true;
-                Ok(continue_if(seen < self.needs()))
-            })?;
+                    if seen >= self.offset {
+                        let result = match self.shape {
+                            Shape::Whole(None) => Cow::Borrowed(hit.row),
+                            _ => self.result(&hit, meter)?,
+                        };
+                        // A position can be long, and the last one is sent twice.
+                        let cursors = 2 * hit.identity.len() + start.at.len() + end.at.len() + FRAMING;
+                        if seen > 0 && batch.len() + result.len() + cursors > Reply::MAX_BYTES {
+                            is_full = true;
+                            return Ok(ControlFlow::Break(()));
+                        }
+                        put_result(&mut batch, &result, &cursor_header, hit.identity);
+                    } else if seen + 1 == self.offset {
+                        wire::put_bytes(&mut batch, SKIPPED_CURSOR, &[&cursor_header, hit.identity]);
+                    }
+                    seen += 1;
+                    digest.add(&self.shape, &hit)?;
+                    if let Some(earlier) = earlier
+                        && self.overlaps(&hit, earlier)?
+                    {
+                        overlapping.add(&self.shape, &hit)?;
+                    }
+                    edge.at.truncate(0);
+                    edge.at.append(hit.identity);
+                    edge.past = true;
+                    Ok(continue_if(seen < self.needs()))
+                })?;
         }
         if is_past_unclear_end {
             return Ok((Reply { is_past_unclear_end, ..Reply::default() }, Some(edge)));
@@ -209,8 +208,8 @@ impl Listing {
         let mut note_at = None;
         if more == More::NotFinished {
             let limit = self.limit.map(|limit| (limit, seen.saturating_sub(self.offset)));
-            let past =
-                Past { start: start.clone(), digest, uncounted: (self.paging != Paging::Counted).into() };
+            let uncounted = if self.paging == Paging::Counted { 0 } else { uncounted.saturating_add(1) };
+            let past = Past { start: start.clone(), digest: digest.value(), uncounted };
             let version = earlier.unwrap_or(version);
             let rest = Continuation { note: Default::default(), version, limit, end: end.clone(), past };
             let cursor = self.fingerprint.unfinished(&edge, &rest);
@@ -232,7 +231,7 @@ impl Listing {
         let unfinished = note_at.map(|offset| offset - (length - body.len()));
         let overlap = earlier.map(|_| {
             let end = if stopped { &edge } else { &self.query.end }.clone();
-            Box::new(Overlap { end, digest: overlapping, is_unfinished: unfinished.is_some() })
+            Box::new(Overlap { end, digest: overlapping.value(), is_unfinished: unfinished.is_some() })
         });
         Ok((Reply { body, unfinished, overlap, ..Reply::default() }, stopped.then_some(edge)))
     }

@@ -50,7 +50,7 @@ struct Rule<'q> {
 
 impl Query {
     /// The names of the properties that the query filters or sorts by, perhaps repeated.
-    pub(super) fn properties(&self) -> impl Iterator<Item = &str> {
+    pub(super) fn properties(&self) -> impl Iterator<Item = &str> + Clone {
         let filtered = self.clauses.iter().flatten().map(|condition| condition.property.as_str());
         filtered.chain(self.columns.iter().map(|column| column.sort.property.as_str()))
     }

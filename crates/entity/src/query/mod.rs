@@ -8,6 +8,7 @@ mod aggregation;
 mod cursor;
 mod exact_sum;
 mod filter;
+mod intersection;
 mod listing;
 mod matcher;
 mod parse;
@@ -23,7 +24,7 @@ use compact_str::CompactString;
 pub use cursor::{Continuation, CursorNote, Habits};
 pub use listing::Listing;
 pub use probe::{Probe, UNITS_PER_WORK, ValueRange};
-pub use search::{Order, Searcher};
+pub use search::{Detail, Order, Searcher};
 pub use sequel::{Overlap, Sequel};
 use serde::{Deserialize, Serialize};
 

@@ -7,10 +7,11 @@ use std::ops::ControlFlow;
 use bytes::Bytes;
 
 use super::Query;
+use super::intersection::intersect;
 use super::matcher::Matcher;
 use super::plan::{ScanTarget, Source};
 use super::top_results::TopResults;
-use crate::index::{self, GroupIndex};
+use crate::index::{self, GroupIndex, excerpt};
 use crate::meter::{Meter, cost};
 use crate::ordered::{self, Edge};
 use crate::rows::{continue_if, try_scan_metered};
@@ -20,6 +21,9 @@ use crate::{Corrupt, IndexRequest, Rows, layout};
 
 /// A search asks for an index if it looks at this many rows, beyond four for each result.
 const LONG_SCAN: usize = 128;
+/// It also does if it needs no whole entities, and yet reads this much of those that have more than [`LIGHT_BYTES`].
+const HEAVY_SCAN_BYTES: usize = 4 << 20;
+const LIGHT_BYTES: usize = 2048;
 
 /// One result.
 pub struct Hit<'a> {
@@ -27,8 +31,38 @@ pub struct Hit<'a> {
     pub position: &'a [u8],
     /// The part of the position that a cursor holds.
     pub identity: &'a [u8],
-    /// The entity's row.
+    /// The key of the entity's row, in two parts.
+    pub key: [&'a [u8]; 2],
+    /// The entity's row, or as much of it as the search's [`Detail`] asks for.
     pub row: &'a [u8],
+}
+
+/// How much of each result the caller of a search looks at.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Detail<'a> {
+    /// The whole entity.
+    Entities,
+    /// Its key, its times, and its indexed values of these properties.
+    Values(&'a [&'a str]),
+    /// The same for one property. With [`Order::Any`], the results that have no value of it may be left out.
+    ValuesOfOnly(&'a str),
+    /// Nothing of [`Hit::row`].
+    Places,
+}
+
+impl<'a> Detail<'a> {
+    /// Whether the results that have no value of this property may be left out.
+    pub(super) fn ignores_those_without(self, name: &str) -> bool {
+        self == Detail::ValuesOfOnly(name)
+    }
+
+    fn names(&self) -> &[&'a str] {
+        match self {
+            Detail::Values(names) => names,
+            Detail::ValuesOfOnly(name) => std::slice::from_ref(name),
+            Detail::Entities | Detail::Places => &[],
+        }
+    }
 }
 
 /// A function that is shown each result, and breaks when it wants no more.
@@ -50,6 +84,14 @@ enum Pause {
     WhenLong,
 }
 
+/// What the caller of a search asks for.
+#[derive(Clone, Copy)]
+struct Terms<'a> {
+    order: Order,
+    detail: Detail<'a>,
+    pause: Pause,
+}
+
 /// Runs queries over one group's rows. If its meter stops, a search ends early and has missed results.
 pub struct Searcher<'a, R> {
     /// The group's rows.
@@ -58,6 +100,7 @@ pub struct Searcher<'a, R> {
     pub meter: &'a Meter<'a>,
     indexes: &'a [GroupIndex],
     examined: usize,
+    heavy_bytes: usize,
     /// What would have spared a long scan, if there was one.
     pub wish: Option<IndexRequest>,
 }
@@ -67,16 +110,14 @@ struct Scanned<'a> {
     kind: &'a [u8],
     path: &'a [u8],
     row: &'a [u8],
-    /// The position at which the scan found it, if the source is ordered.
-    at: Option<&'a [u8]>,
-    /// The entity is sure to be a result at that position, so the matcher need not look at it.
+    /// The entity is sure to be a result where the scan has found it, so the matcher need not look at it.
     certain: bool,
 }
 
 impl<'a, R: Rows> Searcher<'a, R> {
     /// A searcher for a group that has these indexes.
     pub fn new(rows: &'a R, indexes: &'a [GroupIndex], meter: &'a Meter<'a>) -> Self {
-        Searcher { rows, meter, indexes, examined: 0, wish: None }
+        Searcher { rows, meter, indexes, examined: 0, heavy_bytes: 0, wish: None }
     }
 
     /// Shows each result to `take` until it breaks, which it is expected to do within `needs`.
@@ -84,49 +125,62 @@ impl<'a, R: Rows> Searcher<'a, R> {
         &mut self,
         query: &Query,
         order: Order,
+        detail: Detail,
         needs: usize,
         take: &mut Take,
     ) -> Result<(), R::Error> {
-        self.search(query, order, needs, Pause::Never, take).map(drop)
+        self.search(query, Terms { order, detail, pause: Pause::Never }, needs, take).map(drop)
     }
 
     /// Like [`Searcher::each`] in the query's order, but pauses after a batch's worth of work, if its plan
     /// allows that. It then returns an edge beyond the query's start. It has shown all results before that edge.
-    pub fn batch(&mut self, query: &Query, needs: usize, take: &mut Take) -> Result<Option<Edge>, R::Error> {
-        self.search(query, Order::Kept, needs, Pause::WhenLong, take)
+    pub fn batch(
+        &mut self,
+        query: &Query,
+        detail: Detail,
+        needs: usize,
+        take: &mut Take,
+    ) -> Result<Option<Edge>, R::Error> {
+        self.search(query, Terms { order: Order::Kept, detail, pause: Pause::WhenLong }, needs, take)
     }
 
     fn search(
         &mut self,
         query: &Query,
-        order: Order,
+        terms: Terms,
         needs: usize,
-        pause: Pause,
         take: &mut Take,
     ) -> Result<Option<Edge>, R::Error> {
-        let (mut taken, meter) = (0, self.meter);
+        let (mut taken, mut flow, meter) = (0, ControlFlow::Continue(()), self.meter);
         let take: &mut Take = &mut |hit| {
             taken += 1;
-            if meter.spend(cost::RESULT + hit.position.len()).is_break() {
+            if flow.is_break() || meter.spend(cost::RESULT + hit.position.len()).is_break() {
                 return Ok(ControlFlow::Break(()));
             }
-            take(hit)
+            flow = take(hit)?;
+            Ok(flow)
         };
-        self.examined = 0;
-        let sources = query.plan(self.rows, self.indexes, meter)?;
+        (self.examined, self.heavy_bytes) = (0, 0);
+        let sources = query.plan(self.rows, self.indexes, (terms.order, terms.detail), meter)?;
+        let is_plain = query.distinct == 0 && !query.is_spread();
         let paused = match &sources[..] {
             [] => None,
             // Selecting one result at a time makes the scan jump over those that are not distinct.
             _ if query.distinct > 0 && sources.iter().all(|source| source.ordered) => {
-                self.select(query, sources, 1, pause, take)?
+                self.select(query, sources, 1, terms, take)?
             }
-            [one] if query.distinct == 0 && !query.is_spread() && (one.ordered || order == Order::Any) => {
-                self.stream(query, one, pause, take)?
+            [one] if is_plain && (one.ordered || terms.order == Order::Any) => {
+                self.stream(query, one, terms, take)?
             }
-            _ => self.select(query, sources, needs, pause, take)?,
+            // One clause has a second scan only for other entities: outsized ones, or those of another kind.
+            both @ [_, _] if is_plain && terms.order == Order::Any && query.clauses.len() == 1 => {
+                both.iter().try_fold(None, |_, source| self.stream(query, source, terms, take))?
+            }
+            _ => self.select(query, sources, needs, terms, take)?,
         };
-        if self.examined >= LONG_SCAN + 4 * taken && self.wish.is_none() {
-            self.wish = query.ideal_indexes().find_map(|ideal| index::wish_for(self.indexes, ideal));
+        let is_heavy = terms.detail != Detail::Entities && self.heavy_bytes >= HEAVY_SCAN_BYTES;
+        if (is_heavy || self.examined >= LONG_SCAN + 4 * taken) && self.wish.is_none() {
+            self.wish = query.ideal_indexes(is_heavy).find_map(|ideal| index::wish_for(self.indexes, ideal));
         }
         Ok(paused)
     }
@@ -136,31 +190,35 @@ impl<'a, R: Rows> Searcher<'a, R> {
         &mut self,
         query: &Query,
         source: &Source,
-        pause: Pause,
+        terms: Terms,
         take: &mut Take,
     ) -> Result<Option<Edge>, R::Error> {
         let (mut matcher, mut paused, meter) = (None, None, self.meter);
-        self.scan(source, |scanned| {
-            let mut found = |position: &[u8]| take(Hit { position, identity: position, row: scanned.row });
+        self.scan(query, source, terms.detail, source.exact, |at, scanned| {
             let mut flow = Ok(ControlFlow::Continue(()));
-            if let Some(position) = scanned.at.filter(|_| scanned.certain) {
-                flow = found(position);
-            } else {
-                let matcher = matcher.get_or_insert_with(|| Matcher::new(query));
-                matcher.positions(scanned.path, Stored::parse(scanned.row)?, meter, &mut |position| {
-                    // An entity with an array is met several times, and counts at its own position only.
-                    if scanned.at.is_none_or(|at| *at == *position.bytes) {
-                        flow = found(&position.bytes);
-                    }
-                    ControlFlow::Break(())
-                })?;
+            if let Some(Scanned { kind, path, row, certain }) = scanned {
+                let mut found =
+                    |position: &[u8]| take(Hit { position, identity: position, key: [kind, path], row });
+                if certain {
+                    // A source that is not ordered is exact only if the query's order is that of the paths.
+                    flow = found(at.unwrap_or(path));
+                } else {
+                    let matcher = matcher.get_or_insert_with(|| Matcher::new(query));
+                    matcher.positions(path, Stored::parse(row)?, meter, &mut |position| {
+                        // An entity with an array is met several times, and counts at its own position only.
+                        if at.is_none_or(|at| *at == *position.bytes) {
+                            flow = found(&position.bytes);
+                        }
+                        ControlFlow::Break(())
+                    })?;
+                }
             }
             if flow?.is_break() {
                 return Ok(ControlFlow::Break(()));
             }
-            if pause == Pause::WhenLong && meter.wants_pause() {
+            if terms.pause == Pause::WhenLong && meter.wants_pause() {
                 let window = query.start.under(&[])..query.end.under(&[]);
-                paused = scanned.at.filter(|at| window.contains(&ShortBytes::from(*at))).map(Edge::past);
+                paused = at.filter(|at| window.contains(&ShortBytes::from(*at))).map(Edge::past);
             }
             Ok(continue_if(paused.is_none()))
         })?;
@@ -173,12 +231,12 @@ impl<'a, R: Rows> Searcher<'a, R> {
         query: &Query,
         mut sources: Vec<Source>,
         needs: usize,
-        pause: Pause,
+        Terms { detail, pause, .. }: Terms,
         take: &mut Take,
     ) -> Result<Option<Edge>, R::Error> {
         let mut rest = Cow::Borrowed(query);
         loop {
-            let best = self.best(&rest, &sources, needs)?;
+            let best = self.best(&rest, &sources, detail, needs)?;
             if self.meter.stopped().is_some() {
                 return Ok(None);
             }
@@ -189,7 +247,9 @@ impl<'a, R: Rows> Searcher<'a, R> {
                     Some(copy) => &copy[..],
                     None => &self.entity(&candidate.key)?,
                 };
-                if take(Hit { position: &candidate.position, identity, row })?.is_break() {
+                if take(Hit { position: &candidate.position, identity, key: [&candidate.key, &[]], row })?
+                    .is_break()
+                {
                     return Ok(None);
                 }
                 if pause == Pause::WhenLong && self.meter.spent() - selected >= Meter::BATCH_WORK {
@@ -203,19 +263,26 @@ impl<'a, R: Rows> Searcher<'a, R> {
                 return Ok(Some(Edge::past(last)));
             }
             rest.to_mut().start = Edge::past(last);
-            sources = rest.plan(self.rows, self.indexes, self.meter)?;
+            sources = rest.plan(self.rows, self.indexes, (Order::Kept, detail), self.meter)?;
         }
     }
 
     /// Scans all sources, and returns the first `needs` results.
-    fn best(&mut self, query: &Query, sources: &[Source], needs: usize) -> Result<TopResults, R::Error> {
+    fn best(
+        &mut self,
+        query: &Query,
+        sources: &[Source],
+        detail: Detail,
+        needs: usize,
+    ) -> Result<TopResults, R::Error> {
         let mut best = TopResults::new(needs);
         let (mut matcher, meter) = (Matcher::new(query), self.meter);
         for source in sources {
-            self.scan(source, |scanned| {
-                if scanned.at.is_some_and(|at| best.excludes(at)) {
+            self.scan(query, source, detail, false, |at, scanned| {
+                if at.is_some_and(|at| best.excludes(at)) {
                     return Ok(ControlFlow::Break(()));
                 }
+                let Some(scanned) = scanned else { return Ok(ControlFlow::Continue(())) };
                 matcher.positions(scanned.path, Stored::parse(scanned.row)?, meter, &mut |position| {
                     continue_if(!best.excludes(&position.bytes))?;
                     meter.spend(best.offer(position, [scanned.kind, scanned.path], scanned.row))
@@ -226,52 +293,88 @@ impl<'a, R: Rows> Searcher<'a, R> {
         Ok(best)
     }
 
+    /// Shows `visit` each position that the scan comes to, if the source is ordered, and the entity there, if there is one.
+    /// Unless `is_exact`, no entity is taken for certain.
     fn scan(
         &mut self,
+        query: &Query,
         source: &Source,
-        mut visit: impl FnMut(Scanned) -> Result<ControlFlow<()>, Corrupt>,
+        detail: Detail,
+        is_exact: bool,
+        mut visit: impl FnMut(Option<&[u8]>, Option<Scanned>) -> Result<ControlFlow<()>, Corrupt>,
     ) -> Result<(), R::Error> {
         const DAMAGED: Corrupt = Corrupt("an index row");
-        if self.meter.spend(cost::SEEK).is_break() {
+        let (rows, meter) = (self.rows, self.meter);
+        if meter.spend(cost::SEEK).is_break() {
             return Ok(());
         }
-        let reverse = matches!(source.target, ScanTarget::Entities { reverse: true });
-        try_scan_metered(self.rows, &source.range, reverse, self.meter, |key, value| {
-            if self.meter.spend(cost::ROW + key.len() + value.len()).is_break() {
-                return Ok(ControlFlow::Break(()));
-            }
-            self.examined += 1;
-            let suffix = key.get(source.prefix..).ok_or(DAMAGED)?;
-            match &source.target {
-                ScanTarget::Entities { .. } => {
+        let (kind, key_descending, is_single) = match &source.target {
+            ScanTarget::Index { kind, key_descending, is_single } => (&kind[..], *key_descending, *is_single),
+            &ScanTarget::Entities { reverse } => {
+                return each_row(rows, source, reverse, meter, |key, row| {
+                    self.examined += 1;
+                    self.note_weight(row);
                     let (kind, path) = layout::split_entity_row(key)?;
-                    let inverted = reverse.then(|| ordered::inverted(suffix));
-                    Ok(visit(Scanned {
-                        kind,
-                        path,
-                        row: value,
-                        at: source.ordered.then_some(inverted.as_deref().unwrap_or(suffix)),
-                        certain: source.exact,
-                    })?)
-                }
-                ScanTarget::Index { kind, key_descending } => {
-                    let index::Row { only, path_length, covered } = index::Row::parse(value)?;
-                    let path = &suffix[suffix.len().checked_sub(path_length).ok_or(DAMAGED)?..];
-                    let inverted = key_descending.then(|| ordered::inverted(path));
-                    let path = inverted.as_deref().unwrap_or(path);
-                    let row = match covered {
-                        Some(copy) => copy,
-                        None => &self.entity(&ShortBytes::join(&[kind, path]))?,
-                    };
-                    Ok(visit(Scanned { kind, path, row, at: Some(suffix), certain: source.exact && only })?)
-                }
+                    let inverted = reverse.then(|| ordered::inverted(path));
+                    let at = source.ordered.then_some(inverted.as_deref().unwrap_or(path));
+                    Ok(visit(at, Some(Scanned { kind, path, row, certain: is_exact }))?)
+                });
             }
+        };
+        let mut visit_row = |suffix: &[u8], value: Option<&[u8]>| {
+            self.examined += 1;
+            let at = source.ordered.then_some(suffix);
+            let Some(value) = value else { return Ok(visit(at, None)?) };
+            let index::Row { only, path_length, covered, is_excerpt } = index::Row::parse(value)?;
+            let path = &suffix[suffix.len().checked_sub(path_length).ok_or(DAMAGED)?..];
+            let inverted = key_descending.then(|| ordered::inverted(path));
+            let (path, certain) = (inverted.as_deref().unwrap_or(path), is_exact && (only || is_single));
+            let row = match covered {
+                Some(copy) if !is_excerpt => copy,
+                _ if certain && detail == Detail::Places => &[],
+                Some(copy) if will_do(copy, detail, (!certain).then_some(query), meter)? => copy,
+                _ => &self.entity(&ShortBytes::join(&[kind, path]))?[..],
+            };
+            Ok(visit(at, Some(Scanned { kind, path, row, certain }))?)
+        };
+        if !source.others.is_empty() {
+            return intersect(rows, source, meter, visit_row);
+        }
+        each_row(rows, source, false, meter, |key, value| {
+            visit_row(key.get(source.prefix..).ok_or(DAMAGED)?, Some(value))
         })
     }
 
-    fn entity(&self, key: &[u8]) -> Result<Bytes, R::Error> {
+    fn entity(&mut self, key: &[u8]) -> Result<Bytes, R::Error> {
         let row = self.rows.get(key)?.ok_or(Corrupt("an index, which lists a missing entity,"))?;
         self.meter.note(cost::GET + key.len() + row.len());
+        self.note_weight(&row);
         Ok(row)
     }
+
+    fn note_weight(&mut self, entity: &[u8]) {
+        self.heavy_bytes += if entity.len() > LIGHT_BYTES { entity.len() } else { 0 };
+    }
+}
+
+/// Visits the rows in a source's range, and charges for each.
+fn each_row<R: Rows>(
+    rows: &R,
+    source: &Source,
+    reverse: bool,
+    meter: &Meter,
+    mut visit: impl FnMut(&[u8], &[u8]) -> Result<ControlFlow<()>, R::Error>,
+) -> Result<(), R::Error> {
+    try_scan_metered(rows, &source.range, reverse, meter, |key, value| {
+        match meter.spend(cost::ROW + key.len() + value.len()) {
+            ControlFlow::Continue(()) => visit(key, value),
+            stop => Ok(stop),
+        }
+    })
+}
+
+/// Whether an excerpt has all that a search's caller looks at, and all that a query which is yet `to_match` does.
+fn will_do(excerpt: &[u8], detail: Detail, to_match: Option<&Query>, meter: &Meter) -> Result<bool, Corrupt> {
+    let names = detail.names().iter().copied().chain(to_match.into_iter().flat_map(Query::properties));
+    Ok(detail != Detail::Entities && excerpt::has_all(excerpt, names.inspect(|_| meter.note(cost::FIELD)))?)
 }

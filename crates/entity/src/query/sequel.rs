@@ -7,14 +7,18 @@
 use std::ops::ControlFlow;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::cursor::Habits;
-use super::listing::MAX_RETURNED;
+use super::listing::{MAX_RETURNED, Shape};
 use super::search::Hit;
 use super::{Listing, Order, Query, Searcher};
 use crate::ordered::Edge;
+use crate::pb::entity_result::ResultType;
+use crate::short_bytes::ShortBytes;
 use crate::stored::Stored;
-use crate::{Corrupt, Reply, Rows};
+use crate::{Corrupt, Reply, Rows, codec};
 
 /// What tells a request for a query's next batch from a program's new query.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -49,6 +53,46 @@ pub struct Overlap {
     pub(super) digest: [u8; 16],
     /// More batches will follow.
     pub(crate) is_unfinished: bool,
+}
+
+/// A hash of results, in their order. Most batches are short and have no sequel, so the hashing waits until it is needed.
+#[derive(Default)]
+pub(super) struct Digest {
+    value: [u8; 16],
+    waiting: SmallVec<[Trace; 24]>,
+}
+
+/// A result's position, and the version and a hash of what it shows of its entity.
+type Trace = (ShortBytes, Option<(u64, u64)>);
+
+impl Digest {
+    /// The digest that goes on from one with this value.
+    pub fn after(value: [u8; 16]) -> Digest {
+        Digest { value, waiting: SmallVec::new() }
+    }
+
+    /// Adds one result. A query for keys alone shows nothing of the row, and a projection may have only an excerpt.
+    /// A quick hash will do for the row, because every write changes its version.
+    pub fn add(&mut self, shape: &Shape, hit: &Hit) -> Result<(), Corrupt> {
+        let row = match shape.result_type() {
+            ResultType::KeyOnly => None,
+            ResultType::Projection => Some((Stored::parse(hit.row)?.version, 0)),
+            _ => Some((Stored::parse(hit.row)?.version, xxh3_64(hit.row))),
+        };
+        self.waiting.push((hit.position.into(), row));
+        if self.waiting.len() == self.waiting.inline_size() || hit.position.len() > 1024 {
+            self.value();
+        }
+        Ok(())
+    }
+
+    /// The hash of all results so far.
+    pub fn value(&mut self) -> [u8; 16] {
+        for (position, row) in self.waiting.drain(..) {
+            self.value = codec::with_encoded(&(self.value, &position[..], row), codec::strong_hash);
+        }
+        self.value
+    }
 }
 
 impl Listing {
@@ -123,11 +167,11 @@ impl Listing {
         end: &Edge,
     ) -> Result<[u8; 16], R::Error> {
         let between = Query { start: start.clone(), end: end.clone(), ..self.query.clone() };
-        let mut digest = [0; 16];
-        searcher.each(&between, Order::Kept, usize::MAX, &mut |hit| {
-            digest = self.digest_after(digest, &hit)?;
+        let mut digest = Digest::default();
+        searcher.each(&between, Order::Kept, self.shape.detail(), usize::MAX, &mut |hit| {
+            digest.add(&self.shape, &hit)?;
             Ok(ControlFlow::Continue(()))
         })?;
-        Ok(digest)
+        Ok(digest.value())
     }
 }

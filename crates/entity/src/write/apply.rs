@@ -53,7 +53,7 @@ fn hash_of(row: &[u8], entity: Option<&[u8]>) -> u64 {
 }
 
 /// Applies the entries of slots `first` and on, or as many of them as make a reasonable slice of work.
-/// With [`Effort::Quick`] that may be none. A new group begins with the catalog's indexes.
+/// With [`Effort::Quick`] that may be none. A group's first entity of a kind brings the catalog's indexes for it.
 /// `window` is what the group's last apply left there, or else an empty one.
 pub fn apply<R: Rows>(
     rows: &R,
@@ -65,11 +65,12 @@ pub fn apply<R: Rows>(
 ) -> Result<Applied, R::Error> {
     // A slice that turns out too long is begun again, without the entry that made it so.
     while entries.iter().any(|entry| !entry.txns.is_empty()) {
-        let head = Head::load(rows)?.unwrap_or_else(|| Head::new(catalog.initial_indexes()));
+        let head = Head::load(rows)?.unwrap_or_else(Head::unwritten);
         // An attempt that is given up leaves changes in its window that were never made, so it drops the window.
         let (budget, taken) = (Budget::new(effort), std::mem::take(window));
         let rows = Overlay::new(rows);
-        let mut group = Group { rows, head, slot: first, budget, window: taken, hash: 0, digested: 0 };
+        let mut group =
+            Group { rows, catalog, head, slot: first, budget, window: taken, hash: 0, digested: 0 };
         let mut applied = Applied::default();
         match group.apply(entries, &mut applied) {
             Ok(()) => {
@@ -87,6 +88,7 @@ pub fn apply<R: Rows>(
 /// A group while entries are applied to it.
 struct Group<'a, R> {
     rows: Overlay<'a, R>,
+    catalog: &'a Catalog,
     head: Head,
     slot: Slot,
     budget: Budget,
@@ -184,7 +186,8 @@ impl<R: Rows> Group<'_, R> {
 
     /// The transaction has committed, so nothing in here may refuse it.
     fn adopt(&mut self, draft: Draft, now: u64) -> Step<(), R> {
-        if self.head.version == UNWRITTEN {
+        let is_new = self.head.version == UNWRITTEN;
+        if is_new {
             self.head.missing_since = draft.version;
         }
         let deleted = draft.revisions.iter().filter(|(_, revision)| revision.after.is_none());
@@ -205,6 +208,16 @@ impl<R: Rows> Group<'_, R> {
             self.head.written = self.slot;
         }
         for (row, revision) in draft.revisions {
+            if let (Some(None), Some(entity)) = (&revision.before, &revision.after) {
+                index::enlist_kind(
+                    self.rows.base,
+                    &mut self.head.indexes,
+                    self.catalog,
+                    [row, entity],
+                    is_new,
+                )
+                .map_err(Interrupt::Failed)?;
+            }
             if index::follows(&self.head.indexes, row) {
                 let before =
                     revision.before.map_or_else(|| self.rows.get(row), Ok).map_err(Interrupt::Failed)?;

@@ -9,7 +9,8 @@ use crate::{Changes, Rows, Visit};
 
 /// Stored rows, with changes on top of them that have not been written yet.
 pub struct Overlay<'a, R> {
-    base: &'a R,
+    /// The rows without the changes.
+    pub base: &'a R,
     /// The changes so far.
     pub changes: Changes,
 }

@@ -208,7 +208,7 @@ mod tests {
 
     #[test]
     fn a_head_that_claims_billions_of_pages_is_damaged() {
-        let mut head = crate::head::Head::new(Vec::new());
+        let mut head = crate::head::Head::unwritten();
         head.recent.older.pages = 1 << 40;
         assert!(crate::head::Head::decode(&head.encode()).is_err());
     }

@@ -20,6 +20,10 @@ struct World {
     entities: BTreeMap<String, pb::Entity>,
     replicas: [Replica; 3],
     txns: u64,
+    /// Every entity has exactly one value of `c`, so that indexes in another order can serve aggregations.
+    is_regular: bool,
+    /// Some entities are too large for some indexes.
+    is_awkward: bool,
 }
 
 /// Shows that the runs reach what they are meant to test.
@@ -38,9 +42,14 @@ struct Reached {
 impl World {
     fn new(seed: u64) -> World {
         let mut rng = Rng::with_seed(seed);
-        let indexed = Replica { catalog: generate::catalog(&mut rng), ..Replica::default() };
+        let mut indexed = Replica { catalog: generate::catalog(&mut rng), ..Replica::default() };
+        let (is_regular, is_awkward) = (seed % 8 >= 4, seed % 4 >= 2);
+        indexed
+            .catalog
+            .indexes
+            .retain(|index| !is_regular || !["K(a)", "K(b)"].contains(&&*index.to_string()));
         let replicas = [Replica::default(), indexed, Replica::default()];
-        let mut world = World { rng, entities: BTreeMap::new(), replicas, txns: 0 };
+        let mut world = World { rng, entities: BTreeMap::new(), replicas, txns: 0, is_regular, is_awkward };
         // The larger group takes several steps to index.
         let writes = world.writes(if seed.is_multiple_of(2) { 900 } else { 60 });
         world.apply(vec![(ReadSet::default(), writes)]);
@@ -49,7 +58,11 @@ impl World {
 
     fn writes(&mut self, count: usize) -> Vec<pb::Mutation> {
         let one = |_| {
-            let entity = generate::entity(&mut self.rng);
+            let mut entity =
+                if self.is_awkward { generate::awkward_entity } else { generate::entity }(&mut self.rng);
+            if self.is_regular {
+                entity.properties.insert("c".into(), int(self.rng.i64(0..4)));
+            }
             let name = describe(entity.key.as_ref().unwrap());
             if self.rng.u8(..5) == 0 {
                 self.entities.remove(&name);
@@ -190,6 +203,10 @@ impl World {
             assert_eq!(totals[0], int(found.len() as i64), "{query:?}");
             assert_eq!(totals[1].encode_to_vec(), sum.encode_to_vec(), "{totals:?} for {query:?}");
         }
+        // A count by itself looks at less, and so has other plans.
+        let mut only_count = aggregation(query.clone(), "a");
+        only_count.aggregations.truncate(1);
+        assert_eq!(self.replicas[1].aggregate(only_count), [int(found.len() as i64)], "{query:?}");
         // A limit that no result reaches changes nothing, whichever aggregations are asked for.
         let only_sum = |limit| {
             let mut request = aggregation(pb::Query { offset: 0, limit, ..query.clone() }, "a");
@@ -258,13 +275,13 @@ fn assert_same(query: &pb::Query, results: &[pb::EntityResult], expected: &[pb::
 
 #[test]
 fn random_queries_match_the_naive_evaluator_with_any_indexes() {
-    let seeds = std::env::var("QUORATE_SEEDS").map_or(4, |seeds| seeds.parse().unwrap());
+    let seeds = std::env::var("QUORATE_SEEDS").map_or(8, |seeds| seeds.parse().unwrap());
     let mut reached = Reached::default();
     for seed in 0..seeds {
         println!("seed {seed}");
         let mut world = World::new(seed);
-        for _ in 0..300 {
-            let query = generate::query(&mut world.rng);
+        for round in 0..200 {
+            let query = if round % 4 == 0 { generate::search } else { generate::query }(&mut world.rng);
             reached.half_built += usize::from(world.churn(&query));
             let all = world.expected(&query);
             let [plain, indexed, _] = world.check_results(&query, &all);
@@ -277,6 +294,7 @@ fn random_queries_match_the_naive_evaluator_with_any_indexes() {
             reached.with_results += usize::from(!all.is_empty());
             reached.sped_up += usize::from(indexed < plain);
         }
+        assert!(world.replicas.iter().all(|it| quorate_entity::wrong_indexes(&it.rows).unwrap().is_empty()));
         assert!(world.replicas.iter().all(|replica| replica.replicated() == world.replicas[0].replicated()));
     }
     println!("{reached:?}");

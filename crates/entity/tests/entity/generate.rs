@@ -72,6 +72,30 @@ pub fn entity(rng: &mut Rng) -> pb::Entity {
     build::entity(&path(rng), &properties)
 }
 
+/// Like [`entity`], but some have a value that no excerpt holds, and some are outsized in the indexes of that property.
+pub fn awkward_entity(rng: &mut Rng) -> pb::Entity {
+    let (mut entity, long) = (entity(rng), "x".repeat(1400));
+    if rng.u8(..8) == 0 {
+        entity
+            .properties
+            .insert(pick(rng, &["a", "b", "c"]).into(), array([text(&long), scalar(rng), scalar(rng)]));
+    }
+    if rng.u8(..16) == 0 {
+        entity.properties.insert("b".into(), array([text(&long), scalar(rng), scalar(rng)]));
+        entity.key = Some(key(&format!("{}/J/{long}/K/{long}", path(rng))));
+    }
+    entity
+}
+
+/// A query with several equalities, some of them on one array, in an order that [`catalog`] has indexes for.
+pub fn search(rng: &mut Rng) -> pb::Query {
+    let equal = |rng: &mut Rng| filter(pick(rng, &["a", "a", "b", "c"]), Op::Equal, int(rng.i64(0..4)));
+    let mut filters = Vec::from_iter((0..pick(rng, &[1, 2, 2, 3])).map(|_| equal(rng)));
+    filters.extend((rng.u8(..4) == 0).then(|| comparison(rng, &NAMES)));
+    let limit = pick(rng, &[None, None, Some(3)]);
+    pb::Query { limit, ..build::query("K/root", "K", filters, pick(rng, &[&[][..], &["-c"]])) }
+}
+
 /// A valid mutation of any sort. Its key may be incomplete, or lack its partition.
 pub fn mutation(rng: &mut Rng) -> pb::Mutation {
     let mut key = key(&[path(rng), "K/root".into(), "K/root".into(), "K/root/J".into()][rng.usize(..4)]);
@@ -156,6 +180,7 @@ pub fn query(rng: &mut Rng) -> pb::Query {
 pub fn catalog(rng: &mut Rng) -> Catalog {
     let mut lists: Vec<Vec<(&str, bool)>> =
         NAMES.iter().flat_map(|&name| [vec![(name, false)], vec![(name, true)]]).collect();
+    lists.extend(["a", "b"].map(|name| vec![(name, false), ("c", true)]));
     for _ in 0..40 {
         let mut list: Vec<_> =
             (0..pick(rng, &[1, 2, 2, 2, 3])).map(|_| (pick(rng, &NAMES), rng.bool())).collect();

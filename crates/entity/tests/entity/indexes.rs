@@ -1,6 +1,6 @@
 //! Declaring, building, dropping and outgrowing indexes.
 
-use quorate_entity::{Catalog, IndexRequest, pb};
+use quorate_entity::{Catalog, IndexRequest, Read, pb};
 
 use crate::build::*;
 use crate::cost::{BY_FOLDER, mailbox, message, newest};
@@ -110,25 +110,25 @@ fn no_read_gets_an_index_whose_definition_would_bloat_the_head() {
 }
 
 #[test]
-fn arrays_that_explode_an_index_cost_the_index_and_not_the_write() {
+fn arrays_that_explode_an_index_cost_neither_the_index_nor_the_write() {
     let mut replica = mailbox(BY_FOLDER, 30);
     let folders = array((0..99).map(int).chain([text("inbox")]));
     replica
         .write([upsert("User/ada/Message/big", &[("folder", folders), ("time", array((1..=100).map(int)))])]);
     assert_eq!(replica.keys(&newest())[0], "User/ada/Message/big");
     while replica.upkeep(None) {}
-    assert_eq!(replica.index_rows(), 0);
+    assert_eq!(replica.index_rows(), 31);
     assert_eq!(replica.keys(&newest())[0], "User/ada/Message/big");
 }
 
 #[test]
-fn a_key_that_is_too_long_costs_the_index_and_not_the_write() {
+fn a_key_that_is_too_long_costs_neither_the_index_nor_the_write() {
     let mut replica = mailbox(BY_FOLDER, 30);
     let long = "x".repeat(1500);
     let (path, time) = (format!("User/ada/Folder/{long}/Message/{long}"), text(&long));
     replica.write([upsert(&path, &[("folder", text("inbox")), ("time", time)])]);
     while replica.upkeep(None) {}
-    assert_eq!(replica.index_rows(), 0);
+    assert_eq!(replica.index_rows(), 31);
     assert!(replica.keys(&newest())[0].starts_with("User/ada/Folder/x"));
 }
 
@@ -139,13 +139,136 @@ fn index_yaml_is_read_written_and_checked() {
     for empty in ["", "indexes:\n", "# nothing yet\n"] {
         assert_eq!(Catalog::from_yaml(empty).unwrap(), Catalog::default());
     }
+    for (file, meaning) in [
+        ("\u{feff}indexes:\r\n\r\n- kind: A\r\n  properties:\r\n  - name: a\r\n", "A(a)"),
+        ("application: mail\nindexes: [{kind: A, ancestor: yes}]", "A(__key__)"),
+        (
+            "indexes: [{kind: A, properties: [{name: __key__, direction: desc}, {name: a}]}]",
+            "A(__key__ desc)",
+        ),
+        (
+            "indexes: [{kind: 7, properties: [{name: on, direction: null}, {name: at, mode: geospatial}]}]",
+            "7(on, at)",
+        ),
+    ] {
+        assert_eq!(
+            Vec::from_iter(Catalog::from_yaml(file).unwrap().indexes.iter().map(|it| it.to_string())),
+            [meaning]
+        );
+    }
     for bad in [
         "indexes: 3",
         "index: []",
-        "indexes: [{kind: A, properties: []}]",
         "indexes: [{kind: A, properties: [{name: a, direction: up}]}]",
-        "indexes: [{kind: A, properties: [{name: __key__}, {name: a}]}]",
+        "indexes: [{kind: A, propertys: [{name: a}]}]",
     ] {
         assert!(Catalog::from_yaml(bad).is_err(), "{bad}");
     }
+}
+
+/// Bug 1355.
+#[test]
+fn a_thousand_indexes_of_other_kinds_cost_a_group_nothing() {
+    let others: String = (0..1000).map(|n| format!("- kind: K{n}\n  properties: [{{name: a}}]\n")).collect();
+    let mut replica = mailbox(&format!("{BY_FOLDER}{others}"), 30);
+    assert!(!replica.upkeep(None) && replica.rows == mailbox(BY_FOLDER, 30).rows);
+    replica.write([upsert("User/ada/K7/1", &[("a", int(1))])]);
+    assert_eq!((replica.index_rows(), replica.upkeep(None)), (31, false));
+}
+
+#[test]
+fn a_write_that_is_the_first_to_meet_a_new_catalog_has_the_index_built() {
+    let mut replica = Replica { catalog: Catalog::from_yaml(BY_FOLDER).unwrap(), ..mailbox("", 99) };
+    replica.write([message(1), delete("User/ada/Message/2"), message(100)]);
+    assert_eq!(replica.keys(&newest()).len(), 20);
+    while replica.upkeep(None) {}
+    assert_eq!((replica.index_rows(), scanned(&replica, &newest())), (99, 20));
+}
+
+fn letters() -> Replica {
+    let mut replica = Replica::with(
+        "indexes: [{kind: Letter, properties: [{name: words}, {name: time, direction: desc}]}]",
+    );
+    replica.write((1..=3000).map(|n| letter(n, [format!("a{n}"), "invoice".into(), format!("z{n}")])));
+    replica
+}
+
+fn letter(number: i64, words: impl IntoIterator<Item = String>) -> pb::Mutation {
+    let words = array(words.into_iter().map(|word| text(&word)));
+    upsert(&format!("User/ada/Letter/<{number:060}>"), &[("words", words), ("time", int(number))])
+}
+
+fn search(words: &[&str]) -> pb::Query {
+    query(
+        "User/ada",
+        "Letter",
+        words.iter().map(|word| filter("words", Op::Equal, text(word))).collect(),
+        &["-time"],
+    )
+}
+
+/// Bug 1351.
+#[test]
+fn the_longest_message_is_indexed_like_any_other() {
+    let mut replica = letters();
+    replica.write([letter(3001, (1..20_000).map(|n| format!("term{n}")))]);
+    assert_eq!([["term7"], ["a7"]].map(|words| scanned(&replica, &search(&words))), [1, 1]);
+}
+
+#[test]
+fn an_index_that_format_11_has_given_up_is_built_again() {
+    let mut replica = mailbox(BY_FOLDER, 100);
+    replica.rows.0.retain(|key, _| quorate_entity::is_replicated(key));
+    let head = replica.rows.0.get_mut(quorate_entity::HEAD_ROW).unwrap();
+    let rest = quorate_entity::replicated_part(quorate_entity::HEAD_ROW, head).unwrap();
+    // The only index ends with its state, which has six bytes. `Unfit` is the fourth variant.
+    *head = [&head[..head.len() - rest.len() - 6], &[3], rest].concat().into();
+    assert_eq!(scanned(&replica, &newest()), 100);
+    while replica.upkeep(None) {}
+    assert_eq!(scanned(&replica, &newest()), 20);
+}
+
+/// Bug 1352.
+#[test]
+fn the_rarest_word_sets_the_cost_of_a_search() {
+    let replica = letters();
+    for (words, results) in [(["invoice", "a7"], 1), (["invoice", "z7"], 1), (["a7", "z8"], 0)] {
+        assert_eq!(replica.results(&search(&words)).len(), results);
+        assert!(scanned(&replica, &search(&words)) < 40, "{words:?}");
+    }
+}
+
+/// Bug 1353.
+#[test]
+fn counts_and_sums_read_no_large_entity() {
+    let by = |columns| format!("indexes: [{{kind: File, properties: [{columns}]}}]");
+    for indexes in [String::new(), by("{name: size}"), by("{name: folder}, {name: size, direction: desc}")] {
+        let mut replica = Replica::with(&indexes);
+        let file = |n| [("size", int(n)), ("folder", int(n % 2)), ("data", filler(100_000))];
+        replica.write((1..=100).map(|n| upsert(&format!("User/ada/File/{n}"), &file(n))));
+        for (filters, totals) in
+            [(vec![], [100, 5050]), (vec![filter("folder", Op::Equal, int(1))], [50, 2500])]
+        {
+            let quota = aggregation(query("User/ada", "File", filters, &[]), "size");
+            let read = Read::aggregation(scope(), None, quota.clone()).unwrap().1.observing();
+            let wanted = replica.read(&read).wanted();
+            assert!(wanted.is_none() || indexes.is_empty());
+            while replica.upkeep(wanted.as_ref()) {}
+            assert_eq!(replica.aggregate(quota)[..2], totals.map(int));
+            assert!(replica.read(&read).work < 1_000_000, "{indexes}");
+        }
+    }
+}
+
+#[test]
+fn a_sum_may_use_an_index_that_lacks_some_entities_and_a_count_may_not() {
+    let mut replica = Replica::with("indexes: [{kind: File, properties: [{name: size}]}]");
+    replica.write([upsert("User/ada/File/1", &[("size", int(5))]), upsert("User/ada/File/2", &[])]);
+    let alone = |place| {
+        let mut request = aggregation(query("User/ada", "File", vec![], &[]), "size");
+        request.aggregations = vec![request.aggregations.remove(place)];
+        replica.cost.take();
+        (replica.aggregate(request).remove(0), replica.cost.take().scanned)
+    };
+    assert_eq!([0, 1].map(alone), [(int(2), 2), (int(5), 1)]);
 }

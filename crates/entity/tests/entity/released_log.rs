@@ -6,6 +6,10 @@ use quorate_protocol::{Effort, Entry, Slot};
 use serde::Deserialize;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::build::{aggregation, mutation};
+use crate::generate;
+use crate::replica::{Replica, listing, txn_at};
+
 const ADVICE: &str = "A node executes stored entries again at every start, and stops their groups if the result differs. \
     So transactions of a released format keep their rules, limits and error texts for ever. Put the change under a \
     new format of transaction (docs/formats.md), and never make the fixture again";
@@ -59,15 +63,18 @@ fn every_entry_has_the_outcomes_the_digest_and_the_rows_that_it_had() {
                 assert!(now == then, "{:?} has become {:?} {place}", show(then), show(now));
             }
             assert_eq!(applied.effects, [step.effect], "the digest has changed {place}");
-            assert_eq!(hash(&applied.changes, true), step.changed_rows, "rows have changed {place}");
-            assert_eq!(
-                hash(&applied.changes, false),
-                step.changed_index_rows,
-                "index rows have changed {place}"
-            );
+            // These hashes include the head's list of indexes, which is a replica's own affair.
+            if catalog.indexes.is_empty() {
+                let hashes = [true, false].map(|replicated| hash(&applied.changes, replicated));
+                assert_eq!(hashes, [step.changed_rows, step.changed_index_rows], "rows have changed {place}");
+            }
+            assert!(applied.is_intact(&rows).unwrap());
             rows.write(applied.changes);
         }
-        assert!(rows.0.into_iter().eq(expected), "{name:?} ends with other rows. {ADVICE}");
+        assert_eq!(quorate_entity::wrong_indexes(&rows).unwrap(), [0; 0], "{name}");
+        let [now, then] = [rows, MemoryRows(expected.into_iter().collect())]
+            .map(|rows| Replica { rows, ..Replica::default() });
+        assert!(now.replicated() == then.replicated(), "{name:?} ends with other rows. {ADVICE}");
     }
 }
 
@@ -78,4 +85,38 @@ fn the_rows_pass_a_transfer_and_their_indexes_are_still_right() {
         let rows = MemoryRows(rows.into_iter().collect());
         assert_eq!(quorate_entity::wrong_indexes(&rows).unwrap(), [0; 0], "{name}");
     }
+}
+
+#[test]
+fn stored_indexes_go_on_being_written_and_read() {
+    let (mut rng, mut with_results) = (fastrand::Rng::with_seed(0), 0);
+    for History { name, catalog, steps, rows } in histories() {
+        let (rows, applied) = (MemoryRows(rows.into_iter().collect()), Slot(steps.len() as u64));
+        let mut indexed =
+            Replica { rows, applied, catalog: postcard::from_bytes(&catalog).unwrap(), ..Replica::default() };
+        let mut plain = Replica { catalog: Catalog::default(), ..indexed.clone() };
+        while plain.upkeep(None) {}
+        for number in (1_000_000..1_000_040).filter(|_| !catalog.starts_with(&[0])) {
+            let write =
+                mutation(quorate_entity::pb::mutation::Operation::Upsert(generate::awkward_entity(&mut rng)));
+            let txns = [txn_at(number, 1 << 52, Default::default(), vec![write])];
+            assert!(matches!(
+                (&indexed.apply(&txns)[0], &plain.apply(&txns)[0]),
+                (Outcome::Committed(_), Outcome::Committed(_))
+            ));
+            let query = generate::query(&mut rng);
+            assert_eq!(indexed.keys(&query), plain.keys(&query), "{name}: {query:?}");
+            let count = |replica: &Replica| replica.aggregate(aggregation(query.clone(), "a")).remove(0);
+            assert_eq!(count(&indexed), count(&plain), "{name}: {query:?}");
+            with_results += usize::from(!plain.keys(&query).is_empty());
+            let wanted = indexed
+                .read(&listing(&query))
+                .wanted()
+                .or_else(|| rng.choice(&indexed.catalog.indexes).cloned());
+            indexed.upkeep(wanted.as_ref());
+        }
+        while indexed.upkeep(None) {}
+        assert_eq!(quorate_entity::wrong_indexes(&indexed.rows).unwrap(), [0; 0], "{name}");
+    }
+    assert!(with_results > 20, "{with_results}");
 }

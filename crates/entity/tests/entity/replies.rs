@@ -361,3 +361,12 @@ fn a_full_batch_that_has_the_last_result_is_finished() {
         |count| bodies(count, "b", 900_000).0.batch(&query("User/ada", "Body", vec![], &[])).more_results();
     assert_eq!([3, 4].map(more), [More::NoMoreResults, More::NotFinished]);
 }
+
+#[test]
+fn the_batches_of_an_export_grow() {
+    let (replica, mut sizes) = (mailbox("", 9000), Vec::new());
+    follow(&messages(), |query| {
+        Some(replica.batch(query)).inspect(|it| sizes.push(it.entity_results.len())).unwrap()
+    });
+    assert_eq!(sizes, [1000, 1000, 1000, 1000, 5000]);
+}

@@ -51,7 +51,7 @@ impl Plan {
             neighbours.push(Member { id: NodeId { region, number }, name, address, role: Role::Active });
         }
         let catalog = config.indexes.as_ref().map(|path| {
-            let text = std::fs::read_to_string(path).map_err(|error| error.to_string());
+            let text = quorate_transport::read_text(path).map_err(|error| error.to_string());
             let catalog = text.and_then(|text| Catalog::from_yaml(&text).map_err(|error| error.to_string()));
             catalog.map_err(|error| format!("cannot use the indexes in {}: {error}", path.display()))
         });

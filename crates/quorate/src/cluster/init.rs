@@ -134,7 +134,7 @@ pub fn run(args: &Args) -> Result<()> {
 }
 
 fn read_indexes(path: &Path) -> Result<String> {
-    let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let text = quorate_node::read_text(path).with_context(|| format!("cannot read {}", path.display()))?;
     quorate_entity::Catalog::from_yaml(&text).with_context(|| format!("cannot use {}", path.display()))?;
     Ok(text)
 }

@@ -88,7 +88,7 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 fn read(file: &std::path::Path) -> Result<String> {
-    std::fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))
+    quorate_node::read_text(file).with_context(|| format!("cannot read {}", file.display()))
 }
 
 /// The exact names of indexes that were given by name, with any spacing, or by file.

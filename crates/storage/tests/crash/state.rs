@@ -194,7 +194,12 @@ fn read_sound_group(store: &Store, logs: &Logs, user: User) -> Result<(Applied, 
     let view = store.view(group, Reach::Disk)?;
     let ((is_wrong, rows), head) = (read_view(&view, logs, user, false)?, view.head());
     let rebuilt = with_indexes(with_indexes(rows.clone(), &Catalog::default()), &logs::catalog());
-    ensure!(with_indexes(rows, &logs::catalog()) == rebuilt, "its index does not match its entities");
+    let kept = with_indexes(rows, &logs::catalog());
+    ensure!(quorate_entity::wrong_indexes(&kept)?.is_empty(), "its head does not match its index");
+    // A head still lists the index of a kind whose entities have all been deleted.
+    let [kept, rebuilt] =
+        [kept, rebuilt].map(|rows| rows.0.into_iter().filter(|(key, _)| key != quorate_entity::HEAD_ROW));
+    ensure!(kept.eq(rebuilt), "its index does not match its entities");
 
     let moment = |slot| logs.moment(user, slot, is_wrong && slot == head.applied);
     let history = store.history(group)?;
