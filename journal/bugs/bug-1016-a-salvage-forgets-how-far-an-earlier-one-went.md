@@ -14,3 +14,5 @@ The survivor of the second loss had missed that map, but had stored the order. T
 **What remains** is a known issue. The clocks still decide if no disk that is left was told of the earlier salvage, since nothing else is then left to go by. If they were further ahead then than they are at the second salvage,
 a lost disk that is put back has the map with the highest version, and that brings back the orders which were given up.
 `known_issue_1016_a_lost_disks_map_stays_out_although_only_lost_disks_knew_of_fast_clocks` shows it.
+
+**Later.** Since [one rule for copies](../membership/a-copy-counts-as-a-lost-disk.md), maps are ordered by epoch, and no clock has a part in it. The bug is fixed. That entry lists the present tests.

@@ -11,3 +11,5 @@ have seen the nodes recover since, the disks are proved old.
 **The tests.** `with_durable_counters_a_rollback_with_a_reboot_is_noticed`. Without the setting the bug is open: `known_issue_262_three_rollbacks_with_a_reboot_are_noticed`.
 
 **The cost.** With the setting, each batch of votes takes two syncs.
+
+**Later.** Since [one rule for copies](../membership/a-copy-counts-as-a-lost-disk.md), a copied folder counts as lost, and so does a disk that a peer's cursor has passed. What remains is a rollback of whole volumes that no survivor has seen past. That entry lists the present tests.

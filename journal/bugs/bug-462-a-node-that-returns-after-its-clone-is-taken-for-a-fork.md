@@ -27,3 +27,5 @@ Only an operator knows whether the old folders are gone.
 `known_issue_462_a_node_returns_after_its_clone_although_all_the_others_have_new_machines`, and `a_node_that_is_taken_for_a_fork_after_its_clone_returns_with_an_empty_folder` shows the remedy.
 
 **The cost.** Some bytes in the handshake, and one small write at a start after a reboot.
+
+**Later.** Since [one rule for copies](../membership/a-copy-counts-as-a-lost-disk.md), the node returns if an empty or a copied folder has stood in for it. What remains is a stand-in on an image of its volume. That entry lists the present tests.

@@ -32,3 +32,5 @@ Whatever they do in the first, they do in the second.
 `known_issue_463_old_machines_that_reach_only_each_other_serve_nothing_stale`.
 
 **The cost.** A node whose move is called off, or whose copy has served, recovers as after a reboot.
+
+**Later.** Since [one rule for copies](../membership/a-copy-counts-as-a-lost-disk.md), unmarked copies of three folders serve nothing. What remains is images of whole volumes, and copies that were made under `c64d4c4`. That entry lists the present tests.

@@ -17,3 +17,5 @@ It also followed one while it was connected to uncopied members of two other reg
 `known_issue_514_a_lone_node_keeps_out_a_fork_that_its_own_file_names`.
 
 **The cost.** A node that has missed moves in all five regions, and reaches no member that has stayed, waits until its file has one of the new addresses. With one node in each region, no node can miss that many.
+
+**Later.** Since [one rule for copies](../membership/a-copy-counts-as-a-lost-disk.md), copied folders serve only in an epoch of their own, which no original follows. What remains is images of whole volumes. That entry lists the present tests.

@@ -23,3 +23,5 @@ No rule that goes by places can do better. Compare two histories, in which the n
 The node has the same disk and file in both, and gets the same messages. Its freshness counter does not help, because in both another disk has served on its machine.
 
 **The tests.** `known_issue_610_a_node_recovers_on_a_disk_from_before_all_moved` is expected to fail. `a_node_that_is_taken_for_a_fork_on_an_old_disk_returns_with_an_empty_folder` shows the remedy.
+
+**Later.** Since [one rule for copies](../membership/a-copy-counts-as-a-lost-disk.md), a copy of the old folder recovers. What remains is a rollback of the volume itself. That entry lists the present tests.

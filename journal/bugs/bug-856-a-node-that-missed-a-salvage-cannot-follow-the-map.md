@@ -17,3 +17,5 @@ The node hears of no later move, index or order. Which replicas count is decided
 The warning in the node's log now gives the remedy, which is to move the data folder aside.
 
 **The tests** are `known_issue_856_a_node_that_alone_knew_of_a_join_follows_the_map_after_a_salvage`, which is expected to fail, and `a_node_that_cannot_follow_the_map_after_a_salvage_returns_with_an_empty_folder`.
+
+**Later.** Since [one rule for copies](../membership/a-copy-counts-as-a-lost-disk.md), such a node takes the new epoch's map from a current read, and never on a peer's word, so a retired node's files cannot undo a retirement. The bug is fixed. That entry lists the present tests.

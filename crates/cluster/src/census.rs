@@ -3,10 +3,10 @@
 
 use std::collections::BTreeMap;
 
-use quorate_protocol::{NodeId, RegionId, ReplicaState, ReplicaStatus, Shard, Table};
+use quorate_protocol::{Handover, NodeId, RegionId, ReplicaState, ReplicaStatus, Shard, Table};
 use serde::{Deserialize, Serialize};
 
-use crate::ClusterMap;
+use crate::{ClusterMap, Epoch};
 
 /// What one node has of each shard.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -17,6 +17,10 @@ pub struct Holdings {
     pub tables: BTreeMap<Shard, Table>,
     /// It keeps a damaged store in its data folder. That is looked for only if a replica needs a salvage.
     pub has_damaged_store: bool,
+    /// A random name for its data folder, if that is a copy or was empty, and has not served since.
+    pub unserved_folder: Option<u64>,
+    /// It has been told to salvage the map's shard, and its map has begun no epoch since.
+    pub expects_an_epoch: bool,
 }
 
 /// The holdings of the nodes that answered and have a working disk.
@@ -37,6 +41,18 @@ impl Census {
     /// Every node that has something of the shard.
     pub fn replicas(&self, shard: Shard) -> impl Iterator<Item = (NodeId, &ReplicaState)> {
         self.0.iter().filter_map(move |(&node, holdings)| Some((node, holdings.replicas.get(&shard)?)))
+    }
+
+    /// The epoch that must begin before a salvage if only copied folders have any data, since all their originals may be
+    /// running elsewhere. Two orders that are given side by side arrive at the same one.
+    pub fn epoch_of_copies(&self) -> Option<Epoch> {
+        let has_data = |it: &ReplicaState| {
+            matches!(it.status, ReplicaStatus::Good | ReplicaStatus::Recovering { blank: false })
+                || it.handover.is_some_and(Handover::has_votes)
+        };
+        let folders = self.0.values().filter(|holdings| holdings.replicas.values().any(has_data));
+        let names: Vec<u64> = folders.map(|holdings| holdings.unserved_folder).collect::<Option<_>>()?;
+        names.into_iter().reduce(u64::wrapping_add).map(Epoch::Apart)
     }
 
     /// Whether a node that the map names for the region's replica, and has not retired, is in good standing there.

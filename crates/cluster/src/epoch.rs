@@ -14,7 +14,7 @@ use crate::ClusterMap;
 pub enum Epoch {
     /// The salvage of this name has brought the map's shard back. Every member follows into this epoch.
     Salvaged(u64),
-    /// Copies of the disks have become a cluster of their own. The originals may go on, so only other copies follow.
+    /// Copies of the disks have become a cluster of their own. The originals may go on, so none of them follows.
     Apart(u64),
 }
 

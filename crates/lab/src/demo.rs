@@ -14,7 +14,7 @@ use tokio::task::LocalSet;
 use crate::control::{self, Request};
 use crate::layout::Layout;
 use crate::supervisor::Supervisor;
-use crate::{Cluster, DemoOptions, NodeInfo};
+use crate::{Cluster, Credentials, DemoOptions, NodeInfo};
 
 /// Enough for a thousand nodes on a small machine, or for recovery after a reboot.
 const START_TIMEOUT: Duration = Duration::from_secs(300);
@@ -31,7 +31,7 @@ impl Demo {
         let layout = Layout::open(&options)?;
         let cluster = Cluster { dir: layout.dir.clone() };
         let binary = options.binary.clone().map_or_else(std::env::current_exe, Ok)?;
-        let is_new = !layout.saved.has_been_ready;
+        let (is_new, may_salvage) = (!layout.saved.has_been_ready, options.salvage);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let (stop, stopped) = oneshot::channel();
         let (report, launched) = oneshot::channel();
@@ -42,7 +42,13 @@ impl Demo {
         launched.await.context("the demo's thread has failed")??;
         let nodes = demo.nodes().await?;
         let creation = async { if is_new { create_cluster(&binary, &nodes[0]).await } else { Ok(()) } };
-        tokio::try_join!(creation, demo.wait_for(nodes.clone(), START_TIMEOUT))?;
+        let ready = async {
+            tokio::select! {
+                ready = demo.wait_for(nodes.clone(), START_TIMEOUT) => ready,
+                failed = attend_to_lost_shards(&binary, demo.dir(), &nodes, may_salvage), if !is_new => failed,
+            }
+        };
+        tokio::try_join!(creation, ready)?;
         control::call::<()>(demo.dir(), &Request::StartGateways).await?;
         demo.wait_for_gateways(START_TIMEOUT).await?;
         control::call::<()>(demo.dir(), &Request::Announce).await?;
@@ -59,6 +65,37 @@ async fn create_cluster(binary: &Path, founder: &NodeInfo) -> Result<()> {
     let verdict = said.lines().filter(|line| !line.starts_with("waiting")).collect::<Vec<_>>().join("\n");
     ensure!(output.status.success(), "cannot create the cluster: {verdict}");
     Ok(())
+}
+
+/// Runs `quorate cluster salvage` whenever a node waits for that, or else fails. It never ends otherwise.
+async fn attend_to_lost_shards(
+    binary: &Path,
+    dir: &Path,
+    nodes: &[NodeInfo],
+    may_salvage: bool,
+) -> Result<()> {
+    for node in nodes.iter().cycle() {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        let readiness = crate::get(&node.endpoint, "/readyz").await;
+        if !readiness.is_err_and(|why| why.to_string().contains("(see `quorate cluster salvage`)")) {
+            continue;
+        }
+        ensure!(
+            may_salvage,
+            "the nodes' data in {0} is a copy, or is older than what they have served. To go on with all that it \
+             holds, run `quorate demo --dir {0} --salvage`",
+            dir.display()
+        );
+        let mut command = tokio::process::Command::new(binary);
+        command.args(["cluster", "salvage", "--accept-data-loss", "--endpoint", &node.endpoint]);
+        match Credentials::of_demo(dir) {
+            Some(secure) => command.env("QUORATE_TOKEN", secure.token).env("QUORATE_CA", secure.ca),
+            None => command.env_remove("QUORATE_TOKEN").env_remove("QUORATE_CA"),
+        };
+        // It says itself why it has failed, as it does until every node has started.
+        command.stdout(std::process::Stdio::null()).kill_on_drop(true).status().await?;
+    }
+    std::future::pending().await
 }
 
 async fn supervise(

@@ -49,6 +49,9 @@ pub struct DemoOptions {
     /// Any other line of the nodes' configuration file, such as `cache_mib=64`. May be repeated
     #[arg(long = "set", value_name = "KEY=VALUE")]
     pub settings: Vec<String>,
+    /// Go on with the data that DIR holds, although it is a copy or most of its disks have been lost
+    #[arg(long)]
+    pub salvage: bool,
     /// The `quorate` binary that the nodes run; by default this process's own.
     #[arg(skip)]
     pub binary: Option<PathBuf>,

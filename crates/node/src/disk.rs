@@ -89,7 +89,13 @@ pub fn restore_store(config: &Config, kept: Option<&Path>) -> Result<Restored, E
     }
     let newest = quorate_storage::kept_stores(&config.data).pop().map(|store| store.path);
     let none = || Error::Incompatible(format!("no store has been set aside in {}", config.data.display()));
-    quorate_storage::restore(&config.data, kept.or(newest.as_deref()).ok_or_else(none)?, &options(config))
+    let restored = quorate_storage::restore(
+        &config.data,
+        kept.or(newest.as_deref()).ok_or_else(none)?,
+        &options(config),
+    )?;
+    crate::membership::Origin::note_restored(&open_existing(config)?, config)?;
+    Ok(restored)
 }
 
 /// See [`Node::on_storing_thread`](crate::Node::on_storing_thread).

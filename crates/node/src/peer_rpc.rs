@@ -47,13 +47,10 @@ pub enum ControlRequest {
     Holdings,
     /// A step in raising the cluster's version.
     Upgrade(UpgradeStep),
-    /// An operator accepts the loss that keeps the node's replicas of these shards from recovering. If the map is in one
-    /// of them, it must then reach `least_map_version`.
-    Salvage { shards: Vec<(Shard, Vec<NodeId>)>, least_map_version: u64 },
+    /// An operator accepts the loss that keeps the node's replicas of these shards from recovering.
+    Salvage { shards: Vec<(Shard, Vec<NodeId>)> },
     /// A question for one of the client port's services.
     Call(Service, Bytes),
-    /// Which versions of the map has a salvage given up, according to the node's replica of the map's shard?
-    VersionsGivenUp,
 }
 
 /// A part of the client port that asks its counterparts on other nodes, through [`Node::call`](crate::Node::call).

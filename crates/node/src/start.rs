@@ -16,7 +16,7 @@ use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::{Builder, Runtime};
 
 use crate::clock::Clock;
-use crate::membership::{self, Home, Parts, Provenance, RETIRED};
+use crate::membership::{self, Home, Origin, Parts, Provenance, RETIRED};
 use crate::reachability::Reachability;
 use crate::{ClusterConfig, Config, Membership, Node, Refused, Router, StartError, Waiting, disk, notices};
 
@@ -53,6 +53,7 @@ impl Node {
         read_counter(&mut counter, &mut saved)?;
         check_owner(store.local(OWNER)?.as_deref(), &config)?;
         membership::heed_departure(&store, &config, &mut saved)?;
+        let origin = Origin::load(&store, &config)?;
         store.scrub_every(std::time::Duration::from_secs(config.scrub_every_s as u64));
 
         let (ticket, arrival) = (membership::draw_ticket(&store)?, Home::new_arrival(&config));
@@ -78,14 +79,17 @@ impl Node {
         }
         let id = settle_identity(&store, &config, &map)?;
         membership::found_replicas(&store, &mut counter, &map, id, ticket, &mut saved)?;
+        let has_served = origin.judge(&store, &config, &mut saved)?;
         let provenance = Provenance::load(&store, &saved)?;
         let mut known = membership::load_addresses(&store)?;
-        let home = Home::load(&store, &config, &saved, known.1.remove(&id), arrival)?;
+        let home = Home::load(&store, &config, &saved, known.1.remove(&id), arrival, has_served)?;
 
         let me = identity::MemberInfo { cluster: map.creation.cluster, id, arrival: home.arrival() };
         let (directory, reachability) = (Directory::new(map), Arc::<Reachability>::default());
         let peers = Peers::new(directory.clone(), known);
         peers.see_moves(membership::load_moves(&store)?);
+        peers.set_has_served(has_served);
+        membership::load_salvage_order(&store)?.into_iter().for_each(|it| peers.expect_an_epoch_after(it));
         let transport = Arc::new(Transport::new(config.transport_options(), Some((me, peers.clone())))?);
         let options = config.worker_options(id);
         let workers =
@@ -199,7 +203,10 @@ async fn lock_counter(config: &Config, waiting: &Waiting) -> io::Result<Counter>
             let ClusterConfig { id, partitions, .. } = &config.cluster;
             let counter = Counter::lock(&config.counter_dir, id, &config.name, *partitions)?;
             match &config.durable_counter_dir {
-                Some(dir) => counter.keep_durably(dir, &Home::place(config)),
+                Some(dir) => {
+                    let address = config.own_addresses().into_iter().next().unwrap_or_default();
+                    counter.keep_durably(dir, &address, &Home::place(config))
+                }
                 None => Ok(counter),
             }
         }) {

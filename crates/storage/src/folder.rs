@@ -274,6 +274,11 @@ pub fn set_aside(dir: &Path) -> Result<PathBuf> {
     folder.set_aside()
 }
 
+/// The folder in a data folder that holds the store which is in use.
+pub fn store_folder(dir: &Path) -> PathBuf {
+    dir.join(STATE)
+}
+
 /// The user and the group that own the folder's data, if this process is root and they are not. The node's own user could
 /// not use the files that root would make there.
 pub fn unprivileged_owner(dir: &Path) -> Option<(u32, u32)> {

@@ -41,7 +41,7 @@ pub use engine::tuning::Options;
 pub use error::{Error, Result};
 pub use folder::{
     KeptStore, NOWHERE, check_user, delete_kept_stores, kept_stores, preserve_kept_stores, read_label,
-    set_aside, unprivileged_owner, write_label,
+    set_aside, store_folder, unprivileged_owner, write_label,
 };
 pub use group::view::{Checksum, View};
 pub use restore::{IDENTITY, RESTORED, Restored, restore};

@@ -1,12 +1,10 @@
-//! Recognising a fork by the company that a process keeps.
+//! What a process says in its handshake about the cluster that it belongs to, and whether that is this node's.
 //!
-//! Copies of a cluster's disks can serve apart from their originals only if nodes of a majority of the regions have all
-//! come to new places without their freshness counters. So every process says in its handshake which moves it knows of.
-//! That shows a fork also to a node that has never met the process, or was never copied.
+//! Copied folders serve only in an epoch of their own, so epochs keep them apart from their originals. An image of a whole
+//! volume cannot tell that it is a copy. Images can serve without their originals only if nodes of every region have come
+//! to new places, so a process also names the moves that it knows of.
 
-use std::collections::BTreeSet;
-
-use quorate_cluster::ClusterMap;
+use quorate_cluster::{ClusterMap, Epochs};
 use quorate_protocol::{NodeId, Quorum, RegionSet};
 use serde::{Deserialize, Serialize};
 
@@ -27,194 +25,185 @@ pub(crate) fn latest_moves(known: &Arrivals) -> Arrivals {
     arrivals
 }
 
-/// What speaks for the moves that a peer tells of, besides its own word.
-pub(crate) enum Backing {
-    /// The peer was dialed at an address where this node expects its cluster.
-    Address,
-    /// These moves have been seen by this node, or by members that it has admitted.
-    Moves(Arrivals),
+/// Where the node that judges a peer takes the members to be.
+pub(crate) struct Whereabouts {
+    pub known: Arrivals,
+    /// See [`Peers::seen_moves`](crate::peers::Peers::seen_moves).
+    pub seen: Arrivals,
+    /// Where it is running itself, and where the members are that it is connected to.
+    pub running: Arrivals,
 }
 
-/// What a process knows of the other members.
+/// What a process knows of its cluster.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Company {
-    /// How many members each region has in its map. Numbers are given out in order, and never taken back.
-    members: Vec<usize>,
+    epochs: Epochs,
+    /// See [`Peers::has_served`](crate::peers::Peers::has_served).
+    has_served: bool,
+    /// Its map lacks the node that it speaks to.
+    lacks_listener: bool,
     /// Where it knows the members to be that have moved last, and the node that it speaks to.
     arrivals: Arrivals,
 }
 
 impl Company {
-    pub(crate) fn new(map: &ClusterMap, known: &Arrivals, listener: Option<NodeId>) -> Company {
+    pub(crate) fn new(
+        map: &ClusterMap,
+        has_served: bool,
+        known: &Arrivals,
+        listener: Option<NodeId>,
+    ) -> Company {
         let mut arrivals = latest_moves(known);
         arrivals.extend(listener.and_then(|id| Some((id, *known.get(&id)?))));
-        Company { members: map.members.iter().map(Vec::len).collect(), arrivals }
+        let lacks_listener = listener.is_some_and(|id| map.member(id).is_none());
+        Company { epochs: map.epochs.clone(), has_served, lacks_listener, arrivals }
     }
 
-    /// Whether `peer`, who keeps this company, belongs to another history than `me`. This node has `known` the members in
-    /// those places, and is `connected` to some of them there.
+    pub(crate) fn has_changed_since(&self, earlier: &Company) -> bool {
+        self.epochs != earlier.epochs || self.arrivals != earlier.arrivals
+    }
+
+    /// Whether one of the two nodes can follow into the other's epoch. Copies that are being set apart, and have not served
+    /// yet, may also talk `about_maps`, so that an order which has reached only some of them can be given again.
+    pub(crate) fn shares_epochs(&self, ours: &Epochs, has_served: bool, about_maps: bool) -> bool {
+        let is_settled = has_served || self.has_served || !about_maps;
+        ours.may_become(&self.epochs, is_settled) || self.epochs.may_become(ours, is_settled)
+    }
+
+    /// Whether `peer`, who keeps this company, may belong to a cluster of images, because it tells of moves in every region.
     ///
-    /// A peer that tells of unknown moves in a majority of the regions may only have moved with them while this node was away.
-    /// But then it knows this node as it is, and the old places are silent. So they are if the originals are only out of reach.
-    /// Copies cannot recover without moves in every region, so news of that many needs `backing`.
-    pub(crate) fn is_of_a_fork(
+    /// That much is believed only if the peer `is_expected` where it was found, or one of the moves has been seen, and if
+    /// nothing contradicts it. A member that is still running where it was does, if its very disk is said to have moved.
+    /// Another disk may only have stood in for it, but not in a majority of the regions.
+    pub(crate) fn is_of_images(
         &self,
         quorum: Quorum,
         peer: MemberInfo,
-        me: MemberInfo,
-        known: &Arrivals,
-        connected: &BTreeSet<NodeId>,
-        backing: &Backing,
+        is_expected: bool,
+        ours: &Whereabouts,
     ) -> bool {
-        let is_news = |id: NodeId, told: Arrival| {
-            let known = if id == me.id { Some(&me.arrival) } else { known.get(&id) };
-            known.is_some_and(|&known| told.is_news_after(known))
-        };
+        let Whereabouts { known, seen, running } = ours;
         let mut news = self.arrivals.clone();
         news.insert(peer.id, peer.arrival);
-        news.retain(|&id, told| is_news(id, *told));
-        let regions: RegionSet = news.keys().map(|id| id.region).collect();
-        let is_contradicted = news.keys().any(|id| *id != peer.id && connected.contains(id));
-        if known.contains_key(&peer.id) && !news.contains_key(&peer.id) {
-            // The peer is no copy, and its word is what lets this node believe in moves. But it may have been misled,
-            // and a fork's copy of the peer itself is not among the moves that it tells of.
-            return regions.with(peer.id.region).count() == quorum.count() && is_contradicted;
-        }
-        let is_left_out =
-            usize::from(me.id.number) >= self.members.get(me.id.region.index()).copied().unwrap_or(0);
-        let is_left_behind = news.contains_key(&me.id);
-        let is_backed = |id: &NodeId| match backing {
-            Backing::Address => true,
-            Backing::Moves(seen) => seen.get(id).is_some_and(|&seen| !news[id].is_news_after(seen)),
+        let has_news = |id: &NodeId, told: Arrival| {
+            let ours = running.get(id).filter(|_| *id != peer.id).or(known.get(id));
+            ours.is_some_and(|&ours| told.is_news_after(ours))
         };
-        let unbacked: RegionSet = news.keys().filter(|id| !is_backed(id)).map(|id| id.region).collect();
-        // A peer that has been away may still know two nodes by clones that stood in for them, so a contradiction
-        // takes one region more.
-        (regions.count() >= quorum.majority() && (is_left_out || is_left_behind))
-            || (regions.count() > quorum.majority() && is_contradicted)
-            || (unbacked.count() == quorum.count() && !(news.contains_key(&peer.id) && is_backed(&peer.id)))
+        news.retain(|id, told| has_news(id, *told));
+        let regions = |moves: &Arrivals| moves.keys().map(|id| id.region).collect::<RegionSet>().count();
+        let is_twin = |(id, told): (&NodeId, &Arrival)| {
+            *id != peer.id && running.get(id).is_some_and(|it| it.disk == told.disk)
+        };
+        let twins: RegionSet = news.iter().filter(|&it| is_twin(it)).map(|(id, _)| id.region).collect();
+        if regions(&news) < quorum.count() {
+            // The peer may not have met every image, or may be a member that has followed them.
+            return twins.count() > 1 && regions(&news) >= quorum.majority();
+        }
+        let is_backed = is_expected
+            || (known.contains_key(&peer.id) && !news.contains_key(&peer.id))
+            || news.iter().any(|(id, told)| seen.get(id).is_some_and(|&it| !told.is_news_after(it)));
+        news.retain(|id, _| *id != peer.id && running.contains_key(id));
+        !is_backed || twins.count() > 0 || regions(&news) >= quorum.majority()
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use quorate_cluster::testing::{cluster, enrol};
+    use quorate_cluster::testing::cluster;
     use quorate_protocol::RegionId;
 
     use super::*;
 
-    /// One cluster as one of its nodes knows it.
+    /// Where the nodes of one cluster are. It has two in each region.
     #[derive(Clone)]
-    struct View {
-        map: ClusterMap,
-        known: Arrivals,
-    }
+    struct View(Arrivals);
 
     fn id(region: usize, number: u16) -> NodeId {
         NodeId { region: RegionId::new(region), number }
     }
 
-    fn new_place() -> Arrival {
-        Arrival { place: rand::random(), disk: rand::random(), ..Arrival::default() }
-    }
-
     impl View {
-        fn new(nodes: u16) -> View {
-            let map = cluster(nodes, 1);
-            View { known: map.members().map(|member| (member.id, new_place())).collect(), map }
+        fn new() -> View {
+            let place = || Arrival { place: rand::random(), disk: rand::random(), ..Arrival::default() };
+            View(cluster(2, 1).members().map(|member| (member.id, place())).collect())
         }
 
-        /// The first node of each of these regions comes to a new place without its counter.
+        /// The disk of the first node of each of these regions, or an image of it, comes to a new place.
         fn with_moves(&self, regions: std::ops::Range<usize>) -> View {
-            regions.fold(self.clone(), |view, region| view.with_move(id(region, 0), rand::random()))
+            regions.fold(self.clone(), |view, region| view.with(region, |it| it.at(rand::random(), 0)))
         }
 
-        fn with_move(mut self, node: NodeId, place: u64) -> View {
-            self.known.insert(node, Arrival { disk: rand::random(), ..self.known[&node].at(place, 0) });
-            self
+        fn with_another_disk(self, region: usize) -> View {
+            self.with(region, |it| Arrival { disk: rand::random(), ..it })
         }
 
-        fn with_member(mut self, node: NodeId) -> View {
-            enrol(&mut self.map, &[node.region], node.number..node.number + 1);
-            self.known.insert(node, new_place());
+        fn with(mut self, region: usize, change: impl Fn(Arrival) -> Arrival) -> View {
+            self.0.insert(id(region, 0), change(self.0[&id(region, 0)]));
             self
         }
 
         fn refuses(&self, me: NodeId, other: &View, peer: NodeId, connected: &[NodeId]) -> bool {
-            let info = |view: &View, id| MemberInfo { cluster: 0, id, arrival: view.known[&id] };
-            let (company, connected) =
-                (Company::new(&other.map, &other.known, Some(me)), connected.iter().copied().collect());
-            company.is_of_a_fork(
+            let peer = MemberInfo { cluster: 0, id: peer, arrival: other.0[&peer] };
+            let running = connected.iter().chain([&me]).map(|id| (*id, self.0[id])).collect();
+            Company::new(&cluster(2, 1), true, &other.0, Some(me)).is_of_images(
                 Quorum::FIVE,
-                info(other, peer),
-                info(self, me),
-                &self.known,
-                &connected,
-                &Backing::Address,
+                peer,
+                true,
+                &Whereabouts { known: self.0.clone(), seen: Arrivals::new(), running },
             )
         }
     }
 
+    /// Bugs 270, 510, 517 and 712.
     #[test]
-    fn a_node_that_has_joined_either_side_since_knows_the_other_for_a_fork() {
-        let (live, added) = (View::new(1), id(0, 1));
-        let fork = live.with_moves(0..5);
-        for live in [live.clone(), live.with_moves(0..5)] {
-            assert!(live.clone().with_member(added).refuses(added, &fork, id(1, 0), &[]));
-            assert!(live.refuses(id(1, 0), &fork.clone().with_member(added), added, &[]));
+    fn a_node_refuses_a_cluster_that_has_an_image_of_its_disk() {
+        let live = View::new();
+        let images = live.with_moves(0..5);
+        let visiting = images.clone().with(1, |it| it.at(live.0[&id(1, 0)].place, 0));
+        let all_visiting =
+            (0..5).fold(images.clone(), |view, n| view.with(n, |it| it.at(live.0[&id(n, 0)].place, 0)));
+        assert!(live.refuses(id(2, 0), &all_visiting, id(1, 0), &[]));
+        for images in [images, visiting] {
+            assert!(live.refuses(id(2, 0), &images, id(1, 0), &[]));
+            assert!(live.refuses(id(2, 0), &images, id(0, 1), &[]));
+            assert!(live.with_moves(2..5).refuses(id(2, 0), &images, id(1, 0), &[]));
         }
     }
 
+    /// Bug 464.
     #[test]
-    fn a_forks_disk_in_the_place_of_its_original_is_refused() {
-        let live = View::new(1);
-        let fork = live.with_moves(0..5).with_move(id(1, 0), live.known[&id(1, 0)].place);
-        assert!(live.refuses(id(2, 0), &fork, id(1, 0), &[]));
-    }
+    fn a_node_without_an_image_goes_by_whether_the_originals_answer() {
+        let live = View::new();
+        let images = live.with_moves(0..5);
+        assert!(live.refuses(id(0, 1), &images, id(1, 0), &[id(2, 0)]));
+        assert!(!live.refuses(id(0, 1), &images, id(1, 0), &[id(2, 1)]));
 
-    /// Bug 712.
-    #[test]
-    fn a_fork_is_refused_however_many_places_of_its_originals_it_has_come_to() {
-        let live = View::new(1);
-        let visit = |fork: View, region| fork.with_move(id(region, 0), live.known[&id(region, 0)].place);
-        for visited in 1..=Quorum::FIVE.count() {
-            let fork = (0..visited).fold(live.with_moves(0..5), visit);
-            assert!([1, 4].iter().all(|&peer| live.refuses(id(0, 0), &fork, id(peer, 0), &[])));
-        }
-    }
-
-    #[test]
-    fn a_node_that_was_not_copied_goes_by_whether_the_old_places_answer() {
-        let live = View::new(2);
-        let fork = live.with_moves(0..5);
-        assert!(live.refuses(id(0, 1), &fork, id(1, 0), &[id(2, 0)]));
-        assert!(!live.refuses(id(0, 1), &fork, id(1, 0), &[id(2, 1)]));
+        let salvaged_from_one = [0, 2, 3, 4].into_iter().fold(images, View::with_another_disk);
+        assert!(live.refuses(id(0, 0), &salvaged_from_one, id(1, 0), &[id(2, 0), id(3, 0)]));
     }
 
     #[test]
     fn a_node_that_has_followed_a_fork_is_no_bridge_to_a_cluster_that_runs() {
-        let live = View::new(2);
-        let misled = live.with_moves(0..5);
-        assert!(live.refuses(id(1, 0), &misled, id(0, 1), &[id(2, 0)]));
-        assert!(!live.refuses(id(1, 0), &misled, id(0, 1), &[]));
-
-        // A node that is alone in its region tells of no move there.
-        let live = View::new(1);
+        let live = View::new();
+        assert!(live.refuses(id(1, 0), &live.with_moves(0..5), id(0, 1), &[id(2, 0)]));
         assert!(live.refuses(id(1, 0), &live.with_moves(1..5), id(0, 0), &[id(2, 0)]));
     }
 
+    /// Bugs 462, 515 and 610.
     #[test]
-    fn old_disks_and_ordinary_moves_are_no_fork() {
-        let (before, added) = (View::new(1), id(0, 1));
-        let everybody = Vec::from_iter(before.known.keys().copied());
-        let now = before.with_moves(0..5).with_member(added);
-        assert!(!now.refuses(added, &before.with_moves(1..2), id(1, 0), &everybody));
-
-        let now = before.with_moves(1..5).with_member(added);
-        assert!(!before.refuses(id(0, 0), &now, id(1, 0), &[]));
-        assert!(!before.refuses(id(0, 0), &now, added, &[]));
-
-        let misled_by_two_clones = before.with_moves(0..3);
-        assert!(!before.refuses(id(4, 0), &misled_by_two_clones, id(0, 0), &everybody));
+    fn moves_stand_ins_and_old_disks_are_admitted() {
+        let before = View::new();
+        let everybody = Vec::from_iter(before.0.keys().copied());
+        let back = |view: View, region| view.with(region, |it| it.at(before.0[&id(region, 0)].place, 0));
+        for now in [
+            before.with_moves(1..5),
+            before.with_moves(0..4),
+            before.with_moves(0..5).with_another_disk(0),
+            (0..5).fold(before.with_moves(0..5), back).with_another_disk(0),
+            (1..5).fold(before.with_moves(1..5), back),
+        ] {
+            assert!(!before.refuses(id(0, 0), &now, id(1, 0), &[]));
+            assert!(!now.refuses(id(1, 0), &before, id(0, 0), &everybody));
+        }
     }
 }

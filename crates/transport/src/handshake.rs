@@ -309,10 +309,16 @@ impl Transport {
         member: Option<&Member>,
         purpose: Purpose,
     ) -> io::Result<Dialed> {
+        let company = || self.introduce_to(None).company;
+        let told = company();
         let Greeted { opened, peer, verdict, your_arrival, round_trip } =
             self.greet(socket, member, purpose.clone()).await?;
         self.note_verdict(&peer, verdict.as_ref(), your_arrival);
         verdict.map_or(Ok(()), Err).map_err(io::Error::other)?;
+        // A greeting can wait for seconds at a node that is paused, while its sender joins a fork.
+        if company().has_changed_since(&told) {
+            return Err(io::Error::other("members have moved, or an epoch has begun, during the handshake"));
+        }
         self.admit_callee(&peer, &purpose, address, &opened.tripwire).await.map_err(io::Error::other)?;
         self.peers
             .iter()
@@ -358,7 +364,7 @@ impl Transport {
             return Err(io::Error::other(format!("the node at that address is {}", peer.name)));
         }
         self.authenticate(&mut opened, &peer)?;
-        self.check_lineage(&peer, your_arrival).map_err(io::Error::other)?;
+        self.check_creation(&peer).map_err(io::Error::other)?;
         Ok(Greeted { opened, peer, verdict, your_arrival, round_trip: sent.elapsed() })
     }
 

@@ -1,5 +1,6 @@
 //! What the two ends of a connection say about themselves, and why one may refuse the other.
 
+use quorate_cluster::MapVersion;
 use quorate_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -43,7 +44,7 @@ pub struct Arrival {
     pub time: u64,
     /// The places that it was in before, the latest first.
     pub former: [Option<u64>; FORMER_PLACES],
-    /// A random number that is drawn at every start without the freshness counter's proof. A copy never keeps it.
+    /// A random number that is drawn when the folder is empty, or knows that it is a copy. An image of its volume keeps it.
     pub disk: u64,
 }
 
@@ -70,10 +71,10 @@ impl Arrival {
         self.former[0].is_some()
     }
 
-    /// Whether this may be a copy of the folder that was `known`, and has been somewhere that the other has not.
+    /// Whether this folder has been somewhere that the one which was `known` has not.
     pub(crate) fn is_news_after(self, known: Arrival) -> bool {
         let has_been_away = self.place != known.place || self.time > known.time;
-        self.disk != known.disk && has_been_away && !known.has_come_from(self)
+        has_been_away && !known.has_come_from(self)
     }
 
     /// Whether this folder has come from the place of `earlier`, directly or not. Two copies of a folder that were
@@ -93,7 +94,7 @@ pub enum Refusal {
         /// The name of that node.
         name: String,
         /// The version of the map of the node that says so.
-        map_version: u64,
+        map_version: MapVersion,
     },
     /// Two processes claim to be the same node.
     #[error(
@@ -121,11 +122,11 @@ pub enum Refusal {
          folder of the node whose cluster is not wanted"
     )]
     OtherCreation,
-    /// The two nodes belong to copies of one cluster, which have served apart from each other.
+    /// The two nodes have different histories of one cluster.
     #[error(
-        "one of the two nodes runs on a copy of the cluster's disks, which has served apart from the other's. \
-         Stop the nodes whose data is not wanted, and empty their data folders. It looks the same if the \
-         others have only moved while a copy stood in for one node. Then empty the folder of that node alone"
+        "one of the two nodes runs on a copy of the cluster's disks, which has served apart from the other's, or on a \
+         disk from before a salvage. Stop the nodes whose data is not wanted, and move their data folders aside. If \
+         nodes of every region have only moved, put one of their new addresses in the `seeds` of the node that missed it"
     )]
     Forked,
     /// One of the two nodes has an empty disk, and the purpose is only for members.

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::discriminant;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -14,11 +14,11 @@ use parking_lot::Mutex;
 use quorate_protocol::{NodeId, Quorum, RegionId, RegionSet};
 use tokio::sync::{Notify, watch};
 
-use super::company::{Backing, Company, latest_moves};
+use super::company::{Company, Whereabouts, latest_moves};
 use super::identity::{Arrival, Identity, MemberInfo, Refusal};
 use super::tripwire::Tripwire;
 use quorate_cluster::Directory;
-use quorate_cluster::{ClusterMap, Member, Role};
+use quorate_cluster::{ClusterMap, Epochs, Member, Role};
 
 /// A peer that still refuses this node says so again well within this time.
 const REFUSAL_LASTS: Duration = Duration::from_secs(10);
@@ -41,8 +41,10 @@ pub struct Peers {
     tried: Mutex<RegionSet>,
     /// Whether this node has a replica in good standing, as of the last [`Peers::note_standing`].
     is_in_good_standing: AtomicBool,
-    /// See [`Peers::set_least_map_version`].
-    least_map_version: AtomicU64,
+    /// See [`Peers::has_served`].
+    has_served: AtomicBool,
+    /// See [`Peers::expect_an_epoch_after`].
+    salvage_ordered_in: Mutex<Option<Epochs>>,
     /// The addresses in this node's own `seeds` and `founders`, as of its last search.
     contacts: Mutex<BTreeSet<String>>,
     /// See [`Peers::take_unknown_callers`].
@@ -64,10 +66,10 @@ struct Peer {
     is_serving: bool,
     /// See [`Arrivals`]. A caller cannot change it: only the end that dials can rule out a fork.
     arrived: Option<Arrival>,
-    /// The same, as the nodes of each region last reported it.
-    reported: BTreeMap<RegionId, Arrival>,
     /// See [`Peers::seen_moves`].
     seen: Option<Arrival>,
+    /// What that process said of its cluster in its last handshake.
+    company: Company,
     /// The addresses that the process gave for itself.
     advertised: Vec<String>,
     /// The open connections to that process.
@@ -79,12 +81,9 @@ struct Peer {
 }
 
 impl Peer {
-    /// Whether the member is running where this node knows it to be, and has not been elsewhere meanwhile.
-    fn is_connected(&self) -> bool {
-        self.arrived
-            .zip(self.running)
-            .is_some_and(|(known, it)| it.place == known.place && it.time <= known.time)
-            && self.connections.iter().any(|wire| wire.strong_count() > 0)
+    /// Where the member is running, if this node is connected to it.
+    fn connected_at(&self) -> Option<Arrival> {
+        self.running.filter(|_| self.connections.iter().any(|wire| wire.strong_count() > 0))
     }
 
     fn see(&mut self, arrival: Arrival) {
@@ -110,7 +109,8 @@ impl Peers {
             refusals: Mutex::default(),
             tried: Mutex::default(),
             is_in_good_standing: true.into(),
-            least_map_version: AtomicU64::default(),
+            has_served: true.into(),
+            salvage_ordered_in: Mutex::default(),
             contacts: Mutex::default(),
             unknown_callers: Mutex::default(),
             met: Notify::new(),
@@ -134,60 +134,24 @@ impl Peers {
         self.peers.lock().iter().filter_map(|(&id, peer)| Some((id, peer.arrived?))).collect()
     }
 
-    /// The latest move of each member that this node has admitted, or has heard of in the gossip of those that it has.
-    ///
-    /// A node dials only a few of the members, so [`Peers::arrivals`] falls behind. These moves bear out a caller that tells
-    /// of them. A fork's moves are not among them, however many nodes are connected that know no more than each other.
-    pub fn seen_moves(&self) -> Arrivals {
-        self.peers.lock().iter().filter_map(|(&id, peer)| Some((id, peer.seen?))).collect()
+    /// Whether this node's data folder has been part of a working cluster since it was empty, or was found to be a copy.
+    pub fn has_served(&self) -> bool {
+        self.has_served.load(Relaxed)
     }
 
-    /// The few of [`Peers::seen_moves`] that the gossip passes on.
-    pub fn latest_moves(&self) -> Arrivals {
-        latest_moves(&self.seen_moves())
+    /// Sets [`Peers::has_served`].
+    pub fn set_has_served(&self, has_served: bool) {
+        self.has_served.store(has_served, Relaxed);
     }
 
-    /// Adds to [`Peers::seen_moves`].
-    pub fn see_moves(&self, arrivals: impl IntoIterator<Item = (NodeId, Arrival)>) {
-        let mut peers = self.peers.lock();
-        arrivals.into_iter().for_each(|(id, arrival)| peers.entry(id).or_default().see(arrival));
+    /// Notes that a salvage of the map's shard was ordered while the map had these epochs.
+    pub fn expect_an_epoch_after(&self, epochs: Epochs) {
+        *self.salvage_ordered_in.lock() = Some(epochs);
     }
 
-    /// Takes note of the arrivals that an admitted node of the region `witness` knows of.
-    ///
-    /// A node that was away while a member moved can mistake that member for a fork, and then never learns of
-    /// the move by dialing. So it believes a move once the regions that report it make a majority with its own.
-    /// If nodes of three regions have moved, only one region may be left to report it, and then that one is enough.
-    /// If none is left, the node stays out, whatever its file says: a fork would look just the same (bugs 462 and 517).
-    pub fn hear_of_arrivals(&self, me: RegionId, witness: RegionId, arrivals: &Arrivals) {
-        let mut peers = self.peers.lock();
-        let is_reported = |id: NodeId| ![me, id.region].contains(&witness);
-        let has_moved = |id: NodeId, peer: &Peer| {
-            arrivals.get(&id).zip(peer.arrived).is_some_and(|(arrival, known)| arrival.is_move_from(known))
-        };
-        let moved =
-            peers.iter().filter(|&(&id, peer)| is_reported(id) && id.region != me && has_moved(id, peer));
-        let moved: RegionSet = moved.map(|(id, _)| id.region).collect();
-        for (&id, peer) in peers.iter_mut().filter(|(id, _)| is_reported(**id)) {
-            let Some(&arrival) = arrivals.get(&id) else { continue };
-            peer.reported.insert(witness, arrival);
-            let witnesses = peer.reported.values().filter(|&&reported| reported == arrival).count();
-            if (witnesses + 1 >= self.quorum().majority() || moved.count() >= self.quorum().majority())
-                && has_moved(id, peer)
-            {
-                peer.arrived = Some(arrival);
-            }
-        }
-    }
-
-    /// Takes note of the addresses that this node's `seeds` and `founders` give now.
-    pub fn set_contacts(&self, contacts: BTreeSet<String>) {
-        *self.contacts.lock() = contacts;
-    }
-
-    /// Takes note of the version that the map will reach after a salvage. A peer with a lower one may run on a lost disk.
-    pub fn set_least_map_version(&self, version: u64) {
-        self.least_map_version.store(version, Relaxed);
+    /// Whether no epoch has begun since that order, so that a map which looks newer may be a lost disk's.
+    pub fn expects_an_epoch(&self) -> bool {
+        self.salvage_ordered_in.lock().as_ref() == Some(&self.directory.map().epochs)
     }
 
     /// Notes the address of a caller that says it is a member of this cluster, although this node's map lacks it.
@@ -210,6 +174,30 @@ impl Peers {
         for (id, arrival) in arrivals {
             peers.entry(id).or_default().arrived.get_or_insert(arrival);
         }
+    }
+
+    /// The latest move of each member that this node has admitted, or has heard of in the gossip of those that it has.
+    ///
+    /// A node dials only a few of the members, so [`Peers::arrivals`] falls behind. These moves bear out a caller that tells
+    /// of them. A fork's moves are not among them, however many nodes are connected that know no more than each other.
+    pub fn seen_moves(&self) -> Arrivals {
+        self.peers.lock().iter().filter_map(|(&id, peer)| Some((id, peer.seen?))).collect()
+    }
+
+    /// The few of [`Peers::seen_moves`] that the gossip passes on.
+    pub fn latest_moves(&self) -> Arrivals {
+        latest_moves(&self.seen_moves())
+    }
+
+    /// Adds to [`Peers::seen_moves`].
+    pub fn see_moves(&self, arrivals: impl IntoIterator<Item = (NodeId, Arrival)>) {
+        let mut peers = self.peers.lock();
+        arrivals.into_iter().for_each(|(id, arrival)| peers.entry(id).or_default().see(arrival));
+    }
+
+    /// Takes note of the addresses that this node's `seeds` and `founders` give now.
+    pub fn set_contacts(&self, contacts: BTreeSet<String>) {
+        *self.contacts.lock() = contacts;
     }
 
     /// Notes where a process is that this node has admitted. What is known already is replaced only if `is_mutual`.
@@ -235,32 +223,32 @@ impl Peers {
 
     /// What this node tells `listener` about the other members.
     pub(super) fn company(&self, listener: Option<NodeId>) -> Company {
-        Company::new(&self.directory.map(), &self.arrivals(), listener)
+        let latest = |peer: &Peer| {
+            let arrived = peer.arrived?;
+            Some(peer.running.filter(|it| it.is_move_from(arrived)).unwrap_or(arrived))
+        };
+        let known = self.peers.lock().iter().filter_map(|(&id, peer)| Some((id, latest(peer)?))).collect();
+        Company::new(&self.directory.map(), self.has_served(), &known, listener)
     }
 
-    fn connected(&self) -> BTreeSet<NodeId> {
-        self.peers.lock().iter().filter(|(_, it)| it.is_connected()).map(|(&id, _)| id).collect()
-    }
-
-    /// Whether this node and the members that run where it knows them are a minority of the regions.
-    pub(super) fn is_alone(&self, me: NodeId) -> bool {
-        self.connected().iter().chain([&me]).map(|id| id.region).collect::<RegionSet>().count()
-            < self.quorum().majority()
-    }
-
-    /// See [`Company::is_of_a_fork`]. A peer has backing if it was `reached_at` an address where this node expects its cluster.
-    pub(super) fn is_of_a_fork(&self, identity: &Identity, me: MemberInfo, reached_at: Option<&str>) -> bool {
-        let Some(peer) = identity.membership else { return false };
-        let usual = self.directory.member(peer.id).map(|member| self.address(&member));
+    /// Whether a process has another history than this node. `about_maps` is as in [`Company::shares_epochs`].
+    pub(super) fn is_of_a_fork(
+        &self,
+        identity: &Identity,
+        me: MemberInfo,
+        reached_at: Option<&str>,
+        about_maps: bool,
+    ) -> bool {
+        let (Some(peer), map) = (identity.membership, self.directory.map()) else { return false };
+        let mut running: Arrivals =
+            self.peers.lock().iter().filter_map(|(&id, it)| Some((id, it.connected_at()?))).collect();
+        running.insert(me.id, me.arrival);
+        let usual = map.member(peer.id).map(|member| self.address(member));
         let is_expected =
             reached_at.is_some_and(|it| usual.as_deref() == Some(it) || self.contacts.lock().contains(it));
-        let backing = match is_expected {
-            true => Backing::Address,
-            // A single copy may have called before the others had started, and no majority is there to contradict the rest.
-            false if self.is_alone(me.id) => Backing::Moves(Arrivals::new()),
-            false => Backing::Moves(self.seen_moves()),
-        };
-        identity.company.is_of_a_fork(self.quorum(), peer, me, &self.arrivals(), &self.connected(), &backing)
+        let whereabouts = Whereabouts { known: self.arrivals(), seen: self.seen_moves(), running };
+        !identity.company.shares_epochs(&map.epochs, self.has_served(), about_maps)
+            || identity.company.is_of_images(map.quorum(), peer, is_expected, &whereabouts)
     }
 
     pub(super) fn arrival(&self, id: NodeId) -> Option<Arrival> {
@@ -310,7 +298,7 @@ impl Peers {
         let map = self.directory.map();
         match map.members().find(|member| member.name.eq_ignore_ascii_case(name)) {
             Some(member) if member.role == Role::Retired => {
-                Err(Refusal::Retired { name: member.name.clone(), map_version: map.version })
+                Err(Refusal::Retired { name: member.name.clone(), map_version: map.full_version() })
             }
             member => Ok(member.cloned()),
         }
@@ -364,15 +352,19 @@ impl Peers {
             let address = peer.address.clone().unwrap_or(member.address);
             return Err(Refusal::Duplicate { name: member.name, address, is_serving: peer.is_serving });
         }
+        peer.company = identity.company.clone();
         peer.connections.retain(|wire| wire.strong_count() > 0);
         peer.connections.push(Arc::downgrade(wire));
         Ok(())
     }
 
-    /// Ends every connection to a node that this map retires.
+    /// Ends every connection to a node that this map retires, or that cannot follow into its epoch.
     pub fn enforce(&self, map: &ClusterMap) {
-        let mut peers = self.peers.lock();
-        peers.iter_mut().filter(|(id, _)| map.is_retired(**id)).for_each(|(_, peer)| peer.disconnect());
+        for (&id, peer) in self.peers.lock().iter_mut() {
+            if map.is_retired(id) || !peer.company.shares_epochs(&map.epochs, self.has_served(), true) {
+                peer.disconnect();
+            }
+        }
     }
 
     /// Notes whether a peer has admitted this node. One peer with a newer map is enough for a retirement. That this process
@@ -396,6 +388,14 @@ impl Peers {
         self.directory.map().quorum()
     }
 
+    /// Keeps this node's refusal of a fork for [`Peers::complaint`]. The true member's own verdict counts for more.
+    pub(super) fn note_fork(&self, id: NodeId) {
+        let mut refusals = self.refusals.lock();
+        if refusals.get(&id).is_none_or(|(at, why)| *why == Refusal::Forked || at.elapsed() > REFUSAL_LASTS) {
+            refusals.insert(id, (Instant::now(), Refusal::Forked));
+        }
+    }
+
     fn is_decisive(&self, from: NodeId, refusal: &Refusal, has_moved_on: bool) -> bool {
         let mut refusals = self.refusals.lock();
         refusals.retain(|_, (at, _)| at.elapsed() < REFUSAL_LASTS);
@@ -411,9 +411,10 @@ impl Peers {
             // An older map can retire a node that this one does not only if a salvage has given that order up.
             // So can a newer one, until the map has been written back, so that takes the word of a majority.
             Refusal::Retired { map_version, .. } => {
-                *map_version > self.directory.map().version
-                    && (*map_version >= self.least_map_version.load(Relaxed)
-                        || regions.len() >= self.quorum().majority())
+                let ours = self.directory.map().full_version();
+                *map_version > ours
+                    && ours.epochs.may_become(&map_version.epochs, true)
+                    && (!self.expects_an_epoch() || regions.len() >= self.quorum().majority())
             }
             Refusal::Duplicate { is_serving, .. } => regions.len() >= enough || (*is_serving && has_moved_on),
             _ => false,
@@ -437,41 +438,5 @@ impl Peers {
         let mut expulsion = self.expulsion.subscribe();
         let why = expulsion.wait_for(Option::is_some).await.ok().and_then(|why| why.clone());
         why.expect("the sender lives as long as `self`")
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use quorate_cluster::testing::cluster;
-
-    use super::*;
-
-    /// Bug 515. The others have moved and come back while this node was cut off. They call it before it calls them.
-    #[test]
-    fn a_member_that_has_moved_and_come_back_does_not_make_the_next_one_a_fork() {
-        let map = cluster(1, 1);
-        let members = Vec::from_iter(map.members().cloned());
-        let first = || Arrival { place: rand::random(), disk: rand::random(), ..Arrival::default() };
-        let before: Arrivals = members.iter().map(|it| (it.id, first())).collect();
-        let (me, mut now) = (members[0].id, before.clone());
-        for (_, it) in now.iter_mut().filter(|(id, _)| **id != me) {
-            *it = Arrival { disk: rand::random(), ..it.at(rand::random(), 1).at(it.place, 2) };
-        }
-        let info = |id| MemberInfo { cluster: 0, id, arrival: now[&id] };
-        let peers = Peers::new(Directory::new(map.clone()), (Addresses::new(), before));
-        let wire = Arc::default();
-        for member in &members[1..] {
-            let caller = Identity {
-                name: member.name.clone(),
-                membership: Some(info(member.id)),
-                process: rand::random(),
-                addresses: Vec::new(),
-                company: Company::new(&map, &now, Some(me)),
-            };
-            assert!(!peers.is_of_a_fork(&caller, info(me), None), "{} is refused", member.name);
-            peers.bind(member, &caller, None);
-            peers.note_arrival(&caller, false);
-            peers.track(&caller, &wire).unwrap();
-        }
     }
 }

@@ -4,10 +4,11 @@
 //! folder, so that an older copy of that folder cannot pass for the latest. An operator can give it a second
 //! place, which outlives the machine too, at the price of a second sync for each batch.
 
-use std::fs::{File, TryLockError};
+use std::fs::{File, Metadata, TryLockError};
 use std::io;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
+use std::time::UNIX_EPOCH;
 
 use quorate_protocol::{Partition, Stamp, Trail};
 use rustix::fs::OFlags;
@@ -35,6 +36,13 @@ struct CounterFile {
     setting: u64,
 }
 
+/// A digest of a file's inode and time of birth. It goes with the file to another path, and with its volume to another
+/// machine, but not to a copy of the file.
+pub fn file_identity(about: &Metadata) -> u64 {
+    let born = about.created().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok()).unwrap_or_default();
+    xxh3_64([about.ino(), born.as_nanos() as u64].map(u64::to_le_bytes).as_flattened())
+}
+
 impl Counter {
     /// Opens the counter, which also keeps a second process from being this node. A new file holds no stamp.
     /// Its room is taken at once, so that a folder which fills later does no harm.
@@ -43,18 +51,26 @@ impl Counter {
         let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
         let (name, partitions) = (format!("quorate-{cluster}-{node}"), usize::from(partitions));
         let in_memory = CounterFile::lock(&dir.join(format!("{name}.counter")), &boot, partitions)?;
-        let trails = in_memory.read(partitions).unwrap_or_else(|| vec![Trail::default(); partitions]);
+        let trails = in_memory.read(partitions).unwrap_or_else(|_| vec![Trail::default(); partitions]);
         Ok(Counter { in_memory, durable: None, name, trails })
     }
 
-    /// Keeps the counter in `dir` too, durably, and goes by that if the one in memory has not survived. `place`
-    /// stands for this machine, so that the file proves nothing on a copy of it.
-    pub fn keep_durably(mut self, dir: &Path, place: &str) -> io::Result<Counter> {
-        let path = dir.join(format!("{}.durable-counter", self.name));
-        let durable = CounterFile::lock(&path, place, self.trails.len())?;
+    /// Keeps the counter in `dir` too, durably, and goes by that if the one in memory has not survived. The file counts only
+    /// while it is the very file, and the node has the same peer `address`, so it proves nothing to a copy of the node.
+    /// A file of version 11 is bound to the `place` instead, which is the address and the machine.
+    pub fn keep_durably(mut self, dir: &Path, address: &str, place: &str) -> io::Result<Counter> {
+        let (path, partitions) = (dir.join(format!("{}.durable-counter", self.name)), self.trails.len());
+        let mut durable = CounterFile::lock(&path, place, partitions)?;
         File::open(dir)?.sync_all()?;
-        if self.in_memory.read(self.trails.len()).is_none() {
-            self.trails = durable.read(self.trails.len()).unwrap_or(self.trails);
+        let of_version_11 = durable.read(partitions);
+        durable.setting = xxh3_64(address.as_bytes()) ^ file_identity(&durable.file.metadata()?);
+        if self.in_memory.read(partitions).is_err() {
+            match of_version_11.or_else(|_| durable.read(partitions)) {
+                Ok(trails) => self.trails = trails,
+                Err(why) => {
+                    tracing::warn!(file = %path.display(), "the durable counter is ignored, because {why}")
+                }
+            }
         }
         Ok(Counter { durable: Some(durable), ..self })
     }
@@ -105,15 +121,26 @@ impl CounterFile {
         Ok(CounterFile { file, setting: xxh3_64(setting.as_bytes()) })
     }
 
-    fn read(&self, partitions: usize) -> Option<Vec<Trail>> {
+    /// The trails, or why the file does not count.
+    fn read(&self, partitions: usize) -> Result<Vec<Trail>, &'static str> {
+        match self.decode() {
+            Some((FORMAT, setting, _)) if setting != self.setting => Err(
+                "the file is a copy, or the node has another peer address. Give `advertise` a name that stays",
+            ),
+            Some((FORMAT, _, trails)) if trails.len() == partitions => Ok(trails),
+            Some(_) => Err("it has another format, or another number of partitions"),
+            None => Err("it is new, or damaged"),
+        }
+    }
+
+    fn decode(&self) -> Option<(u8, u64, Vec<Trail>)> {
         let mut bytes = vec![0; self.file.metadata().ok()?.len() as usize];
         self.file.read_exact_at(&mut bytes, 0).ok()?;
         let (checksum, rest) = bytes.split_first_chunk()?;
         let (length, rest) = rest.split_first_chunk()?;
         let body = rest.get(..u64::from_le_bytes(*length) as usize)?;
         (*checksum == xxh3_64(body).to_le_bytes()).then_some(())?;
-        let (format, setting, trails): (u8, u64, Vec<Trail>) = postcard::from_bytes(body).ok()?;
-        (format == FORMAT && setting == self.setting && trails.len() == partitions).then_some(trails)
+        postcard::from_bytes(body).ok()
     }
 
     fn write(&self, trails: &[Trail]) -> io::Result<()> {
@@ -139,7 +166,7 @@ mod tests {
         // Merely starting must not leave a proof of freshness for the next start.
         drop(lock().unwrap());
         let mut first = lock().unwrap();
-        assert_eq!(first.in_memory.read(2), None);
+        assert_eq!(first.in_memory.read(2).ok(), None);
         assert!(lock().is_err());
         first.raise(&[(Partition(1), STAMP)]).unwrap();
         drop(first);
@@ -147,7 +174,7 @@ mod tests {
         let mut second = lock().unwrap();
         assert_eq!([0, 1].map(|number| second.trail(Partition(number)).last()), [None, Some(STAMP)]);
         second.in_memory.setting ^= 1;
-        assert_eq!(second.in_memory.read(2), None);
+        assert_eq!(second.in_memory.read(2).ok(), None);
     }
 
     /// Bug 260.
@@ -162,16 +189,32 @@ mod tests {
         }
     }
 
+    /// Starts with an empty memory.
+    fn boot(durable: &Path, address: &str, machine: &str) -> Counter {
+        let counter = Counter::lock(tempfile::tempdir().unwrap().path(), "c", "n", 1).unwrap();
+        counter.keep_durably(durable, address, &format!("{address} {machine}")).unwrap()
+    }
+
+    const DURABLE: &str = "quorate-c-n.durable-counter";
+
+    /// Bug 1407.
     #[test]
-    fn its_second_place_outlives_a_boot_but_not_the_machine() {
-        let durable = tempfile::tempdir().unwrap();
-        let boot = |place| {
-            let counter = Counter::lock(tempfile::tempdir().unwrap().path(), "c", "n", 1).unwrap();
-            counter.keep_durably(durable.path(), place).unwrap()
-        };
-        boot("here").raise(&[(Partition(0), STAMP)]).unwrap();
-        assert_eq!(boot("elsewhere").trail(Partition(0)).last(), None);
-        assert_eq!(boot("here").trail(Partition(0)).last(), Some(STAMP));
+    fn its_second_place_outlives_the_machine_but_counts_for_no_copy() {
+        let [durable, copy] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        boot(durable.path(), "here", "first").raise(&[(Partition(0), STAMP)]).unwrap();
+        std::fs::copy(durable.path().join(DURABLE), copy.path().join(DURABLE)).unwrap();
+        assert_eq!(boot(copy.path(), "here", "first").trail(Partition(0)).last(), None);
+        assert_eq!(boot(durable.path(), "elsewhere", "first").trail(Partition(0)).last(), None);
+        assert_eq!(boot(durable.path(), "here", "second").trail(Partition(0)).last(), Some(STAMP));
+    }
+
+    #[test]
+    fn a_second_place_of_version_11_counts_on_its_machine() {
+        let (durable, mut trail) = (tempfile::tempdir().unwrap(), Trail::default());
+        trail.raise(STAMP);
+        CounterFile::lock(&durable.path().join(DURABLE), "here first", 1).unwrap().write(&[trail]).unwrap();
+        assert_eq!(boot(durable.path(), "here", "second").trail(Partition(0)).last(), None);
+        assert_eq!(boot(durable.path(), "here", "first").trail(Partition(0)).last(), Some(STAMP));
     }
 
     #[test]
@@ -191,7 +234,7 @@ mod tests {
             let mut byte = [0];
             counter.in_memory.file.read_exact_at(&mut byte, at).unwrap();
             counter.in_memory.file.write_all_at(&[byte[0] ^ 1], at).unwrap();
-            assert_eq!(counter.in_memory.read(2), None, "byte {at}");
+            assert_eq!(counter.in_memory.read(2).ok(), None, "byte {at}");
         }
     }
 }

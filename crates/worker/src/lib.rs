@@ -45,7 +45,7 @@ mod workers;
 
 pub use admission::{Admission, Permit, count_refusal, in_own_task};
 pub use batch_window::wake_for;
-pub use counter::Counter;
+pub use counter::{Counter, file_identity};
 pub use cpu::thread_time;
 pub use driver::Driver;
 pub use evaluate::LARGE_REPLY;

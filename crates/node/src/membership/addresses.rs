@@ -28,12 +28,9 @@ const MAX_PAUSE: Duration = Duration::from_secs(4);
 const CONTACTS_ASKED: usize = 10;
 const MEMBERS_ASKED: usize = 2;
 
-/// A node's map and the addresses that it knows, its region, and the arrivals that it knows of.
-type Directions = ((Bytes, Addresses), RegionId, Arrivals);
-
 /// What [`save_addresses`] last stored.
 pub fn load_addresses(store: &Store) -> Result<(Addresses, Arrivals), Error> {
-    Ok(store.local(STORED_AS)?.and_then(|bytes| postcard::from_bytes(&bytes).ok()).unwrap_or_default())
+    Ok(store.local_value(STORED_AS)?.unwrap_or_default())
 }
 
 /// Stores the addresses, so that after a restart the node does not go back to earlier ones.
@@ -43,7 +40,7 @@ pub fn save_addresses(store: &Store, known: &(Addresses, Arrivals)) -> Result<()
 
 /// The [moves](quorate_transport::peers::Peers::seen_moves) that this node had seen when it last ran.
 pub fn load_moves(store: &Store) -> Result<Arrivals, Error> {
-    Ok(store.local(MOVES_STORED_AS)?.and_then(|bytes| postcard::from_bytes(&bytes).ok()).unwrap_or_default())
+    Ok(store.local_value(MOVES_STORED_AS)?.unwrap_or_default())
 }
 
 fn save_moves(store: &Store, moves: &Arrivals) -> Result<(), Error> {
@@ -62,11 +59,6 @@ impl Membership {
         let mut addresses = self.node.peers.addresses();
         addresses.extend(self.node.config.own_addresses().into_iter().next().map(|own| (self.node.id, own)));
         (self.map().encode(), addresses)
-    }
-
-    /// The answer to a member that is searching for others.
-    pub(super) fn directions(&self) -> Directions {
-        (self.whereabouts(), self.node.id.region, self.node.peers.arrivals())
     }
 
     /// Searches for the members that do not answer, and saves what is learnt.
@@ -112,8 +104,7 @@ impl Membership {
             tokio::time::sleep(LOOK_EVERY).await;
             let callers = self.node.peers.take_unknown_callers();
             if !callers.is_empty() && self.readiness.check().await.is_err() {
-                join_all(callers.iter().map(|(address, &region)| self.fetch_map(address, Some(region))))
-                    .await;
+                join_all(callers.iter().map(|(address, &region)| self.locate(address, Some(region)))).await;
             }
         }
     }
@@ -155,18 +146,12 @@ impl Membership {
         true
     }
 
-    /// Introduces this node to whichever member has the address. Returns the addresses that it knows.
+    /// Introduces this node to whichever member has the address, and adopts its map if that is newer. Returns the
+    /// addresses that it knows.
     async fn locate(&self, address: &str, region: Option<RegionId>) -> Option<Addresses> {
-        let ((_, addresses), witness, arrivals) = self.fetch_map(address, region).await?;
-        self.node.peers.hear_of_arrivals(self.node.id.region, witness, &arrivals);
-        Some(addresses)
-    }
-
-    /// Adopts the map of whichever member has the address, if it is newer. Returns all that the member has said.
-    async fn fetch_map(&self, address: &str, region: Option<RegionId>) -> Option<Directions> {
         let dialed = self.node.transport.locate(address, region).await.ok()?;
-        let directions: Directions = dialed.answer().await.ok()?;
-        self.copy.adopt_encoded(&directions.0.0).await;
-        Some(directions)
+        let (map, addresses): (Bytes, Addresses) = dialed.answer().await.ok()?;
+        self.offer_map(&map).await;
+        Some(addresses)
     }
 }

@@ -26,7 +26,11 @@ impl Membership {
             let of = |host: &Host, shard| Some((shard, host.replica(shard)?, host.table(shard)?));
             driver.look(|host, _| (0..shards).filter_map(|shard| of(host, Shard(shard))).collect())
         };
-        let mut holdings = Holdings::default();
+        let mut holdings = Holdings {
+            unserved_folder: (!self.node.peers.has_served()).then(|| self.home.arrival().disk),
+            expects_an_epoch: self.node.peers.expects_an_epoch(),
+            ..Holdings::default()
+        };
         for (shard, replica, table) in self.node.workers.on_all(held).await.into_iter().flatten() {
             holdings.replicas.insert(shard, replica);
             holdings.tables.insert(shard, table);

@@ -15,7 +15,7 @@ impl Membership {
     /// Checks an operator's order against what the nodes say of themselves, and records it in the map. A refusal is
     /// [`Error::Invalid`], and changes nothing.
     pub async fn manage(&self, command: Command, deadline: Instant) -> Result<Progress, Error> {
-        self.system.change_map(deadline, |_| Ok(())).await?;
+        self.change_map(deadline, |_| Ok(())).await?;
         let map = self.map();
         map.as_ref().clone().obey(&command).map_err(Error::refusal)?;
         let census = match &command {
@@ -26,12 +26,11 @@ impl Membership {
             Command::Replace { .. } => self.full_census(&map).await,
             Command::Drain { .. } | Command::Rebalance | Command::Pace { .. } => Census::default(),
         };
-        self.system
-            .change_map(deadline, |map| {
-                map.validate(&command, &census)?;
-                map.obey(&command)
-            })
-            .await?;
+        self.change_map(deadline, |map| {
+            map.validate(&command, &census)?;
+            map.obey(&command)
+        })
+        .await?;
         tracing::info!(?command, "changed the cluster");
         Ok(self.progress())
     }

@@ -8,7 +8,6 @@ use quorate_transport::identity::Refusal;
 use tokio::sync::watch;
 
 use super::Parts;
-use super::lost_maps::LostMaps;
 use crate::disk;
 
 const STORED_AS: &str = "map";
@@ -29,13 +28,12 @@ pub fn save_map(store: &Store, map: &ClusterMap) -> Result<(), Error> {
 /// Replaces this node's copy of the map with newer ones, and stores them.
 pub(super) struct MapCopy {
     node: Arc<Parts>,
-    lost_maps: Arc<LostMaps>,
     changed: watch::Sender<()>,
 }
 
 impl MapCopy {
-    pub fn new(node: Arc<Parts>, lost_maps: Arc<LostMaps>) -> MapCopy {
-        MapCopy { node, lost_maps, changed: watch::Sender::default() }
+    pub fn new(node: Arc<Parts>) -> MapCopy {
+        MapCopy { node, changed: watch::Sender::default() }
     }
 
     /// Raises the cluster's version in this copy alone. The node's next change of the map raises it for all.
@@ -55,8 +53,11 @@ impl MapCopy {
     }
 
     /// Keeps the map if it is newer. It is on disk before any replica is taken on its authority.
-    pub async fn adopt(&self, mut map: ClusterMap) {
-        if map.version <= self.node.map().version {
+    ///
+    /// A new epoch may lack a member, or undo a retirement. A retired node could offer such a map too, so it is kept only
+    /// if it `is_stored` in the system group.
+    pub async fn adopt(&self, mut map: ClusterMap, is_stored: bool) {
+        if map.full_version() <= self.node.map().full_version() {
             return;
         }
         let Parts { directory, store, peers, workers, .. } = &*self.node;
@@ -67,13 +68,18 @@ impl MapCopy {
             let ours = directory.map();
             // A salvage can bring back a map from before an upgrade.
             map.cluster_version = map.cluster_version.max(ours.cluster_version);
-            if map.version > ours.version && !map.can_follow(&ours) {
+            let is_newer = map.full_version() > ours.full_version()
+                && ours.epochs.may_become(&map.epochs, peers.has_served());
+            let overrules = is_stored
+                && map.epochs != ours.epochs
+                && map.creation == ours.creation
+                && map.member(me).is_some_and(|it| it.name == directory.name(me));
+            if is_newer && !overrules && !map.can_follow(&ours) {
                 tracing::warn!(
                     map.version,
-                    "ignored a map that cannot be a later version of this cluster's. If this node was off during a \
-                     salvage, move its data folder aside, and start it again"
+                    "ignored a map that lacks a member or a retirement which this node knows of"
                 );
-            } else if map.version > ours.version {
+            } else if is_newer {
                 save_map(&store, &map).unwrap_or_else(|error| workers.failure().report(error));
                 tracing::debug!(map.version, "adopted a newer map");
                 let map = Arc::new(map);
@@ -81,24 +87,13 @@ impl MapCopy {
                 changed.send_replace(());
                 peers.enforce(&map);
                 if map.is_retired(me) {
-                    peers.expel(Refusal::Retired { name: directory.name(me), map_version: map.version });
+                    peers.expel(Refusal::Retired {
+                        name: directory.name(me),
+                        map_version: map.full_version(),
+                    });
                 }
             }
         })
         .await;
-    }
-
-    /// The same for a map that a peer has sent, unless it is a lost disk's.
-    pub async fn adopt_encoded(&self, bytes: &[u8]) {
-        match ClusterMap::decode(bytes, self.node.config.cluster.shards) {
-            Ok(map) => {
-                let is_suspect =
-                    (self.node.map().version + 1..self.lost_maps.least_version()).contains(&map.version);
-                if !is_suspect || !self.lost_maps.is_given_up(map.version).await {
-                    self.adopt(map).await;
-                }
-            }
-            Err(error) => tracing::warn!(error, "ignored a peer's map"),
-        }
     }
 }

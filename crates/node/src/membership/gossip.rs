@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::future::join_all;
-use quorate_cluster::{ClusterMap, Command, Progress, Role};
+use quorate_cluster::{ClusterMap, Command, MapVersion, Progress, Role};
 use quorate_protocol::{MAX_REGIONS, NodeId, RegionId};
 use quorate_transport::identity::Arrival;
 use quorate_transport::peers::Arrivals;
@@ -32,7 +32,7 @@ const ARRIVALS_TOLD: usize = 8;
 
 #[derive(Serialize, Deserialize)]
 pub struct News {
-    map_version: u64,
+    pub(super) map_version: MapVersion,
     clock: Reading,
     halted: bool,
     /// Some members, drawn at random. In time every node knows where all are, and so can recognise a fork.
@@ -47,7 +47,7 @@ type Silence = BTreeMap<NodeId, usize>;
 impl Membership {
     pub(super) fn news(&self) -> News {
         News {
-            map_version: self.map().version,
+            map_version: self.map().full_version(),
             clock: self.node.clock.wall.reading(),
             halted: self.node.workers.failure().has_happened(),
             arrivals: self.node.peers.arrivals().into_iter().choose_multiple(&mut rand::rng(), ARRIVALS_TOLD),
@@ -120,12 +120,14 @@ impl Membership {
             self.node.clock.wall.observe(peer.region, news.clock, exchange_began..=boot_clock());
         }
         let (ours, deadline) = (self.map(), Instant::now() + GOSSIP_TIMEOUT);
-        if news.map_version < ours.version {
+        if news.map_version < ours.full_version() {
             let _ = self.ask::<()>(peer, ControlRequest::AdoptMap(ours.encode()), deadline).await;
-        } else if news.map_version > ours.version {
-            self.copy
-                .adopt_encoded(&self.ask::<Bytes>(peer, ControlRequest::Map, deadline).await.ok()?)
-                .await;
+        } else if news.map_version > ours.full_version() {
+            self.offer_map(&self.ask::<Bytes>(peer, ControlRequest::Map, deadline).await.ok()?).await;
+            if news.map_version.epochs != self.map().epochs {
+                // A map that gives up what this node knows of is taken only from the system group.
+                let _ = self.current_map(deadline).await;
+            }
         }
         (!news.halted).then_some(round_trip)
     }

@@ -3,7 +3,7 @@
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
 use quorate_protocol::{ReplicaStatus, Saved};
@@ -12,9 +12,9 @@ use quorate_transport::identity::Arrival;
 use quorate_worker::Driver;
 use serde::{Deserialize, Serialize};
 
-use super::Parts;
 use super::readiness::Readiness;
-use crate::Config;
+use super::{Membership, Origin, Parts};
+use crate::{Config, disk};
 
 const STORED_AS: &str = "home";
 const LOOK_EVERY: Duration = Duration::from_millis(200);
@@ -73,12 +73,12 @@ impl Home {
         saved: &[Saved],
         known: Option<Arrival>,
         new: Arrival,
+        has_served: bool,
     ) -> Result<Home, Error> {
-        let stored: Option<Home> =
-            store.local(STORED_AS)?.and_then(|bytes| postcard::from_bytes(&bytes).ok());
+        let stored: Option<Home> = store.local_value(STORED_AS)?;
         let mut home = stored.clone().unwrap_or_else(|| Home::here(config, known.unwrap_or(new)));
         home.arrival = home.arrival.at(new.place, new.time);
-        if stored.is_none() || !saved.iter().all(Saved::is_fresh) {
+        if stored.is_none() || !has_served {
             home.arrival.disk = new.disk;
         }
         let is_ahead = |it: &Saved| it.counter.is_some_and(|counter| counter.seq > it.stamp.seq);
@@ -106,14 +106,16 @@ impl Home {
     }
 
     /// Fails if there is evidence that this folder is not the one and only that the node last wrote.
-    fn check_vouch(&self, config: &Config) -> Result<(), String> {
+    fn check_vouch(&self, config: &Config, is_copy: bool) -> Result<(), String> {
         let here = Home::here(config, self.arrival);
-        let evidence = if self.is_old {
-            "the freshness counter or the peers prove that this node has gone on without this disk".into()
-        } else if self.address != here.address {
+        let evidence = if self.address != here.address {
             format!("this data folder last served at {}, where its original may start again", self.address)
         } else if self.machine != here.machine {
             "this data folder last served on another machine, where its original may start again".into()
+        } else if self.is_old {
+            "the freshness counter or the peers prove that this node has gone on without this disk".into()
+        } else if is_copy {
+            "this data folder is a copy, whose original may have gone on".into()
         } else {
             return Ok(());
         };
@@ -150,7 +152,8 @@ impl HomeKeeper {
     /// See [`Membership::vouch`](super::Membership::vouch).
     pub async fn vouch(&self) -> Result<usize, String> {
         self.note_if_doubled().await;
-        self.home.lock().check_vouch(&self.node.config)?;
+        let is_copy = !self.node.peers.has_served() && self.recovers_on_old_data().await;
+        self.home.lock().check_vouch(&self.node.config, is_copy)?;
         tracing::warn!("an operator vouches that this disk holds every vote that it ever sent");
         Ok(self.node.workers.on_all(|driver| driver.act(|host, now| host.vouch(now))).await.into_iter().sum())
     }
@@ -179,10 +182,14 @@ impl HomeKeeper {
     /// Whether the node is ready, and no replica still recovers on what this folder had. Readiness alone leaves out
     /// the replicas that are to move away.
     async fn has_recovered(&self, readiness: &Readiness) -> bool {
+        readiness.check().await.is_ok() && !self.recovers_on_old_data().await
+    }
+
+    async fn recovers_on_old_data(&self) -> bool {
         let is_recovering = |driver: &Driver| {
             driver.look(|host, _| host.has_replica(ReplicaStatus::Recovering { blank: false }))
         };
-        readiness.check().await.is_ok() && !self.node.workers.on_all(is_recovering).await.contains(&true)
+        self.node.workers.on_all(is_recovering).await.contains(&true)
     }
 
     /// Until this node has recovered, watches the address at which its folder last served. If the node is still
@@ -228,6 +235,33 @@ impl HomeKeeper {
         self.node.peers.note_standing(are_good.contains(&true), &serving.into_iter().flatten().collect());
         self.note_if_doubled().await;
         tokio::time::sleep(LOOK_EVERY).await;
+    }
+}
+
+impl Membership {
+    /// Records that a copied or an empty folder has served, once it has a replica in good standing or can read the map.
+    pub(super) async fn await_first_service(self: Arc<Self>) {
+        let Parts { workers, peers, store, config, .. } = &*self.node;
+        if peers.has_served() {
+            return;
+        }
+        let has_a_replica = async {
+            let is_good = |driver: &Driver| driver.look(|host, _| host.has_replica(ReplicaStatus::Good));
+            while !workers.on_all(is_good).await.contains(&true) {
+                tokio::time::sleep(LOOK_EVERY / 10).await;
+            }
+        };
+        let reads_the_map = async {
+            while self.current_map(Instant::now() + 5 * PROBE_EVERY).await.is_err() {
+                tokio::time::sleep(LOOK_EVERY).await;
+            }
+        };
+        tokio::select! { biased; () = has_a_replica => {}, () = reads_the_map => {} }
+        peers.set_has_served(true);
+        let (store, config) = (store.clone(), config.clone());
+        if let Err(error) = disk::on_storing_thread(move || Origin::settle(&store, &config, true)).await {
+            workers.failure().report(error);
+        }
     }
 }
 

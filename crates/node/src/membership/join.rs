@@ -45,7 +45,7 @@ impl Membership {
     }
 
     async fn admit(&self, member: &Member, caller: &Identity) -> JoinAnswer {
-        // The map of such a disk may have orders that were given up, and then no later map can follow it.
+        // The map of such a disk may have orders that were given up.
         if self.holdings().await.is_some_and(|held| held.replicas.values().any(|it| it.is_obsolete)) {
             return JoinAnswer::Later("its disk is from before a salvage".into());
         }
@@ -66,7 +66,7 @@ impl Membership {
             if self.node.quorum() == Quorum::ONE {
                 return Err(Error::refusal(quorate_cluster::ONE_NODE_ONLY));
             }
-            self.system.change_map(Instant::now() + ENROL_TIMEOUT, enrol).await?;
+            self.change_map(Instant::now() + ENROL_TIMEOUT, enrol).await?;
         }
         let mut map = ClusterMap::clone(&self.map());
         enrol(&mut map).map_err(Error::refusal)?;

@@ -10,13 +10,14 @@ mod census;
 mod commands;
 mod create;
 mod directory;
+mod epochs;
 mod gossip;
 mod home;
 mod join;
 mod kept_stores;
-mod lost_maps;
 mod mover;
 mod newcomer;
+mod origin;
 mod provenance;
 mod readiness;
 mod salvage;
@@ -31,8 +32,10 @@ pub use addresses::{load_addresses, load_moves, save_addresses};
 pub use bootstrap::{create_alone, draw_ticket, found_replicas};
 pub use create::{Created, create_cluster};
 pub use directory::{load_map, save_map};
+pub use epochs::load_salvage_order;
 pub use home::Home;
 pub use newcomer::await_membership;
+pub use origin::Origin;
 pub use provenance::Provenance;
 use quorate_cluster::{ClusterMap, CreationAnswer, Directory};
 use quorate_entity::Catalog;
@@ -49,9 +52,7 @@ pub use upgrade::{Upgrade, UpgradeStep, Versions};
 
 use self::directory::MapCopy;
 use self::home::HomeKeeper;
-use self::lost_maps::LostMaps;
 use self::readiness::Readiness;
-use self::system::SystemGroup;
 use crate::clock::Clock;
 use crate::peer_rpc::{ControlRequest, failure, success};
 use crate::reachability::Reachability;
@@ -83,14 +84,14 @@ impl Parts {
 
 /// This node's part in the cluster. All of its work runs on the control plane's thread.
 ///
-/// What changes is in five parts, each of which keeps its state to itself. The other files of this folder are
+/// What changes is in three parts, each of which keeps its state to itself. The other files of this folder are
 /// procedures that use those parts, and keep nothing between calls.
 pub struct Membership {
     node: Arc<Parts>,
     client: Arc<Client>,
     copy: Arc<MapCopy>,
-    lost_maps: Arc<LostMaps>,
-    system: SystemGroup,
+    /// This node's changes of the map wait for each other, instead of aborting each other.
+    changing: tokio::sync::Mutex<()>,
     readiness: Arc<Readiness>,
     home: Arc<HomeKeeper>,
 }
@@ -106,15 +107,14 @@ impl Membership {
     pub(crate) fn start(node: Parts, home: Home) -> Arc<Membership> {
         let (id, node) = (node.id, Arc::new(node));
         let client = Client::new(id, Purpose::Control, drop, node.transport.clone(), node.directory.clone());
-        let lost_maps = Arc::new(LostMaps::new(node.clone(), client.clone()));
-        let copy = Arc::new(MapCopy::new(node.clone(), lost_maps.clone()));
-        let system = SystemGroup::new(node.clone(), copy.clone(), lost_maps.clone());
+        let (copy, changing) = (Arc::new(MapCopy::new(node.clone())), Default::default());
         let readiness = Arc::new(Readiness::new(node.clone()));
         let home = Arc::new(HomeKeeper::new(node.clone(), home));
         tokio::spawn(home.clone().keep(readiness.clone()));
 
-        let membership = Arc::new(Membership { node, client, copy, lost_maps, system, readiness, home });
+        let membership = Arc::new(Membership { node, client, copy, changing, readiness, home });
         tokio::spawn(membership.clone().keep_replicas());
+        tokio::spawn(membership.clone().await_first_service());
         tokio::spawn(membership.clone().gossip());
         tokio::spawn(membership.clone().seek_readings());
         tokio::spawn(membership.clone().delete_kept_stores_when_recovered());
@@ -137,7 +137,7 @@ impl Membership {
 
     /// The declared indexes, by a current read.
     pub async fn catalog(&self, deadline: Instant) -> Result<Catalog, Error> {
-        Ok(self.system.current_map(deadline).await?.catalog)
+        Ok(self.current_map(deadline).await?.catalog)
     }
 
     /// Changes the declared indexes. Every node's store follows within seconds. `change` may be called more than once.
@@ -151,17 +151,12 @@ impl Membership {
             change(&mut map.catalog);
             if map.catalog.indexes.is_subset(&before.indexes) { Ok(()) } else { map.check_catalog() }
         };
-        self.system.change_map(deadline, change_map).await
+        self.change_map(deadline, change_map).await
     }
 
     /// What this node knows of its disk's past.
     pub fn provenance(&self) -> &Provenance {
         &self.node.provenance
-    }
-
-    /// Adopts a map that a peer has sent, if it is newer than this node's.
-    pub async fn offer_map(&self, encoded: &[u8]) {
-        self.copy.adopt_encoded(encoded).await
     }
 
     pub(crate) fn clock_and_peers(&self) -> (&Clock, &Peers) {
@@ -201,14 +196,13 @@ impl Membership {
             ControlRequest::Map => responder.send(success(self.map().encode())),
             ControlRequest::Manage(command) => responder.send(success(self.manage(command, deadline).await)),
             ControlRequest::AdoptMap(map) => {
-                self.copy.adopt_encoded(&map).await;
+                self.offer_map(&map).await;
                 responder.send(success(()));
             }
-            ControlRequest::Salvage { shards, least_map_version } => {
-                self.accept_loss(&shards, least_map_version).await;
+            ControlRequest::Salvage { shards } => {
+                self.accept_loss(&shards).await;
                 responder.send(success(()));
             }
-            ControlRequest::VersionsGivenUp => responder.send(success(self.lost_maps.given_up_below().await)),
             ControlRequest::Call(..) => responder.send(failure(AttemptError::Elsewhere)),
         }
     }
@@ -216,7 +210,7 @@ impl Membership {
     /// Answers a connection whose purpose is a question in itself.
     pub(crate) async fn accept(self: Arc<Self>, Accepted { mut connection, from, purpose }: Accepted) {
         match purpose {
-            Purpose::Locate if from.membership.is_some() => _ = connection.send(&self.directions()).await,
+            Purpose::Locate if from.membership.is_some() => _ = connection.send(&self.whereabouts()).await,
             Purpose::Create(..) => _ = connection.send(&CreationAnswer::Member).await,
             Purpose::Join { region } => self.welcome(connection, from, region).await,
             Purpose::Return => self.describe_vacancy(connection, from).await,

@@ -39,16 +39,15 @@ impl Membership {
         let (leaving, due): (Vec<_>, Vec<_>) =
             steps.into_iter().flatten().partition(|(_, step)| *step == Step::Leave);
         self.leave(map, leaving.into_iter().map(|(shard, _)| shard).collect()).await;
-        if due.is_empty() && map.claimable(me).is_empty() && !self.lost_maps.awaits_writing_back() {
+        if due.is_empty() && map.claimable(me).is_empty() && self.due_epoch(map).await.is_none() {
             return Ok(());
         }
 
-        self.system
-            .change_map(Instant::now() + MAP_CHANGE_TIMEOUT, |map| {
-                map.advance(me, &due);
-                Ok(())
-            })
-            .await?;
+        self.change_map(Instant::now() + MAP_CHANGE_TIMEOUT, |map| {
+            map.advance(me, &due);
+            Ok(())
+        })
+        .await?;
         // Only a map that was current a moment ago may send us after another node's replica.
         let map = self.map();
         let take = move |driver: &Driver| {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::try_join_all;
-use quorate_cluster::{ClusterMap, CreationAnswer, CreationStep, FounderTicket, Member};
+use quorate_cluster::{ClusterMap, CreationAnswer, CreationStep, FounderTicket, MapVersion, Member};
 use quorate_protocol::{NodeId, RegionId};
 use quorate_transport::frame::Connection;
 use quorate_transport::handshake::{Accepted, Purpose, Transport, refusal};
@@ -192,7 +192,7 @@ impl Newcomer<'_> {
     async fn join(&self) -> Result<(Bytes, Whereabouts), StartError> {
         let contacts = self.config.contacts();
         let mut complaints = vec![String::new(); contacts.len()];
-        let mut retirement: Option<(usize, u64, Refused)> = None;
+        let mut retirement: Option<(usize, MapVersion, Refused)> = None;
         for (index, (address, region)) in contacts.iter().enumerate().cycle() {
             if let Some((.., refused)) = retirement.take_if(|(told_by, ..)| *told_by == index) {
                 return Err(refused.into());
@@ -200,9 +200,10 @@ impl Newcomer<'_> {
             let limit = if complaints[index].is_empty() { FIRST_DIAL_TIMEOUT } else { Duration::MAX };
             let dial = self.transport.dial_address(address, *region, Purpose::Join { region: self.region });
             let answer = async { timeout(limit, dial).await??.answer().await }.await;
-            let retired_in = retirement.as_ref().map(|&(_, version, _)| version);
-            let version =
-                |map: &[u8]| ClusterMap::decode(map, self.config.cluster.shards).ok().map(|it| it.version);
+            let retired_in = retirement.as_ref().map(|(_, version, _)| version.clone());
+            let version = |map: &[u8]| {
+                ClusterMap::decode(map, self.config.cluster.shards).ok().map(|it| it.full_version())
+            };
             let why = match answer {
                 Ok(JoinAnswer::Map(map, ..)) if retired_in.is_some() && version(&map) <= retired_in => {
                     "it has not heard of this node's retirement".into()
@@ -214,9 +215,9 @@ impl Newcomer<'_> {
                 Ok(JoinAnswer::Refused(why)) => return Err(Refused::for_good(why).into()),
                 Ok(JoinAnswer::Later(why)) => why,
                 Err(error) => match refusal(&error) {
-                    Some(&Refusal::Retired { map_version, .. }) => {
-                        if retired_in < Some(map_version) {
-                            retirement = Some((index, map_version, Refused::for_good(&error)));
+                    Some(Refusal::Retired { map_version, .. }) => {
+                        if retired_in < Some(map_version.clone()) {
+                            retirement = Some((index, map_version.clone(), Refused::for_good(&error)));
                         }
                         error.to_string()
                     }

@@ -37,7 +37,7 @@ pub struct Reboots {
 impl Provenance {
     /// Reads the count, and adds this start unless the freshness counter proves the disk current.
     pub(crate) fn load(store: &Store, saved: &[Saved]) -> Result<Provenance> {
-        let stored = store.local(STORED_AS)?.and_then(|bytes| postcard::from_bytes(&bytes).ok());
+        let stored = store.local_value(STORED_AS)?;
         let (mut doubts, mut reboots): (u64, Option<Reboots>) = stored.unwrap_or_default();
         let replicas = saved.iter().flat_map(|saved| &saved.replicas);
         let marks: BTreeSet<u64> =

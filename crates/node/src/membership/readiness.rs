@@ -8,6 +8,7 @@ use quorate_protocol::{RegionId, RegionSet, ReplicaStatus, Report, Shard};
 use quorate_worker::Driver;
 
 use super::Parts;
+use super::origin::IS_A_COPY;
 use crate::reachability::NO_MAJORITY;
 
 /// Anybody may ask, and the answer takes every worker some time, so it is kept for this long.
@@ -73,7 +74,15 @@ impl Readiness {
             let Some(replica) = replicas.get(&shard).filter(|replica| replica.status == ReplicaStatus::Good)
             else {
                 let why = replicas.get(&shard).and_then(|replica| replica.waiting_for.as_deref());
-                return Err(format!("shard {} is recovering: {}", shard.0, why.unwrap_or("copying")));
+                let why = format!("shard {} is recovering: {}", shard.0, why.unwrap_or("copying"));
+                let has_data = replicas
+                    .get(&shard)
+                    .is_some_and(|it| it.status == ReplicaStatus::Recovering { blank: false });
+                return Err(if has_data && !self.node.peers.has_served() {
+                    format!("{why}. {IS_A_COPY}")
+                } else {
+                    why
+                });
             };
             if replica.good_peers.without(self.node.id.region).count() + 1 < self.node.quorum().majority() {
                 return Err(format!("shard {} has no majority in reach", shard.0));

@@ -30,7 +30,7 @@ impl Membership {
     pub async fn salvage(&self, shards: &[u16]) -> Result<Vec<LostShard>, Error> {
         let census = self.full_census(&self.map()).await;
         self.spread_the_newest_map(&census).await;
-        let mut lost = self.map().damage(&census, self.shard_of(SYSTEM_GROUP)).lost;
+        let Damage { mut lost, silent, .. } = self.map().damage(&census, self.shard_of(SYSTEM_GROUP));
         lost.retain(|it| shards.contains(&it.shard));
         if lost.is_empty() {
             return Err(Error::refusal(
@@ -38,16 +38,25 @@ impl Membership {
                  node that may still have its data",
             ));
         }
+        if let Some(epoch) = census.epoch_of_copies() {
+            if !silent.is_empty() {
+                return Err(Error::refusal(format!(
+                    "only copied data folders answer with any data, so a salvage would make them a cluster of their own, which \
+                     no original can join later. Start these nodes first, with an empty disk if there is no other: {}",
+                    Vec::from_iter(silent).join(", ")
+                )));
+            }
+            self.set_apart(epoch, &census).await?;
+        }
         let shards: Vec<_> = lost.iter().map(|it| (Shard(it.shard), it.leftovers.clone())).collect();
         self.level_versions(&Vec::from_iter(census.0.keys().copied())).await?;
         tracing::warn!(?lost, "an operator accepts that these shards may have lost writes");
-        let least_map_version = self.lost_maps.version_beyond_the_lost().await;
         let deadline = Instant::now() + SILENT_AFTER;
         let tell = async |&node| {
             if node == self.node.id {
-                return self.accept_loss(&shards, least_map_version).await;
+                return self.accept_loss(&shards).await;
             }
-            let order = ControlRequest::Salvage { shards: shards.clone(), least_map_version };
+            let order = ControlRequest::Salvage { shards: shards.clone() };
             // A replica that this does not reach goes on refusing, and the operator sees that.
             let _ = self.ask::<()>(node, order, deadline).await;
         };
@@ -73,14 +82,14 @@ impl Membership {
     }
 
     /// One node's part in a salvage.
-    pub(super) async fn accept_loss(&self, shards: &[(Shard, Vec<NodeId>)], least_map_version: u64) {
+    pub(super) async fn accept_loss(&self, shards: &[(Shard, Vec<NodeId>)]) {
         // From now on a damaged store may be the only place where the abandoned writes still exist.
         let why = "This store is from before a salvage, and may hold writes that the cluster has given up.\n";
         if let Err(error) = quorate_storage::preserve_kept_stores(&self.node.config.data, why) {
             tracing::warn!(%error, "cannot mark the damaged store, so it will be deleted: copy it away now");
         }
         if shards.iter().any(|(shard, _)| *shard == self.shard_of(SYSTEM_GROUP)) {
-            self.lost_maps.note_salvage(least_map_version).await;
+            self.expect_an_epoch().await;
         }
         for (shard, leftovers) in shards.iter().cloned() {
             if self

@@ -20,12 +20,14 @@ use quorate_transport::identity::Identity;
 use serde::{Deserialize, Serialize};
 
 use super::census::SILENT_AFTER;
-use super::{Home, Membership, load_addresses, load_map};
+use super::{Home, Membership, Origin, load_addresses, load_map};
 use crate::{Config, Refused, Standby, StartError, Waiting, disk};
 
 /// Marks a store whose node has gone on, or is about to go on, with another copy of it. The mark of a prepared move
 /// names the [place](Home::place) that the node is leaving, and the [folder](Home::folder) that stays there.
 const LEFT_BEHIND: &str = "left behind";
+/// The mark of a folder that has been displaced, or whose move has been called off.
+const DISPLACED: [u8; 1] = [1];
 const ASK_EVERY: Duration = Duration::from_millis(500);
 /// A process that has served must have been gone for this long, so that a restart does not cost it its place.
 const LONGER_THAN_A_RESTART: Duration = Duration::from_secs(15);
@@ -171,7 +173,7 @@ pub async fn await_vacancy(
 
 /// Records that another copy of this folder serves in the node's name, or is about to. See [`heed_departure`].
 pub(super) fn note_departure(store: &Store) -> quorate_storage::Result<()> {
-    store.set_local(LEFT_BEHIND, &[1])
+    store.set_local(LEFT_BEHIND, &DISPLACED)
 }
 
 /// Marks the folder of a stopped node before it is copied to another machine, so that what stays behind does not start.
@@ -179,9 +181,14 @@ pub(super) fn note_departure(store: &Store) -> quorate_storage::Result<()> {
 pub fn prepare_move(config: &Config, is_called_off: bool) -> Result<(), StartError> {
     let store = disk::open_existing(config)?;
     load_map(&store, config.cluster.shards)?.ok_or("this data folder belongs to no cluster")?;
+    let mark = departure(&store, config)?;
     match is_called_off {
+        false if Origin::load(&store, config)?.is_elsewhere(config)? => {
+            Err("this data folder is a copy. Mark its original and copy that, or start the node here first"
+                .into())
+        }
         false => Ok(store.set_local(LEFT_BEHIND, whereabouts(config)?.join(&0).as_slice())?),
-        true if departure(&store)?.is_some() => Ok(note_departure(&store)?),
+        true if mark.is_some() => Ok(note_departure(&store)?),
         true => Ok(()),
     }
 }
@@ -192,8 +199,13 @@ fn whereabouts(config: &Config) -> Result<[Vec<u8>; 2], StartError> {
     Ok([Home::place(config).into_bytes(), folder.into_bytes()])
 }
 
-fn departure(store: &Store) -> quorate_storage::Result<Option<Vec<u8>>> {
-    Ok(store.local(LEFT_BEHIND)?.filter(|mark| !mark.is_empty()))
+/// The folder's mark, if it has one. That of a prepared move makes a copy as good as the original.
+fn departure(store: &Store, config: &Config) -> quorate_storage::Result<Option<Vec<u8>>> {
+    let mark = store.local(LEFT_BEHIND)?.filter(|mark| !mark.is_empty());
+    if mark.as_ref().is_some_and(|mark| *mark != DISPLACED) {
+        Origin::inherit(store, config)?;
+    }
+    Ok(mark)
 }
 
 /// Takes the replicas of a folder that has been left behind out of good standing. Its freshness counter still matches it,
@@ -201,7 +213,7 @@ fn departure(store: &Store) -> quorate_storage::Result<Option<Vec<u8>>> {
 ///
 /// Five such folders would still recover from each other, so it fails in the place that a prepared move has left.
 pub fn heed_departure(store: &Store, config: &Config, saved: &mut [Saved]) -> Result<(), StartError> {
-    let Some(mark) = departure(store)? else { return Ok(()) };
+    let Some(mark) = departure(store, config)? else { return Ok(()) };
     if mark.split(|&byte| byte == 0).zip(whereabouts(config)?).any(|(marked, here)| marked == here) {
         return Err(
             "this data folder was marked for a move, and is still in its old place. If the node has moved, \
@@ -212,6 +224,7 @@ pub fn heed_departure(store: &Store, config: &Config, saved: &mut [Saved]) -> Re
     }
     demote(store, saved, |_, record| {
         record.farewell.iter_mut().for_each(|farewell| farewell.is_fresh = false);
+        record.has_been_doubled |= record.status != ReplicaStatus::Superseded;
         record.status != ReplicaStatus::Superseded
     })?;
     Ok(store.set_local(LEFT_BEHIND, &[])?)
@@ -225,12 +238,13 @@ fn count_as_lost(
 ) -> quorate_storage::Result<()> {
     demote(store, saved, |shard, record| {
         record.has_lost_writes |= shards.contains(&shard);
+        record.has_been_doubled |= shards.contains(&shard);
         shards.contains(&shard)
     })
 }
 
-/// Durably makes the replicas that `amend` chooses recover, and lets nobody vouch for them.
-fn demote(
+/// Durably makes the replicas that `amend` chooses recover.
+pub(super) fn demote(
     store: &Store,
     saved: &mut [Saved],
     amend: impl Fn(Shard, &mut ReplicaRecord) -> bool,
@@ -242,7 +256,6 @@ fn demote(
                 if record.status == ReplicaStatus::Good {
                     record.status = ReplicaStatus::Recovering { blank: false };
                 }
-                record.has_been_doubled = true;
                 records.push(Record::Replica(*shard, record.clone().into()));
             }
         }

@@ -1,7 +1,7 @@
 //! The system group: reading and changing the map with the store's own transactions.
 
+use std::cmp::Ordering;
 use std::rc::Rc;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use prost::Message;
@@ -11,9 +11,7 @@ use quorate_entity::{Commit, Invalid, Mutation, Outcome, Read, ReadSet, Scope};
 use quorate_protocol::TxnId;
 use quorate_worker::{CommitRequest, Consistency, ReadRequest, SnapshotUse};
 
-use super::Parts;
-use super::directory::MapCopy;
-use super::lost_maps::LostMaps;
+use super::Membership;
 use crate::{Error, Router};
 
 /// The worker whose router the map's reads and commits use. It owns the system group's partition.
@@ -55,28 +53,15 @@ where
     }
 }
 
-/// Reads and changes the map in the system group.
-pub(super) struct SystemGroup {
-    node: Arc<Parts>,
-    copy: Arc<MapCopy>,
-    /// This node's changes wait for each other, instead of aborting each other.
-    changing: tokio::sync::Mutex<()>,
-    lost_maps: Arc<LostMaps>,
-}
-
-impl SystemGroup {
-    pub fn new(node: Arc<Parts>, copy: Arc<MapCopy>, lost_maps: Arc<LostMaps>) -> SystemGroup {
-        SystemGroup { node, copy, changing: tokio::sync::Mutex::default(), lost_maps }
-    }
-
+impl Membership {
     /// The map, by a current read.
-    pub async fn current_map(&self, deadline: Instant) -> Result<ClusterMap, Error> {
+    pub(super) async fn current_map(&self, deadline: Instant) -> Result<ClusterMap, Error> {
         Ok(self.read_map(deadline).await?.0)
     }
 
     /// Applies `change` to the current map, as a transaction. When this returns, the node's own
     /// copy is at least that new. After an error it may have been applied, so it must be idempotent.
-    pub async fn change_map(
+    pub(super) async fn change_map(
         &self,
         deadline: Instant,
         change: impl Fn(&mut ClusterMap) -> Result<(), String>,
@@ -85,18 +70,17 @@ impl SystemGroup {
         let _lock = lock.map_err(|_| Error::Deadline { sent: false })?;
         loop {
             let (before, observed, is_stored) = self.read_map(deadline).await?;
-            // A node that was not told of the salvage may be running on a lost disk.
-            if !is_stored
-                && !self.lost_maps.awaits_writing_back()
-                && self.lost_maps.is_given_up(before.version).await
-            {
-                let why = "the cluster's map has yet to be written back after a salvage".into();
-                return Err(Error::Unavailable { why, sent: false });
-            }
             let mut after = before.clone();
             after.cluster_version = after.cluster_version.max(self.node.map().cluster_version);
+            if !self.enter_epoch(&mut after, is_stored).await {
+                if Instant::now() + MAX_BACKOFF > deadline {
+                    let why = "the cluster's map has yet to be written back after a salvage".into();
+                    return Err(Error::Unavailable { why, sent: false });
+                }
+                tokio::time::sleep(MAX_BACKOFF / 2).await;
+                continue;
+            }
             change(&mut after).map_err(Error::refusal)?;
-            after.version = after.version.max(self.lost_maps.least_version());
             if after == before && is_stored {
                 return Ok(());
             }
@@ -112,7 +96,7 @@ impl SystemGroup {
             };
             match self.node.routers.call(ROUTING_WORKER, commit).await? {
                 Outcome::Committed(_) => {
-                    self.copy.adopt(after).await;
+                    self.copy.adopt(after, true).await;
                     return Ok(());
                 }
                 Outcome::Invalid(why) => return Err(why.into()),
@@ -141,10 +125,13 @@ impl SystemGroup {
             // The first version is never stored. So nobody has changed the map yet, or every change has been lost.
             _ => return Ok((ClusterMap::clone(&known), reply.observed, known.version == 0)),
         };
-        if map.version < known.version {
-            return Ok((ClusterMap::clone(&known), reply.observed, false));
+        if map.full_version().partial_cmp(&known.full_version()).is_none_or(Ordering::is_lt) {
+            // No node's own copy may undo what is stored.
+            let newest = if known.can_follow(&map) { ClusterMap::clone(&known) } else { map.clone() };
+            let (version, epochs) = (known.version.max(map.version), known.epochs.clone());
+            return Ok((ClusterMap { version, epochs, ..newest }, reply.observed, false));
         }
-        self.copy.adopt(map.clone()).await;
+        self.copy.adopt(map.clone(), true).await;
         Ok((map, reply.observed, true))
     }
 }

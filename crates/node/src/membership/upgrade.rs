@@ -66,7 +66,7 @@ impl Membership {
 
     /// Raises the cluster to the version of its nodes' release. A refusal is [`Error::Invalid`], and changes nothing.
     pub async fn upgrade(&self, deadline: Instant) -> Result<Upgrade, Error> {
-        self.system.change_map(deadline, |_| Ok(())).await?;
+        self.change_map(deadline, |_| Ok(())).await?;
         let (nodes, from) = (unretired(&self.map()), self.versions().cluster);
         let answers = self.tell(&nodes, UpgradeStep::Ask, SILENT_AFTER).await.map_err(|silent| {
             Error::refusal(format!(
@@ -99,7 +99,7 @@ impl Membership {
                 .then_some(())
                 .ok_or("a node has just joined".into())
         };
-        self.system.change_map(deadline, raise).await.map_err(|error| unfinished(error.to_string()))?;
+        self.change_map(deadline, raise).await.map_err(|error| unfinished(error.to_string()))?;
         tracing::info!(from, to, "upgraded the cluster");
         Ok(Upgrade { from, to })
     }

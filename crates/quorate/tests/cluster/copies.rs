@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nix::sys::signal::Signal;
-use quorate_cluster::ClusterMap;
+use quorate_cluster::{ClusterMap, Epoch};
 use quorate_node::Progress;
 use quorate_protocol::{Batch, Partition, Record, RegionId, Salvage};
 use quorate_storage::{Options, Store};
@@ -15,38 +15,41 @@ use crate::machines::{
 use crate::rig::eventually;
 
 const REFUSED: &str = "the cluster has refused this node";
-const FORKED: &str = "which has served apart from the other's";
-const LOST: &str = "three of the five are empty or have lost writes";
-/// A node's record of an order to salvage the map's shard: the map must reach version 1,000,000, and no salvage came before.
-const ORDER_TO_SALVAGE: [u8; 5] = [0xc0, 0x84, 0x3d, 0, 0];
+pub const FORKED: &str = "which has served apart from the other's";
+pub const LOST: &str = "three of the five are empty or have lost writes";
+/// A node's record of an order to salvage the map's shard, which was given before any epoch had begun.
+const ORDER_TO_SALVAGE: (&str, &[u8]) = ("salvage ordered in", &[0]);
+
+/// [`Machine::duplicate`] or [`Machine::image`].
+type Copier = fn(&Machine) -> Machine;
 
 fn signal(nodes: &[Machine], signal: Signal) {
     nodes.iter().for_each(|node| node.signal(signal));
 }
 
-async fn kill(nodes: &mut [Machine]) {
+pub async fn kill(nodes: &mut [Machine]) {
     for node in nodes {
         node.kill().await;
     }
 }
 
-async fn power_off(nodes: &mut [Machine]) {
+pub async fn power_off(nodes: &mut [Machine]) {
     for node in nodes {
         node.power_off().await;
     }
 }
 
-fn start(nodes: &mut [Machine]) {
+pub fn start(nodes: &mut [Machine]) {
     nodes.iter_mut().for_each(Machine::start);
 }
 
 /// Sets a mark in tally 1, and tries again until that is acknowledged.
-async fn mark(node: &Machine, mark: i64) {
+pub async fn mark(node: &Machine, mark: i64) {
     eventually("a write succeeds", async || node.client().mark(1, mark).await.is_ok()).await;
 }
 
 /// Waits until the node is ready, or says these words. Returns whether it says them.
-async fn ends_up_saying(node: &Machine, words: &str) -> bool {
+pub async fn ends_up_saying(node: &Machine, words: &str) -> bool {
     let mut says = false;
     let is_settled = async || {
         let readiness = node.readiness().await;
@@ -63,7 +66,7 @@ async fn stays_out(node: &Machine) -> bool {
         && tokio::time::timeout(Duration::from_secs(10), node.becomes_ready()).await.is_err()
 }
 
-async fn salvage(node: &Machine) {
+pub async fn salvage(node: &Machine) {
     let is_lost =
         async || node.order("cluster salvage").await.is_ok_and(|said| said.contains("Lost: shards 0-3."));
     eventually("all shards are lost", is_lost).await;
@@ -193,26 +196,20 @@ async fn an_empty_node_does_not_take_the_map_of_a_lost_disk() {
     nodes[1].becomes_ready().await;
 }
 
-/// The store of a node that is stopped.
-fn open_store(node: &Machine) -> Store {
-    let (shards, partitions) = (node.shape.0 as _, node.shape.1 as _);
-    Store::open(&node.data(), &Options { shards, partitions, cache_bytes: 8 << 20 }).unwrap().0
-}
-
 /// Bug 855. The moment between the end of a salvage and the change of the map is too short to aim at. So the survivor
 /// and a spare are given back the map that they had then, and the nodes that have the new one are kept off.
 #[tokio::test]
 async fn a_lost_disks_map_stays_out_from_the_moment_that_a_salvage_has_ended() {
     let (mut nodes, lost_disk) = lose_a_retirement().await;
     nodes[4].kill().await;
-    let old_map = open_store(&nodes[4]).local("map").unwrap().unwrap();
+    let old_map = nodes[4].open_store().local("map").unwrap().unwrap();
     nodes[4].start();
     eventually("the spare has joined", async || nodes[5].order("cluster list").await.is_ok()).await;
     salvage(&nodes[4]).await;
     all_become_ready(&nodes).await;
     let count = nodes[4].count(1).await;
     kill(&mut nodes).await;
-    nodes[4..].iter().for_each(|node| open_store(node).set_local("map", &old_map).unwrap());
+    nodes[4..].iter().for_each(|node| node.open_store().set_local("map", &old_map).unwrap());
 
     nodes[0].put_back(&lost_disk).await;
     nodes[0].start();
@@ -238,27 +235,22 @@ async fn a_lost_disks_map_stays_out_although_the_clocks_were_ahead_at_an_earlier
     salvage_twice(1 << 52, 1).await;
 }
 
-/// The lost disk is given the version that a salvage in the year 2112 would have left, of which the survivor knows nothing.
+/// Bug 1016. The lost disk is given the highest version, and then the epoch of a salvage that the survivor knows nothing of.
 #[tokio::test]
-#[should_panic(expected = "known issue 1016:")]
-async fn known_issue_1016_a_lost_disks_map_stays_out_although_only_lost_disks_knew_of_fast_clocks() {
+async fn a_lost_disks_map_stays_out_whatever_its_version() {
     let (mut nodes, lost_disk) = lose_a_retirement().await;
     salvage(&nodes[4]).await;
     all_become_ready(&nodes).await;
-    nodes[0].put_back(&lost_disk).await;
-    let store = open_store(&nodes[0]);
-    let mut map = ClusterMap::decode(&store.local("map").unwrap().unwrap(), nodes[0].shape.0 as _).unwrap();
-    map.version += 1 << 52;
-    store.set_local("map", &map.encode()).unwrap();
-    drop(store);
-    nodes[0].start();
-    let is_retired = async {
-        while !nodes[4].readiness().await.is_err_and(|why| why.contains(REFUSED)) {
-            tokio::time::sleep(Duration::from_millis(50)).await;
-        }
-    };
-    let is_retired = tokio::time::timeout(crate::rig::PATIENCE, is_retired).await.is_ok();
-    assert!(!is_retired, "known issue 1016: the lost disk has retired a node");
+    for epoch in [None, Some(Epoch::Salvaged(7))] {
+        let store = lost_disk.open_store();
+        let mut map =
+            ClusterMap::decode(&store.local("map").unwrap().unwrap(), nodes[0].shape.0 as _).unwrap();
+        map.version += 1 << 52;
+        epoch.into_iter().for_each(|epoch| map.epochs.begin(epoch));
+        store.set_local("map", &map.encode()).unwrap();
+        drop(store);
+        assert_that_it_retires_nobody(&mut nodes, &lost_disk).await;
+    }
 }
 
 /// The first salvage begins so many versions further on, and the survivor is then given back the map that it had before.
@@ -266,10 +258,10 @@ async fn known_issue_1016_a_lost_disks_map_stays_out_although_only_lost_disks_kn
 async fn salvage_twice(further: u64, taker: usize) {
     let mut nodes = cluster_with_an_heir().await;
     kill(&mut nodes[..5]).await;
-    let old_map = open_store(&nodes[4]).local("map").unwrap().unwrap();
+    let old_map = nodes[4].open_store().local("map").unwrap().unwrap();
     let mut map = ClusterMap::decode(&old_map, nodes[4].shape.0 as _).unwrap();
     map.version += further;
-    open_store(&nodes[4]).set_local("map", &map.encode()).unwrap();
+    nodes[4].open_store().set_local("map", &map.encode()).unwrap();
     for node in &mut nodes[..4] {
         node.wipe().await;
     }
@@ -278,7 +270,7 @@ async fn salvage_twice(further: u64, taker: usize) {
     all_become_ready(&nodes).await;
     eventually("the map is written back", async || has_passed_the_lost_maps(&nodes[0]).await).await;
     nodes[4].kill().await;
-    open_store(&nodes[4]).set_local("map", &old_map).unwrap();
+    nodes[4].open_store().set_local("map", &old_map).unwrap();
 
     let (mut nodes, lost_disk) = lose_a_retirement_in(nodes).await;
     salvage(&nodes[taker]).await;
@@ -291,15 +283,17 @@ async fn salvage_twice(further: u64, taker: usize) {
 #[tokio::test]
 async fn a_node_takes_newer_maps_after_a_salvage_that_did_not_end() {
     let mut nodes = replace_behind_the_fifth_nodes_back(&[2, 3]).await;
-    open_store(&nodes[4]).set_local("salvage of the map", &ORDER_TO_SALVAGE).unwrap();
+    nodes[4].open_store().set_local(ORDER_TO_SALVAGE.0, ORDER_TO_SALVAGE.1).unwrap();
     kill(&mut nodes[..2]).await;
     nodes[4].start();
-    eventually("the map is written back", async || has_passed_the_lost_maps(&nodes[2]).await).await;
+    let knows = async || nodes[4].order("cluster list").await.is_ok_and(|list| list.contains(&nodes[3].name));
+    eventually("it has the present map", knows).await;
+    eventually("it takes an order", async || nodes[4].order("cluster rebalance").await.is_ok()).await;
     mark(&nodes[4], 3).await;
 }
 
-/// Prepares the records that five nodes have at the end of a salvage. The first was not told of it, and its map has a join
-/// that the salvage gave up. The others would write their maps back at once, so theirs are given the version that ends that duty.
+/// Prepares the records that five nodes have at the end of a salvage. Only the last was told of it, and the others' maps have
+/// a join that the salvage gave up. All five then try to write their maps back.
 async fn assert_that_only_a_map_that_was_kept_is_written_back(mut nodes: Vec<Machine>) {
     kill(&mut nodes).await;
     for (index, node) in nodes.iter().enumerate() {
@@ -315,27 +309,23 @@ async fn assert_that_only_a_map_that_was_kept_is_written_back(mut nodes: Vec<Mac
         }
         store.sync().unwrap();
         let mut map = ClusterMap::decode(&store.local("map").unwrap().unwrap(), shards).unwrap();
-        if index == 0 {
+        if index < 4 {
             map.enrol("eu-west-2", RegionId::new(3), &format!("{}:1", new_host())).unwrap();
             map.version = 9;
         } else {
-            store.set_local("salvage of the map", &ORDER_TO_SALVAGE).unwrap();
-            map.version = 1_000_000;
+            store.set_local(ORDER_TO_SALVAGE.0, ORDER_TO_SALVAGE.1).unwrap();
         }
         store.set_local("map", &map.encode()).unwrap();
     }
-    start(&mut nodes);
-    all_become_ready(&nodes).await;
-
-    let is_refused = async || {
-        let said = nodes[0].order("cluster rebalance").await;
-        said.expect_err("a map that was given up is written back").contains("yet to be written back")
-    };
-    eventually("the order is refused", is_refused).await;
-    for node in [&nodes[1], &nodes[0]] {
+    start(&mut nodes[4..]);
+    nodes[4].complains("majority").await;
+    start(&mut nodes[..4]);
+    for node in &nodes {
         eventually("an order is taken", async || node.order("cluster rebalance").await.is_ok()).await;
+        assert!(has_passed_the_lost_maps(node).await);
+        let listed = node.order("cluster list").await.unwrap();
+        assert!(!listed.contains("eu-west-2"), "a map that was given up is written back");
     }
-    assert!(has_passed_the_lost_maps(&nodes[1]).await);
 }
 
 /// Bug 855.
@@ -387,27 +377,15 @@ async fn miss_a_salvage_with_the_only_later_map() -> (Vec<Machine>, Machine) {
         eventually("the map is written back", async || has_passed_the_lost_maps(node).await).await;
     }
     spare.start();
-    let has_met_the_map = async || {
-        spare.log().contains("ignored a map that cannot be") || has_passed_the_lost_maps(&spare).await
-    };
-    eventually("the spare has been offered the present map", has_met_the_map).await;
     (nodes, spare)
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue 856:")]
-async fn known_issue_856_a_node_that_alone_knew_of_a_join_follows_the_map_after_a_salvage() {
-    let (_nodes, spare) = miss_a_salvage_with_the_only_later_map().await;
-    assert!(has_passed_the_lost_maps(&spare).await, "known issue 856: the node keeps its old map");
 }
 
 /// Bug 856.
 #[tokio::test]
-async fn a_node_that_cannot_follow_the_map_after_a_salvage_returns_with_an_empty_folder() {
-    let (_nodes, mut spare) = miss_a_salvage_with_the_only_later_map().await;
-    spare.wipe().await;
-    spare.start();
+async fn a_node_that_alone_knew_of_a_join_follows_the_map_after_a_salvage() {
+    let (_nodes, spare) = miss_a_salvage_with_the_only_later_map().await;
     eventually("it has the present map", async || has_passed_the_lost_maps(&spare).await).await;
+    assert!(!spare.order("cluster list").await.unwrap().contains("eu-west-2"));
     assert_eq!(spare.count(1).await, 1);
 }
 
@@ -483,7 +461,7 @@ async fn no_id_is_allocated_again_after_a_salvage() {
 async fn the_old_machines_of_three_nodes_that_have_moved_are_refused() {
     let mut nodes = cluster().await;
     kill(&mut nodes[..3]).await;
-    let mut old = move_three(&mut nodes).await;
+    let mut old = move_three(&mut nodes, Machine::image).await;
     start(&mut old);
     for machine in &old {
         machine.complains(REFUSED).await;
@@ -494,40 +472,33 @@ async fn the_old_machines_of_three_nodes_that_have_moved_are_refused() {
 /// Bug 270. One live node has got an empty disk, and another has moved, since the snapshots were started.
 #[tokio::test]
 async fn a_cluster_of_snapshots_stays_apart_from_live_nodes_that_were_wiped_or_have_moved() {
-    let mut nodes = cluster().await;
-    let mut copies = snapshots(&mut nodes).await;
-    list_as_founders(&mut copies);
-    kill(&mut nodes).await;
-    start(&mut copies);
-    all_become_ready(&copies).await;
-    for number in 2..9 {
-        mark(&copies[0], number).await;
-    }
-    kill(&mut copies).await;
-
-    start(&mut nodes);
-    for (index, is_wiped) in [(1, true), (2, false)] {
-        all_become_ready(&nodes).await;
-        if is_wiped {
-            nodes[index].wipe().await;
-        } else {
-            nodes[index].kill().await;
-            nodes[index].host = new_host();
-            list_as_founders(&mut nodes);
+    with_copies_and_images(async |copy| {
+        let mut nodes = cluster().await;
+        let mut copies = live_nodes_and_a_fork(&mut nodes, copy, &[]).await;
+        for (index, is_wiped) in [(1, true), (2, false)] {
+            all_become_ready(&nodes).await;
+            if is_wiped {
+                nodes[index].wipe().await;
+            } else {
+                nodes[index].kill().await;
+                nodes[index].host = new_host();
+                list_as_founders(&mut nodes);
+            }
+            nodes[index].start();
         }
-        nodes[index].start();
-    }
-    all_become_ready(&nodes).await;
-    nodes[0].kill().await;
-    for index in [1, 2] {
-        copies[0].seeds = vec![nodes[index].peer()];
-        copies[0].start();
-        copies[0].complains(FORKED).await;
-        copies[0].kill().await;
-    }
-    nodes[0].start();
-    all_become_ready(&nodes).await;
-    assert_eq!(nodes[0].count(1).await, 1);
+        all_become_ready(&nodes).await;
+        nodes[0].kill().await;
+        for index in [1, 2] {
+            copies[0].seeds = vec![nodes[index].peer()];
+            copies[0].start();
+            copies[0].complains(FORKED).await;
+            copies[0].kill().await;
+        }
+        nodes[0].start();
+        all_become_ready(&nodes).await;
+        assert_eq!(nodes[0].count(1).await, 1);
+    })
+    .await
 }
 
 /// Bug 265. The node learns of its double while it runs, and is then restarted.
@@ -605,12 +576,31 @@ async fn snapshots_that_are_put_back_a_second_time_are_still_proved_old() {
     }
 }
 
-/// Returns whether three nodes notice that they have been rebooted onto snapshots.
-async fn a_rollback_with_a_reboot_is_noticed(mut nodes: Vec<Machine>) -> bool {
-    let copies = snapshots_that_lack_a_write(&mut nodes).await;
+/// Returns whether three nodes notice that their volumes have been rolled back during a reboot. Their folders stay the very same.
+async fn a_rollback_with_a_reboot_is_noticed(mut nodes: Vec<Machine>, do_all_go_on: bool) -> bool {
+    kill(&mut nodes).await;
+    let snapshots = Vec::from_iter(nodes[..3].iter().map(Machine::duplicate));
+    start(&mut nodes[..3]);
+    if do_all_go_on {
+        start(&mut nodes[3..]);
+        all_become_ready(&nodes).await;
+        for node in &nodes {
+            mark(node, 2).await;
+        }
+        // This is long enough for the survivors to save their cursors.
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        mark(&nodes[4], 3).await;
+        kill(&mut nodes[3..]).await;
+    }
+    mark(&nodes[0], 4).await;
     power_off(&mut nodes[..3]).await;
-    start(&mut nodes[3..]);
-    start_on(&mut nodes, &copies).await;
+    for (node, snapshot) in nodes.iter().zip(&snapshots) {
+        let store = node.data().join("state");
+        let mut empty = std::process::Command::new("find");
+        assert!(empty.arg(&store).args(["-mindepth", "1", "-delete"]).status().unwrap().success());
+        crate::machines::copy_folder(&snapshot.data().join("state/."), &store);
+    }
+    start(&mut nodes);
     ends_up_saying(&nodes[0], LOST).await
 }
 
@@ -658,7 +648,7 @@ async fn with_durable_counters_a_reboot_beside_dark_regions_needs_no_operator() 
 /// Bug 262.
 #[tokio::test]
 async fn with_durable_counters_a_rollback_with_a_reboot_is_noticed() {
-    assert!(a_rollback_with_a_reboot_is_noticed(cluster_with_durable_counters().await).await);
+    assert!(a_rollback_with_a_reboot_is_noticed(cluster_with_durable_counters().await, false).await);
 }
 
 #[tokio::test]
@@ -673,10 +663,16 @@ async fn known_issue_261_a_reboot_beside_two_dark_regions_needs_no_operator() {
     assert!(a_reboot_needs_no_operator(cluster().await, 1, 2).await, "known issue 261: three regions wait");
 }
 
+/// Bug 262.
+#[tokio::test]
+async fn three_rollbacks_in_place_are_noticed_if_a_survivor_has_seen_past_them() {
+    assert!(a_rollback_with_a_reboot_is_noticed(cluster().await, true).await);
+}
+
 #[tokio::test]
 #[should_panic(expected = "known issue 262:")]
-async fn known_issue_262_three_rollbacks_with_a_reboot_are_noticed() {
-    let is_noticed = a_rollback_with_a_reboot_is_noticed(cluster().await).await;
+async fn known_issue_262_three_rollbacks_in_place_that_no_survivor_has_seen_past_are_noticed() {
+    let is_noticed = a_rollback_with_a_reboot_is_noticed(cluster().await, false).await;
     assert!(is_noticed, "known issue 262: the nodes recover without the write");
 }
 
@@ -769,17 +765,6 @@ async fn a_node_returns_after_its_clone_although_three_others_have_new_machines(
     assert!(nodes[0].count(1).await >= 2);
 }
 
-/// Bug 462. This is what its refusal tells the operator to do.
-#[tokio::test]
-async fn a_node_that_is_taken_for_a_fork_after_its_clone_returns_with_an_empty_folder() {
-    let mut nodes = return_after_a_clone_and_moves(4, true).await;
-    nodes[0].complains("empty the folder of that node alone").await;
-    nodes[0].wipe().await;
-    nodes[0].start();
-    all_become_ready(&nodes).await;
-    assert!(nodes[0].count(1).await >= 2);
-}
-
 /// Bug 513. A node that stands by has no peer port, so the others cannot tell it where they have gone.
 #[tokio::test]
 async fn a_node_that_stands_by_finds_the_others_once_its_file_has_their_new_addresses() {
@@ -799,11 +784,12 @@ async fn a_node_that_stands_by_finds_the_others_once_its_file_has_their_new_addr
     all_become_ready(&nodes).await;
 }
 
+/// Bug 462.
 #[tokio::test]
-#[should_panic(expected = "known issue 462:")]
-async fn known_issue_462_a_node_returns_after_its_clone_although_all_the_others_have_new_machines() {
+async fn a_node_returns_after_its_clone_although_all_the_others_have_new_machines() {
     let nodes = return_after_a_clone_and_moves(4, true).await;
-    assert!(!stays_out(&nodes[0]).await, "known issue 462: it is taken for a fork");
+    all_become_ready(&nodes).await;
+    assert!(nodes[0].count(1).await >= 2);
 }
 
 /// Makes each of these nodes call all the members, which is the only way in which it learns their places.
@@ -839,20 +825,10 @@ async fn return_on_a_disk_from_before_all_moved() -> Vec<Machine> {
     nodes
 }
 
+/// Bug 610.
 #[tokio::test]
-#[should_panic(expected = "known issue 610:")]
-async fn known_issue_610_a_node_recovers_on_a_disk_from_before_all_moved() {
+async fn a_node_recovers_on_a_disk_from_before_all_moved() {
     let nodes = return_on_a_disk_from_before_all_moved().await;
-    assert!(!stays_out(&nodes[0]).await, "known issue 610: it is taken for a fork");
-}
-
-/// Bug 610. This is what its refusal tells the operator to do.
-#[tokio::test]
-async fn a_node_that_is_taken_for_a_fork_on_an_old_disk_returns_with_an_empty_folder() {
-    let mut nodes = return_on_a_disk_from_before_all_moved().await;
-    nodes[0].complains(FORKED).await;
-    nodes[0].wipe().await;
-    nodes[0].start();
     all_become_ready(&nodes).await;
     assert!(nodes[0].count(1).await >= 2);
 }
@@ -860,60 +836,70 @@ async fn a_node_that_is_taken_for_a_fork_on_an_old_disk_returns_with_an_empty_fo
 /// Bug 712. Three machines lend themselves to a fork's disks one after another, so only one live disk is ever away.
 #[tokio::test]
 async fn a_node_keeps_out_a_fork_whose_disks_have_visited_three_live_machines() {
-    let mut nodes = cluster().await;
-    let mut copies = live_nodes_and_a_fork(&mut nodes, &[]).await;
-    call_everybody(&nodes).await;
-    kill(&mut nodes).await;
-    start(&mut copies);
-    all_become_ready(&copies).await;
-    let own_disks = Vec::from_iter(nodes[..3].iter().map(Machine::duplicate));
-    for index in 0..3 {
-        copies[index].kill().await;
-        nodes[index].power_off().await;
-        nodes[index].put_back(&copies[index]).await;
-        nodes[index].founders.splice(3.., copies[0].founders[3..].to_vec());
-        nodes[index].start();
-        // The fork's last two nodes call it there.
-        for copy in &copies[3..] {
-            let has_answered = async || {
-                let (Ok(said) | Err(said)) = copy.order("status").await;
-                said.lines().any(|line| line.contains(&nodes[index].name) && !line.contains("silent"))
-            };
-            eventually("the visitor answers", has_answered).await;
-        }
-        if index < 2 {
-            nodes[index].becomes_ready().await;
+    with_copies_and_images(async |copy| {
+        let mut nodes = cluster().await;
+        let mut copies = live_nodes_and_a_fork(&mut nodes, copy, &[]).await;
+        call_everybody(&nodes).await;
+        kill(&mut nodes).await;
+        start(&mut copies);
+        all_become_ready(&copies).await;
+        let shelf = |node: &Machine| node.data().with_file_name("own disk");
+        let take_back = |node: &Machine| {
+            std::fs::remove_dir_all(node.data())
+                .and_then(|()| std::fs::rename(shelf(node), node.data()))
+                .unwrap()
+        };
+        for index in 0..3 {
+            copies[index].kill().await;
             nodes[index].power_off().await;
-            nodes[index].put_back(&own_disks[index]).await;
+            std::fs::rename(nodes[index].data(), shelf(&nodes[index])).unwrap();
+            std::fs::rename(copy(&copies[index]).data(), nodes[index].data()).unwrap();
+            nodes[index].founders.splice(3.., copies[0].founders[3..].to_vec());
+            nodes[index].start();
+            // The fork's last two nodes call it there.
+            for copy in &copies[3..] {
+                let has_answered = async || {
+                    let (Ok(said) | Err(said)) = copy.order("status").await;
+                    said.lines().any(|line| line.contains(&nodes[index].name) && !line.contains("silent"))
+                };
+                eventually("the visitor answers", has_answered).await;
+            }
+            if index < 2 {
+                nodes[index].becomes_ready().await;
+                nodes[index].power_off().await;
+                take_back(&nodes[index]);
+            }
         }
-    }
-    // The node meets the fork's last two nodes first. The third is there in time to make their majority.
-    nodes[2].kill().await;
-    let before = nodes[0].log().len();
-    nodes[0].start();
-    let has_met = async || {
-        let is_linked =
-            |copy: &Machine| nodes[0].log()[before..].contains(&format!("link up peer={:?}", copy.name));
-        copies[3..].iter().all(is_linked) || nodes[0].readiness().await.is_err_and(|why| why.contains(FORKED))
-    };
-    eventually("the node has met the fork", has_met).await;
-    nodes[2].start();
-    let has_stayed_out = stays_out(&nodes[0]).await;
-    let answer = nodes[0].client().count(1).await;
-    assert!(has_stayed_out && answer.is_err(), "it has joined the fork, and answers {answer:?}");
+        // The node meets the fork's last two nodes first. The third is there in time to make their majority.
+        nodes[2].kill().await;
+        let before = nodes[0].log().len();
+        nodes[0].start();
+        let has_met = async || {
+            let is_linked =
+                |copy: &Machine| nodes[0].log()[before..].contains(&format!("link up peer={:?}", copy.name));
+            copies[3..].iter().all(is_linked)
+                || nodes[0].readiness().await.is_err_and(|why| why.contains(FORKED))
+        };
+        eventually("the node has met the fork", has_met).await;
+        nodes[2].start();
+        let has_stayed_out = stays_out(&nodes[0]).await;
+        let answer = nodes[0].client().count(1).await;
+        assert!(has_stayed_out && answer.is_err(), "it has joined the fork, and answers {answer:?}");
 
-    kill(&mut copies).await;
-    nodes[2].power_off().await;
-    nodes[2].put_back(&own_disks[2]).await;
-    nodes[0].kill().await;
-    list_as_founders(&mut nodes);
-    start(&mut nodes);
-    no_data_has_crossed(&nodes).await;
+        kill(&mut copies).await;
+        nodes[2].power_off().await;
+        take_back(&nodes[2]);
+        nodes[0].kill().await;
+        list_as_founders(&mut nodes);
+        start(&mut nodes);
+        no_data_has_crossed(&nodes).await;
+    })
+    .await
 }
 
-/// Moves three nodes that are stopped, and writes at their new machines. Returns the old ones.
-async fn move_three(nodes: &mut Vec<Machine>) -> Vec<Machine> {
-    let moved: Vec<Machine> = nodes[..3].iter().map(Machine::duplicate).collect();
+/// Moves three nodes that are stopped by means of `copy`, and writes at their new machines. Returns the old ones.
+async fn move_three(nodes: &mut Vec<Machine>, copy: Copier) -> Vec<Machine> {
+    let moved: Vec<Machine> = nodes[..3].iter().map(copy).collect();
     let old = nodes.splice(..3, moved).collect();
     list_as_founders(nodes);
     start(&mut nodes[..3]);
@@ -937,7 +923,7 @@ async fn old_machines_of_a_prepared_move_serve_nothing_although_they_reach_only_
     for node in &nodes[..3] {
         node.prepare_move().await.unwrap();
     }
-    let mut old = move_three(&mut nodes).await;
+    let mut old = move_three(&mut nodes, Machine::duplicate).await;
     kill(&mut nodes).await;
     // They would not start at all otherwise.
     for machine in &old {
@@ -1006,7 +992,7 @@ async fn a_marked_folder_does_not_start_although_its_file_names_the_new_address(
 async fn old_machines_that_were_refused_once_serve_nothing_after_a_restart() {
     let mut nodes = cluster().await;
     kill(&mut nodes[..3]).await;
-    let mut old = move_three(&mut nodes).await;
+    let mut old = move_three(&mut nodes, Machine::image).await;
     for machine in &mut old {
         machine.start();
         machine.complains(REFUSED).await;
@@ -1018,21 +1004,28 @@ async fn old_machines_that_were_refused_once_serve_nothing_after_a_restart() {
 
 #[tokio::test]
 #[should_panic(expected = "known issue 463:")]
-async fn known_issue_463_old_machines_that_reach_only_each_other_serve_nothing_stale() {
+async fn known_issue_463_the_originals_of_images_that_reach_only_each_other_serve_nothing_stale() {
     let mut nodes = cluster().await;
     kill(&mut nodes[..3]).await;
-    let mut old = move_three(&mut nodes).await;
+    let mut old = move_three(&mut nodes, Machine::image).await;
     kill(&mut nodes).await;
     assert!(!serve_a_stale_read(&mut old).await, "known issue 463: the old machines serve a stale read");
 }
 
+async fn with_copies_and_images(test: impl AsyncFn(Copier)) {
+    tokio::join!(test(Machine::duplicate), test(Machine::image));
+}
+
 /// A live cluster whose tally is 1, and snapshots of it that have counted to 8 apart from it. The snapshots are stopped.
 /// `in_the_fork` are further nodes that join them.
-async fn live_nodes_and_a_fork(nodes: &mut [Machine], in_the_fork: &[&str]) -> Vec<Machine> {
-    let mut copies = snapshots(nodes).await;
-    list_as_founders(&mut copies);
+async fn live_nodes_and_a_fork(nodes: &mut [Machine], copy: Copier, in_the_fork: &[&str]) -> Vec<Machine> {
     kill(nodes).await;
+    let mut copies = Vec::from_iter(nodes.iter().map(copy));
+    list_as_founders(&mut copies);
     start(&mut copies);
+    if ends_up_saying(&copies[0], LOST).await {
+        salvage(&copies[0]).await;
+    }
     all_become_ready(&copies).await;
     for name in in_the_fork {
         let added = add(name, &copies).await;
@@ -1069,7 +1062,7 @@ async fn is_refused_as_a_fork(stranger: &mut Machine, live: &Machine) -> bool {
 }
 
 /// Requires that no replica has been superseded, and that every node serves the live history and goes on with it.
-async fn no_data_has_crossed(nodes: &[Machine]) {
+pub async fn no_data_has_crossed(nodes: &[Machine]) {
     all_become_ready(nodes).await;
     for node in nodes {
         assert_eq!(node.count(1).await, 1, "{} has the fork's history", node.name);
@@ -1081,48 +1074,54 @@ async fn no_data_has_crossed(nodes: &[Machine]) {
 /// Bug 464. The new node has all of its region's shards, and meets the copy once beside its peers and once alone.
 #[tokio::test]
 async fn a_node_that_joined_after_the_snapshots_keeps_their_cluster_out() {
-    let mut nodes = cluster().await;
-    let mut copies = live_nodes_and_a_fork(&mut nodes, &[]).await;
-    let added = add("us-east-2", &nodes).await;
-    added.order("cluster drain us-east-1").await.unwrap();
-    for off in [1..2, 0..5] {
-        kill(&mut nodes[off]).await;
-        assert!(is_refused_as_a_fork(&mut copies[1], &added).await);
-        copies[1].kill().await;
-    }
-    start(&mut nodes);
-    nodes.push(added);
-    no_data_has_crossed(&nodes).await;
+    with_copies_and_images(async |copy| {
+        let mut nodes = cluster().await;
+        let mut copies = live_nodes_and_a_fork(&mut nodes, copy, &[]).await;
+        let added = add("us-east-2", &nodes).await;
+        added.order("cluster drain us-east-1").await.unwrap();
+        for off in [1..2, 0..5] {
+            kill(&mut nodes[off]).await;
+            assert!(is_refused_as_a_fork(&mut copies[1], &added).await);
+            copies[1].kill().await;
+        }
+        start(&mut nodes);
+        nodes.push(added);
+        no_data_has_crossed(&nodes).await;
+    })
+    .await
 }
 
 /// Bugs 464 and 510. One stranger has joined the fork, and the other is a disk of the fork on its original's machine.
 #[tokio::test]
 async fn a_fork_gets_in_neither_through_a_node_of_its_own_nor_at_a_live_address() {
-    let mut nodes = cluster().await;
-    let mut copies = live_nodes_and_a_fork(&mut nodes, &["us-east-2"]).await;
-    kill(&mut nodes[2..]).await;
-    nodes[0].kill().await;
-    // It does not know the live node's address, so the live node must find it.
-    copies[5].start();
-    nodes[1].kill().await;
-    nodes[1].seeds = vec![copies[5].peer()];
-    nodes[1].start();
-    nodes[1].complains(FORKED).await;
-    copies[5].kill().await;
+    with_copies_and_images(async |copy| {
+        let mut nodes = cluster().await;
+        let mut copies = live_nodes_and_a_fork(&mut nodes, copy, &["us-east-2"]).await;
+        kill(&mut nodes[2..]).await;
+        nodes[0].kill().await;
+        // It does not know the live node's address, so the live node must find it.
+        copies[5].start();
+        nodes[1].kill().await;
+        nodes[1].seeds = vec![copies[5].peer()];
+        nodes[1].start();
+        nodes[1].complains(FORKED).await;
+        copies[5].kill().await;
 
-    let own_disk = nodes[0].duplicate();
-    nodes[0].power_off().await;
-    nodes[0].put_back(&copies[0]).await;
-    start(&mut nodes[2..]);
-    let (stranger, live) = nodes.split_first_mut().unwrap();
-    stranger.start();
-    assert!(ends_up_saying(stranger, FORKED).await);
-    assert_eq!(live[0].count(1).await, 1);
+        let own_disk = nodes[0].duplicate();
+        nodes[0].power_off().await;
+        nodes[0].put_back(&copies[0]).await;
+        start(&mut nodes[2..]);
+        let (stranger, live) = nodes.split_first_mut().unwrap();
+        stranger.start();
+        assert!(ends_up_saying(stranger, FORKED).await);
+        assert_eq!(live[0].count(1).await, 1);
 
-    stranger.power_off().await;
-    stranger.put_back(&own_disk).await;
-    stranger.start();
-    no_data_has_crossed(&nodes).await;
+        stranger.power_off().await;
+        stranger.put_back(&own_disk).await;
+        stranger.start();
+        no_data_has_crossed(&nodes).await;
+    })
+    .await
 }
 
 /// Bug 853. The fork is salvaged from a copy of one disk, so its map is far ahead of the live one. A node that has joined
@@ -1157,7 +1156,7 @@ async fn a_node_that_is_not_ready_takes_no_map_from_a_caller_that_has_joined_a_f
 }
 
 /// Five nodes that run, and a sixth member that is off.
-async fn cluster_and_spare() -> (Vec<Machine>, Machine) {
+pub async fn cluster_and_spare() -> (Vec<Machine>, Machine) {
     let nodes = cluster().await;
     let mut spare = newcomer("us-east-2", &nodes);
     spare.start();
@@ -1171,9 +1170,9 @@ async fn cluster_and_spare() -> (Vec<Machine>, Machine) {
 }
 
 /// Live nodes and a fork that has no copy of the last of them, and so knows that one as it is.
-async fn a_fork_that_lacks_a_spare() -> (Vec<Machine>, Vec<Machine>) {
+async fn a_fork_that_lacks_a_spare(copy: Copier) -> (Vec<Machine>, Vec<Machine>) {
     let (mut nodes, mut spare) = cluster_and_spare().await;
-    let copies = live_nodes_and_a_fork(&mut nodes, &[]).await;
+    let copies = live_nodes_and_a_fork(&mut nodes, copy, &[]).await;
     spare.start();
     spare.becomes_ready().await;
     nodes.push(spare);
@@ -1183,23 +1182,29 @@ async fn a_fork_that_lacks_a_spare() -> (Vec<Machine>, Vec<Machine>) {
 /// Bug 464.
 #[tokio::test]
 async fn a_node_that_was_not_copied_keeps_a_fork_out() {
-    let (mut nodes, mut copies) = a_fork_that_lacks_a_spare().await;
-    nodes[1].kill().await;
-    assert!(is_refused_as_a_fork(&mut copies[1], &nodes[5]).await);
-    copies[1].kill().await;
-    nodes[1].start();
-    no_data_has_crossed(&nodes).await;
+    with_copies_and_images(async |copy| {
+        let (mut nodes, mut copies) = a_fork_that_lacks_a_spare(copy).await;
+        nodes[1].kill().await;
+        assert!(is_refused_as_a_fork(&mut copies[1], &nodes[5]).await);
+        copies[1].kill().await;
+        nodes[1].start();
+        no_data_has_crossed(&nodes).await;
+    })
+    .await
 }
 
 /// Bug 514.
 #[tokio::test]
 async fn a_node_that_was_not_copied_keeps_a_fork_out_while_it_is_alone() {
-    let (mut nodes, mut copies) = a_fork_that_lacks_a_spare().await;
-    kill(&mut nodes[..5]).await;
-    assert!(is_refused_as_a_fork(&mut copies[1], &nodes[5]).await);
-    copies[1].kill().await;
-    start(&mut nodes[..5]);
-    no_data_has_crossed(&nodes).await;
+    with_copies_and_images(async |copy| {
+        let (mut nodes, mut copies) = a_fork_that_lacks_a_spare(copy).await;
+        kill(&mut nodes[..5]).await;
+        assert!(is_refused_as_a_fork(&mut copies[1], &nodes[5]).await);
+        copies[1].kill().await;
+        start(&mut nodes[..5]);
+        no_data_has_crossed(&nodes).await;
+    })
+    .await
 }
 
 /// Bug 514. This is the history that looks the same to the node.
@@ -1223,16 +1228,31 @@ async fn a_node_that_has_missed_moves_in_every_region_returns_once_its_file_has_
     assert_eq!(spare.count(1).await, 1);
 }
 
-#[tokio::test]
-#[should_panic(expected = "known issue 514:")]
-async fn known_issue_514_a_lone_node_keeps_out_a_fork_that_its_own_file_names() {
-    let (mut nodes, mut copies) = a_fork_that_lacks_a_spare().await;
-    kill(&mut nodes[..5]).await;
+/// Returns what a node that was not copied reads while it is alone, and its own file names a fork.
+async fn read_beside_a_fork(copy: Copier) -> Option<i64> {
+    let (mut nodes, mut copies) = a_fork_that_lacks_a_spare(copy).await;
+    kill(&mut nodes).await;
     start(&mut copies);
     all_become_ready(&copies).await;
     nodes[5].seeds = vec![copies[1].peer()];
-    nodes[5].write_config();
-    assert_eq!(nodes[5].count(1).await, 1, "known issue 514: it serves the fork's data");
+    nodes[5].start();
+    if stays_out(&nodes[5]).await {
+        nodes[5].client().count(1).await.ok()
+    } else {
+        Some(nodes[5].count(1).await)
+    }
+}
+
+/// Bug 514.
+#[tokio::test]
+async fn a_lone_node_keeps_out_a_fork_that_its_own_file_names() {
+    assert_eq!(read_beside_a_fork(Machine::duplicate).await, None);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue 514:")]
+async fn known_issue_514_a_lone_node_keeps_out_images_that_its_own_file_names() {
+    assert_eq!(read_beside_a_fork(Machine::image).await, None, "known issue 514: it serves the images' data");
 }
 
 /// Five nodes that run, and three more members in three regions that are off.
@@ -1254,23 +1274,28 @@ async fn cluster_and_three_spares() -> (Vec<Machine>, Vec<Machine>) {
 /// Bug 576.
 #[tokio::test]
 async fn uncopied_nodes_of_three_regions_keep_a_fork_out() {
-    let (mut nodes, mut spares) = cluster_and_three_spares().await;
-    let mut copies = live_nodes_and_a_fork(&mut nodes, &[]).await;
-    start(&mut spares);
-    all_become_ready(&spares).await;
-    kill(&mut nodes).await;
-    // This connects the first spare to the other two, for half a minute.
-    let is_answered = |said: String| {
-        said.lines().filter(|line| line.contains("-2 ") && line.contains("no shards")).count() == 3
-    };
-    eventually("the spares are connected", async || spares[0].order("status").await.is_ok_and(is_answered))
+    with_copies_and_images(async |copy| {
+        let (mut nodes, mut spares) = cluster_and_three_spares().await;
+        let mut copies = live_nodes_and_a_fork(&mut nodes, copy, &[]).await;
+        start(&mut spares);
+        all_become_ready(&spares).await;
+        kill(&mut nodes).await;
+        // This connects the first spare to the other two, for half a minute.
+        let is_answered = |said: String| {
+            said.lines().filter(|line| line.contains("-2 ") && line.contains("no shards")).count() == 3
+        };
+        eventually("the spares are connected", async || {
+            spares[0].order("status").await.is_ok_and(is_answered)
+        })
         .await;
-    let is_refused = is_refused_as_a_fork(&mut copies[1], &spares[0]).await;
-    assert!(is_refused, "it takes the copy for the member");
-    copies[1].kill().await;
-    start(&mut nodes);
-    nodes.append(&mut spares);
-    no_data_has_crossed(&nodes).await;
+        let is_refused = is_refused_as_a_fork(&mut copies[1], &spares[0]).await;
+        assert!(is_refused, "it takes the copy for the member");
+        copies[1].kill().await;
+        start(&mut nodes);
+        nodes.append(&mut spares);
+        no_data_has_crossed(&nodes).await;
+    })
+    .await
 }
 
 /// Bug 576. The nodes with the shards never dial a spare, while the spares dial each other.
@@ -1320,19 +1345,22 @@ async fn spares_of_all_regions_move_one_after_another_and_are_not_taken_for_a_fo
 /// Bug 517. The first node is given the `founders` of a fork while its peers and its own copy are off.
 #[tokio::test]
 async fn a_node_keeps_out_a_fork_that_its_founders_name() {
-    let mut nodes = cluster().await;
-    let mut copies = live_nodes_and_a_fork(&mut nodes, &[]).await;
-    kill(&mut nodes).await;
-    start(&mut copies[1..]);
-    all_become_ready(&copies[1..]).await;
-    nodes[0].founders.splice(1.., copies[0].founders[1..].to_vec());
-    nodes[0].start();
-    assert!(stays_out(&nodes[0]).await, "it has joined the fork");
-    assert!(nodes[0].client().count(1).await.is_err(), "it answers a current read");
+    with_copies_and_images(async |copy| {
+        let mut nodes = cluster().await;
+        let mut copies = live_nodes_and_a_fork(&mut nodes, copy, &[]).await;
+        kill(&mut nodes).await;
+        start(&mut copies[1..]);
+        all_become_ready(&copies[1..]).await;
+        nodes[0].founders.splice(1.., copies[0].founders[1..].to_vec());
+        nodes[0].start();
+        assert!(stays_out(&nodes[0]).await, "it has joined the fork");
+        assert!(nodes[0].client().count(1).await.is_err(), "it answers a current read");
 
-    kill(&mut copies).await;
-    start(&mut nodes[1..]);
-    no_data_has_crossed(&nodes).await;
+        kill(&mut copies).await;
+        start(&mut nodes[1..]);
+        no_data_has_crossed(&nodes).await;
+    })
+    .await
 }
 
 /// Bug 253. One original has just been wiped, and the other has just moved.

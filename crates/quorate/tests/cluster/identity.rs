@@ -185,12 +185,15 @@ async fn restored_snapshots_of_all_nodes_stop_beside_the_live_cluster() {
     assert_eq!(nodes[0].count(1).await, 2);
 }
 
-/// While the live nodes are silent, the copies cannot be told from a cluster whose addresses have all changed.
+/// While the live nodes are silent, images of their volumes cannot be told from a cluster whose addresses have all changed.
 /// Here their files even go on naming the live nodes, as seeds.
 #[tokio::test]
 async fn snapshots_that_formed_a_cluster_during_a_partition_stay_apart_afterwards() {
     let mut nodes = cluster().await;
-    let mut copies = snapshots(&mut nodes).await;
+    crate::copies::kill(&mut nodes).await;
+    let mut copies = Vec::from_iter(nodes.iter().map(Machine::image));
+    nodes.iter_mut().for_each(Machine::start);
+    all_become_ready(&nodes).await;
     list_as_founders(&mut copies);
     assert_eq!(nodes[0].client().mark(1, 2).await.unwrap(), 2);
     nodes.iter().for_each(|node| node.signal(Signal::SIGSTOP));

@@ -10,6 +10,7 @@ use std::process::{Output, Stdio};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use quorate_lab::Region;
+use quorate_storage::{Options, Store};
 use tempfile::TempDir;
 use tokio::process::{Child, Command};
 
@@ -217,6 +218,25 @@ impl Machine {
         copy.settings = self.settings.clone();
         copy_folder(&self.data(), &copy.data());
         copy
+    }
+
+    /// The same with an image of its volume, whose folders the file system takes for the very same. That would need a loop
+    /// device, so the copy's record of its origin is forged instead.
+    pub fn image(&self) -> Machine {
+        let image = self.duplicate();
+        let [folder, store] = [image.data(), image.data().join("state")]
+            .map(|it| quorate_worker::file_identity(&it.metadata().unwrap()));
+        image
+            .open_store()
+            .set_local("origin", &postcard::to_stdvec(&(folder, store, true)).unwrap())
+            .unwrap();
+        image
+    }
+
+    /// The store of a node that is stopped.
+    pub fn open_store(&self) -> Store {
+        let (shards, partitions) = (self.shape.0 as _, self.shape.1 as _);
+        Store::open(&self.data(), &Options { shards, partitions, cache_bytes: 8 << 20 }).unwrap().0
     }
 
     /// Ends the process, and replaces its data folder with the copy's.

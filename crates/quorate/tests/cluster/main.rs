@@ -26,6 +26,7 @@ mod membership;
 mod narrow_links;
 mod operator;
 mod orders;
+mod origins;
 mod overload;
 mod recovery;
 mod regions;

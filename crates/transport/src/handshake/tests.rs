@@ -252,7 +252,7 @@ async fn a_retired_name_is_refused_for_every_purpose_whatever_its_own_map_says()
     ] {
         for name in [b.name.clone(), b.name.to_uppercase()] {
             let dialed = member(&stale, &name, b.id).dial_address(&address, None, purpose.clone()).await;
-            let expected = Refusal::Retired { name: b.name.clone(), map_version: stale.version };
+            let expected = Refusal::Retired { name: b.name.clone(), map_version: stale.full_version() };
             assert_eq!(refusal(&dialed.err().unwrap()), Some(&expected));
         }
     }

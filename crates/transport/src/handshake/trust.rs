@@ -29,9 +29,13 @@ impl Transport {
             let socket = self.connect(address, Some(member.id.region)).await?;
             self.greet(socket, Some(member), Purpose::Probe).await
         };
+        let is_of_a_fork = |peer: &Identity| {
+            let ours = self.peers.as_ref().zip(self.me.membership).filter(|(_, ours)| ours.id != member.id);
+            ours.is_some_and(|(peers, ours)| peers.is_of_a_fork(peer, ours, Some(address), true))
+        };
         match tokio::time::timeout(HANDSHAKE_TIMEOUT, probe).await {
             Ok(Ok(Greeted { peer, verdict: None, .. }))
-                if peer.membership.is_some() && peer.process != process =>
+                if peer.membership.is_some() && peer.process != process && !is_of_a_fork(&peer) =>
             {
                 let is_serving = self.peers.as_ref().is_some_and(|it| it.is_serving(member.id, peer.process));
                 Err(Refusal::Duplicate { name: member.name.clone(), address: address.into(), is_serving })
@@ -40,36 +44,15 @@ impl Transport {
         }
     }
 
-    /// Fails if the callee belongs to another creation of the cluster, or to a fork of this one.
-    ///
-    /// Copies of all the disks that cannot reach their originals look like a cluster that has moved, so they
-    /// serve. Should a copy meet an original later, each knows the other's name from another place. That also
-    /// happens when both have moved, or both return after clones have stood in for them, but then the places lie on
-    /// one path. Nor is a disk a copy if its freshness counter has come along. Otherwise the two have had different histories.
-    pub(super) fn check_lineage(
-        &self,
-        callee: &Identity,
-        ours_as_known: Option<Arrival>,
-    ) -> Result<(), Refusal> {
-        let (Some(peers), Some(ours), Some(theirs)) = (&self.peers, self.me.membership, callee.membership)
-        else {
-            return Ok(());
-        };
-        let has_forked = ours_as_known.zip(peers.arrival(theirs.id)).is_some_and(|(us, them)| {
-            let (we, they) = (ours.arrival, theirs.arrival);
-            let have_moved = we.has_come_from(us) && they.has_come_from(them);
-            let have_returned = us.has_come_from(we) && them.has_come_from(they);
-            let may_be_another =
-                |now: Arrival, known: Arrival| now.place != known.place && now.disk != known.disk;
-            may_be_another(we, us) && may_be_another(they, them) && !have_moved && !have_returned
-        });
-        let refusal = match theirs.cluster == ours.cluster {
-            false => Refusal::OtherCreation,
-            true if has_forked => Refusal::Forked,
-            true => return Ok(()),
-        };
-        peers.note_verdict(theirs.id, Some(&refusal), false);
-        Err(refusal)
+    /// Fails if the callee belongs to another creation of the cluster.
+    pub(super) fn check_creation(&self, callee: &Identity) -> Result<(), Refusal> {
+        match (&self.peers, self.me.membership, callee.membership) {
+            (Some(peers), Some(ours), Some(theirs)) if theirs.cluster != ours.cluster => {
+                peers.note_verdict(theirs.id, Some(&Refusal::OtherCreation), false);
+                Err(Refusal::OtherCreation)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Notes what a callee has said of this node. A retired node's word counts for nothing.
@@ -124,10 +107,9 @@ impl Transport {
             return Ok(());
         }
         let Some(theirs) = peer.membership else { return Err(Refusal::Empty { name: peer.name.clone() }) };
-        if theirs.id != ours.id && peers.is_of_a_fork(peer, ours, reached_at) {
-            if reached_at.is_some() || peers.is_alone(ours.id) {
-                peers.note_verdict(theirs.id, Some(&Refusal::Forked), false);
-            }
+        let about_maps = matches!(purpose, Purpose::Control | Purpose::Locate);
+        if theirs.id != ours.id && peers.is_of_a_fork(peer, ours, reached_at, about_maps) {
+            peers.note_fork(theirs.id);
             return Err(Refusal::Forked);
         }
         let member = peers.member(peer).inspect_err(|_| {
