@@ -90,5 +90,5 @@ pub use validate::validate_row;
 pub use value::timestamp;
 pub use write::{
     Applied, Commit, Committed, Fingerprint, Mutation, Outcome, Overlay, Window, apply, is_sealed,
-    proposed_entities, seal, unseal,
+    later_format, proposed_entities, seal, unseal,
 };

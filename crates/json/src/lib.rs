@@ -11,14 +11,15 @@
 
 #![warn(missing_docs)]
 
-use std::sync::LazyLock;
-
 use prost::Message;
 use prost_reflect::{DescriptorPool, DynamicMessage, MessageDescriptor};
 
-static DESCRIPTORS: LazyLock<DescriptorPool> = LazyLock::new(|| {
-    DescriptorPool::decode(&include_bytes!("../datastore.fds")[..]).expect("the descriptors are valid")
-});
+thread_local! {
+    /// The library counts a reference to this for every field that it looks at, so threads that shared it would mostly wait
+    /// for that count. See `journal/storage/scan-export-and-import.md`.
+    static DESCRIPTORS: DescriptorPool =
+        DescriptorPool::decode(&include_bytes!("../datastore.fds")[..]).expect("the descriptors are valid");
+}
 
 /// Why some bytes are not the message that they should be.
 #[derive(Debug, thiserror::Error)]
@@ -31,14 +32,13 @@ pub enum Error {
     Protobuf(#[from] prost::DecodeError),
 }
 
-/// The two forms of one type of message.
-#[derive(Clone)]
+/// The two forms of one type of message. It is cheap to make, and slow to share among threads.
 pub struct Form(MessageDescriptor);
 
 impl Form {
     /// The message of this name in the package `google.datastore.v1`, such as `Entity`.
     pub fn of(name: &str) -> Option<Form> {
-        DESCRIPTORS.get_message_by_name(&format!("google.datastore.v1.{name}")).map(Form)
+        DESCRIPTORS.with(|all| all.get_message_by_name(&format!("google.datastore.v1.{name}"))).map(Form)
     }
 
     /// Appends the JSON of an encoded message to `out`. It has no line break, and is the same for equal messages.

@@ -56,8 +56,8 @@ impl Worker {
         life: WriteLife,
     ) -> Result<Bytes, AttemptError> {
         let CommitRequest { group, txn, is_prepaid, max_result_bytes } = request;
-        // It has changed in some node's memory. Each replica that took it would have to restart.
-        if quorate_entity::unseal(&txn).is_none() {
+        // It has changed in some node's memory, or is of a later release. Each replica that took it would have to restart.
+        if quorate_entity::unseal(&txn).is_none() || quorate_entity::later_format(&txn).is_some() {
             return Err(AttemptError::Elsewhere);
         }
         let (tenant, bytes, admission) = (txn.tenant, txn.body.len(), self.admission());

@@ -25,7 +25,7 @@ pub use editor::{Editor, decode_property};
 pub use mutation::{Fingerprint, Mutation};
 pub use outcome::{Committed, Outcome};
 pub use overlay::Overlay;
-pub use packing::{is_sealed, seal, unseal};
+pub use packing::{is_sealed, later_format, seal, unseal};
 pub use recent::{KEPT_CHANGES, RecentChanges, decode_page};
 pub use refusal::{Refusal, Subject};
 pub use window::{Changed, NameId, Window};

@@ -14,6 +14,7 @@ const LZ4: u8 = 0x80;
 /// A compressed body is padded to this fraction of its real size, because queues and batches are bounded by
 /// the packed size.
 const MAX_RATIO: usize = 4;
+const NEWEST_FORMAT: u8 = 5;
 const CHECKSUM_BYTES: usize = 8;
 
 /// Compresses the body of a transaction, unless that would not make it shorter.
@@ -55,6 +56,23 @@ pub fn is_sealed(entry: &Entry) -> bool {
     entry.txns.iter().all(|txn| unseal(txn).is_some())
 }
 
+/// The transaction's format, if only a later release knows that. Nobody may propose or execute such a transaction, since any
+/// outcome would differ from that release's.
+pub fn later_format(txn: &Txn) -> Option<u8> {
+    let format = first_byte(&txn.body).filter(|format| (NEWEST_FORMAT + 1..LZ4).contains(format))?;
+    // The checksum is looked at last, because this is asked of every transaction.
+    unseal(txn).and_then(first_byte).and(Some(format))
+}
+
+/// The first byte that [`unpack`] would give. An LZ4 block begins with bytes that stand for themselves, after their number.
+fn first_byte(packed: &[u8]) -> Option<u8> {
+    let [LZ4, rest @ ..] = packed else { return packed.first().copied() };
+    let (_, [token, block @ ..]) = postcard::from_bytes::<(usize, &[u8])>(rest).ok()? else { return None };
+    let rest_of_number =
+        if token >> 4 == 15 { block.iter().position(|&byte| byte != u8::MAX)? + 1 } else { 0 };
+    block.get(rest_of_number).copied()
+}
+
 /// The most bytes that [`unpack`] can return, found without unpacking.
 pub fn unpacked_size(packed: &[u8]) -> usize {
     let [LZ4, rest @ ..] = packed else { return packed.len() };
@@ -74,6 +92,20 @@ pub fn unpack(packed: &[u8]) -> Option<Cow<'_, [u8]>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_later_format_is_seen_without_unpacking_and_a_flipped_bit_is_none() {
+        let (mut rng, mut txn) =
+            (fastrand::Rng::with_seed(0), crate::Commit::cancel(TxnId([1; 16]), 1).into_txn());
+        assert_eq!(later_format(&txn), None);
+        for noise in 0..1000 {
+            let mut plain = vec![NEWEST_FORMAT + 1; 1000];
+            rng.fill(&mut plain[1..=noise]);
+            txn.body = seal(txn.id, pack(plain));
+            assert_eq!(later_format(&txn), Some(NEWEST_FORMAT + 1));
+            assert_eq!(later_format(&Txn { id: TxnId([0; 16]), ..txn.clone() }), None);
+        }
+    }
 
     #[test]
     fn packing_never_grows_and_never_shrinks_beyond_the_ratio() {

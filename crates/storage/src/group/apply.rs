@@ -243,6 +243,10 @@ fn execute<'a>(
     mut window: Window,
 ) -> Result<Attempt<'a>> {
     let &Advance { group, ref entries, head, confirmed, .. } = advance;
+    if let Some(format) = entries.iter().flat_map(|it| it.txns.iter()).find_map(quorate_entity::later_format)
+    {
+        return Err(Error::UnknownFormat(format!("its log has a transaction of format {format}")));
+    }
     let before = view.record().state;
     if before.head.applied.0.checked_add(entries.len() as u64) != Some(head.applied.0) {
         return Err(Error::Refused(format!(

@@ -4,10 +4,11 @@ use std::fs;
 use std::path::Path;
 use std::process::Command;
 
+use quorate_protocol::Entry;
 use quorate_protocol::version::{OLDEST, supported};
 use quorate_storage::{Error, Options, Store, restore, set_aside};
 
-use crate::fixture::{Fixture, OPTIONS};
+use crate::fixture::{Fixture, OPTIONS, delivery, group, head};
 use crate::history::read_files;
 
 fn stored_version(dir: &Path) -> u32 {
@@ -62,4 +63,14 @@ fn a_value_that_does_not_decode_is_not_absent() {
     assert_eq!(disk.store.local_value::<bool>("flag"), Ok(None));
     disk.store.set_local("flag", &[2]).unwrap();
     assert!(matches!(disk.store.local_value::<bool>("flag"), Err(Error::UnknownFormat(_))));
+}
+
+#[test]
+fn a_transaction_of_a_later_format_gets_no_outcome_and_damages_nothing() {
+    let (disk, mut txn) = (Fixture::new(), delivery(1, 1, 10).txns[0].clone());
+    txn.body = quorate_entity::seal(txn.id, vec![0x7f; 50]);
+    let applied = disk.store.apply(group(1), &[Entry { txns: [txn].into(), ..Entry::default() }], head(1));
+    assert!(matches!(applied, Err(Error::UnknownFormat(_))), "{applied:?}");
+    let disk = disk.reopen();
+    assert!(disk.saved.damaged.is_empty() && disk.view(1).head().applied.0 == 0);
 }

@@ -14,7 +14,6 @@ pub const DIMENSIONS: [&str; 3] = ["project", "database", "namespace"];
 
 /// Turns lines into upserts.
 pub struct Parser {
-    form: Form,
     /// What each dimension of the keys becomes, unless it stays.
     pub destination: [Option<String>; 3],
 }
@@ -32,17 +31,14 @@ fn dimensions(key: &mut pb::Key) -> [&mut String; 3] {
 }
 
 impl Parser {
-    pub fn new(destination: [Option<String>; 3]) -> Parser {
-        Parser { form: Form::of("Entity").expect("Datastore has entities"), destination }
-    }
-
     pub fn parse(&self, line: &[u8]) -> Result<Parsed> {
-        let encoded = self.form.to_protobuf(line).map_err(|error| {
-            anyhow!(
-                "it is not an entity in Datastore's JSON form: {}",
-                error.to_string().replace("at line 1 column", "at column")
-            )
-        })?;
+        let encoded =
+            Form::of("Entity").expect("Datastore has entities").to_protobuf(line).map_err(|error| {
+                anyhow!(
+                    "it is not an entity in Datastore's JSON form: {}",
+                    error.to_string().replace("at line 1 column", "at column")
+                )
+            })?;
         let mut entity = pb::Entity::decode(&encoded[..])?;
         let key = entity.key.as_mut().context("the entity has no key")?;
         // A second run would give it another id, and so make a copy of it.

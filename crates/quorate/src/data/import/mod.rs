@@ -44,8 +44,9 @@ pub fn run(Args { file, common }: Args) -> Result<()> {
     let mut input = &input.with_context(|| format!("cannot read {name}"))?;
     ensure!(!input.is_terminal(), "name a file to import, or pipe one in");
     quorate_entity::Scope::new(&common.project, &common.partition().database_id)?;
-    let parser =
-        Parser::new([Some(common.project.clone()), common.database.clone(), common.namespace.clone()]);
+    let parser = Parser {
+        destination: [Some(common.project.clone()), common.database.clone(), common.namespace.clone()],
+    };
     let (client, mut progress, mut total) = (common.target.connect()?, Progress::new(), None);
 
     if let Ok(start) = input.stream_position() {
