@@ -36,6 +36,7 @@ test: setup-test ## all that CI runs
 
 soak: setup-test ## long runs, which take about an hour
 	cargo run $(SIM) -- seeds 500000 --first $$(date +%s)000 --threads $$(nproc)
+	for n in 1 3 7; do cargo run $(SIM) -- seeds 100000 --regions $$n --first $$(date +%s)000 --threads $$(nproc) || exit; done
 	cargo run $(SIM) -- models --long
 	QUORATE_SEEDS=50000 cargo test $(SIM) --test transactions keep_their_promises
 	$(IN_TURN) test-floods test-planted-bugs dist check CHECK="--length 15m"
