@@ -14,8 +14,9 @@ use axum::routing::post;
 use futures_util::{TryStreamExt, stream};
 use http::StatusCode;
 use http::header::{ACCEPT, ORIGIN};
+use prost::Message;
 use quorate_admission::Priority;
-use quorate_entity::{group_of, pb, root_of};
+use quorate_entity::{group_of, keys_of, pb};
 use quorate_node::Node;
 use quorate_protocol::{Disk, GroupId, Slot};
 use quorate_storage::{Reach, Store};
@@ -27,8 +28,8 @@ use tonic::Status;
 use crate::admin::Refusal;
 use crate::datastore::{Caller, Datastore, Library, Method};
 
-const GROUPS_AT_ONCE: usize = 32;
-const KEYS_PER_COMMIT: i32 = 500;
+const COMMITS_AT_ONCE: usize = 4;
+const KEYS_PER_COMMIT: usize = 100;
 const CALL_TIME: Duration = Duration::from_secs(30);
 
 /// The slot at which each group was last found to have nothing to delete. A group stays when it has been emptied, and
@@ -78,85 +79,53 @@ async fn reset(
         (StatusCode::SERVICE_UNAVAILABLE, format!("some entities may be left, so reset again: {why}\n"))
     };
     let mut emptied = emptied.lock_owned().await;
-    let listing = tokio::task::spawn_blocking(move || (roots(node.store(), &mut emptied), emptied));
-    let (roots, _turn) = listing.await.map_err(|error| failed(&error))?;
-    let roots = roots.map_err(|error| failed(&error))?;
-    let empty_all = move |datastore: Rc<Datastore>| async move {
-        let roots = stream::iter(roots.into_iter().map(Ok));
-        roots.try_for_each_concurrent(GROUPS_AT_ONCE, |root| empty(&datastore, root)).await
+    let listing = tokio::task::spawn_blocking(move || (deletions(node.store(), &mut emptied), emptied));
+    let (commits, _turn) = listing.await.map_err(|error| failed(&error))?;
+    let commits = commits.map_err(|error| failed(&error))?;
+    let commit_all = move |datastore: Rc<Datastore>| async move {
+        let commits = stream::iter(commits.into_iter().map(Ok));
+        commits.try_for_each_concurrent(COMMITS_AT_ONCE, |request| commit(&datastore, request)).await
     };
-    datastores.call(0, empty_all).await.map_err(|status| failed(&status.message()))?;
+    datastores.call(0, commit_all).await.map_err(|status| failed(&status.message()))?;
     Ok("Resetting...\n")
 }
 
-/// The root keys of the clients' groups that have entities. The only node has applied every acknowledged write.
-fn roots(store: &Store, emptied: &mut Emptied) -> quorate_storage::Result<Vec<pb::Key>> {
-    let (mut changed, mut roots) = (Vec::new(), Vec::new());
+/// The commits that delete all the clients' entities. The only node has applied every acknowledged write.
+fn deletions(store: &Store, emptied: &mut Emptied) -> quorate_storage::Result<Vec<pb::CommitRequest>> {
+    let (mut changed, mut by_database) = (Vec::new(), HashMap::<_, Vec<_>>::new());
     store.scan(GroupId([0; 16]), GroupId([u8::MAX; 16]), &mut |group, _, head| {
         changed.extend((emptied.get(&group) != Some(&head.applied)).then_some((group, head.applied)));
         ControlFlow::Continue(())
     })?;
     for (group, slot) in changed {
+        let mut keys = keys_of(&store.view(group, Reach::Disk)?)?;
         // The entities of the cluster's own groups have keys that do not lead to them.
-        match root_of(&store.view(group, Reach::Disk)?)?.filter(|root| group_of(root) == Ok(group)) {
-            Some(root) => roots.push(root),
-            None => _ = emptied.insert(group, slot),
+        keys.retain(|key| group_of(key) == Ok(group));
+        emptied.extend(keys.is_empty().then_some((group, slot)));
+        for key in keys {
+            let pb::PartitionId { project_id, database_id, .. } =
+                key.partition_id.clone().unwrap_or_default();
+            let operation = Some(pb::mutation::Operation::Delete(key));
+            by_database
+                .entry((project_id, database_id))
+                .or_default()
+                .push(pb::Mutation { operation, ..Default::default() });
         }
     }
-    Ok(roots)
+    let commits = by_database.iter().flat_map(|((project, database), mutations)| {
+        mutations.chunks(KEYS_PER_COMMIT).map(|mutations| pb::CommitRequest {
+            project_id: project.clone(),
+            database_id: database.clone(),
+            mode: pb::commit_request::Mode::NonTransactional.into(),
+            mutations: mutations.into(),
+            ..Default::default()
+        })
+    });
+    Ok(commits.collect())
 }
 
-async fn empty(datastore: &Rc<Datastore>, root: pb::Key) -> Result<(), Status> {
-    let pb::PartitionId { project_id, database_id, .. } = root.partition_id.clone().unwrap_or_default();
-    let mode = pb::commit_request::Mode::NonTransactional.into();
-    let mut commit = pb::CommitRequest { project_id, database_id, mode, ..Default::default() };
-    let mut query = keys_under(root.clone());
-    loop {
-        let request = pb::RunQueryRequest {
-            project_id: commit.project_id.clone(),
-            database_id: commit.database_id.clone(),
-            partition_id: root.partition_id.clone(),
-            query_type: Some(pb::run_query_request::QueryType::Query(query.clone())),
-            ..Default::default()
-        };
-        let found: pb::RunQueryResponse = call(datastore, Method::RunQuery, &request).await?;
-        let Some(batch) = found.batch.filter(|batch| !batch.entity_results.is_empty()) else { return Ok(()) };
-        let delete = |result: pb::EntityResult| pb::Mutation {
-            operation: result.entity.and_then(|entity| entity.key).map(pb::mutation::Operation::Delete),
-            ..Default::default()
-        };
-        commit.mutations = batch.entity_results.into_iter().map(delete).collect();
-        call::<pb::CommitResponse>(datastore, Method::Commit, &commit).await?;
-        query.start_cursor = batch.end_cursor;
-    }
-}
-
-fn keys_under(root: pb::Key) -> pb::Query {
-    let property = Some(pb::PropertyReference { name: "__key__".into() });
-    let filter = pb::PropertyFilter {
-        property: property.clone(),
-        op: pb::property_filter::Operator::HasAncestor.into(),
-        value: Some(pb::Value {
-            value_type: Some(pb::value::ValueType::KeyValue(root)),
-            ..Default::default()
-        }),
-    };
-    pb::Query {
-        projection: vec![pb::Projection { property }],
-        filter: Some(pb::Filter { filter_type: Some(pb::filter::FilterType::PropertyFilter(filter)) }),
-        limit: Some(KEYS_PER_COMMIT),
-        ..Default::default()
-    }
-}
-
-async fn call<T: prost::Message + Default>(
-    datastore: &Rc<Datastore>,
-    method: Method,
-    request: &impl prost::Message,
-) -> Result<T, Status> {
+async fn commit(datastore: &Rc<Datastore>, request: pb::CommitRequest) -> Result<(), Status> {
     let (caller, deadline) = (Caller::new(Library::Command, None), Instant::now() + CALL_TIME);
-    let reply = datastore
-        .call(method, caller, request.encode_to_vec().into(), None, Priority::Normal, deadline)
-        .await?;
-    T::decode(reply.bytes()).map_err(|error| Status::internal(error.to_string()))
+    let request = request.encode_to_vec().into();
+    datastore.call(Method::Commit, caller, request, None, Priority::Normal, deadline).await.map(drop)
 }

@@ -85,7 +85,7 @@ pub use query::{Continuation, CursorNote, Habits, Overlap};
 pub use read::{Read, Reply, Unanswered, read, read_metered};
 pub use read_set::ReadSet;
 pub use rows::{Changes, MemoryRows, RowChange, Rows, Visit, memory_of_change, scan_changed};
-pub use stored::root_of;
+pub use stored::{keys_of, root_of};
 pub use validate::validate_row;
 pub use value::timestamp;
 pub use write::{

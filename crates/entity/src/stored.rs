@@ -136,6 +136,16 @@ pub fn root_of<R: Rows>(rows: &R) -> Result<Option<pb::Key>, R::Error> {
     Ok(key?.map(|key| pb::Key { path: key.path.into_iter().take(1).collect(), ..key }))
 }
 
+/// The keys of all a group's entities.
+pub fn keys_of<R: Rows>(rows: &R) -> Result<Vec<pb::Key>, R::Error> {
+    let mut keys = Vec::new();
+    rows.scan(&[layout::ENTITY][..]..&[layout::ENTITY + 1][..], false, &mut |_, row| {
+        keys.push(Stored::parse(row).and_then(Stored::key).map(|key| pb::Key::from(&key)));
+        ControlFlow::Continue(())
+    })?;
+    Ok(keys.into_iter().collect::<Result<_, _>>()?)
+}
+
 /// An encoded `Entity` that has only this encoded `Key`.
 pub fn key_only(key: &[u8]) -> Vec<u8> {
     let mut entity = Vec::new();

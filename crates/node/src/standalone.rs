@@ -7,13 +7,15 @@ use quorate_storage::NOWHERE;
 
 use crate::Config;
 
-/// Every folder of `quorate serve` is bound to these names and numbers, so they must never change.
+/// Every folder of `quorate serve` is bound to these names and to the `[cluster]` table, so they must never change.
 const SETTINGS: &str = r#"
 name = "local-1"
 region = "local"
 data = "data"
 client_listen = "127.0.0.1:8081"
 peer_listen = "127.0.0.1:0"
+# The window lets a commit's steps wait, which goes unnoticed only beside a round trip between regions.
+max_batch_window_us = 0
 
 [cluster]
 id = "serve"
