@@ -316,7 +316,13 @@ impl<W> Controller<W> {
         self.held_rate.adjust(pressure, self.held_rate.value(), holds_calls, elapsed);
         let may_widen = load.is_catching_up && !self.is_overloaded();
         self.catch_up.adjust(pressure, self.catch_up.value(), may_widen, elapsed);
-        self.demand.adjust(pressure, self.demand.value(), false, elapsed);
+        // A whole group takes more of a link than the answer that another region would give.
+        self.demand.adjust(
+            pressure.max(2.0 * CROWDED * self.link_window.fullness()),
+            self.demand.value(),
+            false,
+            elapsed,
+        );
 
         let commits = &mut self.classes[Class::Commit as usize];
         let is_binding = std::mem::take(&mut commits.has_met_window) || commits.queue.len() > 0;

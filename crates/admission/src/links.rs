@@ -38,11 +38,10 @@ const USUAL_COMMIT: f64 = 0.15;
 const MIN_BYTES: f64 = 8e3;
 /// Every window that is used up grows by so many bytes a second, which evens out those of the nodes that share a link.
 const GROWTH: f64 = 24e3;
-/// A delay that rises by this much at once may be a longer path. That comes in at most two steps, one for each direction.
+/// A level delay that rises by this much at once may be a longer path. That comes in one step, or in two equal ones, one for each direction.
 const STEP: f64 = 0.04;
-const MAX_STEPS: u8 = 2;
-/// If the delay rises further within so many seconds, the steps were the beginning of a queue.
-const STEPS_SETTLE_IN: f64 = 1.0;
+/// If the delay changes in any other way within so many seconds, the step was the beginning of a queue.
+const SETTLES_IN: f64 = 1.0;
 /// A queue would have changed in so many seconds, and twice its own length.
 const TEST_FOR: f64 = 2.0;
 /// What has passed that test is trusted for so many seconds, in which the window grows back.
@@ -55,6 +54,7 @@ const TOLERANCE_DECAY: f64 = 0.1;
 pub struct LinkWindow {
     episode: Option<Episode>,
     stays_busy_for: f64,
+    of_majority: f64,
     paths: [Path; MAX_REGIONS],
 }
 
@@ -75,14 +75,16 @@ struct Path {
     tolerated: f64,
     /// For how much longer that is not put to the test again.
     trusted_for: f64,
-    steps: Option<Steps>,
+    /// For how long the delay has been near what is tolerated.
+    level_for: f64,
+    step: Option<Step>,
     steady: Option<Steady>,
 }
 
-/// Steps of the delay that have not settled.
-struct Steps {
-    count: u8,
-    age: f64,
+/// A step of the delay that has not settled.
+struct Step {
+    /// Its height, until a second has followed.
+    rise: Option<f64>,
     tolerated_before: f64,
 }
 
@@ -97,6 +99,11 @@ impl LinkWindow {
     /// The bytes of commits that may be in progress, while the links are full.
     pub fn bytes(&self) -> Option<usize> {
         self.episode.as_ref().map(|episode| episode.bytes as usize)
+    }
+
+    /// The queue to the best majority, as a share of that at which the links are full.
+    pub fn fullness(&self) -> f64 {
+        self.of_majority / FULL
     }
 
     pub fn state(&self) -> LinkState {
@@ -121,6 +128,7 @@ impl LinkWindow {
         }
         queues.sort_by(f64::total_cmp);
         let of_majority = queues.get(load.needed).copied().unwrap_or(0.0);
+        self.of_majority = of_majority;
         self.stays_busy_for = if of_majority > BUSY { BUSY_FOR } else { self.stays_busy_for - seconds };
         if of_majority > FULL && self.episode.is_none() {
             // The queue has already swollen what is in progress.
@@ -158,25 +166,28 @@ impl Path {
     }
 
     fn follow(&mut self, delay: f64, may_step: bool, is_binding: bool, seconds: f64) {
-        let was_level = self.queue() < STEP;
         let rise = delay - std::mem::replace(&mut self.delay, delay);
+        let is_level = (delay - self.tolerated).abs() < STEP;
+        let was_level_for = std::mem::take(&mut self.level_for);
         self.trusted_for -= seconds;
-        self.steps.iter_mut().for_each(|steps| steps.age += seconds);
-        self.steps.take_if(|it| it.age > STEPS_SETTLE_IN + delay || delay < it.tolerated_before + CALM);
-        if delay < self.tolerated {
-            self.tolerated -= (self.tolerated - delay) * seconds;
-        } else if may_step && was_level && rise > STEP {
-            let steps =
-                self.steps.get_or_insert(Steps { count: 0, age: 0.0, tolerated_before: self.tolerated });
-            if steps.count < MAX_STEPS {
-                (steps.count, steps.age, self.tolerated) = (steps.count + 1, 0.0, delay);
+        match &mut self.step {
+            Some(_) if is_level => _ = self.step.take_if(|_| was_level_for > SETTLES_IN + delay),
+            Some(step) if step.rise.is_some_and(|first| (rise - first).abs() < STEP) => {
+                (self.tolerated, step.rise) = (delay, None)
             }
-        } else if is_binding && self.trusted_for <= 0.0 {
-            self.tolerated -= self.tolerated * TOLERANCE_DECAY * seconds;
+            Some(step) => (self.tolerated, self.step) = (step.tolerated_before, None),
+            None if may_step && was_level_for > SETTLES_IN / 2.0 && rise > STEP => {
+                self.step = Some(Step { rise: Some(rise), tolerated_before: self.tolerated });
+                self.tolerated = delay;
+                return;
+            }
+            None if delay < self.tolerated => self.tolerated -= (self.tolerated - delay) * seconds,
+            None if is_binding && self.trusted_for <= 0.0 => {
+                self.tolerated -= self.tolerated * TOLERANCE_DECAY * seconds
+            }
+            None => {}
         }
-        if let (true, Some(steps)) = (self.queue() > STEP, &mut self.steps) {
-            (steps.count, self.tolerated) = (MAX_STEPS, steps.tolerated_before);
-        }
+        self.level_for = if is_level { was_level_for + seconds } else { 0.0 };
     }
 
     /// Tolerates a delay that cutting the window by a third has not changed, and then returns the window from before.
@@ -190,7 +201,7 @@ impl Path {
         if steady.age < TEST_FOR + 2.0 * delay || bytes > (steady.bytes * 2.0 / 3.0).max(MIN_BYTES) {
             return None;
         }
-        (self.tolerated, self.trusted_for, self.steps) = (delay, TRUST_FOR, None);
+        (self.tolerated, self.trusted_for, self.step) = (delay, TRUST_FOR, None);
         Some(steady.bytes)
     }
 }

@@ -10,8 +10,8 @@ use crate::replica::Replica;
 use crate::report::{Counts, Event};
 use crate::writer::Writer;
 use crate::{
-    Answer, GroupId, GroupMessage, Instant, Lane, Message, NodeId, Output, Quorum, RegionId, RegionSet,
-    Settings, Ticket,
+    Answer, GroupId, GroupMessage, Instant, Lane, LinkState, Message, NodeId, Output, Quorum, RegionId,
+    RegionSet, Settings, Ticket,
 };
 
 /// The node-wide state, and the time of the call that is being handled.
@@ -147,6 +147,17 @@ impl Cx<'_> {
     /// lengthen that queue.
     pub fn heard_since(&self, peer: NodeId, then: Instant) -> Duration {
         self.env.links.get(peer).and_then(Link::heard_until).map_or(Duration::ZERO, |heard| heard.since(then))
+    }
+
+    /// Whether an answer that the peer should have given `within` that time of `then` is to be sought elsewhere. On busy links
+    /// it is probably in a queue, and a second one would lengthen the queues.
+    /// Script: catch_up/a_fetch_that_waits_in_a_queue_is_not_repeated
+    pub fn is_overdue(&self, peer: NodeId, then: Instant, within: Duration) -> bool {
+        let waited = self.now().since(then);
+        let may_be_queued = self.env.links.state != LinkState::Free
+            && self.heard_since(peer, then) < within
+            && waited < self.env.settings.request_timeout * 3 / 4;
+        waited >= within && !may_be_queued
     }
 
     /// Whether a majority has been heard for longer than `span` after `then`.

@@ -127,6 +127,7 @@ mod writer;
 pub use disk::*;
 pub use divergence::{Account, Fork, History, SlotDigest, Stop};
 pub use entry::*;
+pub use host::fitness::Vigour;
 pub use host::{Host, ShardBarrier};
 pub use ids::*;
 pub use job::{Done, Job};

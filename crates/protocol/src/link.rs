@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use crate::context::Env;
 use crate::dense_map::DenseMap;
+use crate::host::fitness::{Silences, Vigour};
 use crate::lease::{Lease, with_margin};
 use crate::pressure::{PATIENCE_WHILE_FULL, Pressure};
 use crate::rules::Rule;
@@ -122,6 +123,8 @@ pub(crate) struct Links {
     /// Whether every link was up and healthy at the last tick, and this node well.
     pub are_healthy: bool,
     pub state: crate::LinkState,
+    pub vigour: Vigour,
+    pub silences: Silences,
     /// Until then, large entries go to all peers.
     pub next_sparing: Instant,
     activity: Activity,
@@ -297,7 +300,7 @@ impl Env {
     pub fn is_well(&self) -> bool {
         let is_disk_prompt =
             self.writer.delay(self.now) < self.settings.suspect_after && !self.is_disk_late();
-        self.hears_majority() && is_disk_prompt && !self.links.resigned
+        self.hears_majority() && is_disk_prompt && !self.links.resigned && !self.stands_aside()
     }
 
     /// Whether a majority of the regions answer this node's pings promptly.
@@ -395,6 +398,7 @@ impl Env {
         let suspended = self.links.all.iter().filter(|(_, link)| link.lease.is_suspended(self.now));
         Health {
             well: self.is_well(),
+            has_room: self.links.vigour == Vigour::HasRoom,
             are_links_full: self.links.state.is_full(),
             trusted: self
                 .links
@@ -481,6 +485,7 @@ mod tests {
                     standstills: 0,
                     health: Health {
                         well: false,
+                        has_room: false,
                         are_links_full: false,
                         trusted: Vec::new(),
                         suspended: Vec::new(),

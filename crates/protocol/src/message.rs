@@ -74,8 +74,10 @@ pub struct Pong {
 /// How a node sees itself and its peers.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Health {
-    /// Whether the node hears promptly from a majority, and its disk is not stalled.
+    /// Whether the node hears promptly from a majority, and its disk and its thread keep up.
     pub well: bool,
+    /// Whether its thread could take on another region's work.
+    pub has_room: bool,
     /// Whether it is holding commits back for its links.
     pub are_links_full: bool,
     /// The peers that it finds healthy.

@@ -193,6 +193,7 @@ events! {
     Invited "leader_invited",
     Loaded "group_loaded",
     EntriesFetched "entries_fetched",
+    FetchRepeated "fetch_repeated",
     PageFetched "page_fetched",
     StateInstalled "state_installed",
     SummaryPulled "summary_pulled",

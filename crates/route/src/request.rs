@@ -137,6 +137,11 @@ pub enum AttemptError {
         /// The regions that it did not hear.
         silent: RegionSet,
     },
+    /// It knows that it has no majority, and has done nothing.
+    CutOff {
+        /// The regions that it does not hear.
+        silent: RegionSet,
+    },
     /// Its admission control has refused the request, and it has done nothing.
     Refused(Rejected),
     /// It has stopped the group, because the replicas differ and no majority agrees. It has done nothing.

@@ -252,9 +252,13 @@ impl<R: Vantage> Router<R> {
                 }
             }
             AttemptError::Unreachable { .. } => search.silent = search.silent.with(node.region),
-            AttemptError::Undecided { silent } => {
+            AttemptError::Undecided { silent } | AttemptError::CutOff { silent } => {
                 search.silent = search.silent.iter().chain(silent.iter()).collect()
             }
+        }
+        // A sender that is cut off too has nobody else to ask.
+        if matches!(error, AttemptError::CutOff { .. }) && self.replicas.is_cut_off() {
+            return Err(self.unavailable(search));
         }
         Ok(())
     }

@@ -22,6 +22,8 @@ const MAX_EARLY: usize = 100;
 /// A path counts as lossy if this many of its last 32 readings show a retransmission. A single one is often a
 /// retransmission that was not needed.
 const LOSSY_READINGS: u32 = 3;
+/// If the links have become full in spite of copies, or because of them, there are none for so many readings, which is a minute.
+const FIRST_BAN: u32 = 300;
 
 /// Successive messages of the stream.
 #[derive(Serialize, Deserialize)]
@@ -132,15 +134,29 @@ pub struct Losses {
     /// A bit for each reading: whether anything was sent again since the one before.
     history: u32,
     shortest_round_trip: Option<Duration>,
+    is_copying: bool,
+    /// For how many more readings there are no copies, and for how many there were none the last time.
+    banned: (u32, u32),
 }
 
 impl Losses {
     /// Takes note of a reading, and returns whether the stream should be copied now.
-    pub fn call_for_copies(&mut self, PathReading { resent, round_trip }: PathReading) -> bool {
+    pub fn call_for_copies(
+        &mut self,
+        PathReading { resent, round_trip }: PathReading,
+        are_links_full: bool,
+    ) -> bool {
         self.history = self.history << 1 | u32::from(std::mem::replace(&mut self.resent, resent) != resent);
         let shortest = self.shortest_round_trip.map_or(round_trip, |shortest| shortest.min(round_trip));
         self.shortest_round_trip = Some(shortest);
-        self.history.count_ones() >= LOSSY_READINGS && round_trip < 2 * shortest
+        // A bottleneck with a short buffer drops packets without any delay that the kernel could see.
+        let (left, last) = self.banned;
+        let next = last.saturating_mul(2).clamp(FIRST_BAN, 16 * FIRST_BAN);
+        self.banned =
+            if self.is_copying && are_links_full { (next, next) } else { (left.saturating_sub(1), last) };
+        let has_room = round_trip < 2 * shortest && !are_links_full && self.banned.0 == 0;
+        self.is_copying = self.history.count_ones() >= LOSSY_READINGS && has_room;
+        self.is_copying
     }
 }
 
@@ -196,10 +212,26 @@ mod tests {
     }
 
     #[test]
+    fn copies_that_have_filled_the_links_stay_away_ever_longer() {
+        let (mut losses, mut resent) = (Losses::default(), 0);
+        let mut read = |are_links_full| {
+            resent += 1;
+            losses.call_for_copies(
+                PathReading { resent, round_trip: Duration::from_millis(65) },
+                are_links_full,
+            )
+        };
+        for readings in [LOSSY_READINGS, FIRST_BAN, 2 * FIRST_BAN] {
+            assert_eq!((1..).find(|_| read(false)), Some(readings));
+            assert!(!read(true));
+        }
+    }
+
+    #[test]
     fn only_repeated_loss_on_a_path_with_room_calls_for_copies() {
         let mut losses = Losses::default();
         let mut read = |resent, ms| {
-            losses.call_for_copies(PathReading { resent, round_trip: Duration::from_millis(ms) })
+            losses.call_for_copies(PathReading { resent, round_trip: Duration::from_millis(ms) }, false)
         };
         assert_eq!([0, 9, 9, 10, 11].map(|resent| read(resent, 65)), [false, false, false, false, true]);
         assert!(!read(12, 140), "a queue has built up");

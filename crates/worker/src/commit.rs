@@ -69,6 +69,7 @@ impl Worker {
         }
         self.meters.borrow_mut().commits += 1;
         self.check_in_service()?;
+        self.check_majority(group)?;
         // A large commit was paced as it came in. Its full cost would keep hundreds of small ones out.
         let large = self.options().protocol.large_entry;
         let small = Request::new(Class::Commit, tenant)

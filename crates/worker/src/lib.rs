@@ -40,6 +40,7 @@ mod signal;
 mod snapshots;
 mod survey;
 mod validate;
+mod vigour;
 mod worker;
 mod workers;
 

@@ -75,15 +75,10 @@ impl Links {
             inspections.tick().await;
             let halted = self.shared.failure.has_happened();
             let wanted = if halted { BTreeSet::new() } else { self.driver.look(|host, _| host.peers()) };
-            // A full link loses packets too, and copies would triple what it has to carry.
-            let copies = if self.driver.admission().are_links_full() {
-                Copies::Never
-            } else {
-                self.shared.options.copies
-            };
+            let are_full = self.driver.admission().are_links_full();
             let mut live = self.live.borrow_mut();
             live.retain(|peer, link| {
-                link.decide_on_copies(copies);
+                link.decide_on_copies(self.shared.options.copies, are_full);
                 self.report_large_messages(&link.session);
                 let end = if halted {
                     Some("this node's disk failed")
@@ -265,12 +260,14 @@ impl Link {
         self.silent_for >= REPLACEABLE_AFTER && !self.session.heard.load(Relaxed)
     }
 
-    fn decide_on_copies(&mut self, copies: Copies) {
+    fn decide_on_copies(&mut self, copies: Copies, are_links_full: bool) {
         let wanted = match copies {
-            Copies::OnLoss => {
-                self.socket.as_ref().and_then(read_path).is_some_and(|path| self.losses.call_for_copies(path))
-            }
-            Copies::Always => true,
+            Copies::OnLoss => self
+                .socket
+                .as_ref()
+                .and_then(read_path)
+                .is_some_and(|path| self.losses.call_for_copies(path, are_links_full)),
+            Copies::Always => !are_links_full,
             Copies::Never => false,
         };
         self.session.copying.send_if_modified(|copying| std::mem::replace(copying, wanted) != wanted);

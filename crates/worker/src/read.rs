@@ -83,6 +83,9 @@ impl Worker {
             return Box::pin(self.read_kept(request, id, deadline)).await;
         }
         self.check_in_service()?;
+        if *consistency != Consistency::Snapshot {
+            self.check_majority(group)?;
+        }
         if *consistency == Consistency::ForUpdate {
             // A refused commit wastes its transaction, so the transaction waits for its commit's admission here.
             admission.admit(Request::new(Class::Commit, tenant).costing(crate::commit::FIXED_COST)).await?;

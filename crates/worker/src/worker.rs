@@ -8,7 +8,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use quorate_admission::{CatchUpWindows, Class, Load, Rejected, Request, StandingDelay};
-use quorate_protocol::{Answer, GroupId, Host, LinkLoad, LinkState, Partition, RegionId, Saved, Stop};
+use quorate_protocol::{
+    Answer, GroupId, Host, LinkLoad, LinkState, Partition, RegionId, ReplicaStatus, Saved, Stop, Vigour,
+};
 use tokio::task::{spawn_local, yield_now};
 use tokio::time::{sleep, timeout};
 
@@ -20,6 +22,7 @@ use crate::links::Links;
 use crate::shared::Shared;
 use crate::signal::Signal;
 use crate::snapshots::Snapshots;
+use crate::vigour::Stamina;
 use crate::{Admission, AttemptError, Driver, Options, PerWorker, batch_window, boot_clock, count_refusal};
 
 /// How often waiting requests are looked at, limits are adjusted, and snapshots are expired.
@@ -55,6 +58,8 @@ pub(crate) struct Meters {
     expired: Instant,
     was_overloaded: bool,
     link_state: LinkState,
+    stamina: Stamina,
+    vigour: Vigour,
 }
 
 impl Worker {
@@ -99,6 +104,8 @@ impl Worker {
             expired: now,
             was_overloaded: false,
             link_state: LinkState::Free,
+            stamina: Stamina::default(),
+            vigour: Vigour::HasRoom,
         };
         let meters = RefCell::new(meters);
         let worker = Rc::new(Worker { index, shared, workers, partitions, admission, snapshots, meters });
@@ -177,6 +184,18 @@ impl Worker {
     /// Fails if the node's replicas take no new work.
     pub(crate) fn check_in_service(&self) -> Result<(), AttemptError> {
         if self.shared.is_stopping.load(Relaxed) { Err(AttemptError::Elsewhere) } else { Ok(()) }
+    }
+
+    /// Fails if this node knows that the group has no majority in reach.
+    pub(crate) fn check_majority(&self, group: GroupId) -> Result<(), AttemptError> {
+        let silent = self.driver(self.options().partition_of(group)).look(|host, _| host.cut_off_in(group));
+        silent.map_or(Ok(()), |silent| Err(AttemptError::CutOff { silent }))
+    }
+
+    /// Whether none of this worker's partitions is in touch with a majority.
+    pub fn is_cut_off(&self) -> bool {
+        self.drivers().all(|driver| driver.look(|host, _| host.cut_off_from().is_some()))
+            && self.drivers().any(|driver| driver.look(|host, _| host.has_replica(ReplicaStatus::Good)))
     }
 
     /// What an answer of the protocol means that is neither a go-ahead nor an outcome.
@@ -317,6 +336,10 @@ impl Worker {
             self.drivers().for_each(|driver| driver.act(|host, _| host.set_link_state(state)));
         }
         let is_overloaded = self.admission.is_overloaded();
+        let vigour = meters.stamina.judge(now, now - then, busy, is_overloaded);
+        if std::mem::replace(&mut meters.vigour, vigour) != vigour {
+            self.drivers().for_each(|driver| driver.act(|host, _| host.set_vigour(vigour)));
+        }
         match (std::mem::replace(&mut meters.was_overloaded, is_overloaded), is_overloaded) {
             (false, true) => {
                 tracing::warn!(worker = self.index, ?load, "overloaded: holding calls or commits back")

@@ -326,7 +326,7 @@ impl Group {
 
     /// Whether the last fetch may still be answered. If not, it counts as a miss. A fetch in the background
     /// has no time limit of its own, because the budget may hold it back for long.
-    fn is_answer_coming(&mut self, cx: &Cx, background: bool) -> bool {
+    fn is_answer_coming(&mut self, cx: &mut Cx, background: bool) -> bool {
         let Some(asked) = self.catch_up.asked else { return false };
         let doublings = if self.awaits_transit(cx) { 3 } else { self.catch_up.misses.min(3) };
         let is_left = asked.background && cx.env.backlog.left(asked.peer) >= Some(asked.at);
@@ -335,13 +335,14 @@ impl Group {
             self.catch_up.transfer = None;
         } else if asked.background {
             return background;
-        } else if cx.now().since(asked.at) < cx.env.patience(ASK_ANOTHER_AFTER) * (1 << doublings) {
+        } else if !cx.is_overdue(asked.peer, asked.at, ASK_ANOTHER_AFTER * (1 << doublings)) {
             return true;
         }
         (self.catch_up.asked, self.catch_up.has_more_entries) = (None, false);
         self.catch_up.mute = self.catch_up.mute.with(asked.peer.region);
         // A source that has been left goes last in line, so the next one takes its place in this turn.
         self.catch_up.misses += u32::from(!is_left);
+        cx.env.count(Event::FetchRepeated);
         false
     }
 

@@ -2,6 +2,7 @@
 
 mod barrier;
 mod digests;
+pub(crate) mod fitness;
 mod groups;
 mod narrow_links;
 mod replicas;
@@ -173,6 +174,7 @@ impl Host {
             Message::Pong(pong) => self.check_clock(peer, pong.sent, None),
             _ => {}
         }
+        self.env.links.silences.hear(peer.region);
         match message {
             _ if !self.env.links.is_up(peer) => {}
             // A host whose disk hangs falls silent. Peers would go on sending it writes and fetches for as
@@ -435,6 +437,7 @@ impl Host {
             self.env.jobs.measure_delay(now);
         }
         self.env.review_links();
+        self.env.count_silences();
         if self.env.is_disk_hung() || self.env.gives_way_to_peers() {
             self.redirect_loading(Duration::ZERO);
         } else if self.housekeeping_due <= now {

@@ -72,10 +72,10 @@ impl PageBudget {
         }
     }
 
-    fn admit(&mut self, pull: &Pull) -> bool {
+    fn admit(&mut self, pull: &Pull, most: usize) -> bool {
         let spent = self.under_way.entry(pull.peer).or_default();
         let paced = usize::from(pull.from.is_some() && pull.scope != Scope::Inventory);
-        let fits = *spent < BUDGET && paced <= self.pages_left;
+        let fits = *spent < most && paced <= self.pages_left;
         if fits {
             *spent += pull.weight();
             self.pages_left -= paced;
@@ -107,11 +107,11 @@ impl Pull {
         self.length().div_ceil(if self.scope == Scope::Inventory { 1 } else { SUMMARY_DISCOUNT })
     }
 
-    fn advance(&mut self, env: &mut Env, shard: Shard, budget: &mut PageBudget) {
+    fn advance(&mut self, env: &mut Env, shard: Shard, budget: &mut PageBudget, most: usize) {
         let is_coming =
             |at| env.links.get(self.peer).is_some_and(|it| it.pressure.may_be_bringing(env.now, at));
         let token = match self.stage {
-            Stage::Due if budget.admit(self) => env.random.draw(),
+            Stage::Due if budget.admit(self, most) => env.random.draw(),
             Stage::Asked { token, at } if env.now.since(at) > ASK_AGAIN_AFTER && !is_coming(at) => token,
             _ => return,
         };
@@ -148,14 +148,16 @@ impl Replica {
             gaps.sort_by_key(|pull| {
                 env.links.get(pull.peer).and_then(Link::round_trip).unwrap_or(Duration::MAX)
             });
-            gaps.into_iter().take(lacking).for_each(|pull| pull.advance(env, self.shard, budget));
+            gaps.into_iter().take(lacking).for_each(|pull| pull.advance(env, self.shard, budget, BUDGET));
         }
     }
 
     pub(super) fn advance_pulls(&mut self, env: &mut Env, budget: &mut PageBudget) {
-        let shard = self.shard;
+        // No read waits for these summaries, so they leave busy links to those that reads do wait for.
+        let can_wait = self.is_good() && env.links.state != crate::LinkState::Free;
+        let (shard, most) = (self.shard, if can_wait { FULL_PAGE } else { BUDGET });
         if self.copies.is_empty() {
-            self.pulls_mut().for_each(|pull| pull.advance(env, shard, budget));
+            self.pulls_mut().for_each(|pull| pull.advance(env, shard, budget, most));
         }
     }
 

@@ -12,7 +12,9 @@ use std::time::Duration;
 use std::{mem, panic};
 
 use goldenscript::Context;
-use quorate_protocol::{Answer, Freshness, GroupId, Head, LeasePolicy, ReplicaStatus, Settings, Slot, Stop};
+use quorate_protocol::{
+    Answer, Freshness, GroupId, Head, Host, LeasePolicy, ReplicaStatus, Settings, Slot, Stop,
+};
 
 pub use self::shake::Shaken;
 use crate::disk::WRONG;
@@ -81,6 +83,8 @@ pub enum Command {
     Offers(Nodes),
     /// Which of these nodes know that a peer has applied more of the group, and so would not pace its long applies.
     Outpaced(Nodes),
+    /// Which of these nodes know that the group has no majority in reach.
+    CutOff(Nodes),
     /// The regions that have confirmed to this node that they follow the last order.
     Confirmed(Node),
     /// How often these paths have been taken.
@@ -248,9 +252,10 @@ impl Stage {
             Command::Copies(nodes) => return Ok(nodes.iter().map(|node| self.copy(node)).collect()),
             Command::Offers(nodes) => return Ok(nodes.iter().filter_map(|node| self.offer(node)).collect()),
             Command::Outpaced(nodes) => {
-                let knows = |&node: &Node| self.world.host(node).is_some_and(|it| it.is_outpaced(self.group));
-                let regions = nodes.iter().filter(knows).map(Node::region).collect();
-                return Ok(format!("outpaced: {}", letters(regions)));
+                return Ok(self.those("outpaced", nodes, |host| host.is_outpaced(self.group)));
+            }
+            Command::CutOff(nodes) => {
+                return Ok(self.those("cut off", nodes, |host| host.cut_off_in(self.group).is_some()));
             }
             Command::Confirmed(node) => {
                 let order = self.world.host(node).zip(self.world.last_order);
@@ -270,6 +275,11 @@ impl Stage {
             }
         }
         Ok(String::new())
+    }
+
+    fn those(&self, what: &str, nodes: Nodes, holds: impl Fn(&Host) -> bool) -> String {
+        let nodes = nodes.iter().filter(|&node| self.world.host(node).is_some_and(&holds));
+        format!("{what}: {}", letters(nodes.map(Node::region).collect()))
     }
 
     fn ask(&mut self, node: Node, ask: Ask) {

@@ -2,7 +2,7 @@
 
 use quorate_protocol::rules::{self, Rule};
 use quorate_protocol::{
-    Entry, GroupMessage, Handover, Host, LinkState, Mandate, Message, NodeId, Shard, Slot,
+    Entry, GroupMessage, Handover, Host, LinkState, Mandate, Message, NodeId, Shard, Slot, Vigour,
 };
 
 use super::machine::Machine;
@@ -25,6 +25,8 @@ pub enum Fault {
     BusyLinks(Nodes),
     /// These processes are told that their links are full.
     FullLinks(Nodes),
+    /// These processes are told that their threads do not keep up, or that they do again.
+    Overload(Nodes, bool),
     /// Cuts these nodes off from all others.
     Isolate(Nodes),
     /// Adds milliseconds to each direction between two sets of nodes.
@@ -180,6 +182,10 @@ impl World {
                 let pipe = self.network.pipe(from, to);
                 (pipe.clogged, pipe.crawls) = (true, true);
             }),
+            Fault::Overload(nodes, is_failing) => {
+                let vigour = if is_failing { Vigour::Failing } else { Vigour::HasRoom };
+                (nodes & self.awake()).iter().for_each(|node| self.process(node).host.set_vigour(vigour));
+            }
             Fault::BusyLinks(nodes) => self.set_link_state(nodes, LinkState::Busy),
             Fault::FullLinks(nodes) => self.set_link_state(nodes, LinkState::Full),
             Fault::Clog(from, to) => {

@@ -1,0 +1,95 @@
+//! A node that cannot serve well says so, and does not leave others to find out by waiting.
+
+use std::time::Duration;
+
+use super::Host;
+use crate::context::Env;
+use crate::{GroupId, Instant, MAX_REGIONS, RegionId, RegionSet};
+
+/// A region is silent once this node has run for so long without a message from it.
+const SILENT_AFTER: Duration = Duration::from_millis(850);
+/// The first links may take this long.
+const FIRST_MESSAGE_WITHIN: Duration = Duration::from_secs(5);
+/// A host with links is ticked at least this often. Any longer time is its own pause, and is not held against its peers.
+const LONGEST_TICK: Duration = Duration::from_millis(110);
+
+/// How well a host's thread keeps up with its work.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Vigour {
+    /// It could take on more.
+    #[default]
+    HasRoom,
+    /// It keeps up, or has only just stopped doing so.
+    Stretched,
+    /// It has been overloaded or paused lately.
+    Failing,
+}
+
+/// For each region, how much longer it may be silent.
+#[derive(Clone, Debug)]
+pub(crate) struct Silences {
+    left: [Duration; MAX_REGIONS],
+    counted: Option<Instant>,
+}
+
+impl Default for Silences {
+    fn default() -> Silences {
+        Silences { left: [FIRST_MESSAGE_WITHIN; MAX_REGIONS], counted: None }
+    }
+}
+
+impl Silences {
+    pub fn hear(&mut self, region: RegionId) {
+        self.left[region.index()] = SILENT_AFTER;
+    }
+}
+
+impl Env {
+    pub fn count_silences(&mut self) {
+        let has_links = self.links.all.values().any(|link| link.since.is_some());
+        let Silences { left, counted } = &mut self.links.silences;
+        let passed = self.now.since(counted.replace(self.now).unwrap_or(self.now));
+        let passed = if has_links || passed > 2 * SILENT_AFTER { passed.min(LONGEST_TICK) } else { passed };
+        left.iter_mut().for_each(|left| *left = left.saturating_sub(passed));
+    }
+
+    /// Whether this node should leave its leases and its groups to a majority that has room for them. If all are overloaded,
+    /// that would only add to their work.
+    /// Script: health/a_node_that_cannot_keep_up_stands_aside
+    pub fn stands_aside(&self) -> bool {
+        let with_room = self.links.all.iter().filter(|&(peer, link)| {
+            self.is_healthy(peer) && link.health().is_some_and(|health| health.has_room)
+        });
+        self.links.vigour == Vigour::Failing
+            && with_room.map(|(peer, _)| peer.region).collect::<RegionSet>().count()
+                >= self.quorum().majority()
+    }
+}
+
+impl Host {
+    /// Says how well the host's thread keeps up. One that is failing goes on voting, but stops being well. It does not resign,
+    /// since a pong from before a resignation could later give it a lease that no writer waits for.
+    pub fn set_vigour(&mut self, vigour: Vigour) {
+        self.env.links.vigour = vigour;
+    }
+
+    /// The silent regions, if neither this host nor any peer that it hears is in touch with a majority.
+    /// Script: health/a_node_knows_within_a_second_that_it_is_cut_off
+    pub fn cut_off_from(&self) -> Option<RegionSet> {
+        let (Env { me, links, .. }, quorum) = (&self.env, self.quorum());
+        let is_silent = |region: &RegionId| links.silences.left[region.index()].is_zero();
+        let silent: RegionSet = quorum.others(me.region).filter(is_silent).collect();
+        let mut heard = links.all.iter().filter(|(peer, _)| !silent.contains(peer.region));
+        let has_majority =
+            |trips: &[u16]| trips.iter().filter(|&&it| it < u16::MAX).count() >= quorum.majority();
+        let is_cut_off = silent.count() > quorum.spare()
+            && !heard.any(|(_, link)| link.health().is_none_or(|it| has_majority(&it.round_trips_ms)));
+        is_cut_off.then_some(silent)
+    }
+
+    /// The same, if this host has the group's replica in good standing. Otherwise its links say nothing of that group.
+    pub fn cut_off_in(&self, group: GroupId) -> Option<RegionSet> {
+        let replica = || self.replicas.get(group.shard(self.env.settings.shards));
+        self.cut_off_from().filter(|_| replica().is_some_and(|it| it.is_good()))
+    }
+}
