@@ -52,6 +52,8 @@ pub struct Process {
     pub host: Host,
     pub paused: bool,
     pub standstill: Option<Standstill>,
+    /// The clock that each peer has named in its last ping.
+    pub peer_clocks: std::collections::BTreeMap<Node, quorate_protocol::ClockName>,
     pub resigned: bool,
     /// What waits for the process to be resumed, or for its disk.
     pub deferred: Vec<Local>,
@@ -161,6 +163,7 @@ impl World {
             host: Host::new(settings, node.id(), saved, seed, machine.clock.read(now)),
             paused: false,
             standstill: None,
+            peer_clocks: Default::default(),
             resigned: false,
             deferred: Vec::new(),
             writing: false,

@@ -114,6 +114,9 @@ impl World {
         if up && flight.session == known {
             self.note(format_args!("{from} > {to} {:?}", flight.message));
             self.hear_after_standstill(to, from);
+            if let Message::Ping(ping) = &flight.message {
+                self.process(to).peer_clocks.insert(from, ping.clock);
+            }
             self.call(to, |host, now| host.receive(now, from.id(), flight.message));
         }
     }

@@ -48,11 +48,13 @@ impl World {
     pub(super) fn freeze(&mut self, node: Node) {
         let links = self.report(node).into_iter().flat_map(|report| report.links);
         let peers = links.filter(|link| link.healthy).map(|link| Node::from(link.peer));
+        // A link may still seem healthy although the peer has been rebooted since.
+        let clocks = self.process(node).peer_clocks.clone();
         let standstill = Standstill {
             began: self.now(),
             ended: None,
             is_noticed: false,
-            known: peers.map(|peer| (peer, self.machines[peer.index()].clock.name)).collect(),
+            known: peers.filter_map(|peer| Some((peer, *clocks.get(&peer)?))).collect(),
             clock_before: self.machine(node).clock,
             ends: self.oracle.logs.iter().map(|(&group, log)| (group, log.end())).collect(),
         };
