@@ -12,9 +12,9 @@ use crate::divergence::Purpose;
 use crate::listing::{drop_known, list};
 use crate::rules::Rule;
 use crate::{
-    AcceptorState, Advance, Advanced, Digest, Disk, Effort, Entry, FetchItem, Fetched, Fork, GroupId, Head,
-    History, Instant, Items, Landmark, ListGroups, LogDigest, Need, NodeId, Page, Provenance, Recheck,
-    RegionSet, Shard, ShardMessage, Slot, SlotDigest, Stored, Tenant, Testimony, TxnId,
+    AcceptorState, Advance, Advanced, Digest, Disk, Effort, Entry, FetchItem, Fetched, Forecast, Fork,
+    GroupId, Head, History, Instant, Items, Landmark, ListGroups, LogDigest, Need, NodeId, Outlook, Page,
+    Provenance, Recheck, RegionSet, Shard, ShardMessage, Slot, SlotDigest, Stored, Tenant, Testimony, TxnId,
 };
 
 /// A reply to a fetch, or a page of a list of groups, ends with the item that takes it past this many bytes.
@@ -49,6 +49,8 @@ pub(crate) enum Work {
         can_wait: bool,
     },
     ApplyInBulk(Vec<Advance>),
+    /// Executes entries that have been voted for, and stores nothing.
+    Forecast(Outlook),
     /// Applies an entry that a quick apply has declined.
     ApplyAtLength {
         advance: Advance,
@@ -164,6 +166,8 @@ pub(crate) enum Change {
     Applied { head: Head, digest: Digest, digests_before: Vec<Digest>, outcomes: Vec<(TxnId, Option<Bytes>)> },
     /// It has moved the head of a damaged group past the entries with these transactions.
     Passed { head: Head, txns: Vec<TxnId> },
+    /// It has changed nothing, and says what some entries would do.
+    Foreseen(Vec<Forecast>),
     /// It has stored a page that was not the last.
     Staged,
     /// It has installed a state with that digest, or without one if the state is damaged.
@@ -182,6 +186,10 @@ impl Written {
         Written { group: advance.group, change }
     }
 
+    fn foreseen<D: Disk>(disk: &D, outlook: &Outlook) -> Result<Written, D::Error> {
+        Ok(Written { group: outlook.group, change: Change::Foreseen(disk.forecast(outlook)?) })
+    }
+
     fn installed<D: Disk>(disk: &D, group: GroupId, page: &Page) -> Result<Written, D::Error> {
         let change = match page.next {
             None => Change::Installed(page.head, disk.digest(group, page.head.applied)?),
@@ -198,7 +206,7 @@ pub(crate) struct Jobs {
     running: usize,
     /// When a job last came back, or when the first of the running ones was started.
     moved: Instant,
-    /// When each load or quick apply began that a client may be waiting for. A group has one of those at a time.
+    /// When each load, forecast or quick apply began that a client may be waiting for. A group has one of those at a time.
     awaited: FxHashMap<GroupId, Instant>,
     /// How long the oldest of those had taken, when that was last measured.
     pub delay: Duration,
@@ -220,8 +228,9 @@ impl Jobs {
 
 impl Env {
     pub fn start(&mut self, work: Work) {
-        if let Work::Load { group, background: false } | Work::Apply { advance: Advance { group, .. }, .. } =
-            work
+        if let Work::Load { group, background: false }
+        | Work::Apply { advance: Advance { group, .. }, .. }
+        | Work::Forecast(Outlook { group, .. }) = work
         {
             self.jobs.awaited.insert(group, self.now);
         }
@@ -282,8 +291,10 @@ impl Job {
     /// tenant's.
     pub fn tenant(&self) -> Tenant {
         match &self.0 {
-            Work::Apply { advance, .. } | Work::ApplyAtLength { advance, background: false } => {
-                let txns = advance.entries.iter().flat_map(|entry| entry.txns.iter());
+            Work::Apply { advance: Advance { entries, .. }, .. }
+            | Work::ApplyAtLength { advance: Advance { entries, .. }, background: false }
+            | Work::Forecast(Outlook { entries, .. }) => {
+                let txns = entries.iter().flat_map(|entry| entry.txns.iter());
                 txns.map(|txn| txn.tenant).max().unwrap_or_default()
             }
             _ => Tenant::default(),
@@ -310,7 +321,7 @@ impl Job {
             | Work::Install { background, .. }
             | Work::ApplyAtLength { background, .. }
             | Work::FetchReply { background, .. } => background,
-            Work::Apply { .. } | Work::Recheck(_) => false,
+            Work::Apply { .. } | Work::Forecast(_) | Work::Recheck(_) => false,
             Work::Replace { .. } | Work::Compare(_) | Work::ReadHistory { .. } => true,
             Work::Prove { .. } | Work::Examine(_) => true,
             Work::ApplyInBulk(_) | Work::ListGroups { .. } | Work::DropKnown { .. } => true,
@@ -331,8 +342,9 @@ impl Job {
     /// Whether the job is a small write, which would gain from [`Job::run_together`].
     pub fn is_small_write(&self) -> bool {
         match &self.0 {
-            Work::Apply { advance, .. } => {
-                advance.entries.iter().map(Entry::size).sum::<usize>() <= SMALL_WRITE
+            Work::Apply { advance: Advance { entries, .. }, .. }
+            | Work::Forecast(Outlook { entries, .. }) => {
+                entries.iter().map(Entry::size).sum::<usize>() <= SMALL_WRITE
             }
             Work::Install { page, keeps_readable: false, .. } => page.rows.len() <= SMALL_WRITE,
             _ => false,
@@ -386,6 +398,7 @@ impl Job {
                 let advanced = memory.advance(advance, Effort::Quick).ok();
                 advanced.map(|advanced| Finished::Written(Written::applied(advance, advanced)))
             }
+            Work::Forecast(outlook) => Written::foreseen(memory, outlook).ok().map(Finished::Written),
             Work::Compare(digests) => {
                 // The real disk is left with the digests that differ, and those that memory does not have.
                 digests.retain(|&(group, slot, theirs)| {
@@ -405,6 +418,7 @@ impl Job {
             Work::Apply { advance, .. } => {
                 Finished::Written(Written::applied(&advance, disk.advance(&advance, Effort::Quick)?))
             }
+            Work::Forecast(outlook) => Finished::Written(Written::foreseen(disk, &outlook)?),
             Work::ApplyAtLength { advance, .. } => {
                 Finished::WrittenAtLength(Written::applied(&advance, disk.advance(&advance, Effort::Long)?))
             }

@@ -255,8 +255,15 @@ pub enum GroupMessage {
     Entry(Vote),
     /// A vote, which goes to every replica. Each of them counts votes, so there is no commit message. The
     /// leader's vote carries the entry, and so asks for the listener's vote. `decided` is copied from the
-    /// request that the vote answers.
-    Vote { slot: Slot, ballot: Ballot, decided: Slot, grants: Grants, entry: Option<Entry> },
+    /// request that the vote answers. `forecast` is as in `Forecast`, if it was ready in time.
+    Vote {
+        slot: Slot,
+        ballot: Ballot,
+        decided: Slot,
+        grants: Grants,
+        entry: Option<Entry>,
+        forecast: Option<Testimony>,
+    },
     /// Asks for a vote on an entry too large for the stream. When the leader asked, it knew the log to be
     /// decided up to `decided`.
     Accept { slot: Slot, ballot: Ballot, decided: Slot, entry: Entry },
@@ -289,6 +296,8 @@ pub enum GroupMessage {
     Invite { leader: Ballot },
     /// Tells what the sender has just applied, or answers `AskTestimony`.
     Testimony(Testimony),
+    /// What the sender will testify if the entries that it has voted for under that ballot are chosen.
+    Forecast { ballot: Ballot, testimony: Testimony },
     /// The sender has applied this slot, and an answer waits until it is confirmed.
     AskTestimony { slot: Slot },
     /// Answers `AskTestimony`: the sender's copy is being repaired or fetched, so it has none to give for now.

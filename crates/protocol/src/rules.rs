@@ -149,6 +149,12 @@ rules! {
     AnswersAreConfirmed,
     /// A confirmation needs two replicas that executed the slot themselves.
     CopiesDoNotConfirm,
+    /// A forecast counts only for a copy that has the very digest which it foretold.
+    ForecastMustMatch,
+    /// A forecast says which of the slots before it its sender has only copied.
+    ForecastNamesItsCopy,
+    /// An apply takes over the rows of a forecast only if that was of the entry which has been chosen.
+    ForecastIsOfTheChosenEntry,
     /// What has been confirmed of one copy says nothing of a state that is installed in its place.
     ConfirmationEndsWithItsCopy,
     /// A repair installs no state that is older than the replica's own, which stands in for its votes.

@@ -6,11 +6,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::ControlFlow;
+use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes};
 use quorate_protocol::{
-    AcceptorState, Advance, Advanced, Batch, Digest, Disk, Effort, Entry, GroupId, Head, History, Page,
-    Provenance, Recheck, Record, ReplicaRecord, Saved, Shard, Slot, Stamp, Stop, Stored, Trail, Vote,
+    AcceptorState, Advance, Advanced, Batch, Digest, Disk, Effort, Entry, Forecast, GroupId, Head, History,
+    Outlook, Page, Provenance, Recheck, Record, ReplicaRecord, Saved, Shard, Slot, Stamp, Stop, Stored,
+    Trail, Vote,
 };
 
 use crate::rows::{Rows, decided, is_expensive};
@@ -66,7 +68,7 @@ impl Group {
     }
 
     fn digest(&self) -> Digest {
-        Digest((self.head.applied.0 << 32 | u64::from(self.mistake)).to_be_bytes())
+        digest_of(self.log_digest, self.mistake)
     }
 
     fn history(&self) -> History {
@@ -106,6 +108,23 @@ fn spoil(outcome: Bytes, mistake: Option<Mistake>) -> Bytes {
         Some(_) => [&outcome[..], WRONG].concat().into(),
         None => outcome,
     }
+}
+
+/// Like a real one, it covers the entries.
+fn digest_of(log_digest: u64, mistake: Mistake) -> Digest {
+    Digest((log_digest << 32 | u64::from(mistake)).to_be_bytes())
+}
+
+/// What a forecast has executed: its entry, and the copy before and after that.
+struct Foreseen {
+    entry: Entry,
+    before: Digest,
+    log_digest: u64,
+    mistake: Mistake,
+}
+
+fn foreseen(forecast: &Forecast) -> &Foreseen {
+    forecast.result.downcast_ref().expect("disk: a forecast is another disk's")
 }
 
 fn chain(log_digest: u64, entry: &Entry) -> u64 {
@@ -433,8 +452,8 @@ impl Drive {
     }
 }
 
-/// A drive, lent to one job.
-pub struct Lent<'a>(pub RefCell<&'a mut Drive>);
+/// A drive, lent to one job, and whether it makes forecasts.
+pub struct Lent<'a>(pub RefCell<&'a mut Drive>, pub bool);
 
 impl Disk for Lent<'_> {
     type Error = Infallible;
@@ -457,7 +476,13 @@ impl Disk for Lent<'_> {
 
     fn advance(&self, advance: &Advance, effort: Effort) -> Result<Advanced, Infallible> {
         let mut drive = self.0.borrow_mut();
-        let Advance { group, entries, head, confirmed, .. } = advance;
+        let Advance { group, entries, head, confirmed, forecasts } = advance;
+        for (forecast, entry) in forecasts.iter().zip(entries) {
+            assert!(
+                foreseen(forecast).entry == *entry,
+                "agreement: the rows of an entry that was not chosen are applied"
+            );
+        }
         let quick = entries.iter().take_while(|entry| !entry.txns.iter().any(is_expensive)).count();
         let is_damaged = drive.visible.is_damaged(*group);
         let taken = match effort {
@@ -494,6 +519,32 @@ impl Disk for Lent<'_> {
             return Ok(Advanced { head, digest: Digest([u8::MAX; 8]), digests_before, outcomes, is_damaged });
         }
         Ok(Advanced { head, digest, digests_before, outcomes, is_damaged })
+    }
+
+    fn forecast(&self, outlook: &Outlook) -> Result<Vec<Forecast>, Infallible> {
+        let (drive, nothing) = (self.0.borrow(), Group::default());
+        let Outlook { group, after, earlier, entries } = outlook;
+        let group = drive.visible.groups.get(group).unwrap_or(&nothing);
+        assert_eq!(group.head.applied, *after, "disk: a forecast does not follow the head");
+        let (mut slot, mut log_digest, mut mistake) = (*after, group.log_digest, group.mistake);
+        for it in earlier.iter().map(foreseen) {
+            if it.before != digest_of(log_digest, mistake) {
+                return Ok(Vec::new());
+            }
+            (slot, log_digest, mistake) = (slot.next(), it.log_digest, it.mistake);
+        }
+        let execute = |entry: &Entry| {
+            let before = digest_of(log_digest, mistake);
+            // Half of the mistakes are made here, and the apply takes them over. The others are made by an apply that
+            // has had to execute its entry again.
+            mistake =
+                drive.next_mistake.filter(|it| it % 2 == 1 && !entry.txns.is_empty()).unwrap_or(mistake);
+            (slot, log_digest) = (slot.next(), chain(log_digest, entry));
+            let result = Arc::new(Foreseen { entry: entry.clone(), before, log_digest, mistake });
+            Forecast { slot, digest: digest_of(log_digest, mistake), installed: group.installed, result }
+        };
+        let is_quick = |entry: &&Entry| self.1 && !group.is_damaged && !entry.txns.iter().any(is_expensive);
+        Ok(entries.iter().take_while(is_quick).map(execute).collect())
     }
 
     fn digest(&self, group: GroupId, slot: Slot) -> Result<Option<Digest>, Infallible> {

@@ -12,16 +12,18 @@ fn play(folder: &str) {
         let path = script.expect("the folder can be read").path();
         println!("{}", path.display());
         goldenscript::run(&mut Script::default(), &path).expect("the script is valid");
-        play_with_idle_pings(&fs::read_to_string(&path).expect("the script can be read"));
+        let script = fs::read_to_string(&path).expect("the script can be read");
+        play_with(&script, &format!("idle_ping_factor={}", Settings::default().idle_ping_factor));
+        play_with(&script, "forecasts=none");
     }
 }
 
-/// Idle nodes ping less often than those of a script. That may change who leads and the order of the answers, but all
-/// that the script waits for must still happen, and no promise may break.
-fn play_with_idle_pings(script: &str) {
-    let cluster = format!("\ncluster idle_ping_factor={}", Settings::default().idle_ping_factor);
+/// Idle nodes ping less often than those of a script, and a disk may decline to forecast. That may change who leads and the
+/// order of the answers, but all that the script waits for must still happen, and no promise may break.
+fn play_with(script: &str, option: &str) {
+    let cluster = format!("\ncluster {option}");
     assert!(script.contains("\ncluster"), "a script has its claim first, and then `cluster`");
-    Script::play(&script.replace("\ncluster", &cluster)).expect("the script holds with slower idle pings");
+    Script::play(&script.replace("\ncluster", &cluster)).expect(option);
 }
 
 macro_rules! folders {

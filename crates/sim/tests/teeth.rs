@@ -95,6 +95,11 @@ fn witness(rule: Rule) -> (&'static str, Option<&'static str>) {
         OnlyExecutionsCount => ("divergence/copies_do_not_outvote_the_truth", Some("repair")),
         AnswersAreConfirmed => ("confirm/a_wrong_execution_gives_no_answer", WRONG),
         CopiesDoNotConfirm => ("confirm/copies_confirm_nothing", WRONG),
+        ForecastMustMatch => ("confirm/a_wrong_forecast_confirms_nothing", WRONG),
+        ForecastNamesItsCopy => ("confirm/a_mere_copy_confirms_nothing_by_its_forecast", WRONG),
+        ForecastIsOfTheChosenEntry => {
+            ("confirm/a_forecast_of_an_entry_that_lost_is_not_applied", Some("agreement"))
+        }
         ConfirmationEndsWithItsCopy => ("confirm/a_confirmation_does_not_outlive_its_copy", WRONG),
         HeadNeverFalls => ("divergence/a_repair_never_lowers_the_head", Some("disk")),
         DamagedCopyDecidesNothing => ("damage/damage_that_an_apply_finds_gives_no_outcome", Some("outcome")),

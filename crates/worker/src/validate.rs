@@ -84,6 +84,7 @@ mod tests {
                     ballot,
                     decided: slot,
                     grants: Default::default(),
+                    forecast: None,
                     entry: Some(entry.clone()),
                 },
                 GroupMessage::Promise { ballot, released: slot, head: Default::default(), votes },

@@ -172,6 +172,11 @@ impl Disputes {
     }
 
     /// How many groups are stopped because their copies here are damaged.
+    /// Whether this replica's copy of the group is to be replaced.
+    pub fn is_condemned(&self, group: GroupId) -> bool {
+        self.stop(group).is_some_and(Stop::is_condemned)
+    }
+
     pub fn count_damaged(&self) -> usize {
         self.damaged().count()
     }

@@ -1,7 +1,7 @@
 //! No answer rests on one replica's execution alone. An outcome or a read waits until its slot is *confirmed*.
 //!
-//! Each replica tells its peers the digest of what it has just applied, as [`Testimony`]. A digest is a running hash, so
-//! two copies that agree after a slot agree on all that came before. A replica takes its own copy for confirmed up to a
+//! Each replica tells its peers the digest of what it applies, as [`Testimony`], with its vote if it can (`forecast.rs`). A digest is
+//! a running hash, so two copies that agree after a slot agree on all that came before. A replica takes its own copy for confirmed up to a
 //! slot in any of these cases:
 //!
 //! - A majority has that digest, and two of those replicas executed the slots themselves. The second execution shows
@@ -27,8 +27,8 @@ use crate::context::Cx;
 use crate::report::Event;
 use crate::rules::Rule;
 use crate::{
-    Answer, Choice, Confirmed, Digest, GroupMessage, History, IfAlone, Instant, MAX_REGIONS, NodeId,
-    Provenance, Quorum, Record, RegionId, ReplicaStatus, Slot, Stop, Testimony, Ticket, TxnId,
+    Answer, Choice, Confirmed, Digest, GroupId, GroupMessage, History, IfAlone, Instant, MAX_REGIONS, NodeId,
+    Provenance, Quorum, Record, RegionId, ReplicaStatus, Slot, Testimony, Ticket, TxnId,
 };
 
 /// How many independent executions must agree. In a cluster of one region, nothing checks the only one.
@@ -127,6 +127,12 @@ impl Confirmations {
         self.witness(region).testified = slot;
     }
 
+    /// That peer has applied at least that slot.
+    pub fn note_reached(&mut self, region: RegionId, slot: Slot) {
+        let testified = &mut self.witness(region).testified;
+        *testified = slot.max(*testified);
+    }
+
     pub fn note_wanted(&mut self, now: Instant) {
         self.wanted_until = now + PATIENCE;
     }
@@ -145,6 +151,20 @@ impl IdleGroup {
     pub(super) fn is_confirmed(&self, slot: Slot) -> bool {
         let is_this_copy = self.provenance.is_some_and(|it| it.installed <= slot);
         (is_this_copy && slot <= self.acceptor.confirmed.slot) || Rule::AnswersAreConfirmed.is_off()
+    }
+
+    /// A copy that is to be replaced gives none.
+    pub fn testimony_for_peers(&self, cx: &Cx, id: GroupId) -> Option<Testimony> {
+        self.testimony().filter(|_| !cx.env.disputes.is_condemned(id))
+    }
+
+    fn testimony(&self) -> Option<Testimony> {
+        let mut copy = self.provenance?;
+        // The slots that the recheck has left out had been confirmed before.
+        if self.is_rechecked {
+            copy.installed = Slot(0);
+        }
+        Some(Testimony::new(self.head.applied, copy, self.acceptor.confirmed.slot, self.acceptor))
     }
 
     /// The last slot that is confirmed, and whether that is the last that has been applied.
@@ -189,13 +209,14 @@ impl Group {
         kept.extend(digests_before);
         let useful = self.state.head.applied.since(self.state.acceptor.confirmed.slot) as usize;
         kept.drain(..kept.len().saturating_sub(useful.min(History::MAX_DIGESTS)));
-        self.testify(cx);
+        let is_foretold = self.forecasts.note_applied(self.applied(), digest);
+        self.testify(cx, is_foretold);
     }
 
     /// The copy has been replaced, or has become unreadable.
     pub(super) fn note_replaced(&mut self, cx: &mut Cx, provenance: Option<Provenance>) {
         self.forget_copy(cx, provenance);
-        self.testify(cx);
+        self.testify(cx, false);
     }
 
     /// The disk has been asked about a copy that it has mended.
@@ -220,46 +241,39 @@ impl Group {
         it.witnesses.iter_mut().for_each(|it| (it.agreed, it.contradicted) = (None, None));
         (it.ask_at, self.state.is_rechecked) = Default::default();
         it.digests_before.clear();
+        self.forecasts.forget_own();
         cx.env.disputes.forget_failed_recheck(self.id);
         self.drop_held(cx);
     }
 
-    /// Weighs the testimony that has waited for the state that this replica now has, and gives its own. A replica that
-    /// catches up on millions of groups gives none unless it is asked.
-    fn testify(&mut self, cx: &mut Cx) {
+    /// Weighs the testimony that has waited for the state that this replica now has, and gives its own unless it has
+    /// foretold that. A replica that catches up on millions of groups gives none unless it is asked.
+    fn testify(&mut self, cx: &mut Cx, is_foretold: bool) {
         let (applied, mut ahead) = (self.applied(), std::mem::take(&mut self.confirmations.ahead));
         for (region, testimony) in ahead.extract_if(.., |(_, it)| it.slot <= applied) {
             self.compare(cx, region, testimony);
         }
         self.confirmations.ahead = ahead;
+        self.compare_forecasts(cx);
         self.weigh(cx);
-        if let Some(testimony) = self.testimony_for_peers(cx)
+        if let Some(testimony) = self.state.testimony_for_peers(cx, self.id)
             && !self.is_background(cx)
         {
             self.confirmations.lingers_until = Some(cx.now() + PATIENCE);
-            self.tell_all(cx, testimony);
+            if !is_foretold {
+                self.tell_all(cx, testimony);
+            }
         }
-    }
-
-    /// A copy that is to be replaced gives none.
-    fn testimony_for_peers(&self, cx: &Cx) -> Option<Testimony> {
-        self.testimony().filter(|_| !cx.env.disputes.stop(self.id).is_some_and(Stop::is_condemned))
-    }
-
-    fn testimony(&self) -> Option<Testimony> {
-        let mut copy = self.state.provenance?;
-        // The slots that the recheck has left out had been confirmed before.
-        if self.state.is_rechecked {
-            copy.installed = Slot(0);
-        }
-        Some(Testimony::new(self.applied(), copy, self.confirmed(), self.state.acceptor))
     }
 
     /// This replica's testimony is worth more than when it last gave it.
     pub(super) fn testify_anew(&mut self, cx: &mut Cx) {
         self.confirmations.lingers_until = Some(cx.now() + PATIENCE);
         self.weigh(cx);
-        self.testimony_for_peers(cx).into_iter().for_each(|testimony| self.tell_all(cx, testimony));
+        self.state
+            .testimony_for_peers(cx, self.id)
+            .into_iter()
+            .for_each(|testimony| self.tell_all(cx, testimony));
     }
 
     /// A peer has applied that slot, and an answer there waits for it.
@@ -270,7 +284,7 @@ impl Group {
         }
         // Script: confirm/two_executions_are_enough_while_a_third_copy_is_repaired
         let is_out = self.catch_up.is_transferring() || self.catch_up.is_stranded(cx);
-        let own = self.testimony_for_peers(cx).filter(|it| it.slot >= slot || !is_out);
+        let own = self.state.testimony_for_peers(cx, self.id).filter(|it| it.slot >= slot || !is_out);
         cx.tell(peer, self.id, own.map_or(GroupMessage::Abstain, GroupMessage::Testimony));
         if own.is_some() {
             self.recheck_if_useful(cx);
@@ -298,6 +312,7 @@ impl Group {
     }
 
     fn tell_all(&self, cx: &mut Cx, testimony: Testimony) {
+        cx.env.count(Event::Testified);
         for peer in cx.replica.peers() {
             cx.env.send(peer, crate::Message::Group(self.id, GroupMessage::Testimony(testimony)));
         }
@@ -333,7 +348,7 @@ impl Group {
         }
     }
 
-    fn compare(&mut self, cx: &mut Cx, region: RegionId, testimony: Testimony) {
+    pub(super) fn compare(&mut self, cx: &mut Cx, region: RegionId, testimony: Testimony) {
         let Some(own) = self.digest_after(testimony.slot) else { return };
         let Witness { agreed, contradicted, .. } = self.confirmations.witness(region);
         if own == testimony.digest {
@@ -349,9 +364,9 @@ impl Group {
     }
 
     /// Confirms as much as the evidence allows.
-    fn weigh(&mut self, cx: &mut Cx) {
+    pub(super) fn weigh(&mut self, cx: &mut Cx) {
         let it = &self.confirmations;
-        let (own, region) = (self.testimony(), cx.region());
+        let (own, region) = (self.state.testimony(), cx.region());
         let peers = it.witnesses.iter().filter(|it| it.region != region);
         let all = || peers.clone().filter_map(|it| it.agreed.as_ref()).chain(&own);
         // The last slot on which so many of the replicas agree that executed all after `executed`, if that is given.
@@ -414,7 +429,7 @@ impl Group {
         self.state.written = cx.env.writer.open();
         cx.env.writer.write_lazily(Record::AcceptorState(self.id, self.state.acceptor));
         if std::mem::take(&mut self.confirmations.is_to_be_shared)
-            && let Some(testimony) = self.testimony_for_peers(cx)
+            && let Some(testimony) = self.state.testimony_for_peers(cx, self.id)
         {
             self.tell_all(cx, testimony);
         }

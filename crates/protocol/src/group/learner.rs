@@ -41,7 +41,7 @@ pub(super) struct Learner {
     pub ready_bytes: usize,
     /// Whether a quick apply has declined the first of the ready entries, which has not been applied since.
     pub needs_long_apply: bool,
-    /// Whether a job is changing the group's rows.
+    /// Whether a job is changing the group's rows, or executing entries on them for a forecast.
     pub is_writing: bool,
     /// What is known of each slot after the applied one.
     slots: Instances,
@@ -425,20 +425,18 @@ impl Group {
         // A damaged copy may be mended at any moment, and need not turn out to be the confirmed one.
         let may_trim = self.state.provenance.is_some() && self.is_choice_saved(cx);
         let confirmed = if may_trim { self.confirmed() } else { Slot(0) };
-        let advance = Advance {
-            group: self.id,
-            entries: offered.cloned().collect(),
-            head,
-            confirmed,
-            forecasts: Vec::new(),
-        };
+        let entries = Vec::from_iter(offered.cloned());
+        let advance =
+            Advance { group: self.id, forecasts: self.forecasts_of(&entries), entries, head, confirmed };
         if is_long {
             cx.env.count(Event::LongApply);
             cx.env.start(Work::ApplyAtLength { advance, background: self.is_background(cx) });
         } else if self.is_background(cx) {
             cx.env.apply_in_bulk(advance);
         } else {
-            let can_wait = !self.has_clients() && !head.lease_regions.contains(cx.region());
+            // Whatever is in flight behind it cannot be forecast meanwhile.
+            let is_calm = self.learner.heard <= head.applied && !self.state.usage.is_hot(cx.now());
+            let can_wait = is_calm && !self.has_clients() && !head.lease_regions.contains(cx.region());
             cx.env.start(Work::Apply { advance, can_wait });
         }
     }
@@ -447,6 +445,7 @@ impl Group {
         self.learner.is_writing = false;
         let outcomes = match change {
             Change::Staged => return,
+            Change::Foreseen(forecasts) => return self.on_forecasts_made(cx, forecasts),
             Change::Applied { head, .. } if head.applied == self.applied() => {
                 return self.learner.needs_long_apply = true;
             }

@@ -5,6 +5,7 @@ mod catch_up;
 mod choice;
 mod confirm;
 mod fence;
+mod forecast;
 mod give_way;
 mod learner;
 mod missing;
@@ -24,6 +25,7 @@ use std::time::Duration;
 use catch_up::CatchUp;
 use confirm::Confirmations;
 pub(crate) use confirm::EXECUTIONS;
+use forecast::Forecasts;
 use give_way::GivenWay;
 use learner::Learner;
 use placement::Usage;
@@ -160,15 +162,18 @@ impl IdleGroup {
     pub fn try_handle(&mut self, cx: &mut Cx, input: &Input) -> bool {
         match *input {
             Input::Read(ticket, Freshness::Current, _, stamp) => self.try_read(cx, ticket, stamp),
-            Input::Message(_, GroupMessage::Vote { slot, ballot, entry: None, .. }) => {
-                slot <= self.head.applied && ballot <= self.leader
+            Input::Message(_, GroupMessage::Vote { slot, ballot, entry: None, forecast, .. }) => {
+                let is_news = forecast.is_some() && slot > self.acceptor.confirmed.slot;
+                slot <= self.head.applied && ballot <= self.leader && !is_news
             }
             Input::Message(_, GroupMessage::Promised { ballot }) => ballot <= self.acceptor.promise,
             Input::Confirm(ticket, slot, _) if self.is_confirmed(slot) => {
                 cx.env.answer(ticket, Answer::Readable);
                 true
             }
-            Input::Message(_, GroupMessage::Testimony(it)) => it.slot <= self.acceptor.confirmed.slot,
+            Input::Message(_, GroupMessage::Testimony(it) | GroupMessage::Forecast { testimony: it, .. }) => {
+                it.slot <= self.acceptor.confirmed.slot
+            }
             _ => false,
         }
     }
@@ -183,6 +188,7 @@ pub(crate) struct Group {
     queue: Queue,
     reads: Reads,
     confirmations: Confirmations,
+    forecasts: Forecasts,
     is_rechecking: bool,
     catch_up: CatchUp,
     /// While a job installs a state: the choice that the state goes back to.
@@ -207,6 +213,7 @@ impl Group {
             queue: Queue::default(),
             reads: Reads::default(),
             confirmations: Confirmations::default(),
+            forecasts: Forecasts::default(),
             is_rechecking: false,
             catch_up: CatchUp::default(),
             arriving_choice: None,
@@ -228,6 +235,7 @@ impl Group {
             queue,
             reads,
             confirmations,
+            forecasts,
             is_rechecking,
             catch_up,
             arriving_choice,
@@ -239,6 +247,7 @@ impl Group {
         } = self;
         (*own_id, *own_state, *progressed, *next_review) = (id, *state, now, now + REVIEW_EVERY);
         learner.reset(state.head);
+        forecasts.reset();
         (*arriving_choice, *transit) = Default::default();
         (*proposer, *queue, *reads, *confirmations, *is_rechecking, *catch_up, *withheld, *given_way) =
             Default::default();
@@ -371,8 +380,9 @@ impl Group {
             GroupMessage::Proposals { leader, last, until } => self.on_proposals(cx, leader, last, until),
             GroupMessage::AskEntry { slot, ballot } => self.on_ask_entry(cx, peer, slot, ballot),
             GroupMessage::Entry(vote) => self.proposer.on_entry(&vote),
-            GroupMessage::Vote { slot, ballot, decided, grants, entry } => {
+            GroupMessage::Vote { slot, ballot, decided, grants, entry, forecast } => {
                 self.hear_ballot(cx, ballot);
+                forecast.into_iter().for_each(|forecast| self.on_forecast(cx, peer.region, ballot, forecast));
                 self.learner.count(cx.env, peer.region, slot, ballot, decided, grants);
                 if let Some(entry) = entry {
                     self.on_accept(cx, peer, Vote { slot, ballot, entry }, decided);
@@ -409,6 +419,9 @@ impl Group {
             GroupMessage::Turn => self.on_turn(cx, peer),
             GroupMessage::Invite { leader } => self.on_invite(cx, leader),
             GroupMessage::Testimony(testimony) => self.on_testimony(cx, peer, testimony),
+            GroupMessage::Forecast { ballot, testimony } => {
+                self.on_forecast(cx, peer.region, ballot, testimony)
+            }
             GroupMessage::AskTestimony { slot } => self.on_ask_testimony(cx, peer, slot),
             GroupMessage::Abstain => self.on_abstain(cx, peer),
         }
@@ -424,9 +437,14 @@ impl Group {
         }
     }
 
-    /// Whether the input is a vote under the leader that the group knows already.
+    /// Whether the input is a vote that can only add to a tally, under the leader that the group knows already.
     pub fn is_ordinary_vote(&self, input: &Input) -> bool {
-        matches!(*input, Input::Voted { ballot, .. } | Input::Message(_, GroupMessage::Vote { ballot, .. }) if ballot == self.state.leader)
+        let (Input::Voted { slot, ballot, .. }
+        | Input::Message(_, GroupMessage::Vote { slot, ballot, entry: None, .. })) = *input
+        else {
+            return false;
+        };
+        ballot == self.state.leader && slot > self.applied()
     }
 
     /// Whether an ordinary vote has left nothing for [`Group::advance`] to do, as most of a slot's votes do.
@@ -460,6 +478,7 @@ impl Group {
             self.advance_reads(cx);
             self.place(cx);
             self.lead_or_follow(cx, is_poll, is_review);
+            self.forecast_next(cx);
         }
         self.fetch_if_behind(cx);
         self.review_stranding(cx);
@@ -497,7 +516,10 @@ impl Group {
     /// is among them, its status has changed, and it gives up whatever it was doing for clients.
     pub fn forget(&mut self, cx: &mut Cx, regions: RegionSet) {
         self.withheld.clear();
-        regions.iter().for_each(|region| self.confirmations.set_testified(region, Slot(0)));
+        for region in regions.iter() {
+            self.confirmations.set_testified(region, Slot(0));
+            self.forecasts.forget_peer(region);
+        }
         if !Rule::ForgetSuperseded.is_off() {
             self.learner.forget_votes(regions);
             self.proposer.forget_promises(regions);

@@ -10,7 +10,7 @@ use super::Group;
 use crate::context::Cx;
 use crate::job::Work;
 use crate::report::Event;
-use crate::{Fork, Recheck, Slot, Stop};
+use crate::{Fork, Recheck, Slot};
 
 impl Group {
     /// An answer or a ruling waits for a confirmation, here or at a peer.
@@ -20,7 +20,7 @@ impl Group {
             self.state.provenance.is_some_and(|it| self.is_in_doubt(cx, it.installed, self.applied()));
         let is_settled = self.state.is_rechecked
             || cx.env.disputes.failed_recheck(self.id).is_some()
-            || cx.env.disputes.stop(self.id).is_some_and(Stop::is_condemned);
+            || cx.env.disputes.is_condemned(self.id);
         if is_in_doubt && !is_settled && !self.is_rechecking {
             self.is_rechecking = true;
             cx.env.start(Work::Recheck(self.id));

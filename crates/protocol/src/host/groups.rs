@@ -14,7 +14,7 @@ use crate::job::{Change, Work, Written};
 use crate::report::Event;
 use crate::{
     Answer, Ballot, GroupId, GroupMessage, Instant, NodeId, RegionSet, ReplicaStatus, Report, Shard, Slot,
-    Stored,
+    Stored, Testimony,
 };
 
 /// An idle group leaves the cache after one or two sweeps of this many seconds, even if there is room.
@@ -196,6 +196,16 @@ impl Host {
         busy.get(&id)
             .map(|it| it.group.confirmation())
             .or_else(|| Some(cache.get_mut(id, false)?.confirmation()))
+    }
+
+    /// What this replica's vote says of its slot, as it leaves.
+    pub(super) fn forecast_for_vote(&mut self, id: GroupId, slot: Slot, ballot: Ballot) -> Option<Testimony> {
+        let replica = self.replicas.get_mut(id.shard(self.env.settings.shards))?;
+        let (cx, Groups { busy, cache, .. }) = (&Cx { env: &mut self.env, replica }, &mut self.groups);
+        match busy.get_mut(&id) {
+            Some(busy) => busy.group.forecast_for_vote(cx, slot, ballot),
+            None => cache.get_mut(id, false)?.testimony_for_peers(cx, id),
+        }
     }
 
     /// Whether too few of the group's replicas can be heard to confirm anything.

@@ -565,6 +565,7 @@ impl Host {
     /// since the vote was cast.
     fn send_vote(&mut self, vote: OwnVote) {
         let OwnVote { group, slot, ballot, decided, cast, request } = vote;
+        let forecast = self.forecast_for_vote(group, slot, ballot);
         let env = &mut self.env;
         let Some(replica) =
             self.replicas.get(group.shard(env.settings.shards)).filter(|replica| replica.is_good())
@@ -590,7 +591,7 @@ impl Host {
             }
             env.send(
                 peer,
-                Message::Group(group, GroupMessage::Vote { slot, ballot, decided, grants, entry }),
+                Message::Group(group, GroupMessage::Vote { slot, ballot, decided, grants, entry, forecast }),
             );
         }
         if self.groups.is_busy(group) {

@@ -7,6 +7,7 @@ use quorate_protocol::{LeasePolicy, Quorum, Settings};
 
 use super::draw::Draw;
 use super::episode::{Episode, Kind};
+use crate::names::Nodes;
 use crate::world::{Cue, MILLIS, Micros, Pace, SECOND, Setup};
 
 /// One random run, before it has begun.
@@ -57,6 +58,11 @@ impl Plan {
             link_timeout: random.one_of(&[100 * MILLIS, SECOND, 60 * SECOND]),
             conflicts: seed.is_multiple_of(5),
             strained_until: if seed % 17 == 3 { 5 * SECOND } else { 0 },
+            forecasters: match seed % 19 {
+                0..3 => Nodes::default(),
+                3..6 => Nodes::of_regions(Rng::with_seed(seed).regions(quorum)),
+                _ => Nodes::ALL,
+            },
             seed: random.u64(..),
         };
         let length = random.u64(2 * SECOND..12 * SECOND);

@@ -154,10 +154,12 @@ fn setup(options: &[(String, String)], base: Option<Settings>) -> Result<Setup, 
     // Settings that were drawn for a shaken script keep the slower idle pings that nodes use.
     let steady = Settings { idle_ping_factor: 1, ..Settings::default() };
     let mut settings = Settings { shards: 1, ..base.unwrap_or(steady) };
+    let mut forecasters = Nodes::ALL;
     for (name, value) in options {
         match (name.as_str(), value.as_str()) {
             ("readers", "all") => settings.lease_policy = LeasePolicy::All,
             ("readers", "none") => settings.lease_policy = LeasePolicy::None,
+            ("forecasts", "none") => forecasters = Nodes::default(),
             ("regions", _) => settings.quorum = value.parse::<usize>()?.try_into()?,
             ("shards", _) => settings.shards = value.parse()?,
             ("lease", _) => settings.lease = Duration::from_millis(value.parse()?),
@@ -186,6 +188,7 @@ fn setup(options: &[(String, String)], base: Option<Settings>) -> Result<Setup, 
         link_timeout: 10 * LIMIT,
         conflicts: false,
         strained_until: 0,
+        forecasters,
         seed: 0,
     })
 }

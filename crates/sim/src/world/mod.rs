@@ -50,6 +50,8 @@ pub struct Setup {
     pub conflicts: bool,
     /// Until then, hosts are told at random how full their links are, and every clogged lane crawls.
     pub strained_until: Micros,
+    /// The nodes whose disks make forecasts. The others decline, as a real one does that is short of memory.
+    pub forecasters: Nodes,
     pub seed: u64,
 }
 

@@ -150,9 +150,10 @@ impl World {
     pub(super) fn run(&mut self, node: Node, job: Job, asked: u64) {
         self.last_busy = self.now();
         self.note(format_args!("{node} runs {job:?}"));
+        let forecasts = self.setup.forecasters.contains(node);
         let drive = &mut self.machine(node).drive;
         let before = drive.unsynced.len();
-        let Ok(done) = job.run(&Lent(RefCell::new(drive)));
+        let Ok(done) = job.run(&Lent(RefCell::new(drive), forecasts));
         let (changes, misrechecked) =
             (Vec::from_iter(drive.unsynced.range(before..).cloned()), drive.misrechecked.take());
         self.oracle.misapplied.extend(misrechecked);
