@@ -1,11 +1,16 @@
-//! A bounded cache of idle groups. It saves a load from disk, and remembers which regions use each group.
+//! A bounded cache of idle groups. It saves a load from disk, and remembers which regions use each group, even after it has
+//! evicted that. Script: placement/what_was_learnt_outlasts_an_eviction
 
 use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
 
-use crate::group::IdleGroup;
-use crate::{GroupId, Seq};
+use crate::GroupId;
+use crate::context::Env;
+use crate::group::{Habits, IdleGroup};
+
+/// The habits of at least this many evicted groups are kept, however small the cache.
+const LEAST_HABITS: usize = 4096;
 
 /// The cache evicts by second chance: a group is dropped if it has not been used during one sweep of the
 /// queue.
@@ -13,6 +18,8 @@ use crate::{GroupId, Seq};
 pub(crate) struct Cache {
     groups: FxHashMap<GroupId, Cached>,
     queue: VecDeque<GroupId>,
+    /// The habits of the evicted groups whose placement may yet change. The older half is dropped when the newer is full.
+    habits: [FxHashMap<GroupId, Habits>; 2],
 }
 
 #[derive(Clone, Debug)]
@@ -45,26 +52,39 @@ impl Cache {
 
     /// Considers the `steps` oldest groups for eviction. A group whose last write is not synced stays,
     /// because a load from the disk could miss that write.
-    pub fn sweep(&mut self, steps: usize, synced: Seq) {
+    pub fn sweep(&mut self, steps: usize, env: &Env) {
         for _ in 0..steps {
             let Some(id) = self.queue.pop_front() else { return };
             let Some(cached) = self.groups.get_mut(&id) else { continue };
-            if std::mem::take(&mut cached.used) || cached.group.written() > synced {
+            if std::mem::take(&mut cached.used) || cached.group.written() > env.writer.synced() {
                 self.queue.push_back(id);
-            } else {
-                self.groups.remove(&id);
+                continue;
             }
+            if let Some(habits) = cached.group.habits(env.me.region) {
+                if self.habits[0].len() >= env.settings.cached_groups.max(LEAST_HABITS) {
+                    self.habits.swap(0, 1);
+                    self.habits[0].clear();
+                }
+                self.habits[0].insert(id, habits);
+            }
+            self.groups.remove(&id);
         }
     }
 
-    /// Evicts groups while there are more than `size`. It takes only a few steps, so the cache may stay too
+    /// What had been learnt of a group that is being loaded again.
+    pub fn take_habits(&mut self, id: GroupId) -> Habits {
+        let [newer, older] = self.habits.each_mut().map(|half| half.remove(&id));
+        newer.or(older).unwrap_or_default()
+    }
+
+    /// Evicts groups while there are too many. It takes only a few steps, so the cache may stay too
     /// large for a moment.
-    pub fn shrink_to(&mut self, size: usize, synced: Seq) {
+    pub fn shrink(&mut self, env: &Env) {
         for _ in 0..16 {
-            if self.len() <= size {
+            if self.len() <= env.settings.cached_groups {
                 return;
             }
-            self.sweep(1, synced);
+            self.sweep(1, env);
         }
     }
 

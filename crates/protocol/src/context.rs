@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use crate::backlog::Backlog;
 use crate::divergence::Disputes;
+use crate::group::Applications;
 use crate::job::Jobs;
 use crate::link::{Link, Links};
 use crate::replica::Replica;
@@ -31,6 +32,7 @@ pub(crate) struct Env {
     pub random: Random,
     /// How many more groups may change their lease regions in this second.
     pub changes_left: u32,
+    pub applications: Applications,
     /// Whether the groups that are catching up held too many entries between them, when that was last measured.
     pub is_short_of_memory: bool,
     pub unapplied_shares: UnappliedShares,

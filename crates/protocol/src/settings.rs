@@ -29,6 +29,8 @@ pub struct Settings {
     pub shards: u16,
     /// How each group's lease regions are chosen.
     pub lease_policy: LeasePolicy,
+    /// How many groups' first reads in a second make this region a lease region, beyond those that its reads under a lease earn.
+    pub first_reads: u32,
     /// How long a grant lasts, and so the longest that a write waits for a lease region. At most 1 s.
     pub lease: Duration,
     /// The time between pings on a link, while no barrier needs one sooner.
@@ -40,7 +42,7 @@ pub struct Settings {
     pub suspect_after: Duration,
     /// A read or a commit that has waited this long is answered `Unavailable`.
     pub request_timeout: Duration,
-    /// How many idle groups stay in memory, with what is known of who uses them.
+    /// How many idle groups stay in memory, with what is known of who uses them. That is kept for up to twice as many more.
     pub cached_groups: usize,
     /// With this many groups under way, a node takes on no more for its peers.
     pub busy_groups: usize,
@@ -84,6 +86,7 @@ impl Default for Settings {
             quorum: Quorum::FIVE,
             shards: 256,
             lease_policy: LeasePolicy::default(),
+            first_reads: 50,
             lease: Duration::from_millis(500),
             ping_every: Duration::from_millis(50),
             idle_ping_factor: 2,

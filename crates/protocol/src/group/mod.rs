@@ -29,6 +29,7 @@ use forecast::Forecasts;
 use give_way::GivenWay;
 use learner::Learner;
 use placement::Usage;
+pub(crate) use placement::{Applications, Habits};
 use proposer::Proposer;
 use queue::{Queue, Requester};
 use reads::Reads;
@@ -136,9 +137,9 @@ pub(crate) struct IdleGroup {
 
 impl IdleGroup {
     /// The state of a group that has just been read from the disk.
-    pub fn loaded(stored: &Stored) -> IdleGroup {
+    pub fn loaded(stored: &Stored, habits: Habits) -> IdleGroup {
         let &Stored { acceptor, head, provenance, .. } = stored;
-        let (is_rechecked, usage, turns, written, choice_written) = Default::default();
+        let (is_rechecked, turns, written, choice_written) = Default::default();
         IdleGroup {
             acceptor,
             head,
@@ -146,7 +147,7 @@ impl IdleGroup {
             is_rechecked,
             leader: acceptor.promise.max(head.ballot),
             told_until: Instant::default(),
-            usage,
+            usage: Usage::resuming(habits),
             turns,
             written,
             choice_written,

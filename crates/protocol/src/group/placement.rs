@@ -2,11 +2,11 @@
 //! replicas report.
 //!
 //! Everything here is counted in requests and not in time, so idleness changes nothing. It is a guess that is
-//! kept in a bounded cache: losing it costs a few slow requests, and never a wrong answer.
+//! kept only in memory: losing it costs a few slow requests, and never a wrong answer.
 
 use std::time::Duration;
 
-use super::Group;
+use super::{Group, IdleGroup};
 use crate::context::Cx;
 use crate::report::Event;
 use crate::writer::AfterSync;
@@ -21,28 +21,39 @@ const REPORT_AT: u8 = 6;
 /// A lease region is dropped once the others have reported this many requests each while it has reported
 /// none.
 const SILENT: u8 = 24;
-/// A lease region is dropped when writes have lost this many milliseconds more than its reads have gained.
-const DEBT_MS: i16 = 2000;
+/// A region's reads make up for later writes that wait for it, but for no more than this many milliseconds.
+const CREDIT_MS: i16 = 2000;
+/// A lease region is dropped when writes have lost this much more than its reads have gained. That is a little more than the
+/// reads which it may not have reported yet.
+const DEBT_MS: i16 = 300;
 /// A group is hot while it takes this many transactions within `HOT_WINDOW`.
 const HOT_TXNS: u16 = 32;
 const HOT_WINDOW: Duration = Duration::from_millis(1500);
 const INVITE_EVERY: Duration = Duration::from_secs(1);
 
-/// Who has used a group lately.
+/// What has been learnt of who uses a group. It outlasts the group's eviction from memory.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Usage {
+pub(crate) struct Habits {
     /// This replica's reads since its last report: plain, and for update.
     unreported: (u8, u8),
+    /// Whether this region has asked to become a lease region since it last was one.
+    has_applied: bool,
     /// For each region: the time that its reads would have saved as a lease region, less the time that writes
     /// would have lost by waiting for it.
     credit_ms: [i16; MAX_REGIONS],
     silence: [u8; MAX_REGIONS],
     /// Where recent writes came from.
     writes: [u16; MAX_REGIONS],
-    halved: Instant,
     /// The region and the length of the latest unbroken run of reads for update from outside the lease
     /// regions.
     streak: (RegionId, u8),
+}
+
+/// Who has used a group lately.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Usage {
+    pub habits: Habits,
+    halved: Instant,
     window: (Instant, u16),
     hot_until: Instant,
     next_invite: Instant,
@@ -53,6 +64,10 @@ pub(super) struct Usage {
 }
 
 impl Usage {
+    pub fn resuming(habits: Habits) -> Usage {
+        Usage { habits, ..Usage::default() }
+    }
+
     pub fn is_hot(&self, now: Instant) -> bool {
         now < self.hot_until
     }
@@ -61,8 +76,9 @@ impl Usage {
         now < self.next_invite
     }
 
-    /// Forgets what this replica knew of the group's use when it last led, which is out of date.
-    pub fn begin_leading(&mut self, now: Instant) {
+    /// Forgets what this replica knew of the group's use when it last led, which is out of date. The lease regions
+    /// have time to report before they are dropped.
+    pub fn begin_leading(&mut self, now: Instant, lease_regions: RegionSet) {
         let next_invite = if self.is_hot(now) { now + INVITE_EVERY } else { now };
         *self = Usage {
             window: self.window,
@@ -71,16 +87,74 @@ impl Usage {
             next_invite,
             ..Usage::default()
         };
+        lease_regions.iter().for_each(|region| self.habits.credit_ms[region.index()] = DEBT_MS);
+    }
+}
+
+impl IdleGroup {
+    /// Counts a plain read under a lease, unless a report or a decision would then be due. Returns whether it has.
+    pub(super) fn try_count_read(&mut self, cx: &mut Cx) -> bool {
+        let (is_settled, Usage { habits, has_changed, .. }) =
+            (self.is_settled_in(cx.region()), &mut self.usage);
+        let (reads, for_update) = &mut habits.unreported;
+        if *has_changed || (!is_settled && 2 * (*reads + 1) + *for_update >= REPORT_AT) {
+            return false;
+        }
+        if is_settled {
+            habits.hear_from(cx.region(), 1);
+        } else {
+            *reads += u8::from(cx.env.settings.lease_policy == LeasePolicy::Adaptive);
+        }
+        habits.has_applied = false;
+        cx.env.applications.earn();
+        true
     }
 
-    /// Counts a plain read, unless a report or a decision would then be due. Returns whether it has.
-    pub fn try_count_read(&mut self, cx: &Cx) -> bool {
-        let (reads, for_update) = &mut self.unreported;
-        let is_quiet = !self.has_changed && 2 * (*reads + 1) + *for_update < REPORT_AT;
-        *reads += u8::from(is_quiet && cx.env.settings.lease_policy == LeasePolicy::Adaptive);
-        is_quiet
+    /// Whether that region leads, and is the only lease region. Its own reads can then change nothing.
+    fn is_settled_in(&self, region: RegionId) -> bool {
+        self.leader.region == region && self.head.lease_regions == RegionSet::NONE.with(region)
     }
 
+    /// What is worth remembering once the group has left the memory of that region's replica.
+    pub fn habits(&self, region: RegionId) -> Option<Habits> {
+        let habits = self.usage.habits;
+        let is_of_use = match self.leader.region == region {
+            true => !self.is_settled_in(region) || habits.streak.1 > 0,
+            false => habits.unreported != (0, 0),
+        };
+        (is_of_use && self.leader.round > 0).then_some(habits)
+    }
+}
+
+/// How many groups a host may ask to become a lease region of, on their first read. Each costs a slot, and an export reads
+/// every group just once. So beyond a few a second they are earned, by reads that a lease has served.
+/// Script: placement/a_scan_of_all_groups_changes_few
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Applications(u32);
+
+impl Applications {
+    /// In reads under a lease.
+    const PRICE: u32 = 16;
+    const MOST: u32 = 500 * Self::PRICE;
+
+    pub fn new(free: u32) -> Applications {
+        Applications(free * Self::PRICE)
+    }
+
+    pub fn top_up(&mut self, free: u32) {
+        self.0 = self.0.max(free * Self::PRICE);
+    }
+
+    fn earn(&mut self) {
+        self.0 += u32::from(self.0 < Self::MOST);
+    }
+
+    fn try_spend(&mut self) -> bool {
+        self.0.checked_sub(Self::PRICE).map(|left| self.0 = left).is_some()
+    }
+}
+
+impl Habits {
     fn hear_from(&mut self, region: RegionId, requests: u8) {
         self.silence = self.silence.map(|silence| silence.saturating_add(requests));
         self.silence[region.index()] = 0;
@@ -102,18 +176,35 @@ fn round_trips_of(cx: &Cx, region: RegionId) -> Option<PerRegion<u16>> {
     Some(cx.env.links.get(cx.healthy_peer(region)?)?.health()?.round_trips_ms)
 }
 
+/// How much later a write from `origin` is released there if it waits for each region's vote. A vote gets there by way of the
+/// leader's request. Script: placement/a_hot_group_drops_a_lease_region_that_never_reads
+fn delays_ms(cx: &Cx, origin: RegionId) -> PerRegion<u16> {
+    let out = cx.env.round_trips_ms();
+    let back = round_trips_of(cx, origin).unwrap_or(out);
+    // A region that the origin cannot hear reaches it through the leader.
+    let back = |at: usize| u32::from(back[at].min(out[at].saturating_add(out[origin.index()])));
+    let arrivals = cx.quorum().each(|it| ((u32::from(out[it.index()]) + back(it.index())) / 2) as u16);
+    let majority_ms = floor_ms(arrivals);
+    arrivals.map(|arrival| arrival.saturating_sub(majority_ms))
+}
+
 impl Group {
+    /// Reports reads to the leader, a few at a time. A region that is no lease region reports its first plain read at once.
     pub(super) fn note_read(&mut self, cx: &mut Cx, freshness: Freshness) {
         let leader = self.state.leader;
         if cx.env.settings.lease_policy != LeasePolicy::Adaptive || leader.round == 0 {
             return;
         }
-        let (reads, for_update) = &mut self.state.usage.unreported;
-        *(if freshness == Freshness::Current { &mut *reads } else { &mut *for_update }) += 1;
-        if 2 * *reads + *for_update < REPORT_AT {
+        let is_lease_region = self.learner.released.lease_regions.contains(cx.region());
+        let Habits { unreported: (reads, for_update), has_applied, .. } = &mut self.state.usage.habits;
+        let is_plain = freshness == Freshness::Current;
+        *(if is_plain { &mut *reads } else { &mut *for_update }) += 1;
+        let applies = is_plain && !is_lease_region && !*has_applied && cx.env.applications.try_spend();
+        *has_applied = !is_lease_region && (*has_applied || applies);
+        if 2 * *reads + *for_update < REPORT_AT && !applies {
             return;
         }
-        let (reads, for_update) = std::mem::take(&mut self.state.usage.unreported);
+        let (reads, for_update) = (std::mem::take(reads), std::mem::take(for_update));
         if leader.region == cx.region() {
             self.on_interest(cx, leader.region, reads, for_update);
         } else if let Some(peer) = cx.healthy_peer(leader.region) {
@@ -128,47 +219,47 @@ impl Group {
     /// such runs are only retries.
     pub(super) fn on_interest(&mut self, cx: &Cx, region: RegionId, reads: u8, for_update: u8) {
         let is_lease_region = self.planned_lease_regions().contains(region);
-        let usage = &mut self.state.usage;
-        usage.has_changed = true;
+        let (is_hot, Usage { habits, has_changed, .. }) =
+            (self.state.usage.is_hot(cx.now()), &mut self.state.usage);
+        *has_changed = true;
         if reads > 0 || is_lease_region {
-            usage.hear_from(region, reads.saturating_add(for_update));
+            habits.hear_from(region, reads.saturating_add(for_update));
             let saved_ms = round_trips_of(cx, region).map_or(0, floor_ms).max(1);
-            let credit = &mut usage.credit_ms[region.index()];
+            let credit = &mut habits.credit_ms[region.index()];
+            // The debt of a region that has been dropped does not count against it in a calm group.
+            let before = if is_lease_region || is_hot { *credit } else { 0.max(*credit) };
             *credit =
-                (i32::from(*credit) + i32::from(reads) * i32::from(saved_ms)).min(DEBT_MS.into()) as i16;
-        } else if !usage.is_hot(cx.now()) {
-            let before = if usage.streak.0 == region { usage.streak.1 } else { 0 };
-            usage.streak = (region, before.saturating_add(for_update));
-            if usage.streak.1 >= SILENT {
-                usage.hear_from(region, u8::MAX);
-                usage.credit_ms[region.index()] = DEBT_MS;
+                (i32::from(before) + i32::from(reads) * i32::from(saved_ms)).min(CREDIT_MS.into()) as i16;
+        } else if !is_hot {
+            let before = if habits.streak.0 == region { habits.streak.1 } else { 0 };
+            habits.streak = (region, before.saturating_add(for_update));
+            if habits.streak.1 >= SILENT {
+                habits.hear_from(region, u8::MAX);
+                habits.credit_ms[region.index()] = CREDIT_MS;
             }
         }
     }
 
     pub(super) fn note_write(&mut self, cx: &Cx, origin: RegionId) {
-        let lease_regions = self.planned_lease_regions();
-        let usage = &mut self.state.usage;
+        let (lease_regions, is_hot) = (self.planned_lease_regions(), self.state.usage.is_hot(cx.now()));
+        let Usage { habits, halved, has_changed, .. } = &mut self.state.usage;
         // Retries come in bursts from one region, so a hot group's last few writes say little.
-        if usage.writes.map(u32::from).iter().sum::<u32>() >= 64 && cx.now().since(usage.halved) > HOT_WINDOW
-        {
-            usage.halved = cx.now();
-            usage.writes = usage.writes.map(|writes| writes / 2);
+        if habits.writes.map(u32::from).iter().sum::<u32>() >= 64 && cx.now().since(*halved) > HOT_WINDOW {
+            *halved = cx.now();
+            habits.writes = habits.writes.map(|writes| writes / 2);
         }
-        usage.writes[origin.index()] = usage.writes[origin.index()].saturating_add(1);
-        usage.has_changed = true;
-        if usage.streak.0 != origin {
-            usage.streak.1 = 0;
+        habits.writes[origin.index()] = habits.writes[origin.index()].saturating_add(1);
+        *has_changed = true;
+        if habits.streak.0 != origin {
+            habits.streak.1 = 0;
         }
-        let round_trips = cx.env.round_trips_ms();
-        let majority_ms = floor_ms(round_trips);
+        let delays_ms = delays_ms(cx, origin);
         for region in cx.quorum().others(cx.region()).filter(|&region| cx.healthy_peer(region).is_some()) {
-            let lost_ms = round_trips[region.index()].saturating_sub(majority_ms);
             // A region that is not yet a lease region builds up no debt in a calm group, so that a user who
             // travels there is served at once.
-            let lowest = if lease_regions.contains(region) || usage.is_hot(cx.now()) { -DEBT_MS } else { 0 };
-            let credit = &mut usage.credit_ms[region.index()];
-            *credit = credit.saturating_sub_unsigned(lost_ms).max(lowest);
+            let lowest = if lease_regions.contains(region) || is_hot { -CREDIT_MS } else { 0 };
+            let credit = &mut habits.credit_ms[region.index()];
+            *credit = credit.saturating_sub_unsigned(delays_ms[region.index()]).max(lowest);
         }
     }
 
@@ -208,7 +299,7 @@ impl Group {
         let (usage, lease_regions) = (&self.state.usage, self.planned_lease_regions());
         let silent = SILENT * lease_regions.count().saturating_sub(1).max(1) as u8;
         let is_wanted = |&region: &RegionId| {
-            let credit = usage.credit_ms[region.index()];
+            let credit = usage.habits.credit_ms[region.index()];
             let pays = if lease_regions.contains(region) {
                 let is_cut_off = |node| !cx.env.is_reachable(node) && cx.env.is_cut_from(node);
                 credit > -DEBT_MS
@@ -216,7 +307,7 @@ impl Group {
             } else {
                 credit > 0 && round_trips_of(cx, region).is_some()
             };
-            (pays && usage.silence[region.index()] < silent)
+            (pays && usage.habits.silence[region.index()] < silent)
                 || (region == cx.region() && usage.is_hot(cx.now()))
         };
         cx.quorum().regions().filter(is_wanted).collect()
@@ -228,7 +319,7 @@ impl Group {
         let lease_regions = Some(self.planned_lease_regions())
             .filter(|&lease_regions| lease_regions != RegionSet::NONE)
             .unwrap_or(cx.quorum().all());
-        let writes = |region: RegionId| usage.writes[region.index()];
+        let writes = |region: RegionId| usage.habits.writes[region.index()];
         let is_clearly_ahead =
             |region: RegionId| writes(region) >= 12 && writes(region) >= writes(cx.region()) * 3 / 2 + 4;
         let others = lease_regions.iter().filter(|&region| cx.healthy_peer(region).is_some());
@@ -239,7 +330,7 @@ impl Group {
 
     /// A hot group is led by its main writer, or else from where its writers reach a majority soonest.
     fn leader_for_crowd(&self, cx: &Cx) -> Option<RegionId> {
-        let writes = self.state.usage.writes.map(u64::from);
+        let writes = self.state.usage.habits.writes.map(u64::from);
         let total = Some(writes.iter().sum::<u64>()).filter(|&total| total >= HOT_TXNS.into())?;
         let cost = |region: RegionId| {
             let trips = round_trips_of(cx, region)?;

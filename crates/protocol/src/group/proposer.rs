@@ -309,7 +309,7 @@ impl Group {
         self.save_acceptor_state(cx);
         self.progressed = cx.now();
         self.proposer.sent = Sent::now(cx);
-        self.state.usage.begin_leading(cx.now());
+        self.state.usage.begin_leading(cx.now(), inherited.lease_regions);
         for slot in (decided.0 + 1..=last.0).map(Slot) {
             let entry = likeliest.remove(&slot);
             cx.env.count(if entry.is_some() { Event::Finished } else { Event::NoOp });

@@ -96,7 +96,7 @@ impl IdleGroup {
             && cx.replica.is_leased_for(cx.env, stamp)
             && has_right_leader
             && self.knows_recent_proposals(cx)
-            && self.usage.try_count_read(cx);
+            && self.try_count_read(cx);
         if is_answered {
             cx.env.count(Event::LeaseRead);
             cx.env.answer(ticket, Answer::Readable);

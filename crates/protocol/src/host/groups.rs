@@ -281,7 +281,7 @@ impl Host {
         }
         if let Some(idle) = group.rest() {
             cache.put(id, idle, is_client);
-            cache.shrink_to(env.settings.cached_groups, env.writer.synced());
+            cache.shrink(env);
             let Busy { group, .. } = entry.remove();
             if spare.len() < MAX_SPARE {
                 spare.push(group);
@@ -306,7 +306,8 @@ impl Host {
         self.groups.loading_bytes -= bytes;
         let replica =
             self.replicas.get_mut(id.shard(self.env.settings.shards)).expect("a shard in use is not deleted");
-        let mut busy = Busy::wake(self.groups.spare.pop(), id, &IdleGroup::loaded(&stored), self.env.now);
+        let idle = IdleGroup::loaded(&stored, self.groups.cache.take_habits(id));
+        let mut busy = Busy::wake(self.groups.spare.pop(), id, &idle, self.env.now);
         busy.group.restore_votes(&stored.votes);
         let cx = &mut Cx { env: &mut self.env, replica };
         busy.group.handle(cx, Input::Mark(mark));
@@ -448,7 +449,7 @@ impl Host {
 
     pub(super) fn age_cache(&mut self) {
         let cache = &mut self.groups.cache;
-        cache.shrink_to(self.env.settings.cached_groups, self.env.writer.synced());
-        cache.sweep(cache.len().div_ceil(SWEEP_SECONDS).min(cache.len() / 64), self.env.writer.synced());
+        cache.shrink(&self.env);
+        cache.sweep(cache.len().div_ceil(SWEEP_SECONDS).min(cache.len() / 64), &self.env);
     }
 }

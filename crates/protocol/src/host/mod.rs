@@ -18,7 +18,7 @@ use crate::backlog::Backlog;
 use crate::context::{Env, Random, UnappliedShares};
 use crate::dense_map::DenseMap;
 use crate::divergence::{Disputes, Purpose};
-use crate::group::Input;
+use crate::group::{Applications, Input};
 use crate::job::{Finished, Jobs, Work};
 use crate::link::Links;
 use crate::replica::Replica;
@@ -81,6 +81,7 @@ impl Host {
         let env = Env {
             now,
             started: now,
+            applications: Applications::new(settings.first_reads),
             me,
             settings,
             links: Links::default(),
@@ -460,6 +461,7 @@ impl Host {
         if self.housekeeping_due <= now {
             self.housekeeping_due = now + HOUSEKEEPING_EVERY;
             self.env.changes_left = CHANGES_PER_SECOND;
+            self.env.applications.top_up(self.env.settings.first_reads);
             self.env.links.age(self.unfinished.is_empty() && !self.groups.has_busy());
             self.measure_held_entries();
             self.save_cursors();

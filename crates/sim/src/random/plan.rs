@@ -40,6 +40,9 @@ impl Plan {
         if seed.is_multiple_of(7) {
             settings.held_bytes = [0, 200][(seed % 2) as usize];
         }
+        if seed % 23 < 5 {
+            settings.first_reads = 0;
+        }
         if seed.is_multiple_of(3) {
             settings.summary_pages = 1;
         }
@@ -87,6 +90,7 @@ pub(crate) fn settings(random: &mut Rng) -> Settings {
         quorum: usual.quorum,
         shards: random.one_of(&[1, 1, 1, 2, 3]),
         lease_policy: random.one_of(&[Adaptive, Adaptive, Adaptive, All, All, None]),
+        first_reads: usual.first_reads,
         lease: Duration::from_millis(lease),
         ping_every: Duration::from_millis(ping_every),
         idle_ping_factor: usual.idle_ping_factor,
