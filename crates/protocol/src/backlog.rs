@@ -31,6 +31,10 @@ pub(crate) struct Backlog {
     /// The groups that lack decided slots which no peer can send. They take no place among the admitted ones.
     pub stranded: BTreeSet<GroupId>,
     pub fetched_bytes: u64,
+    /// Whether this host had nothing to catch up on, when that was last reviewed.
+    pub is_level: bool,
+    /// For how many reviews in a row every peer has been heard, and has said the same.
+    pub peers_level_for: u32,
     /// Until this time, more pages are expected of summaries that reads are waiting for. Catch-up holds back
     /// for them.
     pub summaries_first_until: Instant,

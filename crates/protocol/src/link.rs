@@ -400,6 +400,7 @@ impl Env {
             well: self.is_well(),
             has_room: self.links.vigour == Vigour::HasRoom,
             are_links_full: self.links.state.is_full(),
+            is_behind: !self.backlog.is_level,
             trusted: self
                 .links
                 .all
@@ -487,6 +488,7 @@ mod tests {
                         well: false,
                         has_room: false,
                         are_links_full: false,
+                        is_behind: false,
                         trusted: Vec::new(),
                         suspended: Vec::new(),
                         round_trips_ms: [0; 5].into(),

@@ -80,6 +80,8 @@ pub struct Health {
     pub has_room: bool,
     /// Whether it is holding commits back for its links.
     pub are_links_full: bool,
+    /// Whether it may lack entries that its peers have applied, so that they should keep their logs.
+    pub is_behind: bool,
     /// The peers that it finds healthy.
     pub trusted: Vec<NodeId>,
     /// The peers that it has had to wait out, and that should get no grants.

@@ -38,6 +38,8 @@ pub struct PartitionState {
     pub unlocked: Condvar,
     /// The stamp of the last batch, until a sync has taken it.
     pub unsynced_stamp: Mutex<Option<Stamp>>,
+    /// Whether a peer is away or behind, and so will need this partition's old entries. It is `None` until the protocol has said.
+    pub is_log_needed: Mutex<Option<bool>>,
 }
 
 /// An open store, without its threads.
@@ -80,7 +82,8 @@ impl Parts {
             let windows = Windows::new(format.partitions);
             let memory =
                 Mutex::new(Memory::new(format.shards, tables.clone(), metadata, cache_bytes, windows));
-            PartitionState { memory, unlocked: Condvar::new(), unsynced_stamp: Mutex::default() }
+            let (unlocked, unsynced_stamp, is_log_needed) = Default::default();
+            PartitionState { memory, unlocked, unsynced_stamp, is_log_needed }
         };
         Ok(Parts {
             format,

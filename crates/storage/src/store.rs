@@ -209,6 +209,12 @@ impl Store {
         self.parts.memory(partition).metadata.damaged.keys().copied().collect()
     }
 
+    /// Says whether a peer of that partition is away or behind. While any is, the log is kept for as long as the disk has room.
+    /// It never blocks.
+    pub fn set_log_needed(&self, partition: Partition, is_needed: bool) {
+        *self.parts.partitions[partition.index()].is_log_needed.lock() = Some(is_needed);
+    }
+
     /// Has every file read and checked once in each `period`, from where the last run left off. Until this is called,
     /// or with a period of zero, the store finds only the damage that reads and compactions run into.
     pub fn scrub_every(&self, period: Duration) {

@@ -24,7 +24,7 @@ use crate::{Admission, Permit, boot_clock};
 /// Tells one partition's [`Host`] what has happened and when. The messages and answers that come of it are passed
 /// on at once, in order. Its votes and its jobs for the disk wait for the end of the worker's turn.
 pub struct Driver {
-    partition: Partition,
+    pub(crate) partition: Partition,
     shared: Arc<Shared>,
     admission: Admission,
     state: RefCell<State>,

@@ -300,6 +300,9 @@ impl Worker {
             self.snapshots.borrow_mut().expire(now);
             self.drivers().for_each(|driver| driver.expire_earlier_views());
             self.drivers().for_each(|driver| driver.report_damage());
+            for driver in self.drivers() {
+                self.shared.store.set_log_needed(driver.partition, driver.look(|host, _| host.is_log_needed()));
+            }
         }
     }
 

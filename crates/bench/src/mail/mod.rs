@@ -1,6 +1,7 @@
 //! The `mail` workload: the mailboxes of a five-region mail and calendar service.
 //! `docs/performance.md` specifies it.
 
+mod archive;
 mod audit;
 mod data;
 mod history;
@@ -18,6 +19,7 @@ use std::sync::atomic::Ordering;
 
 use anyhow::Result;
 
+pub use archive::Archive;
 pub use mailer::{Mailer, Operation};
 pub use users::{Kind, Mailboxes, Users};
 

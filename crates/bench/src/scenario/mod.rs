@@ -2,6 +2,7 @@
 
 mod attacks;
 mod beyond_memory;
+mod copy;
 mod faults;
 mod fleet;
 mod hostile;
@@ -36,6 +37,8 @@ pub enum Benchmark {
     Large(large::Options),
     Links(links::Options),
     Rejoin(rejoin::Options),
+    Outage(copy::Outage),
+    Refill(copy::Refill),
     Travel(travel::Options),
     Grow(fleet::Grow),
     Kill(fleet::Kill),
@@ -58,6 +61,8 @@ impl Benchmark {
             Benchmark::Large(options) => options.run().await,
             Benchmark::Links(options) => options.run().await,
             Benchmark::Rejoin(options) => options.run().await,
+            Benchmark::Outage(options) => options.run().await,
+            Benchmark::Refill(options) => options.run().await,
             Benchmark::Travel(options) => options.run().await,
             Benchmark::Grow(options) => options.run().await,
             Benchmark::Kill(options) => options.run().await,

@@ -34,6 +34,12 @@ pub struct Options {
     /// How long it is dark
     #[arg(long, value_name = "SECONDS", default_value_t = 60, value_parser = seconds())]
     dark_seconds: u32,
+    /// Writes a second while it is dark, to leave many groups stale in less time [default: --writes]
+    #[arg(long, value_name = "RATE", value_parser = rate)]
+    dark_writes: Option<f64>,
+    /// Have every region's users read that much, and not only those of the region that returns
+    #[arg(long)]
+    everyone_reads: bool,
     /// How long the run goes on after it returns
     #[arg(long, value_name = "SECONDS", default_value_t = 40)]
     #[arg(value_parser = clap::value_parser!(u32).range(11..=86_400))]
@@ -49,15 +55,15 @@ pub struct Options {
 
 impl Options {
     pub async fn run(&self) -> Result<Report> {
-        let (schedule, region) = (self.schedule(), self.region);
+        let (schedule, region, everyone_reads) = (self.schedule(), self.region, self.everyone_reads);
         let site = Site::open(&self.site).await?;
         let mut mail = Mail::new(&self.mail, site.seed, site.generator.clone())?;
-        let needed = 1.25 * self.mail.writes * f64::from(schedule.seconds());
+        let needed = 1.25 * schedule.phases.iter().map(|it| it.writes * f64::from(it.seconds)).sum::<f64>();
         ensure!(f64::from(mail.users().count) >= needed, "writes to so many groups need --users {needed:.0}");
         let cluster = site.demo()?;
         mail.preload().await?;
         let clock = Clock::starting(None)?;
-        let workers = mail.run(&schedule, clock, move |mailer| offer(mailer, region));
+        let workers = mail.run(&schedule, clock, move |mailer| offer(mailer, region, everyone_reads));
         let gauges = self.watch(cluster, clock, schedule.seconds());
         let (outcome, gauges) = tokio::try_join!(conduct(Some(cluster), &schedule, clock, workers), gauges)?;
         cluster.inject(Fault::Heal).await?;
@@ -75,12 +81,14 @@ impl Options {
 
     fn schedule(&self) -> Schedule {
         let (region, both) = (self.region, self.mail.load());
-        let writes = Phase { reads: 0.0, ..both.clone() };
-        let dark = Phase { faulty: Some(region), ..writes.then(format!("{region} dark"), self.dark_seconds) };
+        let both = Phase { reads: both.reads * if self.everyone_reads { 5.0 } else { 1.0 }, ..both };
+        let calm = Phase { reads: if self.everyone_reads { both.reads } else { 0.0 }, ..both.clone() };
+        let (writes, dark) = (self.dark_writes.unwrap_or(both.writes), format!("{region} dark"));
+        let dark = Phase { faulty: Some(region), writes, reads: 0.0, ..both.then(dark, self.dark_seconds) };
         let back = [Fault::Heal, Fault::Bandwidth { region, mbit: self.link }];
         let phases = vec![
-            writes.interlude("warm-up", CALM.start),
-            writes.then("before", CALM.end - CALM.start),
+            calm.interlude("warm-up", CALM.start),
+            calm.then("before", CALM.end - CALM.start),
             dark.starting_with([Fault::Dark { region }]),
             both.then("back, first second", 1).starting_with(back),
             both.then("back, until 10 s", SETTLING_SECONDS - 1),
@@ -145,6 +153,14 @@ impl Options {
             extra(back..caught_up.map_or(end, |took| back + took)),
             missed,
         );
+        let cpu = |span: Range<u32>| {
+            let until = |second: u32| samples[second as usize].cpu_micros_by_region[here] as f64;
+            until(span.end) - until(span.start)
+        };
+        // Its clients' share is taken from the last seconds.
+        let took = caught_up.unwrap_or(end - back);
+        let own_cpu = cpu(back..back + took) - cpu(end - 5..end) * f64::from(took) / 5.0;
+        figures.add_ratio("its_cpu_per_stale_group_us", own_cpu, stale);
         figures.add("busiest_second_beyond_live_writes_mbit", busiest * 8e-6);
         figures.add_ratio("memory_growth_per_stale_group_with_caches_bytes", growth, stale);
         figures.add_ratio("memory_growth_per_stale_group_beyond_caches_bytes", growth - store_growth, stale);
@@ -167,18 +183,21 @@ struct Gauges {
 
 impl Gauges {
     fn read(metrics: &str) -> Result<Gauges> {
-        let sum = |name: &str| -> Result<f64> {
-            let lines = metrics.lines().filter(|line| line.starts_with(name));
-            let values = lines.map(|line| line.rsplit(' ').next()?.parse::<f64>().ok());
-            let sum = values.reduce(|sum, value| Some(sum? + value?));
-            sum.flatten().with_context(|| format!("/metrics has no number for {name}"))
-        };
+        let sum = |name| metric(metrics, name);
         Ok(Gauges {
             stale_groups: sum("quorate_stale_groups")?,
             sent_elsewhere: sum("quorate_events_total{event=\"sent_elsewhere\"}")?,
             store_memory: sum("quorate_store_memory_bytes")?,
         })
     }
+}
+
+/// The sum of the metrics whose names begin so.
+pub(super) fn metric(metrics: &str, name: &str) -> Result<f64> {
+    let lines = metrics.lines().filter(|line| line.starts_with(name));
+    let values = lines.map(|line| line.rsplit(' ').next()?.parse::<f64>().ok());
+    let sum = values.reduce(|sum, value| Some(sum? + value?));
+    sum.flatten().with_context(|| format!("/metrics has no number for {name}"))
 }
 
 /// The first second since the return from which it held to the end, if it held at the end.
@@ -189,22 +208,28 @@ fn settled_after(gauges: &[Gauges], holds: impl Fn(&Gauges, &Gauges) -> bool) ->
 
 /// Writes walk up through the users, one each. Reads are by the returned region's own users: half
 /// of them written while it was dark, and half from the far end, which the writes never reach.
-async fn offer(mailer: Rc<Mailer>, returning: Region) -> Result<()> {
+async fn offer(mailer: Rc<Mailer>, returning: Region, everyone_reads: bool) -> Result<()> {
     let (worker, users) = (&mailer.worker, mailer.data.users);
     let slice = worker.share.slice();
     let places = slice.place(users.count).saturating_sub(5).max(5);
     let (mut next, mut missed) = (0, None::<Range<u32>>);
+    // The region's clients leave a second early, so that the fault catches none of their calls.
+    let has_left = |due: Due| due.phase <= DARK && due.since_start.as_secs() as u32 + 1 >= CALM.end;
     let arrive = |due: Due, random: &mut fastrand::Rng| {
         let phase = &worker.schedule.phases[due.phase];
         if random.f64() * (phase.writes + phase.reads) >= phase.writes {
+            let reader = if everyone_reads { Region::ALL[random.usize(..5)] } else { returning };
+            if reader == returning && has_left(due) {
+                return;
+            }
             let stale = missed.clone().filter(|_| random.bool());
             let measure = if stale.is_some() { Measure::ReadStale } else { Measure::ReadUntouched };
             let place = random.u32(stale.unwrap_or(places - places.div_ceil(10)..places));
-            let user = slice.user(place - place % 5 + returning.index() as u32) as u32;
+            let user = slice.user(place - place % 5 + reader.index() as u32) as u32;
             return mailer.launch(
                 due,
-                Operation { user, origin: returning, kind: Kind::some_read(random) },
-                Some(measure),
+                Operation { user, origin: reader, kind: Kind::some_read(random) },
+                (reader == returning).then_some(measure),
             );
         }
         let user = slice.user(next % places) as u32;
@@ -212,10 +237,8 @@ async fn offer(mailer: Rc<Mailer>, returning: Region) -> Result<()> {
         if due.phase == DARK {
             missed.get_or_insert(next - 1..next).end = next;
         }
-        // The region's clients leave a second early, so that the fault catches none of their writes.
-        let gone = due.phase <= DARK && due.since_start.as_secs() as u32 + 1 >= CALM.end;
         let mut origin = Users::home(user);
-        if origin == returning && gone {
+        if origin == returning && has_left(due) {
             origin = Region::ALL[(origin.index() + random.usize(1..5)) % 5];
         }
         mailer.launch(due, Operation { user, origin, kind: Kind::some_write(random) }, None);

@@ -465,6 +465,7 @@ impl Host {
             self.env.links.age(self.unfinished.is_empty() && !self.groups.has_busy());
             self.measure_held_entries();
             self.save_cursors();
+            self.review_levels();
             self.send_digests();
             self.resend_missed_digests();
             self.replicas.values_mut().for_each(|replica| replica.review_damage(&mut self.env));

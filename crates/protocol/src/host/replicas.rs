@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::Host;
 use crate::context::Env;
 use crate::group::Input;
+use crate::link::Link;
 use crate::replica::{PageBudget, Replica};
 use crate::rules::Rule;
 use crate::{
@@ -17,6 +18,8 @@ use crate::{
 const ADMITTED_PER_POLL: usize = 1024;
 /// A node recovers, and makes up for votes that it dropped, even if the operator has turned catch-up off.
 pub(super) const MIN_WINDOW: usize = 16;
+/// A peer that has just come back takes a moment to find out that it is behind.
+const LEVEL_AFTER_SECONDS: u32 = 5;
 
 impl Host {
     /// How many replicas each shard has.
@@ -185,6 +188,25 @@ impl Host {
     /// How many groups are known to be behind, in all of this host's shards.
     pub fn stale_groups(&self) -> usize {
         self.replicas.values().map(|replica| replica.stale_groups(&self.env)).sum()
+    }
+
+    /// Whether a peer is away or behind, and is going to ask for entries however old they are by then.
+    /// Script: catch_up/the_log_is_needed_until_a_peer_has_caught_up
+    pub fn is_log_needed(&self) -> bool {
+        self.env.backlog.peers_level_for < LEVEL_AFTER_SECONDS && self.quorum() != Quorum::ONE
+    }
+
+    /// It must be called once a second.
+    pub(super) fn review_levels(&mut self) {
+        let env = &mut self.env;
+        env.backlog.is_level = self.unfinished.is_empty() && env.backlog.admitted.is_empty();
+        let is_level = |peer: NodeId| {
+            let link = env.links.get(peer).filter(|link| link.is_reachable(env.now));
+            peer.region == env.me.region || link.and_then(Link::health).is_some_and(|it| !it.is_behind)
+        };
+        let held = self.replicas.values().filter(|replica| replica.status != ReplicaStatus::Superseded);
+        let are_level = held.flat_map(|replica| replica.table.iter().flatten()).all(|it| is_level(it.node));
+        env.backlog.peers_level_for = if are_level { env.backlog.peers_level_for.saturating_add(1) } else { 0 };
     }
 
     pub(super) fn with_replica(&mut self, shard: Shard, act: impl FnOnce(&mut Replica, &mut Env)) {

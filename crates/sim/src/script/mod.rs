@@ -85,6 +85,8 @@ pub enum Command {
     Outpaced(Nodes),
     /// Which of these nodes know that the group has no majority in reach.
     CutOff(Nodes),
+    /// Which of these nodes keep their logs for a peer that is away or behind.
+    Keeping(Nodes),
     /// The regions that have confirmed to this node that they follow the last order.
     Confirmed(Node),
     /// How often these paths have been taken.
@@ -261,6 +263,7 @@ impl Stage {
             Command::CutOff(nodes) => {
                 return Ok(self.those("cut off", nodes, |host| host.cut_off_in(self.group).is_some()));
             }
+            Command::Keeping(nodes) => return Ok(self.those("keeping", nodes, |host| host.is_log_needed())),
             Command::Confirmed(node) => {
                 let order = self.world.host(node).zip(self.world.last_order);
                 let confirmed = order.and_then(|(host, number)| host.overruled(self.group, number));

@@ -46,7 +46,7 @@ pub(crate) struct Limits {
     pub pinned_bytes: u64,
     /// The size of a store's first segments.
     pub min_segment_bytes: u64,
-    /// The most that the log may keep for peers, however much room there is.
+    /// The most that the log may keep while no peer is behind.
     pub history_bytes: u64,
 }
 

@@ -93,6 +93,7 @@ impl Background {
             rounds: 0,
             opened: Instant::now(),
             first_position: parts.log.synced(),
+            first_log_bytes: parts.log.segments.bytes(),
             last_position: parts.log.synced(),
             reclaiming: None,
         };
@@ -167,6 +168,8 @@ struct Maintenance {
     /// Where the log was when the store was opened, and at the last round.
     first_position: u64,
     last_position: u64,
+    /// What the log took when the store was opened.
+    first_log_bytes: u64,
     /// The thread that last freed the space of forgotten shards, and when it began.
     reclaiming: Option<(JoinHandle<()>, Instant)>,
 }
@@ -257,13 +260,13 @@ impl Maintenance {
         let records: u64 = parts.memories().map(|memory| memory.cached_bytes()).sum();
         self.blocks
             .set_capacity(self.cache_bytes.saturating_sub(records as usize).max(tuning::MIN_BLOCK_BYTES));
-        self.trim_log()?;
+        let is_trimming = self.trim_log()?;
 
         let position = parts.log.synced();
         let is_written = std::mem::replace(&mut self.last_position, position) != position;
         let is_transferring = parts.exports.age() | install::age(&parts)?;
         let is_pinned = parts.retired.lock().sweep(&parts);
-        let is_busy = self.reclaim()? || is_written || is_transferring || is_pinned;
+        let is_busy = self.reclaim()? || is_written || is_transferring || is_pinned || is_trimming;
         Ok(if is_busy || parts.engine.is_compacting() {
             Rest::exactly(ROUND)
         } else {

@@ -1,20 +1,28 @@
 //! Keeping the vote log supplied with segments, and within its limits of age and space.
 
 use std::collections::BTreeSet;
-use std::fs;
+use std::{fs, io};
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use super::{Maintenance, Rest};
+use rustix::process::Resource;
+
+use super::{Maintenance, Rest, space};
 use crate::Result;
 use crate::damage::mark;
 use crate::vote_log::frame::BLOCK;
 use crate::vote_log::segments;
 
-/// Long enough for a region to be away for 20 minutes, and then to catch up at a modest pace.
+/// How long entries are kept while every peer is up to date.
 const KEPT_FOR: Duration = Duration::from_secs(60 * 60);
+/// How long they are kept for a peer that is not. The log holds what clients have deleted, so it must end at some time.
+const KEPT_IF_NEEDED_FOR: Duration = Duration::from_secs(7 * 24 * 60 * 60);
+/// After a start, the protocol has this long to say that what an earlier run has kept is still needed.
+const UNDECIDED_FOR: Duration = Duration::from_secs(60);
+/// A day's log is deleted this much in a round, since votes' syncs wait while the disk frees it.
+const MAX_TRIMMED_BYTES: u64 = 256 << 20;
 /// A segment that has expired waits this long to be recycled, before it is deleted instead.
 const RECYCLED_WITHIN: Duration = Duration::from_secs(5 * 60);
 /// For peers that are fetching a large state, the log may grow to twice its limit, or by this much if that is more.
@@ -31,6 +39,26 @@ impl Maintenance {
         self.space.log_bytes().min(self.parts.limits.history_bytes) + self.parts.replayed_bytes.load(SeqCst)
     }
 
+    /// The space that the log may take whatever its age and the size of the data, because a peer is going to ask for it.
+    fn bytes_for_peers(&self) -> Result<u64> {
+        let Maintenance { parts, opened, .. } = self;
+        let wanted = parts.partitions.iter().map(|partition| match *partition.is_log_needed.lock() {
+            Some(true) => u64::MAX,
+            None if opened.elapsed() < UNDECIDED_FOR => self.first_log_bytes + parts.limits.replayed_bytes,
+            _ => 0,
+        });
+        let wanted = wanted.fold(0, u64::max);
+        if wanted == 0 || parts.engine.folder.is_nowhere() {
+            return Ok(0);
+        }
+        let disk = rustix::fs::statvfs(parts.engine.folder.state()).map_err(io::Error::from)?;
+        let [used, free] = [disk.f_blocks - disk.f_bfree, disk.f_bavail].map(|blocks| blocks * disk.f_frsize);
+        // Each segment is an open file.
+        let files = rustix::process::getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 8;
+        let room = space::room_for_log(parts.log.segments.bytes(), used, free);
+        Ok(wanted.min(room).min(files.saturating_mul(MAX_SEGMENT_BYTES)))
+    }
+
     /// Takes the oldest segment out of the log if the log takes more than `most_bytes`, or the segment is too old.
     fn take_oldest(&mut self, most_bytes: u64, most_age: Duration) -> Result<Option<PathBuf>> {
         // Damage is usually repaired long before the log is full, and its entries then need not be looked for.
@@ -42,7 +70,11 @@ impl Maintenance {
         // peers need entries that are old by then, for groups whose damage may not have been found yet.
         let is_sound = || mark::count(&self.parts) == 0 && self.parts.mended.lock().is_empty();
         let may_expire = || self.opened.elapsed() > most_age && is_sound();
+        let for_peers = self.bytes_for_peers()?;
         Ok(self.parts.log.segments.take_oldest(spared, |oldest, total_bytes| {
+            if total_bytes < for_peers && oldest.age() < KEPT_IF_NEEDED_FOR {
+                return false;
+            }
             // If the log has filled only just now, the segments that must be spared have not been looked for.
             let total_bytes = if is_full { total_bytes } else { 0 };
             match oldest.end > needed_from {
@@ -61,7 +93,7 @@ impl Maintenance {
         }
         // Segments grow with what has been written, so that a store which is little used stays small.
         let least = parts.limits.min_segment_bytes;
-        let most = (self.log_bytes() / 8).clamp(least, MAX_SEGMENT_BYTES);
+        let most = (self.log_bytes().max(log.segments.bytes()) / 8).clamp(least, MAX_SEGMENT_BYTES);
         log.set_segment_bytes(((log.synced() - self.first_position) / 2).clamp(least, most));
         let size = log.segment_bytes();
 
@@ -83,12 +115,16 @@ impl Maintenance {
         Ok(Rest::exactly(Duration::ZERO))
     }
 
-    /// Deletes the old segments that are not going to be recycled.
-    pub(super) fn trim_log(&mut self) -> Result<()> {
+    /// Deletes the old segments that are not going to be recycled. Returns whether more may be left.
+    pub(super) fn trim_log(&mut self) -> Result<bool> {
         let most = self.log_bytes() + self.parts.log.segment_bytes();
+        let least_kept = self.parts.log.segments.bytes().saturating_sub(MAX_TRIMMED_BYTES);
         while let Some(path) = self.take_oldest(most, KEPT_FOR + RECYCLED_WITHIN)? {
             self.deleter.lock().delete(path)?;
+            if self.parts.log.segments.bytes() <= least_kept {
+                return Ok(true);
+            }
         }
-        Ok(())
+        Ok(false)
     }
 }

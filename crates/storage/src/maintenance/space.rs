@@ -63,6 +63,12 @@ impl Space {
     }
 }
 
+/// What a log of `log` bytes may take for a peer that is behind, on a disk with so many bytes used and free. A quarter of the disk
+/// stays free, for compactions and new data.
+pub fn room_for_log(log: u64, used: u64, free: u64) -> u64 {
+    (log + free).saturating_sub((used + free) / 4)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -75,6 +81,12 @@ mod tests {
             space.note(Sizes { live: live * MB, tables: 1100 * MB, ..Sizes::default() });
         }
         (space.log_bytes() / MB, space.is_churning())
+    }
+
+    #[test]
+    fn a_log_for_peers_gives_way_as_the_data_grows() {
+        let room = |data: u64, log: u64| room_for_log(log, data + log, 4000 - data - log);
+        assert_eq!([room(2000, 0), room(2000, 1500), room(2900, 1000), room(3500, 100)], [1000, 1000, 100, 0]);
     }
 
     #[test]

@@ -4,7 +4,7 @@ use std::fs;
 
 use quorate_protocol::{Disk, Entry, Slot};
 
-use crate::fixture::{Fixture, delivery, files, group, head};
+use crate::fixture::{CRAMPED, Fixture, delivery, eventually, files, group, head};
 
 /// Applies entries to two users in turn, and returns the first user's.
 fn fill(disk: &Fixture, count: usize) -> Vec<Entry> {
@@ -78,4 +78,31 @@ fn the_log_begins_again_after_an_install() {
     target.store.install(group(1), &source.store.export(group(1), None).unwrap().unwrap()).unwrap();
     entries.extend(fill(&target, 30));
     assert_eq!(found(&target, &entries), 30);
+}
+
+#[test]
+fn the_log_is_kept_while_a_peer_needs_it_and_through_a_restart() {
+    let open = |dir| Fixture::open_with(dir, &CRAMPED);
+    let [needed, other] = [(); 2].map(|()| open(tempfile::tempdir().unwrap()));
+    needed.store.set_log_needed(Default::default(), true);
+    let (entries, mut seqs) = ([&needed, &other].map(|disk| fill(disk, 10)), 1..);
+    let mut write = |disk: &Fixture| {
+        disk.apply(2, delivery(2, 1, 50_000));
+        disk.write(seqs.next().unwrap(), Vec::new());
+    };
+    eventually("the log that nobody needs has been trimmed long ago", || {
+        (0..10).for_each(|_| [&needed, &other].into_iter().for_each(&mut write));
+        found(&other, &entries[1]) == 0 && other.store.load(group(2)).unwrap().head.applied > Slot(100)
+    });
+    assert_eq!(found(&needed, &entries[0]), 10);
+
+    // The protocol says what it needs only a moment after a start.
+    let needed = open(needed.close());
+    std::thread::sleep(std::time::Duration::from_millis(300));
+    assert_eq!(found(&needed, &entries[0]), 10);
+    needed.store.set_log_needed(Default::default(), false);
+    eventually("the log is trimmed again", || {
+        write(&needed);
+        found(&needed, &entries[0]) == 0
+    });
 }
