@@ -70,7 +70,7 @@ mod value;
 mod write;
 
 pub use cached_listing::CachedListing;
-pub use codec::checksum;
+pub use codec::{checksum, strong_hash};
 pub use error::{Corrupt, Invalid, ParseError};
 pub use googleapis_tonic_google_datastore_v1::google::datastore::v1 as pb;
 pub use head::{replicated_part, without_indexes};

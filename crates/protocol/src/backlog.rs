@@ -7,9 +7,11 @@ use crate::context::Env;
 use crate::fetch_window::{self, FetchWindow};
 use crate::job::REPLY_BYTES;
 use crate::link::Links;
-use crate::{FetchItem, GroupId, Instant, Lane, Message, NodeId, Slot};
+use crate::{Basis, FetchItem, Fetched, GroupId, Instant, Lane, Message, NodeId, Slot};
 
 const ITEMS_PER_FETCH: usize = 256;
+/// A group that has its turn at comparing renews it whenever it is polled. One that has not for this long has gone.
+const TURN_LAPSES_AFTER: Duration = Duration::from_secs(2);
 /// Unused catch-up budget is saved up for at most this many microseconds, which limits a burst of fetches.
 const BURST_MICROS: u64 = 50_000;
 /// A peer that answers no fetch for this long has a stuck bulk lane, however well its stream flows.
@@ -39,6 +41,8 @@ pub(crate) struct Backlog {
     /// for them.
     pub summaries_first_until: Instant,
     sources: BTreeMap<NodeId, Source>,
+    /// The groups whose turn it is to be compared with a peer's, and when each last said so.
+    turns: BTreeMap<GroupId, Instant>,
     /// The bytes that may be asked for now. Each fetch is charged for a full reply, and the difference is
     /// refunded when the reply arrives.
     allowance: i64,
@@ -48,6 +52,8 @@ pub(crate) struct Backlog {
 #[derive(Clone, Debug, Default)]
 struct Source {
     items: VecDeque<FetchItem>,
+    /// How many items a reply is expected to have room for, if that is fewer than a fetch may name.
+    items_per_reply: Option<usize>,
     window: FetchWindow,
     /// When the peer last replied, or when it was sent a fetch while none was in flight.
     replied: Instant,
@@ -57,7 +63,37 @@ struct Source {
     left: Option<Instant>,
 }
 
+/// Whether the item's answer is likely to take a whole reply.
+fn is_heavy(item: &FetchItem) -> bool {
+    item.page.is_some() || matches!(item.basis, Basis::Outline(_))
+}
+
+pub(crate) fn size_of_all(fetched: &[(GroupId, Fetched)]) -> usize {
+    fetched.iter().map(|(_, fetched)| fetched.size()).sum()
+}
+
 impl Source {
+    fn items_per_fetch(&self) -> usize {
+        self.items_per_reply.unwrap_or(ITEMS_PER_FETCH)
+    }
+
+    /// The items of the next fetch. It names only as many as its reply can hold, or a few large groups would all wait
+    /// for one reply in each round trip.
+    fn take_items(&mut self) -> Vec<FetchItem> {
+        let light = self.items.iter().take(self.items_per_fetch()).take_while(|it| !is_heavy(it)).count();
+        self.items.drain(..light.max(1)).collect()
+    }
+
+    fn learn_from(&mut self, fetched: &[(GroupId, Fetched)], bytes: usize) {
+        let answered = fetched.iter().filter(|(_, it)| !matches!(it, Fetched::Later)).count().max(1);
+        let is_alone = matches!(fetched, [(_, Fetched::Page { page, is_patch, .. })] if *is_patch || page.from.is_some());
+        if answered < fetched.len() {
+            self.items_per_reply = Some(answered);
+        } else if answered >= self.items_per_fetch() && !is_alone && bytes < REPLY_BYTES / 2 {
+            self.items_per_reply = Some(2 * answered).filter(|&it| it < ITEMS_PER_FETCH);
+        }
+    }
+
     /// Returns the budget that was reserved for their replies.
     fn drop_fetches(&mut self) -> i64 {
         (self.items, self.lateness) = (VecDeque::new(), 0);
@@ -89,8 +125,33 @@ impl Backlog {
         self.stranded.retain(|&group| !is_gone(group));
     }
 
+    /// Queues a fetch. A transfer that has begun goes first, so that groups reach the disk whole and in the order of their keys.
     pub fn item(&mut self, peer: NodeId, item: FetchItem) {
-        self.sources.entry(peer).or_default().items.push_back(item);
+        let items = &mut self.sources.entry(peer).or_default().items;
+        let place = if is_heavy(&item) { items.partition_point(is_heavy) } else { items.len() };
+        items.insert(place, item);
+    }
+
+    /// About how many pairs of replies the peer has yet to send. Neighbouring groups share blocks, so it rises in steps.
+    pub fn queue_at(&self, peer: NodeId) -> usize {
+        let replies = |it: &Source| it.items.len() / it.items_per_fetch() + it.window.in_flight();
+        self.sources.get(&peer).map_or(0, replies) / 2
+    }
+
+    /// Whether it is the group's turn to be compared. So many have theirs at a time.
+    pub fn take_turn(&mut self, now: Instant, group: GroupId, most: usize) -> bool {
+        self.turns.retain(|_, renewed| now.since(*renewed) < TURN_LAPSES_AFTER);
+        let has_turn = self.turns.len() < most || self.turns.contains_key(&group);
+        self.turns.extend(has_turn.then_some((group, now)));
+        has_turn
+    }
+
+    pub fn renew_turn(&mut self, now: Instant, group: GroupId) {
+        self.turns.entry(group).and_modify(|renewed| *renewed = now);
+    }
+
+    pub fn end_turn(&mut self, group: GroupId) {
+        self.turns.remove(&group);
     }
 
     pub fn has_queued(&self) -> bool {
@@ -146,7 +207,8 @@ impl Backlog {
 }
 
 impl Env {
-    pub fn on_fetch_reply(&mut self, peer: NodeId, bytes: usize, background: bool) {
+    pub fn on_fetch_reply(&mut self, peer: NodeId, fetched: &[(GroupId, Fetched)], background: bool) {
+        let bytes = size_of_all(fetched);
         let is_room_needed =
             background && (self.links.state.is_full() || self.link_load(self.now).is_bulk_late);
         let backlog = &mut self.backlog;
@@ -156,6 +218,7 @@ impl Env {
             && let Some(link) = self.links.get(peer)
         {
             source.window.end(self.now, link.state(), bytes, is_room_needed);
+            source.learn_from(fetched, bytes);
             source.replied = self.now;
             backlog.allowance += REPLY_BYTES as i64;
         }
@@ -183,7 +246,7 @@ impl Env {
                 && !source.items.is_empty()
                 && let Some(max_bytes) = source.window.begin(self.now, link.state())
             {
-                let items = source.items.drain(..source.items.len().min(ITEMS_PER_FETCH)).collect();
+                let items = source.take_items();
                 if source.window.in_flight() == 1 {
                     source.replied = self.now;
                 }

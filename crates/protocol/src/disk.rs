@@ -664,6 +664,32 @@ pub trait Disk {
     /// the one that `from` names. It is `None` if that transfer has expired or `from` is garbage.
     fn export(&self, group: GroupId, from: Option<&Bytes>) -> Result<Option<Page>, Self::Error>;
 
+    /// Whether the group's state is so large that a replica with an older copy should fetch only what differs.
+    fn is_large(&self, _group: GroupId) -> Result<bool, Self::Error> {
+        Ok(false)
+    }
+
+    /// Describes this disk's rows from where the page `from` of a peer's transfer begins, in a small part of their size.
+    fn outline(&self, _group: GroupId, _from: Option<&Bytes>) -> Result<Bytes, Self::Error> {
+        Ok(Bytes::new())
+    }
+
+    /// [`Disk::export`], but it returns a *patch*: a page without the rows that a peer's outline has. It cannot be installed.
+    fn export_patch(
+        &self,
+        _group: GroupId,
+        _from: Option<&Bytes>,
+        _outline: &[u8],
+    ) -> Result<Option<Page>, Self::Error> {
+        Ok(None)
+    }
+
+    /// Makes the page that a patch for that outline stands for. It is `None` if the patch is garbage, or if this disk
+    /// no longer has the rows that were left out.
+    fn complete(&self, _group: GroupId, _outline: &[u8], _patch: &Page) -> Result<Option<Page>, Self::Error> {
+        Ok(None)
+    }
+
     /// Stages a page. A first page discards what was staged before, and a last page replaces the group's rows
     /// and head, atomically for anybody who reads them. The acceptor state and the votes stay as they are.
     fn install(&self, group: GroupId, page: &Page) -> Result<(), Self::Error>;

@@ -1,7 +1,5 @@
 //! Work that blocks on the disk, done outside the host so that it stalls no other group.
 
-use std::cell::Cell;
-use std::ops::ControlFlow;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,21 +7,18 @@ use rustc_hash::FxHashMap;
 
 use crate::context::Env;
 use crate::divergence::Purpose;
+use crate::fetch_reply::answer_fetch;
+use crate::group::Compared;
 use crate::listing::{drop_known, list};
 use crate::rules::Rule;
 use crate::{
-    AcceptorState, Advance, Advanced, Digest, Disk, Effort, Entry, FetchItem, Fetched, Forecast, Fork,
-    GroupId, Head, History, Instant, Items, Landmark, ListGroups, LogDigest, Need, NodeId, Outlook, Page,
-    Provenance, Recheck, RegionSet, Shard, ShardMessage, Slot, SlotDigest, Stored, Tenant, Testimony, TxnId,
+    AcceptorState, Advance, Advanced, Basis, Digest, Disk, Effort, Entry, FetchItem, Fetched, Forecast,
+    GroupId, Head, History, Instant, Items, ListGroups, Need, NodeId, Outlook, Page, Provenance, Recheck,
+    Shard, ShardMessage, Slot, SlotDigest, Stored, Tenant, TxnId,
 };
 
 /// A reply to a fetch, or a page of a list of groups, ends with the item that takes it past this many bytes.
 pub(crate) const REPLY_BYTES: usize = 1 << 20;
-/// The limit for the entries of a group that is far behind. It gets one reply in each round trip, and in that time
-/// its leader may write this much. With smaller replies, a replica could never catch up with that.
-const LONG_REPLY_BYTES: usize = 8 << 20;
-/// A reply has at most this many entries of one group.
-const MAX_ENTRIES: usize = 1024;
 /// At most this many groups catch up in one write, because a client of any of them waits for all.
 const MAX_IN_BULK: usize = 16;
 const SMALL_WRITE: usize = 16 << 10;
@@ -86,6 +81,20 @@ pub(crate) enum Work {
         keeps_readable: bool,
         background: bool,
     },
+    /// Outlines this replica's rows for the page that begins there.
+    Outline {
+        group: GroupId,
+        began: Instant,
+        from: Option<Bytes>,
+    },
+    /// Puts this replica's rows into a peer's patch.
+    Complete {
+        group: GroupId,
+        began: Instant,
+        outline: Bytes,
+        peer: NodeId,
+        patch: Box<Fetched>,
+    },
     FetchReply {
         peer: NodeId,
         items: Vec<FetchItem>,
@@ -133,8 +142,11 @@ pub(crate) enum Finished {
         after: Slot,
         entries: Vec<Entry>,
     },
+    RowsCompared(GroupId, Instant, Compared),
     FetchAnswered {
         peer: NodeId,
+        /// As [`Job::compares_rows`].
+        has_compared: bool,
         fetched: Vec<(GroupId, Fetched)>,
         /// The `need` and the `after` of each item.
         needs: Vec<(Need, Slot)>,
@@ -200,7 +212,7 @@ impl Written {
 }
 
 /// The quick jobs that have not come back. A disk that hangs on reads need not delay any sync, so only these
-/// show it. Long jobs and reads of histories are not counted, or one of them would silence the whole node.
+/// show it. Long jobs, comparisons and reads of histories are not counted, or one of them would silence the whole node.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Jobs {
     running: usize,
@@ -235,7 +247,7 @@ impl Env {
             self.jobs.awaited.insert(group, self.now);
         }
         let job = Job(work);
-        if job.long_for().is_none() && !job.reads_a_history() {
+        if job.long_for().is_none() && !job.reads_a_history() && !job.compares_rows() {
             if self.jobs.running == 0 {
                 self.jobs.moved = self.now;
             }
@@ -323,7 +335,7 @@ impl Job {
             | Work::FetchReply { background, .. } => background,
             Work::Apply { .. } | Work::Forecast(_) | Work::Recheck(_) => false,
             Work::Replace { .. } | Work::Compare(_) | Work::ReadHistory { .. } => true,
-            Work::Prove { .. } | Work::Examine(_) => true,
+            Work::Prove { .. } | Work::Examine(_) | Work::Outline { .. } | Work::Complete { .. } => true,
             Work::ApplyInBulk(_) | Work::ListGroups { .. } | Work::DropKnown { .. } => true,
         }
     }
@@ -387,6 +399,14 @@ impl Job {
         matches!(self.0, Work::ReadHistory { .. })
     }
 
+    /// Whether the job reads many megabytes of rows, to find those in which two copies differ.
+    fn compares_rows(&self) -> bool {
+        match &self.0 {
+            Work::FetchReply { items, .. } => items.iter().any(|it| matches!(it.basis, Basis::Outline(_))),
+            work => matches!(work, Work::Outline { .. } | Work::Complete { .. }),
+        }
+    }
+
     /// Tries the job on a disk that answers only from memory, and whose failures change nothing. A job that
     /// fails there, or that is of a kind which needs the real disk, is handed back to be [run](Job::run).
     pub fn try_run<D: Disk>(mut self, memory: &D) -> Result<Done, Job> {
@@ -413,6 +433,7 @@ impl Job {
 
     /// Does the work, which may block.
     pub fn run<D: Disk>(self, disk: &D) -> Result<Done, D::Error> {
+        let has_compared = self.compares_rows();
         Ok(Done(match self.0 {
             Work::Load { group, .. } => Finished::Loaded { group, stored: load(disk, group)? },
             Work::Apply { advance, .. } => {
@@ -460,10 +481,22 @@ impl Job {
                 disk.install(group, &page)?;
                 Finished::Written(Written::installed(disk, group, &page)?)
             }
+            Work::Outline { group, began, from } => {
+                let outline = disk.outline(group, from.as_ref())?;
+                Finished::RowsCompared(group, began, Compared::Outline { from, outline })
+            }
+            Work::Complete { group, began, outline, peer, mut patch } => {
+                let Fetched::Page { page, is_patch, .. } = &mut *patch else {
+                    unreachable!("a patch is a page")
+                };
+                let whole = disk.complete(group, &outline, page)?.map(|it| (**page, *is_patch) = (it, false));
+                Finished::RowsCompared(group, began, Compared::Page(peer, whole.map(|()| patch)))
+            }
             Work::FetchReply { peer, items, withheld, background, max_bytes } => {
                 let needs = items.iter().map(|item| (item.need, item.after)).collect();
                 Finished::FetchAnswered {
                     peer,
+                    has_compared,
                     needs,
                     fetched: answer_fetch(disk, items, &withheld, max_bytes)?,
                     background,
@@ -484,7 +517,7 @@ impl Job {
 
 /// Loads a group, and drops a confirmation that may be an earlier copy's. Whether a damaged copy is the confirmed one is
 /// decided when it can be read again.
-fn load<D: Disk>(disk: &D, group: GroupId) -> Result<Stored, D::Error> {
+pub(crate) fn load<D: Disk>(disk: &D, group: GroupId) -> Result<Stored, D::Error> {
     let mut stored = disk.load(group)?;
     let (saved, Some(copy)) = (stored.acceptor.confirmed, stored.provenance) else { return Ok(stored) };
     // Only the log still has the digest of a state that was installed and has been written since.
@@ -503,233 +536,4 @@ fn compare<D: Disk>(disk: &D, digests: Vec<SlotDigest>) -> Result<Vec<GroupId>, 
         different.extend(disk.digest(group, slot)?.filter(|&ours| ours != theirs).map(|_| group));
     }
     Ok(different)
-}
-
-fn answer_fetch<D: Disk>(
-    disk: &D,
-    items: Vec<FetchItem>,
-    withheld: &[GroupId],
-    max_bytes: usize,
-) -> Result<Vec<(GroupId, Fetched)>, D::Error> {
-    let mut bytes = 0;
-    let answer = |item: FetchItem| {
-        let is_withheld = withheld.contains(&item.group);
-        let has_room = bytes < REPLY_BYTES.min(max_bytes);
-        let fetched = if has_room { fetch_one(disk, &item, is_withheld, max_bytes)? } else { Fetched::Later };
-        bytes += fetched.size();
-        Ok((item.group, fetched))
-    };
-    items.into_iter().map(answer).collect()
-}
-
-/// Answers one item of a fetch: with entries if the log still has them, and otherwise with the state. A
-/// replica that has nothing of the group gets the state, which is smaller than its history, unless the state
-/// is damaged or withheld. Script: damage/a_damaged_replica_sends_its_log_to_one_that_has_nothing
-fn fetch_one<D: Disk>(
-    disk: &D,
-    item: &FetchItem,
-    is_withheld: bool,
-    max_bytes: usize,
-) -> Result<Fetched, D::Error> {
-    let Stored { acceptor, head, provenance, .. } = load(disk, item.group)?;
-    let confirmed = provenance.map_or(Slot(0), |_| acceptor.confirmed.slot);
-    let testimony = provenance.map(|it| Testimony::new(head.applied, it, confirmed, acceptor));
-    let (promise, decided, applied) = (acceptor.promise, acceptor.decided, head.applied);
-    let takes_entries = item.page.is_none() && item.need != Need::Repair;
-    if takes_entries && applied <= item.after {
-        return report_missing(disk, item, head, decided);
-    }
-    let limit = max_bytes.min(if item.need == Need::MoreEntries { LONG_REPLY_BYTES } else { REPLY_BYTES });
-    // Whether the state may be wrong in slots that the peer has applied, and cannot give the next entry either.
-    let is_doubtful = Cell::new(false);
-    let entries = || {
-        let (mut entries, mut bytes) = (Vec::new(), 0);
-        let mut add = |entries: &mut Vec<Entry>, entry: Entry| {
-            bytes += entry.size();
-            entries.push(entry);
-            let has_room = bytes < limit && entries.len() < MAX_ENTRIES;
-            if has_room { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-        };
-        if takes_entries {
-            disk.entries(item.group, item.after.next()..=applied, &mut |it| add(&mut entries, it))?;
-        }
-        // The peer's copy may be right where this one is wrong, so it must not be replaced.
-        // Script: divergence/an_unconfirmed_state_replaces_no_copy
-        if takes_entries && entries.is_empty() && confirmed < item.after {
-            is_doubtful
-                .set(!disk.unconfirmed_entries(item.group, item.after, &mut |it| add(&mut entries, it))?);
-        }
-        let is_partial = item.after.0 + (entries.len() as u64) < applied.0;
-        Ok((!entries.is_empty()).then_some(Fetched::Entries {
-            promise,
-            after: item.after,
-            entries,
-            is_partial,
-            testimony,
-        }))
-    };
-    // A state that is not confirmed needs more executions, and no more copies.
-    // Script: confirm/a_replica_that_has_nothing_executes_what_is_not_confirmed
-    if (item.after > Slot(0) || item.need == Need::MoreEntries || confirmed < applied)
-        && let Some(entries) = entries()?
-    {
-        return Ok(entries);
-    }
-    let is_withheld = is_withheld || is_doubtful.get() && item.need != Need::LastResort;
-    let page = if is_withheld { None } else { disk.export(item.group, item.page.as_ref())? };
-    // A repair may have put a less confirmed state in the place of the one that was examined.
-    let is_replaced = || Ok(disk.digest(item.group, applied)? != provenance.map(|it| it.digest));
-    // The peer must learn of the choice that this very state goes back to.
-    let has_other_choice =
-        || Ok(provenance.is_none() || disk.load(item.group)?.acceptor.choice != acceptor.choice);
-    match page {
-        Some(_) if item.page.is_none() && has_other_choice()? => Ok(Fetched::Later),
-        Some(_) if takes_entries && item.after > Slot(0) && is_replaced()? => Ok(Fetched::Later),
-        Some(page) => {
-            // The peer then keeps its own copy aside.
-            let disputed = is_doubtful.get().then_some(Fork { agreed: Slot(0), differed: page.head.applied });
-            // A repair is sent any state, and may have ended by the time that this arrives.
-            let after = if item.need == Need::Repair { Slot(0) } else { item.after };
-            Ok(Fetched::Page { promise, after, page: Box::new(page), disputed, testimony })
-        }
-        None => match entries()? {
-            Some(entries) => Ok(entries),
-            None if takes_entries => report_missing(disk, item, head, decided),
-            None => Ok(Fetched::Nothing),
-        },
-    }
-}
-
-/// The answer of a replica that has nothing to send. If it knows that later slots are decided, it says so, with the
-/// digests of the log against which the votes on those slots can be checked.
-fn report_missing<D: Disk>(
-    disk: &D,
-    item: &FetchItem,
-    head: Head,
-    decided: Option<Landmark>,
-) -> Result<Fetched, D::Error> {
-    let hash = |slot| disk.log_digest(item.group, slot, &[]);
-    let own = if head.applied > item.after {
-        hash(head.applied)?.map(|hash| Landmark { head, hash })
-    } else {
-        None
-    };
-    let known = || own.into_iter().chain(decided).filter(|it| it.head.applied > item.after);
-    let (Some(mut nearest), Some(furthest)) =
-        (known().map(Landmark::digest).min(), known().max_by_key(|it| it.head.applied))
-    else {
-        return Ok(Fetched::Nothing);
-    };
-    // The log is trimmed from its beginning, so the first slot that has a digest is found by halving.
-    let mut without = item.after;
-    while own.is_some() && nearest.slot.since(without) > 1 {
-        let slot = Slot(without.0 + nearest.slot.since(without) / 2);
-        match hash(slot)? {
-            Some(hash) => nearest = LogDigest { slot, hash },
-            None => without = slot,
-        }
-    }
-    Ok(Fetched::Missing { nearest, furthest, futile: RegionSet::NONE })
-}
-
-#[cfg(test)]
-mod tests {
-    use std::convert::Infallible;
-
-    use super::*;
-
-    /// A disk without a log, whose state is at slot 3 and is not known to be confirmed.
-    #[derive(Default)]
-    struct Source {
-        cannot_give_entries: bool,
-        is_repaired_before_export: bool,
-        digest: Cell<Digest>,
-    }
-
-    impl Disk for Source {
-        type Error = Infallible;
-
-        fn load(&self, _: GroupId) -> Result<Stored, Infallible> {
-            let provenance = Some(Provenance { digest: self.digest.get(), installed: Slot(3) });
-            Ok(Stored { head: Head { applied: Slot(3), ..Head::default() }, provenance, ..Stored::default() })
-        }
-
-        fn digest(&self, _: GroupId, slot: Slot) -> Result<Option<Digest>, Infallible> {
-            Ok((slot == Slot(3)).then(|| self.digest.get()))
-        }
-
-        fn entry(&self, _: GroupId, _: Slot) -> Result<Option<Entry>, Infallible> {
-            Ok(None)
-        }
-
-        fn unconfirmed_entries(
-            &self,
-            _: GroupId,
-            _: Slot,
-            _: &mut dyn FnMut(Entry) -> ControlFlow<()>,
-        ) -> Result<bool, Infallible> {
-            Ok(!self.cannot_give_entries)
-        }
-
-        fn export(&self, group: GroupId, _: Option<&Bytes>) -> Result<Option<Page>, Infallible> {
-            self.digest.set(Digest([self.is_repaired_before_export.into(); 8]));
-            Ok(Some(Page { head: self.load(group)?.head, from: None, next: None, rows: Bytes::new() }))
-        }
-
-        fn scan(
-            &self,
-            _: GroupId,
-            _: GroupId,
-            _: &mut dyn FnMut(GroupId, AcceptorState, Head) -> ControlFlow<()>,
-        ) -> Result<(), Infallible> {
-            unreachable!()
-        }
-
-        fn advance(&self, _: &Advance, _: Effort) -> Result<Advanced, Infallible> {
-            unreachable!()
-        }
-
-        fn history(&self, _: GroupId) -> Result<History, Infallible> {
-            unreachable!()
-        }
-
-        fn keep_aside(&self, _: GroupId) -> Result<(), Infallible> {
-            unreachable!()
-        }
-
-        fn install(&self, _: GroupId, _: &Page) -> Result<(), Infallible> {
-            unreachable!()
-        }
-    }
-
-    fn fetch(source: &Source, need: Need) -> Fetched {
-        let item = FetchItem { group: GroupId([0; 16]), after: Slot(2), page: None, need };
-        let Ok(fetched) = fetch_one(source, &item, false, usize::MAX);
-        fetched
-    }
-
-    /// Bug 811.
-    #[test]
-    fn a_state_that_cannot_give_its_unconfirmed_entries_is_only_a_last_resort() {
-        assert!(matches!(fetch(&Source::default(), Need::CatchUp), Fetched::Page { disputed: None, .. }));
-        let source = Source { cannot_give_entries: true, ..Source::default() };
-        assert_eq!(fetch(&source, Need::CatchUp), Fetched::Nothing);
-        assert!(matches!(fetch(&source, Need::LastResort), Fetched::Page { disputed: Some(_), .. }));
-        assert!(matches!(fetch(&source, Need::Repair), Fetched::Page { disputed: None, .. }));
-    }
-
-    /// Bug 1082.
-    #[test]
-    fn a_state_for_a_repair_does_not_pass_for_one_that_is_confirmed() {
-        assert!(matches!(fetch(&Source::default(), Need::CatchUp), Fetched::Page { after: Slot(2), .. }));
-        assert!(matches!(fetch(&Source::default(), Need::Repair), Fetched::Page { after: Slot(0), .. }));
-    }
-
-    /// Bug 811.
-    #[test]
-    fn a_state_that_is_installed_while_a_fetch_is_answered_is_not_sent() {
-        let source = Source { is_repaired_before_export: true, ..Source::default() };
-        assert_eq!(fetch(&source, Need::CatchUp), Fetched::Later);
-        assert!(matches!(fetch(&source, Need::CatchUp), Fetched::Page { .. }));
-    }
 }

@@ -101,6 +101,7 @@ mod dense_map;
 mod disk;
 mod divergence;
 mod entry;
+mod fetch_reply;
 mod fetch_window;
 mod group;
 mod host;

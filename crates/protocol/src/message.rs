@@ -401,6 +401,19 @@ pub struct FetchItem {
     pub page: Option<Bytes>,
     /// Why the sender fetches.
     pub need: Need,
+    /// What it has that a state need not repeat.
+    pub basis: Basis,
+}
+
+/// What a fetch tells of its sender's own copy.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Basis {
+    /// Pages are to be sent whole.
+    Nothing,
+    /// It has a copy, and will outline that if it is told that the state is [large](Fetched::Large).
+    OnRequest,
+    /// Its [outline](crate::Disk::outline) for the page that it asks for.
+    Outline(Bytes),
 }
 
 /// Why a replica fetches, which says what it will take.
@@ -438,7 +451,11 @@ pub enum Fetched {
         /// The sender has stopped the group for this difference, and whoever installs its state must too.
         disputed: Option<Fork>,
         testimony: Option<Testimony>,
+        /// The page is a [patch](crate::Disk::export_patch).
+        is_patch: bool,
     },
+    /// The entries are gone, and the state is large. Ask again, with an outline.
+    Large,
     /// The sender is no further on, or the transfer has expired.
     Nothing,
     /// The sender knows that later slots are decided, and can send neither their entries nor a state.
@@ -483,7 +500,7 @@ impl Fetched {
         24 + match self {
             Fetched::Entries { entries, .. } => entries.iter().map(Entry::size).sum(),
             Fetched::Page { page, .. } => page.rows.len(),
-            Fetched::Nothing | Fetched::Missing { .. } | Fetched::Later => 0,
+            Fetched::Large | Fetched::Nothing | Fetched::Missing { .. } | Fetched::Later => 0,
         }
     }
 }

@@ -198,6 +198,8 @@ events! {
     EntriesFetched "entries_fetched",
     FetchRepeated "fetch_repeated",
     PageFetched "page_fetched",
+    PagePatched "page_patched",
+    PatchFailed "patch_failed",
     StateInstalled "state_installed",
     SummaryPulled "summary_pulled",
     CursorSaved "cursor_saved",

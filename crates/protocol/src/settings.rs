@@ -74,6 +74,9 @@ pub struct Settings {
     pub catch_up_window: usize,
     /// How many stale groups are fetched for clients at a time. Requests for more go to other regions.
     pub demand_window: usize,
+    /// How many large groups are compared with a peer's at a time, so that only what differs is fetched. Each takes up to
+    /// 30 MB of memory. With 0, states are fetched whole.
+    pub compared_groups: usize,
     /// Whether a transaction is still as it was made. One that has changed in memory is neither proposed nor forwarded.
     pub is_intact: fn(&Txn) -> bool,
     /// The name of the clock that the host is told the time by.
@@ -106,6 +109,7 @@ impl Default for Settings {
             catch_up_budget: 75_000_000,
             catch_up_window: 8192,
             demand_window: 512,
+            compared_groups: 16,
             is_intact: |_| true,
             clock: ClockName::default(),
         }

@@ -621,8 +621,40 @@ impl Disk for Lent<'_> {
         Ok(self.0.borrow_mut().export(group, from))
     }
 
+    fn is_large(&self, group: GroupId) -> Result<bool, Infallible> {
+        let drive = self.0.borrow();
+        let copy = drive.visible.groups.get(&group).filter(|it| !it.is_damaged);
+        Ok(copy.is_some_and(|it| it.rows.0.len() > drive.rows_per_page))
+    }
+
+    /// It names the copy, so a patch fits only for as long as that stays the same.
+    fn outline(&self, group: GroupId, _: Option<&Bytes>) -> Result<Bytes, Infallible> {
+        let Stored { provenance, .. } = self.load(group)?;
+        Ok(provenance.map(|it| it.digest.0.to_vec()).unwrap_or_default().into())
+    }
+
+    /// The rows are reversed, so that the checks fail if a patch is installed as it is.
+    fn export_patch(
+        &self,
+        group: GroupId,
+        from: Option<&Bytes>,
+        _: &[u8],
+    ) -> Result<Option<Page>, Infallible> {
+        Ok(self.export(group, from)?.as_ref().map(reversed))
+    }
+
+    fn complete(&self, group: GroupId, outline: &[u8], patch: &Page) -> Result<Option<Page>, Infallible> {
+        // A real disk's rows also change as it builds indexes.
+        let has_built_index = self.0.borrow().pages_installed % 8 == 7;
+        Ok((self.outline(group, None)? == outline && !has_built_index).then(|| reversed(patch)))
+    }
+
     fn install(&self, group: GroupId, page: &Page) -> Result<(), Infallible> {
         self.0.borrow_mut().install(group, page);
         Ok(())
     }
+}
+
+fn reversed(page: &Page) -> Page {
+    Page { rows: page.rows.iter().rev().copied().collect(), ..page.clone() }
 }

@@ -23,7 +23,7 @@ use crate::group::{apply, batch, load, scan, undo};
 use crate::maintenance::{Background, indexer};
 use crate::memory::listings;
 use crate::parts::Parts;
-use crate::transfer::install;
+use crate::transfer::{install, patch};
 use crate::{Cached, Error, Options, Reach, Result, Sizes, View, checkpoint, diverged, open};
 
 /// One node's data. The folder may stay locked until this and all its [`View`]s are dropped.
@@ -334,10 +334,23 @@ impl Disk for Store {
     }
 
     fn export(&self, group: GroupId, from: Option<&Bytes>) -> Result<Option<Page>> {
-        match self.parts.exports.page(&self.parts, group, from) {
-            Err(Error::GroupDamaged(_)) => Ok(None),
-            page => page,
-        }
+        unless_damaged(self.parts.exports.page(&self.parts, group, from, None))
+    }
+
+    fn is_large(&self, group: GroupId) -> Result<bool> {
+        unless_damaged(self.view(group, Reach::Sweep).and_then(|view| patch::is_large(&view)))
+    }
+
+    fn outline(&self, group: GroupId, from: Option<&Bytes>) -> Result<Bytes> {
+        unless_damaged(self.view(group, Reach::Sweep).and_then(|view| patch::outline(&view, from)))
+    }
+
+    fn export_patch(&self, group: GroupId, from: Option<&Bytes>, outline: &[u8]) -> Result<Option<Page>> {
+        unless_damaged(self.parts.exports.page(&self.parts, group, from, Some(outline)))
+    }
+
+    fn complete(&self, group: GroupId, outline: &[u8], patch: &Page) -> Result<Option<Page>> {
+        unless_damaged(self.view(group, Reach::Sweep).and_then(|view| patch::complete(&view, outline, patch)))
     }
 
     fn install(&self, group: GroupId, page: &Page) -> Result<()> {
@@ -346,5 +359,13 @@ impl Disk for Store {
 
     fn install_in_bulk(&self, pages: &[(GroupId, &Page)]) -> Result<()> {
         install::install(&self.parts, pages)
+    }
+}
+
+/// A damaged group has nothing to give, which is no error.
+fn unless_damaged<T: Default>(result: Result<T>) -> Result<T> {
+    match result {
+        Err(Error::GroupDamaged(_)) => Ok(T::default()),
+        result => result,
     }
 }

@@ -81,6 +81,7 @@ impl Driver {
             // Groups are not spread quite evenly.
             busy_groups: options.share(2 * whole.busy_groups).min(whole.busy_groups),
             catch_up_budget: whole.catch_up_budget.div_ceil(options.partitions.into()),
+            compared_groups: options.share(whole.compared_groups),
             summary_pages: options.share(whole.summary_pages),
             held_bytes_in_all: options.share(whole.held_bytes_in_all).max(whole.held_bytes),
             is_intact: |txn| quorate_entity::unseal(txn).is_some(),

@@ -36,7 +36,8 @@ pub fn validate(peer: NodeId, mut message: Message) -> Message {
     let Message::FetchReply { fetched, .. } = &mut message else { return message };
     let mut refused = None;
     for (group, fetched) in fetched {
-        if let Fetched::Page { page, .. } = fetched
+        // A patch is checked as it is completed.
+        if let Fetched::Page { page, is_patch: false, .. } = fetched
             && let Err(error) = quorate_storage::validate_page(page)
         {
             *fetched = Fetched::Nothing;

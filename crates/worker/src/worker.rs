@@ -301,7 +301,9 @@ impl Worker {
             self.drivers().for_each(|driver| driver.expire_earlier_views());
             self.drivers().for_each(|driver| driver.report_damage());
             for driver in self.drivers() {
-                self.shared.store.set_log_needed(driver.partition, driver.look(|host, _| host.is_log_needed()));
+                self.shared
+                    .store
+                    .set_log_needed(driver.partition, driver.look(|host, _| host.is_log_needed()));
             }
         }
     }

@@ -60,7 +60,10 @@ impl Mailboxes {
     async fn fill(&self) -> Result<(Site, Archive, f64, NodeInfo)> {
         let site = Site::open(&self.site).await?;
         let nodes = site.demo()?.nodes().await?;
-        ensure!(nodes.iter().filter(|it| it.region == self.region).count() == 1, "it needs one node a region");
+        ensure!(
+            nodes.iter().filter(|it| it.region == self.region).count() == 1,
+            "it needs one node a region"
+        );
         let node = nodes.into_iter().find(|it| it.region == self.region).context("no such region")?;
         let generator = Generator { routes: site.nodes.clone(), ..site.generator.clone() };
         let archive = Archive::new(site.seed, self.mailboxes, generator);
@@ -87,7 +90,8 @@ impl Outage {
         }
 
         let fetched_before = read_metric(&node, "quorate_catch_up_bytes_total").await?;
-        let (before, traffic, began) = (Sample::take(cluster).await?, cluster.traffic().await?, Instant::now());
+        let (before, traffic, began) =
+            (Sample::take(cluster).await?, cluster.traffic().await?, Instant::now());
         cluster.inject(Fault::Heal).await?;
         while read_metric(&node, "quorate_catch_up_bytes_total").await? == fetched_before
             || read_metric(&node, "quorate_stale_groups").await? > 0.0
@@ -96,7 +100,8 @@ impl Outage {
             ensure!(began.elapsed() < PATIENCE, "{region} has not caught up");
             sleep(Duration::from_millis(100)).await;
         }
-        let (took, after, traffic_after) = (began.elapsed(), Sample::take(cluster).await?, cluster.traffic().await?);
+        let (took, after, traffic_after) =
+            (began.elapsed(), Sample::take(cluster).await?, cluster.traffic().await?);
         let fetched = read_metric(&node, "quorate_catch_up_bytes_total").await? - fetched_before;
         let both_ways = |it: &quorate_lab::Traffic| (it.sent(region) + it.received(region)) as f64;
 

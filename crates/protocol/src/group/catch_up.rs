@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::Group;
+use super::compare::Comparison;
 use super::missing::Missing;
 use crate::context::Cx;
 use crate::job::Work;
@@ -56,6 +57,9 @@ pub(super) struct CatchUp {
     mute: RegionSet,
     transfer: Option<Transfer>,
     pace: Pace,
+    pub comparison: Comparison,
+    /// The place, among the sources, of the one that is asked until it has missed.
+    first_source: usize,
     /// Whether the last entries that came were only as many as one reply holds.
     has_more_entries: bool,
     /// A page that has arrived, and waits to be installed.
@@ -113,7 +117,7 @@ impl CatchUp {
     /// Whether catching up takes several replies, of pages or of entries. Clients are then sent to another
     /// region, and the rest is fetched in the background.
     pub fn is_transferring(&self) -> bool {
-        self.transfer.is_some() || self.has_more_entries
+        self.transfer.is_some() || self.has_more_entries || self.comparison.is_under_way()
     }
 
     pub fn is_repairing(&self) -> bool {
@@ -210,7 +214,7 @@ impl Group {
         }
         if self.learner.heard <= self.learner.released.applied {
             (self.catch_up.asked, self.catch_up.has_more_entries) = (None, false);
-            return;
+            return self.end_comparison(cx);
         }
         if self.learner.is_backlogged() {
             return;
@@ -249,7 +253,7 @@ impl Group {
 
     /// With no replica to spare, nobody can write to the group until this one votes again. So it does not wait for the
     /// budget. Script: catch_up/a_replica_whose_vote_is_needed_does_not_wait_for_the_budget
-    fn is_vote_needed(&self, cx: &Cx) -> bool {
+    pub(super) fn is_vote_needed(&self, cx: &Cx) -> bool {
         let is_wanted = self.learner.wanted.is_some_and(|wanted| wanted.is_current(cx.now()));
         self.learner.has_declined() && (is_wanted || cx.has_none_to_spare())
     }
@@ -285,22 +289,25 @@ impl Group {
         if is_repair && self.learner.is_writing && !self.catch_up.is_transferring() {
             return;
         }
-        if self.waits_out_silence(cx, background)
+        if self.pursue_comparison(cx)
+            || self.waits_out_silence(cx, background)
             || self.is_answer_coming(cx, background)
             || self.catch_up.page.is_some()
             || cx.now() < self.catch_up.not_before
         {
             return;
         }
-        let Some(peer) = self.choose_source(cx) else { return };
+        self.catch_up.transfer.take_if(|transfer| !cx.env.is_reachable(transfer.peer));
         let page = self.catch_up.transfer.as_ref().map(|transfer| transfer.next.clone());
+        let Some(basis) = self.basis(cx, page.as_ref()) else { return };
+        let Some(peer) = self.choose_source(cx, background) else { return self.end_comparison(cx) };
         let need = match self.catch_up.misses {
             _ if is_repair => Need::Repair,
             misses if misses >= LAST_RESORT_AFTER * peers(cx) && !cx.replica.is_good() => Need::LastResort,
             _ if background && self.catch_up.has_more_entries => Need::MoreEntries,
             _ => Need::CatchUp,
         };
-        let item = FetchItem { group: self.id, after: self.learner.released.applied, page, need };
+        let item = FetchItem { group: self.id, after: self.learner.released.applied, page, need, basis };
         self.catch_up.asked = Some(Asked { peer, at: cx.now(), background });
         if background {
             cx.env.backlog.item(peer, item);
@@ -339,6 +346,7 @@ impl Group {
             return true;
         }
         (self.catch_up.asked, self.catch_up.has_more_entries) = (None, false);
+        self.end_comparison(cx);
         self.catch_up.mute = self.catch_up.mute.with(asked.peer.region);
         // A source that has been left goes last in line, so the next one takes its place in this turn.
         self.catch_up.misses += u32::from(!is_left);
@@ -346,9 +354,8 @@ impl Group {
         false
     }
 
-    fn choose_source(&mut self, cx: &Cx) -> Option<NodeId> {
+    fn choose_source(&mut self, cx: &Cx, background: bool) -> Option<NodeId> {
         let catch_up = &mut self.catch_up;
-        catch_up.transfer.take_if(|transfer| !cx.env.is_reachable(transfer.peer));
         let hint = catch_up
             .hint
             .take()
@@ -369,7 +376,13 @@ impl Group {
             if catch_up.missing.is_some() && !catch_up.is_stranded(cx) && sources.iter().any(answers) {
                 sources.retain(answers);
             }
-            sources.get(catch_up.misses as usize % sources.len().max(1)).copied()
+            // A backlog is shared out among the sound sources, each as fast as it delivers.
+            if catch_up.misses == 0 {
+                let is_sound = |peer: &&NodeId| background && cx.replica.is_sound_source(cx.env, **peer);
+                let queues = sources.iter().take_while(is_sound).map(|&peer| cx.env.backlog.queue_at(peer));
+                catch_up.first_source = queues.zip(0..).min().map_or(0, |(_, place)| place);
+            }
+            sources.get((catch_up.first_source + catch_up.misses as usize) % sources.len().max(1)).copied()
         })
     }
 
@@ -381,8 +394,18 @@ impl Group {
         {
             return;
         }
+        if let Fetched::Page { is_patch: true, .. } = fetched {
+            return self.on_patch(cx, peer, fetched);
+        }
         let was_asked = self.catch_up.asked.take_if(|asked| asked.peer == peer).is_some();
+        let goes_on = matches!(&fetched, Fetched::Page { page, .. } if page.next.is_some());
+        if was_asked && !goes_on && !matches!(fetched, Fetched::Later) {
+            self.end_comparison(cx);
+        }
         match fetched {
+            Fetched::Large if was_asked && !self.catch_up.is_repairing() => {
+                (self.catch_up.comparison, self.catch_up.hint) = (Comparison::Due, Some(peer));
+            }
             Fetched::Entries { promise, after, entries, is_partial, testimony } => {
                 self.keep_for_later(peer, testimony.filter(|_| !is_partial));
                 self.catch_up.has_more_entries = is_partial && !self.catch_up.is_repairing();
@@ -393,7 +416,7 @@ impl Group {
                 self.adopt_promise(cx, promise);
                 self.take_released(cx, after, entries, Event::EntriesFetched);
             }
-            Fetched::Page { promise, after, page, disputed, testimony } => {
+            Fetched::Page { promise, after, page, disputed, testimony, .. } => {
                 self.keep_for_later(peer, testimony.filter(|_| page.next.is_none()));
                 self.adopt_promise(cx, promise);
                 let is_useless = page.head.applied < self.least_useful_state() || disputed.is_some();
@@ -408,7 +431,7 @@ impl Group {
                 self.on_nothing(cx, peer, was_asked);
             }
             Fetched::Nothing => self.on_nothing(cx, peer, was_asked),
-            Fetched::Later => {}
+            Fetched::Large | Fetched::Later => {}
         }
     }
 

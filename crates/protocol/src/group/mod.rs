@@ -3,6 +3,7 @@
 mod acceptor;
 mod catch_up;
 mod choice;
+mod compare;
 mod confirm;
 mod fence;
 mod forecast;
@@ -23,6 +24,7 @@ mod turns;
 use std::time::Duration;
 
 use catch_up::CatchUp;
+pub(crate) use compare::Compared;
 use confirm::Confirmations;
 pub(crate) use confirm::EXECUTIONS;
 use forecast::Forecasts;
@@ -85,6 +87,8 @@ pub(crate) enum Input {
     /// What a peer holds of the group, for recovery.
     Copy(Stored),
     Fetched(NodeId, Fetched),
+    /// What the job that began at this time has made, to fetch only what differs.
+    Compared(Instant, Compared),
     /// These entries, which follow that slot, have proved to be the chosen ones.
     Proved(Slot, Vec<Entry>),
     Written(Change),
@@ -360,6 +364,7 @@ impl Group {
             Input::Promised(ballot) => self.adopt_promise(cx, ballot),
             Input::Copy(stored) if !is_good => self.merge_copy(cx, stored),
             Input::Fetched(peer, fetched) => self.on_fetched(cx, peer, fetched),
+            Input::Compared(began, compared) => self.on_compared(cx, began, compared),
             Input::Proved(after, entries) => self.take_released(cx, after, entries, Event::ProvedByDigest),
             Input::Written(change) => self.on_written(cx, change),
             Input::Sending { is_to_here } => self.transit.note(cx.now(), is_to_here),

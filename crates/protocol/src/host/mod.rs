@@ -14,7 +14,7 @@ pub use barrier::ShardBarrier;
 use digests::Digests;
 use groups::Groups;
 
-use crate::backlog::Backlog;
+use crate::backlog::{Backlog, size_of_all};
 use crate::context::{Env, Random, UnappliedShares};
 use crate::dense_map::DenseMap;
 use crate::divergence::{Disputes, Purpose};
@@ -224,7 +224,7 @@ impl Host {
                 self.env.start(Work::FetchReply { peer, items, withheld, background, max_bytes })
             }
             Message::FetchReply { fetched, background } => {
-                self.env.on_fetch_reply(peer, size_of_all(&fetched), background);
+                self.env.on_fetch_reply(peer, &fetched, background);
                 for (group, fetched) in fetched {
                     if self.groups.is_busy(group) {
                         self.enter(group, Input::Fetched(peer, fetched));
@@ -367,7 +367,11 @@ impl Host {
         self.begin(now);
         if !matches!(
             done.0,
-            Finished::WrittenAtLength(_) | Finished::HistoryRead { .. } | Finished::Rechecked(..)
+            Finished::WrittenAtLength(_)
+                | Finished::HistoryRead { .. }
+                | Finished::Rechecked(..)
+                | Finished::RowsCompared(..)
+                | Finished::FetchAnswered { has_compared: true, .. }
         ) {
             self.env.jobs.finish(now, &done.0);
         }
@@ -393,7 +397,12 @@ impl Host {
                     self.enter(group, Input::Proved(after, entries));
                 }
             }
-            Finished::FetchAnswered { peer, mut fetched, needs, background } => {
+            Finished::RowsCompared(group, began, compared) => {
+                if self.groups.is_busy(group) {
+                    self.enter(group, Input::Compared(began, compared));
+                }
+            }
+            Finished::FetchAnswered { peer, mut fetched, needs, background, .. } => {
                 for ((group, fetched), (need, after)) in fetched.iter_mut().zip(needs) {
                     if let Fetched::Missing { futile, .. } = fetched {
                         let damaged = self.env.disputes.unreadable_beyond(*group, after);
@@ -601,8 +610,4 @@ impl Host {
             self.enter(group, Input::Voted { slot, ballot, decided, grants });
         }
     }
-}
-
-fn size_of_all(fetched: &[(GroupId, Fetched)]) -> usize {
-    fetched.iter().map(|(_, fetched)| fetched.size()).sum()
 }

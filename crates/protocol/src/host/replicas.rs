@@ -206,7 +206,8 @@ impl Host {
         };
         let held = self.replicas.values().filter(|replica| replica.status != ReplicaStatus::Superseded);
         let are_level = held.flat_map(|replica| replica.table.iter().flatten()).all(|it| is_level(it.node));
-        env.backlog.peers_level_for = if are_level { env.backlog.peers_level_for.saturating_add(1) } else { 0 };
+        env.backlog.peers_level_for =
+            if are_level { env.backlog.peers_level_for.saturating_add(1) } else { 0 };
     }
 
     pub(super) fn with_replica(&mut self, shard: Shard, act: impl FnOnce(&mut Replica, &mut Env)) {

@@ -208,6 +208,12 @@ impl Replica {
         sources.into_iter().map(|(&node, _)| node).collect()
     }
 
+    /// Whether nothing but its distance speaks against fetching from that node.
+    pub fn is_sound_source(&self, env: &Env, node: NodeId) -> bool {
+        let is_good = self.claims.get(&node).is_some_and(|claim| claim.status == ReplicaStatus::Good);
+        is_good && env.is_healthy(node) && env.backlog.left(node).is_none()
+    }
+
     /// What a vote that enters the stream at `now` must report.
     pub fn grants(&self, env: &Env, now: Instant) -> Grants {
         let forgotten =

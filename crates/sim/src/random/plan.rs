@@ -37,6 +37,7 @@ impl Plan {
     pub fn draw_for(quorum: Quorum, seed: u64) -> Plan {
         let random = &mut Rng::with_seed(Rng::with_seed(seed).u64(..));
         let mut settings = Settings { quorum, ..settings(random) };
+        settings.compared_groups = [1, 0, Settings::default().compared_groups, 0][(seed / 2 % 4) as usize];
         if seed.is_multiple_of(7) {
             settings.held_bytes = [0, 200][(seed % 2) as usize];
         }
@@ -114,6 +115,7 @@ pub(crate) fn settings(random: &mut Rng) -> Settings {
         catch_up_budget: random.one_of(&[20_000, usual.catch_up_budget, usual.catch_up_budget]),
         catch_up_window: random.one_of(&[0, 1, usual.catch_up_window, usual.catch_up_window]),
         demand_window: random.one_of(&[1, usual.demand_window]),
+        compared_groups: 0,
         is_intact: usual.is_intact,
         clock: usual.clock,
     }

@@ -154,7 +154,7 @@ impl goldenscript::Runner for Script {
 fn setup(options: &[(String, String)], base: Option<Settings>) -> Result<Setup, Box<dyn Error>> {
     // Many scripts rest on when pings are sent, which must not depend on how long they have been idle.
     // Settings that were drawn for a shaken script keep the slower idle pings that nodes use.
-    let steady = Settings { idle_ping_factor: 1, ..Settings::default() };
+    let steady = Settings { idle_ping_factor: 1, compared_groups: 0, ..Settings::default() };
     let mut settings = Settings { shards: 1, ..base.unwrap_or(steady) };
     let mut forecasters = Nodes::ALL;
     for (name, value) in options {
@@ -179,6 +179,7 @@ fn setup(options: &[(String, String)], base: Option<Settings>) -> Result<Setup, 
             ("held_bytes_in_all", _) => settings.held_bytes_in_all = value.parse()?,
             ("catch_up_budget", _) => settings.catch_up_budget = value.parse()?,
             ("catch_up_window", _) => settings.catch_up_window = value.parse()?,
+            ("compared_groups", _) => settings.compared_groups = value.parse()?,
             ("demand_window", _) => settings.demand_window = value.parse()?,
             _ => return Err(format!("there is no setting {name}={value}").into()),
         }

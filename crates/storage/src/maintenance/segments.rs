@@ -1,11 +1,11 @@
 //! Keeping the vote log supplied with segments, and within its limits of age and space.
 
 use std::collections::BTreeSet;
-use std::{fs, io};
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
+use std::{fs, io};
 
 use rustix::process::Resource;
 

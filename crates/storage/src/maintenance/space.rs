@@ -86,7 +86,10 @@ mod tests {
     #[test]
     fn a_log_for_peers_gives_way_as_the_data_grows() {
         let room = |data: u64, log: u64| room_for_log(log, data + log, 4000 - data - log);
-        assert_eq!([room(2000, 0), room(2000, 1500), room(2900, 1000), room(3500, 100)], [1000, 1000, 100, 0]);
+        assert_eq!(
+            [room(2000, 0), room(2000, 1500), room(2900, 1000), room(3500, 100)],
+            [1000, 1000, 100, 0]
+        );
     }
 
     #[test]

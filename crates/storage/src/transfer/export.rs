@@ -9,14 +9,15 @@ use parking_lot::Mutex;
 use quorate_protocol::{GroupId, Page};
 use serde::{Deserialize, Serialize};
 
-use super::page::Content;
-use crate::engine::layout::{self, State};
+use super::page::{self, Packer};
+use super::patch;
+use crate::engine::layout;
 use crate::engine::reader::Reach;
 use crate::group::seal;
 use crate::parts::Parts;
 use crate::{Result, View};
 
-const PAGE_BYTES: usize = 1 << 20;
+pub const PAGE_BYTES: usize = 1 << 20;
 /// Each holds a view. There is room for all that four peers have in their catch-up windows, so
 /// that transfers which take turns cannot push each other out.
 const MAX_EXPORTS: usize = 4 * 8192;
@@ -24,10 +25,12 @@ const MAX_EXPORTS: usize = 4 * 8192;
 const MAX_IDLE_ROUNDS: u32 = 120;
 
 /// What [`Page::next`] holds.
-#[derive(Serialize, Deserialize)]
-struct Bookmark<'a> {
+#[derive(Default, Serialize, Deserialize)]
+pub struct Bookmark<'a> {
     export: u64,
-    row: &'a [u8],
+    pub row: &'a [u8],
+    /// The size of the rows of the page before.
+    pub last_bytes: usize,
 }
 
 struct Export {
@@ -44,8 +47,15 @@ struct Export {
 pub struct Exports(Mutex<HashMap<u64, Export>>);
 
 impl Exports {
-    /// The first page of a group, or the one that a bookmark names. `None` if that transfer has expired.
-    pub fn page(&self, parts: &Parts, group: GroupId, from: Option<&Bytes>) -> Result<Option<Page>> {
+    /// The first page of a group, or the one that a bookmark names. `None` if that transfer has expired. With an
+    /// outline, it is a [`patch`].
+    pub fn page(
+        &self,
+        parts: &Parts,
+        group: GroupId,
+        from: Option<&Bytes>,
+        outline: Option<&[u8]>,
+    ) -> Result<Option<Page>> {
         // The entries that are applied next may be in the log already, as votes. A restored vote has no position.
         let position = {
             let (synced, memory) = (parts.log.synced(), parts.memory_of(group));
@@ -56,14 +66,24 @@ impl Exports {
             None => {
                 // Random, so that a bookmark from before a restart names no transfer after it.
                 let export = RandomState::new().hash_one(group);
-                (View::new(parts, group, Reach::Sweep)?, Bookmark { export, row: &[] })
+                (View::new(parts, group, Reach::Sweep)?, Bookmark { export, ..Bookmark::default() })
             }
             Some(from) => match self.resume(group, from) {
                 Some(resumed) => resumed,
                 None => return Ok(None),
             },
         };
-        let (rows, next) = seal::twice(|| pack(&view, &start))?;
+        let mut plain = Vec::new();
+        let (checksum, next) = seal::twice(|| {
+            let (last_bytes, next);
+            (plain, last_bytes, next) = match outline {
+                Some(outline) => patch::make(&view, start.row, outline)?,
+                None => pack(&view, start.row)?,
+            };
+            let next = next.map(|row| layout::encode(&Bookmark { row: &row, last_bytes, ..start }));
+            Ok((page::checksum(&plain), next.map(Bytes::from)))
+        })?;
+        let rows = page::close(&plain, checksum);
         let head = view.head();
         if next.is_some() {
             self.pin(start.export, view, position);
@@ -116,23 +136,16 @@ impl Exports {
     }
 }
 
-/// The rows of the page that begins at `start`, and the bookmark of the next page, if there is one.
-fn pack(view: &View, start: &Bookmark) -> Result<(Bytes, Option<Bytes>)> {
-    let (mut packed, mut lengths, mut next) = (Vec::new(), Vec::new(), None);
-    view.scan_from(start.row, &mut |row, value| {
-        let bytes = packed.len() + 4 * lengths.len() + row.len() + value.len();
-        if bytes > PAGE_BYTES && !lengths.is_empty() {
-            next = Some(layout::encode(&Bookmark { export: start.export, row }).into());
+/// The page that begins at the row `from` before it is compressed, the size of its rows, and the key at which the next begins.
+fn pack(view: &View, from: &[u8]) -> Result<(Vec<u8>, usize, Option<Vec<u8>>)> {
+    let (mut packer, mut next) = (Packer::default(), None);
+    view.scan_from(from, &mut |row, value| {
+        if packer.rows().len() + row.len() + value.len() > PAGE_BYTES && !packer.rows().is_empty() {
+            next = Some(row.to_vec());
             return ControlFlow::Break(());
         }
-        packed.extend_from_slice(row);
-        packed.extend_from_slice(value);
-        lengths.push((row.len(), value.len()));
+        packer.add(row, value);
         ControlFlow::Continue(())
     })?;
-    let mut rest = &packed[..];
-    let mut take = |length| rest.split_off(..length).expect("the rows were packed with these lengths");
-    let rows = lengths.into_iter().map(|(row, value)| (take(row), take(value))).collect();
-    let State { log_digest, digest, .. } = view.record().state;
-    Ok((Content { log_digest, digest, rows }.pack(), next))
+    Ok(([&packer.header(view.record().state), packer.rows()].concat(), packer.rows().len(), next))
 }

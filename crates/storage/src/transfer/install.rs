@@ -26,7 +26,7 @@ use crate::{Error, Result, View};
 const MAX_IDLE_ROUNDS: u32 = 1800;
 /// A group with more rows than this is replaced through its spare generation, not row by row.
 const MAX_ROWS_REPLACED: usize = 10_000;
-/// So is one with more bytes than this, since a quick job that read them all could pass for a disk that hangs.
+/// So is one with this many more bytes than the new state, since a quick job that read them all could pass for a disk that hangs.
 const MAX_BYTES_REPLACED: usize = 8 << 20;
 
 /// Where a page comes from.
@@ -132,6 +132,8 @@ fn replace(old: &View, state: State, new: &Content, write: &mut GroupWrite) -> R
     // All rows of a damaged group are deleted without being read.
     let old_keys = if old.record().state.is_damaged { ALL_KEYS.end..ALL_KEYS.end } else { ALL_KEYS };
     let (mut bytes, mut is_too_large) = (0, false);
+    let most_bytes =
+        MAX_BYTES_REPLACED + new.rows.iter().map(|(key, row)| key.len() + row.len()).sum::<usize>();
     old.scan_overflow(old_keys, false, &mut |row, value| {
         match wanted.get(row) {
             Some(&new) if new == Some(value) => drop(wanted.remove(row)),
@@ -139,7 +141,7 @@ fn replace(old: &View, state: State, new: &Content, write: &mut GroupWrite) -> R
             None => absent.push(row.to_vec()),
         }
         bytes += row.len() + value.len();
-        is_too_large = absent.len() > MAX_ROWS_REPLACED || bytes > MAX_BYTES_REPLACED;
+        is_too_large = absent.len() > MAX_ROWS_REPLACED || bytes > most_bytes;
         if is_too_large { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     })?;
     if is_too_large {

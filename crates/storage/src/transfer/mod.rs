@@ -3,6 +3,7 @@
 pub mod export;
 pub mod install;
 mod page;
+pub mod patch;
 
 use page::Content;
 use quorate_entity::{Corrupt, validate_row};

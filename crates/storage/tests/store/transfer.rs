@@ -4,7 +4,9 @@ use bytes::Bytes;
 use quorate_protocol::{Disk, Page, Record, Slot};
 use quorate_storage::{Error, validate_page};
 
-use crate::fixture::{CRAMPED, Fixture, OPTIONS, delivery, eventually, group, has_message, vote_for};
+use crate::fixture::{
+    CRAMPED, Fixture, OPTIONS, deletion, delivery, eventually, group, has_message, vote_for,
+};
 use crate::history::folder_with;
 
 /// A store whose user 1 has these messages.
@@ -172,4 +174,74 @@ fn only_a_whole_page_passes_vetting() {
         assert_eq!(validate_page(&page), Ok(()));
         assert!(validate_page(&Page { rows: page.rows.slice(..page.rows.len() - 1), ..page }).is_err());
     }
+}
+
+/// Brings user 1 up to date with patches. Returns the bytes of the outlines and the patches, and the number of pages.
+fn patch_up(source: &Fixture, target: &Fixture) -> (usize, usize) {
+    let (mut from, mut bytes, mut count) = (None, 0, 0);
+    loop {
+        let outline = target.store.outline(group(1), from.as_ref()).unwrap();
+        let patch = source.store.export_patch(group(1), from.as_ref(), &outline).unwrap().unwrap();
+        let page = target.store.complete(group(1), &outline, &patch).unwrap().unwrap();
+        assert_eq!(validate_page(&page), Ok(()));
+        target.store.install(group(1), &page).unwrap();
+        (from, bytes, count) = (page.next, bytes + outline.len() + patch.rows.len(), count + 1);
+        if from.is_none() {
+            return (bytes, count);
+        }
+    }
+}
+
+/// Two stores with the same mailbox, of so many messages of that size.
+fn twins(messages: i64, size: usize) -> (Fixture, Fixture) {
+    let (source, target) = (holding(1..=messages, size), Fixture::new());
+    install(&target, &pages(&source));
+    (source, target)
+}
+
+#[test]
+fn a_mailbox_that_lacks_one_message_fetches_under_two_percent_of_itself() {
+    for (messages, expected_pages) in [(2000, 1), (5000, 2)] {
+        let (source, target) = twins(messages, 3500);
+        assert!(source.store.is_large(group(1)).unwrap());
+        source.apply(1, delivery(1, messages + 1, 3500));
+        let (bytes, pages) = patch_up(&source, &target);
+        assert!(bytes < messages as usize * 3500 / 50 && pages == expected_pages, "{bytes} in {pages}");
+        assert_eq!(target.reopen().checksum(1), source.checksum(1));
+    }
+    assert!(!holding(1..=5, 3500).store.is_large(group(1)).unwrap());
+}
+
+#[test]
+fn patches_give_the_senders_state_whatever_the_copies_have_in_common() {
+    let mut random = fastrand::Rng::with_seed(57);
+    for (messages, size, changes) in
+        [(0, 10, 5), (300, 10, 40), (300, 3000, 600), (40, 400_000, 30), (9, 10, 50)]
+    {
+        let (source, target) = twins(messages, size);
+        // The receiver's copy need not be an earlier state of the sender's.
+        for (disk, count) in [(&source, changes), (&target, changes / 3)] {
+            for _ in 0..count {
+                let (message, size) = (random.i64(1..=2 * messages + 2), random.usize(..=2 * size));
+                disk.apply(1, if random.bool() { deletion(1, message) } else { delivery(1, message, size) });
+            }
+        }
+        patch_up(&source, &target);
+        assert_eq!(target.checksum(1), source.checksum(1));
+        assert_eq!(target.reopen().checksum(1), source.checksum(1));
+    }
+}
+
+#[test]
+fn a_patch_is_refused_if_it_is_garbage_or_the_outlined_rows_have_changed() {
+    let (source, target) = twins(50, 3500);
+    let outline = target.store.outline(group(1), None).unwrap();
+    let patch = source.store.export_patch(group(1), None, &outline).unwrap().unwrap();
+    let fits = |outline: &[u8], patch| target.store.complete(group(1), outline, patch).unwrap().is_some();
+    assert!(fits(&outline, &patch));
+    let (short, whole) = (Page { rows: patch.rows.slice(1..), ..patch.clone() }, pages(&source).remove(0));
+    assert!(!fits(&outline, &short) && !fits(&outline, &whole) && !fits(&outline[1..], &patch));
+    target.apply(1, delivery(1, 25, 3500));
+    assert!(!fits(&outline, &patch));
+    assert!(source.store.export_patch(group(1), None, b"\xff\xff").unwrap().is_some());
 }
