@@ -5,6 +5,7 @@
 
 #![warn(missing_docs)]
 
+mod bursts;
 mod client;
 mod cores;
 mod geography;

@@ -290,6 +290,11 @@ impl Read {
         }
     }
 
+    /// Whether it names its entities by their keys.
+    pub fn is_lookup(&self) -> bool {
+        self.keys().is_some()
+    }
+
     fn keys(&self) -> Option<&LookupKeys> {
         match &*self.request {
             Request::Lookup(keys, _) => Some(keys),

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
-use quorate_protocol::Slot;
+use quorate_protocol::{Footprint, Slot};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -19,13 +19,16 @@ use crate::meter::cost;
 use crate::query::{Detail, Order, Probe, Query, Searcher};
 use crate::short_bytes::ShortBytes;
 use crate::stored::Stored;
-use crate::write::{Budget, Changed, Interrupt, Refusal, Subject, Window, Work};
-use crate::{Invalid, Rows, codec, layout};
+use crate::write::{Budget, Changed, Format, Interrupt, Refusal, Subject, Window, Work};
+use crate::{Invalid, Outcome, Rows, codec, layout};
 
 /// The largest read set. It crosses the WAN with the commit, and every replica may have to check it.
 const MAX_BYTES: usize = 4 << 20;
 /// A query with more results than this does not list them.
 const MAX_LISTED_RESULTS: usize = 131_072;
+
+/// So many of the entities that a transaction has read are looked at before its commit is sent.
+const MAX_FORESEEN: usize = 8;
 
 /// The version that is noted for a missing entity.
 const MISSING: u64 = 0;
@@ -182,6 +185,19 @@ impl ReadSet {
     /// About how many bytes it takes in a commit.
     pub fn size(&self) -> usize {
         self.merged.or_else(|| postcard::experimental::serialized_size(self).ok()).unwrap_or(MAX_BYTES)
+    }
+
+    /// The abort that the log would give, with the entity that causes it, if `rows` show that already. They are the state after
+    /// the slot `applied`. Versions only rise, so no later state can take that back.
+    pub fn foresee_abort(&self, rows: &impl Rows, applied: Slot) -> Option<(Outcome, Footprint)> {
+        self.since.filter(|&since| applied > since)?;
+        let mut found = self.entities.iter().take(MAX_FORESEEN).filter(|(_, version)| **version > CHANGED);
+        found.find_map(|(row, &version)| {
+            let now = rows.get(row).ok()??;
+            let now = Stored::parse(&now).ok().filter(|now| now.version > version)?;
+            let abort = Refusal::ReadChanged(Subject::of(now.entity)).worded(Format::NEWEST);
+            Some((abort, Footprint::of([layout::footprint(row)])))
+        })
     }
 
     /// Refuses the transaction whose read set is `encoded`, unless all that it read is as it was.

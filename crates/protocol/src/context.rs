@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use crate::backlog::Backlog;
+use crate::contention::Contention;
 use crate::divergence::Disputes;
 use crate::group::Applications;
 use crate::job::Jobs;
@@ -27,6 +28,7 @@ pub(crate) struct Env {
     pub jobs: Jobs,
     pub backlog: Backlog,
     pub disputes: Disputes,
+    pub contention: Contention,
     pub out: Output,
     pub counts: Counts,
     pub random: Random,

@@ -101,6 +101,11 @@ impl Footprint {
         if hashes.len() > Self::MOST { Footprint::Everything } else { Footprint::Only(hashes) }
     }
 
+    /// Whether it may have the thing with this hash.
+    pub fn includes(&self, hash: u32) -> bool {
+        !matches!(self, Footprint::Only(hashes) if !hashes.contains(&hash))
+    }
+
     /// Whether the two footprints may have something in common.
     pub fn overlaps(&self, other: &Footprint) -> bool {
         match (self, other) {

@@ -96,6 +96,7 @@
 
 mod backlog;
 mod cache;
+mod contention;
 mod context;
 mod dense_map;
 mod disk;

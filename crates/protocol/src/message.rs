@@ -35,6 +35,8 @@ pub enum Message {
     Overrule { group: GroupId, number: u64 },
     /// Answers the `Overrule` with that number: the sender has stopped the group, durably.
     Overruled { group: GroupId, number: u64 },
+    /// These entities, by their hashes in a [`Footprint`](crate::Footprint), have had conflicts just now.
+    Contended { group: GroupId, entities: Vec<u32> },
     /// A large message about the group is moving from the sender to that region, and may have taken long already.
     Sending { group: GroupId, to: crate::RegionId, is_late: bool },
 }
@@ -291,9 +293,12 @@ pub enum GroupMessage {
     Fill { slot: Slot, leader: Ballot },
     /// Tells the leader how many reads the sender has served since it last said.
     Interest { reads: u8, for_update: u8 },
-    /// Asks the leader to hold other regions' transactions back for a moment, because the sender's keep
-    /// losing.
-    Turn,
+    /// Asks the leader for a place in the line of a contended entity, for a transaction that has waited so long.
+    AskTurn { txn: TxnId, entity: u32, leader: Ballot, waited_ms: u32 },
+    /// Answers `AskTurn`: the transaction is to read after that slot. With slot 0 it goes on without a turn.
+    GiveTurn { txn: TxnId, after: Slot },
+    /// The transaction will send no commit from the sender's region.
+    LeaveTurn { txn: TxnId, entity: u32 },
     /// The leader of that ballot asks the listener to take the group over.
     Invite { leader: Ballot },
     /// Tells what the sender has just applied, or answers `AskTestimony`.

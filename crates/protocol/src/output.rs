@@ -2,7 +2,9 @@
 
 use bytes::Bytes;
 
-use crate::{GroupId, Job, LostTime, Message, NodeId, RegionSet, ReplicaStatus, Shard, Slot, Stop, Ticket};
+use crate::{
+    GroupId, Job, LostTime, Message, NodeId, RegionSet, ReplicaStatus, Shard, Slot, Stop, Ticket, TxnId,
+};
 
 /// One of the two ways in which a link carries messages. A link is one session between two nodes, and loses
 /// nothing until it goes down.
@@ -26,6 +28,17 @@ pub enum Freshness {
     /// The read is as fresh as this replica knows, with no barrier. Only validation at commit makes it
     /// current.
     Optimistic,
+}
+
+/// A transaction's claim to be the next that reads and writes a contended entity.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Turn {
+    /// The transaction.
+    pub txn: TxnId,
+    /// The entity's hash in a [`Footprint`](crate::Footprint).
+    pub entity: u32,
+    /// Whether it may read as soon as the write before it has been proposed, and not only once that is applied.
+    pub is_provisional: bool,
 }
 
 /// What becomes of a read whose state is not confirmed, at a replica that cannot reach a majority.

@@ -193,6 +193,8 @@ events! {
     WaitOut "wait_out",
     LeaseRegionsChanged "readers_changed",
     Turn "turn_given",
+    TurnLost "turn_lost",
+    TurnMissed "turn_missed",
     Invited "leader_invited",
     Loaded "group_loaded",
     EntriesFetched "entries_fetched",

@@ -2,7 +2,7 @@
 
 use quorate_admission::Rejected;
 use quorate_entity::{Read, Reply, checksum};
-use quorate_protocol::{GroupId, NodeId, Partition, ReadStamp, RegionSet, Txn};
+use quorate_protocol::{GroupId, NodeId, Partition, ReadStamp, RegionSet, Txn, TxnId};
 use serde::{Deserialize, Serialize};
 
 /// How fresh a read must be.
@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 pub enum Consistency {
     /// It reflects every write that was acknowledged before it began.
     Current,
-    /// The same, in a transaction that means to write.
-    ForUpdate,
+    /// The same, in this transaction, which means to write.
+    ForUpdate(TxnId),
     /// It shows some committed prefix of the group's log.
     Snapshot,
     /// It is current, and does not skip the writes in flight that leave its answer as it is. So its slot is no older than

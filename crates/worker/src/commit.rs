@@ -80,7 +80,7 @@ impl Worker {
         if bytes > large {
             permit = admission.admit(Request::new(Class::LargeCommit, tenant).holding(bytes)).await?;
         }
-        let driver = self.driver(self.options().partition_of(group));
+        let (driver, writes) = (self.driver(self.options().partition_of(group)), txn.writes.clone());
         match driver
             .ask(Some(permit), |host, now, ticket| {
                 host.commit(now, ticket, group, txn, deadline_by_boot_clock(life.expires()))
@@ -90,7 +90,7 @@ impl Worker {
             Answer::Decided(outcome) => {
                 let outcome = self.shorten(tenant, outcome, max_result_bytes.max(large));
                 if let Ok(Outcome::Aborted { .. }) = Outcome::decode(&outcome) {
-                    driver.act(|host, now| host.note_conflict(now, group));
+                    driver.act(|host, now| host.note_conflict(now, group, &writes));
                     sleep(ABORT_JITTER.mul_f64(rand::random())).await;
                 }
                 Ok(outcome)

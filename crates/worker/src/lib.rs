@@ -39,6 +39,7 @@ mod shared;
 mod signal;
 mod snapshots;
 mod survey;
+mod turns;
 mod validate;
 mod vigour;
 mod worker;

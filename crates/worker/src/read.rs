@@ -13,6 +13,7 @@ use quorate_storage::{Reach, View};
 
 use crate::evaluate::{Evaluation, LARGE_REPLY};
 use crate::snapshots::Reader;
+use crate::turns::Place;
 use crate::{AttemptError, Consistency, Driver, ReadRequest, ReadResult, SnapshotId, SnapshotUse, Worker};
 
 impl Worker {
@@ -38,7 +39,12 @@ impl Worker {
     /// Lets a snapshot of this node's go before it expires.
     pub fn drop_snapshot(&self, snapshot: SnapshotId) {
         match self.options().owner_of(snapshot.partition) {
-            owner if owner == self.index() => self.snapshots.borrow_mut().release(snapshot.number),
+            owner if owner == self.index() => {
+                let turn = self.snapshots.borrow_mut().release(snapshot.number);
+                if let Some((group, turn)) = turn {
+                    self.driver(snapshot.partition).act(|host, now| host.leave_turn(now, group, turn));
+                }
+            }
             owner => self.workers.post(owner, move |worker| worker.drop_snapshot(snapshot)),
         }
     }
@@ -86,26 +92,30 @@ impl Worker {
         if *consistency != Consistency::Snapshot {
             self.check_majority(group)?;
         }
-        if *consistency == Consistency::ForUpdate {
+        if let Consistency::ForUpdate(_) = consistency {
             // A refused commit wastes its transaction, so the transaction waits for its commit's admission here.
             admission.admit(Request::new(Class::Commit, tenant).costing(crate::commit::FIXED_COST)).await?;
         }
         let freshness = match consistency {
             Consistency::Current | Consistency::Newest => Some(Freshness::Current),
-            Consistency::ForUpdate => Some(Freshness::ForUpdate),
+            Consistency::ForUpdate(_) => Some(Freshness::ForUpdate),
             Consistency::Snapshot => None,
         };
         let driver = self.driver(partition);
         let (deletions, stops) = (driver.deletions(), driver.stops(group));
+        let place = Place::needed_by(request, driver);
         let answer = match freshness {
             Some(freshness) => {
                 // Later reads may look at anything in a kept snapshot, so it may skip no write in flight.
                 let skips_none = *snapshot == SnapshotUse::Keep || *consistency == Consistency::Newest;
                 let reads = if skips_none { Footprint::Everything } else { read.footprint() };
                 let stamp = || quorate_transport::stamp_by_boot_clock(request.stamp_at(self.options().me));
-                driver
-                    .ask(None, |host, now, ticket| host.read(now, ticket, group, freshness, reads, stamp()))
-                    .await
+                let fresh = driver
+                    .ask(None, |host, now, ticket| host.read(now, ticket, group, freshness, reads, stamp()));
+                match &place {
+                    Some(place) => Box::pin(place.wait_beside(fresh)).await,
+                    None => fresh.await,
+                }
             }
             None if self.holds_data(driver, group) => Answer::Readable,
             None => Answer::Elsewhere,
@@ -158,7 +168,7 @@ impl Worker {
         let kept = reader.map(|reader| SnapshotId {
             node: self.options().me,
             partition,
-            number: self.snapshots.borrow_mut().keep(view, tenant, reader),
+            number: self.snapshots.borrow_mut().keep(view, tenant, reader, place.map(Place::keep)),
         });
         Ok((reply, kept))
     }

@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use quorate_protocol::{GroupId, Tenant};
+use quorate_protocol::{GroupId, Tenant, Turn};
 use quorate_storage::View;
 use rustc_hash::FxHashMap;
 
@@ -53,6 +53,8 @@ struct Snapshot {
     tenant: Tenant,
     taken: Instant,
     used: Instant,
+    /// The turn in which its transaction has read, if it has waited for one.
+    turn: Option<Turn>,
 }
 
 impl Snapshots {
@@ -75,10 +77,10 @@ impl Snapshots {
     }
 
     /// Keeps a view. Numbers are random, so that one from before a restart finds nothing.
-    pub fn keep(&mut self, view: View, tenant: Tenant, reader: Reader) -> u64 {
+    pub fn keep(&mut self, view: View, tenant: Tenant, reader: Reader, turn: Option<Turn>) -> u64 {
         let (number, now) = (rand::random(), Instant::now());
         self.make_room(1);
-        self.kept.insert(number, Snapshot { reader, view, tenant, taken: now, used: now });
+        self.kept.insert(number, Snapshot { reader, view, tenant, taken: now, used: now, turn });
         number
     }
 
@@ -98,13 +100,14 @@ impl Snapshots {
 
     /// Takes note that a snapshot's reader has no more use for it. A transaction's is dropped. A query's stays a little
     /// longer, since the reply that has taken the query elsewhere may be lost.
-    pub fn release(&mut self, number: u64) {
-        match self.kept.get_mut(&number) {
-            Some(it) if it.reader != Reader::Transaction => {
-                (it.reader, it.used) = (Reader::FinishedQuery, Instant::now())
-            }
-            _ => drop(self.kept.remove(&number)),
+    /// Returns the turn that the transaction has no more use for either.
+    pub fn release(&mut self, number: u64) -> Option<(GroupId, Turn)> {
+        let it = self.kept.get_mut(&number)?;
+        if it.reader != Reader::Transaction {
+            (it.reader, it.used) = (Reader::FinishedQuery, Instant::now());
+            return None;
         }
+        self.kept.remove(&number).and_then(|it| Some((it.view.group(), it.turn?)))
     }
 
     /// Drops a snapshot, and returns whether it was still kept.

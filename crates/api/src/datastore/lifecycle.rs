@@ -66,9 +66,15 @@ impl Call<'_> {
         }
     }
 
-    /// The same for one that is about to write. It fails if what the transaction has read may be from a wrong copy.
+    /// The same for one that is about to write. It fails if what the transaction has read may be from a wrong copy, or is
+    /// known to have changed. A commit that is doomed thus takes no slot, and its client hears at once.
     pub(super) async fn take_snapshot(&self, open: &Open) -> Result<(), Status> {
         let Some(snapshot) = open.held.snapshot else { return Ok(()) };
+        if let Some(abort) = open.group.and_then(|it| self.router.worker().foresee_abort(it, &open.observed))
+        {
+            self.drop_snapshot(open);
+            return errors::verdict(abort).map(drop);
+        }
         self.router.take_snapshot(snapshot, self.deadline).await.map_err(errors::failed_harmlessly)
     }
 

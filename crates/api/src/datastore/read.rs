@@ -98,8 +98,11 @@ impl Call<'_> {
             self.transactions.borrow_mut().touch(key, uptime()).and_then(|open| open.held.snapshot);
         let _lock = snapshot.is_none().then_some(lock);
 
-        let how =
-            if handle.read_only || self.is_reader() { Consistency::Current } else { Consistency::ForUpdate };
+        let how = if handle.read_only || self.is_reader() {
+            Consistency::Current
+        } else {
+            Consistency::ForUpdate(handle.id)
+        };
         let read = if handle.read_only { read } else { read.observing() };
         let snapshot_use = snapshot.map_or(SnapshotUse::Keep, SnapshotUse::Reuse);
         let request = self.stamped(ReadRequest::new(group, how, snapshot_use, read));

@@ -27,7 +27,7 @@ pub struct Options {
     #[arg(
         long,
         value_delimiter = ',',
-        default_value = "events,busy,counter,contended,dark,cuts,beside-mail"
+        default_value = "events,busy,counter,contended,bursts,dark,cuts,beside-mail"
     )]
     scenario: Vec<Scenario>,
     /// Writes a second to the calendar, in place of each scenario's own rate
@@ -52,6 +52,8 @@ enum Scenario {
     Counter,
     /// 80 read-modify-writes a second of one entity, each retried for up to 10 s
     Contended,
+    /// 20 simultaneous deliveries to one mailbox, or as many as --rate says, each tried three times as by Go's client
+    Bursts,
     /// 80 events a second while each region in turn, and so the leader, is dark
     Dark,
     /// 80 events a second while each link in turn is cut
@@ -82,6 +84,7 @@ impl Options {
             Scenario::Busy => self.steady(site, Style::Events, self.load(5000.0), report).await,
             Scenario::Counter => self.steady(site, Style::Increments, self.load(5000.0), report).await,
             Scenario::Contended => self.contended(site, report).await,
+            Scenario::Bursts => self.bursts(site, report).await,
             Scenario::Dark => {
                 self.faulty(site, Region::ALL.map(|region| Fault::Dark { region }), report).await
             }
@@ -113,6 +116,15 @@ impl Options {
                 .figures
                 .add(format!("conflicting_writes_per_second_from_{region}"), latency.goodput.unwrap_or(0.0));
         }
+        Ok(())
+    }
+
+    async fn bursts(&self, site: &Site, report: &mut Report) -> Result<()> {
+        let deliveries = self.rate.map_or(20, |rate| rate as usize);
+        let phase = Phase::default().then(format!("bursts of {deliveries} deliveries"), self.seconds);
+        let (schedule, clock) = (Schedule { phases: vec![phase] }, Clock::starting(None)?);
+        let workers = crate::bursts::run(&site.generator, site.seed, deliveries, &schedule, clock);
+        report.add(&conduct(site.cluster.as_ref(), &schedule, clock, workers).await?);
         Ok(())
     }
 

@@ -76,7 +76,7 @@ impl Refusal {
 
     /// What the client of a transaction of this format is told.
     #[cold]
-    pub(super) fn worded(self, format: Format) -> Outcome {
+    pub(crate) fn worded(self, format: Format) -> Outcome {
         let aborted = |why: String| Outcome::Aborted { why };
         let invalid = |why: String| Outcome::Invalid(Invalid::Argument(why));
         match self {

@@ -46,7 +46,7 @@ use crate::rules::Rule;
 use crate::{
     AcceptorState, Answer, Ballot, Choice, Entry, Fetched, Footprint, Freshness, Grants, GroupId,
     GroupMessage, Head, HotGroup, IfAlone, Instant, NodeId, Provenance, ReadStamp, Recheck, RegionSet,
-    ReplicaStatus, Seq, Slot, Stored, Ticket, Txn, Vote,
+    ReplicaStatus, Seq, Slot, Stored, Ticket, Turn, Txn, Vote,
 };
 
 /// How often everything that waits in a group is checked for having waited too long.
@@ -69,8 +69,10 @@ pub(crate) enum Input {
     Rechecked(Option<Recheck>),
     /// A transaction, and its deadline.
     Commit(Ticket, Txn, Instant),
-    /// A transaction of one of this node's clients has been aborted by a conflict.
-    Conflict,
+    /// A client is about to read a contended entity for update.
+    TakeTurn(Ticket, Turn),
+    /// That client will send no commit.
+    LeaveTurn(Turn),
     /// A message from a peer that was in good standing when the message arrived.
     Message(NodeId, GroupMessage),
     /// This replica's own vote has entered its stream.
@@ -104,7 +106,10 @@ impl Input {
     /// The ticket of the client that waits for an answer to it, if one does.
     pub fn ticket(&self) -> Option<Ticket> {
         match *self {
-            Input::Read(ticket, ..) | Input::Confirm(ticket, ..) | Input::Commit(ticket, ..) => Some(ticket),
+            Input::Read(ticket, ..)
+            | Input::TakeTurn(ticket, _)
+            | Input::Confirm(ticket, ..)
+            | Input::Commit(ticket, ..) => Some(ticket),
             _ => None,
         }
     }
@@ -132,7 +137,6 @@ pub(crate) struct IdleGroup {
     /// A peer has told of all that was proposed before this time, under that ballot or a lower one (`fence.rs`).
     told_until: Instant,
     usage: Usage,
-    turns: Turns,
     /// The batch that has the group's last record.
     written: Seq,
     /// The batch that has last changed the acceptor state's `choice`.
@@ -143,7 +147,7 @@ impl IdleGroup {
     /// The state of a group that has just been read from the disk.
     pub fn loaded(stored: &Stored, habits: Habits) -> IdleGroup {
         let &Stored { acceptor, head, provenance, .. } = stored;
-        let (is_rechecked, turns, written, choice_written) = Default::default();
+        let (is_rechecked, written, choice_written) = Default::default();
         IdleGroup {
             acceptor,
             head,
@@ -152,7 +156,6 @@ impl IdleGroup {
             leader: acceptor.promise.max(head.ballot),
             told_until: Instant::default(),
             usage: Usage::resuming(habits),
-            turns,
             written,
             choice_written,
         }
@@ -192,6 +195,7 @@ pub(crate) struct Group {
     proposer: Proposer,
     queue: Queue,
     reads: Reads,
+    turns: Turns,
     confirmations: Confirmations,
     forecasts: Forecasts,
     is_rechecking: bool,
@@ -217,6 +221,7 @@ impl Group {
             proposer: Proposer::default(),
             queue: Queue::default(),
             reads: Reads::default(),
+            turns: Turns::default(),
             confirmations: Confirmations::default(),
             forecasts: Forecasts::default(),
             is_rechecking: false,
@@ -239,6 +244,7 @@ impl Group {
             proposer,
             queue,
             reads,
+            turns,
             confirmations,
             forecasts,
             is_rechecking,
@@ -253,7 +259,7 @@ impl Group {
         (*own_id, *own_state, *progressed, *next_review) = (id, *state, now, now + REVIEW_EVERY);
         learner.reset(state.head);
         forecasts.reset();
-        (*arriving_choice, *transit) = Default::default();
+        (*arriving_choice, *transit, *turns) = Default::default();
         (*proposer, *queue, *reads, *confirmations, *is_rechecking, *catch_up, *withheld, *given_way) =
             Default::default();
     }
@@ -305,7 +311,10 @@ impl Group {
     }
 
     pub fn has_clients(&self) -> bool {
-        !self.queue.is_empty() || !self.reads.is_empty() || self.confirmations.has_clients()
+        !self.queue.is_empty()
+            || !self.reads.is_empty()
+            || !self.turns.is_empty()
+            || self.confirmations.has_clients()
     }
 
     /// Whether a client waits for something that time alone may bring, even while all links are healthy.
@@ -342,10 +351,7 @@ impl Group {
             Input::Read(ticket, freshness, footprint, stamp) => {
                 self.on_read(cx, ticket, freshness, footprint, stamp)
             }
-            Input::Commit(ticket, txn, deadline) => {
-                self.state.turns.note_try();
-                self.on_txn(cx, Requester::Client(ticket), txn, deadline);
-            }
+            Input::Commit(ticket, txn, deadline) => self.on_txn(cx, Requester::Client(ticket), txn, deadline),
             Input::Confirm(ticket, slot, if_alone) => self.on_confirm(cx, ticket, slot, if_alone),
             Input::Chosen => self.on_chosen(cx),
             Input::Exported if is_good => self.seek_confirmation(cx),
@@ -355,7 +361,8 @@ impl Group {
             }
             Input::Examined(slot, provenance) => self.on_examined(cx, slot, provenance),
             Input::Rechecked(recheck) => self.on_rechecked(cx, recheck),
-            Input::Conflict => self.state.turns.note_loss(),
+            Input::TakeTurn(ticket, turn) => self.on_take_turn(cx, ticket, turn),
+            Input::LeaveTurn(turn) => self.on_leave_turn(cx, turn),
             Input::Message(peer, message) if is_good => self.on_message(cx, peer, message),
             Input::Voted { slot, ballot, decided, grants } => {
                 self.learner.count(cx.env, cx.region(), slot, ballot, decided, grants)
@@ -422,7 +429,9 @@ impl Group {
             GroupMessage::Interest { reads, for_update } => {
                 self.on_interest(cx, peer.region, reads, for_update)
             }
-            GroupMessage::Turn => self.on_turn(cx, peer),
+            GroupMessage::AskTurn { .. } | GroupMessage::GiveTurn { .. } | GroupMessage::LeaveTurn { .. } => {
+                self.on_turn_message(cx, peer, message)
+            }
             GroupMessage::Invite { leader } => self.on_invite(cx, leader),
             GroupMessage::Testimony(testimony) => self.on_testimony(cx, peer, testimony),
             GroupMessage::Forecast { ballot, testimony } => {
@@ -483,8 +492,10 @@ impl Group {
             self.cast_withheld(cx);
             self.advance_reads(cx);
             self.place(cx);
+            self.end_overdue_turns(cx);
             self.lead_or_follow(cx, is_poll, is_review);
             self.forecast_next(cx);
+            self.advance_turns(cx);
         }
         self.fetch_if_behind(cx);
         self.review_stranding(cx);
@@ -535,6 +546,7 @@ impl Group {
             self.progressed = cx.now();
             self.reads.send_elsewhere(cx);
             self.abandon_txns(cx);
+            self.abandon_turns(cx);
             self.drop_held(cx);
         }
     }

@@ -266,6 +266,8 @@ impl Group {
     /// Counts applied transactions. Every replica does so, and a new leader therefore knows already whether
     /// the group is hot.
     pub(super) fn note_applied(&mut self, cx: &Cx, txns: usize) {
+        // Transactions that take turns are few, but the leader's place decides how many there can be.
+        let txns = if cx.env.contention.has_any(cx.now(), self.id) { 5 * txns } else { txns };
         let usage = &mut self.state.usage;
         usage.has_changed = true;
         if cx.now().since(usage.window.0) > HOT_WINDOW {

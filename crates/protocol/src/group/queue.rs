@@ -87,6 +87,12 @@ impl Queue {
         !self.unsent.is_empty()
     }
 
+    /// Whether a transaction that waits to be proposed may write the entity with this hash.
+    pub fn is_about_to_write(&self, entity: u32) -> bool {
+        let mut unsent = self.unsent.iter().filter_map(|id| self.pending.get(id));
+        unsent.any(|pending| pending.sent.is_none() && pending.txn.writes.includes(entity))
+    }
+
     /// Whether every transaction is on its way to this leader, or in its log.
     pub fn is_all_sent_to(&self, leader: Ballot) -> bool {
         !self.has_unsent()
@@ -359,12 +365,10 @@ impl Group {
     /// The transactions of the next entry, and the region that the first of them came from.
     pub(super) fn take_batch(&mut self, cx: &mut Cx) -> (Vec<Txn>, RegionId) {
         let (mut txns, mut bytes, mut first) = (Vec::<Txn>::new(), 0, None);
-        let (turn, mut too_late) = (self.state.turns.current(cx.now()), Vec::new());
+        let mut too_late = Vec::new();
         while txns.len() < cx.env.settings.batch
             && bytes < ENTRY_BYTES
-            && let Some(pending) = self
-                .queue
-                .next_unsent(|pending| turn.is_none_or(|region| pending.origin(cx.region()) == region))
+            && let Some(pending) = self.queue.next_unsent(|pending| !self.turns.holds_back(&pending.txn))
         {
             // Until `seen_in_log` names the slot, this only keeps it from being taken twice.
             pending.sent = Some((self.state.leader, Place::Slot(Slot(0))));
@@ -377,6 +381,9 @@ impl Group {
             first.get_or_insert(origin);
             bytes += pending.txn.body.len();
             txns.push(pending.txn.clone());
+            if let Some(entity) = self.turns.end_with(cx.now(), &pending.txn) {
+                cx.note_contention(self.id, &[entity]);
+            }
             self.note_write(cx, origin);
         }
         if !too_late.is_empty() {

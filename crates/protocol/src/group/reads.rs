@@ -8,7 +8,7 @@ use super::{Group, IdleGroup};
 use crate::context::Cx;
 use crate::report::Event;
 use crate::rules::Rule;
-use crate::{Answer, Ballot, Footprint, Freshness, Instant, LeasePolicy, NodeId, ReadStamp, Slot, Ticket};
+use crate::{Answer, Ballot, Footprint, Freshness, Instant, LeasePolicy, ReadStamp, Slot, Ticket};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Reads {
@@ -20,8 +20,6 @@ pub(super) struct Reads {
     in_doubt: Vec<(Ballot, Waiting)>,
     /// When the peers were last asked about those.
     pub asked: Option<Instant>,
-    /// Barriers from this round on also wait for this leader, which has been asked for a turn.
-    turn: Option<(u64, NodeId)>,
 }
 
 #[derive(Clone, Debug)]
@@ -123,12 +121,6 @@ impl Group {
         let read = Read { ticket, footprint, began: cx.now(), doubt };
         if freshness != Freshness::Current {
             self.prepare_ahead(cx);
-            if self.reads.turn.is_none()
-                && let Some(leader) = self.ask_for_turn(cx)
-            {
-                self.reads.turn = Some((self.begin_barrier(cx, read), leader));
-                return;
-            }
         } else {
             self.lead_again(cx);
             if !self.state.knows_recent_proposals(cx) {
@@ -152,15 +144,14 @@ impl Group {
         self.state.head.lease_regions.contains(cx.region())
     }
 
-    /// Makes a read wait for a barrier, and returns the round of pings that it needs.
-    fn begin_barrier(&mut self, cx: &mut Cx, read: Read) -> u64 {
+    /// Makes a read wait for a barrier.
+    fn begin_barrier(&mut self, cx: &mut Cx, read: Read) {
         cx.env.count(Event::BarrierRead);
         let round = cx.env.links.hurry(cx.replica.peers());
         if self.reads.at_barrier.back().is_none_or(|&(last, _)| last != round) {
             cx.replica.barriers.push_back((round, self.id));
         }
         self.reads.at_barrier.push_back((round, read));
-        round
     }
 
     fn take_horizon(&mut self, cx: &mut Cx, mut read: Read, by_lease: bool) {
@@ -202,21 +193,14 @@ impl Group {
     }
 
     pub(super) fn advance_reads(&mut self, cx: &mut Cx) {
-        if self.reads.is_empty() && self.reads.turn.is_none() {
+        if self.reads.is_empty() {
             return;
         }
         if self.catch_up.is_transferring() || self.is_stopped(cx) {
             return self.reads.send_elsewhere(cx);
         }
-        self.reads.turn.take_if(|&mut (round, leader)| {
-            !cx.env.is_healthy(leader)
-                || cx.env.links.get(leader).is_some_and(|link| link.has_answered(round))
-        });
-        let held_from = self.reads.turn.map_or(u64::MAX, |(round, _)| round);
-        while let Some((_, read)) = self
-            .reads
-            .at_barrier
-            .pop_front_if(|(round, _)| *round < held_from && cx.replica.has_passed(cx.env, *round))
+        while let Some((_, read)) =
+            self.reads.at_barrier.pop_front_if(|(round, _)| cx.replica.has_passed(cx.env, *round))
         {
             self.take_horizon(cx, read, false);
         }

@@ -1,77 +1,309 @@
-//! Turns for distant regions. Where transactions really conflict, the leader's own region wins nearly
-//! every time, since its reads are the freshest. So a region that keeps losing asks for a turn with its
-//! next read, and the leader holds the others' transactions back for as long as that one needs.
-//! It is only a courtesy: the log still decides.
+//! Transactions that conflict take turns, instead of aborting each other.
+//!
+//! Once an entity has had a conflict, a transaction that is about to read it for update joins that entity's *line* at the
+//! leader. The leader gives one of them the *turn*, and names the last slot that writes the entity. The transaction reads
+//! after that slot. Its turn ends when its commit gets a slot, so the next one is told while that slot is being chosen. Until
+//! then the leader holds back other writes of the entity.
+//!
+//! It is only a courtesy. Every read is as fresh as it would have been without a turn, and the log decides every commit. So
+//! a turn may be lost or given twice, and whoever waits for too long goes on without one.
+//! See journal/protocol/taking-turns.md.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
+
+use smallvec::smallvec;
 
 use super::Group;
 use crate::context::Cx;
 use crate::report::Event;
-use crate::{GroupMessage, Instant, NodeId, RegionId, RegionSet};
+use crate::{
+    Answer, Ballot, Footprint, GroupMessage, Instant, MAX_REGIONS, NodeId, RegionId, RegionSet, Slot, Ticket,
+    Turn, Txn, TxnId,
+};
 
-/// A turn lasts a round trip and this much more. That is time for the slots in flight to be released, and for
-/// the client to go from its read to its commit.
-const SLACK: Duration = Duration::from_millis(60);
-const LONGEST_TURN: Duration = Duration::from_millis(300);
-/// Turns take at most one part in this many of a group's time.
-const SHARE: u32 = 8;
+/// How long a client may take from its read to its commit. A direct caller's commit also waits for its referral.
+const PATIENCE: Duration = Duration::from_millis(200);
+/// A longer line could not be served within a request's time.
+const MAX_LINE: usize = 2048;
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct Turns {
-    /// This replica's recent transactions, and how many of them met a conflict.
-    tries: u8,
-    losses: u8,
-    /// At the leader: whose turn it is, until when, and when the next may begin.
+    /// This replica's clients that wait for a turn, in order of arrival.
+    waiting: Vec<Waiter>,
+    /// The leader that they have asked.
+    asked: Ballot,
+    /// At the leader: the line of each entity.
+    lines: BTreeMap<u32, Line>,
+}
+
+#[derive(Clone, Debug)]
+struct Waiter {
+    ticket: Ticket,
+    turn: Turn,
+    began: Instant,
+    /// Once it has the turn: the slot after which it is to read.
+    after: Option<Slot>,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Line {
+    holder: Option<Holder>,
+    places: VecDeque<Place>,
+    /// For how long each region has had the turn. The one with the least goes next, so regions get equal time. A distant
+    /// one gets fewer turns for that, and does not slow all the others to its own pace.
+    spent: [Duration; MAX_REGIONS],
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Place {
+    txn: TxnId,
+    /// The region that has asked first, and all that have. A read that is hedged keeps its one place.
     region: RegionId,
-    until: Instant,
-    next: Instant,
-    served: RegionSet,
+    askers: RegionSet,
+    began: Instant,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Holder {
+    place: Place,
+    given: Instant,
+    after: Slot,
+    /// Set once that slot is applied, since the client cannot be blamed for a slow log.
+    until: Option<Instant>,
+}
+
+impl Line {
+    fn end_turn(&mut self, now: Instant) {
+        if let Some(Holder { place, given, .. }) = self.holder.take() {
+            self.spent[place.region.index()] += now.since(given);
+        }
+    }
+
+    fn is_held_by(&self, txn: TxnId) -> bool {
+        self.holder.is_some_and(|holder| holder.place.txn == txn)
+    }
+
+    /// Takes the first place of the region that has had the least time. A region saves up no time while it asks for none.
+    fn next(&mut self) -> Option<Place> {
+        let spent = self.spent;
+        let (index, _) = self.places.iter().enumerate().min_by_key(|(_, it)| spent[it.region.index()])?;
+        let place = self.places.remove(index)?;
+        self.spent = spent.map(|each| each.max(spent[place.region.index()]));
+        Some(place)
+    }
 }
 
 impl Turns {
-    pub fn note_try(&mut self) {
-        if self.tries >= 8 {
-            (self.tries, self.losses) = (self.tries / 2, self.losses / 2);
-        }
-        self.tries += 1;
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty() && self.lines.is_empty()
     }
 
-    pub fn note_loss(&mut self) {
-        self.losses = self.tries.min(self.losses + 1);
+    /// Whether a transaction must wait for another's turn to end. One that has a turn never does, so no two wait for each other.
+    pub fn holds_back(&self, txn: &Txn) -> bool {
+        self.lines.iter().any(|(&entity, line)| line.holder.is_some() && txn.writes.includes(entity))
+            && !self.lines.values().any(|line| line.is_held_by(txn.id))
     }
 
-    /// The only region whose transactions may be proposed now, if it is some region's turn.
-    pub fn current(&self, now: Instant) -> Option<RegionId> {
-        (now < self.until).then_some(self.region)
+    /// Ends the turn of a transaction that gets its slot. Returns the entity if the turn has spared others a conflict.
+    pub fn end_with(&mut self, now: Instant, txn: &Txn) -> Option<u32> {
+        let (&entity, line) = self.lines.iter_mut().find(|(_, line)| line.is_held_by(txn.id))?;
+        line.end_turn(now);
+        (txn.writes.includes(entity) && !line.places.is_empty()).then_some(entity)
     }
 }
 
 impl Group {
-    /// Asks the leader for a turn if this region keeps losing, and returns the leader if it was asked. The
-    /// read must then wait for the leader's next pong, which arrives behind everything that was proposed
-    /// before the turn.
-    pub(super) fn ask_for_turn(&mut self, cx: &mut Cx) -> Option<NodeId> {
-        let Turns { tries, losses, .. } = self.state.turns;
-        let leader =
-            cx.healthy_peer(self.state.leader.region).filter(|_| losses >= 2 && 2 * losses >= tries)?;
-        (self.state.turns.tries, self.state.turns.losses) = (0, 0);
-        cx.tell(leader, self.id, GroupMessage::Turn);
-        Some(leader)
+    pub(super) fn on_take_turn(&mut self, cx: &mut Cx, ticket: Ticket, turn: Turn) {
+        if !cx.replica.is_good() || self.state.leader.round == 0 {
+            return cx.env.answer(ticket, self.end_of_wait(cx));
+        }
+        self.follow_with_turns(cx);
+        self.turns.waiting.push(Waiter { ticket, turn, began: cx.now(), after: None });
+        self.ask_for_turn(cx, self.turns.waiting.len() - 1);
     }
 
-    pub(super) fn on_turn(&mut self, cx: &mut Cx, peer: NodeId) {
-        let Some(round_trip) = cx.env.links.round_trip(cx.now(), peer.region) else { return };
-        let (now, is_leading, turns) = (cx.now(), self.is_leading(cx), &mut self.state.turns);
-        // Near regions ask most often, so one that has had its turn lets the others go first.
-        if now.since(turns.next) > LONGEST_TURN {
-            turns.served = RegionSet::NONE;
+    /// A client of this replica's wants no turn any more, or is done with the one that it has.
+    pub(super) fn on_leave_turn(&mut self, cx: &mut Cx, turn: Turn) {
+        let answer = self.end_of_wait(cx);
+        for waiter in self.turns.waiting.extract_if(.., |waiter| waiter.turn == turn) {
+            cx.env.answer(waiter.ticket, answer.clone());
         }
-        if is_leading && turns.next <= now && !turns.served.contains(peer.region) {
-            cx.env.count(Event::Turn);
-            let span = (round_trip + SLACK).min(LONGEST_TURN);
-            (turns.region, turns.until, turns.next) = (peer.region, now + span, now + span * SHARE);
-            turns.served = turns.served.with(peer.region);
+        self.tell_leader(cx, GroupMessage::LeaveTurn { txn: turn.txn, entity: turn.entity });
+    }
+
+    fn end_of_wait(&self, cx: &Cx) -> Answer {
+        if cx.replica.is_good() && !self.is_stopped(cx) { Answer::Readable } else { Answer::Elsewhere }
+    }
+
+    fn ask_for_turn(&mut self, cx: &mut Cx, index: usize) {
+        let Waiter { turn: Turn { txn, entity, .. }, began, .. } = self.turns.waiting[index];
+        let (leader, waited_ms) = (self.state.leader, cx.now().since(began).as_millis() as u32);
+        self.turns.waiting[index].after = None;
+        self.tell_leader(cx, GroupMessage::AskTurn { txn, entity, leader, waited_ms });
+    }
+
+    fn tell_leader(&mut self, cx: &mut Cx, message: GroupMessage) {
+        self.tell_region(cx, self.state.leader.region, message);
+    }
+
+    fn tell_region(&mut self, cx: &mut Cx, region: RegionId, message: GroupMessage) {
+        if region == cx.region() {
+            self.on_turn_message(cx, cx.env.me, message);
+        } else if let Some(peer) = cx.replica.peer(region) {
+            cx.tell(peer, self.id, message);
+        }
+    }
+
+    /// Lines do not move with the lead. Each replica has its clients join the new leader's, with the time that they have waited.
+    fn follow_with_turns(&mut self, cx: &mut Cx) {
+        if std::mem::replace(&mut self.turns.asked, self.state.leader) != self.state.leader {
+            self.turns.lines.clear();
+            (0..self.turns.waiting.len()).for_each(|index| self.ask_for_turn(cx, index));
+        }
+    }
+
+    pub(super) fn on_turn_message(&mut self, cx: &mut Cx, from: NodeId, message: GroupMessage) {
+        match message {
+            GroupMessage::AskTurn { txn, entity, leader, waited_ms } => {
+                self.hear_ballot(cx, leader);
+                self.follow_with_turns(cx);
+                let began = cx.now() - Duration::from_millis(waited_ms.into());
+                let askers = RegionSet::NONE.with(from.region);
+                self.join_line(cx, entity, Place { txn, region: from.region, askers, began });
+            }
+            GroupMessage::GiveTurn { txn, after } => {
+                let waiters = self.turns.waiting.iter_mut().filter(|waiter| waiter.turn.txn == txn);
+                waiters.for_each(|waiter| waiter.after = Some(after));
+            }
+            GroupMessage::LeaveTurn { txn, entity } => {
+                let Some(line) = self.turns.lines.get_mut(&entity) else { return };
+                let stays = |place: &mut Place| {
+                    if place.txn == txn {
+                        place.askers = place.askers.without(from.region);
+                    }
+                    place.askers != RegionSet::NONE
+                };
+                line.places.retain_mut(stays);
+                if line.holder.as_mut().is_some_and(|holder| !stays(&mut holder.place)) {
+                    line.end_turn(cx.now());
+                }
+            }
+            _ => unreachable!("it is not about turns"),
+        }
+    }
+
+    fn join_line(&mut self, cx: &mut Cx, entity: u32, place: Place) {
+        if self.state.leader.region != cx.region() {
+            let refusal = GroupMessage::Refuse { promise: self.state.leader };
+            return cx.replica.peer(place.region).map_or((), |peer| cx.tell(peer, self.id, refusal));
+        }
+        let line = self.turns.lines.entry(entity).or_default();
+        if let Some(holder) = line.holder.as_mut().filter(|holder| holder.place.txn == place.txn) {
+            holder.place.askers = holder.place.askers.with(place.region);
+            let after = holder.after;
+            self.let_read(cx, place, after);
+        } else if let Some(known) = line.places.iter_mut().find(|known| known.txn == place.txn) {
+            known.askers = known.askers.with(place.region);
+        } else if line.places.len() < MAX_LINE {
+            line.places.insert(line.places.partition_point(|other| other.began <= place.began), place);
+        } else {
+            self.let_read(cx, place, Slot(0));
+        }
+    }
+
+    fn let_read(&mut self, cx: &mut Cx, Place { txn, askers, .. }: Place, after: Slot) {
+        askers.iter().for_each(|region| self.tell_region(cx, region, GroupMessage::GiveTurn { txn, after }));
+    }
+
+    /// Ends the turns of clients that dawdle or have died. It comes before the leader proposes what they have held back.
+    pub(super) fn end_overdue_turns(&mut self, cx: &mut Cx) {
+        let (now, applied) = (cx.now(), self.applied());
+        for line in self.turns.lines.values_mut() {
+            let Some(Holder { place, after, until, .. }) = &mut line.holder else { continue };
+            if *after <= applied && until.is_none() {
+                let round_trip = cx.env.links.round_trip(now, place.region).unwrap_or_default();
+                *until = Some(now + round_trip.min(2 * PATIENCE) + PATIENCE);
+            }
+            if until.is_some_and(|until| until <= now) {
+                cx.env.count(Event::TurnLost);
+                line.end_turn(now);
+            }
+        }
+    }
+
+    /// Gives the turns that are free, and answers the clients that may read now.
+    pub(super) fn advance_turns(&mut self, cx: &mut Cx) {
+        if self.turns.is_empty() {
+            return;
+        }
+        self.follow_with_turns(cx);
+        if !self.proposer.is_campaigning() {
+            let mut lines = std::mem::take(&mut self.turns.lines);
+            lines.retain(|&entity, line| self.serve_line(cx, entity, line));
+            self.turns.lines = lines;
+        }
+        let (now, applied, leader) = (cx.now(), self.applied(), self.state.leader.region);
+        let has_leader = leader == cx.region() || cx.healthy_peer(leader).is_some();
+        let answer = self.end_of_wait(cx);
+        let may_wait = has_leader && cx.has_majority() && answer == Answer::Readable;
+        let (limit, mut left) = (cx.env.settings.request_timeout * 9 / 10, Vec::new());
+        self.turns.waiting.retain(|&Waiter { ticket, turn, began, after }| {
+            let is_ready = after.is_some_and(|after| {
+                after <= applied || (turn.is_provisional && self.learner.own_ballot(after).is_some())
+            });
+            let is_wanted = after.is_some() || cx.env.contention.has(now, self.id, turn.entity);
+            if !is_ready && may_wait && is_wanted && now.since(began) < limit {
+                return true;
+            }
+            left.extend((!is_ready).then_some(turn));
+            cx.env.answer(ticket, answer.clone());
+            false
+        });
+        left.into_iter().for_each(|turn| self.on_leave_turn(cx, turn));
+    }
+
+    /// Returns whether the line is still in use.
+    fn serve_line(&mut self, cx: &mut Cx, entity: u32, line: &mut Line) -> bool {
+        // Places run out well before their requests do, so that no turn goes to a client that is about to give up.
+        let (now, limit) = (cx.now(), cx.env.settings.request_timeout * 3 / 4);
+        while let Some(place) = line.places.pop_front_if(|place| now.since(place.began) >= limit) {
+            cx.env.count(Event::TurnMissed);
+            self.let_read(cx, place, Slot(0));
+        }
+        // The writes that the last turn has held back go first, so none waits for more than one.
+        while line.holder.is_none()
+            && !self.queue.is_about_to_write(entity)
+            && let Some(place) = line.next()
+        {
+            if place.askers.iter().any(|region| region == cx.region() || cx.healthy_peer(region).is_some()) {
+                let writes = Footprint::Only(smallvec![entity]);
+                let after = self.learner.last_relevant(self.applied(), cx.region(), &writes);
+                line.holder = Some(Holder { place, given: now, after, until: None });
+                cx.env.count(Event::Turn);
+                self.let_read(cx, place, after);
+            }
+        }
+        line.holder.is_some() || !line.places.is_empty()
+    }
+
+    /// Sends this replica's clients elsewhere, since it no longer speaks for its region.
+    pub(super) fn abandon_turns(&mut self, cx: &mut Cx) {
+        for waiter in std::mem::take(&mut self.turns).waiting {
+            cx.env.answer(waiter.ticket, Answer::Elsewhere);
+        }
+    }
+}
+
+impl Cx<'_> {
+    /// Takes note of a sign that these entities are contended, and tells the other replicas.
+    pub(crate) fn note_contention(&mut self, group: crate::GroupId, entities: &[u32]) {
+        let now = self.now();
+        let is_news = |entity: &u32| self.env.contention.is_news(now, group, *entity);
+        let entities = Vec::from_iter(entities.iter().copied().filter(is_news));
+        entities.iter().for_each(|&entity| self.env.contention.note(now, group, entity));
+        for peer in self.replica.peers().filter(|_| !entities.is_empty()) {
+            self.env.send(peer, crate::Message::Contended { group, entities: entities.clone() });
         }
     }
 }

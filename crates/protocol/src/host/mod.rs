@@ -6,6 +6,7 @@ pub(crate) mod fitness;
 mod groups;
 mod narrow_links;
 mod replicas;
+mod turns;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -89,6 +90,7 @@ impl Host {
             jobs: Jobs::default(),
             backlog: Backlog::default(),
             disputes: Disputes::resuming(saved.stopped),
+            contention: Default::default(),
             out: Output::default(),
             counts: Counts::ZERO,
             random,
@@ -193,6 +195,9 @@ impl Host {
                 self.with_replica(shard, |replica, env| replica.receive(env, peer, message))
             }
             Message::Group(group, message) => self.hear(peer, group, message),
+            Message::Contended { group, entities } => {
+                entities.into_iter().for_each(|entity| self.env.contention.note(now, group, entity))
+            }
             Message::Digests(digests) => self.on_digests(digests),
             Message::AskHistory { group, token, account } => {
                 self.fetch_if_stale(group);
@@ -284,14 +289,6 @@ impl Host {
     pub fn commit(&mut self, now: Instant, ticket: Ticket, group: GroupId, txn: Txn, deadline: Instant) {
         let deadline = deadline.min(now + self.env.settings.request_timeout);
         self.request(now, ticket, group, Input::Commit(ticket, txn, deadline));
-    }
-
-    /// Reports that a transaction which was committed here has been aborted by a conflict. Only the caller
-    /// can tell that from the outcome. A region that keeps losing gets a turn at the leader.
-    pub fn note_conflict(&mut self, now: Instant, group: GroupId) {
-        self.begin(now);
-        self.enter(group, Input::Conflict);
-        self.finish();
     }
 
     fn request(&mut self, now: Instant, ticket: Ticket, group: GroupId, input: Input) {
@@ -479,6 +476,7 @@ impl Host {
             self.resend_missed_digests();
             self.replicas.values_mut().for_each(|replica| replica.review_damage(&mut self.env));
             self.age_cache();
+            self.env.contention.expire(now);
             self.env.backlog.review_sources(now, &self.env.links);
             self.env.writer.flush(now);
         }

@@ -83,9 +83,21 @@ impl Users {
         }
         for reply in mem::take(&mut world.replies) {
             let Request { node, group, ask } = reply.request;
-            if matches!(reply.answer, Some(Answer::Decided(_))) && self.random.percent(self.conflict_percent)
-            {
-                world.conflict(node, group);
+            match ask {
+                Ask::Commit(write, _) if self.random.percent(self.conflict_percent) => {
+                    world.conflict(node, group, write.keys)
+                }
+                // Its client rolls back, dies, or commits sooner or later.
+                Ask::Turn(write) => match self.random.u8(..10) {
+                    0 => world.leave_turn(node, group, write),
+                    1 => {}
+                    _ => self.resends.push((
+                        now + self.random.span(100, 300 * MILLIS),
+                        group,
+                        Ask::Commit(write, 0),
+                    )),
+                },
+                _ => {}
             }
             let failed = matches!(ask, Ask::Commit(..)) && !matches!(reply.answer, Some(Answer::Decided(_)));
             if failed && self.random.percent(60) {
@@ -106,7 +118,11 @@ impl Users {
         let keys = if random.percent(10) { Keys::ALL } else { Keys(1 << random.u8(..3)) };
         if random.percent(crowd.write_percent) {
             self.last_value += 1;
-            let ask = Ask::Commit(Write { keys, value: self.last_value }, random.one_of(&[0, 0, 0, 200]));
+            let write = Write { keys, value: self.last_value };
+            if self.conflict_percent > 0 && random.percent(50) {
+                return self.send(world, writers, group, Ask::Turn(write));
+            }
+            let ask = Ask::Commit(write, random.one_of(&[0, 0, 0, 200]));
             if random.percent(10) {
                 self.resends.push((world.now() + random.span(100, SECOND), group, ask));
             }

@@ -52,8 +52,12 @@ pub enum Command {
     Glance(Node, Keys),
     /// Prints what the node's disk shows now, without asking the protocol.
     Snapshot(Node, Keys),
-    /// The node's last transaction has lost to another.
-    Conflict(Node),
+    /// A transaction of the node's that writes these keys has lost to another.
+    Conflict(Node, Keys),
+    /// Asks for the turns in which to make these writes, and does not wait for them.
+    TakeTurn(Node, Vec<(Keys, u32)>),
+    /// Gives those up.
+    LeaveTurn(Node, Vec<(Keys, u32)>),
     /// The readers read and the writers write, every so many milliseconds. Only failures are printed.
     Load {
         #[arg(key, optional)]
@@ -238,7 +242,17 @@ impl Stage {
             Command::AskForUpdate(node, keys) => {
                 self.request(node, Ask::Read(keys, Freshness::ForUpdate), false)?
             }
-            Command::Conflict(node) => self.world.conflict(node, self.group),
+            Command::Conflict(node, keys) => self.world.conflict(node, self.group, keys),
+            Command::TakeTurn(node, ref writes) => {
+                for &(keys, value) in writes {
+                    self.request(node, Ask::Turn(Write { keys, value }), false)?;
+                }
+            }
+            Command::LeaveTurn(node, ref writes) => {
+                for &(keys, value) in writes {
+                    self.world.leave_turn(node, self.group, Write { keys, value });
+                }
+            }
             Command::Ask(node, keys) => self.request(node, Ask::Read(keys, Freshness::Current), false)?,
             Command::Snapshot(node, keys) => {
                 return Ok(format!("{node} has {}", self.value(node, self.group, keys, None)));
@@ -376,6 +390,10 @@ impl Stage {
         match ask {
             Ask::Read(keys, _) | Ask::Glance(keys) => format!("{node} reads {keys}: {result}"),
             Ask::Commit(write, _) => format!("{node} writes {write}: {result}"),
+            Ask::Turn(write) if reply.answer == Some(Answer::Readable) => {
+                format!("{node} may go on with {write}")
+            }
+            Ask::Turn(write) => format!("{node} waits to write {write}: {result}"),
         }
     }
 

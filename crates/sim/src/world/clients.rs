@@ -2,7 +2,7 @@
 
 use std::mem;
 
-use quorate_protocol::{Answer, Freshness, GroupId, IfAlone, ReadStamp, Slot, Ticket};
+use quorate_protocol::{Answer, Freshness, GroupId, IfAlone, ReadStamp, Slot, Ticket, Turn};
 
 use super::{Local, Micros, SECOND, World};
 use crate::disk::Mistake;
@@ -15,6 +15,8 @@ pub enum Ask {
     Read(Keys, Freshness),
     /// A snapshot read.
     Glance(Keys),
+    /// A wait for the turn in which to make that write.
+    Turn(Write),
     /// A write, and bytes of padding.
     Commit(Write, usize),
 }
@@ -49,6 +51,11 @@ pub struct Pending {
     seen: Option<Mistake>,
 }
 
+fn turn_for(write: Write) -> Turn {
+    let (txn, entity) = (write.into_txn(0, 0).id, write.keys.0.trailing_zeros());
+    Turn { txn, entity, is_provisional: false }
+}
+
 impl World {
     /// Every request gets exactly one [`Reply`].
     pub fn request(&mut self, request: Request) {
@@ -60,9 +67,16 @@ impl World {
     }
 
     /// Tells a node that a transaction of its own has lost to another, as a client's driver would.
-    pub fn conflict(&mut self, node: Node, group: GroupId) {
+    pub fn conflict(&mut self, node: Node, group: GroupId, keys: Keys) {
         if self.is_awake(node) {
-            self.call(node, |host, now| host.note_conflict(now, group));
+            self.call(node, |host, now| host.note_conflict(now, group, &keys.footprint()));
+        }
+    }
+
+    /// Tells a node that the write for which it has asked for a turn will not be made.
+    pub fn leave_turn(&mut self, node: Node, group: GroupId, write: Write) {
+        if self.is_awake(node) {
+            self.call(node, |host, now| host.leave_turn(now, group, turn_for(write)));
         }
     }
 
@@ -91,12 +105,13 @@ impl World {
         self.call(node, |host, now| match ask {
             Ask::Glance(_) => unreachable!("it needs no fresh state"),
             Ask::Read(keys, freshness) => host.read(now, ticket, group, freshness, keys.footprint(), stamp),
+            Ask::Turn(write) => host.take_turn(now, ticket, group, turn_for(write)),
             Ask::Commit(write, padding) => {
                 host.commit(now, ticket, group, write.into_txn(ticket.0, padding), now + patience)
             }
         });
-        if self.setup.conflicts && matches!(ask, Ask::Commit(..)) {
-            self.call(node, |host, now| host.note_conflict(now, group));
+        if let (true, Ask::Commit(write, _)) = (self.setup.conflicts, ask) {
+            self.conflict(node, group, write.keys);
         }
     }
 
@@ -134,6 +149,7 @@ impl World {
                 self.oracle.acknowledged(node, group, write, outcome, self.agenda.now)
             }
             (Ask::Commit(write, _), Answer::Shed | Answer::Elsewhere) => self.oracle.refused(write, ticket.0),
+            (Ask::Turn(_), Answer::Readable) => {}
             (_, Answer::Elsewhere | Answer::Shed | Answer::Unavailable { .. }) => {}
             (ask, answer) => panic!("one answer: {node} answered {ask:?} with {answer:?}"),
         }

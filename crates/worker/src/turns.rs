@@ -1,0 +1,60 @@
+//! Transactions whose entities are contended. They wait for a turn before they read, and send no commit that is doomed.
+
+use quorate_entity::{Outcome, ReadSet};
+use quorate_protocol::{Answer, GroupId, Turn};
+use quorate_storage::Reach;
+
+use crate::{Consistency, Driver, ReadRequest, Worker};
+
+/// A transaction's place in the line, and then its turn. Dropping it lets the next one go, so a read that fails or is
+/// cancelled holds up nobody.
+pub(crate) struct Place<'a> {
+    driver: &'a Driver,
+    group: GroupId,
+    turn: Turn,
+}
+
+impl<'a> Place<'a> {
+    /// The place that a read needs, if it does. A query takes none: two that read one kind seldom conflict.
+    pub fn needed_by(request: &ReadRequest, driver: &'a Driver) -> Option<Place<'a>> {
+        let (Consistency::ForUpdate(txn), group) = (request.consistency, request.group) else { return None };
+        let entity = driver.look(|host, now| {
+            let may_need = host.has_contention(now, group) && request.read.is_lookup();
+            may_need.then(|| host.contended(now, group, &request.read.footprint()))?
+        })?;
+        Some(Place { driver, group, turn: Turn { txn, entity, is_provisional: false } })
+    }
+
+    /// Waits for the turn while the read waits to be `fresh`. A refusal of either ends both.
+    pub async fn wait_beside(&self, fresh: impl Future<Output = Answer>) -> Answer {
+        let check = |answer| if answer == Answer::Readable { Ok(()) } else { Err(answer) };
+        let turn =
+            self.driver.ask(None, |host, now, ticket| host.take_turn(now, ticket, self.group, self.turn));
+        let both = tokio::try_join!(biased; async { check(fresh.await) }, async { check(turn.await) });
+        both.err().unwrap_or(Answer::Readable)
+    }
+
+    /// Keeps the turn until the transaction commits, or its snapshot is dropped.
+    pub fn keep(self) -> Turn {
+        std::mem::ManuallyDrop::new(self).turn
+    }
+}
+
+impl Drop for Place<'_> {
+    fn drop(&mut self) {
+        self.driver.act(|host, now| host.leave_turn(now, self.group, self.turn));
+    }
+}
+
+impl Worker {
+    /// The abort that the log would give to a transaction which has `observed` this, if memory shows that already.
+    pub fn foresee_abort(&self, group: GroupId, observed: &ReadSet) -> Option<Outcome> {
+        let view = self.shared.store.view(group, Reach::Memory).ok()?;
+        let (abort, changed) = observed.foresee_abort(&view, view.head().applied)?;
+        let partition = self.options().partition_of(group);
+        self.workers.post(self.options().owner_of(partition), move |worker| {
+            worker.driver(partition).act(|host, now| host.note_conflict(now, group, &changed))
+        });
+        Some(abort)
+    }
+}
