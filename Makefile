@@ -133,7 +133,8 @@ FUZZ_SECONDS ?= 1200
 .PHONY: fuzz
 fuzz: ## not part of CI; needs cargo-fuzz and a nightly compiler (fuzz/README.md)
 	cargo +nightly fuzz run -s none -a peers fuzz/regressions/peers/*
-	for target in requests encodings stored formats peers; do \
+	mkdir -p fuzz/corpus && cp -r fuzz/regressions/texts fuzz/corpus/
+	for target in texts requests encodings stored formats peers; do \
 		cargo +nightly fuzz run -s none -a $$target -- -max_total_time=$(FUZZ_SECONDS) -len_control=0 -timeout=20 || exit; \
 	done
 

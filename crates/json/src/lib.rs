@@ -11,6 +11,10 @@
 
 #![warn(missing_docs)]
 
+mod pieces;
+#[cfg(test)]
+mod tests;
+
 use prost::Message;
 use prost_reflect::{DescriptorPool, DynamicMessage, MessageDescriptor};
 
@@ -43,16 +47,30 @@ impl Form {
 
     /// Appends the JSON of an encoded message to `out`. It has no line break, and is the same for equal messages.
     pub fn write_json(&self, encoded: &[u8], out: &mut Vec<u8>) -> Result<(), Error> {
-        // The library keeps a map in a random order, and a JSON value sorts it.
-        let sorted = serde_json::to_value(DynamicMessage::decode(self.0.clone(), encoded)?)?;
-        Ok(serde_json::to_writer(out, &sorted)?)
+        pieces::write(&self.0, encoded, pieces::PIECE_BYTES, out)
     }
 
-    /// Encodes the message that `json` stands for.
+    /// Encodes the message that `json` stands for. That takes about as much memory as [`weight`] says.
     pub fn to_protobuf(&self, json: &[u8]) -> Result<Vec<u8>, Error> {
         let mut parser = serde_json::Deserializer::from_slice(json);
         let message = DynamicMessage::deserialize(self.0.clone(), &mut parser)?;
         parser.end()?;
         Ok(message.encode_to_vec())
     }
+}
+
+/// About how many bytes of memory it takes to parse `json`. Finding that out takes none, and little time.
+pub fn weight(json: &[u8]) -> usize {
+    let (mut weight, mut is_in_string, mut bytes) = (2 * json.len(), false, json.iter());
+    while let Some(byte) = bytes.next() {
+        match byte {
+            b'"' => is_in_string = !is_in_string,
+            b'\\' => _ = bytes.next(),
+            // A message's fields are in a tree, whose smallest node has room for eleven.
+            b'{' if !is_in_string => weight += 700,
+            b',' if !is_in_string => weight += 100,
+            _ => {}
+        }
+    }
+    weight
 }

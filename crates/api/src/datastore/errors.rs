@@ -132,8 +132,9 @@ pub fn read_time() -> Status {
     )
 }
 
+/// The port parses GQL, so a request has some here only if the port has overlooked it.
 pub fn gql() -> Status {
-    Status::unimplemented("GQL is not supported yet. Build the query with your client's query builder.")
+    Status::invalid_argument("the request has GQL among many repeated fields. Encode each field once.")
 }
 
 pub fn explain() -> Status {

@@ -44,7 +44,8 @@ use crate::message::Message;
 use crate::metrics::Stopwatch;
 use crate::transaction::{Handle, Table};
 pub use caller::Caller;
-use envelope::{Envelope, Part};
+use envelope::Envelope;
+pub use envelope::{Part, next_field};
 pub use errors::{failed_harmlessly, invalid};
 pub use gateway::{Answer, Naming, Order};
 pub use library::Library;
@@ -52,7 +53,7 @@ use prepare::{Action, Prepared, Sender, prepare};
 pub use request::{Method, PROJECT_FIELD};
 
 /// A request that weighs more than this is prepared away from the threads that serve sockets. It is about 0.25 ms.
-const MAX_INLINE_WEIGHT: usize = 256 << 10;
+pub const MAX_INLINE_WEIGHT: usize = 256 << 10;
 /// A prepared request of up to this size is within its call's [`TASK_BYTES`].
 const SLIGHT_BYTES: usize = 2 << 10;
 /// A reply of up to this size is bounded by the number of requests in progress.

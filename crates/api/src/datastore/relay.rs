@@ -81,6 +81,14 @@ pub fn is_heavy(method: Method, request: &[u8]) -> bool {
     envelope::Part::Request(method).outweighs(request, MAX_INLINE_WEIGHT)
 }
 
+/// Does the work on a heavy request, which can take a second and a hundred megabytes. So few are done at once.
+pub async fn off_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Result<T, Status> {
+    static PLACES: tokio::sync::Semaphore = tokio::sync::Semaphore::const_new(2);
+    let place = PLACES.acquire().await;
+    let working = tokio::task::spawn_blocking(move || (work(), place).0);
+    working.await.map_err(|_| Status::unavailable("the gateway is stopping. Try again."))
+}
+
 /// Checks a whole request. One that [needs an id](needs_an_id) gets these `terms`.
 pub fn examine(
     method: Method,

@@ -46,6 +46,16 @@ pub trait Backend: 'static {
         async { Ok(()) }
     }
 
+    /// Does heavy work on so many bytes away from the sockets. It counts against its `payer`, and is never refused without one.
+    fn in_background<T: Send + 'static>(
+        &self,
+        _payer: Option<Tenant>,
+        _bytes: usize,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> impl Future<Output = Result<T, Status>> {
+        crate::datastore::relay::off_thread(work)
+    }
+
     /// The guard of connections that use TLS, if the port has that.
     fn guard(&self) -> &Guard;
 

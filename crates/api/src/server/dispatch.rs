@@ -22,7 +22,7 @@ use super::body::Source;
 use super::connections::{Charge, Connection};
 use super::credit::Credit;
 use super::time_limit::{Greeting, TimeLimit};
-use super::{Backend, Call, body, grpc, health, rest};
+use super::{Backend, Call, body, grpc, health, rest, translate};
 use crate::admin::VOUCH;
 use crate::auth::{Access, Guard, Pass};
 use crate::datastore::{Caller, Library, Method, PROJECT_FIELD, failed_harmlessly, project_of};
@@ -158,11 +158,19 @@ impl<B: Backend> Dispatcher<B> {
         &self,
         method: Method,
         caller: Caller,
-        request: Bytes,
+        mut request: Bytes,
         pass: Option<Pass>,
         deadline: Instant,
         waited: Option<Duration>,
     ) -> Result<Message, Status> {
+        let mut parsed_gql = None;
+        if translate::has_gql(method, &request) {
+            let tenant = uploader(project_of(method, &request), pass.as_ref());
+            let (structured, parsed) = Box::pin(translate::from_gql(&*self.backend, tenant, method, request))
+                .await
+                .inspect_err(|why| self.note_outcome(why.code()))?;
+            (request, parsed_gql) = (structured, Some(parsed));
+        }
         let _committing = method.writes().then(|| self.connection.begin_commit());
         let deadline =
             if method.writes() { self.deadline_of_write(deadline, waited).await? } else { deadline };
@@ -178,7 +186,8 @@ impl<B: Backend> Dispatcher<B> {
             answer = self.backend.call(Call { method, caller, request, pass, priority, deadline }) => answer,
         };
         self.note_outcome(answer.as_ref().map_or_else(Status::code, |_| Code::Ok));
-        answer
+        let Some(parsed) = parsed_gql else { return answer };
+        answer.map(|reply| crate::datastore::relay::splice(&[reply.bytes(), &parsed].concat(), None))
     }
 
     /// Tells the connection's credit how a call has ended.
@@ -220,8 +229,9 @@ impl<B: Backend> Dispatcher<B> {
         let is_foreign = B::ROUTES_FOREIGN_CALLS && rest::parse(&head).is_err();
         let request = Request::from_parts(head, incoming);
         if request.uri().path().starts_with(rest::PREFIX) && !is_foreign {
-            let failure = failure_of(request.uri().path());
-            return rest::respond(self.over_rest(request).await.map_err(failure));
+            let (failure, encoding) =
+                (failure_of(request.uri().path()), rest::Encoding::of(request.headers()));
+            return rest::respond(encoding, self.over_rest(request).await.map_err(failure));
         }
         self.route(request).await.unwrap_or_else(|status| {
             let mut refusal =
@@ -244,18 +254,25 @@ impl<B: Backend> Dispatcher<B> {
         let (project, method) = rest::parse(&head)?;
         let tenant = uploader(Some(&project), pass.as_ref());
         charge.bill(tenant);
-        let mut request = Vec::from(
-            body::collect(
-                incoming,
-                body::MAX_BYTES,
-                tenant,
-                &mut charge,
-                &mut limit,
-                &self.arrivals,
-                &*self.backend,
+        let request = body::collect(
+            incoming,
+            body::MAX_BYTES,
+            tenant,
+            &mut charge,
+            &mut limit,
+            &self.arrivals,
+            &*self.backend,
+        )
+        .await?;
+        let is_json = rest::Encoding::of(&head.headers) == Some(rest::Encoding::Json);
+        let mut request = match is_json {
+            true => Box::pin(
+                limit.bound(&*self.backend, translate::from_json(&*self.backend, tenant, method, request)),
             )
-            .await?,
-        );
+            .await
+            .inspect_err(|why| self.note_outcome(why.code()))?,
+            false => Vec::from(request),
+        };
         if method.writes() && !self.arrivals.is_last_request().await {
             let why = "another request follows this one on its connection, which could hide that the client has \
                        given up: do not pipeline commits";
@@ -268,7 +285,12 @@ impl<B: Backend> Dispatcher<B> {
         let deadline = Instant::now() + library.time_over_http(method).unwrap_or(MAX_CALL_TIME);
         let call =
             self.call(method, self.caller(method, library, limit), request.into(), pass, deadline, waited);
-        deliver(method, limit.bound(&*self.backend, call).await?, charge)
+        let mut reply = limit.bound(&*self.backend, call).await?;
+        if is_json {
+            let _waiting = if method.writes() { None } else { Some(charge.beside(reply.bytes().len())?) };
+            reply = Box::pin(translate::to_json(&*self.backend, tenant, method, reply)).await?;
+        }
+        deliver(method, reply, charge)
     }
 
     async fn route(&self, request: Request<impl Source>) -> Result<Response<Body>, Status> {

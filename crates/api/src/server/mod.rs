@@ -18,6 +18,7 @@ mod listener;
 mod node;
 mod rest;
 mod time_limit;
+mod translate;
 mod turns;
 mod waiting;
 

@@ -106,6 +106,19 @@ impl Backend for Services {
         self.datastore.router().admit_unless_cut_off(request).await.map(drop).map_err(failed_harmlessly)
     }
 
+    async fn in_background<T: Send + 'static>(
+        &self,
+        payer: Option<Tenant>,
+        bytes: usize,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, Status> {
+        let router = self.datastore.router();
+        let Some(payer) = payer else { return Ok(router.worker().continue_in_background(work).await) };
+        let request = quorate_admission::Request::new(Class::Prepare, payer).holding(bytes);
+        let done = router.worker().run_in_background(request, |_| work()).await;
+        done.map_err(|why| failed_harmlessly(router.refusal(why)))
+    }
+
     fn guard(&self) -> &Guard {
         &self.guard
     }

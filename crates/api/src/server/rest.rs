@@ -1,10 +1,10 @@
-//! Protobuf over plain HTTP (`POST /v1/projects/P:commit`), which the Java client speaks.
+//! Datastore over plain HTTP (`POST /v1/projects/P:commit`), as protobuf, which the Java client speaks, or as JSON.
 
 use axum::body::Body;
 use bytes::Bytes;
 use http::header::CONTENT_TYPE;
 use http::request::Parts;
-use http::{HeaderValue, Response, StatusCode};
+use http::{HeaderMap, HeaderValue, Response, StatusCode};
 use prost::Message;
 use tonic::{Code, Status};
 
@@ -14,6 +14,23 @@ use crate::datastore::Method;
 pub const PREFIX: &str = "/v1/projects/";
 /// The content type of requests and replies over plain HTTP.
 pub const PROTOBUF: &str = "application/x-protobuf";
+const JSON: &str = "application/json";
+
+/// How a request is encoded, and so its reply.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Encoding {
+    Protobuf,
+    Json,
+}
+
+impl Encoding {
+    /// No other site's page can send either content type without asking us first.
+    pub fn of(headers: &HeaderMap) -> Option<Encoding> {
+        let kind = headers.get(CONTENT_TYPE)?.to_str().ok()?.split(';').next()?.trim();
+        let known = [(PROTOBUF, Encoding::Protobuf), (JSON, Encoding::Json)];
+        known.into_iter().find(|(name, _)| kind.eq_ignore_ascii_case(name)).map(|(_, encoding)| encoding)
+    }
+}
 
 /// `google.rpc.Status`, which is how errors travel here.
 #[derive(Message)]
@@ -45,20 +62,26 @@ pub fn parse(head: &Parts) -> Result<(String, Method), Status> {
     let path = head.uri.path().strip_prefix(PREFIX).unwrap_or_default();
     let (project, method) = path.rsplit_once(':').unwrap_or_default();
     let method = Method::named(method)?;
-    // No other site's page can send this content type without asking us first.
-    let is_protobuf = |kind: &HeaderValue| kind.as_bytes().starts_with(PROTOBUF.as_bytes());
-    if head.method != http::Method::POST || !head.headers.get(CONTENT_TYPE).is_some_and(is_protobuf) {
+    if head.method != http::Method::POST || Encoding::of(&head.headers).is_none() {
         return Err(Status::invalid_argument(format!(
-            "JSON is not supported. Use gRPC, or POST {PROTOBUF}."
+            "a call must be a POST with the Content-Type {JSON} or {PROTOBUF}. Nothing was done."
         )));
     }
     // A colon, in projects named after a domain, is the only character of theirs that is ever escaped.
     Ok((project.replace("%3A", ":"), method))
 }
 
-pub fn respond(answer: Result<Bytes, Status>) -> Response<Body> {
+/// A request of no known `encoding` is answered in JSON, which a person can read.
+pub fn respond(encoding: Option<Encoding>, answer: Result<Bytes, Status>) -> Response<Body> {
+    let is_json = encoding != Some(Encoding::Protobuf);
     let (code, body) = match answer {
         Ok(framed) => (StatusCode::OK, framed.slice(crate::message::HEADER..)),
+        Err(status) if is_json => {
+            let (code, name) = (http_status(status.code()), name_of(status.code()));
+            let error =
+                serde_json::json!({"code": code.as_u16(), "message": status.message(), "status": name});
+            (code, serde_json::json!({ "error": error }).to_string().into())
+        }
         Err(status) => {
             let error = RpcStatus { code: status.code().into(), message: status.message().to_owned() };
             (http_status(status.code()), error.encode_to_vec().into())
@@ -66,8 +89,18 @@ pub fn respond(answer: Result<Bytes, Status>) -> Response<Body> {
     };
     let mut response = Response::new(Body::from(body));
     *response.status_mut() = code;
-    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(PROTOBUF));
     response
+        .headers_mut()
+        .insert(CONTENT_TYPE, HeaderValue::from_static(if is_json { JSON } else { PROTOBUF }));
+    response
+}
+
+/// The name that `google.rpc.Code` gives it, such as `NOT_FOUND`.
+fn name_of(code: Code) -> String {
+    let name = format!("{code:?}");
+    let letters =
+        name.chars().flat_map(|it| it.is_uppercase().then_some('_').into_iter().chain(it.to_uppercase()));
+    letters.skip(1).collect()
 }
 
 /// The mapping that `google.rpc.Code` documents.

@@ -110,9 +110,10 @@ async fn answer_http(socket: impl AsyncRead + AsyncWrite + Unpin, why: &str) {
     let service = service_fn(async |request: Request<_>| {
         Ok::<_, Infallible>(match request.uri().path() {
             "/livez" => "alive\n".into_response(),
-            path if path.starts_with(rest::PREFIX) => {
-                rest::respond(Err(failure_of(path)(Status::unavailable(why))))
-            }
+            path if path.starts_with(rest::PREFIX) => rest::respond(
+                rest::Encoding::of(request.headers()),
+                Err(failure_of(path)(Status::unavailable(why))),
+            ),
             _ => (StatusCode::SERVICE_UNAVAILABLE, format!("{why}\n")).into_response(),
         })
     });

@@ -13,7 +13,6 @@ use quorate_entity::{pb, tenant_of};
 use quorate_route::WRITE_LIFE;
 use quorate_transport::uptime;
 use quorate_txn::{Ask, CommitList, Coordinator, Echoes, Fate, Handle, PATIENCE, Terms, To};
-use tokio::sync::Semaphore;
 use tonic::Status;
 
 pub use nodes::{Answered, Limit, Nodes};
@@ -21,8 +20,6 @@ use send::Call;
 
 /// How many groups of one commit are in progress at once. Each is a call of its own at its node.
 const PARTS_AT_ONCE: usize = 256;
-/// Checking a heavy request can take a second, and a hundred megabytes. So few are checked at once.
-static HEAVY_REQUESTS: Semaphore = Semaphore::const_new(2);
 
 /// The state that all of a gateway's calls share.
 pub struct Calls {
@@ -181,10 +178,7 @@ async fn examine(order: &Order, terms: Option<Terms>) -> Result<Examined, Status
     if !relay::is_heavy(method, &request) {
         return relay::examine(method, &request, library, terms);
     }
-    let place = HEAVY_REQUESTS.acquire().await;
-    let examining =
-        tokio::task::spawn_blocking(move || (relay::examine(method, &request, library, terms), place).0);
-    examining.await.map_err(|_| Status::unavailable("the gateway is stopping. This call did nothing."))?
+    relay::off_thread(move || relay::examine(method, &request, library, terms)).await?
 }
 
 fn micros_since_1970() -> u64 {

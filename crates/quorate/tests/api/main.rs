@@ -18,6 +18,7 @@ mod terminal;
 mod through_gateways;
 mod time_limits;
 mod transactions;
+mod translation;
 
 use std::process::{Command, Output};
 

@@ -1,0 +1,62 @@
+use fastrand::Rng;
+use serde_json::{Value, json};
+
+use crate::{Form, pieces, weight};
+
+fn entity(rng: &mut Rng, depth: usize) -> Value {
+    let key = json!({"path": [{"kind": "K", "id": rng.i64(1..).to_string()}]});
+    let properties = (0..rng.usize(1..4)).map(|_| (format!("\"{}", rng.char(..)), value(rng, depth)));
+    json!({"key": key, "properties": Value::from_iter(properties)})
+}
+
+fn value(rng: &mut Rng, depth: usize) -> Value {
+    match rng.usize(..if depth == 0 { 8 } else { 10 }) {
+        0 => json!({"nullValue": null}),
+        1 => json!({"booleanValue": rng.bool(), "excludeFromIndexes": true}),
+        2 => json!({"integerValue": rng.choice([0, i64::MIN, i64::MAX]).unwrap().to_string(), "meaning": 18}),
+        3 => json!({"doubleValue": rng.choice([json!(rng.clone().f64()), json!("NaN"), json!("-Infinity")])}),
+        4 => json!({"timestampValue": "0001-01-01T00:00:00.000001Z"}),
+        5 => json!({"stringValue": String::from_iter((0..rng.usize(..4)).map(|_| rng.char(..)))}),
+        6 => json!({"blobValue": "+/8="}),
+        7 => json!({"arrayValue": {}}),
+        8 => json!({"entityValue": entity(rng, depth - 1)}),
+        _ => json!({"arrayValue": {"values": [value(rng, depth - 1), value(rng, depth - 1)]}}),
+    }
+}
+
+#[test]
+fn a_message_comes_back_the_same_whole_and_in_pieces() {
+    let form = Form::of("RunQueryResponse").unwrap();
+    for seed in 0..300 {
+        let rng = &mut Rng::with_seed(seed);
+        let results = [(); 2].map(|()| json!({"entity": entity(rng, 3), "version": "7"}));
+        let halves = [
+            json!({"batch": {"entityResults": [results[0]]}, "query": {"limit": 0}}),
+            json!({"batch": {"entityResults": [results[1]], "moreResults": "NOT_FINISHED"}}),
+        ];
+        let encoded = halves.map(|half| form.to_protobuf(half.to_string().as_bytes()).unwrap()).concat();
+        let expected = json!({"batch": {"entityResults": results, "moreResults": "NOT_FINISHED"}, "query": {"limit": 0}});
+        for most in [0, 40, usize::MAX] {
+            let mut written = Vec::new();
+            pieces::write(&form.0, &encoded, most, &mut written).unwrap();
+            assert_eq!(
+                String::from_utf8(written).unwrap(),
+                expected.to_string(),
+                "seed {seed}, pieces of {most}"
+            );
+        }
+    }
+}
+
+#[test]
+fn deep_json_is_refused() {
+    let deep = r#"{"arrayValue":{"values":["#.repeat(100_000);
+    let error = Form::of("Value").unwrap().to_protobuf(deep.as_bytes()).unwrap_err();
+    assert!(error.to_string().contains("recursion limit"), "{error}");
+}
+
+#[test]
+fn only_braces_outside_strings_weigh() {
+    assert_eq!(weight(br#"{"a\\":"{\",{"}"#), weight(br#"{"abc":"defgh"}"#));
+    assert!(weight(b"[{},{}]") > 1400);
+}
