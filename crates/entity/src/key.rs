@@ -122,6 +122,13 @@ impl<'a> Scope<'a> {
         Ok(())
     }
 
+    /// Checks the partition that a request names, and fills it in.
+    pub(crate) fn own_partition(self, partition: Partition<'a>) -> Result<Partition<'a>, Invalid> {
+        self.check_partition(partition)?;
+        check_dimension("namespace", partition.namespace, b"")?;
+        Ok(Partition { project: self.project, database: self.database, ..partition })
+    }
+
     /// Checks that a partition names no other project or database than the request does.
     pub(crate) fn check_partition(self, partition: Partition) -> Result<(), Invalid> {
         let project = ("project", partition.project, self.project);

@@ -54,6 +54,14 @@ pub fn lineage(key: &Key) -> ShortBytes {
     lineage
 }
 
+/// The same among the entities of all groups, whose paths begin with their roots.
+pub fn global_lineage(key: &Key) -> ShortBytes {
+    let mut lineage = ShortBytes::new();
+    lineage.push(KEY);
+    ordered::elements(&mut lineage, &key.path);
+    lineage
+}
+
 /// The lineage of the ancestor `depth` levels below the root, unless `path` is shorter.
 pub fn lineage_at(path: &[u8], depth: u8) -> Option<&[u8]> {
     Some(&path[..=ordered::first_elements(path.get(1..)?, depth)?.len()])

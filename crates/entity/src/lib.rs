@@ -81,7 +81,7 @@ pub use key::{Scope, describe, group_of, tenant_of};
 pub use layout::{HEAD as HEAD_ROW, UNDO as UNDO_ROW, is_busy, is_entity, is_replicated};
 pub use limits::MAX_ENCODED_ENTITY_BYTES;
 pub use meter::{Meter, Signal, Stopped};
-pub use query::{Continuation, CursorNote, Habits, Overlap};
+pub use query::{Continuation, CursorNote, Habits, Overlap, global};
 pub use read::{Read, Reply, Unanswered, read, read_metered};
 pub use read_set::ReadSet;
 pub use rows::{Changes, MemoryRows, RowChange, Rows, Visit, memory_of_change, scan_changed};

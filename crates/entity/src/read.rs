@@ -17,7 +17,7 @@ use crate::message::{Key, Partition};
 use crate::meter::{Meter, Stopped};
 use crate::ordered::Edge;
 use crate::query::{
-    Aggregation, Continuation, CursorNote, Habits, Listing, Overlap, Query, Searcher, Sequel,
+    Aggregation, Continuation, CursorNote, Extent, Habits, Listing, Overlap, Query, Searcher, Sequel,
 };
 use crate::scan::ScanGroupsRequest;
 use crate::{Index, IndexRequest, Invalid, ReadSet, Rows, Scope, codec, layout, pb};
@@ -121,7 +121,7 @@ impl Read {
         habits: Habits,
     ) -> Result<(GroupId, Read), Invalid> {
         let (group, listing) =
-            Listing::parse(scope, partition.map(Partition::from), query, Mask::parse(mask)?)?;
+            Listing::parse(scope, partition.map(Partition::from), Extent::Group, query, Mask::parse(mask)?)?;
         Ok(Read::of(scope, group, Request::Listing(Box::new(listing.continued(habits)))))
     }
 
@@ -131,7 +131,8 @@ impl Read {
         partition: Option<&pb::PartitionId>,
         query: pb::AggregationQuery,
     ) -> Result<(GroupId, Read), Invalid> {
-        let (group, aggregation) = Aggregation::parse(scope, partition.map(Partition::from), query)?;
+        let (group, aggregation) =
+            Aggregation::parse(scope, partition.map(Partition::from), Extent::Group, query)?;
         Ok(Read::of(scope, group, Request::Aggregation(Box::new(aggregation))))
     }
 

@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use crate::error::require;
 use crate::head::Head;
 use crate::meter::cost;
-use crate::query::{Detail, Order, Probe, Query, Searcher};
+use crate::query::{Detail, Order, Probe, Query, Search, Searcher};
 use crate::short_bytes::ShortBytes;
 use crate::stored::Stored;
 use crate::write::{Budget, Changed, Format, Interrupt, Refusal, Subject, Window, Work};

@@ -9,7 +9,9 @@ use quorate_cluster::Command;
 use quorate_protocol::{NodeId, Shard};
 use quorate_route::WriteLife;
 use quorate_transport::rpc::{Client, Failure};
-use quorate_worker::{AttemptError, CommitRequest, ReadRequest, SnapshotId, SurveyRequest, count_refusal};
+use quorate_worker::{
+    AttemptError, CommitRequest, GatherRequest, ReadRequest, SnapshotId, SurveyRequest, count_refusal,
+};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +32,10 @@ pub enum WorkerRequest {
     Transaction(Bytes),
     /// A survey of a part of a shard, with `is_overflow` as for a read.
     Survey { request: SurveyRequest, is_overflow: bool },
+    /// A node's part of a query without an ancestor.
+    Gather(GatherRequest),
+    /// Lets the session of such a query go. It gets no answer.
+    DropSession(u64),
 }
 
 /// What one node's control plane asks another's.
@@ -91,7 +97,10 @@ impl WorkerRequest {
             WorkerRequest::Commit { request, .. } => request.txn.body.len(),
             WorkerRequest::Survey { request, .. } => request.read.size(),
             WorkerRequest::Transaction(bytes) => bytes.len(),
-            WorkerRequest::DropSnapshot(_) | WorkerRequest::TakeSnapshot(_) => 0,
+            WorkerRequest::Gather(request) => request.query.size(),
+            WorkerRequest::DropSession(_)
+            | WorkerRequest::DropSnapshot(_)
+            | WorkerRequest::TakeSnapshot(_) => 0,
         }
     }
 }

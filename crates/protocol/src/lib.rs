@@ -130,7 +130,7 @@ pub use disk::*;
 pub use divergence::{Account, Fork, History, SlotDigest, Stop};
 pub use entry::*;
 pub use host::fitness::Vigour;
-pub use host::{Host, ShardBarrier};
+pub use host::{Host, Lag, ShardBarrier};
 pub use ids::*;
 pub use job::{Done, Job};
 pub use lease::LONGEST_LEASE;

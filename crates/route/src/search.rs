@@ -212,7 +212,7 @@ impl<R: Vantage> Router<R> {
     }
 
     /// The nodes that may hold the shard, with the best last.
-    fn candidates(&self, shard: Shard) -> Vec<NodeId> {
+    pub fn candidates(&self, shard: Shard) -> Vec<NodeId> {
         let (map, mut regions) = (self.replicas.directory().map(), self.quorum().each(|region| region));
         regions.sort_by_cached_key(|&region| self.replicas.round_trip(region).unwrap_or(Duration::MAX));
         let mut nodes: Vec<NodeId> =

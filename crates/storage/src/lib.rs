@@ -32,6 +32,7 @@ mod store;
 mod transfer;
 mod version;
 mod vote_log;
+mod watch;
 
 pub use cached::Cached;
 pub use damage::DamageReport;
@@ -47,3 +48,4 @@ pub use group::view::{Checksum, View};
 pub use restore::{IDENTITY, RESTORED, Restored, restore};
 pub use store::Store;
 pub use transfer::{rewrite_page, validate_page};
+pub use watch::{Keeps, Watch};

@@ -113,6 +113,23 @@ impl Store {
         listings::offer(&self.parts, view, read, reply);
     }
 
+    /// Begins to watch the rows of all groups whose keys have this prefix. That ends when the result is dropped.
+    pub fn watch(&self, prefix: &[u8], keeps: crate::Keeps) -> Arc<crate::Watch> {
+        crate::Watch::begin(&self.parts, prefix, keeps)
+    }
+
+    /// Whether this disk knows that the very state in a view has been confirmed.
+    pub fn is_confirmed(&self, view: &View) -> Result<bool> {
+        let (group, state) = (view.group(), view.record().state);
+        let memory = self.parts.memory_of(group);
+        let (known, tables) = (memory.acceptor_state(group), memory.tables.clone());
+        drop(memory);
+        let confirmed =
+            known.map_or_else(|| tables.within(Reach::Sweep).acceptor_state(group), Ok)?.confirmed;
+        Ok(state.head.applied == Slot(0)
+            || (confirmed.slot, confirmed.digest) == (state.head.applied, state.digest))
+    }
+
     /// [`Disk::load`], with a choice of reach.
     pub fn load_within(&self, group: GroupId, reach: Reach) -> Result<Stored> {
         load::load(&self.parts, group, reach)

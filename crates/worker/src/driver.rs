@@ -45,6 +45,8 @@ struct State {
     jobs: Vec<Job>,
     /// How many shards have been deleted.
     deletions: u32,
+    /// What that has been after each shard's last deletion.
+    deleted: FxHashMap<Shard, u32>,
     /// How often groups have been stopped, by the last byte of their ids.
     stops: [u32; 256],
     notices: Vec<Notice>,
@@ -95,6 +97,7 @@ impl Driver {
             last_ticket: 0,
             jobs: Vec::new(),
             deletions: 0,
+            deleted: FxHashMap::default(),
             stops: [0; 256],
             notices: Vec::new(),
             earlier: EarlierViews::new(shared.made_bytes.clone()),
@@ -218,6 +221,7 @@ impl Driver {
         self.step(|state, now| {
             if state.host.delete_shard(now, shard) {
                 state.deletions += 1;
+                state.deleted.insert(shard, state.deletions);
                 state
                     .earlier
                     .remove_groups(|group| group.shard(self.shared.options.protocol.shards) == shard);
@@ -239,6 +243,16 @@ impl Driver {
     /// shard that has been deleted.
     pub(crate) fn deletions(&self) -> u32 {
         self.state.borrow().deletions
+    }
+
+    /// The same for one shard.
+    pub(crate) fn deletions_of(&self, shard: Shard) -> u32 {
+        self.state.borrow().deleted.get(&shard).copied().unwrap_or(0)
+    }
+
+    /// As [`Driver::stops`], for all groups together.
+    pub(crate) fn all_stops(&self) -> u32 {
+        self.state.borrow().stops.iter().fold(0, |sum, stops| sum.wrapping_add(*stops))
     }
 
     /// If this is the same after a view was read as before the host allowed that, the group has not been stopped since.

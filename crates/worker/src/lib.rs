@@ -29,6 +29,7 @@ mod earlier;
 mod evaluate;
 mod event_loop;
 mod failure;
+mod gather;
 mod group_commit;
 mod jobs;
 mod links;
@@ -52,6 +53,7 @@ pub use cpu::thread_time;
 pub use driver::Driver;
 pub use evaluate::LARGE_REPLY;
 pub use failure::Failure;
+pub use gather::{GatherRequest, Gathering, Shards};
 pub use mailbox::PerWorker;
 pub use pool::Pool;
 pub use quorate_route::{

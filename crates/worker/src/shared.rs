@@ -62,6 +62,7 @@ pub struct Shared {
     pub pools: Pools,
     pub group_commit: GroupCommit,
     pub failure: Failure,
+    pub(crate) gatherer: crate::gather::Gatherer,
     /// The node's replicas take no new work, because it is about to stop.
     pub is_stopping: AtomicBool,
     /// The admission classes that are counted for the whole node.

@@ -49,6 +49,7 @@ impl Workers {
             admission: ControllerCell::new(&options.admission),
             loads: (0..workers).map(|_| Default::default()).collect(),
             failure: Failure::default(),
+            gatherer: Default::default(),
             is_stopping: false.into(),
             cpu_percent: 0.into(),
             made_bytes: Arc::default(),
@@ -206,6 +207,7 @@ async fn tend_shared_classes(shared: Arc<Shared>) {
         if now >= measured + MEASURE_CPU_EVERY {
             measured = now;
             shared.cpu_percent.store((100.0 * meter.pressure()) as u32, Relaxed);
+            crate::gather::expire(&shared, now);
             // Other threads write to the store too, and a node that holds no shard has no sync that would tell it.
             shared.store.check_writable().unwrap_or_else(|error| shared.failure.report(error));
         }

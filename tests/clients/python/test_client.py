@@ -111,7 +111,7 @@ def test_so_much_of_one_group_needs_a_transaction(client, user):
 
 
 def test_what_is_missing_says_what_to_do_instead(client, user):
-    with pytest.raises(exceptions.MethodNotImplemented, match="ancestor"):
+    with pytest.raises(exceptions.MethodNotImplemented, match="outside the transaction"), client.transaction():
         list(client.query(kind="User").fetch())
     with pytest.raises(exceptions.MethodNotImplemented, match="common ancestor"), client.transaction():
         client.put_multi([entity(user), entity(client.key("User", "another"))])

@@ -8,6 +8,7 @@ mod errors;
 mod fence;
 mod forward;
 mod gateway;
+mod global;
 mod ids;
 mod library;
 mod lifecycle;
@@ -410,6 +411,7 @@ impl Call<'_> {
             }
             // Boxed, so that a read's task is no larger than it needs to be.
             Action::Commit(writes) => Box::pin(self.commit(writes, size)).await,
+            Action::Global(query, how) => Box::pin(self.query_globally(*query, how)).await,
             Action::Scan(scan) => Box::pin(self.scan(*scan)).await,
             Action::Rollback => Ok(Message::of(&Box::pin(self.rollback()).await?)),
             Action::AllocateIds(keys) => Box::pin(self.allocate_ids(keys, size)).await,

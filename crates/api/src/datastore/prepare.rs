@@ -6,6 +6,7 @@
 
 use bytes::Bytes;
 use prost::Message;
+use quorate_entity::global::GlobalQuery;
 use quorate_entity::pb::run_aggregation_query_request;
 use quorate_entity::{Habits, Mutation, ParseError, Read, Scope, pb};
 use quorate_protocol::{GroupId, TxnId};
@@ -17,7 +18,7 @@ use super::envelope::{Part, next_field};
 use super::request::{Method, Request};
 use super::results::Results;
 use super::scan::Scan;
-use super::{Caller, Naming, errors, ids, invalid};
+use super::{Caller, Naming, errors, global, ids, invalid};
 use crate::auth::{Access, Grant};
 use crate::transaction::{Handle, unguessable};
 
@@ -45,6 +46,8 @@ pub struct Prepared {
 pub enum Action {
     /// One read for each group.
     Read(Vec<(GroupId, Read)>, Option<pb::ReadOptions>),
+    /// A query without an ancestor.
+    Global(Box<GlobalQuery>, quorate_worker::Consistency),
     /// Lists groups.
     Scan(Box<Scan>),
     /// Begins a transaction.
@@ -182,6 +185,7 @@ impl Action {
         match self {
             // A lookup's groups share their mask, but each sends a copy to its node.
             Action::Read(reads, _) => reads.iter().map(|(_, read)| read.size()).sum(),
+            Action::Global(query, _) => query.size(),
             Action::Scan(scan) => scan.read.size(),
             Action::Commit(writes) => writes.mutations.iter().map(Mutation::size).sum(),
             Action::AllocateIds(keys) | Action::ReserveIds(keys) => {
@@ -265,8 +269,13 @@ fn query(
         // Several queries are merged into one when the request is decoded and encoded again.
         _ => return Err(Status::invalid_argument("the request has no query.")),
     };
-    let read = Read::parse_query(scope, request.partition_id.as_ref(), query, request.property_mask, habits);
-    Ok(Action::Read(vec![read.map_err(invalid)?], request.read_options))
+    let (partition, mask) = (request.partition_id.as_ref(), request.property_mask);
+    let read = Read::parse_query(scope, partition, query, mask.clone(), habits);
+    global::action(
+        read,
+        || GlobalQuery::parse_query(scope, partition, query, mask, habits),
+        request.read_options,
+    )
 }
 
 fn aggregation(scope: Scope, request: pb::RunAggregationQueryRequest) -> Result<Action, Status> {
@@ -276,8 +285,9 @@ fn aggregation(scope: Scope, request: pb::RunAggregationQueryRequest) -> Result<
         Some(run_aggregation_query_request::QueryType::GqlQuery(_)) => return Err(errors::gql()),
         None => return Err(Status::invalid_argument("the request has no aggregation query.")),
     };
-    let read = Read::aggregation(scope, request.partition_id.as_ref(), query);
-    Ok(Action::Read(vec![read.map_err(invalid)?], request.read_options))
+    let partition = request.partition_id.as_ref();
+    let read = Read::aggregation(scope, partition, query.clone());
+    global::action(read, || GlobalQuery::aggregation(scope, partition, query), request.read_options)
 }
 
 fn writable(scope: Scope, mut keys: Vec<pb::Key>, complete: bool) -> Result<Vec<pb::Key>, Status> {

@@ -27,13 +27,7 @@ impl Call<'_> {
     ) -> Result<Message, Status> {
         let how = match options.and_then(|options| options.consistency_type) {
             None => Consistency::Current,
-            Some(ConsistencyType::ReadConsistency(number)) => match ReadConsistency::try_from(number) {
-                Ok(ReadConsistency::Eventual) => Consistency::Snapshot,
-                Ok(ReadConsistency::Strong | ReadConsistency::Unspecified) => Consistency::Current,
-                Err(_) => {
-                    return Err(Status::invalid_argument("read_consistency must be STRONG or EVENTUAL."));
-                }
-            },
+            Some(ConsistencyType::ReadConsistency(number)) => consistency(number)?,
             Some(ConsistencyType::ReadTime(_)) => return Err(errors::read_time()),
             Some(ConsistencyType::Transaction(_)) => {
                 let handle = self.handle.expect("the request names a transaction");
@@ -131,6 +125,15 @@ impl Call<'_> {
         // It ended meanwhile. Its commit did not check this read, so the client must not see it.
         taken.into_iter().for_each(|snapshot| self.router.drop_snapshot(snapshot));
         Err(self.refuse_read(handle).await)
+    }
+}
+
+/// What a `read_consistency` asks for.
+pub(super) fn consistency(number: i32) -> Result<Consistency, Status> {
+    match ReadConsistency::try_from(number) {
+        Ok(ReadConsistency::Eventual) => Ok(Consistency::Snapshot),
+        Ok(ReadConsistency::Strong | ReadConsistency::Unspecified) => Ok(Consistency::Current),
+        Err(_) => Err(Status::invalid_argument("read_consistency must be STRONG or EVENTUAL.")),
     }
 }
 

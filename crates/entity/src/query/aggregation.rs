@@ -11,7 +11,7 @@ use super::exact_sum::ExactSum;
 use super::filter::checked_name;
 use super::listing::Shape;
 use super::search::Hit;
-use super::{Detail, KEY_PROPERTY, Listing, Order, Searcher};
+use super::{Detail, Extent, KEY_PROPERTY, Listing, Order, Query, Search};
 use crate::error::{refuse, require};
 use crate::indexed::each_indexed;
 use crate::message::{Content, Partition};
@@ -22,7 +22,7 @@ use crate::pb::value::ValueType;
 use crate::rows::continue_if;
 use crate::stored::Stored;
 use crate::value::{check_property_name, plain};
-use crate::{Corrupt, Invalid, Meter, Rows, Scope, codec, pb};
+use crate::{Corrupt, Invalid, Meter, Scope, codec, pb};
 
 const MAX_MEASURES: usize = 5;
 /// What it costs to remember that an entity has counted. The rate keeps that memory under 16 MiB.
@@ -49,6 +49,7 @@ impl Aggregation {
     pub fn parse(
         scope: Scope,
         partition: Option<Partition>,
+        extent: Extent,
         request: pb::AggregationQuery,
     ) -> Result<(GroupId, Aggregation), Invalid> {
         let Some(QueryType::NestedQuery(mut query)) = request.query_type else {
@@ -77,7 +78,7 @@ impl Aggregation {
                 .projection
                 .push(pb::Projection { property: Some(pb::PropertyReference { name: name.into() }) });
         }
-        let (group, mut over) = Listing::parse(scope, partition, &query.encode_to_vec(), None)?;
+        let (group, mut over) = Listing::parse(scope, partition, extent, &query.encode_to_vec(), None)?;
         over.continuation = None;
         if !is_projection {
             // The projection that was added above only sets the order, and each entity still counts once.
@@ -131,48 +132,105 @@ impl Aggregation {
         Ok(())
     }
 
-    /// Returns an encoded `RunAggregationQueryResponse`, and the edge at which it stopped early, if it did.
-    pub fn run<R: Rows>(&self, searcher: &mut Searcher<R>) -> Result<(Bytes, Option<Edge>), R::Error> {
-        let Listing { query, offset, limit, .. } = &self.over;
-        let needs = self.over.needs();
-        let order = if *offset == 0 && limit.is_none() { Order::Any } else { Order::Kept };
-        let mut totals = Vec::from_iter(self.measures.keys().map(|_| Total::default()));
-        let mut stopped = (needs == 0).then(|| query.start.clone());
-        let (mut seen, mut met, meter) = (0, BTreeSet::new(), searcher.meter);
-        let names = Vec::from_iter(self.measures.values().filter_map(Measure::property));
-        let detail = match names[..] {
+    /// The properties that it sums or averages.
+    pub(super) fn properties(&self) -> Vec<&str> {
+        self.measures.values().filter_map(Measure::property).collect()
+    }
+
+    /// How much it needs of each result, given its [properties](Aggregation::properties).
+    pub(super) fn detail<'a>(&self, names: &'a [&'a str]) -> Detail<'a> {
+        match names {
             [] => Detail::Places,
             [name, ..] if self.measures.values().all(|it| it.property() == Some(name)) => {
                 Detail::ValuesOfOnly(name)
             }
-            _ => Detail::Values(&names),
-        };
+            _ => Detail::Values(names),
+        }
+    }
+
+    /// Returns an encoded `RunAggregationQueryResponse`, and the edge at which it stopped early, if it did.
+    pub fn run<'a, S: Search<'a>>(&self, searcher: &mut S) -> Result<(Bytes, Option<Edge>), S::Error> {
+        let mut totals = self.no_totals();
+        let stopped = self.add_all(searcher, &self.over.query, self.over.offset, &mut totals)?;
+        Ok((self.response(totals), stopped))
+    }
+
+    fn no_totals(&self) -> Vec<Total> {
+        vec![Total::default(); self.measures.len()]
+    }
+
+    /// Adds the results of a query after the first `offset`, and returns the edge at which it stopped early, if it did.
+    fn add_all<'a, S: Search<'a>>(
+        &self,
+        searcher: &mut S,
+        query: &Query,
+        offset: usize,
+        totals: &mut [Total],
+    ) -> Result<Option<Edge>, S::Error> {
+        let (needs, names) = (self.over.needs(), self.properties());
+        let order = if offset == 0 && self.over.limit.is_none() { Order::Any } else { Order::Kept };
+        let mut stopped = (needs == 0).then(|| query.start.clone());
+        let (mut seen, mut met, meter) = (0, BTreeSet::new(), searcher.meter());
         if needs > 0 {
-            searcher.each(query, order, detail, needs, &mut |hit| {
+            searcher.each(query, order, self.detail(&names), needs, &mut |hit| {
                 seen += 1;
-                if seen > *offset {
-                    self.add(&hit, &mut totals, &mut met, meter)?;
+                if seen > offset {
+                    self.add(&hit, totals, &mut met, meter)?;
                 }
                 stopped = (seen == needs).then(|| Edge::past(hit.identity));
                 Ok(continue_if(stopped.is_none()))
             })?;
         }
-        let results = self
-            .measures
-            .iter()
-            .zip(totals)
-            .map(|((alias, measure), total)| (alias.clone(), plain(total.result(measure))));
+        Ok(stopped)
+    }
+
+    fn response(&self, totals: Vec<Total>) -> Bytes {
+        let results = self.measures.iter().zip(totals);
+        let results = results.map(|((alias, measure), total)| (alias.clone(), plain(total.result(measure))));
         let batch = pb::AggregationResultBatch {
             aggregation_results: vec![pb::AggregationResult { aggregate_properties: results.collect() }],
             more_results: MoreResultsType::NoMoreResults.into(),
             read_time: None,
         };
-        Ok((
-            pb::RunAggregationQueryResponse { batch: Some(batch), ..Default::default() }
-                .encode_to_vec()
-                .into(),
-            stopped,
-        ))
+        pb::RunAggregationQueryResponse { batch: Some(batch), ..Default::default() }.encode_to_vec().into()
+    }
+
+    /// Whether its answer over many groups follows from their totals. An offset and a limit cut a count in any order alike.
+    pub(super) fn is_additive(&self) -> bool {
+        let is_whole = self.over.offset == 0 && self.over.limit.is_none();
+        self.over.query.distinct == 0 && (is_whole || self.properties().is_empty())
+    }
+
+    /// Adds one group's results, which are those of `query`, to the totals of an additive aggregation.
+    pub(super) fn add_group<'a, S: Search<'a>>(
+        &self,
+        searcher: &mut S,
+        query: &Query,
+        totals: &mut Vec<Total>,
+    ) -> Result<(), S::Error> {
+        totals.resize(self.measures.len(), Total::default());
+        self.add_all(searcher, query, 0, totals).map(drop)
+    }
+
+    /// Whether such totals have reached its limit.
+    pub(super) fn has_enough(&self, totals: &[Total]) -> bool {
+        totals.first().is_some_and(|total| total.count >= self.over.needs())
+    }
+
+    /// An encoded response for several such totals together.
+    pub(super) fn add_up<'a>(&self, parts: impl Iterator<Item = &'a [Total]>) -> Bytes {
+        let mut totals = self.no_totals();
+        for part in parts {
+            for (total, theirs) in totals.iter_mut().zip(part) {
+                total.count += theirs.count;
+                total.integers += theirs.integers;
+                theirs.doubles.iter().for_each(|sum| total.doubles.get_or_insert_default().add_sum(sum));
+            }
+        }
+        for total in &mut totals {
+            total.count = total.count.min(self.over.needs()).saturating_sub(self.over.offset);
+        }
+        self.response(totals)
     }
 }
 
@@ -226,11 +284,11 @@ impl Measure {
 }
 
 /// One aggregation so far. Its sums are exact, so they do not depend on the order of the results.
-#[derive(Default)]
-struct Total {
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Total {
     count: usize,
     integers: i128,
-    doubles: Option<Box<ExactSum>>,
+    doubles: Option<ExactSum>,
 }
 
 impl Total {

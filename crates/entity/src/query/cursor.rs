@@ -179,6 +179,21 @@ impl QueryFingerprint {
     }
 }
 
+/// Splits the *trailer* off a global query's cursor. Only that of an unfinished batch has one, and ends with its length.
+pub(super) fn split_trailer(cursor: &[u8]) -> Result<(&[u8], &[u8]), Invalid> {
+    let [FORMAT, flags, ..] = cursor else { return Ok((cursor, &[])) };
+    if flags & UNFINISHED == 0 {
+        return Ok((cursor, &[]));
+    }
+    let split = cursor.split_last_chunk().and_then(|(rest, length)| {
+        rest.split_at_checked(rest.len().checked_sub(u32::from_le_bytes(*length) as usize)?)
+    });
+    match split {
+        Some(split @ ([_, ..], _)) => Ok(split),
+        _ => refuse!("{DAMAGED}"),
+    }
+}
+
 impl Query {
     /// Splits a position into its columns, as far as they are well formed, and returns what is left too.
     pub(super) fn split<'a>(&self, position: &'a [u8]) -> (Vec<&'a [u8]>, &'a [u8]) {

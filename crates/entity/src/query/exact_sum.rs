@@ -9,16 +9,17 @@ const DIGIT_BITS: usize = 32;
 const DIGITS: usize = 70;
 
 /// An exact sum.
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub struct ExactSum {
     /// Lowest first. They have room for carries, which are passed on only at the end.
-    digits: [i128; DIGITS],
+    digits: Vec<i128>,
     /// The sum of the infinities and NaNs, which does not depend on their order either.
     not_finite: f64,
 }
 
 impl Default for ExactSum {
     fn default() -> ExactSum {
-        ExactSum { digits: [0; DIGITS], not_finite: 0.0 }
+        ExactSum { digits: vec![0; DIGITS], not_finite: 0.0 }
     }
 }
 
@@ -40,6 +41,12 @@ impl ExactSum {
         self.add_at(i128::from(number as u64), ONE);
     }
 
+    /// Adds another sum.
+    pub fn add_sum(&mut self, other: &ExactSum) {
+        self.digits.iter_mut().zip(&other.digits).for_each(|(digit, theirs)| *digit += theirs);
+        self.not_finite += other.not_finite;
+    }
+
     fn add_at(&mut self, number: i128, bit: usize) {
         self.digits[bit / DIGIT_BITS] += number << (bit % DIGIT_BITS);
     }
@@ -53,7 +60,7 @@ impl ExactSum {
         self.carry();
         let is_negative = self.digits[DIGITS - 1] < 0;
         if is_negative {
-            self.digits = self.digits.map(|digit| -digit);
+            self.digits.iter_mut().for_each(|digit| *digit = -*digit);
             self.carry();
         }
         let Some(highest) = self.digits.iter().rposition(|&digit| digit != 0) else { return 0.0 };

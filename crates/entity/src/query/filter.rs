@@ -6,7 +6,7 @@ use super::request::{Comparison, Filter};
 use super::{Clause, Condition, KEY_PROPERTY, Test};
 use crate::error::{refuse, require};
 use crate::key::check_name;
-use crate::message::{Content, Key, Value, array_items};
+use crate::message::{Content, Key, Partition, Value, array_items};
 use crate::pb::composite_filter::Operator as Junction;
 use crate::pb::property_filter::Operator;
 use crate::short_bytes::ShortBytes;
@@ -29,27 +29,23 @@ struct Term<'a> {
 /// An entity passes a filter if it satisfies all the terms of one of these lists.
 type Alternatives<'a> = SmallVec<[Vec<Term<'a>>; 1]>;
 
-/// Returns the ancestor, which all clauses must share, and the clauses.
-pub(super) fn clauses<'a>(filter: Option<&'a Filter>) -> Result<(Key<'a>, Vec<Clause>), Invalid> {
-    let alternatives = multiply_out(filter.ok_or_else(no_ancestor)?)?;
-    let ancestors = || alternatives.iter().flatten().filter(|term| term.test.is_none());
-    let Some(first) = ancestors().next() else { return Err(no_ancestor()) };
-    let (KEY_PROPERTY, Content::Key(ancestor)) = (first.property, first.value) else {
-        refuse!("an ancestor filter must compare {KEY_PROPERTY} with a key")
+/// Returns the ancestor, which all clauses must share, and the clauses. A global query has a `namespace`, and without an
+/// ancestor filter its ancestor is that namespace with an empty path.
+pub(super) fn clauses<'a>(
+    filter: Option<&'a Filter>,
+    namespace: Option<Partition<'a>>,
+) -> Result<(Key<'a>, Vec<Clause>), Invalid> {
+    let alternatives = filter.map_or(Ok(smallvec![Vec::new()]), multiply_out)?;
+    let ancestor = match ancestor(&alternatives)? {
+        Some(ancestor) => ancestor,
+        None => Key { partition: Some(namespace.ok_or_else(not_in_one_group)?), ..Key::default() },
     };
-    // Keys in normal form are equal if their bytes are.
-    require!(
-        ancestors().skip(1).all(|term| (term.property, term.value) == (first.property, first.value))
-            && alternatives.iter().all(|terms| terms.iter().any(|term| term.test.is_none())),
-        "a query can have only one ancestor, which must apply to every branch of an OR"
-    );
-    let ancestor = Key::parse(ancestor)?;
     let (mut clauses, mut bytes) = (Vec::with_capacity(alternatives.len()), 0);
     for terms in &alternatives {
-        let mut clause = Clause::with_capacity(terms.len() - 1);
+        let mut clause = Clause::with_capacity(terms.len());
         for term in terms {
             if let Some(test) = term.test {
-                let value = term.operand(&ancestor)?;
+                let value = term.operand(&ancestor, namespace.is_some())?;
                 bytes += term.property.len() + value.len();
                 require!(
                     bytes <= MAX_FILTER_BYTES,
@@ -70,9 +66,26 @@ pub(super) fn clauses<'a>(filter: Option<&'a Filter>) -> Result<(Key<'a>, Vec<Cl
     Ok((ancestor, clauses))
 }
 
-fn no_ancestor() -> Invalid {
+fn ancestor<'a>(alternatives: &Alternatives<'a>) -> Result<Option<Key<'a>>, Invalid> {
+    let ancestors = || alternatives.iter().flatten().filter(|term| term.test.is_none());
+    let Some(first) = ancestors().next() else { return Ok(None) };
+    let (KEY_PROPERTY, Content::Key(ancestor)) = (first.property, first.value) else {
+        refuse!("an ancestor filter must compare {KEY_PROPERTY} with a key")
+    };
+    // Keys in normal form are equal if their bytes are.
+    require!(
+        ancestors().skip(1).all(|term| (term.property, term.value) == (first.property, first.value))
+            && alternatives.iter().all(|terms| terms.iter().any(|term| term.test.is_none())),
+        "a query can have only one ancestor, which must apply to every branch of an OR"
+    );
+    Ok(Some(Key::parse(ancestor)?))
+}
+
+/// The refusal of a global query where only one group can be read.
+pub(super) fn not_in_one_group() -> Invalid {
     Invalid::Unsupported(
-        "queries without an ancestor are not supported yet: add an ancestor filter, so that the query stays within one entity group"
+        "a query without an ancestor, or of metadata, cannot be part of a transaction yet: run it outside the \
+         transaction, and look its results up inside, or add an ancestor filter"
             .into(),
     )
 }
@@ -162,11 +175,14 @@ pub(super) fn checked_name(name: &str) -> Result<&str, Invalid> {
 
 impl Term<'_> {
     /// The value that the term compares with, in its [`ordered`] encoding.
-    fn operand(&self, ancestor: &Key) -> Result<ShortBytes, Invalid> {
+    fn operand(&self, ancestor: &Key, is_global: bool) -> Result<ShortBytes, Invalid> {
         match (self.property, self.value) {
             (KEY_PROPERTY, Content::Key(key)) => {
                 let key = Key::parse(key)?;
                 require!(key.partition == ancestor.partition, "a key in a filter is not in the query's namespace");
+                if is_global {
+                    return Ok(ShortBytes::join(&[&layout::global_lineage(&key), &[ordered::END]]));
+                }
                 // A key in another group lies before all of this one's, or after.
                 Ok(match key.root().cmp(&ancestor.root()) {
                     std::cmp::Ordering::Less => [ordered::KEY - 1][..].into(),

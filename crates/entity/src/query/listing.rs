@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::cursor::{Continuation, HEADER, Past, QueryFingerprint};
 use super::search::Hit;
 use super::sequel::{Digest, Overlap, Paging};
-use super::{Detail, Query, Searcher};
+use super::{Detail, Query, Search};
 use crate::indexed::each_indexed;
 use crate::mask::{Mask, masked};
 use crate::message::wire;
@@ -22,7 +22,7 @@ use crate::pb::query_result_batch::MoreResultsType as More;
 use crate::rows::continue_if;
 use crate::short_bytes::ShortBytes;
 use crate::stored::{self, Stored};
-use crate::{Corrupt, Reply, Rows, pb, value};
+use crate::{Corrupt, Reply, pb, value};
 
 /// The most results that one batch returns, and that it skips. Clients ask for the rest by themselves.
 pub(super) const MAX_RETURNED: usize = 1000;
@@ -69,6 +69,8 @@ pub struct Listing {
     pub(super) paging: Paging,
     /// A request for the rest could have an [unclear end](Listing::unclear_end), so the batch takes all that fits.
     pub(super) may_lose_its_end: bool,
+    /// The [trailer](super::cursor::split_trailer) of a global query's cursor.
+    pub(super) trailer: Vec<u8>,
 }
 
 /// Which part of each result a query returns.
@@ -107,6 +109,7 @@ impl Listing {
     /// About how many bytes it holds.
     pub fn size(&self) -> usize {
         self.query.size()
+            + self.trailer.len()
             + self.continuation.as_ref().map_or(0, |rest| rest.past.start.at.len() + rest.end.at.len())
             + match &self.shape {
                 Shape::Whole(mask) => mask.as_ref().map_or(0, Mask::size),
@@ -119,14 +122,8 @@ impl Listing {
         self.offset.saturating_add(self.limit.unwrap_or(usize::MAX))
     }
 
-    /// Returns a reply that holds an encoded `RunQueryResponse`, and the edge at which it stopped early, if it did.
-    /// If the earlier batches have shown the state of an `earlier` version, the reply has its overlap with that state.
-    pub(super) fn run<R: Rows>(
-        &self,
-        searcher: &mut Searcher<R>,
-        version: u64,
-        earlier: Option<u64>,
-    ) -> Result<(Reply, Option<Edge>), R::Error> {
+    /// The most results that its batch skips and returns, and the bytes after which that takes no more.
+    pub(super) fn batch_size(&self) -> (usize, usize) {
         let uncounted = self.continuation.as_ref().map_or(0, |rest| rest.past.uncounted);
         let is_export = self.paging == Paging::Open && uncounted >= SHORT_BATCHES;
         let (returned, full) = match self.paging {
@@ -136,11 +133,24 @@ impl Listing {
         };
         let most =
             self.needs().min(if self.offset > MAX_SKIPPED { MAX_SKIPPED } else { self.offset + returned });
+        (most, full)
+    }
+
+    /// Returns a reply that holds an encoded `RunQueryResponse`, and the edge at which it stopped early, if it did.
+    /// If the earlier batches have shown the state of an `earlier` version, the reply has its overlap with that state.
+    pub(super) fn run<'a, S: Search<'a>>(
+        &self,
+        searcher: &mut S,
+        version: u64,
+        earlier: Option<u64>,
+    ) -> Result<(Reply, Option<Edge>), S::Error> {
+        let uncounted = self.continuation.as_ref().map_or(0, |rest| rest.past.uncounted);
+        let (most, full) = self.batch_size();
         let mut batch = Vec::with_capacity(128 + most.min(32) * 512);
         batch.extend_from_slice(&[0; HEADER_ROOM]);
         let (full, cursor_header) = (HEADER_ROOM + full, self.fingerprint.header(true));
         let mut edge = self.query.start.clone();
-        let (mut seen, mut paused, mut is_full, meter) = (0, None, false, searcher.meter);
+        let (mut seen, mut paused, mut is_full, meter) = (0, None, false, searcher.meter());
         let (start, mut digest) = match &self.continuation {
             Some(Continuation { past, .. }) => (&past.start, Digest::after(past.digest)),
             None => (&self.query.start, Digest::default()),
@@ -167,7 +177,11 @@ impl Listing {
                             _ => self.result(&hit, meter)?,
                         };
                         // A position can be long, and the last one is sent twice.
-                        let cursors = 2 * hit.identity.len() + start.at.len() + end.at.len() + FRAMING;
+                        let cursors = 2 * hit.identity.len()
+                            + start.at.len()
+                            + end.at.len()
+                            + self.trailer.len()
+                            + FRAMING;
                         if seen > 0 && batch.len() + result.len() + cursors > Reply::MAX_BYTES {
                             is_full = true;
                             return Ok(ControlFlow::Break(()));
@@ -212,7 +226,8 @@ impl Listing {
             let past = Past { start: start.clone(), digest: digest.value(), uncounted };
             let version = earlier.unwrap_or(version);
             let rest = Continuation { note: Default::default(), version, limit, end: end.clone(), past };
-            let cursor = self.fingerprint.unfinished(&edge, &rest);
+            let mut cursor = self.fingerprint.unfinished(&edge, &rest);
+            cursor.extend_from_slice(&self.trailer);
             wire::put_bytes(&mut batch, END_CURSOR, &[&cursor]);
             note_at = Some(batch.len() - cursor.len() + HEADER);
         } else if more == More::MoreResultsAfterCursor && seen <= self.offset {

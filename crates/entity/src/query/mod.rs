@@ -1,4 +1,4 @@
-//! Ancestor queries.
+//! Queries. One without an ancestor comes to an ancestor query in each group: see `global`.
 //!
 //! Every result has a **position**: its sort values and its key, encoded so that positions sort as
 //! bytes. `matcher` alone says which positions an entity has. Indexes only suggest where to look,
@@ -8,6 +8,7 @@ mod aggregation;
 mod cursor;
 mod exact_sum;
 mod filter;
+pub mod global;
 mod intersection;
 mod listing;
 mod matcher;
@@ -23,8 +24,9 @@ pub use aggregation::Aggregation;
 use compact_str::CompactString;
 pub use cursor::{Continuation, CursorNote, Habits};
 pub use listing::Listing;
+pub use parse::Extent;
 pub use probe::{Probe, UNITS_PER_WORK, ValueRange};
-pub use search::{Detail, Order, Searcher};
+pub use search::{Detail, Order, Search, Searcher};
 pub use sequel::{Overlap, Sequel};
 use serde::{Deserialize, Serialize};
 

@@ -5,6 +5,7 @@ use quorate_protocol::GroupId;
 use smallvec::SmallVec;
 
 use super::filter::{self, checked_name};
+use super::global::Metadata;
 use super::listing::{Listing, Shape};
 use super::request::{Filter, QueryRequest};
 use super::sequel::Paging;
@@ -16,19 +17,30 @@ use crate::mask::Mask;
 use crate::message::{Nesting, Partition};
 use crate::ordered::Edge;
 use crate::pb::property_order::Direction;
-use crate::{Invalid, Scope, layout};
+use crate::{Invalid, Scope, codec, layout};
 
 const MAX_COLUMNS: usize = 100;
 
+/// Where a query looks for its results.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Extent {
+    /// In the group of its ancestor.
+    Group,
+    /// In all groups of its namespace.
+    Namespace,
+}
+
 impl Listing {
-    /// Checks an encoded `Query` that is a field of a request, and returns its ancestor's group with it.
+    /// Checks an encoded `Query` that is a field of a request, and returns its ancestor's group with it. A global query
+    /// gets an id that stands for its namespace.
     pub fn parse(
         scope: Scope,
         partition: Option<Partition>,
+        extent: Extent,
         encoded: &[u8],
         mask: Option<Mask>,
     ) -> Result<(GroupId, Listing), Invalid> {
-        let request = QueryRequest::parse(encoded)?;
+        let mut request = QueryRequest::parse(encoded)?;
         if request.finds_nearest {
             return Err(Invalid::Unsupported(
                 "vector search is not supported: rank the results in the client".into(),
@@ -36,11 +48,18 @@ impl Listing {
         }
         let nesting = Nesting::OUTERMOST.inner()?;
         let filter = request.filter.map(|filter| Filter::parse(scope, filter, nesting)).transpose()?;
-        let (ancestor, clauses) = filter::clauses(filter.as_ref())?;
+        let is_global = extent == Extent::Namespace;
+        let namespace = is_global.then(|| scope.own_partition(partition.unwrap_or_default())).transpose()?;
+        let (ancestor, clauses) = filter::clauses(filter.as_ref(), namespace)?;
+        let kind = kind(&request.kinds, extent)?;
+        require!(
+            !is_global || ancestor.path.is_empty() || kind.as_deref().and_then(Metadata::named).is_some(),
+            "a query with an ancestor is not global"
+        );
         // The ancestor has been checked as a value, but a value may be a key of another project.
         let own = ancestor.partition.unwrap_or_default();
         scope.check_partition(own)?;
-        if let Some(partition) = partition {
+        if let Some(partition) = namespace.or(partition) {
             scope.check_partition(partition)?;
             require!(
                 partition.namespace == own.namespace,
@@ -50,9 +69,9 @@ impl Listing {
         let shape = shape(&request, mask)?;
         let (columns, distinct) = columns(&request, &clauses, shape.projected())?;
         let mut query = Query {
-            kind: kind(&request.kinds)?,
-            lineage: layout::lineage(&ancestor),
-            depth: (ancestor.path.len() - 1) as u8,
+            kind,
+            lineage: if is_global { layout::global_lineage(&ancestor) } else { layout::lineage(&ancestor) },
+            depth: ancestor.path.len().saturating_sub(1) as u8,
             clauses,
             columns,
             distinct,
@@ -63,7 +82,13 @@ impl Listing {
             query.kind.is_some() || query.properties().all(|property| property == KEY_PROPERTY),
             "a kind is required to filter, order or project by anything but {KEY_PROPERTY}"
         );
-        let group = ancestor.group()?;
+        let group =
+            if is_global { GroupId(codec::strong_hash(&ancestor.root())) } else { ancestor.group()? };
+        let mut trailer = &[][..];
+        if is_global {
+            (request.start_cursor, trailer) = cursor::split_trailer(request.start_cursor)?;
+            (request.end_cursor, _) = cursor::split_trailer(request.end_cursor)?;
+        }
         let fingerprint = cursor::QueryFingerprint::of(group, &query);
         let (start, continuation) =
             fingerprint.open(&query, request.start_cursor)?.unwrap_or((Edge::FIRST, None));
@@ -74,24 +99,35 @@ impl Listing {
         else {
             refuse!("a query's offset and limit cannot be negative")
         };
-        let (paging, may_lose_its_end) = (Paging::Hidden, false);
+        let (paging, may_lose_its_end, trailer) = (Paging::Hidden, false, trailer.to_vec());
         Ok((
             group,
-            Listing { query, shape, fingerprint, offset, limit, continuation, paging, may_lose_its_end },
+            Listing {
+                query,
+                shape,
+                fingerprint,
+                offset,
+                limit,
+                continuation,
+                paging,
+                may_lose_its_end,
+                trailer,
+            },
         ))
     }
 }
 
-fn kind(kinds: &[&str]) -> Result<Option<CompactString>, Invalid> {
+fn kind(kinds: &[&str], extent: Extent) -> Result<Option<CompactString>, Invalid> {
     require!(kinds.len() <= 1, "a query can name at most one kind");
     let Some(&name) = kinds.first() else { return Ok(None) };
     check_name("a kind", name)?;
-    if is_reserved(name.as_bytes()) {
-        return Err(Invalid::Unsupported(
-            "metadata and statistics are not supported yet: query your own kinds".into(),
-        ));
+    match Metadata::named(name) {
+        Some(_) if extent == Extent::Group => Err(filter::not_in_one_group()),
+        None if is_reserved(name.as_bytes()) => Err(Invalid::Unsupported(
+            "statistics are not supported: count with an aggregation, or query __namespace__, __kind__ or __property__".into(),
+        )),
+        _ => Ok(Some(name.into())),
     }
-    Ok(Some(name.into()))
 }
 
 fn shape(request: &QueryRequest, mask: Option<Mask>) -> Result<Shape, Invalid> {

@@ -367,18 +367,18 @@ fn equality<'a>(clause: &'a [Condition], property: &str) -> Option<&'a Condition
 }
 
 /// A range of the rows under one prefix.
-struct Span<'a> {
+pub(super) struct Span<'a> {
     prefix: &'a [u8],
-    range: Range<ShortBytes>,
+    pub range: Range<ShortBytes>,
 }
 
 impl<'a> Span<'a> {
-    fn all(prefix: &'a [u8]) -> Span<'a> {
+    pub fn all(prefix: &'a [u8]) -> Span<'a> {
         Span { prefix, range: prefix.into()..Edge::LAST.under(prefix) }
     }
 
     /// Keeps what lies between two edges, which are given for the opposite order if `inverted`.
-    fn narrow(&mut self, from: &Edge, to: &Edge, inverted: bool) {
+    pub fn narrow(&mut self, from: &Edge, to: &Edge, inverted: bool) {
         if inverted {
             return self.narrow(&to.inverted(), &from.inverted(), false);
         }
@@ -391,7 +391,7 @@ impl<'a> Span<'a> {
     }
 
     /// Keeps what satisfies a condition on the first column, and says whether a range can do that.
-    fn restrict(&mut self, condition: &Condition, descending: bool) -> bool {
+    pub fn restrict(&mut self, condition: &Condition, descending: bool) -> bool {
         let value = &condition.value;
         let (from, to) = match condition.test {
             Test::NotEqual => return false,

@@ -114,14 +114,43 @@ struct Scanned<'a> {
     certain: bool,
 }
 
-impl<'a, R: Rows> Searcher<'a, R> {
-    /// A searcher for a group that has these indexes.
-    pub fn new(rows: &'a R, indexes: &'a [GroupIndex], meter: &'a Meter<'a>) -> Self {
-        Searcher { rows, meter, indexes, examined: 0, heavy_bytes: 0, wish: None }
-    }
+/// Where the results of a query come from.
+pub trait Search<'a> {
+    /// The error of a search that fails.
+    type Error: From<Corrupt>;
+
+    /// Counts the work of its searches, and of what is done with their results.
+    fn meter(&self) -> &'a Meter<'a>;
 
     /// Shows each result to `take` until it breaks, which it is expected to do within `needs`.
-    pub fn each(
+    fn each(
+        &mut self,
+        query: &Query,
+        order: Order,
+        detail: Detail,
+        needs: usize,
+        take: &mut Take,
+    ) -> Result<(), Self::Error>;
+
+    /// Like [`Search::each`] in the query's order, but pauses after a batch's worth of work, if its plan
+    /// allows that. It then returns an edge beyond the query's start. It has shown all results before that edge.
+    fn batch(
+        &mut self,
+        query: &Query,
+        detail: Detail,
+        needs: usize,
+        take: &mut Take,
+    ) -> Result<Option<Edge>, Self::Error>;
+}
+
+impl<'a, R: Rows> Search<'a> for Searcher<'a, R> {
+    type Error = R::Error;
+
+    fn meter(&self) -> &'a Meter<'a> {
+        self.meter
+    }
+
+    fn each(
         &mut self,
         query: &Query,
         order: Order,
@@ -132,9 +161,7 @@ impl<'a, R: Rows> Searcher<'a, R> {
         self.search(query, Terms { order, detail, pause: Pause::Never }, needs, take).map(drop)
     }
 
-    /// Like [`Searcher::each`] in the query's order, but pauses after a batch's worth of work, if its plan
-    /// allows that. It then returns an edge beyond the query's start. It has shown all results before that edge.
-    pub fn batch(
+    fn batch(
         &mut self,
         query: &Query,
         detail: Detail,
@@ -142,6 +169,13 @@ impl<'a, R: Rows> Searcher<'a, R> {
         take: &mut Take,
     ) -> Result<Option<Edge>, R::Error> {
         self.search(query, Terms { order: Order::Kept, detail, pause: Pause::WhenLong }, needs, take)
+    }
+}
+
+impl<'a, R: Rows> Searcher<'a, R> {
+    /// A searcher for a group that has these indexes.
+    pub fn new(rows: &'a R, indexes: &'a [GroupIndex], meter: &'a Meter<'a>) -> Self {
+        Searcher { rows, meter, indexes, examined: 0, heavy_bytes: 0, wish: None }
     }
 
     fn search(

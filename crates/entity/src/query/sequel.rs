@@ -13,12 +13,12 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::cursor::Habits;
 use super::listing::{MAX_RETURNED, Shape};
 use super::search::Hit;
-use super::{Listing, Order, Query, Searcher};
+use super::{Listing, Order, Query, Search};
 use crate::ordered::Edge;
 use crate::pb::entity_result::ResultType;
 use crate::short_bytes::ShortBytes;
 use crate::stored::Stored;
-use crate::{Corrupt, Reply, Rows, codec};
+use crate::{Corrupt, Reply, codec};
 
 /// What tells a request for a query's next batch from a program's new query.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -128,12 +128,12 @@ impl Listing {
     }
 
     /// Answers from the state that has this `version`. Returns the edge at which it stopped early too, if it did.
-    pub fn answer<R: Rows>(
+    pub fn answer<'a, S: Search<'a>>(
         &self,
-        searcher: &mut Searcher<R>,
+        searcher: &mut S,
         version: u64,
         sequel: &Sequel,
-    ) -> Result<(Reply, Option<Edge>), R::Error> {
+    ) -> Result<(Reply, Option<Edge>), S::Error> {
         let Some(rest) = &self.continuation else { return self.run(searcher, version, None) };
         let (start, other_state) = (&self.query.start, Reply { is_other_state: true, ..Reply::default() });
         match sequel {
@@ -160,15 +160,23 @@ impl Listing {
     }
 
     /// A hash of the results between two edges.
-    fn digest_between<R: Rows>(
+    fn digest_between<'a, S: Search<'a>>(
         &self,
-        searcher: &mut Searcher<R>,
+        searcher: &mut S,
         start: &Edge,
         end: &Edge,
-    ) -> Result<[u8; 16], R::Error> {
-        let between = Query { start: start.clone(), end: end.clone(), ..self.query.clone() };
+    ) -> Result<[u8; 16], S::Error> {
+        self.digest_of(searcher, &Query { start: start.clone(), end: end.clone(), ..self.query.clone() })
+    }
+
+    /// A hash of a query's results in this listing's shape. It is all zeros if there are none.
+    pub(super) fn digest_of<'a, S: Search<'a>>(
+        &self,
+        searcher: &mut S,
+        query: &Query,
+    ) -> Result<[u8; 16], S::Error> {
         let mut digest = Digest::default();
-        searcher.each(&between, Order::Kept, self.shape.detail(), usize::MAX, &mut |hit| {
+        searcher.each(query, Order::Kept, self.shape.detail(), usize::MAX, &mut |hit| {
             digest.add(&self.shape, &hit)?;
             Ok(ControlFlow::Continue(()))
         })?;

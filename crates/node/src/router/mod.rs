@@ -1,5 +1,6 @@
 //! Takes a worker's reads and commits to a replica that can answer them, and serves those of other nodes.
 
+mod gather;
 mod peers;
 mod scatter;
 mod server;

@@ -8,7 +8,7 @@ use quorate_admission::{Class, Limit, Priority, Rejected, Request};
 use quorate_route::WriteLife;
 use quorate_transport::frame::Connection;
 use quorate_transport::rpc::{self, Responder};
-use quorate_worker::{AttemptError, Permit, Survey, count_refusal};
+use quorate_worker::{AttemptError, Gathering, Permit, Survey, count_refusal};
 use tokio::task::spawn_local;
 
 use super::Router;
@@ -25,6 +25,7 @@ impl Router {
         connection.socket.take().into_iter().for_each(quorate_worker::wake_for);
         spawn_local(rpc::serve(connection, move |request, responder| match request {
             WorkerRequest::DropSnapshot(snapshot) => self.worker().drop_snapshot(snapshot),
+            WorkerRequest::DropSession(number) => self.worker().drop_session(number),
             request => drop(spawn_local(self.clone().answer(request, responder))),
         }));
     }
@@ -61,6 +62,17 @@ impl Router {
                     Box::pin(responder.send_when_drained(bytes, answer, || Err(no_room()))).await;
                 }
             }
+            WorkerRequest::Gather(request) => {
+                let mut _permit = None;
+                let gathering = async {
+                    _permit = Some(self.admit(forwarded(request.query.tenant()), false).await?);
+                    Box::pin(self.worker().gather(&request, deadline)).await
+                };
+                if let Some(answer) = responder.unless_abandoned(gathering).await {
+                    let bytes = if let Ok(Gathering::Done { part, .. }) = &answer { part.size() } else { 0 };
+                    Box::pin(responder.send_when_drained(bytes, answer, || Err(no_room()))).await;
+                }
+            }
             WorkerRequest::Commit { request, is_overflow } => {
                 // Commits are paced by a class of their own, at their replica.
                 match self.admit(forwarded(request.txn.tenant).with(Priority::Prepaid), is_overflow).await {
@@ -85,7 +97,9 @@ impl Router {
             WorkerRequest::TakeSnapshot(snapshot) => {
                 responder.send(Ok::<_, AttemptError>(self.worker().take_snapshot(snapshot).await))
             }
-            WorkerRequest::DropSnapshot(_) => unreachable!("it is handled as it arrives"),
+            WorkerRequest::DropSnapshot(_) | WorkerRequest::DropSession(_) => {
+                unreachable!("it is handled as it arrives")
+            }
         }
     }
 

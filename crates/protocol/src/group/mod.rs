@@ -287,6 +287,11 @@ impl Group {
         self.learner.heard
     }
 
+    /// The slot that a read of `footprint` in this region waits for, if it takes its horizon now.
+    pub fn horizon(&self, region: crate::RegionId, footprint: &crate::Footprint) -> Slot {
+        self.learner.last_relevant(self.applied(), region, footprint)
+    }
+
     /// The size of the entries that it holds while it waits for earlier slots to be fetched.
     pub fn bytes_held_behind_gap(&self) -> usize {
         if self.learner.has_missed_next() { self.learner.unreleased_bytes() } else { 0 }

@@ -4,11 +4,11 @@
 //! of those is busy, marked or stopped, so memory alone can list such groups, and the disk is current for all others. A
 //! lease would not do, since it covers only the groups of which this is a lease region.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use super::Host;
-use crate::{GroupId, Instant, Shard};
+use crate::{Footprint, GroupId, Instant, Shard, Slot};
 
 /// A barrier that [`Host::begin_barrier`] has begun.
 #[derive(Clone, Copy, Debug)]
@@ -17,7 +17,75 @@ pub struct ShardBarrier {
     round: u64,
 }
 
+/// Why a group's copy on this disk may not do for a read yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Lag {
+    /// It has yet to apply this slot.
+    Until(Slot),
+    /// It is being loaded, so its votes are not known.
+    Loading,
+    /// It is stale, stopped or damaged. That may last, unless it is read.
+    Unserved,
+}
+
+impl Lag {
+    /// Whether it is likely to end by itself within a round trip.
+    pub fn is_under_way(self) -> bool {
+        self != Lag::Unserved
+    }
+}
+
 impl Host {
+    /// Whether a barrier for the shard can pass at this node.
+    pub fn can_pass(&self, shard: Shard) -> bool {
+        self.replicas.get(shard).is_some_and(|it| it.is_good() && it.can_read(&self.env))
+    }
+
+    /// The groups of these shards, which are in order, whose copies on this disk may be wrong.
+    pub fn unserved(&self, shards: &[Shard]) -> impl Iterator<Item = GroupId> {
+        let stopped = self.env.disputes.differing().map(|(group, _)| group).chain(self.damaged_groups());
+        stopped.filter(|group| shards.binary_search(&group.shard(self.env.settings.shards)).is_ok())
+    }
+
+    /// The same with the groups whose copies may lack a slot that the replica knows of, and that could change a read of
+    /// `footprint`. It lists at least the first `most` stale groups.
+    pub fn lagging(&self, shards: &[Shard], footprint: &Footprint, most: usize) -> BTreeMap<GroupId, Lag> {
+        let count = self.env.settings.shards;
+        let stale =
+            shards.iter().filter_map(|&shard| Some((self.replicas.get(shard)?, shard.bounds(count).0)));
+        let stale =
+            stale.flat_map(|(it, first)| it.marks.starting_at(first).chain(it.left_behind.iter().copied()));
+        let unserved = stale.take(most).chain(self.unserved(shards)).map(|group| (group, Lag::Unserved));
+        let active =
+            self.groups.heard().filter(|(group, _)| shards.binary_search(&group.shard(count)).is_ok());
+        let active = active.filter_map(|(group, _)| Some((group, self.lag_in_memory(group, footprint)?)));
+        active.chain(unserved).collect()
+    }
+
+    fn lag_in_memory(&self, id: GroupId, footprint: &Footprint) -> Option<Lag> {
+        let Some(group) = self.groups.busy(id) else {
+            return (!self.groups.has_applied(id, Slot(0))).then_some(Lag::Loading);
+        };
+        let horizon = group.horizon(self.env.me.region, footprint);
+        (horizon > group.applied()).then_some(Lag::Until(horizon))
+    }
+
+    /// Whether a group still lags as [`Host::lagging`] has said. Slots that it has heard of since do not count.
+    pub fn still_lags(&self, id: GroupId, footprint: &Footprint, lag: &mut Lag) -> bool {
+        let shard = id.shard(self.env.settings.shards);
+        let is_served = self
+            .replicas
+            .get(shard)
+            .is_some_and(|it| it.marks.starting_at(id).next() != Some(id) && !it.left_behind.contains(&id));
+        if *lag == Lag::Unserved || !is_served || self.unserved(&[shard]).any(|group| group == id) {
+            *lag = Lag::Unserved;
+            return true;
+        }
+        let Some(now) = self.lag_in_memory(id, footprint) else { return false };
+        *lag = now.min(*lag);
+        !matches!(*lag, Lag::Until(slot) if self.groups.has_applied(id, slot))
+    }
+
     /// Begins a barrier, unless this node has no replica of the shard.
     pub fn begin_barrier(&mut self, now: Instant, shard: Shard) -> Option<ShardBarrier> {
         self.begin(now);

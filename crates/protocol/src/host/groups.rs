@@ -139,6 +139,11 @@ impl Groups {
         self.busy.iter().map(|(&id, busy)| (id, busy.group.heard())).chain(self.loading.iter().map(queued))
     }
 
+    /// The group, if it is busy.
+    pub fn busy(&self, id: GroupId) -> Option<&Group> {
+        self.busy.get(&id).map(|busy| &*busy.group)
+    }
+
     /// Whether the group has applied a slot that it has heard of. It stays busy until it has applied all of
     /// those.
     pub fn has_applied(&self, id: GroupId, slot: Slot) -> bool {

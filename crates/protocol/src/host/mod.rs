@@ -11,7 +11,7 @@ mod turns;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-pub use barrier::ShardBarrier;
+pub use barrier::{Lag, ShardBarrier};
 use digests::Digests;
 use groups::Groups;
 

@@ -62,15 +62,16 @@ pub struct Delete {
     common: Common,
 }
 
-/// List the entities under a key.
+/// List the entities under a key, or all those of a kind.
 #[derive(clap::Args)]
 #[command(
     after_help = "Example: quorate query User/ada Message --where folder=inbox --order -time --limit 20"
 )]
 pub struct Query {
-    /// Such as User/ada
+    /// Such as User/ada, or User for every user
+    #[arg(value_name = "KEY_OR_KIND")]
     ancestor: String,
-    /// Only entities of this kind
+    /// After a key: only entities of this kind
     kind: Option<String>,
     /// Such as folder=inbox or 'size>=1000'. May be repeated
     #[arg(long = "where", value_name = "FILTER")]
@@ -247,9 +248,17 @@ pub fn query(args: &Query) -> Result<()> {
 impl Query {
     fn build(&self) -> Result<pb::Query> {
         let partition = self.common.partition();
-        let ancestor = pb::value::ValueType::KeyValue(parse_key(&self.ancestor, &partition)?);
-        let ancestor = pb::Value { value_type: Some(ancestor), ..Default::default() };
-        let mut filters = vec![filter("__key__", pb::property_filter::Operator::HasAncestor, ancestor)];
+        let (mut filters, mut kind) = (Vec::new(), self.kind.clone());
+        match parse_key(&self.ancestor, &partition)? {
+            pb::Key { path, .. } if kind.is_none() && path[0].id_type.is_none() => {
+                kind = Some(path[0].kind.clone())
+            }
+            key => {
+                let ancestor =
+                    pb::Value { value_type: Some(pb::value::ValueType::KeyValue(key)), ..Default::default() };
+                filters.push(filter("__key__", pb::property_filter::Operator::HasAncestor, ancestor));
+            }
+        }
         for text in &self.filters {
             filters.push(parse_filter(text, &partition)?);
         }
@@ -264,8 +273,9 @@ impl Query {
             }
         });
         Ok(pb::Query {
-            kind: self.kind.iter().map(|name| pb::KindExpression { name: name.clone() }).collect(),
-            filter: Some(pb::Filter { filter_type: Some(pb::filter::FilterType::CompositeFilter(all)) }),
+            kind: kind.into_iter().map(|name| pb::KindExpression { name }).collect(),
+            filter: (!all.filters.is_empty())
+                .then_some(pb::Filter { filter_type: Some(pb::filter::FilterType::CompositeFilter(all)) }),
             order: order.collect(),
             limit: self.limit.map(|limit| limit as i32),
             ..Default::default()

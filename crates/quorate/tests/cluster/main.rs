@@ -16,6 +16,7 @@ mod divergence;
 mod exports;
 mod floods;
 mod gateways;
+mod global_queries;
 mod identity;
 mod late_writes;
 mod leases;
@@ -41,3 +42,13 @@ mod slips;
 mod surroundings;
 mod upgrades;
 mod workers;
+
+// The entity crate's random queries, and what they mean.
+#[allow(dead_code)]
+#[path = "../../../entity/tests/entity/build.rs"]
+mod build;
+#[allow(dead_code)]
+#[path = "../../../entity/tests/entity/generate.rs"]
+mod generate;
+#[path = "../../../entity/tests/entity/naive.rs"]
+mod naive;

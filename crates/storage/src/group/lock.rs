@@ -156,6 +156,7 @@ impl<'a> GroupLock<'a> {
         let mut bytes = edits.iter().map(RowEdits::bytes).sum::<u64>() + size_of::<GroupChanges>() as u64;
         let shard = memory.shard_of(group);
         if let Some(state) = record.as_ref().map(|record| record.state).filter(|_| !is_beneath_mark) {
+            memory.note_watched(group, changed.as_ref());
             memory.listings.note_write(group, changed.as_ref());
             memory.metadata.drop_votes_through(group, state.head.applied);
             memory.active.touch(shard, group).state = Some(state);

@@ -67,6 +67,7 @@ pub struct Memory {
     pub cuts: u64,
     pub cache: Cache<GroupId, CachedGroup, BySize, FxBuildHasher>,
     pub listings: Listings,
+    pub(crate) watches: crate::watch::Watches,
     pub metadata: Metadata,
     /// The groups that somebody is about to change, each with whether its shard has been forgotten meanwhile.
     pub locked: FxHashMap<GroupId, bool>,
@@ -97,6 +98,7 @@ impl Memory {
             cuts: 0,
             cache,
             listings: Listings::new(cache_bytes / 4),
+            watches: Default::default(),
             metadata,
             locked: FxHashMap::default(),
             windows,

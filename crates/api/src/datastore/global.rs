@@ -1,0 +1,57 @@
+//! Queries and aggregations without an ancestor.
+
+use quorate_entity::global::GlobalQuery;
+use quorate_entity::pb::read_options::ConsistencyType;
+use quorate_entity::{Invalid, Read, pb};
+use quorate_node::Error;
+use quorate_protocol::GroupId;
+use quorate_worker::Consistency;
+use tonic::Status;
+
+use super::prepare::Action;
+use super::read::{consistency, splice};
+use super::{Call, errors, invalid};
+use crate::message::Message;
+
+/// The action for a query that has been checked as one `in_group`. If that is not supported, it may be `global`.
+pub fn action(
+    in_group: Result<(GroupId, Read), Invalid>,
+    global: impl FnOnce() -> Result<GlobalQuery, Invalid>,
+    options: Option<pb::ReadOptions>,
+) -> Result<Action, Status> {
+    let how = match (in_group, options.as_ref().and_then(|options| options.consistency_type.as_ref())) {
+        (Ok(read), _) => return Ok(Action::Read(vec![read], options)),
+        (Err(why @ Invalid::Argument(_)), _)
+        | (Err(why), Some(ConsistencyType::Transaction(_) | ConsistencyType::NewTransaction(_))) => {
+            return Err(invalid(why));
+        }
+        (_, Some(ConsistencyType::ReadTime(_))) => {
+            return Err(Status::unimplemented(
+                "a query without an ancestor cannot have a read_time: add an ancestor filter.",
+            ));
+        }
+        (_, Some(&ConsistencyType::ReadConsistency(number))) => consistency(number)?,
+        (_, None) => Consistency::Current,
+    };
+    Ok(Action::Global(Box::new(global().map_err(invalid)?), how))
+}
+
+impl Call<'_> {
+    pub(super) async fn query_globally(
+        &self,
+        query: GlobalQuery,
+        how: Consistency,
+    ) -> Result<Message, Status> {
+        let reply = self.router.gather(query, how == Consistency::Snapshot, self.deadline).await;
+        let reply = reply.map_err(|error| match error {
+            Error::SnapshotLost => Status::aborted(
+                "the query cannot go on, because a group's results have changed both in its earlier batches and in those \
+                 to come, or a node has lost the states that those have shown. Run the query again. To go on from this \
+                 cursor in the present state, give the query a higher limit than it had, or any limit if it had none.",
+            ),
+            error => errors::failed_harmlessly(error),
+        })?;
+        reply.check_end().map_err(invalid)?;
+        Ok(splice(&reply.body, None))
+    }
+}

@@ -1,0 +1,224 @@
+//! Collecting a node's part of the answer to a global query, from one group after another.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+
+use bytes::Bytes;
+use quorate_protocol::GroupId;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use super::metadata::Names;
+use super::{Asked, GlobalQuery};
+use crate::head::HeadSummary;
+use crate::ordered::Edge;
+use crate::pb::entity_result::ResultType;
+use crate::query::aggregation::Total;
+use crate::query::search::Hit;
+use crate::query::{Order, Query, Search, Searcher};
+use crate::stored::{self, Stored};
+use crate::{IndexRequest, Meter, Rows};
+
+/// What a result takes beside its position and its row.
+const RESULT_BYTES: usize = 96;
+
+/// What some groups have of the answer to a global query.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Part {
+    /// Their first results, in order.
+    pub(super) results: Vec<Found>,
+    /// They may have further results after the last of those.
+    pub(super) is_cut: bool,
+    /// For an aggregation whose parts can be added up, in place of the results.
+    pub(super) totals: Vec<Total>,
+    /// For a query of metadata, in place of the results.
+    pub(super) names: Names,
+}
+
+/// One result.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Found {
+    position: Bytes,
+    identity: usize,
+    row: Bytes,
+    checksum: u64,
+}
+
+impl Found {
+    fn new((position, identity): (Vec<u8>, usize), row: &[u8]) -> Found {
+        let checksum = xxh3_64_with_seed(row, xxh3_64(&position));
+        Found { position: position.into(), identity, row: Bytes::copy_from_slice(row), checksum }
+    }
+
+    /// Whether it has not changed since it was made.
+    pub fn is_sound(&self) -> bool {
+        self.checksum == xxh3_64_with_seed(&self.row, xxh3_64(&self.position))
+    }
+
+    pub fn hit(&self) -> Hit<'_> {
+        Hit {
+            position: &self.position,
+            identity: &self.position[..self.identity],
+            key: [&[]; 2],
+            row: &self.row,
+        }
+    }
+
+    fn size(&self) -> usize {
+        RESULT_BYTES + self.position.len() + self.row.len()
+    }
+}
+
+impl Part {
+    /// About how many bytes it holds.
+    pub fn size(&self) -> usize {
+        self.results.iter().map(Found::size).sum::<usize>() + self.names.size()
+    }
+}
+
+/// What to do about the next entry of a [`GlobalIndex`](super::GlobalIndex).
+pub enum Step {
+    /// Its group is to be searched.
+    Search,
+    /// It is of no use, and neither are the others before this position.
+    SkipTo(Vec<u8>),
+    /// Neither it nor any later one is of use.
+    Stop,
+}
+
+/// Makes a [`Part`]. Each group must be added once at most, in any order.
+pub struct Collector<'a> {
+    global: &'a GlobalQuery,
+    query: Cow<'a, Query>,
+    /// The first results so far, by their identities.
+    best: BTreeMap<Bytes, Found>,
+    capacity: usize,
+    bytes: usize,
+    room: usize,
+    part: Part,
+}
+
+impl<'a> Collector<'a> {
+    /// A collector whose results take about `room` bytes at most, unless it has only one.
+    pub fn new(global: &'a GlobalQuery, room: usize) -> Collector<'a> {
+        let (listing, mut query) = (global.listing(), Cow::Borrowed(global.query()));
+        let capacity = match (&global.asked, &listing.continuation) {
+            (Asked::Aggregation(_), _) => listing.needs(),
+            (_, Some(rest)) if global.rereads => {
+                query.to_mut().start = rest.past.start.clone();
+                usize::MAX
+            }
+            _ => listing.needs().min(listing.batch_size().0 + 1),
+        };
+        Collector { global, query, best: BTreeMap::new(), capacity, bytes: 0, room, part: Part::default() }
+    }
+
+    /// The query, from where its results are collected.
+    pub(super) fn query(&self) -> (&GlobalQuery, &Query) {
+        (self.global, &self.query)
+    }
+
+    /// Whether no further group can change the answer.
+    pub fn is_done(&self) -> bool {
+        match &self.global.asked {
+            _ if self.global.metadata().is_some() => self.part.names.size() > self.room,
+            Asked::Aggregation(aggregation) if aggregation.has_enough(&self.part.totals) => true,
+            _ => self.capacity == 0,
+        }
+    }
+
+    fn excludes(&self, position: &[u8]) -> bool {
+        self.best.len() >= self.capacity
+            && self.best.last_key_value().is_none_or(|(_, last)| position > &last.position[..])
+    }
+
+    /// The step for an index entry, with which the positions that it stands for begin.
+    pub fn step(&self, entry: &[u8]) -> Step {
+        if self.is_done() || self.excludes(entry) {
+            return Step::Stop;
+        }
+        let distinct = self.query.distinct;
+        if distinct > 0 && distinct <= self.query.key_column() {
+            let identity = self.query.split(entry).0[..distinct].concat();
+            if self.best.get(&identity[..]).is_some_and(|first| &first.position[..] < entry) {
+                return Step::SkipTo(Edge::past(&identity).under(&[]).to_vec());
+            }
+        }
+        Step::Search
+    }
+
+    /// Searches one state of a group, and returns what would have shortened that. If `meter` stops, the part is incomplete.
+    pub fn add<R: Rows>(
+        &mut self,
+        group: GroupId,
+        rows: &R,
+        meter: &Meter,
+    ) -> Result<Option<IndexRequest>, R::Error> {
+        let global = self.global;
+        if let Some(metadata) = global.metadata() {
+            return self.part.names.add(metadata, global, group, rows, meter).map(|()| None);
+        }
+        let Some(root) = global.namespace.root_of(rows, group, global.stored_kind())? else {
+            return Ok(None);
+        };
+        let (head, local) = (HeadSummary::load(rows)?, self.query.within(&root));
+        let (mut searcher, listing) = (Searcher::new(rows, &head.indexes, meter), global.listing());
+        let (names, mut is_for_keys) = (global.aggregated(), false);
+        let detail = match &global.asked {
+            Asked::Aggregation(aggregation) if aggregation.is_additive() => {
+                aggregation.add_group(&mut searcher, &local, &mut self.part.totals)?;
+                return Ok(searcher.wish);
+            }
+            Asked::Aggregation(aggregation) => aggregation.detail(&names),
+            Asked::Listing(_) => {
+                is_for_keys = listing.shape.result_type() == ResultType::KeyOnly;
+                listing.shape.detail()
+            }
+        };
+        searcher.each(&local, Order::Kept, detail, self.capacity, &mut |hit| {
+            let place = local.position_beyond(&hit, &root);
+            if self.excludes(&place.0) {
+                return Ok(ControlFlow::Break(()));
+            }
+            self.offer(match is_for_keys {
+                true => {
+                    let key = stored::key_only(Stored::parse(hit.row)?.encoded_key()?);
+                    Found::new(place, &Stored::encode(&key, 0, 0))
+                }
+                false => Found::new(place, hit.row),
+            });
+            Ok(ControlFlow::Continue(()))
+        })?;
+        Ok(searcher.wish)
+    }
+
+    fn offer(&mut self, found: Found) {
+        let identity = found.position.slice(..found.identity);
+        if self.best.get(&identity).is_some_and(|rival| rival.position <= found.position) {
+            return;
+        }
+        self.bytes += found.size();
+        self.bytes -= self.best.insert(identity, found).map_or(0, |rival| rival.size());
+        while self.best.len() > self.capacity || (self.bytes > self.room && self.best.len() > 1) {
+            self.bytes -= self.best.pop_last().map_or(0, |(_, last)| last.size());
+            self.capacity = self.best.len();
+        }
+    }
+
+    /// The part that the groups so far make.
+    pub fn finish(self) -> Part {
+        let is_cut = self.best.len() >= self.capacity || self.part.names.size() > self.room;
+        Part { is_cut, results: self.best.into_values().collect(), ..self.part }
+    }
+}
+
+impl GlobalQuery {
+    /// The properties that it sums or averages.
+    fn aggregated(&self) -> Vec<&str> {
+        match &self.asked {
+            Asked::Aggregation(aggregation) => aggregation.properties(),
+            Asked::Listing(_) => Vec::new(),
+        }
+    }
+}

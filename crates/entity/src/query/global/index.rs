@@ -1,0 +1,166 @@
+//! Which groups may have a global query's first results.
+
+use std::ops::{ControlFlow, Range};
+
+use compact_str::CompactString;
+use quorate_protocol::GroupId;
+
+use super::within::up_to_root;
+use super::{Collector, Namespace, row_prefix};
+use crate::index::Sort;
+use crate::indexed::each_indexed;
+use crate::ordered::{self, Edge, KEY};
+use crate::query::plan::Span;
+use crate::query::{Condition, KEY_PROPERTY, Query, Test, conditions_on, has_inequality};
+use crate::rows::{continue_if, try_scan};
+use crate::short_bytes::ShortBytes;
+use crate::stored::Stored;
+use crate::{Meter, Rows};
+
+/// An entity whose entries would take more bytes than this has none, and every query searches its group.
+const MAX_BYTES_OF_ENTITY: usize = 256 << 10;
+
+/// The definition of an index over all groups of a namespace. An **entry** is a value of each column, and then a group's
+/// root. So after the columns that a query fixes, it is what the positions of some of that group's entities begin with.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct GlobalIndex {
+    namespace: Namespace,
+    kind: Option<CompactString>,
+    columns: Vec<Sort>,
+    roots_descend: bool,
+}
+
+/// The entries that lead to the results of one clause.
+#[derive(PartialEq)]
+pub struct IndexRange {
+    /// The index that has them.
+    pub index: GlobalIndex,
+    /// They lie in this range, even with further bytes that do not begin with `0xff`.
+    pub entries: Range<Vec<u8>>,
+    /// Positions begin after so many bytes of an entry.
+    pub fixed: usize,
+}
+
+impl GlobalIndex {
+    /// What the keys of the rows that its entries come from begin with.
+    pub fn row_prefix(&self) -> Vec<u8> {
+        row_prefix(self.kind.as_deref()).to_vec()
+    }
+
+    /// As [`GlobalQuery::rules_out`](super::GlobalQuery::rules_out).
+    pub fn rules_out<R: Rows>(&self, rows: &R, group: GroupId) -> Result<bool, R::Error> {
+        self.namespace.excludes(rows, group, true)
+    }
+
+    /// A group's entries in order, or `None` if they would take too much memory: more than `room`, or too much for one entity.
+    pub fn entries<R: Rows>(
+        &self,
+        rows: &R,
+        group: GroupId,
+        room: usize,
+    ) -> Result<Option<Vec<Vec<u8>>>, R::Error> {
+        let Some(root) = self.namespace.root_of(rows, group, self.kind.as_deref())? else {
+            return Ok(Some(Vec::new()));
+        };
+        let mut ending = ShortBytes::new();
+        ordered::directed(&mut ending, &ShortBytes::join(&[&[KEY], &root]), self.roots_descend);
+        if self.columns.is_empty() {
+            return Ok(Some(vec![ending.to_vec()]));
+        }
+        let (prefix, meter) = (row_prefix(self.kind.as_deref()), Meter::allowing(u64::MAX));
+        let (mut entries, mut left) = (Vec::new(), Some(room));
+        try_scan(rows, &(prefix.clone()..Edge::LAST.under(&prefix)), false, |_, row| {
+            let (entity, mut own, mut bytes) = (Stored::parse(row)?.entity, vec![ShortBytes::new()], 0);
+            for sort in &self.columns {
+                let mut values = Vec::new();
+                each_indexed(entity, &[&sort.property], &meter, &mut |it| {
+                    values.extend(ordered::value(it.content))
+                })?;
+                let size = |parts: &[ShortBytes]| parts.iter().map(|part| part.len()).sum::<usize>();
+                bytes = (size(&own) + own.len() * ending.len()) * values.len() + own.len() * size(&values);
+                if bytes > MAX_BYTES_OF_ENTITY {
+                    left = None;
+                    return Ok(ControlFlow::Break(()));
+                }
+                let extended = |earlier: &ShortBytes, value: &ShortBytes| {
+                    let mut entry = earlier.clone();
+                    ordered::directed(&mut entry, value, sort.descending);
+                    entry
+                };
+                own = own.iter().flat_map(|it| values.iter().map(move |value| extended(it, value))).collect();
+            }
+            entries.extend(own.iter().map(|entry| [&entry[..], &ending].concat()));
+            left = left.and_then(|left| left.checked_sub(bytes));
+            Ok(continue_if(left.is_some()))
+        })?;
+        entries.sort_unstable();
+        entries.dedup();
+        Ok(left.map(|_| entries))
+    }
+}
+
+impl Collector<'_> {
+    /// The ranges that together lead to every result, unless no index can serve the query.
+    pub fn index_ranges(&self) -> Option<Vec<IndexRange>> {
+        let (global, query) = self.query();
+        if global.metadata().is_some() {
+            return None;
+        }
+        let mut ranges =
+            Vec::from_iter(query.clauses.iter().map(|it| query.index_range(&global.namespace, it)));
+        ranges.dedup();
+        Some(ranges)
+    }
+}
+
+impl Query {
+    fn index_range(&self, namespace: &Namespace, clause: &[Condition]) -> IndexRange {
+        let (mut columns, mut fixed) = (Vec::new(), ShortBytes::new());
+        let is_fixed = |it: &&Condition| it.test == Test::Equal && it.property != KEY_PROPERTY;
+        for condition in clause.iter().filter(is_fixed) {
+            if columns.last().is_none_or(|last: &Sort| last.property != condition.property) {
+                columns.push(Sort::ascending(&condition.property));
+                fixed.append(&condition.value);
+            }
+        }
+        let key_column = self.key_column();
+        columns.extend(self.columns[..key_column].iter().map(|column| column.sort.clone()));
+        let roots_descend = self.columns[key_column].sort.descending;
+
+        // An entry stands for all of a group's keys, so a bound among those takes it in.
+        let widened = |edge: &Edge, past: bool| match self.around_key(&edge.at) {
+            Some((before, path, _)) => {
+                let mut at = ShortBytes::from(before);
+                ordered::directed(&mut at, up_to_root(&path), roots_descend);
+                Edge { at, past }
+            }
+            None => edge.clone(),
+        };
+        let mut span = Span::all(&fixed);
+        span.narrow(&widened(&self.start, false), &widened(&self.end, true), false);
+        let Sort { property, descending } = &self.columns[0].sort;
+        // An array sorts by a value in its range, which need not be the one that is equal.
+        let sorts_by_equal =
+            !has_inequality(clause, property) && conditions_on(clause, property).count() == 1;
+        for Condition { test, value, .. } in conditions_on(clause, property) {
+            let (test, value) = match (test, key_column) {
+                (Test::Below, 0) => (Test::AtMost, up_to_root(value)),
+                (Test::Above, 0) => (Test::AtLeast, up_to_root(value)),
+                (_, 0) => (*test, up_to_root(value)),
+                (Test::Equal, _) if !sorts_by_equal => continue,
+                _ => (*test, &value[..]),
+            };
+            span.restrict(&Condition { property: property.clone(), test, value: value.into() }, *descending);
+        }
+        IndexRange {
+            index: GlobalIndex {
+                namespace: namespace.clone(),
+                kind: self.kind.clone(),
+                columns,
+                roots_descend,
+            },
+            entries: span.range.start.to_vec()..span.range.end.to_vec(),
+            fixed: fixed.len(),
+        }
+    }
+}

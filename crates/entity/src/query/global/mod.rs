@@ -1,0 +1,170 @@
+//! *Global* queries, which have no ancestor, and so may have results in every group of a namespace.
+//!
+//! A global query is a [`Query`] whose paths begin with their roots. Each group is searched by itself, from one state, with
+//! the ordinary query that the global one comes to there (`within.rs`). A node [collects](Collector) the first results of its
+//! groups, and the node that was called merges those parts (`merge.rs`). A [`GlobalIndex`] only says which groups to search.
+
+mod collect;
+mod index;
+mod merge;
+mod metadata;
+mod within;
+
+pub use collect::{Collector, Part, Step};
+use compact_str::CompactString;
+pub use index::{GlobalIndex, IndexRange};
+pub use merge::Unmerged;
+pub(super) use metadata::Metadata;
+use quorate_protocol::{Footprint, GroupId, Tenant};
+use serde::{Deserialize, Serialize};
+pub use within::Change;
+
+use super::parse::Extent;
+use super::{Aggregation, Habits, Listing, Query};
+use crate::mask::Mask;
+use crate::message::{Key, Partition};
+use crate::short_bytes::ShortBytes;
+use crate::{Invalid, Scope, codec, layout, ordered, pb};
+
+/// A validated query or aggregation that has no ancestor.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GlobalQuery {
+    namespace: Namespace,
+    tenant: Tenant,
+    asked: Asked,
+    /// The results of the earlier batches are gathered again, to be compared with what those have shown.
+    rereads: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Asked {
+    Listing(Listing),
+    Aggregation(Aggregation),
+}
+
+/// The ids of a project, of a database and of a namespace.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct Namespace([CompactString; 3]);
+
+impl Namespace {
+    fn of(scope: Scope, partition: Option<Partition>) -> Result<Namespace, Invalid> {
+        let partition = scope.own_partition(partition.unwrap_or_default())?;
+        Ok(Namespace(partition.parts().map(CompactString::from_utf8_lossy)))
+    }
+
+    fn partition(&self) -> Partition<'_> {
+        let [project, database, namespace] = self.0.each_ref().map(|id| id.as_bytes());
+        Partition { project, database, namespace }
+    }
+
+    /// The group whose root is this encoded element.
+    fn group(&self, root: &[u8]) -> GroupId {
+        let mut name = ShortBytes::new();
+        ordered::partition(&mut name, &Key { partition: Some(self.partition()), ..Key::default() });
+        name.append(root);
+        GroupId(codec::strong_hash(&name))
+    }
+}
+
+impl GlobalQuery {
+    /// Checks an encoded query, as [`Read::parse_query`](crate::Read::parse_query) does for one with an ancestor.
+    pub fn parse_query(
+        scope: Scope,
+        partition: Option<&pb::PartitionId>,
+        query: &[u8],
+        mask: Option<pb::PropertyMask>,
+        habits: Habits,
+    ) -> Result<GlobalQuery, Invalid> {
+        let partition = partition.map(Partition::from);
+        let (_, listing) = Listing::parse(scope, partition, Extent::Namespace, query, Mask::parse(mask)?)?;
+        GlobalQuery::of(scope, partition, Asked::Listing(listing.continued(habits)))
+    }
+
+    /// Checks an aggregation query.
+    pub fn aggregation(
+        scope: Scope,
+        partition: Option<&pb::PartitionId>,
+        query: pb::AggregationQuery,
+    ) -> Result<GlobalQuery, Invalid> {
+        let partition = partition.map(Partition::from);
+        let (_, aggregation) = Aggregation::parse(scope, partition, Extent::Namespace, query)?;
+        GlobalQuery::of(scope, partition, Asked::Aggregation(aggregation))
+    }
+
+    fn of(scope: Scope, partition: Option<Partition>, asked: Asked) -> Result<GlobalQuery, Invalid> {
+        let namespace = Namespace::of(scope, partition)?;
+        Ok(GlobalQuery { namespace, tenant: scope.tenant(), asked, rereads: false })
+    }
+
+    fn listing(&self) -> &Listing {
+        match &self.asked {
+            Asked::Listing(listing) => listing,
+            Asked::Aggregation(aggregation) => &aggregation.over,
+        }
+    }
+
+    fn query(&self) -> &Query {
+        &self.listing().query
+    }
+
+    fn metadata(&self) -> Option<Metadata> {
+        Metadata::named(self.query().kind.as_deref()?)
+    }
+
+    /// The kind of the stored entities that it looks at, unless it looks at all.
+    fn stored_kind(&self) -> Option<&str> {
+        self.query().kind.as_deref().filter(|_| self.metadata().is_none())
+    }
+
+    /// The project that asks.
+    pub fn tenant(&self) -> Tenant {
+        self.tenant
+    }
+
+    /// About how many bytes it holds.
+    pub fn size(&self) -> usize {
+        match &self.asked {
+            Asked::Listing(listing) => listing.size(),
+            Asked::Aggregation(aggregation) => aggregation.size(),
+        }
+    }
+
+    /// What the keys of all the rows that it looks at begin with.
+    pub fn row_prefix(&self) -> Vec<u8> {
+        row_prefix(self.stored_kind()).to_vec()
+    }
+
+    /// As [`Read::footprint`](crate::Read::footprint).
+    pub fn footprint(&self) -> Footprint {
+        self.stored_kind().map_or(Footprint::Everything, |kind| {
+            Footprint::of([layout::footprint(&layout::kind_prefix(kind))])
+        })
+    }
+
+    /// Whether it is one batch of stored entities, which more may follow.
+    pub fn is_batch(&self) -> bool {
+        matches!(self.asked, Asked::Listing(_)) && self.metadata().is_none()
+    }
+
+    /// What all batches of one query have in common, and those of no other.
+    pub fn identity(&self) -> [u8; 16] {
+        codec::with_encoded(&(&self.namespace, self.listing().fingerprint), codec::strong_hash)
+    }
+
+    /// If it asks for the rest after an unfinished batch, what [`GlobalQuery::answer`] has put in that batch's cursor.
+    /// A client can forge it.
+    pub fn note(&self) -> Option<&[u8]> {
+        self.listing().continuation.as_ref().filter(|_| self.is_batch()).map(|_| &self.listing().trailer[..])
+    }
+
+    /// The same query, for when nobody knows any more which states its earlier batches have shown. It is answered only if
+    /// their results are unchanged.
+    #[must_use]
+    pub fn rereading(&self) -> GlobalQuery {
+        GlobalQuery { rereads: true, ..self.clone() }
+    }
+}
+
+fn row_prefix(kind: Option<&str>) -> ShortBytes {
+    kind.map_or([layout::ENTITY][..].into(), layout::kind_prefix)
+}

@@ -1,0 +1,236 @@
+//! A query without an ancestor: [one part](quorate_worker::GatherRequest) from each node of this region, so that every shard
+//! is covered exactly once. What a node declines is asked of the shard's next replica.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures_util::future::{LocalBoxFuture, join_all};
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use quorate_entity::Reply;
+use quorate_entity::global::{GlobalQuery, Part, Unmerged};
+use quorate_protocol::{NodeId, Shard};
+use quorate_route::{ROUTE_TIMEOUT, Vantage};
+use quorate_worker::{AttemptError, GatherRequest, Gathering, Shards};
+use tokio::time::{sleep, timeout_at};
+
+use super::Router;
+use crate::Error;
+use crate::peer_rpc::WorkerRequest;
+
+/// The bytes of results that the nodes of a region may send together for one batch, and for a query that needs all at once.
+const BATCH_BYTES: usize = 8 << 20;
+const WHOLE_BYTES: usize = 32 << 20;
+const MIN_ROOM: usize = 64 << 10;
+/// Parts of more than this are merged in the background.
+const MAX_INLINE_BYTES: usize = 128 << 10;
+const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(100);
+/// No further node is asked once failures have gone on for this long. That leaves one attempt time to fail too.
+const MAX_FAILING: Duration = ROUTE_TIMEOUT.saturating_sub(Duration::from_millis(1600));
+
+/// The sessions that nodes keep for a query's next batch. Its cursor names them.
+type Sessions = Vec<(NodeId, u64)>;
+
+/// The parts so far. Their sessions end with it, unless they are taken out.
+struct Gather<'a> {
+    router: &'a Router,
+    query: Arc<GlobalQuery>,
+    may_lag: bool,
+    bytes: usize,
+    deadline: Instant,
+    missing: BTreeSet<Shard>,
+    parts: Vec<Part>,
+    sessions: Sessions,
+}
+
+impl Drop for Gather<'_> {
+    fn drop(&mut self) {
+        self.router.drop_sessions(&self.sessions);
+    }
+}
+
+impl Router {
+    /// Answers a query without an ancestor. Unless it `may_lag`, the answer reflects every write that was acknowledged before
+    /// this call. It fails with [`Error::SnapshotLost`] if it cannot show the same state of each group as its earlier batches.
+    pub async fn gather(&self, query: GlobalQuery, may_lag: bool, deadline: Instant) -> Result<Reply, Error> {
+        let gathering = timeout_at(deadline.into(), self.gather_batch(query, may_lag, deadline));
+        gathering.await.unwrap_or(Err(Error::Deadline { sent: false }))
+    }
+
+    async fn gather_batch(
+        &self,
+        query: GlobalQuery,
+        may_lag: bool,
+        deadline: Instant,
+    ) -> Result<Reply, Error> {
+        let shards = self.replicas().config.cluster.shards;
+        let begin = |query: GlobalQuery, bytes| {
+            let (missing, parts, sessions) = ((0..shards).map(Shard).collect(), Vec::new(), Vec::new());
+            Gather {
+                router: self,
+                query: Arc::new(query),
+                may_lag,
+                bytes,
+                deadline,
+                missing,
+                parts,
+                sessions,
+            }
+        };
+        let earlier = query.note().map(|note| {
+            let mut sessions: Sessions = postcard::from_bytes(note).unwrap_or_default();
+            sessions.truncate(shards.into());
+            sessions.retain(|&(node, _)| self.replicas().directory.member(node).is_some());
+            sessions
+        });
+        let bytes = if query.is_batch() { BATCH_BYTES } else { WHOLE_BYTES };
+        let mut gather = begin(query, bytes);
+        if let Some(earlier) = &earlier {
+            gather.resume(earlier).await?;
+            let is_lost = match gather.query.only_group_astride() {
+                Some(group) => gather.missing.contains(&group.shard(shards)),
+                None => !gather.missing.is_empty(),
+            };
+            if is_lost {
+                gather = begin(gather.query.rereading(), WHOLE_BYTES);
+            }
+        }
+        gather.cover_the_rest().await?;
+        let (query, parts) = (gather.query.clone(), std::mem::take(&mut gather.parts));
+        let size: usize = parts.iter().map(Part::size).sum();
+        let note = postcard::to_stdvec(&gather.sessions).expect("a vector grows");
+        let merge = move || query.answer(&parts, &note);
+        let reply = if size <= MAX_INLINE_BYTES {
+            merge()
+        } else {
+            self.worker().continue_in_background(merge).await
+        };
+        match reply {
+            Ok(Reply { is_other_state: true, .. }) => Err(Error::SnapshotLost),
+            Ok(reply) if reply.unfinished.is_some() => {
+                gather.sessions.clear();
+                Ok(reply)
+            }
+            Ok(reply) => Ok(reply),
+            Err(Unmerged::TooLarge) => Err(Error::refusal(format!(
+                "the query needs more than {} MiB of results at once. Nothing was read. Narrow it with filters, or take \
+                 the offset, the limit and the distinct properties out of its aggregation",
+                WHOLE_BYTES >> 20
+            ))),
+            Err(Unmerged::Damaged) => Err(Error::Unavailable {
+                why: "a result has changed in the memory of a node".into(),
+                sent: false,
+            }),
+        }
+    }
+
+    fn drop_sessions(&self, sessions: &Sessions) {
+        for &(node, number) in sessions {
+            match node == self.replicas().me {
+                true => self.worker().drop_session(number),
+                false => self.replicas().client.tell(node, &WorkerRequest::DropSession(number)),
+            }
+        }
+    }
+}
+
+impl<'a> Gather<'a> {
+    /// Asks one of so many nodes.
+    fn ask(
+        &self,
+        node: NodeId,
+        shards: Shards,
+        nodes: usize,
+    ) -> LocalBoxFuture<'a, Result<Gathering, AttemptError>> {
+        let (peers, deadline, room) =
+            (self.router.replicas(), self.deadline, MIN_ROOM.max(self.bytes / nodes));
+        let request = GatherRequest { query: self.query.clone(), shards, may_lag: self.may_lag, room };
+        async move {
+            match node == peers.me {
+                true => peers.worker.gather(&request, deadline).await,
+                false => WorkerRequest::Gather(request).ask(&peers.client, node, deadline).await,
+            }
+        }
+        .boxed_local()
+    }
+
+    /// Takes a node's part, unless another has some of its shards, as the sessions in a forged cursor could.
+    fn take(&mut self, node: NodeId, part: Part, shards: &[Shard], session: Option<u64>) {
+        if shards.iter().all(|shard| self.missing.contains(shard)) {
+            shards.iter().for_each(|shard| _ = self.missing.remove(shard));
+            self.parts.push(part);
+            self.sessions.extend(session.map(|number| (node, number)));
+        }
+    }
+
+    /// Asks the nodes that have served the last batch.
+    async fn resume(&mut self, earlier: &Sessions) -> Result<(), Error> {
+        let asked =
+            earlier.iter().map(|&(node, number)| self.ask(node, Shards::OfSession(number), earlier.len()));
+        let mut result = Ok(());
+        for (&(node, _), answer) in earlier.iter().zip(join_all(asked).await) {
+            match answer {
+                Ok(Gathering::Done { part, shards, session }) => self.take(node, part, &shards, session),
+                Ok(Gathering::Broken) => result = Err(Error::SnapshotLost),
+                Err(AttemptError::Refused(why)) => result = Err(self.router.refusal_by(node, why, false)),
+                Ok(Gathering::Declined(_)) | Err(_) => {}
+            }
+        }
+        result
+    }
+
+    async fn cover_the_rest(&mut self) -> Result<(), Error> {
+        let (router, began) = (self.router, Instant::now());
+        // For each shard that has been declined, the nodes that have not yet done so, with the best last.
+        let mut untried = BTreeMap::<Shard, Vec<NodeId>>::new();
+        let (mut unasked, mut running) =
+            (Vec::from_iter(self.missing.iter().copied()), FuturesUnordered::new());
+        let (mut nodes, mut pause, mut silent) = (1, Duration::ZERO, BTreeSet::new());
+        loop {
+            let mut wave = BTreeMap::<NodeId, Vec<Shard>>::new();
+            for shard in unasked.drain(..) {
+                let next = untried.get(&shard).and_then(|nodes| nodes.last().copied());
+                wave.entry(next.unwrap_or_else(|| router.replicas().first_choice(shard)))
+                    .or_default()
+                    .push(shard);
+            }
+            nodes = nodes.max(wave.len());
+            for (node, shards) in wave {
+                let asking = self.ask(node, Shards::Named(shards.clone()), nodes);
+                running.push(async move {
+                    if !pause.is_zero() {
+                        sleep(pause).await;
+                    }
+                    (node, shards, asking.await)
+                });
+            }
+            let Some((node, shards, answer)) = running.next().await else { return Ok(()) };
+            let declined = match answer {
+                Ok(Gathering::Done { part, shards, session }) => {
+                    self.take(node, part, &shards, session);
+                    continue;
+                }
+                Ok(Gathering::Declined(declined)) if !declined.is_empty() => declined,
+                Err(AttemptError::Refused(why)) => return Err(router.refusal_by(node, why, false)),
+                Err(AttemptError::Unreachable { .. }) => {
+                    silent.insert(node);
+                    shards.clone()
+                }
+                _ => shards.clone(),
+            };
+            if began.elapsed() >= MAX_FAILING {
+                return Err(router.out_of_time());
+            }
+            pause = Duration::ZERO;
+            for shard in declined {
+                let nodes = untried.entry(shard).or_insert_with(|| router.candidates(shard));
+                nodes.retain(|other| *other != node && !silent.contains(other));
+                if nodes.is_empty() {
+                    (*nodes, pause) = (router.candidates(shard), PAUSE_BETWEEN_ROUNDS);
+                }
+            }
+            unasked = shards;
+        }
+    }
+}

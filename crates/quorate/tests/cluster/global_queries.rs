@@ -1,0 +1,367 @@
+//! Queries without an ancestor: what they find, how fresh that is, and what their batches have in common.
+
+use std::collections::BTreeMap;
+
+use fastrand::Rng;
+use futures_util::future::join_all;
+use pb::query_result_batch::MoreResultsType::NotFinished;
+use pb::value::ValueType::KeyValue;
+use prost::Message;
+use quorate_entity::{describe, pb};
+use quorate_lab::Fault;
+use quorate_lab::Region::{EuEast, EuWest, UsEast, UsWest};
+use tonic::transport::{Channel, Endpoint};
+use tonic::{Code, Result};
+
+use crate::build::{self, Op, array, delete, embedded, filler, filter, int, text, upsert, value};
+use crate::rig::{Rig, eventually};
+use crate::{generate, naive};
+
+#[derive(Clone)]
+struct Mail(pb::datastore_client::DatastoreClient<Channel>);
+
+impl Mail {
+    fn at(endpoint: &str) -> Mail {
+        let channel = Endpoint::new(format!("http://{endpoint}")).unwrap().connect_lazy();
+        Mail(pb::datastore_client::DatastoreClient::new(channel))
+    }
+
+    async fn write(&self, mutations: impl IntoIterator<Item = pb::Mutation>) {
+        for mutations in Vec::from_iter(mutations).chunks(500) {
+            let (mode, mutations) = (pb::commit_request::Mode::NonTransactional.into(), mutations.to_vec());
+            let request =
+                pb::CommitRequest { project_id: "mail".into(), mode, mutations, ..Default::default() };
+            self.0.clone().commit(request).await.unwrap();
+        }
+    }
+
+    async fn ask(&self, query: &pb::Query, request: pb::RunQueryRequest) -> Result<pb::QueryResultBatch> {
+        let query_type = Some(pb::run_query_request::QueryType::Query(query.clone()));
+        let request = pb::RunQueryRequest { project_id: "mail".into(), query_type, ..request };
+        Ok(self.0.clone().run_query(request).await?.into_inner().batch.unwrap())
+    }
+
+    /// Reads one batch, and makes the query that for the rest. Returns whether there is any.
+    async fn advance(&self, query: &mut pb::Query, results: &mut Vec<pb::EntityResult>) -> Result<bool> {
+        let mut batch = self.ask(query, Default::default()).await?;
+        query.offset -= batch.skipped_results;
+        query.limit = query.limit.map(|limit| limit - batch.entity_results.len() as i32);
+        query.start_cursor = batch.end_cursor.clone();
+        results.append(&mut batch.entity_results);
+        Ok(batch.more_results() == NotFinished)
+    }
+
+    async fn results(&self, query: &pb::Query) -> Result<Vec<pb::EntityResult>> {
+        let (mut query, mut results) = (query.clone(), Vec::new());
+        while self.advance(&mut query, &mut results).await? {}
+        Ok(results)
+    }
+
+    async fn keys(&self, query: &pb::Query) -> Vec<String> {
+        names(&self.results(query).await.unwrap())
+    }
+
+    async fn aggregate(&self, query: pb::AggregationQuery) -> Vec<pb::Value> {
+        let query_type = Some(pb::run_aggregation_query_request::QueryType::AggregationQuery(query));
+        let request =
+            pb::RunAggregationQueryRequest { project_id: "mail".into(), query_type, ..Default::default() };
+        let mut batch =
+            self.0.clone().run_aggregation_query(request).await.unwrap().into_inner().batch.unwrap();
+        batch.aggregation_results.remove(0).aggregate_properties.into_values().collect()
+    }
+}
+
+fn name(entity: &pb::Entity) -> String {
+    describe(entity.key.as_ref().unwrap())
+}
+
+fn names(results: &[pb::EntityResult]) -> Vec<String> {
+    results.iter().map(|result| name(result.entity.as_ref().unwrap())).collect()
+}
+
+fn parts(filter: &mut pb::Filter) -> &mut Vec<pb::Filter> {
+    let Some(pb::filter::FilterType::CompositeFilter(all)) = &mut filter.filter_type else {
+        panic!("not composite")
+    };
+    &mut all.filters
+}
+
+/// Takes the ancestor out of a query, where it is the last filter.
+fn without_ancestor(mut query: pb::Query) -> pb::Query {
+    parts(query.filter.as_mut().unwrap()).pop();
+    query.filter.take_if(|all| parts(all).is_empty());
+    query
+}
+
+fn all(kind: &str, filters: Vec<pb::Filter>, order: &[&str]) -> pb::Query {
+    without_ancestor(build::query("K/1", kind, filters, order))
+}
+
+/// Moves a key to a random group. Some roots begin with others, and some groups are far larger than the rest.
+fn scatter(rng: &mut Rng, key: &mut pb::Key) {
+    let root = match rng.u8(..3) {
+        0 => rng.choice(["K/r", "K/r\0", "K/root", "K/-1", "K/256", "J/1", "KK/r"]).unwrap().into(),
+        _ => format!("K/{}", rng.u8(1..60)),
+    };
+    key.path[0] = build::key(&root).path.remove(0);
+    key.path.truncate(if rng.u8(..6) == 0 { 1 } else { usize::MAX });
+}
+
+fn scatter_operands(rng: &mut Rng, filter: &mut pb::Filter) {
+    let Some(pb::filter::FilterType::PropertyFilter(test)) = &mut filter.filter_type else {
+        return parts(filter).iter_mut().for_each(|inner| scatter_operands(rng, inner));
+    };
+    match test.value.as_mut().and_then(|it| it.value_type.as_mut()) {
+        Some(KeyValue(key)) if test.property.as_ref().unwrap().name == "__key__" => scatter(rng, key),
+        _ => {}
+    }
+}
+
+fn window<'a, T>(query: &pb::Query, all: &'a [T]) -> &'a [T] {
+    let rest = all.get(query.offset as usize..).unwrap_or_default();
+    &rest[..query.limit.map_or(usize::MAX, |limit| limit as usize).min(rest.len())]
+}
+
+/// Checks a query's results, those between two of its cursors, and its totals. Returns whether it has any.
+async fn check(mail: &Mail, entities: &BTreeMap<String, pb::Entity>, query: pb::Query, mut rng: Rng) -> bool {
+    let no_filter = build::join(pb::composite_filter::Operator::And, Vec::new());
+    let with_filter = pb::Query { filter: query.filter.clone().or(Some(no_filter)), ..query.clone() };
+    let all = naive::evaluate(entities.values(), &with_filter);
+    let compare = async |query: pb::Query, all: &[(&pb::Entity, pb::Entity)]| {
+        let (results, expected) = (mail.results(&query).await.unwrap(), window(&query, all));
+        assert_eq!(names(&results), Vec::from_iter(expected.iter().map(|it| name(it.0))), "{query:?}");
+        for (found, (_, shown)) in results.iter().zip(expected) {
+            let is_projection = !query.projection.is_empty();
+            assert!(
+                naive::same(found.entity.as_ref().unwrap(), shown, is_projection),
+                "{found:?}: {query:?}"
+            );
+        }
+        results
+    };
+    compare(query.clone(), &all).await;
+    let results = compare(pb::Query { offset: 0, limit: None, ..query.clone() }, &all).await;
+    if !all.is_empty() {
+        let (from, to) = (rng.usize(..all.len()), rng.usize(..all.len()));
+        let (start_cursor, end_cursor) = (results[from].cursor.clone(), results[to].cursor.clone());
+        compare(
+            pb::Query { start_cursor, end_cursor, ..query.clone() },
+            all.get(from + 1..=to).unwrap_or_default(),
+        )
+        .await;
+    }
+    let (found, mut totals) = (window(&query, &all), build::aggregation(query.clone(), "a"));
+    let mut expected = vec![int(found.len() as i64)];
+    if rng.bool() && naive::projected(&query).is_empty() {
+        expected.push(naive::sum(&Vec::from_iter(found.iter().flat_map(|it| naive::values(it.0, "a")))));
+    }
+    totals.aggregations.truncate(expected.len());
+    let encoded = |values: &[pb::Value]| Vec::from_iter(values.iter().map(Message::encode_to_vec));
+    assert_eq!(encoded(&mail.aggregate(totals).await), encoded(&expected), "{expected:?}: {query:?}");
+    !all.is_empty()
+}
+
+async fn three_nodes() -> Rig {
+    Rig::start_with(|options| {
+        (options.regions, options.nodes_per_region, options.shards) = (Some(3), Some(3), Some(12))
+    })
+    .await
+}
+
+/// `QUORATE_SEEDS=200` runs more rounds than the default.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn random_queries_match_the_naive_evaluator_while_entities_change() {
+    let (rig, mut entities, mut with_results) = (three_nodes().await, BTreeMap::new(), 0);
+    let nodes = Vec::from_iter(rig.nodes.iter().map(|node| Mail::at(&node.endpoint)));
+    let mut elsewhere = build::entity("K/1", &[("a", int(1))]);
+    elsewhere.key.as_mut().unwrap().partition_id.as_mut().unwrap().namespace_id = "other".into();
+    nodes[0].write([build::mutation(pb::mutation::Operation::Upsert(elsewhere))]).await;
+    let rounds = std::env::var("QUORATE_SEEDS").map_or(8, |seeds| seeds.parse().unwrap());
+    for round in 0..rounds {
+        let (rng, mut writes) = (&mut Rng::with_seed(round), BTreeMap::new());
+        for _ in 0..if round == 0 { 500 } else { 40 } {
+            let mut entity =
+                if round % 2 == 1 { generate::awkward_entity(rng) } else { generate::entity(rng) };
+            scatter(rng, entity.key.as_mut().unwrap());
+            let doomed = rng.choice(entities.keys()).filter(|_| round > 0).cloned();
+            if let Some(old) = doomed.and_then(|doomed| entities.remove(&doomed)) {
+                writes.insert(name(&old), pb::mutation::Operation::Delete(old.key.unwrap()));
+            }
+            writes.insert(name(&entity), pb::mutation::Operation::Upsert(entity.clone()));
+            entities.insert(name(&entity), entity);
+        }
+        nodes[0].write(writes.into_values().map(build::mutation)).await;
+        let checks = (0..60).map(|turn| {
+            let mut query =
+                without_ancestor(if turn % 4 == 0 { generate::search(rng) } else { generate::query(rng) });
+            query.filter.iter_mut().for_each(|filter| scatter_operands(rng, filter));
+            check(&nodes[turn % nodes.len()], &entities, query, rng.fork())
+        });
+        with_results += join_all(checks).await.into_iter().map(u64::from).sum::<u64>();
+    }
+    assert!(with_results > 20 * rounds, "{with_results}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_batches_of_a_query_show_one_state_of_each_group_or_fail() {
+    let rig = three_nodes().await;
+    let [first, second] = [0, 1].map(|node| Mail::at(&rig.nodes[node].endpoint));
+    let put = |path: &str, rank| upsert(path, &[("rank", int(rank))]);
+    let original = || (1..=2500).map(|rank| put(&format!("G/{}/K/{rank}", 1 + rank / 10), rank));
+    first.write(original().chain([put("G/wide/K/low", 0), put("G/wide/K/high", 9000)])).await;
+    let by_rank = all("K", Vec::new(), &["rank"]);
+    let interrupted = async |query: &pb::Query, meanwhile: Vec<Vec<pb::Mutation>>| {
+        let (mut query, mut results) = (query.clone(), Vec::new());
+        for writes in meanwhile {
+            assert!(first.advance(&mut query, &mut results).await.map_err(|why| why.code())?);
+            first.write(writes).await;
+            // A batch whose reply is lost is asked for again.
+            _ = second.ask(&query, Default::default()).await;
+        }
+        second.results(&query).await.map(|rest| [results, rest].concat()).map_err(|why| why.code())
+    };
+    let ranks = |results: &[pb::EntityResult]| {
+        let wide = results.iter().filter_map(|it| it.entity.as_ref()).filter(|it| name(it).contains("wide"));
+        Vec::from_iter(wide.map(|it| it.properties["rank"].clone()))
+    };
+    let (low, high) = (|rank| put("G/wide/K/low", rank), |rank| put("G/wide/K/high", rank));
+    // A change on one side of the cursor does no harm, and what lies ahead is current.
+    let results =
+        interrupted(&by_rank, vec![vec![high(9001), put("G/1/K/1", 2)], vec![low(1)]]).await.unwrap();
+    assert_eq!((results.len(), ranks(&results)), (2502, vec![int(0), int(9001)]));
+    for meanwhile in [
+        vec![vec![low(0), high(9002)]],
+        vec![vec![low(1)], vec![high(9003)]],
+        vec![vec![put("G/1/K/1", 5000)]],
+        vec![vec![put("G/240/K/2399", 5)]],
+    ] {
+        assert_eq!(interrupted(&by_rank, meanwhile).await.map(drop), Err(Code::Aborted));
+    }
+    let by_key = all("K", Vec::new(), &[]);
+    assert_eq!(interrupted(&by_key, vec![original().collect()]).await.map(drop), Err(Code::Aborted));
+    assert_eq!(interrupted(&by_key, vec![original().take(1000).collect()]).await.unwrap().len(), 2502);
+
+    // Without the nodes' sessions, a query goes on only if its results so far are unchanged.
+    let mut rest = by_rank.clone();
+    first.advance(&mut rest, &mut Vec::new()).await.unwrap();
+    assert_eq!(first.results(&rest).await.unwrap().len(), 1502);
+    first.write([high(9004)]).await;
+    assert_eq!(ranks(&second.results(&rest).await.unwrap()), [int(9004)]);
+    first.write([low(2), high(9005)]).await;
+    assert_eq!(second.results(&rest).await.unwrap_err().code(), Code::Aborted);
+    assert_eq!(second.results(&pb::Query { limit: Some(5), ..rest }).await.unwrap().len(), 5);
+
+    // Results that do not fit in one reply come in several.
+    for ids in [1..=6, 7..=12] {
+        first.write(ids.map(|id| upsert(&format!("Large/{id}"), &[("body", filler(900_000))]))).await;
+    }
+    assert_eq!(
+        second.keys(&all("Large", Vec::new(), &[])).await,
+        Vec::from_iter((1..=12).map(|id| format!("Large/{id}")))
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn metadata_lists_the_namespaces_kinds_and_indexed_properties() {
+    let rig = three_nodes().await;
+    let mail = Mail::at(&rig.nodes[0].endpoint);
+    let mut elsewhere = build::entity("Other/1", &[]);
+    elsewhere.key.as_mut().unwrap().partition_id.as_mut().unwrap().namespace_id = "shop".into();
+    let address = embedded(&[("city", text("Oslo"))]);
+    mail.write([
+        upsert("User/1", &[("age", int(1)), ("address", address), ("photo", filler(9))]),
+        upsert("User/2", &[("age", array([text("old"), build::null()]))]),
+        upsert("User/2/Message/1", &[("read", build::double(0.5))]),
+        upsert("Gone/1", &[]),
+        build::mutation(pb::mutation::Operation::Upsert(elsewhere)),
+    ])
+    .await;
+    mail.write([delete("Gone/1")]).await;
+    let of = |kind| all(kind, Vec::new(), &[]);
+    assert_eq!(mail.keys(&of("__namespace__")).await, ["__namespace__/1", "__namespace__/shop"]);
+    assert_eq!(mail.keys(&of("__kind__")).await, ["__kind__/Message", "__kind__/User"]);
+    let partition_id = Some(pb::PartitionId { namespace_id: "shop".into(), ..Default::default() });
+    let in_shop = mail.ask(&of("__kind__"), pb::RunQueryRequest { partition_id, ..Default::default() }).await;
+    assert_eq!(names(&in_shop.unwrap().entity_results), ["__kind__/Other"]);
+    let later = filter("__key__", Op::GreaterThan, value(KeyValue(build::key("__kind__/Message"))));
+    assert_eq!(mail.keys(&all("__kind__", vec![later], &[])).await, ["__kind__/User"]);
+    assert_eq!(mail.aggregate(build::aggregation(of("__property__"), "a")).await[0], int(3));
+    let of_users =
+        mail.results(&build::query("__kind__/User", "__property__", Vec::new(), &[])).await.unwrap();
+    assert_eq!(
+        names(&of_users),
+        ["__kind__/User/__property__/address.city", "__kind__/User/__property__/age"]
+    );
+    let representations = &of_users[1].entity.as_ref().unwrap().properties["property_representation"];
+    assert_eq!(*representations, array(["INT64", "NULL", "STRING"].map(text)));
+
+    let consistency_type = Some(pb::read_options::ConsistencyType::NewTransaction(Default::default()));
+    let inside = pb::RunQueryRequest {
+        read_options: Some(pb::ReadOptions { consistency_type }),
+        ..Default::default()
+    };
+    let refusal = mail.ask(&of("User"), inside).await.unwrap_err();
+    assert!(
+        refusal.code() == Code::Unimplemented && refusal.message().contains("outside the transaction"),
+        "{refusal}"
+    );
+    let listed = rig.command("query User --where age=1 --project mail");
+    assert!(listed.contains("User/1") && !listed.contains("User/2"), "{listed}");
+    assert!(rig.command("query __kind__ --project mail").contains("__kind__/Message"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_query_sees_every_acknowledged_write_in_a_region_that_lags_or_whose_shards_move() {
+    let rig = Rig::start_with(|options| {
+        (options.shards, options.gateways) = (Some(12), true);
+        options.settings.push("catch_up_window=0".into());
+    })
+    .await;
+    let [writer, dark, slow, moving] =
+        [UsWest, EuEast, EuWest, UsEast].map(|it| Mail::at(&rig.node(it).endpoint));
+    let user = |id: i64| upsert(&format!("User/{id}"), &[("joined", int(id))]);
+    let newest = pb::Query { limit: Some(2), ..all("User", Vec::new(), &["-joined"]) };
+    let expect = |id: i64| [id, id - 1].map(|id| format!("User/{id}"));
+    writer.write((1..=10).map(user)).await;
+    assert_eq!(
+        join_all([&dark, &slow, &moving].map(|it| it.keys(&newest))).await,
+        [(); 3].map(|()| expect(10))
+    );
+    rig.inject(Fault::Dark { region: EuEast }).await;
+    writer.write((11..=101).map(user)).await;
+    writer.write([delete("User/101")]).await;
+    assert_eq!(dark.results(&newest).await.unwrap_err().code(), Code::Unavailable);
+    let eventual = pb::read_options::ConsistencyType::ReadConsistency(
+        pb::read_options::ReadConsistency::Eventual.into(),
+    );
+    let read_options = Some(pb::ReadOptions { consistency_type: Some(eventual) });
+    let lagging = dark.ask(&newest, pb::RunQueryRequest { read_options, ..Default::default() }).await;
+    assert_eq!(names(&lagging.unwrap().entity_results), expect(10));
+    rig.mend().await;
+    assert_eq!(dark.keys(&newest).await, expect(100));
+
+    // This region hears of a write only well after it has been acknowledged.
+    rig.inject(Fault::Slow { region: EuWest, ms: 400 }).await;
+    for id in 101..=103 {
+        writer.write([user(id)]).await;
+        assert_eq!(slow.keys(&newest).await, expect(id));
+    }
+    rig.mend().await;
+    rig.command("cluster add --new 1 --region us-east --no-wait");
+    rig.command("cluster drain us-east-1 --no-wait --at-once 2");
+    let mut id = 103;
+    eventually("the shards have moved", async || {
+        id += 1;
+        writer.write([user(id)]).await;
+        let progress: quorate_node::Progress =
+            serde_json::from_str(&rig.command("cluster list --json")).unwrap();
+        assert_eq!(moving.keys(&newest).await, expect(id));
+        assert_eq!(moving.aggregate(build::aggregation(all("User", Vec::new(), &[]), "a")).await[0], int(id));
+        progress.moves_left == 0
+    })
+    .await;
+    let listing = std::fs::read(rig.demo.dir().join("cluster.json")).unwrap();
+    let listing: serde_json::Value = serde_json::from_slice(&listing).unwrap();
+    let gateway = listing["gateways"][0]["endpoint"].as_str().unwrap();
+    assert_eq!(Mail::at(gateway).keys(&newest).await, expect(id));
+}

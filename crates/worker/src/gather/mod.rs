@@ -1,0 +1,338 @@
+//! A node's part of a query without an ancestor, for some of its shards.
+//!
+//! 1. Each partition passes one barrier, and waits for the slots that it then knows of and that write the query's kind.
+//! 2. The node takes a snapshot of that kind, and searches it in the background (`search.rs`), led by indexes (`indexes.rs`).
+//! 3. It waits until all states are confirmed on which the answer rests, also those that have no results.
+//! 4. If more batches may follow, it keeps the snapshot, by which the next batch tells what has changed (`sessions.rs`).
+//!
+//! For each group that is a current read behind a barrier. A shard with a group for which it cannot be one is *declined*.
+
+mod indexes;
+mod search;
+mod sessions;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures_util::future::join_all;
+use futures_util::{StreamExt, stream};
+use quorate_admission::{Class, Limit, Rejected, Request};
+use quorate_entity::global::{GlobalQuery, Part};
+use quorate_protocol::{
+    Answer, Freshness, GroupId, IfAlone, Partition, ReadStamp, ReplicaStatus, Shard, Slot,
+};
+use quorate_storage::Reach;
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout_at};
+
+use crate::{AttemptError, Driver, Worker};
+use indexes::Indexes;
+use search::{Ending, Search};
+use sessions::{Session, Sessions};
+
+const LOOK_EVERY: Duration = Duration::from_millis(1);
+/// Each wait for other regions ends after this time, so that another region can be asked.
+const MAX_WAIT: Duration = Duration::from_millis(1500);
+/// A slot that is not applied by then may have lost its proposer, so its group is read, which finishes it.
+const READ_AFTER: Duration = Duration::from_millis(400);
+/// So many of a partition's groups are read or confirmed at once. If more need a read, another region is quicker.
+const GROUPS_AT_ONCE: usize = 256;
+/// A search that takes longer is begun again as a long read.
+const MEDIUM_TIME: Duration = Duration::from_millis(30);
+
+/// Asks a node for its part of a query.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct GatherRequest {
+    /// The query.
+    pub query: Arc<GlobalQuery>,
+    /// Whose groups it is to cover.
+    pub shards: Shards,
+    /// It needs no barrier.
+    pub may_lag: bool,
+    /// About how many bytes the part may have.
+    pub room: usize,
+}
+
+/// The shards of a [`GatherRequest`].
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Shards {
+    /// These.
+    Named(Vec<Shard>),
+    /// Those of the last batch's session with this number, whose states the part must fit.
+    OfSession(u64),
+}
+
+/// A node's answer to a [`GatherRequest`].
+#[derive(Serialize, Deserialize)]
+pub enum Gathering {
+    /// It has covered all the shards.
+    Done {
+        /// What their groups have of the answer.
+        part: Part,
+        /// The shards.
+        shards: Vec<Shard>,
+        /// The number of the session that it has kept, which is to be dropped unless the query goes on.
+        session: Option<u64>,
+    },
+    /// It cannot cover these shards now, or no longer has the session.
+    Declined(Vec<Shard>),
+    /// A group has changed on both sides of the cursor.
+    Broken,
+}
+
+/// What a node keeps for queries without an ancestor.
+#[derive(Default)]
+pub(crate) struct Gatherer {
+    indexes: Indexes,
+    sessions: Sessions,
+}
+
+/// Drops what has not been used for long, or takes too much memory.
+pub(crate) fn expire(shared: &crate::shared::Shared, now: Instant) {
+    shared.gatherer.sessions.expire(now);
+    let unused = shared.gatherer.indexes.expire(now);
+    if !unused.is_empty() {
+        shared.pools.expensive.spawn(move || drop(unused));
+    }
+}
+
+/// Some shards of one partition, each with how often it has been deleted, and how often groups have been stopped there.
+/// While those stay the same, no copy has been replaced.
+#[derive(Clone)]
+struct Held {
+    shards: BTreeMap<Shard, u32>,
+    stops: u32,
+}
+
+/// The shards that are declined, unless there are none.
+type Declining<T> = Result<T, Vec<Shard>>;
+
+fn unless_any(declined: impl IntoIterator<Item = Shard>) -> Declining<()> {
+    let declined = BTreeSet::from_iter(declined);
+    if declined.is_empty() { Ok(()) } else { Err(declined.into_iter().collect()) }
+}
+
+impl Worker {
+    /// Gathers this node's part of a query. It may be dropped at any time.
+    pub async fn gather(
+        &self,
+        request: &GatherRequest,
+        deadline: Instant,
+    ) -> Result<Gathering, AttemptError> {
+        self.check_in_service()?;
+        Ok(self.try_gather(request, deadline).await?.unwrap_or_else(Gathering::Declined))
+    }
+
+    /// Lets a session go before it expires.
+    pub fn drop_session(&self, number: u64) {
+        self.shared.gatherer.sessions.remove(number);
+    }
+
+    async fn try_gather(
+        &self,
+        request: &GatherRequest,
+        deadline: Instant,
+    ) -> Result<Declining<Gathering>, AttemptError> {
+        macro_rules! or_decline {
+            ($result:expr) => {
+                match $result {
+                    Ok(value) => value,
+                    Err(shards) => return Ok(Err(shards)),
+                }
+            };
+        }
+        let (&GatherRequest { ref query, may_lag, room, .. }, gatherer) = (request, &self.shared.gatherer);
+        let (shards, earlier) = match request.shards {
+            Shards::Named(ref shards) => (shards.clone(), None),
+            Shards::OfSession(number) => {
+                let session = or_decline!(gatherer.sessions.resume(number, query).ok_or_else(Vec::new));
+                (session.shards.keys().copied().collect(), Some(session))
+            }
+        };
+        let mut asked = BTreeMap::<_, Vec<_>>::new();
+        shards
+            .iter()
+            .for_each(|&it| asked.entry(it.partition(self.options().partitions)).or_default().push(it));
+        // This takes no round trip, so a shard that has moved costs its query none.
+        let holding =
+            self.on_partitions(asked, move |_, driver, shards| async move { hold(&driver, shards, may_lag) });
+        let held = or_decline!(holding.await);
+        let deletions = BTreeMap::from_iter(held.values().flat_map(|held| held.shards.clone()));
+        if earlier.as_ref().is_some_and(|earlier| earlier.shards != deletions) {
+            return Ok(Err(shards));
+        }
+        let shared = query.clone();
+        let current = self.on_partitions(held.clone(), move |worker, driver, held| async move {
+            worker.make_current(&driver, &held, &shared, may_lag).await
+        });
+        or_decline!(current.await);
+
+        let session = Session::begin(&self.shared.store, query, deletions, earlier.as_deref());
+        let search =
+            Arc::new(Search { shared: self.shared.clone(), query: query.clone(), room, session, earlier });
+        let found = match self.search(&search, deadline).await? {
+            Ok(found) => found,
+            Err(Ending::Breaking) => return Ok(Ok(Gathering::Broken)),
+            Err(Ending::Damaged(group)) => return Ok(Err(vec![group.shard(self.options().protocol.shards)])),
+            Err(Ending::Failed(error)) => return self.or_fail(Err(error)),
+            Err(Ending::Overrun | Ending::Abandoned) => return Ok(Err(shards)),
+        };
+        let mut doubts =
+            BTreeMap::from_iter(held.into_iter().map(|(partition, held)| (partition, (held, Vec::new()))));
+        for &(group, slot) in &found.unconfirmed {
+            doubts
+                .entry(self.options().partition_of(group))
+                .and_modify(|(_, states)| states.push((group, slot)));
+        }
+        let confirming = self.on_partitions(doubts, |worker, driver, (held, states)| async move {
+            worker.confirm_all(&driver, &held, states).await
+        });
+        or_decline!(confirming.await);
+        found.receipts.into_iter().for_each(indexes::Receipt::note_confirmed);
+        let session =
+            query.is_batch().then(|| gatherer.sessions.keep(search.session.carrying(found.carried)));
+        Ok(Ok(Gathering::Done { part: found.part, shards, session }))
+    }
+
+    /// Takes a step at the owner of each partition, all at once.
+    async fn on_partitions<
+        I: Send + 'static,
+        T: Send + 'static,
+        F: Future<Output = Declining<T>> + 'static,
+    >(
+        &self,
+        inputs: BTreeMap<Partition, I>,
+        step: impl FnOnce(Rc<Worker>, Rc<Driver>, I) -> F + Clone + Send + 'static,
+    ) -> Declining<BTreeMap<Partition, T>> {
+        let calls = inputs.into_iter().map(|(partition, input)| {
+            let step = step.clone();
+            self.workers.call(self.options().owner_of(partition), move |worker| async move {
+                let driver = worker.driver(partition).clone();
+                step(worker, driver, input).await.map(|done| (partition, done))
+            })
+        });
+        let results = join_all(calls).await;
+        unless_any(results.iter().filter_map(|result| result.as_ref().err()).flatten().copied())?;
+        results.into_iter().collect()
+    }
+
+    async fn search(
+        &self,
+        search: &Arc<Search>,
+        deadline: Instant,
+    ) -> Result<Result<search::Found, Ending>, AttemptError> {
+        for (class, time) in [(Class::MediumRead, Some(MEDIUM_TIME)), (Class::LongRead, None)] {
+            let (asked, search) = (Request::new(class, search.query.tenant()).by(deadline), search.clone());
+            let searching = self.run_in_background(asked, move |is_abandoned| {
+                let end = time.map_or(deadline, |time| Instant::now() + time);
+                search.run(&|| is_abandoned() || Instant::now() >= end)
+            });
+            match searching.await? {
+                Err(Ending::Abandoned) => {}
+                result => return Ok(result),
+            }
+        }
+        Err(Rejected::new(Class::LongRead, Limit::Quota).into())
+    }
+
+    /// Ends when the disk has every write to the query's kind in these shards that was acknowledged before this call.
+    async fn make_current(
+        &self,
+        driver: &Driver,
+        held: &Held,
+        query: &Arc<GlobalQuery>,
+        may_lag: bool,
+    ) -> Declining<()> {
+        let (shards, footprint) = (Vec::from_iter(held.shards.keys().copied()), query.footprint());
+        let mut lagging = if may_lag {
+            driver.look(|host, _| host.unserved(&shards).collect())
+        } else {
+            pass_barrier(driver, &shards).await?;
+            let began = Instant::now();
+            let mut lagging = driver.look(|host, _| host.lagging(&shards, &footprint, GROUPS_AT_ONCE + 1));
+            while lagging.values().any(|lag| lag.is_under_way()) && began.elapsed() < READ_AFTER {
+                sleep(LOOK_EVERY).await;
+                driver.look(|host, _| lagging.retain(|&group, lag| host.still_lags(group, &footprint, lag)));
+            }
+            Vec::from_iter(lagging.into_keys())
+        };
+        if lagging.len() > GROUPS_AT_ONCE {
+            return Err(shards);
+        }
+        if !lagging.is_empty() {
+            let (store, query) = (self.shared.store.clone(), query.clone());
+            let is_foreign = move |group| query.rules_out(&store.view(group, Reach::Disk)?, group);
+            let sift =
+                move || lagging.into_iter().filter(|&it| !matches!(is_foreign(it), Ok(true))).collect();
+            lagging = self.shared.pools.reads.run(sift).await;
+        }
+        self.await_all(lagging.into_iter().map(|group| {
+            let footprint = footprint.clone();
+            let read = move |host: &mut quorate_protocol::Host, now, ticket| {
+                host.read(now, ticket, group, Freshness::Current, footprint, ReadStamp::BARRIER)
+            };
+            (group, driver.ask(None, read))
+        }))
+        .await
+    }
+
+    async fn confirm_all(&self, driver: &Driver, held: &Held, states: Vec<(GroupId, Slot)>) -> Declining<()> {
+        let has_doubts = !states.is_empty();
+        self.await_all(states.into_iter().map(|(group, slot)| {
+            (
+                group,
+                driver.ask(None, move |host, now, ticket| {
+                    host.confirm(now, ticket, group, slot, IfAlone::Wait)
+                }),
+            )
+        }))
+        .await?;
+        // A confirmation could be that of a copy which has replaced the one that was read, and a deleted shard looks empty.
+        let has_stopped = has_doubts && driver.all_stops() != held.stops;
+        let is_replaced =
+            |&(&shard, &deletions): &(&Shard, &u32)| has_stopped || driver.deletions_of(shard) != deletions;
+        unless_any(held.shards.iter().filter(is_replaced).map(|(&shard, _)| shard))
+    }
+
+    /// Asks the protocol about groups, and declines the shard of each that is not readable in time.
+    async fn await_all(
+        &self,
+        questions: impl Iterator<Item = (GroupId, impl Future<Output = Answer>)>,
+    ) -> Declining<()> {
+        let (end, shards) = (Instant::now() + MAX_WAIT, self.options().protocol.shards);
+        let answers = stream::iter(questions).map(|(group, answer)| async move {
+            (timeout_at(end.into(), answer).await != Ok(Answer::Readable)).then(|| group.shard(shards))
+        });
+        unless_any(answers.buffer_unordered(GROUPS_AT_ONCE).collect::<Vec<_>>().await.into_iter().flatten())
+    }
+}
+
+/// Declines the shards that this node cannot answer for.
+fn hold(driver: &Driver, shards: Vec<Shard>, may_lag: bool) -> Declining<Held> {
+    let serves = |&shard: &Shard| {
+        driver.look(|host, _| {
+            if may_lag { host.status(shard) == Some(ReplicaStatus::Good) } else { host.can_pass(shard) }
+        })
+    };
+    unless_any(shards.iter().copied().filter(|shard| !serves(shard)))?;
+    let shards = shards.into_iter().map(|shard| (shard, driver.deletions_of(shard))).collect();
+    Ok(Held { shards, stops: driver.all_stops() })
+}
+
+async fn pass_barrier(driver: &Driver, shards: &[Shard]) -> Declining<()> {
+    let end = Instant::now() + MAX_WAIT;
+    let barriers =
+        driver.act(|host, now| Vec::from_iter(shards.iter().map(|&it| (it, host.begin_barrier(now, it)))));
+    loop {
+        let states = barriers.iter().map(|&(shard, it)| (shard, driver.look(|host, _| host.has_passed(it?))));
+        let waiting = Vec::from_iter(states.filter(|(_, has_passed)| *has_passed != Some(true)));
+        let is_late = Instant::now() >= end;
+        unless_any(waiting.iter().filter(|(_, state)| is_late || state.is_none()).map(|(shard, _)| *shard))?;
+        if waiting.is_empty() {
+            return Ok(());
+        }
+        sleep(LOOK_EVERY).await;
+    }
+}

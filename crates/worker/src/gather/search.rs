@@ -1,0 +1,241 @@
+//! Searching a snapshot of many groups, on a background thread.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use quorate_entity::global::{Change, Collector, GlobalQuery, IndexRange, Part, Step};
+use quorate_entity::{Meter, Signal};
+use quorate_protocol::{Disk, GroupId, Shard, Slot};
+use quorate_storage::{Error, Reach, Store, View};
+use rustc_hash::FxHashSet;
+
+use super::indexes::{Index, Receipt};
+use super::sessions::{Carried, Session};
+use crate::shared::Shared;
+
+/// A search that has looked at this many groups no longer has them cached.
+const MAX_CACHED_GROUPS: usize = 2048;
+
+/// One batch of a query at one node.
+pub struct Search {
+    pub shared: Arc<Shared>,
+    pub query: Arc<GlobalQuery>,
+    pub room: usize,
+    /// Has the snapshot that is searched.
+    pub session: Session,
+    /// That of the batch before.
+    pub earlier: Option<Arc<Session>>,
+}
+
+/// What a search has come to.
+#[derive(Default)]
+pub struct Found {
+    pub part: Part,
+    /// The states on which that rests, and which the disk does not know to be confirmed.
+    pub unconfirmed: Vec<(GroupId, Slot)>,
+    /// For those of them that indexes have shown.
+    pub receipts: Vec<Receipt>,
+    pub carried: Carried,
+}
+
+/// Why a search has come to nothing.
+pub enum Ending {
+    /// Its time is up, or nobody waits for it.
+    Abandoned,
+    /// More groups have changed than a snapshot can hold.
+    Overrun,
+    /// A group has changed on both sides of the cursor.
+    Breaking,
+    Damaged(GroupId),
+    Failed(Error),
+}
+
+impl Ending {
+    /// The ending for an error in reading this group.
+    pub fn of(group: GroupId) -> impl Fn(Error) -> Ending {
+        move |error| {
+            if matches!(error, Error::GroupDamaged(_)) {
+                Ending::Damaged(group)
+            } else {
+                Ending::Failed(error)
+            }
+        }
+    }
+}
+
+/// The groups of a shard that this disk has anything of.
+pub fn groups_of(store: &Store, shard: Shard, shards: u16) -> Result<Vec<GroupId>, Ending> {
+    let ((first, last), mut groups) = (shard.bounds(shards), Vec::new());
+    let mut note = |group, _, _| {
+        groups.push(group);
+        ControlFlow::Continue(())
+    };
+    store.scan(first, last, &mut note).map_err(Ending::Failed)?;
+    Ok(groups)
+}
+
+/// A search while it runs.
+struct Run<'a> {
+    search: &'a Search,
+    store: &'a Store,
+    meter: &'a Meter<'a>,
+    is_over: &'a dyn Fn() -> bool,
+    collector: Collector<'a>,
+    searched: FxHashSet<GroupId>,
+    found: Found,
+}
+
+impl Search {
+    /// Runs it, unless `is_over` says so first.
+    pub fn run(&self, is_over: &dyn Fn() -> bool) -> Result<Found, Ending> {
+        let signal = || if is_over() { Signal::Abandon } else { Signal::Proceed };
+        let (meter, collector) = (&Meter::new(u64::MAX, &signal), Collector::new(&self.query, self.room));
+        let (store, searched, found) = (&*self.shared.store, Default::default(), Default::default());
+        let mut run = Run { search: self, store, meter, is_over, collector, searched, found };
+        if let Some(earlier) = &self.earlier {
+            run.compare_with(earlier)?;
+        }
+        if !run.follow_indexes()? {
+            run.scan()?;
+        }
+        // An index may be newer than the snapshot, but only in these groups.
+        for group in self.session.watch.changed().ok_or(Ending::Overrun)? {
+            run.add(group, true)?;
+        }
+        Ok(Found { part: run.collector.finish(), ..run.found })
+    }
+}
+
+impl Run<'_> {
+    fn covers(&self, group: GroupId) -> bool {
+        self.search.session.shards.contains_key(&group.shard(self.search.shared.options.protocol.shards))
+    }
+
+    fn check_time(&self) -> Result<(), Ending> {
+        if self.meter.stopped().is_some() || (self.is_over)() { Err(Ending::Abandoned) } else { Ok(()) }
+    }
+
+    /// The group in the snapshot, and whether it has changed since.
+    fn view(&self, group: GroupId) -> Result<(View, bool), Error> {
+        let reach = if self.searched.len() < MAX_CACHED_GROUPS { Reach::Disk } else { Reach::Sweep };
+        // In the other order, a write could come between the two.
+        let present = self.store.view(group, reach)?;
+        Ok(self
+            .search
+            .session
+            .watch
+            .earlier_state(group, reach)?
+            .map_or((present, false), |view| (view, true)))
+    }
+
+    /// Searches a group, unless that has been done. If it has not changed, and `is_in_doubt` is false, an index
+    /// answers for its confirmation.
+    fn add(&mut self, group: GroupId, is_in_doubt: bool) -> Result<(), Ending> {
+        if !self.covers(group) {
+            return Ok(());
+        }
+        let is_new = self.searched.insert(group);
+        let mut add = || {
+            let (view, has_changed) = self.view(group)?;
+            if (is_in_doubt || has_changed) && self.search.query.rules_out(&view, group)? {
+                return Ok(());
+            }
+            if (is_in_doubt || has_changed) && !self.store.is_confirmed(&view)? {
+                self.found.unconfirmed.push((group, view.head().applied));
+            }
+            if is_new && let Some(wish) = self.collector.add(group, &view, self.meter)? {
+                self.store.grant(group, wish);
+            }
+            Ok(())
+        };
+        if is_new || is_in_doubt {
+            add().map_err(Ending::of(group))?;
+        }
+        self.check_time()
+    }
+
+    /// Searches every group.
+    fn scan(&mut self) -> Result<(), Ending> {
+        for &shard in self.search.session.shards.keys() {
+            for group in groups_of(self.store, shard, self.search.shared.options.protocol.shards)? {
+                if self.collector.is_done() {
+                    return Ok(());
+                }
+                self.add(group, true)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Searches the groups that the indexes lead to, and returns whether those could serve the query.
+    fn follow_indexes(&mut self) -> Result<bool, Ending> {
+        let (Some(ranges), shared) = (self.collector.index_ranges(), &self.search.shared) else {
+            return Ok(false);
+        };
+        let mut indexes: Vec<Arc<Index>> = Vec::new();
+        for range in &ranges {
+            if indexes.iter().all(|index| index.definition != range.index) {
+                let Some((index, receipt)) =
+                    shared.gatherer.indexes.current(shared, &range.index, self.is_over)?
+                else {
+                    return Ok(false);
+                };
+                let receipt = receipt.among(|group| self.covers(group));
+                self.found.unconfirmed.extend(receipt.unconfirmed());
+                receipt.unindexed.iter().try_for_each(|&group| self.add(group, true))?;
+                self.found.receipts.push(receipt);
+                indexes.push(index);
+            }
+        }
+        for range in &ranges {
+            let index = indexes.iter().find(|index| index.definition == range.index);
+            self.follow(index.expect("each range's index has been found"), range)?;
+        }
+        Ok(true)
+    }
+
+    fn follow(&mut self, index: &Index, range: &IndexRange) -> Result<(), Ending> {
+        let mut from = range.entries.start.clone();
+        while let Some(entry) = index.first_in(&from, &range.entries.end)? {
+            from = match self.collector.step(&entry.columns()[range.fixed..]) {
+                Step::Stop => break,
+                Step::SkipTo(position) => [&entry.columns()[..range.fixed], &position].concat(),
+                Step::Search => {
+                    self.add(entry.group(), false)?;
+                    entry.successor()
+                }
+            };
+        }
+        Ok(())
+    }
+
+    /// Checks that the snapshot fits what the earlier batches have shown.
+    fn compare_with(&mut self, earlier: &Session) -> Result<(), Ending> {
+        let (query, mut carried) = (&self.search.query, (*earlier.carried).clone());
+        let astride = query.only_group_astride();
+        for group in earlier.watch.changed().ok_or(Ending::Overrun)? {
+            if !self.covers(group) || astride.is_some_and(|astride| astride != group) {
+                continue;
+            }
+            let mut compare = || {
+                let shown = match carried.remove(&group) {
+                    Some(shown) => shown,
+                    None => earlier.watch.earlier_state(group, Reach::Disk)?.map(Arc::new),
+                };
+                Ok((query.compare(group, shown.as_deref(), &self.view(group)?.0, self.meter)?, shown))
+            };
+            let (change, shown) = compare().map_err(Ending::of(group))?;
+            self.check_time()?;
+            match change {
+                Change::Followed => {}
+                Change::Unseen => drop(carried.insert(group, shown)),
+                Change::Passed => drop(carried.insert(group, None)),
+                Change::Breaking => return Err(Ending::Breaking),
+            }
+        }
+        // The earlier states are all let go if they become too many, which may have happened meanwhile.
+        earlier.watch.weight().ok_or(Ending::Overrun)?;
+        self.found.carried = carried;
+        Ok(())
+    }
+}

@@ -1,0 +1,115 @@
+//! What a node keeps from one batch of a query without an ancestor until the next.
+//!
+//! Every batch reads the present state. A group that has changed since the last batch still shows one state if its results are
+//! the same behind the cursor, or the same ahead of it. A *session* has the earlier states that are needed to tell.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use quorate_entity::global::GlobalQuery;
+use quorate_protocol::{GroupId, Shard};
+use quorate_storage::{Keeps, Store, View, Watch};
+use rustc_hash::FxHashMap;
+
+const KEPT_FOR: Duration = Duration::from_secs(600);
+/// Once the next batch has been asked for, a session is needed only if that request is repeated.
+const KEPT_AFTER_USE: Duration = Duration::from_secs(20);
+/// Each write to a kind visits all its sessions.
+const MAX_SESSIONS: usize = 256;
+/// The earlier states that one session may hold, and all together.
+const MAX_STATES: usize = 1 << 16;
+/// So many groups without a state weigh as much as one with.
+const IDS_PER_STATE: usize = 32;
+
+/// The groups of which a query goes on showing an earlier state, with that state unless none of its results are left.
+pub type Carried = FxHashMap<GroupId, Option<Arc<View>>>;
+
+/// The state of each group that a query's batches so far have shown. It never changes, so a batch can be asked for again.
+#[derive(Clone)]
+pub struct Session {
+    query: [u8; 16],
+    /// Its shards, each with how often it had been deleted.
+    pub shards: BTreeMap<Shard, u32>,
+    /// The last batch's snapshot.
+    pub watch: Arc<Watch>,
+    /// The exceptions to that.
+    pub carried: Arc<Carried>,
+    number: u64,
+    /// The number of the session of the batch before.
+    before: Option<u64>,
+}
+
+impl Session {
+    /// Takes the snapshot for a batch.
+    pub fn begin(
+        store: &Store,
+        query: &GlobalQuery,
+        shards: BTreeMap<Shard, u32>,
+        earlier: Option<&Session>,
+    ) -> Session {
+        Session {
+            query: query.identity(),
+            shards,
+            watch: store.watch(&query.row_prefix(), Keeps::States(MAX_STATES)),
+            carried: Arc::default(),
+            number: rand::random(),
+            before: earlier.map(|earlier| earlier.number),
+        }
+    }
+
+    /// The session once its batch has been found.
+    pub fn carrying(&self, carried: Carried) -> Session {
+        Session { carried: Arc::new(carried), ..self.clone() }
+    }
+
+    /// About how many states it holds, unless it must be dropped.
+    fn weight(&self) -> Option<usize> {
+        let carried =
+            self.carried.values().flatten().try_fold(0, |sum, view| (!view.is_burden()).then_some(sum + 1));
+        Some(self.watch.weight()? + carried? + self.carried.len() / IDS_PER_STATE)
+    }
+}
+
+/// A node's sessions by their numbers, each with when it expires.
+#[derive(Default)]
+pub struct Sessions(Mutex<FxHashMap<u64, (Arc<Session>, Instant)>>);
+
+impl Sessions {
+    /// Keeps a session, and returns its number.
+    pub fn keep(&self, session: Session) -> u64 {
+        let (number, mut all) = (session.number, self.0.lock());
+        let oldest = all.iter().min_by_key(|(_, (_, end))| *end).map(|(&number, _)| number);
+        oldest.filter(|_| all.len() >= MAX_SESSIONS).map(|oldest| all.remove(&oldest));
+        all.insert(number, (Arc::new(session), Instant::now() + KEPT_FOR));
+        number
+    }
+
+    /// The session of a query's last batch. Since the client has that batch, it will not ask for it again.
+    pub fn resume(&self, number: u64, query: &GlobalQuery) -> Option<Arc<Session>> {
+        let mut all = self.0.lock();
+        let (session, end) = all.get_mut(&number).filter(|(session, _)| session.query == query.identity())?;
+        *end = Instant::now() + KEPT_AFTER_USE;
+        let session = session.clone();
+        session.before.map(|before| all.remove(&before));
+        Some(session)
+    }
+
+    pub fn remove(&self, number: u64) {
+        self.0.lock().remove(&number);
+    }
+
+    /// Drops those that are old, and the oldest of those that hold states while all hold too many.
+    pub fn expire(&self, now: Instant) {
+        let mut newest_first = Vec::from_iter(self.0.lock().values().cloned());
+        newest_first.sort_unstable_by_key(|(_, end)| std::cmp::Reverse(*end));
+        let mut left = MAX_STATES;
+        for (session, end) in newest_first {
+            match session.weight().and_then(|weight| left.checked_sub(weight)) {
+                Some(rest) if now < end => left = rest,
+                _ => self.remove(session.number),
+            }
+        }
+    }
+}
