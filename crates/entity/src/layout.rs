@@ -101,6 +101,11 @@ pub fn is_busy(row: &[u8]) -> bool {
     row == HEAD || row == UNDO || split_entity_row(row).is_ok_and(|(_, path)| path == [KEY, END])
 }
 
+/// Whether a row with this key is only ever made and deleted. An outcome is recorded once, and pages are numbered upwards.
+pub fn is_never_replaced(row: &[u8]) -> bool {
+    matches!(row.first(), Some(&(OUTCOME | RECENT)))
+}
+
 /// Whether the replicas of a group must agree on this row. Each has index rows and undo rows of its own.
 pub fn is_replicated(row: &[u8]) -> bool {
     row.first() != Some(&INDEX) && !row.starts_with(UNDO)

@@ -346,11 +346,6 @@ impl Job {
         matches!(self.0, Work::Apply { can_wait: true, .. } | Work::Install { background: true, .. })
     }
 
-    /// The group that the job applies entries to, unless it does so in the background.
-    pub fn applies_to(&self) -> Option<GroupId> {
-        if let Work::Apply { advance, .. } = &self.0 { Some(advance.group) } else { None }
-    }
-
     /// Whether the job is a small write, which would gain from [`Job::run_together`].
     pub fn is_small_write(&self) -> bool {
         match &self.0 {

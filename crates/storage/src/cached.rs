@@ -4,10 +4,11 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use quorate_protocol::{
-    AcceptorState, Advance, Advanced, Digest, Disk, Effort, Entry, GroupId, Head, History, Page, Slot, Stored,
+    AcceptorState, Advance, Advanced, Digest, Disk, Effort, Entry, Forecast, GroupId, Head, History, Outlook,
+    Page, Slot, Stored,
 };
 
-use crate::group::{apply, load};
+use crate::group::{apply, forecast, load};
 use crate::parts::Parts;
 use crate::{Error, Reach, Result};
 
@@ -47,6 +48,10 @@ impl Disk for Cached<'_> {
             Effort::Quick => apply::apply_inline(self.0, advance),
             Effort::Long => Err(Error::WouldBlock),
         }
+    }
+
+    fn forecast(&self, outlook: &Outlook) -> Result<Vec<Forecast>> {
+        forecast::forecast(self.0, outlook, Reach::Memory)
     }
 
     fn entry(&self, _: GroupId, _: Slot) -> Result<Option<Entry>> {

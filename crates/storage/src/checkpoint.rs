@@ -151,7 +151,7 @@ fn add_shard(parts: &Parts, batch: &mut WriteBatch, family: Family, shard: Shard
                     if rows.is_cleared {
                         engine.delete_span(batch, family, &layout::row_span(group, generation));
                     }
-                    for (row, value) in rows.all() {
+                    rows.each(|(row, value)| {
                         buffer.clear();
                         buffer.extend_from_slice(&layout::row_prefix(group, generation));
                         buffer.extend_from_slice(row);
@@ -159,7 +159,7 @@ fn add_shard(parts: &Parts, batch: &mut WriteBatch, family: Family, shard: Shard
                             Some(value) => batch.put_cf(handle, &buffer, value),
                             None => batch.delete_cf(handle, &buffer),
                         }
-                    }
+                    });
                 }
             }
             Family::Meta => unreachable!("it is not keyed by group"),

@@ -9,7 +9,8 @@ use parking_lot::Mutex;
 use quorate_entity::pb::key::{PathElement, path_element::IdType};
 use quorate_entity::{Catalog, Commit, Mutation, ReadSet, Scope, pb};
 use quorate_protocol::{
-    Advance, Batch, Disk, Effort, Entry, GroupId, NodeId, Quorum, Record, ReplicaRecord, Seq, Stamp, TxnId,
+    Advance, Batch, Disk, Effort, Entry, GroupId, NodeId, Outlook, Quorum, Record, ReplicaRecord, Seq, Stamp,
+    TxnId,
 };
 use tempfile::TempDir;
 
@@ -74,6 +75,10 @@ impl Replica {
     }
 
     fn write(&self, text: String) {
+        self.write_after_forecast(text, false);
+    }
+
+    fn write_after_forecast(&self, text: String, has_forecast: bool) {
         let value =
             pb::Value { value_type: Some(pb::value::ValueType::StringValue(text)), ..Default::default() };
         let entity = pb::Entity { key: Some(key()), properties: [("text".into(), value)].into() };
@@ -83,10 +88,13 @@ impl Replica {
         let head = self.store.load(group()).unwrap().head;
         let commit = Commit::new(TxnId([head.applied.0 as u8; 16]), 1, 1, ReadSet::default(), vec![mutation]);
         let entry = Entry { txns: [commit.into_txn()].into(), ..Entry::default() };
+        let entries = Vec::from_iter(has_forecast.then(|| entry.clone()));
+        let outlook = Outlook { group: group(), after: head.applied, earlier: Vec::new(), entries };
+        let forecasts = self.store.forecast(&outlook).unwrap();
         let (head, confirmed) = (head.after(&entry), head.applied);
         self.store
             .advance(
-                &Advance { group: group(), entries: vec![entry], head, confirmed, forecasts: Vec::new() },
+                &Advance { group: group(), entries: vec![entry], head, confirmed, forecasts },
                 Effort::Long,
             )
             .unwrap();
@@ -104,7 +112,8 @@ impl Replica {
             rows.push([key.to_vec(), value.to_vec()]);
             ControlFlow::Continue(())
         };
-        self.store.view(group(), Reach::Disk).unwrap().scan_from(&[], &mut add).unwrap();
+        let view = self.store.view(group(), Reach::Disk).unwrap();
+        self.store.with_undo_rows(&view).unwrap().scan_from(&[], &mut add).unwrap();
         rows
     }
 }
@@ -165,6 +174,29 @@ fn an_index_row_that_changes_in_a_build_is_not_stored() {
 #[test]
 fn an_undo_row_that_changes_before_its_checksum_is_not_stored() {
     makes_no_difference(b"u", "undoing", 1200, write_again);
+}
+
+#[test]
+fn a_step_that_changes_in_its_record_is_given_to_no_peer_and_costs_the_copy() {
+    let replica = Replica::new();
+    replica.write("waiting".into());
+    let steps = replica.store.view(group(), Reach::Disk).unwrap().record().steps.0.clone();
+    PLANS.lock().push((b"steps", "waiting".into()));
+    before_checksum(b"steps", &steps);
+    assert!(replica.store.export(group(), None).unwrap().is_none());
+    let began = Instant::now();
+    while replica.store.damaged_groups(Default::default()).is_empty() {
+        assert!(began.elapsed() < Duration::from_secs(120), "the group is not marked");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
+#[test]
+fn a_forecast_that_changes_while_it_waits_is_not_stored() {
+    makes_no_difference(b"forecast", "foreseen", 0, |replica, text| {
+        replica.write_after_forecast(text + "!", true);
+        replica
+    });
 }
 
 #[test]

@@ -249,10 +249,6 @@ pub(crate) fn sync_folder(folder: &Path) -> io::Result<()> {
     File::open(folder)?.sync_all()
 }
 
-pub(crate) fn read_through(file: &mut File) -> io::Result<u64> {
-    io::copy(&mut io::BufReader::with_capacity(1 << 20, file), &mut io::sink())
-}
-
 fn bytes_in(folder: &Path) -> u64 {
     let files = fs::read_dir(folder).into_iter().flatten().flatten();
     // A segment of the vote log may be sparse.

@@ -14,7 +14,8 @@ use crate::engine::Engine;
 use crate::engine::layout::{Format, State};
 use crate::engine::reader::{Reach, Tables};
 use crate::engine::tuning::{Limits, Settings};
-use crate::group::apply::Windows;
+use crate::group::execution::Windows;
+use crate::group::forecast::Held;
 use crate::maintenance::Alarm;
 use crate::maintenance::indexer::Indexer;
 use crate::memory::Memory;
@@ -40,6 +41,7 @@ pub struct PartitionState {
     pub unsynced_stamp: Mutex<Option<Stamp>>,
     /// Whether a peer is away or behind, and so will need this partition's old entries. It is `None` until the protocol has said.
     pub is_log_needed: Mutex<Option<bool>>,
+    pub forecasts: Held,
 }
 
 /// An open store, without its threads.
@@ -82,8 +84,8 @@ impl Parts {
             let windows = Windows::new(format.partitions);
             let memory =
                 Mutex::new(Memory::new(format.shards, tables.clone(), metadata, cache_bytes, windows));
-            let (unlocked, unsynced_stamp, is_log_needed) = Default::default();
-            PartitionState { memory, unlocked, unsynced_stamp, is_log_needed }
+            let (unlocked, unsynced_stamp, is_log_needed, forecasts) = Default::default();
+            PartitionState { memory, unlocked, unsynced_stamp, is_log_needed, forecasts }
         };
         Ok(Parts {
             format,

@@ -9,8 +9,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use quorate_entity::{Catalog, Index, IndexRequest, Read, Reply};
 use quorate_protocol::{
-    AcceptorState, Advance, Advanced, Batch, Digest, Disk, Effort, Entry, GroupId, Head, History, Page,
-    Partition, Recheck, Saved, Slot, Stamp, Stored,
+    AcceptorState, Advance, Advanced, Batch, Digest, Disk, Effort, Entry, Forecast, GroupId, Head, History,
+    Outlook, Page, Partition, Recheck, Saved, Slot, Stamp, Stored,
 };
 use rocksdb::Cache;
 use serde::de::DeserializeOwned;
@@ -19,7 +19,7 @@ use crate::damage::{DamageReport, scrubber};
 use crate::engine::layout;
 use crate::engine::tuning::Tuning;
 use crate::folder::Folder;
-use crate::group::{apply, batch, load, scan, undo};
+use crate::group::{apply, batch, forecast, load, scan, undo};
 use crate::maintenance::{Background, indexer};
 use crate::memory::listings;
 use crate::parts::Parts;
@@ -94,11 +94,20 @@ impl Store {
         View::new(&self.parts, group, reach)
     }
 
+    /// The view as a peer gets it: with rows for all that it keeps of its unconfirmed slots.
+    pub fn with_undo_rows(&self, view: &View) -> Result<View> {
+        undo::with_rows(&self.parts, view)
+    }
+
     /// The newest state of a view's group that is known to be confirmed: by the group's rows, or because it is no later than the
     /// slot `confirmed`. It reads all that the later slots have replaced. It is `None` if a client may have seen a later state here,
     /// or if what those slots have replaced is too much to hold in memory.
     pub fn last_confirmed(&self, view: &View, confirmed: Slot) -> Result<Option<View>> {
-        undo::earlier::last_confirmed(&self.parts, &view.reaching(Reach::Disk), confirmed)
+        undo::earlier::last_confirmed(
+            &self.parts,
+            &self.with_undo_rows(&view.reaching(Reach::Disk))?,
+            confirmed,
+        )
     }
 
     /// The answer that a query would get from the group as it is now, if the store has kept it, and the group's last slot. It never blocks.
@@ -289,6 +298,10 @@ impl Disk for Store {
         apply::apply_all(&self.parts, advances, Effort::Quick, in_use)
     }
 
+    fn forecast(&self, outlook: &Outlook) -> Result<Vec<Forecast>> {
+        forecast::forecast(&self.parts, outlook, Reach::Disk)
+    }
+
     fn digest(&self, group: GroupId, slot: Slot) -> Result<Option<Digest>> {
         load::digest(&self.parts, group, slot, Reach::Sweep)
     }
@@ -301,7 +314,7 @@ impl Disk for Store {
     }
 
     fn recheck(&self, group: GroupId) -> Result<Option<Recheck>> {
-        match self.view(group, Reach::Sweep).and_then(|view| undo::recheck(&view)) {
+        match self.view(group, Reach::Sweep).and_then(|view| undo::recheck(&self.with_undo_rows(&view)?)) {
             Err(Error::GroupDamaged(_)) => Ok(None),
             recheck => recheck,
         }
@@ -339,7 +352,8 @@ impl Disk for Store {
         after: Slot,
         visit: &mut dyn FnMut(Entry) -> ControlFlow<()>,
     ) -> Result<bool> {
-        match self.view(group, Reach::Sweep).and_then(|view| undo::visit_entries(&view, after, visit)) {
+        let view = self.view(group, Reach::Sweep).and_then(|view| self.with_undo_rows(&view));
+        match view.and_then(|view| undo::visit_entries(&view, after, visit)) {
             Err(Error::GroupDamaged(_)) => Ok(false),
             visited => visited,
         }

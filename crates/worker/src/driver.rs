@@ -350,7 +350,7 @@ impl Driver {
             for job in jobs.into_iter().filter(|_| !self.shared.failure.has_happened()) {
                 // A project needs this node's votes even if none of its clients is in this region.
                 self.admission.note_project(job.tenant());
-                if let Some(group) = job.applies_to()
+                if let Some(group) = job.long_apply_to()
                     && let Ok(view) = self.shared.store.view(group, Reach::Memory)
                 {
                     let (confirmed, _) = state.host.confirmed(group).unwrap_or_default();

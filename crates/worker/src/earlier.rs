@@ -1,6 +1,6 @@
 //! Views of groups as they were before the applies that are not confirmed yet. A node that loses its majority serves
-//! snapshot reads from these, because nobody can tell it whether its newest executions were right. If it has no such view, as after
-//! a restart, the store makes one by taking those applies back.
+//! snapshot reads from these, because nobody can tell it whether its newest executions were right. The store makes one by
+//! taking those applies back. Only before a long apply, which may replace too much for that, is a view kept beforehand.
 
 use std::collections::VecDeque;
 use std::sync::atomic::AtomicU64;

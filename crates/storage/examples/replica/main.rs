@@ -3,6 +3,7 @@
 
 mod mail;
 
+use std::collections::{HashMap, VecDeque};
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
@@ -14,7 +15,10 @@ use clap::Parser;
 use cpu_time::{ProcessTime, ThreadTime};
 use mail::Mailbox;
 use quorate_entity::Catalog;
-use quorate_protocol::{AcceptorState, Batch, Disk, GroupId, Head, Record, Shard, Stamp, Vote};
+use quorate_protocol::{
+    AcceptorState, Advance, Batch, Confirmed, Disk, Effort, Forecast, GroupId, Head, Outlook, Record, Shard,
+    Slot, Stamp, Vote,
+};
 use quorate_storage::{Options, Reach, Store};
 
 #[global_allocator]
@@ -170,47 +174,60 @@ fn propose(args: &Args, mailboxes: &mut [Mailbox], now: u64) -> (GroupId, Vote) 
 struct Replicated {
     /// How long each synced write took.
     syncs: Vec<Duration>,
-    /// The CPU time of the two threads. RocksDB's own come on top.
+    /// The CPU time of the replica's thread, in two parts. RocksDB's own come on top.
     voting: Duration,
     applying: Duration,
 }
 
-/// Loads, votes, and later applies, as a seat does.
+/// Loads, votes, forecasts, and later applies and confirms, as a seat does.
 fn replicate(store: &Store, votes: &mpsc::Receiver<Bunch>) -> Result<Replicated> {
-    let (to_apply, chosen) = mpsc::sync_channel::<Bunch>(256);
-    let (to_unvote, applied) = mpsc::channel();
-    thread::scope(|scope| {
-        let applier = scope.spawn(move || -> Result<Duration> {
-            for (group, vote) in chosen.into_iter().flatten() {
-                store.apply(group, &[vote.entry], Head { applied: vote.slot, ..Head::default() })?;
-                to_unvote.send(Record::Unvote(group, vote.slot))?;
-            }
-            Ok(ThreadTime::now().as_duration())
-        });
-        let (mut syncs, mut undecided) = (Vec::new(), std::collections::VecDeque::new());
-        while let Ok(first) = votes.recv() {
-            let mut records: Vec<_> = applied.try_iter().collect();
-            for bunch in [first].into_iter().chain(votes.try_iter()) {
-                for (group, vote) in &bunch {
-                    let pledge = AcceptorState { highest: vote.slot, ..store.load(*group)?.acceptor };
-                    records
-                        .extend([Record::AcceptorState(*group, pledge), Record::Vote(*group, vote.clone())]);
-                }
-                undecided.push_back(bunch);
-            }
-            let began = Instant::now();
-            store.append(Default::default(), Batch { records, stamp: Stamp::default() });
-            store.sync()?;
-            syncs.push(began.elapsed());
-            undecided
-                .drain(..undecided.len().saturating_sub(TICKS_TO_CHOOSE))
-                .try_for_each(|it| to_apply.send(it))?;
+    let (mut syncs, mut undecided, mut records) = (Vec::new(), VecDeque::new(), Vec::new());
+    let (mut forecasts, mut applying) = (HashMap::<GroupId, Vec<Forecast>>::new(), Duration::ZERO);
+    loop {
+        let bunch = Vec::from_iter(votes.recv().into_iter().chain(votes.try_iter()).flatten());
+        if bunch.is_empty() && undecided.is_empty() {
+            return Ok(Replicated { syncs, voting: ThreadTime::now().as_duration() - applying, applying });
         }
-        undecided.into_iter().try_for_each(|bunch| to_apply.send(bunch))?;
-        drop(to_apply);
-        let applying = applier.join().expect("no panic")?;
-        Ok(Replicated { syncs, voting: ThreadTime::now().as_duration(), applying })
-    })
+        for (group, vote) in &bunch {
+            let pledge = AcceptorState { highest: vote.slot, ..store.load(*group)?.acceptor };
+            records.extend([Record::AcceptorState(*group, pledge), Record::Vote(*group, vote.clone())]);
+        }
+        let began = Instant::now();
+        store.append(
+            Default::default(),
+            Batch { records: std::mem::take(&mut records), stamp: Stamp::default() },
+        );
+        store.sync()?;
+        syncs.push(began.elapsed());
+
+        let began = ThreadTime::now();
+        for (group, vote) in &bunch {
+            let (after, earlier) = (store.load(*group)?.head.applied, forecasts.entry(*group).or_default());
+            if vote.slot.since(after) == earlier.len() as u64 + 1 {
+                let entries = vec![vote.entry.clone()];
+                earlier.extend(store.forecast(&Outlook {
+                    group: *group,
+                    after,
+                    earlier: earlier.clone(),
+                    entries,
+                })?);
+            }
+        }
+        let left = if bunch.is_empty() { 0 } else { TICKS_TO_CHOOSE };
+        undecided.push_back(bunch);
+        for (group, vote) in undecided.drain(..undecided.len().saturating_sub(left)).flatten() {
+            let (mut own, pledge) =
+                (forecasts.remove(&group).unwrap_or_default(), store.load(group)?.acceptor);
+            forecasts.extend((own.len() > 1).then(|| (group, own.split_off(1))));
+            let (head, confirmed) = (Head { applied: vote.slot, ..Head::default() }, Slot(vote.slot.0 - 1));
+            let advance = Advance { group, entries: vec![vote.entry], head, confirmed, forecasts: own };
+            let confirmed =
+                Confirmed { slot: vote.slot, digest: store.advance(&advance, Effort::Long)?.digest };
+            let state = AcceptorState { confirmed, ..pledge };
+            records.extend([Record::Unvote(group, vote.slot), Record::AcceptorState(group, state)]);
+        }
+        applying += began.elapsed();
+    }
 }
 
 fn read(args: &Args, store: &Store, count: usize, times: &mut Vec<Duration>) -> Result<()> {

@@ -11,7 +11,7 @@ use quorate_protocol::GroupId;
 
 use super::MAX_DAMAGED_GROUPS;
 use crate::group::lock::{GroupLock, GroupWrite};
-use crate::group::record::{ALL_KEYS, GroupRecord};
+use crate::group::record::GroupRecord;
 use crate::group::scan;
 use crate::memory::usage::Class;
 use crate::parts::Parts;
@@ -116,9 +116,7 @@ pub(super) fn mark_if_unreadable(parts: &Parts, group: GroupId) -> Result<()> {
     if is_marked(parts, group) {
         return Ok(());
     }
-    let read = View::new(parts, group, Reach::Sweep)
-        .and_then(|view| view.scan_overflow(ALL_KEYS, false, &mut |_, _| ControlFlow::Continue(())));
-    match read {
+    match View::new(parts, group, Reach::Sweep).and_then(|view| view.check_whole()) {
         Err(Error::GroupDamaged(_)) => mark_if_present(parts, group, false),
         read => read,
     }

@@ -44,6 +44,8 @@ pub(crate) struct Limits {
     pub replayed_bytes: u64,
     /// How many bytes of changed rows views may keep alive after their checkpoint.
     pub pinned_bytes: u64,
+    /// How much the results of one partition's forecasts may take.
+    pub forecast_bytes: u64,
     /// The size of a store's first segments.
     pub min_segment_bytes: u64,
     /// The most that the log may keep while no peer is behind.
@@ -62,6 +64,7 @@ impl Limits {
             replay_speedup,
             replayed_bytes: (4 * changed_bytes).min(128 * mib),
             pinned_bytes: (4 * changed_bytes).max(128 * mib),
+            forecast_bytes: (changed_bytes / u64::from(options.partitions)).max(4 * mib),
             min_segment_bytes: (cache / 16).next_power_of_two().clamp(mib / 32, mib / 2),
             history_bytes: if cache < 8 * mib { cache / 2 } else { u64::MAX },
         }

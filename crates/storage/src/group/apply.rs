@@ -1,18 +1,20 @@
 //! Chosen entries become rows.
 
-use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use quorate_entity::{Catalog, Window};
 use quorate_protocol::{Advance, Advanced, Digest, Effort, Entry, GroupId, Head, Slot};
+use smallvec::SmallVec;
 
-use super::lock::{GroupLock, GroupWrite};
-use super::undo::Excess;
-use super::{load, seal, undo};
+use super::execution::{Execution, later_format};
+use super::lock::{GroupLock, GroupWrite, borrowed};
+use super::reading::{Fetched, Reading};
+use super::undo::{Excess, Undo};
+use super::{forecast, load, seal, undo};
 use crate::damage::mark::{self, During};
-use crate::engine::layout::{self, State};
+use crate::engine::layout::State;
 use crate::engine::reader::Reach;
 use crate::memory::Memory;
 use crate::memory::usage::Class;
@@ -20,40 +22,10 @@ use crate::parts::Parts;
 use crate::vote_log::record::{Applied, Logged, Position};
 use crate::{Error, Result, View};
 
-/// Only the hottest groups of a node need a window kept, and each may take megabytes.
-const MAX_WINDOWS: usize = 8;
 /// Entries of more than this are not applied by a worker, whose other requests would wait for them.
-const MAX_INLINE_BYTES: usize = 32 << 10;
+pub(super) const MAX_INLINE_BYTES: usize = 32 << 10;
 /// Nor does a worker add to a log that is this far behind.
 const MAX_INLINE_WAITING_BYTES: u64 = 32 << 20;
-
-/// The windows of recent changes that applies have left in one partition, the most recently used last.
-pub struct Windows {
-    kept: Vec<(GroupId, Window)>,
-    capacity: usize,
-}
-
-impl Windows {
-    /// For one of so many partitions.
-    pub fn new(partitions: u16) -> Windows {
-        Windows { kept: Vec::new(), capacity: (MAX_WINDOWS / usize::from(partitions)).max(2) }
-    }
-
-    fn place(&self, group: GroupId) -> Option<usize> {
-        self.kept.iter().position(|(of, _)| *of == group)
-    }
-
-    /// Returns the window that had to make room, which the caller frees outside the partition's lock.
-    fn keep(&mut self, group: GroupId, window: Window) -> Option<Window> {
-        self.kept.push((group, window));
-        (self.kept.len() > self.capacity).then(|| self.kept.remove(0).1)
-    }
-
-    /// Drops the windows of groups whose state is replaced or deleted.
-    pub fn forget(&mut self, is_gone: impl Fn(&GroupId) -> bool) {
-        self.kept.retain(|(group, _)| !is_gone(group));
-    }
-}
 
 /// Applies quick entries on a thread that must not block. It fails with [`Error::WouldBlock`], and changes nothing,
 /// unless memory has all that they need.
@@ -145,7 +117,7 @@ struct Decided<'a> {
     lock: GroupLock<'a>,
     /// Those that have been executed, each with the digest and the log's digest before it.
     entries: &'a [Entry],
-    digests_before: Vec<(Digest, u64)>,
+    digests_before: SmallVec<[(Digest, u64); 1]>,
     before: State,
     confirmed: Slot,
     /// Its record has the new state, but for the pointers into the log.
@@ -198,17 +170,30 @@ fn write_ahead(parts: &Parts, group: GroupId, mut excess: Excess, during: During
 }
 
 fn decide<'a>(parts: &'a Parts, advance: &'a Advance, effort: Effort, reach: Reach) -> Result<Attempt<'a>> {
-    let group = advance.group;
-    let (lock, view, (catalog, window)) =
-        GroupLock::acquire(parts, group, reach, reach != Reach::Memory, |memory| {
-            let window = match memory.windows.place(group) {
-                // The group is hot. An attempt that fails loses the window, which is costly to build again.
-                Some(_) if reach == Reach::Memory => return Err(Error::WouldBlock),
-                Some(place) => memory.windows.kept.remove(place).1,
-                None => Window::default(),
-            };
-            Ok((memory.catalog.clone(), window))
-        })?;
+    let (group, may_block) = (advance.group, reach != Reach::Memory);
+    let (lock, view, catalog) =
+        GroupLock::acquire(parts, group, reach, may_block, |memory| Ok(memory.catalog.clone()))?;
+    let before = view.record().state;
+    if before.head.applied.0.checked_add(advance.entries.len() as u64) != Some(advance.head.applied.0) {
+        return Err(Error::Refused(format!(
+            "{} entries do not lead from slot {} of group {group} to slot {}",
+            advance.entries.len(),
+            before.head.applied.0,
+            advance.head.applied.0
+        )));
+    }
+    let forecasts = &advance.forecasts[..advance.forecasts.len().min(advance.entries.len())];
+    if !before.is_damaged
+        && let Some(foreseen) = forecast::take(forecasts, &view, &catalog)?
+    {
+        let rows = Reading::new(&view, foreseen.fetched);
+        let Ok(write) = pack(&rows, advance, &foreseen.execution, Effort::Quick)? else {
+            unreachable!("a quick apply has no excess")
+        };
+        let decided = Decided::new(lock, advance, before, foreseen.execution, write, Window::default());
+        return Ok(Attempt::Decided(Decided { work: decided.work + foreseen.work, ..decided }));
+    }
+    let window = parts.memory_of(group).windows.take(group, before.digest, may_block)?;
     execute(lock, &view, advance, effort, &catalog, window)
 }
 
@@ -242,101 +227,54 @@ fn execute<'a>(
     catalog: &Catalog,
     mut window: Window,
 ) -> Result<Attempt<'a>> {
-    let &Advance { group, ref entries, head, confirmed, .. } = advance;
-    if let Some(format) = entries.iter().flat_map(|it| it.txns.iter()).find_map(quorate_entity::later_format)
-    {
+    if let Some(format) = later_format(&advance.entries) {
         return Err(Error::UnknownFormat(format!("its log has a transaction of format {format}")));
     }
-    let before = view.record().state;
-    if before.head.applied.0.checked_add(entries.len() as u64) != Some(head.applied.0) {
-        return Err(Error::Refused(format!(
-            "{} entries do not lead from slot {} of group {group} to slot {}",
-            entries.len(),
-            before.head.applied.0,
-            head.applied.0
-        )));
+    let (before, mut offered) = (view.record().state, &advance.entries[..]);
+    let rows = Reading::new(view, Fetched::default());
+    loop {
+        let execution = match before.is_damaged {
+            true => Execution::passing_over(offered, before),
+            false => Execution::of(offered, (&rows, before), catalog, effort, &mut window)?,
+        };
+        match pack(&rows, advance, &execution, effort)? {
+            Ok(write) => {
+                return Ok(Attempt::Decided(Decided::new(lock, advance, before, execution, write, window)));
+            }
+            Err(excess) if execution.count() == 1 => return Ok(Attempt::Deferred(lock, excess)),
+            Err(_) => (offered, window) = (&offered[..execution.count() / 2], Window::default()),
+        }
     }
-    let mut offered = &entries[..];
-    let unchanged = || GroupWrite::unchanged(view.record());
-    let (applied, mut write) = loop {
-        if before.is_damaged {
-            break (pass_over(entries), unchanged());
-        }
-        let applied = execute_admitted(before.head, offered, |entries| {
-            quorate_entity::apply(view, catalog, before.head.applied.next(), entries, effort, &mut window)
-        })?;
-        let executed = &offered[..applied.effects.len()];
-        if executed.is_empty() {
-            break (applied, unchanged());
-        }
-        let mut excess = None;
-        let write = GroupWrite::derived(view, || {
-            let mut changes = applied.changes.clone();
-            excess = undo::record(view, executed, confirmed, effort, &mut changes)?;
-            Ok(excess.is_none().then_some(changes))
-        })?;
-        match (write, excess) {
-            // The rows have their checksums now, and have not changed since they went into the digest.
-            (Some(write), _) if applied.is_intact(view)? => break (applied, write),
-            (_, None) => return Err(seal::broken()),
-            (_, Some(excess)) if executed.len() == 1 => return Ok(Attempt::Deferred(lock, excess)),
-            _ => (offered, window) = (&executed[..executed.len() / 2], Window::default()),
-        }
-    };
-
-    let entries = &entries[..applied.effects.len()];
-    let (mut state, mut digests_before) = (before, Vec::with_capacity(entries.len()));
-    for (entry, &effects) in entries.iter().zip(&applied.effects) {
-        digests_before.push((state.digest, state.log_digest));
-        follow(&mut state, entry, effects);
-    }
-    write.record.iter_mut().for_each(|record| record.state = state);
-    let (outcomes, needs_upkeep, work) = (applied.outcomes, applied.needs_upkeep, lock.held_for());
-    Ok(Attempt::Decided(Decided {
-        lock,
-        entries,
-        digests_before,
-        before,
-        confirmed,
-        write,
-        outcomes,
-        needs_upkeep,
-        window,
-        work,
-    }))
 }
 
-/// Moves the head and the digests past an entry that has had these effects.
-pub(super) fn follow(state: &mut State, entry: &Entry, effects: u64) {
-    state.head = state.head.after(entry);
-    state.log_digest = layout::chain_entry(state.log_digest, entry);
-    let words = [state.digest.0, state.log_digest.to_le_bytes(), effects.to_le_bytes()];
-    state.digest = Digest(layout::chain(0, words.as_flattened()).to_le_bytes());
-}
-
-/// Executes the entries that follow `head`. One that is not [admitted](Head::admits) is executed as if it were empty,
-/// and its transactions are postponed.
-pub(super) fn execute_admitted(
-    mut head: Head,
-    entries: &[Entry],
-    execute: impl FnOnce(&[Entry]) -> Result<quorate_entity::Applied>,
-) -> Result<quorate_entity::Applied> {
-    let mut admitted = Cow::Borrowed(entries);
-    for (index, entry) in entries.iter().enumerate() {
-        if !head.admits(entry) {
-            admitted.to_mut()[index] = Entry::default();
-        }
-        head = head.after(entry);
+/// The write of an execution's changes and of its step, with their checksums, unless some earlier values have to be written first.
+fn pack(
+    rows: &Reading,
+    advance: &Advance,
+    execution: &Execution,
+    effort: Effort,
+) -> Result<std::result::Result<GroupWrite, Excess>> {
+    let (record, applied) = (rows.view.record(), &execution.applied);
+    if record.state.is_damaged || execution.count() == 0 {
+        return Ok(Ok(GroupWrite::unchanged(record)));
     }
-    let mut applied = execute(&admitted)?;
-    if let Cow::Owned(admitted) = admitted {
-        let mut decided = std::mem::take(&mut applied.outcomes).into_iter();
-        for (entry, executed) in entries.iter().zip(&admitted).take(applied.effects.len()) {
-            let outcomes = decided.by_ref().take(executed.txns.len()).chain(std::iter::repeat(None));
-            applied.outcomes.extend(outcomes.take(entry.txns.len()));
-        }
-    }
-    Ok(applied)
+    let (entries, mut excess) = (&advance.entries[..execution.count()], None);
+    let write =
+        seal::twice(|| match undo::record(rows, entries, advance.confirmed, effort, &applied.changes)? {
+            Undo::Kept(own, steps) => {
+                let changes = borrowed(&applied.changes).chain(borrowed(&own));
+                Ok(Some(GroupWrite::packing(record, changes).with_steps(steps)))
+            }
+            Undo::Deferred(found) => {
+                excess = Some(found);
+                Ok(None)
+            }
+        })?;
+    let Some(write) = write else { return excess.map(Err).ok_or_else(seal::broken) };
+    // The rows have their checksums now, and have not changed since they went into the digest.
+    let is_intact = applied.is_intact(rows)?;
+    rows.check()?;
+    if is_intact { Ok(Ok(write)) } else { Err(seal::broken()) }
 }
 
 /// Begins the log of a damaged group that is being restored with the entries of the slots that end at its head.
@@ -363,13 +301,31 @@ pub fn log_passed_entries(parts: &Parts, group: GroupId, state: &mut State, entr
     }
 }
 
-/// A damaged group's entries are logged and move its head like any others, but they change no row and decide nothing.
-fn pass_over(entries: &[Entry]) -> quorate_entity::Applied {
-    let outcomes = vec![None; entries.iter().map(|entry| entry.txns.len()).sum()];
-    quorate_entity::Applied { effects: vec![0; entries.len()], outcomes, ..Default::default() }
-}
+impl<'a> Decided<'a> {
+    fn new(
+        lock: GroupLock<'a>,
+        advance: &'a Advance,
+        before: State,
+        Execution { applied, digests_before, after }: Execution,
+        mut write: GroupWrite,
+        window: Window,
+    ) -> Decided<'a> {
+        write.record.iter_mut().for_each(|record| record.state = after);
+        write.changes = Some(applied.changes);
+        Decided {
+            work: lock.held_for(),
+            lock,
+            entries: &advance.entries[..digests_before.len()],
+            digests_before,
+            before,
+            confirmed: advance.confirmed,
+            write,
+            outcomes: applied.outcomes,
+            needs_upkeep: applied.needs_upkeep,
+            window,
+        }
+    }
 
-impl Decided<'_> {
     /// Logs the entries and makes their changes visible. Also returns whether any entry's bytes had to be logged.
     fn commit(self, parts: &Parts, class: Class, is_in_use: bool) -> Result<(Advanced, bool)> {
         let (partition, group, entries) = (self.lock.partition, self.lock.group, self.entries);
@@ -423,17 +379,16 @@ impl Decided<'_> {
         let (group, mut after, mut displaced) = (lock.group, before, None);
         let window = Some(window).filter(Window::is_worth_keeping);
         if digests_before.is_empty() {
-            displaced = window.and_then(|window| parts.memory_of(group).windows.keep(group, window));
+            displaced =
+                window.and_then(|window| parts.memory_of(group).windows.keep(group, before.digest, window));
         } else {
             lock.commit(write, (class, work), is_in_use, |memory, record| {
                 let state = &mut record.expect("an apply changes the record").state;
                 point(memory, state);
                 after = *state;
-                displaced = window.and_then(|window| memory.windows.keep(group, window));
+                displaced = window.and_then(|window| memory.windows.keep(group, after.digest, window));
                 if let Some(mut cached) = memory.cache.peek_mut(&group) {
-                    for &(digest, _) in &digests_before {
-                        cached.earlier_digests = [Some(digest), cached.earlier_digests[0]];
-                    }
+                    cached.note_digests(digests_before.iter().map(|&(digest, _)| digest));
                 }
             })?;
         }

@@ -57,7 +57,7 @@ pub fn append(parts: &Parts, partition: Partition, batch: Batch) {
     }
     records.push(Logged::Stamp(partition, batch.stamp));
     parts.log.append(partition, &mut records, |record, at| memory.perform(record, at));
-    parts.usage.add(Class::Ordinary, groups * size_of::<GroupChanges>() as u64, Duration::ZERO);
+    parts.usage.add(Class::Ordinary, groups * size_of::<GroupChanges>() as i64, Duration::ZERO);
     if forgets {
         parts.usage.request_checkpoint();
     }

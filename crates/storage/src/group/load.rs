@@ -90,15 +90,10 @@ pub fn state(parts: &Parts, group: GroupId, reach: Reach) -> Result<State> {
 /// The group's digest after a slot, unless that has not been applied or has been trimmed.
 pub fn digest(parts: &Parts, group: GroupId, slot: Slot, reach: Reach) -> Result<Option<Digest>> {
     if let Some(cached) = parts.memory_of(group).cache.peek(&group) {
-        let State { head, digest, is_damaged, .. } = cached.record.state;
-        match head.applied.0.checked_sub(slot.0).filter(|_| !is_damaged).map(|back| back as usize) {
-            None => return Ok(None),
-            Some(0) => return Ok(Some(digest)),
-            Some(back) => {
-                if let Some(&Some(digest)) = cached.earlier_digests.get(back - 1) {
-                    return Ok(Some(digest));
-                }
-            }
+        let State { head, is_damaged, .. } = cached.record.state;
+        let Some(back) = head.applied.0.checked_sub(slot.0).filter(|_| !is_damaged) else { return Ok(None) };
+        if let Some(digest) = cached.digest_before(back as usize) {
+            return Ok(Some(digest));
         }
     }
     let state = state(parts, group, reach)?;

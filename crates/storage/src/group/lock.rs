@@ -1,12 +1,14 @@
 //! Changing a group's rows: one writer at a time, and without holding the partition's lock while it works.
 
+use std::hash::{Hash, Hasher};
 use std::time::{Duration, Instant};
 
-use quorate_entity::Changes;
+use quorate_entity::{Changes, RowChange};
 use quorate_protocol::{GroupId, Partition};
 
 use super::record::GroupRecord;
 use super::seal;
+use super::undo::RecentSteps;
 use super::view::{Captured, View};
 use crate::engine::reader::Reach;
 use crate::memory::change_set::GroupChanges;
@@ -23,7 +25,7 @@ const MIN_WORK: Duration = Duration::from_micros(100);
 const SERIAL_WORK: Duration = Duration::from_millis(100);
 
 /// A change to one group, which becomes visible all at once.
-#[derive(Default, Hash)]
+#[derive(Default)]
 pub struct GroupWrite {
     /// The new record. Only a write that stages rows leaves the record as it is.
     pub record: Option<GroupRecord>,
@@ -35,13 +37,35 @@ pub struct GroupWrite {
     pub is_beneath_mark: bool,
 }
 
+/// What is stored has checksums, and they stand for it.
+impl Hash for GroupWrite {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        (&self.record, &self.rows, self.is_beneath_mark).hash(hasher);
+    }
+}
+
 impl GroupWrite {
     /// The write that makes these changes to the rows of a group that has this record. Both are to be made [twice](seal::twice).
     pub(super) fn revising(record: &GroupRecord, changes: Changes) -> GroupWrite {
-        let (revised, overflow) = record.revise(changes.iter().map(|(key, row)| (&key[..], row.as_deref())));
+        let write = GroupWrite::packing(record, borrowed(&changes));
+        GroupWrite { changes: Some(changes), ..write }
+    }
+
+    /// [`GroupWrite::revising`], for a caller that fills in [`GroupWrite::changes`] afterwards.
+    pub(super) fn packing<'a>(
+        record: &'a GroupRecord,
+        changes: impl Iterator<Item = RowChange<'a>>,
+    ) -> GroupWrite {
+        let (revised, overflow) = record.revise(changes);
         let mut write = GroupWrite { record: Some(revised), ..GroupWrite::default() };
         write.rows[record.state.generation.index()].extend(&overflow);
-        GroupWrite { changes: Some(changes), ..write }
+        write
+    }
+
+    /// The same write, after which the record has these steps.
+    pub(super) fn with_steps(mut self, steps: RecentSteps) -> GroupWrite {
+        self.record.as_mut().expect("only a write with a record changes its steps").steps = steps;
+        self
     }
 
     /// The write that leaves the rows of this record as they are, with the checksum that they have.
@@ -56,6 +80,10 @@ impl GroupWrite {
     ) -> Result<Option<GroupWrite>> {
         seal::twice(|| Ok(change()?.map(|changes| GroupWrite::revising(view.record(), changes))))
     }
+}
+
+pub(super) fn borrowed(changes: &Changes) -> impl Iterator<Item = RowChange<'_>> {
+    changes.iter().map(|(key, row)| (&key[..], row.as_deref()))
 }
 
 /// The right to change one group. It is given up when this is committed or dropped.
@@ -177,9 +205,8 @@ impl<'a> GroupLock<'a> {
         }
         bytes += record.as_ref().map_or(0, GroupRecord::size) as u64;
         let changes = memory.active.touch(shard, group);
-        if let Some(replaced) = record.and_then(|record| changes.record.replace(record)) {
-            bytes = bytes.saturating_sub((replaced.size() + size_of::<GroupChanges>()) as u64);
-        }
+        let replaced = record.and_then(|record| changes.record.replace(record));
+        let freed = replaced.map_or(0, |it| it.size() + size_of::<GroupChanges>());
         for (old, new) in changes.rows.iter_mut().zip(rows) {
             if let Some(new) = new {
                 *old = new;
@@ -187,7 +214,8 @@ impl<'a> GroupLock<'a> {
         }
         changes.work += work;
         let weight = if changes.work > SERIAL_WORK { parts.limits.replay_speedup } else { 1 };
-        parts.usage.add(class, bytes, (work * weight).max(MIN_WORK));
+        let least = if changed.as_ref().is_some_and(Changes::is_empty) { Duration::ZERO } else { MIN_WORK };
+        parts.usage.add(class, bytes as i64 - freed as i64, (work * weight).max(least));
         Ok(())
     }
 

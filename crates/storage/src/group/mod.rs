@@ -2,8 +2,11 @@
 
 pub mod apply;
 pub mod batch;
+pub mod execution;
+pub mod forecast;
 pub mod load;
 pub mod lock;
+pub mod reading;
 pub mod record;
 pub mod scan;
 pub mod seal;

@@ -14,6 +14,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use quorate_entity::{RowChange, is_busy};
 
+use super::undo::RecentSteps;
 use crate::engine::layout::{self, State};
 use crate::{Error, Result};
 
@@ -23,6 +24,9 @@ const MAX_ROW_BYTES: usize = 1024;
 const MAX_BYTES: usize = 3072;
 /// Holds the key of every possible row.
 pub const ALL_KEYS: Range<&[u8]> = &[]..&[0xff];
+
+/// In a stored record, this and then the length of its [`RecentSteps`] may come before the pairs. No pair begins with so great a length.
+const HAS_STEPS: [u8; 2] = [0xff; 2];
 
 type Row<'a> = (&'a [u8], &'a [u8]);
 
@@ -35,13 +39,15 @@ pub struct GroupRecord {
     pairs: Bytes,
     /// Of `pairs`, as they were made.
     checksum: u64,
+    /// They have checksums of their own.
+    pub steps: RecentSteps,
 }
 
 impl GroupRecord {
     fn new(state: State, pairs: Bytes) -> GroupRecord {
         #[cfg(test)]
         crate::flips::before_checksum(b"record", &pairs);
-        GroupRecord { state, checksum: checksum(&pairs), pairs }
+        GroupRecord { state, checksum: checksum(&pairs), pairs, steps: RecentSteps::default() }
     }
 
     /// Whether its rows are still what they were when it was made. Whoever gives out any of them must ask this.
@@ -71,7 +77,12 @@ impl GroupRecord {
         if of_state != checksum(encoded_state) {
             return Err(broken());
         }
-        Ok(GroupRecord { state, pairs: value.slice_ref(pairs), checksum: of_pairs })
+        let (steps, pairs) = match pairs.strip_prefix(&HAS_STEPS) {
+            Some(rest) => postcard::take_from_bytes(rest).map_err(|_| broken())?,
+            None => (&[][..], pairs),
+        };
+        let steps = RecentSteps(value.slice_ref(steps));
+        Ok(GroupRecord { state, pairs: value.slice_ref(pairs), checksum: of_pairs, steps })
     }
 
     /// Replaces the contents of `out` with the record's value in RocksDB.
@@ -80,6 +91,10 @@ impl GroupRecord {
         let mut state = [0; 2 * size_of::<State>()];
         out.extend_from_slice(postcard::to_slice(&self.state, &mut state).expect("a state is small"));
         let of_state = checksum(out);
+        if !self.steps.is_empty() {
+            out.extend_from_slice(&HAS_STEPS);
+            out.extend_from_slice(&layout::encode(&self.steps.0));
+        }
         out.extend_from_slice(&self.pairs);
         out.extend_from_slice([of_state, self.checksum].map(u64::to_le_bytes).as_flattened());
     }
@@ -94,7 +109,7 @@ impl GroupRecord {
 
     /// The bytes that it takes, beside its state.
     pub fn size(&self) -> usize {
-        self.pairs.len()
+        self.pairs.len() + self.steps.0.len()
     }
 
     /// Whether both are clones of one record, which has rows. Every change makes a new one, and a record that is
@@ -129,9 +144,6 @@ impl GroupRecord {
         &'a self,
         changes: impl Iterator<Item = RowChange<'a>>,
     ) -> (GroupRecord, Vec<RowChange<'a>>) {
-        if !self.is_sound() {
-            return (self.clone(), Vec::new());
-        }
         let (mut rows, mut passed, overflow) = (Vec::with_capacity(16), Vec::new(), self.overflow());
         rows.extend(self.rows());
         for (key, value) in changes {
@@ -162,13 +174,20 @@ impl GroupRecord {
         let mut pairs = Vec::with_capacity(size(&[ends]) + size(&rows));
         put_pair(&mut pairs, ends);
         rows.into_iter().for_each(|row| put_pair(&mut pairs, row));
-        (GroupRecord::new(self.state, pairs.into()), passed)
+        // Only a check that comes after the copy speaks for the copy.
+        let revised = GroupRecord::new(self.state, pairs.into());
+        if !self.is_sound() {
+            return (self.clone(), Vec::new());
+        }
+        (GroupRecord { steps: self.steps.clone(), ..revised }, passed)
     }
 }
 
 impl Hash for GroupRecord {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        (layout::encode(&self.state), self.checksum).hash(hasher);
+        let mut state = [0; 2 * size_of::<State>()];
+        hasher.write(postcard::to_slice(&self.state, &mut state).expect("a state is small"));
+        (self.checksum, self.steps.0.len(), self.steps.last_seal()).hash(hasher);
     }
 }
 

@@ -5,7 +5,8 @@
 //! any others, so they are part of every checkpoint and of every state that is sent, whatever the logs have trimmed.
 //! They are deleted once their slots are confirmed. They are in no digest, since each replica cuts its own.
 //!
-//! The steps are a queue of numbered chunks, each of which begins with its step's last slot. One small row says where the
+//! The newest steps lie in the group's record while they are small ([`RecentSteps`]), and are given rows only for whoever reads them.
+//! The others are a queue of numbered chunks, each of which begins with its step's last slot. One small row says where the
 //! queue begins and ends, so nothing ever scans over the chunks that have been deleted.
 //!
 //! A commit of a few kilobytes can delete 512 MiB. So each large entity has a chunk of its own, to which its step only refers,
@@ -13,6 +14,7 @@
 //! pass through memory a checkpoint at a time. That is not logged, since executing the entry again writes whichever of them are missing.
 
 pub mod earlier;
+mod recent;
 
 use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
@@ -21,10 +23,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use quorate_entity::{Catalog, Changes, Corrupt, Overlay, Rows, UNDO_ROW, Visit, Window};
 use quorate_protocol::{Confirmed, Digest, Effort, Entry, GroupId, Head, Recheck, Slot};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
+use smallvec::SmallVec;
 
-use super::apply::{execute_admitted, follow};
+pub use self::recent::RecentSteps;
+use super::execution::Execution;
 use super::lock::{GroupLock, GroupWrite};
+use super::reading::Reading;
 use super::record::GroupRecord;
 use crate::engine::layout::{self, State};
 use crate::memory::usage::Class;
@@ -117,9 +122,11 @@ impl Chunk {
 
 impl Queue {
     fn read(view: &View) -> Result<Queue> {
-        let Some(row) = view.get(UNDO_ROW)?.filter(|row| !row.is_empty()) else {
-            return Ok(Queue::default());
-        };
+        Queue::decode(view.get(UNDO_ROW)?)
+    }
+
+    fn decode(row: Option<Bytes>) -> Result<Queue> {
+        let Some(row) = row.filter(|row| !row.is_empty()) else { return Ok(Queue::default()) };
         let is_sane = |it: &Queue| it.first.saturating_add(it.ahead) <= it.end && it.end < u64::MAX / 2;
         Ok(postcard::from_bytes(&row).ok().filter(is_sane).ok_or(BROKEN)?)
     }
@@ -157,6 +164,24 @@ impl Queue {
         }
         *self = Queue::default();
         Ok(false)
+    }
+
+    /// Adds the chunks of a step.
+    fn push(&mut self, last: Slot, step: &[u8], changes: &mut Changes) {
+        for part in step.chunks(CHUNK_BYTES) {
+            changes.insert(Chunk::key(self.end), Some(Chunk::encode(last, false, part)));
+            self.end += 1;
+        }
+        self.last = last;
+    }
+
+    /// Gives chunks to the steps of a record. Nothing has been written ahead while it has any. Returns their size.
+    fn take_over(&mut self, mut steps: RecentSteps, changes: &mut Changes) -> Result<usize> {
+        let bytes = steps.0.len();
+        while let Some((last, step)) = steps.pop()? {
+            self.push(last, &step, changes);
+        }
+        Ok(bytes)
     }
 
     /// Reads the newest step, whose last slot is `last`, and moves the end before it. It is `None` if no step is left.
@@ -225,10 +250,11 @@ impl Excess {
     /// The write of some more of the values. There is none once that is done, or if the state is another by now.
     pub fn next_write(&mut self, view: &View) -> Result<Option<GroupWrite>> {
         let start = self.clone();
-        GroupWrite::derived(view, || {
+        let write = GroupWrite::derived(view, || {
             *self = start.clone();
             self.next_piece(view)
-        })
+        })?;
+        Ok(write.map(|write| write.with_steps(RecentSteps::default())))
     }
 
     fn next_piece(&mut self, view: &View) -> Result<Option<Changes>> {
@@ -237,6 +263,7 @@ impl Excess {
             return Ok(None);
         }
         let (mut queue, mut changes, mut bytes) = (Queue::read(view)?, Changes::new(), 0);
+        queue.take_over(view.record().steps.clone(), &mut changes)?;
         while bytes < MAX_PIECE_BYTES
             && self.chunks <= queue.ahead
             && let Some(key) = self.keys.next()
@@ -252,30 +279,64 @@ impl Excess {
     }
 }
 
-/// Adds the step of these entries to the `changes` that they make to `view`, and deletes steps that are confirmed. If it returns
-/// an excess instead, the changes must not be made. A quick apply reads too little to have one.
+/// What an apply does to the steps of its group.
+pub enum Undo {
+    /// It makes these changes to the undo rows, and leaves these steps in the record.
+    Kept(Changes, RecentSteps),
+    /// It must not be made yet. A quick apply reads too little for that.
+    Deferred(Excess),
+}
+
+/// Adds the step of the entries that make these `changes` to the `rows`, and deletes steps that are confirmed.
 pub fn record(
-    view: &View,
+    rows: &Reading,
     entries: &[Entry],
     confirmed: Slot,
     effort: Effort,
-    changes: &mut Changes,
-) -> Result<Option<Excess>> {
+    changes: &Changes,
+) -> Result<Undo> {
+    let (view, mut own) = (rows.view, Changes::new());
     let State { head, log_digest, digest, .. } = view.record().state;
-    let (last, mut queue) = (Slot(head.applied.0 + entries.len() as u64), Queue::read(view)?);
-    let mut own = Changes::new();
+    let (last, row) = (Slot(head.applied.0 + entries.len() as u64), rows.get(UNDO_ROW)?);
+    // A row that stays as it is need not be written, unless it has yet to move into the record.
+    let is_settled = row.as_ref().is_some_and(Bytes::is_empty) && view.record().get(UNDO_ROW).is_some();
+    let (mut queue, mut steps) = (Queue::decode(row)?, view.record().steps.after(confirmed)?);
     if last <= confirmed && queue.is_empty() {
-        return Ok(None);
+        return Ok(Undo::Kept(own, steps));
     }
     // A queue that runs empty begins at zero again, so that a group's chunks replace the deletions of its earlier ones.
     let is_behind = queue.trim(view, confirmed, 0, &mut own)?;
-    if last > confirmed {
+    let keys = || changes.iter().filter(|(key, _)| quorate_entity::is_replicated(key));
+    let earlier = |key: &[u8], now: &Option<Bytes>| match now {
+        Some(_) if quorate_entity::is_never_replaced(key) => Ok(None),
+        _ => rows.get(key),
+    };
+    let in_record = || {
+        let (mut values, mut bytes) = (SmallVec::<[_; 8]>::new(), 0);
+        for (key, now) in keys() {
+            let value = earlier(key, now)?;
+            bytes += key.len() + value.as_ref().map_or(0, Bytes::len);
+            if queue.ahead > 0 || !steps.has_room_for(bytes) {
+                return Ok(None);
+            }
+            values.push((Plain(key), value.map_or(Earlier::Absent, Earlier::Value)));
+        }
+        // This is how a `Step` is encoded.
+        Result::Ok(
+            steps.with(last, &(head, log_digest, digest, entries, &values[..])).filter(|_| queue.ahead == 0),
+        )
+    };
+    if last <= confirmed {
+        // The entries need no step.
+    } else if let Some(more) = in_record()? {
+        steps = more;
+    } else {
         let (mut stored, stored_end) = (queue, queue.end);
-        let keys = || changes.keys().filter(|key| quorate_entity::is_replicated(key));
-        let (mut rows, mut number, mut added) = (Vec::new(), queue.end - queue.ahead, 0);
+        let spilled = queue.take_over(std::mem::take(&mut steps), &mut own)?;
+        let (mut values, mut number, mut added) = (Vec::new(), queue.end - queue.ahead, 0);
         let mut inline = Inline::default();
-        for key in keys() {
-            let earlier = match view.get(key)? {
+        for (key, now) in keys() {
+            let value = match earlier(key, now)? {
                 Some(value) if inline.needs_chunk(key, &value) => {
                     added += queue.keep_value(view, number, (last, &value), &mut own)?;
                     number += 1;
@@ -284,31 +345,51 @@ pub fn record(
                 value => value.map_or(Earlier::Absent, Earlier::Value),
             };
             if added > MAX_PIECE_BYTES && effort == Effort::Long {
-                return Ok(Some(Excess {
-                    digest,
-                    keys: Vec::from_iter(keys().cloned()).into_iter(),
-                    chunks: 0,
-                    inline: Inline::default(),
-                }));
+                let keys = Vec::from_iter(keys().map(|(key, _)| key.clone())).into_iter();
+                return Ok(Undo::Deferred(Excess { digest, keys, chunks: 0, inline: Inline::default() }));
             }
-            rows.push((Bytes::copy_from_slice(key), earlier));
+            values.push((Plain(key), value));
         }
-        let step = layout::encode(&Step { head, log_digest, digest, entries: entries.to_vec(), rows });
-        for part in step.chunks(CHUNK_BYTES) {
-            own.insert(Chunk::key(queue.end), Some(Chunk::encode(last, false, part)));
-            queue.end += 1;
-        }
-        queue.last = last;
+        let step = layout::encode(&(head, log_digest, digest, entries, values));
+        queue.push(last, &step, &mut own);
         // A group that is never quiet must not add more than it deletes.
         if is_behind {
-            stored.trim(view, confirmed, added + step.len(), &mut own)?;
+            stored.trim(view, confirmed, spilled + added + step.len(), &mut own)?;
             queue.first = if stored.is_empty() { stored_end } else { stored.first };
         }
     }
     queue.ahead = 0;
-    queue.write(&mut own);
-    changes.extend(own);
-    Ok(None)
+    if !is_settled || !queue.is_empty() {
+        queue.write(&mut own);
+    }
+    Ok(Undo::Kept(own, steps))
+}
+
+/// Borrowed bytes, which are encoded as [`Bytes`] are.
+struct Plain<'a>(&'a [u8]);
+
+impl Serialize for Plain<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> std::result::Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self.0)
+    }
+}
+
+/// The view with all its steps in chunks, as the functions below need them, and as peers get them.
+pub fn with_rows(parts: &Parts, view: &View) -> Result<View> {
+    if view.record().steps.is_empty() {
+        return Ok(view.clone());
+    }
+    let write = GroupWrite::derived(view, || {
+        let (mut queue, mut changes) = (Queue::read(view)?, Changes::new());
+        queue.take_over(view.record().steps.clone(), &mut changes).inspect_err(|_| report(parts, view))?;
+        queue.write(&mut changes);
+        Ok(Some(changes))
+    })?;
+    Ok(view.after(parts, write.expect("there are changes").with_steps(RecentSteps::default())))
+}
+
+fn report(parts: &Parts, view: &View) {
+    parts.engine.findings.report_read(view.group(), "");
 }
 
 /// Whether this very state is the confirmed one, and may have steps. A state of several pages arrives with no rows in its record.
@@ -316,7 +397,11 @@ pub fn may_be_cleared(record: &GroupRecord, confirmed: Confirmed) -> bool {
     let State { head, digest, is_damaged, .. } = record.state;
     confirmed == Confirmed { slot: head.applied, digest }
         && !is_damaged
-        && record.get(UNDO_ROW).map_or(record.overflow().contains(&UNDO_ROW), |queue| !queue.is_empty())
+        && (!record.steps.is_empty() || may_have_chunks(record))
+}
+
+fn may_have_chunks(record: &GroupRecord) -> bool {
+    record.get(UNDO_ROW).map_or(record.overflow().contains(&UNDO_ROW), |queue| !queue.is_empty())
 }
 
 /// Deletes some of a group's steps, if its state is the confirmed one. Returns whether more may be left. It never waits for the
@@ -327,14 +412,17 @@ pub fn clear(parts: &Parts, group: GroupId, confirmed: Confirmed, reach: Reach) 
         return Ok(false);
     }
     let mut is_left = false;
-    let write = GroupWrite::derived(&view, || {
+    let trim = || {
         let (mut queue, mut changes) = (Queue::read(&view)?, Changes::new());
         is_left = queue.trim(&view, confirmed.slot, 0, &mut changes)?;
         let has_trimmed = !changes.is_empty();
         queue.write(&mut changes);
         Ok(has_trimmed.then_some(changes))
-    })?;
-    if let Some(write) = write {
+    };
+    let write = if may_have_chunks(view.record()) { GroupWrite::derived(&view, trim)? } else { None };
+    let has_steps = !view.record().steps.is_empty();
+    if let Some(write) = write.or_else(|| has_steps.then(|| GroupWrite::unchanged(view.record()))) {
+        let write = write.with_steps(RecentSteps::default());
         let class = if reach == Reach::Memory { Class::Ordinary } else { Class::Heavy };
         lock.commit(write, (class, Duration::ZERO), false, |_, _| {})?;
     }
@@ -458,13 +546,9 @@ fn repeat(before: &Before, step: &Step) -> Result<(Slot, Digest)> {
     let (mut rows, mut rest) = (Overlay::new(before), &step.entries[..]);
     let (catalog, mut window) = (Catalog::default(), Window::default());
     while !rest.is_empty() {
-        let first = state.head.applied.next();
-        let applied = execute_admitted(state.head, rest, |entries| {
-            quorate_entity::apply(&rows, &catalog, first, entries, Effort::Long, &mut window)
-        })?;
-        rest.iter().zip(&applied.effects).for_each(|(entry, &effects)| follow(&mut state, entry, effects));
-        rest = &rest[applied.effects.len()..];
-        rows.changes.extend(applied.changes);
+        let execution = Execution::of(rest, (&rows, state), &catalog, Effort::Long, &mut window)?;
+        (rest, state) = (&rest[execution.count()..], execution.after);
+        rows.changes.extend(execution.applied.changes);
     }
     Ok((state.head.applied, state.digest))
 }

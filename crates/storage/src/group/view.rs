@@ -8,6 +8,7 @@ use bytes::Bytes;
 use quorate_entity::{Meter, Rows, Visit, scan_changed};
 use quorate_protocol::{GroupId, Head, Slot};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::lock::GroupWrite;
@@ -17,7 +18,8 @@ use super::undo::earlier;
 use crate::engine::layout::{self, Family, ROW_PREFIX_LEN, State};
 use crate::engine::reader::{Reach, Tables};
 use crate::memory::Memory;
-use crate::memory::changed_rows::ChangedRows;
+use crate::memory::changed_rows::{self, ChangedRows};
+use crate::memory::row::Row;
 use crate::parts::Parts;
 use crate::{Error, Result};
 
@@ -150,6 +152,12 @@ impl View {
 
     /// The view as a write that takes steps back would leave it.
     pub(super) fn taken_back(&self, parts: &Parts, write: GroupWrite) -> View {
+        let bytes = write.rows.iter().map(|edits| edits.bytes()).sum();
+        View { taken_back: Some(Arc::new(bytes)), ..self.after(parts, write) }
+    }
+
+    /// The view as a write would leave it.
+    pub(super) fn after(&self, parts: &Parts, write: GroupWrite) -> View {
         let mut overflow = self.overflow.clone().unwrap_or_else(|| {
             // The group had no overflow rows, so whatever the tables have by now is from later.
             let mut changed = <[ChangedRows; 2]>::default();
@@ -158,8 +166,8 @@ impl View {
         });
         let edits = &write.rows[self.record.state.generation.index()];
         overflow.changed[0] = overflow.changed[0].after(edits);
-        let record = write.record.expect("taking steps back changes the record");
-        View { record, overflow: Some(overflow), taken_back: Some(Arc::new(edits.bytes())), ..*self }
+        let record = write.record.expect("the write changes the record");
+        View { record, overflow: Some(overflow), taken_back: None, ..*self }
     }
 
     /// The memory that it holds for the rows of an earlier state. The store does not count that, and never asks for it back.
@@ -222,21 +230,42 @@ impl View {
     /// Reads all of the group, and fails if any of it is bad.
     pub(crate) fn check_whole(&self) -> Result<()> {
         self.check_record()?;
+        self.record.steps.after(Slot(u64::MAX))?;
         self.scan_overflow(ALL_KEYS, false, &mut |_, _| ControlFlow::Continue(()))
     }
 
-    fn check_record(&self) -> Result<()> {
+    pub(super) fn check_record(&self) -> Result<()> {
         if self.record.is_sound() { Ok(()) } else { Err(self.broken()) }
     }
 
-    /// The value of an overflow row, with its seal.
-    fn sealed(&self, Overflow { changed, tables }: &Overflow, key: &[u8]) -> Result<Option<Bytes>> {
+    /// The value of an overflow row that has been found.
+    pub(super) fn open(&self, row: &Row) -> Result<Option<Bytes>> {
+        row.open().map_err(|_| self.broken())
+    }
+
+    /// The value of a row, without a check of the record. If only the tables can have it, `stored` is given the way to fetch it.
+    pub(super) fn get_unchecked(
+        &self,
+        key: &[u8],
+        stored: impl FnOnce(&dyn Fn() -> Result<Row>) -> Result<Option<Bytes>>,
+    ) -> Result<Option<Bytes>> {
+        let Overflow { changed, tables } = match (self.record.get(key), &self.overflow) {
+            (None, Some(overflow)) if self.record.overflow().contains(&key) => overflow,
+            (row, _) => return Ok(row),
+        };
         for rows in changed {
-            if let Some(sealed) = rows.get(key).map_err(|_| self.broken())? {
-                return Ok(sealed);
+            match rows.get(key).map_err(|_| self.broken())? {
+                Some(row) => return self.open(row),
+                None if rows.is_cleared => return Ok(None),
+                None => {}
             }
         }
-        tables.within(self.reach).get(Family::Rows, &self.key(key), Bytes::copy_from_slice)
+        stored(&|| {
+            // A value that is stored without a seal must not pass for a missing one.
+            let copy = |sealed: &[u8]| Row::copied(key, if sealed.is_empty() { &[0] } else { sealed });
+            let found = tables.within(self.reach).get(Family::Rows, &self.key(key), copy)?;
+            Ok(found.unwrap_or_else(|| Row::copied(key, &[])))
+        })
     }
 
     fn key(&self, row: &[u8]) -> Vec<u8> {
@@ -319,7 +348,15 @@ impl View {
                         ControlFlow::Break(())
                     }
                 };
-                self.scan_layers(changed, tables, range, reverse, (&is_broken, meter), &mut visit)?;
+                let (mut runs, mut tables) = (SmallVec::<[&[Row]; 4]>::new(), Some(&**tables));
+                for rows in changed {
+                    runs.extend(rows.runs().map_err(|_| self.broken())?);
+                    if rows.is_cleared {
+                        tables = None;
+                        break;
+                    }
+                }
+                self.scan_layers(&runs, tables, range, reverse, (&is_broken, meter), &mut visit)?;
                 if is_broken.get() { Err(self.broken()) } else { Ok(()) }
             }
             _ => Ok(()),
@@ -328,14 +365,15 @@ impl View {
 
     fn scan_layers(
         &self,
-        changed: &[ChangedRows],
-        tables: &Tables,
+        runs: &[&[Row]],
+        tables: Option<&Tables>,
         range: Range<&[u8]>,
         reverse: bool,
         (is_broken, meter): (&Cell<bool>, Option<&Meter>),
         visit: &mut Visit<'_>,
     ) -> Result<()> {
-        let Some((newest, older)) = changed.split_first() else {
+        let Some((newest, older)) = runs.split_first() else {
+            let Some(tables) = tables else { return Ok(()) };
             let span = self.key(range.start)..self.key(range.end);
             let mut visit = |key: &[u8], value: &[u8]| Ok(visit(&key[ROW_PREFIX_LEN..], value));
             let reader = tables.within(self.reach);
@@ -344,14 +382,13 @@ impl View {
                 None => reader.scan(Family::Rows, span, reverse, &mut visit),
             };
         };
-        let below = |visit: &mut Visit<'_>| match newest.is_cleared {
-            true => Ok(()),
-            false => self.scan_layers(older, tables, range.clone(), reverse, (is_broken, meter), visit),
+        let below = |visit: &mut Visit<'_>| {
+            self.scan_layers(older, tables, range.clone(), reverse, (is_broken, meter), visit)
         };
-        if newest.is_empty() {
-            return below(visit);
+        match changed_rows::within(newest, range.clone(), reverse, is_broken).map_err(|_| self.broken())? {
+            Some(changes) => scan_changed(changes, reverse, meter, visit, below),
+            None => below(visit),
         }
-        scan_changed(newest.within(range.clone(), reverse, is_broken), reverse, meter, visit, below)
     }
 }
 
@@ -360,14 +397,7 @@ impl Rows for View {
 
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
         self.check_record()?;
-        let row = match (self.record.get(key), &self.overflow) {
-            (None, Some(overflow)) if self.record.overflow().contains(&key) => {
-                let Some(mut row) = self.sealed(overflow, key)? else { return Ok(None) };
-                row.truncate(seal::open(key, &row).ok_or_else(|| self.broken())?.len());
-                Some(row)
-            }
-            (row, _) => row,
-        };
+        let row = self.get_unchecked(key, |fetch| self.open(&fetch()?))?;
         match &row {
             Some(value) if self.taken_back.is_some() => Ok(earlier::in_chunk(self, key, value)?.or(row)),
             _ => Ok(row),

@@ -13,7 +13,6 @@ use super::{Maintenance, Rest, space};
 use crate::Result;
 use crate::damage::mark;
 use crate::vote_log::frame::BLOCK;
-use crate::vote_log::segments;
 
 /// How long entries are kept while every peer is up to date.
 const KEPT_FOR: Duration = Duration::from_secs(60 * 60);
@@ -100,8 +99,7 @@ impl Maintenance {
         while let Some(path) = self.take_oldest(self.log_bytes().saturating_sub(size), KEPT_FOR)? {
             // A file that has another name too may be part of a backup.
             let length = fs::metadata(&path).ok().filter(|it| it.nlink() == 1).map_or(0, |it| it.len());
-            // Opening would take a bad sector just where the log ends for a frame that has been lost.
-            if length >= size / 2 && segments::is_readable(&path) {
+            if length >= size / 2 {
                 parts.engine.write(|| Ok(log.segments.extend_with(&path, length - length % BLOCK)?))?;
                 return Ok(Rest::exactly(Duration::ZERO));
             }

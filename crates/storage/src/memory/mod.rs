@@ -9,6 +9,7 @@ pub mod change_set;
 pub mod changed_rows;
 pub mod listings;
 pub mod metadata;
+pub mod row;
 pub mod usage;
 
 use std::sync::Arc;
@@ -21,28 +22,47 @@ use quick_cache::unsync::{Cache, DefaultLifecycle};
 use quorate_entity::Catalog;
 use quorate_protocol::{AcceptorState, Digest, GroupId, Shard};
 use rustc_hash::{FxBuildHasher, FxHashMap};
+use smallvec::SmallVec;
 
 use crate::engine::layout::Generation;
 use crate::engine::reader::Tables;
-use crate::group::apply::Windows;
+use crate::group::execution::Windows;
 use crate::group::record::GroupRecord;
 
 /// What the cache and the allocator take for each group, beside its rows.
 const OVERHEAD_BYTES: usize = 400;
 const USUAL_BYTES: usize = 1200;
+/// A group keeps at least half as many, once it has had them.
+const MAX_EARLIER_DIGESTS: usize = 256;
 
 /// What is cached of a group that has been used lately.
 pub struct CachedGroup {
     pub record: GroupRecord,
     /// `None` until a load has needed it.
     pub acceptor_state: Option<AcceptorState>,
-    /// The digests after the slots before the record's, the latest first. A peer's digest is often a slot behind.
-    pub earlier_digests: [Option<Digest>; 2],
+    /// The digests after the slots before the record's, the latest last. A peer's digest may be a second old.
+    earlier_digests: SmallVec<[Digest; 2]>,
 }
 
 impl CachedGroup {
     pub fn new(record: GroupRecord) -> CachedGroup {
-        CachedGroup { record, acceptor_state: None, earlier_digests: [None; 2] }
+        CachedGroup { record, acceptor_state: None, earlier_digests: SmallVec::new() }
+    }
+
+    /// Notes the digests before the slots that have just been applied.
+    pub fn note_digests(&mut self, before: impl Iterator<Item = Digest>) {
+        let kept = &mut self.earlier_digests;
+        kept.extend(before);
+        if kept.len() >= MAX_EARLIER_DIGESTS {
+            kept.drain(..kept.len() - MAX_EARLIER_DIGESTS / 2);
+            kept.shrink_to_fit();
+        }
+    }
+
+    /// The digest so many slots before the record's, if that is kept.
+    pub fn digest_before(&self, slots: usize) -> Option<Digest> {
+        let digests = self.earlier_digests.iter().chain([&self.record.state.digest]);
+        digests.copied().nth_back(slots)
     }
 }
 
@@ -52,7 +72,8 @@ pub struct BySize;
 
 impl quick_cache::Weighter<GroupId, CachedGroup> for BySize {
     fn weight(&self, _: &GroupId, cached: &CachedGroup) -> u64 {
-        (OVERHEAD_BYTES + cached.record.size()) as u64
+        (OVERHEAD_BYTES + cached.record.size() + size_of::<Digest>() * cached.earlier_digests.capacity())
+            as u64
     }
 }
 

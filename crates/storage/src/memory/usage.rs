@@ -58,8 +58,10 @@ impl Usage {
     }
 
     /// Counts a change. The caller holds its partition's lock, so the change and its count fall on one side of a cut.
-    pub fn add(&self, class: Class, bytes: u64, work: Duration) {
-        self.bytes[class as usize].fetch_add(bytes, SeqCst);
+    pub fn add(&self, class: Class, bytes: i64, work: Duration) {
+        // What a change frees may have been counted for the other class.
+        let add = |sum: u64| Some(sum.saturating_add_signed(bytes));
+        _ = self.bytes[class as usize].fetch_update(SeqCst, SeqCst, add);
         self.work_micros[class as usize].fetch_add(work.as_micros() as u64, SeqCst);
         if self.has_reached(100, &[Class::Ordinary, Class::Heavy]) {
             self.request_checkpoint();

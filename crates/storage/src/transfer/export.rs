@@ -13,7 +13,7 @@ use super::page::{self, Packer};
 use super::patch;
 use crate::engine::layout;
 use crate::engine::reader::Reach;
-use crate::group::seal;
+use crate::group::{seal, undo};
 use crate::parts::Parts;
 use crate::{Result, View};
 
@@ -66,7 +66,8 @@ impl Exports {
             None => {
                 // Random, so that a bookmark from before a restart names no transfer after it.
                 let export = RandomState::new().hash_one(group);
-                (View::new(parts, group, Reach::Sweep)?, Bookmark { export, ..Bookmark::default() })
+                let view = undo::with_rows(parts, &View::new(parts, group, Reach::Sweep)?)?;
+                (view, Bookmark { export, ..Bookmark::default() })
             }
             Some(from) => match self.resume(group, from) {
                 Some(resumed) => resumed,

@@ -21,7 +21,7 @@ use parking_lot::{Mutex, RwLock};
 use rustix::fs::{Advice, MemfdFlags, OFlags, fadvise, memfd_create};
 
 use super::frame::{AlignedBuffer, BLOCK};
-use crate::folder::{read_through, sync_folder};
+use crate::folder::sync_folder;
 
 /// The file that is being filled with zeros, and is not a segment yet.
 const SPARE: &str = "votes-spare.tmp";
@@ -338,15 +338,6 @@ impl SegmentWriter {
     pub fn sync(&self) -> io::Result<()> {
         self.file.sync_data()
     }
-}
-
-/// Whether the disk itself can give back all of a file.
-pub fn is_readable(path: &Path) -> bool {
-    let Ok(mut file) = File::open(path) else { return false };
-    let _ = fadvise(&file, 0, None, Advice::DontNeed);
-    let is_readable = read_through(&mut file).is_ok();
-    let _ = fadvise(&file, 0, None, Advice::DontNeed);
-    is_readable
 }
 
 /// Adds the file's name to an error, by which [`Folder::diagnose`](crate::folder::Folder::diagnose) finds it.

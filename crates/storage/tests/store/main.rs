@@ -7,6 +7,7 @@ mod damage;
 mod deleted_rows;
 mod failing_disk;
 mod fixture;
+mod forecasts;
 mod gaps;
 mod groups;
 mod history;

@@ -19,7 +19,7 @@ use crate::fixture::{Fixture, deletion, delivery, entry_of, eventually, files, g
 use crate::listings::{reads, run};
 
 /// Applies the entries as a replica does that knows its copy to be confirmed up to that slot.
-fn advance(disk: &Fixture, mut entries: &[Entry], confirmed: u64) {
+pub fn advance(disk: &Fixture, mut entries: &[Entry], confirmed: u64) {
     while !entries.is_empty() {
         let before = disk.store.load(group(1)).unwrap().head;
         let head = entries.iter().fold(before, Head::after);
@@ -36,7 +36,7 @@ fn advance(disk: &Fixture, mut entries: &[Entry], confirmed: u64) {
 }
 
 /// A new store, which has installed the state of `source` with each page as `change` leaves it.
-fn copy_of(source: &Fixture, change: impl Fn(Page) -> Page) -> Fixture {
+pub fn copy_of(source: &Fixture, change: impl Fn(Page) -> Page) -> Fixture {
     let (copy, mut from) = (Fixture::new(), None);
     loop {
         let page = change(source.store.export(group(1), from.as_ref()).unwrap().unwrap());
@@ -49,7 +49,7 @@ fn copy_of(source: &Fixture, change: impl Fn(Page) -> Page) -> Fixture {
     }
 }
 
-fn agrees(disk: &Fixture) -> bool {
+pub fn agrees(disk: &Fixture) -> bool {
     disk.store.recheck(group(1)).unwrap().unwrap().agrees
 }
 
@@ -59,7 +59,7 @@ fn undo_bytes(disk: &Fixture) -> usize {
         bytes += value.len();
         ControlFlow::Continue(())
     };
-    disk.view(1).scan(UNDO_ROW..b"v", false, &mut add).unwrap();
+    disk.store.with_undo_rows(&disk.view(1)).unwrap().scan(UNDO_ROW..b"v", false, &mut add).unwrap();
     bytes
 }
 
@@ -431,7 +431,7 @@ fn one_apply_does_not_go_through_all_the_steps_of_a_long_run() {
     let disk = Fixture::new();
     (1..=100).for_each(|message| advance(&disk, &[delivery(1, message, 200_000)], 0));
     let mut before = undo_bytes(&disk);
-    for (message, confirmed) in [(101, 90), (102, 100)] {
+    for (message, confirmed) in [(101, 90), (102, 99)] {
         advance(&disk, &[delivery(1, message, 10)], confirmed);
         let after = undo_bytes(&disk);
         assert!((1..4 << 20).contains(&(before - after)), "it went from {before} to {after} bytes");
