@@ -138,6 +138,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} cannot read its store once in `scrub_every_s`, so bad blocks stay unnoticed for longer."
+      - alert: QuorateBackupLags
+        expr: quorate_backup_lag_seconds > 60
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "The backup lacks the last {{ $value }} s of writes. `quorate backup status` says why."
       - alert: QuorateCertificateExpiresSoon
         expr: quorate_certificate_seconds_left < 60 * 86400
         labels: { severity: warning }

@@ -18,6 +18,7 @@ pub fn routes(node: Arc<Node>, guard: Guard) -> Router {
         .route("/metrics", get(crate::metrics::scrape))
         .merge(crate::console::routes())
         .fallback(async || (StatusCode::NOT_FOUND, "there is nothing at this path\n"))
+        .layer(axum::Extension(quorate_node::Backups::start(&node)))
         .with_state(node)
 }
 

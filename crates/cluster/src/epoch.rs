@@ -60,6 +60,12 @@ impl PartialOrd for MapVersion {
 }
 
 impl ClusterMap {
+    /// A random number that tells this cluster from every other, also from the one that it is a copy of.
+    pub fn identity(&self) -> u128 {
+        let apart = self.epochs.0.iter().map(|&epoch| if let Epoch::Apart(name) = epoch { name } else { 0 });
+        apart.fold(self.creation.cluster, |identity, name| identity ^ u128::from(name))
+    }
+
     /// What tells whether this map is newer than another.
     pub fn full_version(&self) -> MapVersion {
         MapVersion { epochs: self.epochs.clone(), number: self.version }

@@ -25,6 +25,6 @@ pub use commands::{Command, Progress, Share, retirement_notice};
 pub use creation::{Creation, CreationAnswer, CreationStep, FounderTicket};
 pub use directory::Directory;
 pub use epoch::{Epoch, Epochs, MapVersion};
-pub use map::{ClusterMap, Member, ONE_NODE_ONLY, Place, Role, SYSTEM_GROUP, first_holder};
+pub use map::{ClusterMap, ID_COUNTER_GROUP, Member, ONE_NODE_ONLY, Place, Role, SYSTEM_GROUP, first_holder};
 pub use moves::{Step, has_been_succeeded};
 pub use salvage::{Damage, LostShard};

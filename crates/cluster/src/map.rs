@@ -12,6 +12,8 @@ use crate::{Epochs, format};
 
 /// The group that holds the map. No key hashes to this, so no client can reach it.
 pub const SYSTEM_GROUP: GroupId = GroupId([0; 16]);
+/// The group that counts the blocks of ids that have been allocated. No key hashes to it either.
+pub const ID_COUNTER_GROUP: GroupId = GroupId(*b"quorate id count");
 /// The cluster version of a map whose format has none.
 pub(crate) const FIRST_CLUSTER_VERSION: u32 = 12;
 /// A replica moves by copying from the other regions, so in one region no second node could ever get a shard.

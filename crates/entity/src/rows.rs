@@ -78,7 +78,7 @@ impl Rows for MemoryRows {
 }
 
 /// The entries of `map` that a scan would visit.
-pub(crate) fn within<'a, V>(
+pub fn within<'a, V>(
     map: &'a BTreeMap<Vec<u8>, V>,
     range: Range<&[u8]>,
     reverse: bool,

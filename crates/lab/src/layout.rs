@@ -1,8 +1,9 @@
 //! A demo's folder: what is remembered in it between runs, and where each node's files and ports are.
 
 use std::fs::{self, File};
-use std::io::ErrorKind;
+use std::io::{ErrorKind, Write};
 use std::net::{Ipv4Addr, SocketAddr};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -61,6 +62,11 @@ impl Layout {
 
         let mut saved = Saved::load(&dir.join("demo.json"))?.unwrap_or_else(|| Saved::new(options));
         saved.check_against(options, &dir)?;
+        ensure!(
+            options.seed.is_none() || !saved.has_been_ready,
+            "{} has data already, and was left as it is. Leave out --restore-from, or choose another --dir",
+            dir.display()
+        );
         let gateways = if options.gateways { saved.all_regions().len() } else { 0 };
         let (first_port, claim) =
             ports::choose(options.port.unwrap_or(saved.first_port), saved.regions.len() + gateways)?;
@@ -71,7 +77,9 @@ impl Layout {
         let layout = Self { dir, saved, gateways, _lock: lock, _ports: claim };
         layout.withdraw();
         if !layout.saved.has_been_ready {
-            fs::write(layout.indexes(), indexes.as_deref().unwrap_or(MAIL_INDEXES))?;
+            options.seed.as_ref().map(|seed| write_secret(&layout.seed(), seed)).transpose()?;
+            let usual = if layout.seed().exists() { "indexes: []\n" } else { MAIL_INDEXES };
+            fs::write(layout.indexes(), indexes.as_deref().unwrap_or(usual))?;
         } else if indexes.is_some() && indexes != fs::read_to_string(layout.indexes()).ok() {
             bail!(
                 "this demo was created with other indexes. Start it without --indexes, and use `quorate index`"
@@ -101,6 +109,10 @@ impl Layout {
 
     pub fn indexes(&self) -> PathBuf {
         self.dir.join("index.yaml")
+    }
+
+    pub fn seed(&self) -> PathBuf {
+        self.dir.join("restore.json")
     }
 
     /// Makes room for one more node, and returns its index.
@@ -230,6 +242,11 @@ impl Saved {
 fn default_partitions(nodes: usize) -> u32 {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     (cores / 3 / nodes).clamp(1, 8) as u32
+}
+
+/// Writes a file that only its owner may read.
+pub fn write_secret(path: &Path, text: &str) -> std::io::Result<()> {
+    File::options().write(true).create(true).truncate(true).mode(0o600).open(path)?.write_all(text.as_bytes())
 }
 
 /// A reader sees the old file or the new one, never a part.

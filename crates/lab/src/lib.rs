@@ -35,6 +35,7 @@ pub use cluster::{Cluster, Traffic};
 pub use demo::Demo;
 pub use fault::Fault;
 pub use gateways::GatewayInfo;
+pub use layout::write_secret;
 pub use node_info::{NodeInfo, NodeState};
 pub use options::{DEFAULT_DIR, DemoOptions};
 pub use probe::get;

@@ -36,6 +36,7 @@ impl Template {
         };
         let mut set =
             |key: &str, value: Option<Value>| settings.extend(value.map(|value| (key.into(), value)));
+        set("restore_from", layout.seed().exists().then(|| layout.seed().display().to_string().into()));
         set("readers", options.readers.clone().map(Value::from));
         set("catch_up_mbit", options.catch_up_budget.map(Value::from));
         if saved.founders > saved.all_regions().len() {

@@ -52,6 +52,9 @@ pub struct DemoOptions {
     /// Go on with the data that DIR holds, although it is a copy or most of its disks have been lost
     #[arg(long)]
     pub salvage: bool,
+    /// The contents of the file that names the backup to create the cluster from.
+    #[arg(skip)]
+    pub seed: Option<String>,
     /// The `quorate` binary that the nodes run; by default this process's own.
     #[arg(skip)]
     pub binary: Option<PathBuf>,

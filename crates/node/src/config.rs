@@ -7,6 +7,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
 use std::time::Duration;
 
+use quorate_backup::Seed;
 use quorate_protocol::{LeasePolicy, NodeId, PerRegion, Quorum, RegionId, Settings};
 use quorate_transport::{Congestion, Copies, Shape, TlsFiles, check_address, check_name};
 use serde::{Deserialize, Serialize};
@@ -24,6 +25,9 @@ pub struct Config {
     /// Whether this is the node of `quorate serve`.
     #[serde(skip)]
     pub is_standalone: bool,
+    /// The backup that `quorate serve` begins with. See [`Config::seed`].
+    #[serde(skip)]
+    pub seed: Option<Seed>,
     /// The node's name, which is unique in its cluster.
     pub name: String,
     /// The name of its region.
@@ -81,6 +85,8 @@ pub struct Config {
     pub min_batch_window_us: usize,
     /// An `index.yaml` with the composite indexes that the cluster is created with.
     pub indexes: Option<PathBuf>,
+    /// A file from `quorate cluster init`, which names the backup that the cluster is created with.
+    pub restore_from: Option<PathBuf>,
     /// The peer address that others dial, if it is not `peer_listen` or the one in `founders`.
     pub advertise: Option<String>,
     /// The congestion control of the connections that carry votes.
@@ -209,7 +215,8 @@ impl Config {
         let tls = config.tls.iter_mut().flat_map(|tls| [&mut tls.ca, &mut tls.cert, &mut tls.key]);
         let tls =
             tls.chain(config.clients.iter_mut().flat_map(|clients| [&mut clients.cert, &mut clients.key]));
-        let optional = config.indexes.iter_mut().chain(&mut config.durable_counter_dir);
+        let optional =
+            config.indexes.iter_mut().chain(&mut config.restore_from).chain(&mut config.durable_counter_dir);
         for path in [&mut config.data, &mut config.counter_dir].into_iter().chain(optional).chain(tls) {
             *path = base.join(&*path);
         }
@@ -229,6 +236,13 @@ impl Config {
             );
         }
         Ok(config)
+    }
+
+    /// The backup that a new cluster is to begin with, if any.
+    pub(crate) fn seed(&self) -> Result<Option<Seed>, String> {
+        let Some(path) = &self.restore_from else { return Ok(self.seed.clone()) };
+        let read = || Ok::<_, std::io::Error>(serde_json::from_str(&crate::read_text(path)?)?);
+        read().map(Some).map_err(|error| format!("cannot use {}: {error}", path.display()))
     }
 
     /// How many workers the node runs: one for each core unless `workers` says otherwise, and at most one for each

@@ -9,6 +9,7 @@
 
 #![warn(missing_docs)]
 
+mod backup;
 mod clock;
 mod config;
 mod disk;
@@ -23,6 +24,7 @@ mod stalled;
 mod standalone;
 mod start;
 
+pub use backup::{BackupOrder, BackupStatus, Backups, RunningBackup};
 pub use config::{ClientSecurity, ClusterConfig, Config, ConfigError, Founder, default_partitions};
 pub use disk::{outwait_disk, restore_store};
 pub use error::{Refused, Standby, StartError, Waiting};
@@ -32,7 +34,8 @@ pub use membership::{
 pub use node::Node;
 pub use peer_rpc::Service;
 pub use quorate_cluster::{
-    ClusterMap, Command, Damage, LostShard, MapVersion, Member, Place, Progress, Role, SYSTEM_GROUP, Share,
+    ClusterMap, Command, Damage, ID_COUNTER_GROUP, LostShard, MapVersion, Member, Place, Progress, Role,
+    SYSTEM_GROUP, Share,
 };
 pub use quorate_protocol::Quorum;
 pub use quorate_route::{Error, WRITE_LIFE};

@@ -68,6 +68,8 @@ pub enum Service {
     Tokens,
     /// The address at which gateways reach the node.
     ClientAddress,
+    /// The rounds of the backup.
+    Backup,
 }
 
 impl WorkerRequest {

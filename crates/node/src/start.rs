@@ -78,6 +78,8 @@ impl Node {
             tracing::warn!(%error, "cannot write the store's label");
         }
         let id = settle_identity(&store, &config, &map)?;
+        let shards = membership::shards_to_found(&map, id, ticket, &saved);
+        crate::backup::restore_shards(&store, &config, &map, shards, waiting).await?;
         membership::found_replicas(&store, &mut counter, &map, id, ticket, &mut saved)?;
         let has_served = origin.judge(&store, &config, &mut saved)?;
         let provenance = Provenance::load(&store, &saved)?;

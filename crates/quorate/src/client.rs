@@ -62,6 +62,14 @@ impl Target {
         Target { via: Some(node.to_owned()), ..self }
     }
 
+    /// The flags that name it, but for the token.
+    pub fn flags(&self) -> impl Iterator<Item = (&'static str, String)> {
+        let shown = |path: &Option<PathBuf>| path.as_ref().map(|path| path.display().to_string());
+        let flags =
+            [("--endpoint", self.endpoint.clone()), ("--dir", shown(&self.dir)), ("--ca", shown(&self.ca))];
+        flags.into_iter().filter_map(|(flag, value)| Some((flag, value?)))
+    }
+
     pub fn connect(&self) -> Result<Client> {
         let (mut token, mut ca) =
             (self.token.as_deref().map(|it| clean_token(it).to_owned()), self.ca.clone());

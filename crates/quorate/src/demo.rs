@@ -20,6 +20,8 @@ const JOIN_TIMEOUT: Duration = Duration::from_secs(30);
 pub struct Args {
     #[command(flatten)]
     options: DemoOptions,
+    #[command(flatten)]
+    restore: crate::operator::backup::RestoreFrom,
     #[command(subcommand)]
     change: Option<Change>,
 }
@@ -36,7 +38,12 @@ enum Change {
     },
 }
 
-pub async fn run(args: Args) -> Result<()> {
+pub fn run(mut args: Args) -> Result<()> {
+    args.options.seed = args.restore.seed()?.as_ref().map(serde_json::to_string).transpose()?;
+    crate::block_on(start(args))
+}
+
+async fn start(args: Args) -> Result<()> {
     if let Some(Change::AddNode { dir, region }) = args.change {
         let cluster = Cluster::attach(dir).await?;
         let node = cluster.add_node(region).await?;

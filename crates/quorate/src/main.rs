@@ -52,6 +52,8 @@ enum Command {
     Groups(data::groups::Args),
     Export(data::export::Args),
     Import(data::import::Args),
+    Backup(operator::backup::Args),
+    Restore(data::restore::Args),
     Log(data::log::Args),
     Diverged(data::diverged::Args),
     Index(operator::index::Args),
@@ -67,7 +69,7 @@ enum Command {
 fn main() -> ExitCode {
     let result = match Cli::parse().command {
         Command::Serve(args) => serve::run(args),
-        Command::Demo(args) => block_on(demo::run(args)),
+        Command::Demo(args) => demo::run(args),
         Command::Fault(args) => block_on(fault::run(args)),
         Command::Bench(args) => block_on(bench::run(*args)),
         Command::Gateway(args) => gateway::run(args),
@@ -81,6 +83,8 @@ fn main() -> ExitCode {
         Command::Groups(args) => data::groups::run(args),
         Command::Export(args) => data::export::run(args),
         Command::Import(args) => data::import::run(args),
+        Command::Backup(args) => operator::backup::run(args),
+        Command::Restore(args) => data::restore::run(args),
         Command::Log(args) => data::log::run(args),
         Command::Diverged(args) => data::diverged::run(args),
         Command::Index(args) => operator::index::run(args),

@@ -43,6 +43,8 @@ pub struct Args {
     /// The hash of the first token, from `quorate token root`. It is ignored once there is any token
     #[arg(long, value_name = "HEX", requires = "cert")]
     root_token_hash: Option<String>,
+    #[command(flatten)]
+    restore: crate::operator::backup::RestoreFrom,
 }
 
 /// Of a name's addresses this prefers one of IPv4, which every client tries.
@@ -53,12 +55,13 @@ fn resolve(text: &str) -> Result<SocketAddr> {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let Args { dir, memory, listen, insecure, cert, key, root_token_hash } = args;
+    let Args { dir, memory, listen, insecure, cert, key, root_token_hash, restore } = args;
     ensure!(
         listen.ip().is_loopback() || insecure || cert.is_some(),
         "listening on {listen}, beyond loopback, needs TLS and tokens: give --cert, --key and --root-token-hash. If all \
          who can reach the port may read and change all data, as in a test's own container, pass --insecure"
     );
+    let seed = restore.seed()?;
     crate::node::log_from("warn", false);
     let (socket, bound) = (bind(listen)?, Instant::now());
     let (listen, dir) = (socket.local_addr()?, (!memory).then_some(&*dir));
@@ -68,7 +71,7 @@ pub fn run(args: Args) -> Result<()> {
         root_token_hash,
         recovery_token_hash: None,
     });
-    let config = Config { clients, ..Config::standalone(dir, Some(listen)) };
+    let config = Config { clients, seed, ..Config::standalone(dir, Some(listen)) };
     let security = Security::for_clients(&config)?;
     let _served = dir.map(|dir| claim(dir, &config)).transpose()?;
     let welcome = welcome(&config);

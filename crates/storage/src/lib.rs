@@ -21,11 +21,13 @@ mod error;
 #[cfg(test)]
 mod flips;
 mod folder;
+mod following;
 mod group;
 mod maintenance;
 mod memory;
 mod open;
 mod parts;
+mod past;
 mod replay;
 mod restore;
 mod store;
@@ -45,7 +47,8 @@ pub use folder::{
     set_aside, store_folder, unprivileged_owner, write_label,
 };
 pub use group::view::{Checksum, View};
+pub use past::{Milestone, Replay};
 pub use restore::{IDENTITY, RESTORED, Restored, restore};
 pub use store::Store;
-pub use transfer::{rewrite_page, validate_page};
+pub use transfer::{Founded, rewrite_page, validate_page};
 pub use watch::{Keeps, Watch};

@@ -66,6 +66,8 @@ pub struct Parts {
     /// The groups whose marks of damage have been taken back since the last durable checkpoint, and which a crash would
     /// bring back. Each comes with the number of cuts that there had been by then.
     pub mended: Mutex<BTreeMap<GroupId, u64>>,
+    /// The age up to which the log is kept for a backup, in seconds.
+    pub least_log_age_s: AtomicU64,
     pub exports: Exports,
     pub indexer: Indexer,
     /// Wakes the maintenance thread.
@@ -101,6 +103,7 @@ impl Parts {
             retired: Mutex::default(),
             forgotten: Mutex::default(),
             mended: Mutex::default(),
+            least_log_age_s: AtomicU64::default(),
             exports: Exports::default(),
             indexer: Indexer::default(),
             maintenance: Alarm::default(),

@@ -29,7 +29,7 @@ use crate::{Cached, Error, Options, Reach, Result, Sizes, View, checkpoint, dive
 /// One node's data. The folder may stay locked until this and all its [`View`]s are dropped.
 pub struct Store {
     background: Background,
-    parts: Arc<Parts>,
+    pub(crate) parts: Arc<Parts>,
     blocks: Cache,
 }
 

@@ -11,8 +11,8 @@ use std::time::{Duration, Instant};
 
 use quorate_admission::{Class, Request};
 use quorate_entity::{Meter, Read, Reply};
-use quorate_protocol::{Disk, GroupId};
-use quorate_storage::{Error, Reach, Store};
+use quorate_protocol::{Answer, Disk, Footprint, Freshness, GroupId, IfAlone, ReadStamp, Tenant};
+use quorate_storage::{Error, Reach, Store, View};
 use serde::{Deserialize, Serialize};
 
 use crate::{AttemptError, Worker};
@@ -80,11 +80,29 @@ impl Worker {
         request: SurveyRequest,
         deadline: Instant,
     ) -> Result<Survey, AttemptError> {
+        let driver = self.driver(self.options().partition_of(*request.range.start()));
+        let deletions = driver.deletions();
+        let unsettled = self.pass_barrier(request.range.clone(), MAX_UNSETTLED, deadline).await?;
+        let (store, asked) =
+            (self.shared.store.clone(), Request::new(Class::LongRead, request.read.tenant()));
+        let survey =
+            self.run_in_background(asked.by(deadline), move |_| survey(&store, &request, &unsettled)).await?;
+        // A shard that has moved away and been deleted meanwhile would look empty.
+        (driver.deletions() == deletions).then_some(self.or_fail(survey)?).ok_or(AttemptError::Elsewhere)
+    }
+
+    /// Passes a barrier in a shard of this worker's, and returns the first `most` groups of the range whose copies on this
+    /// disk may lack a write that was acknowledged before this call.
+    pub async fn pass_barrier(
+        &self,
+        range: RangeInclusive<GroupId>,
+        most: usize,
+        deadline: Instant,
+    ) -> Result<BTreeSet<GroupId>, AttemptError> {
         self.check_in_service()?;
-        let first = *request.range.start();
+        let first = *range.start();
         let (driver, shard) =
             (self.driver(self.options().partition_of(first)), first.shard(self.options().protocol.shards));
-        let deletions = driver.deletions();
         let barrier =
             driver.act(|host, now| host.begin_barrier(now, shard)).ok_or(AttemptError::Elsewhere)?;
         let has_passed = || {
@@ -94,13 +112,45 @@ impl Worker {
         while !has_passed().ok_or(AttemptError::Elsewhere)? {
             tokio::time::sleep(LOOK_EVERY).await;
         }
-        let unsettled = driver.look(|host, _| host.unsettled(request.range.clone(), MAX_UNSETTLED));
-        let (store, asked) =
-            (self.shared.store.clone(), Request::new(Class::LongRead, request.read.tenant()));
-        let survey =
-            self.run_in_background(asked.by(deadline), move |_| survey(&store, &request, &unsettled)).await?;
-        // A shard that has moved away and been deleted meanwhile would look empty.
-        (driver.deletions() == deletions).then_some(self.or_fail(survey)?).ok_or(AttemptError::Elsewhere)
+        Ok(driver.look(|host, _| host.unsettled(range, most)))
+    }
+
+    /// A view of a group of this worker's that other replicas have confirmed. It is also current if the group is
+    /// `is_unsettled`. Otherwise it is only as new as this disk, and counts as no use of the group.
+    pub async fn confirmed_view(
+        &self,
+        group: GroupId,
+        is_unsettled: bool,
+        deadline: Instant,
+    ) -> Result<View, AttemptError> {
+        self.check_in_service()?;
+        let driver = self.driver(self.options().partition_of(group));
+        let copy = (driver.deletions(), driver.stops(group));
+        let readable = |answer| match answer {
+            Answer::Readable if (driver.deletions(), driver.stops(group)) == copy => Ok(()),
+            Answer::Readable => Err(AttemptError::Elsewhere),
+            refusal => Err(self.explain(group, refusal)),
+        };
+        if is_unsettled {
+            let (current, all) = (Freshness::Current, Footprint::Everything);
+            let reading = driver
+                .ask(None, |host, now, ticket| host.read(now, ticket, group, current, all, ReadStamp::NONE));
+            readable(reading.await)?;
+        }
+        let view = match self.shared.store.view(group, Reach::Memory) {
+            Err(Error::WouldBlock) => {
+                let (store, asked) =
+                    (self.shared.store.clone(), Request::new(Class::MediumRead, Tenant::default()));
+                self.run_in_background(asked.by(deadline), move |_| store.view(group, Reach::Disk)).await?
+            }
+            view => view,
+        };
+        let view = self.or_fail(view)?;
+        let slot = view.head().applied;
+        readable(
+            driver.ask(None, |host, now, ticket| host.confirm(now, ticket, group, slot, IfAlone::Wait)).await,
+        )?;
+        Ok(view)
     }
 }
 

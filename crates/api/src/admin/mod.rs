@@ -1,5 +1,6 @@
 //! The operator's endpoints, under `/admin`. Any node answers for the whole cluster, by asking the others.
 
+mod backup;
 mod cluster;
 mod diverged;
 mod group;
@@ -76,6 +77,7 @@ pub(crate) fn routes(node: &Arc<Node>) -> Router<Arc<Node>> {
         .route("/admin/diverged/{group}/keep", post(diverged::keep))
         .route("/admin/log/{group}", get(group::log))
         .route("/admin/indexes", get(index::list).post(index::change))
+        .merge(backup::routes())
         .merge(tokens::routes())
 }
 

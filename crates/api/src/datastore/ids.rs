@@ -32,8 +32,7 @@ pub(super) const COUNTED: i64 = 1 << 51;
 pub(super) const BLOCK: i64 = 1 << 20;
 /// How many blocks a salvage passes over. No id comes twice unless a cluster takes half as many, or has 32 salvages.
 const SALVAGE_STEP: i64 = 1 << 26;
-/// The group that holds the counter. No key hashes to it.
-const COUNTER: GroupId = GroupId(*b"quorate id count");
+const COUNTER: GroupId = quorate_node::ID_COUNTER_GROUP;
 /// How long to wait behind a call that is fetching a block.
 const MAX_WAIT_FOR_BLOCK: Duration = Duration::from_secs(1);
 /// How long fetching a block may take.

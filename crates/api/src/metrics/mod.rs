@@ -18,7 +18,10 @@ use quorate_node::Node;
 use quorate_protocol::{LinkReport, RegionId, ReplicaReport, ReplicaStatus, Report};
 use quorate_storage::DamageReport;
 
-pub async fn scrape(State(node): State<Arc<Node>>) -> impl IntoResponse {
+pub async fn scrape(
+    State(node): State<Arc<Node>>,
+    backups: axum::Extension<Arc<quorate_node::Backups>>,
+) -> impl IntoResponse {
     calls::register();
     let mut page = Page(String::new());
     let report = node.workers().report().await;
@@ -28,6 +31,8 @@ pub async fn scrape(State(node): State<Arc<Node>>) -> impl IntoResponse {
         tokio::task::spawn_blocking(move || asked.membership().kept_stores()).await.unwrap_or_default();
     page.one("kept_stores", "Damaged stores that are kept until this node has recovered.", kept.len());
     page.one("kept_store_bytes", "What those take.", kept.iter().map(|store| store.bytes).sum::<u64>());
+    let help = "For how long the backup has lacked acknowledged writes. NaN without one, and unless this node holds shard 0.";
+    page.one("backup_lag_seconds", help, backups.lag().map_or(f64::NAN, |lag| lag.as_secs_f64()));
     page.replicas(&report);
     page.work(&report);
     page.divergence(&report);

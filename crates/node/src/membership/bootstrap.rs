@@ -8,9 +8,10 @@
 //! `sim/src/model/creation.rs` checks these rules exhaustively.
 
 use bytes::Bytes;
+use quorate_backup::Origin;
 use quorate_cluster::{ClusterMap, FounderTicket, Member, Role, first_holder};
 use quorate_entity::Catalog;
-use quorate_protocol::{Batch, NodeId, Partition, Record, RegionId, ReplicaRecord, Saved, Stamp};
+use quorate_protocol::{Batch, NodeId, Partition, Record, RegionId, ReplicaRecord, Saved, Shard, Stamp};
 use quorate_storage::{Error, Store};
 use quorate_worker::Counter;
 
@@ -32,7 +33,7 @@ pub fn draw_ticket(store: &Store) -> Result<FounderTicket, Error> {
 /// The cluster that a configuration file proposes. It is nobody's map until the founders have agreed on it.
 pub(super) struct Plan {
     pub map: ClusterMap,
-    /// Covers the founders' names, regions and order, and the indexes. Addresses may differ between files.
+    /// Covers the founders' names, regions and order, the indexes and the backup to begin with. Addresses may differ between files.
     pub digest: [u8; 32],
 }
 
@@ -55,10 +56,15 @@ impl Plan {
             let catalog = text.and_then(|text| Catalog::from_yaml(&text).map_err(|error| error.to_string()));
             catalog.map_err(|error| format!("cannot use the indexes in {}: {error}", path.display()))
         });
-        let map = ClusterMap::new(members, cluster.shards, catalog.transpose()?.unwrap_or_default());
+        let mut map = ClusterMap::new(members, cluster.shards, catalog.transpose()?.unwrap_or_default());
+        if let Some(seed) = config.seed()? {
+            map.catalog.indexes.extend(seed.catalog.indexes);
+            map.sections.insert(Origin::SECTION.into(), seed.origin.encode());
+        }
         map.check_catalog()?;
         let founders: Vec<_> = map.members().map(|member| (member.id, &member.name)).collect();
-        let agreed = postcard::to_stdvec(&(founders, &map.catalog)).expect("names and indexes serialize");
+        let agreed = postcard::to_stdvec(&(founders, &map.catalog, &map.sections))
+            .expect("names and indexes serialize");
         Ok(Plan { digest: blake3::hash(&agreed).into(), map })
     }
 
@@ -89,6 +95,22 @@ pub fn create_alone(config: &Config, ticket: FounderTicket) -> Result<ClusterMap
     ClusterMap::decode(&Plan::of(config)?.seal([ticket]), config.cluster.shards)
 }
 
+fn is_unwritten(saved: &Saved) -> bool {
+    saved.stamp == Stamp::default() && saved.replicas.is_empty()
+}
+
+/// The shards whose replicas [`found_replicas`] is going to write.
+pub fn shards_to_found(map: &ClusterMap, me: NodeId, ticket: FounderTicket, saved: &[Saved]) -> Vec<Shard> {
+    let (founders, shards) = (&map.creation.tickets[me.region.index()], map.shards().count() as u16);
+    let is_founder = founders.get(usize::from(me.number)).is_some_and(|it| it.disk == ticket.disk);
+    let is_due = |&shard: &Shard| {
+        is_founder
+            && first_holder(shard, shards, founders.len()) == me.number
+            && is_unwritten(&saved[shard.partition(saved.len() as u16).index()])
+    };
+    map.shards().filter(is_due).collect()
+}
+
 /// Writes this node's replicas of the first map, if the map names its ticket and the store was never written.
 ///
 /// If the node has restarted since it handed in the ticket, the folder may be a copy from before the node
@@ -104,7 +126,6 @@ pub fn found_replicas(
     let founders = &map.creation.tickets;
     let Some(enlisted) = founders[me.region.index()].get(usize::from(me.number)) else { return Ok(()) };
     let (shards, partitions) = (map.shards().count() as u16, saved.len() as u16);
-    let is_unwritten = |saved: &Saved| saved.stamp == Stamp::default() && saved.replicas.is_empty();
     // A crash may have left only some of the partitions founded.
     let unwritten = Partition::all(partitions).zip(saved).filter(|(_, saved)| is_unwritten(saved));
     let mut founded = 0;

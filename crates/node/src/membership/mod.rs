@@ -29,7 +29,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 pub use addresses::{load_addresses, load_moves, save_addresses};
-pub use bootstrap::{create_alone, draw_ticket, found_replicas};
+pub use bootstrap::{create_alone, draw_ticket, found_replicas, shards_to_found};
 pub use create::{Created, create_cluster};
 pub use directory::{load_map, save_map};
 pub use epochs::load_salvage_order;
@@ -60,6 +60,9 @@ use crate::{Config, Error, Refused, Router, Standby};
 
 /// Marks a store whose node has been told of its retirement. A retired node is given no newer map.
 pub const RETIRED: &str = "retired";
+
+/// As in [`ClusterMap::sections`].
+pub type Sections = std::collections::BTreeMap<String, Vec<u8>>;
 
 /// The other parts of the node that membership uses.
 pub struct Parts {
@@ -152,6 +155,20 @@ impl Membership {
             if map.catalog.indexes.is_subset(&before.indexes) { Ok(()) } else { map.check_catalog() }
         };
         self.change_map(deadline, change_map).await
+    }
+
+    /// Changes the map's sections. `change` may be called more than once.
+    pub(crate) async fn change_sections(
+        &self,
+        change: impl Fn(&mut Sections) -> Result<(), String>,
+        deadline: Instant,
+    ) -> Result<(), Error> {
+        self.change_map(deadline, |map| change(&mut map.sections)).await
+    }
+
+    /// Whether no majority is in reach.
+    pub(crate) fn is_cut_off(&self) -> bool {
+        self.node.reachability.is_cut_off()
     }
 
     /// What this node knows of its disk's past.

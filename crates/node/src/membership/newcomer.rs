@@ -129,7 +129,7 @@ impl Newcomer<'_> {
         let (plan, me) = (Plan::of(self.config)?, &self.config.name);
         if plan.digest != digest {
             return Err(format!(
-                "{me} and {caller} were given different `founders` or `indexes`. Give every founder the \
+                "{me} and {caller} were given different `founders`, `indexes` or `restore_from`. Give every founder the \
                  same ones, in the same order, and restart those whose files you change"
             ));
         }

@@ -55,7 +55,7 @@ where
 
 impl Membership {
     /// The map, by a current read.
-    pub(super) async fn current_map(&self, deadline: Instant) -> Result<ClusterMap, Error> {
+    pub(crate) async fn current_map(&self, deadline: Instant) -> Result<ClusterMap, Error> {
         Ok(self.read_map(deadline).await?.0)
     }
 

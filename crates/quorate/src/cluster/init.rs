@@ -14,6 +14,9 @@ use toml::toml;
 use crate::cert::DEFAULT_DAYS;
 use crate::output::say;
 
+/// The file that names the backup which the founders begin with.
+const SEED: &str = "restore.json";
+
 /// Write the configuration files and certificates of a new cluster's first nodes
 #[derive(clap::Args)]
 pub struct Args {
@@ -39,6 +42,8 @@ pub struct Args {
     /// port can read and change all data
     #[arg(long)]
     open_clients: bool,
+    #[command(flatten)]
+    restore: crate::operator::backup::RestoreFrom,
 }
 
 #[derive(Clone)]
@@ -83,6 +88,7 @@ pub fn run(args: &Args) -> Result<()> {
     let quorum = Quorum::try_from(regions.len())
         .map_err(|why| anyhow!("these nodes are in {} regions, but {why}", regions.len()))?;
     let indexes = args.indexes.as_ref().map(|path| read_indexes(path)).transpose()?;
+    let seed = args.restore.seed()?.as_ref().map(serde_json::to_string).transpose()?;
 
     let cluster = toml! {
         id = (id.as_str())
@@ -94,14 +100,16 @@ pub fn run(args: &Args) -> Result<()> {
     let exposed = args.machines.iter().any(|machine| !machine.listen_ip().is_loopback());
     let root = (exposed && !args.no_tls && !args.open_clients).then(Hash::draw);
     let files = founders.iter().zip(&args.machines).map(|(founder, machine)| {
-        let text =
-            configure(args, founder, machine, cluster.clone(), root.as_ref().map(|root| root.1)).to_string();
+        let mut config = configure(args, founder, machine, cluster.clone(), root.as_ref().map(|root| root.1));
+        config.extend(seed.as_ref().map(|_| ("restore_from".into(), SEED.into())));
+        let text = config.to_string();
         Config::parse(&text, out).map(|_| (&founder.name, machine, text)).map_err(|problem| anyhow!(problem))
     });
     let files = files.collect::<Result<Vec<_>>>()?;
 
     fs::create_dir_all(out).with_context(|| format!("cannot make {}", out.display()))?;
     indexes.map(|text| fs::write(out.join("index.yaml"), text)).transpose()?;
+    seed.as_ref().map(|seed| quorate_lab::write_secret(&out.join(SEED), seed)).transpose()?;
     say!("Cluster {id}. Start these, each on its machine:")?;
     let insecure = if exposed && root.is_none() { " --insecure" } else { "" };
     if !args.no_tls {
@@ -119,6 +127,13 @@ pub fn run(args: &Args) -> Result<()> {
     say!("  quorate cluster create --config {}", out.join(format!("{}.toml", founders[0].name)).display())?;
     if !args.no_tls {
         say!("Keep {} off the nodes: it admits new members.", out.join("certs/ca.key").display())?;
+    }
+    if seed.is_some() {
+        let file = out.join(SEED);
+        say!(
+            "Each node then reads its part of the backup. {} has the secrets for that: delete it once all serve.",
+            file.display()
+        )?;
     }
     if quorum == Quorum::THREE {
         say!(

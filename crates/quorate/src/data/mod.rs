@@ -6,7 +6,8 @@ pub mod groups;
 pub mod import;
 pub mod log;
 mod notation;
-mod progress;
+pub mod progress;
+pub mod restore;
 mod tree;
 mod writer;
 

@@ -21,7 +21,10 @@ impl Progress {
     /// Says that so many entities are `done`, and what share of the work that is, if that is known.
     pub fn show(&mut self, done: &str, entities: u64, share: Option<f64>) {
         let percent = share.map(|share| format!(" ({:.0}%)", 100.0 * share.min(1.0))).unwrap_or_default();
-        let message = format!("{done} {} so far{percent}", count(entities));
+        self.say(format!("{done} {} so far{percent}", count(entities)));
+    }
+
+    pub fn say(&mut self, message: String) {
         if self.line.is_hidden() && self.logged.elapsed() >= LOG_EVERY {
             self.logged = Instant::now();
             remark!("{message}");

@@ -67,7 +67,13 @@ impl Writer<'_, '_> {
 
     /// Adds an operation, whose key must be valid. It waits while too many are under way.
     pub fn add(&mut self, operation: Operation) -> Result<()> {
-        let key = match &operation {
+        self.add_mutation(pb::Mutation { operation: Some(operation), ..Default::default() })
+    }
+
+    /// The same for a mutation that may have a base version. If that does not hold, it counts as written all the same.
+    pub fn add_mutation(&mut self, mutation: pb::Mutation) -> Result<()> {
+        let operation = mutation.operation.as_ref().context("a mutation has no operation")?;
+        let key = match operation {
             Operation::Delete(key) => key,
             Operation::Insert(entity) | Operation::Update(entity) | Operation::Upsert(entity) => {
                 entity.key.as_ref().context("an entity has no key")?
@@ -84,7 +90,6 @@ impl Writer<'_, '_> {
         self.open.groups.insert(hash(key, 1));
         self.open.bytes += operation.encoded_len();
         let database = key.partition_id.as_ref().map(|it| it.database_id.clone()).unwrap_or_default();
-        let mutation = pb::Mutation { operation: Some(operation), ..Default::default() };
         self.open.by_database.entry(database).or_default().push(mutation);
         let Batch { groups, bytes, .. } = &self.open;
         if self.open_keys.len() >= BATCH_ENTITIES || *bytes >= BATCH_BYTES || groups.len() >= BATCH_GROUPS {

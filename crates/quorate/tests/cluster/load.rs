@@ -73,6 +73,14 @@ impl Load {
         .await;
     }
 
+    /// The marks that have been acknowledged so far, for each tally from the first on.
+    pub fn acknowledged(&self) -> Vec<BTreeSet<i64>> {
+        self.tallies
+            .iter()
+            .map(|tally| tally.lock().unwrap().acknowledged.values().copied().collect())
+            .collect()
+    }
+
     /// Checks, for a while, that no write which begins from now on succeeds.
     pub async fn no_writes(&self) {
         self.tallies.iter().for_each(|tally| tally.lock().unwrap().epoch += 1);

@@ -2,6 +2,7 @@
 //!
 //! They wait for progress and never for a time, so a loaded machine makes them slow, not wrong.
 
+mod backups;
 mod bad_blocks;
 mod bad_input;
 mod bad_memory;

@@ -117,6 +117,7 @@ impl Memory {
             self.active.to_keep_aside.push(captured);
         }
         self.metadata.replicas.remove(&shard);
+        self.moved.remove(&shard);
         self.metadata.votes.retain(|group, _| !is_gone(group));
         self.metadata.damaged.retain(|group, _| !is_gone(group));
         self.metadata.left_behind.retain(|group| !is_gone(group));

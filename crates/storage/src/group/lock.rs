@@ -188,6 +188,7 @@ impl<'a> GroupLock<'a> {
             memory.listings.note_write(group, changed.as_ref());
             memory.metadata.drop_votes_through(group, state.head.applied);
             memory.active.touch(shard, group).state = Some(state);
+            memory.moved.get_mut(&shard).map(|moved| moved.insert(group));
             if state.is_damaged {
                 // The group's last sound record stays, in case it can be read again.
                 record = None;

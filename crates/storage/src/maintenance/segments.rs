@@ -76,7 +76,8 @@ impl Maintenance {
             }
             // If the log has filled only just now, the segments that must be spared have not been looked for.
             let total_bytes = if is_full { total_bytes } else { 0 };
-            match oldest.end > needed_from {
+            match oldest.end > needed_from || oldest.age().as_secs() < self.parts.least_log_age_s.load(SeqCst)
+            {
                 true => total_bytes > most_bytes + most_bytes.max(MIN_TRANSFER_BYTES),
                 false => total_bytes > most_bytes || (oldest.age() > most_age && may_expire()),
             }

@@ -21,7 +21,7 @@ use metadata::Metadata;
 use quick_cache::unsync::{Cache, DefaultLifecycle};
 use quorate_entity::Catalog;
 use quorate_protocol::{AcceptorState, Digest, GroupId, Shard};
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use crate::engine::layout::Generation;
@@ -92,6 +92,8 @@ pub struct Memory {
     pub metadata: Metadata,
     /// The groups that somebody is about to change, each with whether its shard has been forgotten meanwhile.
     pub locked: FxHashMap<GroupId, bool>,
+    /// For the shards that a backup follows, the groups whose states have been written since it last asked.
+    pub moved: FxHashMap<Shard, FxHashSet<GroupId>>,
     pub windows: Windows,
     /// This partition's own copy, so that workers share no reference count.
     pub catalog: Arc<Catalog>,
@@ -122,6 +124,7 @@ impl Memory {
             watches: Default::default(),
             metadata,
             locked: FxHashMap::default(),
+            moved: FxHashMap::default(),
             windows,
             catalog: Arc::default(),
         }

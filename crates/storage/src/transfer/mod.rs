@@ -1,10 +1,12 @@
 //! State transfer: a whole group, in pages, for a replica that is behind the trimmed log.
 
 pub mod export;
+mod founding;
 pub mod install;
 mod page;
 pub mod patch;
 
+pub use founding::Founded;
 use page::Content;
 use quorate_entity::{Corrupt, validate_row};
 use quorate_protocol::Page;

@@ -46,15 +46,15 @@ pub struct Args {
 
 /// Some whole lines of an export.
 #[derive(Default)]
-struct Chunk {
-    lines: Vec<u8>,
+pub struct Chunk {
+    pub lines: Vec<u8>,
     entities: u64,
     /// If it ends with a group: the position from which a scan gives all that follows.
     next: Option<u128>,
 }
 
 impl Chunk {
-    fn of(results: Vec<pb::EntityResult>) -> Result<Chunk> {
+    pub fn of(results: Vec<pb::EntityResult>) -> Result<Chunk> {
         let (form, mut lines) = (Form::of("Entity").expect("Datastore has entities"), Vec::new());
         for entity in results.iter().flat_map(|result| &result.entity) {
             form.write_json(&entity.encode_to_vec(), &mut lines)?;

@@ -1,0 +1,169 @@
+//! One backup as a whole: its label and its tallies.
+
+use object_store::PutMode;
+use serde::de::DeserializeOwned;
+
+use crate::bucket::Bucket;
+use crate::seal::{self, Seal};
+use crate::{Error, Label, Location, Result, Tally};
+
+const LABEL: &str = "label";
+
+/// Each tally is overwritten without a lock. There are two, so that a periodic one which began before
+/// `quorate backup wait` cannot take back what that has promised.
+#[derive(Clone, Copy)]
+pub enum TallyFile {
+    /// Written every few seconds.
+    Latest,
+    /// Written for `quorate backup wait`.
+    Awaited,
+}
+
+impl TallyFile {
+    const BOTH: [TallyFile; 2] = [TallyFile::Latest, TallyFile::Awaited];
+
+    fn name(self) -> &'static str {
+        match self {
+            TallyFile::Latest => "latest",
+            TallyFile::Awaited => "awaited",
+        }
+    }
+}
+
+impl Tally {
+    /// Whether every shard has a base, so that a cluster can be restored.
+    pub fn is_whole(&self) -> bool {
+        self.earliest.is_some()
+    }
+
+    /// All that two tallies of one backup say.
+    #[must_use]
+    pub fn merged(self, other: Tally) -> Tally {
+        let (older, mut newer) = if self.written <= other.written { (self, other) } else { (other, self) };
+        (newer.time, newer.earliest) = (newer.time.max(older.time), newer.earliest.max(older.earliest));
+        newer.ends.iter_mut().zip(older.ends).for_each(|(end, other)| *end = other.max(*end));
+        newer
+    }
+}
+
+/// A backup whose label has been read.
+pub struct Backup {
+    pub(crate) bucket: Bucket,
+    key: Option<[u8; 32]>,
+    label: Label,
+}
+
+fn key_check(id: u64, key: Option<&[u8; 32]>) -> Option<[u8; 32]> {
+    key.map(|key| blake3::keyed_hash(key, &id.to_le_bytes()).into())
+}
+
+fn read<T: DeserializeOwned>(bucket: &Bucket, name: &str, seal: &Seal) -> Result<Option<T>> {
+    let decode = |bytes: bytes::Bytes| match seal.first_part(&bytes) {
+        Ok(_) if seal::end_of_first_part(&bytes) != Ok(bytes.len()) => Err(seal::BROKEN),
+        value => value,
+    };
+    bucket.get(name)?.map(decode).transpose().map_err(|problem| bucket.damaged(name, problem))
+}
+
+fn read_label(bucket: &Bucket) -> Result<Option<Label>> {
+    read(bucket, LABEL, &Seal::new(0, None, LABEL))
+}
+
+impl Backup {
+    /// Opens the backup at a location, which must have the right key.
+    pub fn open(location: &Location) -> Result<Backup> {
+        let bucket = Bucket::open(location)?;
+        let missing = || bucket.damaged(LABEL, "is missing, so there is no backup at that URL");
+        let label = read_label(&bucket)?.ok_or_else(missing)?;
+        let why = match (label.key_check, key_check(label.id, location.key.as_ref())) {
+            (needed, given) if needed == given => return Ok(Backup { bucket, key: location.key, label }),
+            (_, None) => "says that it is encrypted. Give its key with --key-file",
+            (None, _) => "says that it is not encrypted. Leave out --key-file",
+            _ => "says that it is encrypted with another key than that in --key-file",
+        };
+        Err(Error::Refused(format!("the backup's file {}/{LABEL} {why}", bucket.url)))
+    }
+
+    /// Begins a cluster's backup at a location, or opens the one that this cluster has begun there before.
+    pub fn open_or_begin(location: &Location, cluster: u128, name: &str, shards: u16) -> Result<Backup> {
+        let bucket = Bucket::open(location)?;
+        if read_label(&bucket)?.is_none() {
+            if bucket.get(TallyFile::Latest.name())?.is_some() {
+                return Err(
+                    bucket.damaged(LABEL, "is missing, but other files are there. Choose another URL")
+                );
+            }
+            let id = rand::random();
+            let label = Label {
+                id,
+                cluster,
+                name: name.into(),
+                shards,
+                key_check: key_check(id, location.key.as_ref()),
+            };
+            let file = bytes::Bytes::from(Seal::new(0, None, LABEL).begin(&label));
+            let create = || match bucket.put(LABEL, vec![file.clone()], PutMode::Create) {
+                Err(Error::Rival(_)) => Ok(false),
+                created => created.map(|()| true),
+            };
+            if create()? && create()? {
+                bucket.delete("", [LABEL.into()].into_iter())?;
+                let why = "overwrites a file although it was told not to (If-None-Match), so a backup is not safe there";
+                return Err(Error::Refused(format!("the server of {} {why}", bucket.url)));
+            }
+        }
+        let backup = Backup::open(location)?;
+        if backup.label.cluster != cluster {
+            return Err(backup.foreign("Choose another URL"));
+        }
+        for file in TallyFile::BOTH {
+            // A tally is only a summary, which the next rounds make again.
+            if matches!(backup.tally_in(file), Err(Error::Damaged { .. })) {
+                backup.put_tally(file, &Tally { ends: vec![0; shards.into()], ..Tally::default() })?;
+            }
+        }
+        Ok(backup)
+    }
+
+    /// The refusal of a backup that is not this cluster's.
+    pub fn foreign(&self, advice: &str) -> Error {
+        let (url, name) = (&self.bucket.url, &self.label.name);
+        Error::Refused(format!(
+            "the backup's file {url}/{LABEL} says that it belongs to another cluster, named {name}. {advice}"
+        ))
+    }
+
+    /// Fails unless the location still has the backup with this id. A folder that is not shared, or has been emptied, has not.
+    pub fn check_id(&self, id: u64) -> Result<()> {
+        match read_label(&self.bucket)? {
+            Some(label) if label.id == id && self.label.id == id => Ok(()),
+            Some(_) => Err(self.bucket.damaged(LABEL, "belongs to another backup")),
+            None => Err(self.bucket.damaged(LABEL, "is missing")),
+        }
+    }
+
+    /// Which backup this is.
+    pub fn label(&self) -> &Label {
+        &self.label
+    }
+
+    pub(crate) fn seal(&self, name: &str) -> Seal {
+        Seal::new(self.label.id, self.key.as_ref(), name)
+    }
+
+    /// One of the tallies.
+    pub fn tally_in(&self, file: TallyFile) -> Result<Tally> {
+        let tally = read(&self.bucket, file.name(), &self.seal(file.name()))?;
+        tally.ok_or_else(|| self.bucket.damaged(file.name(), "is missing"))
+    }
+
+    /// What both tallies say.
+    pub fn tally(&self) -> Result<Tally> {
+        Ok(self.tally_in(TallyFile::Latest)?.merged(self.tally_in(TallyFile::Awaited)?))
+    }
+
+    /// Overwrites a tally.
+    pub fn put_tally(&self, file: TallyFile, tally: &Tally) -> Result<()> {
+        self.bucket.put(file.name(), vec![self.seal(file.name()).begin(tally).into()], PutMode::Overwrite)
+    }
+}

@@ -1,0 +1,171 @@
+//! The stored types, all in postcard. Like every stored type they are never edited: see `docs/formats.md`.
+//!
+//! Transactions over several groups need no new file. Their entries name the slots that they rest on, and an [`Index`]
+//! says how far each group has got, which is what extending a restore point takes. Anything else is a new kind of [`Piece`].
+
+use bytes::Bytes;
+use quorate_entity::Catalog;
+use quorate_protocol::{Digest, Entry, GroupId, Slot};
+use quorate_storage::Milestone;
+use serde::{Deserialize, Serialize};
+
+use crate::{Location, Point};
+
+/// Says which backup this is. It is the only file that is never encrypted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Label {
+    /// A random number, on which the checksums of all other files depend.
+    pub id: u64,
+    /// The cluster's random identity.
+    pub cluster: u128,
+    /// The cluster's name.
+    pub name: String,
+    /// The cluster's number of shards.
+    pub shards: u16,
+    /// A hash of the key, if the backup is encrypted.
+    pub key_check: Option<[u8; 32]>,
+}
+
+/// How far the whole backup had got at some moment. It may have got further since.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tally {
+    /// Every write that was acknowledged before this time is in the backup, once it [is whole](Tally::is_whole).
+    pub time: u64,
+    /// The earliest time that can be restored, if every shard has a base.
+    pub earliest: Option<u64>,
+    /// For each shard, the number of its last increment, or zero.
+    pub ends: Vec<u64>,
+    /// The declared indexes.
+    pub catalog: Catalog,
+    /// When it was written.
+    pub written: u64,
+    /// The name of the node that wrote it.
+    pub author: String,
+    /// Why some shard is not getting on.
+    pub trouble: Option<String>,
+}
+
+/// The first part of an increment. It has a seal of its own, and so has each block after it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Index {
+    pub chapter: Chapter,
+    /// The [`Chapter::id`] of the increment before.
+    pub previous: u64,
+    /// The length of each block. A block is some pairs of a group and a [`Piece`], compressed.
+    pub blocks: Vec<u32>,
+    /// The groups of each block, in the order of the blocks.
+    pub listings: Vec<Listing>,
+}
+
+/// What a shard's increments amount to, up to one of them.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Chapter {
+    /// A random number that names this increment.
+    pub id: u64,
+    /// They have every write that was acknowledged before this time, but for groups that a first sweep has yet to reach.
+    pub time: u64,
+    /// The bases that are kept, oldest first.
+    pub bases: Vec<Base>,
+    pub sweep: Option<Sweep>,
+    /// The bytes of the increments since the last base.
+    pub later_bytes: u64,
+}
+
+/// A finished sweep.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Base {
+    /// The number of its first increment.
+    pub first: u64,
+    /// The earliest time that can be read from it: no image is of a later version.
+    pub time: u64,
+    /// The bytes of its increments.
+    pub bytes: u64,
+}
+
+/// A sweep that is under way.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Sweep {
+    pub base: Base,
+    /// The groups from this one on have no image yet.
+    pub next: GroupId,
+    /// Earlier increments say nothing of those groups.
+    pub is_first: bool,
+}
+
+/// Says that a block has pieces of a group.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Listing {
+    pub group: GroupId,
+    pub block: u32,
+    /// The slot and the digest that they lead to, unless they are only the beginning of an image.
+    pub tip: Option<(Slot, Digest)>,
+}
+
+/// Something about one group. All of it has been confirmed by a majority.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Piece {
+    /// The entries of the slots from `first` on, and the group's digest after them.
+    Run { first: Slot, entries: Vec<Entry>, digest: Digest },
+    /// Begins an image. An image that has no end counts for nothing.
+    ImageStart,
+    /// Some of an image's replicated rows, in order.
+    ImageRows(Vec<(Bytes, Bytes)>),
+    /// Ends an image. Unless `gap_after` is zero, it stands in for entries that no replica had, and the pieces
+    /// before it are known to be complete only up to that time.
+    ImageEnd { milestone: Milestone, gap_after: u64 },
+}
+
+/// The section of the cluster's map that says where the running backup goes.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings {
+    /// Where it is, with the secrets that it needs.
+    pub location: Location,
+    /// The [`Label::id`] that must be found there.
+    pub id: u64,
+    /// The cluster that has started it, and the data folder of `quorate serve`. A copy of either has these settings too,
+    /// and must not write there.
+    pub owner: (u128, String),
+    /// When it was last started.
+    pub started: u64,
+    /// For how many seconds every moment stays restorable.
+    pub retention_s: u64,
+    /// How many bytes of images a node may read in a second.
+    pub pace: u64,
+}
+
+/// The section of the cluster's map that says which backup the cluster was created from.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    /// That backup's label.
+    pub label: Label,
+    /// What was taken from it.
+    pub point: Point,
+}
+
+macro_rules! section {
+    ($type:ident, $name:literal) => {
+        impl $type {
+            /// Its name among the map's sections.
+            pub const SECTION: &str = $name;
+
+            /// The section's bytes.
+            pub fn encode(&self) -> Vec<u8> {
+                postcard::to_stdvec(&(crate::seal::FORMAT, self)).expect("it is plain data")
+            }
+
+            /// Finds it among the sections of a map.
+            pub fn find(
+                sections: &std::collections::BTreeMap<String, Vec<u8>>,
+            ) -> crate::Result<Option<Self>> {
+                let decode = |bytes: &Vec<u8>| match postcard::from_bytes(bytes) {
+                    Ok((crate::seal::FORMAT, section)) => Ok(section),
+                    _ => Err(crate::Error::Refused(format!("the map's {:?} is from a newer release", $name))),
+                };
+                sections.get($name).map(decode).transpose()
+            }
+        }
+    };
+}
+
+section!(Settings, "backup");
+section!(Origin, "origin");

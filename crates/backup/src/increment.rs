@@ -1,0 +1,166 @@
+//! One increment's file: filling it, and reading its index and its blocks.
+
+use std::collections::BTreeMap;
+use std::ops::{Range, RangeInclusive};
+
+use bytes::Bytes;
+use futures_util::{StreamExt, stream};
+use quorate_protocol::{Digest, GroupId, Shard, Slot};
+
+use crate::bucket::block_on;
+use crate::format::{Index, Listing, Piece};
+use crate::seal::{self, Seal};
+use crate::{Backup, Error, Result};
+
+/// Reading one group reads a block of each increment that has it.
+pub const BLOCK_BYTES: usize = 128 << 10;
+/// Most indexes are shorter, and so take one request.
+const FIRST_READ_BYTES: u64 = 32 << 10;
+const READS_AT_ONCE: usize = 32;
+
+pub fn folder(shard: Shard) -> String {
+    format!("shards/{:05}", shard.0)
+}
+
+pub fn name(shard: Shard, number: u64) -> String {
+    format!("{}/{number:010}", folder(shard))
+}
+
+/// A block's seal also depends on which of the rivals for the file's name has made it.
+fn part(id: u64, block: usize) -> u64 {
+    id.wrapping_add(block as u64)
+}
+
+/// An increment while it is filled.
+pub struct Filling {
+    seal: Seal,
+    pub id: u64,
+    open: Vec<u8>,
+    blocks: Vec<Bytes>,
+    pub listings: Vec<Listing>,
+    /// Before compression.
+    pub bytes: usize,
+}
+
+impl Filling {
+    pub fn new(seal: Seal) -> Filling {
+        Filling {
+            seal,
+            id: rand::random(),
+            open: Vec::new(),
+            blocks: Vec::new(),
+            listings: Vec::new(),
+            bytes: 0,
+        }
+    }
+
+    pub fn add(&mut self, group: GroupId, piece: &Piece, tip: Option<(Slot, Digest)>) {
+        let (block, before) = (self.blocks.len() as u32, self.open.len());
+        self.listings.pop_if(|last| {
+            (last.group, last.block) == (group, block) && (tip.is_some() || last.tip.is_none())
+        });
+        self.listings.push(Listing { group, block, tip });
+        postcard::to_io(&(group, piece), &mut self.open).expect("a piece is plain data");
+        self.bytes += self.open.len() - before;
+        if self.open.len() >= BLOCK_BYTES {
+            self.close_block();
+        }
+    }
+
+    fn close_block(&mut self) {
+        if !self.open.is_empty() {
+            let packed = lz4_flex::block::compress_prepend_size(&self.open);
+            self.blocks.push(self.seal.close(part(self.id, self.blocks.len()), packed).into());
+            self.open.clear();
+        }
+    }
+
+    /// Completes the index, and returns the parts of the file.
+    pub fn finish(mut self, index: &mut Index) -> Vec<Bytes> {
+        self.close_block();
+        (index.chapter.id, index.listings) = (self.id, self.listings);
+        index.blocks = self.blocks.iter().map(|block| block.len() as u32).collect();
+        [self.seal.begin(index).into()].into_iter().chain(self.blocks).collect()
+    }
+}
+
+/// An increment whose index has been read.
+pub struct Increment {
+    pub name: String,
+    pub index: Index,
+    /// Where each block begins, and then where the file ends.
+    offsets: Vec<u64>,
+}
+
+impl Increment {
+    /// Reads the index of an increment. `sizes` has the size of each file of the shard.
+    pub async fn read(
+        backup: &Backup,
+        shard: Shard,
+        number: u64,
+        sizes: &BTreeMap<u64, u64>,
+    ) -> Result<Increment> {
+        let name = name(shard, number);
+        let damaged = |problem| backup.bucket.damaged(&name, problem);
+        let size = *sizes.get(&number).ok_or_else(|| damaged("is missing"))?;
+        let read = async |end: u64| match end.min(size) {
+            0 => Ok::<_, Error>(Bytes::new()),
+            end => Ok(backup.bucket.get_ranges(&name, &[Range { start: 0, end }]).await?.remove(0)),
+        };
+        let mut bytes = read(FIRST_READ_BYTES).await?;
+        let end = seal::end_of_first_part(&bytes).map_err(damaged)?;
+        if end > bytes.len() {
+            bytes = read(end as u64).await?;
+        }
+        let index: Index = backup.seal(&name).first_part(&bytes).map_err(damaged)?;
+        let mut offsets = vec![end as u64];
+        index.blocks.iter().for_each(|&length| offsets.push(offsets[offsets.len() - 1] + u64::from(length)));
+        match offsets[offsets.len() - 1] {
+            written if written == size => Ok(Increment { name, index, offsets }),
+            written => {
+                Err(backup.bucket.damaged(&name, format!("has {size} bytes, and was written with {written}")))
+            }
+        }
+    }
+
+    /// Hands these increments to `take` in order, until it returns false. Each must continue the one before.
+    pub fn read_each(
+        backup: &Backup,
+        shard: Shard,
+        numbers: RangeInclusive<u64>,
+        sizes: &BTreeMap<u64, u64>,
+        mut take: impl FnMut(Increment) -> bool,
+    ) -> Result<()> {
+        let reading = stream::iter(numbers).map(|number| Increment::read(backup, shard, number, sizes));
+        let (mut reading, mut previous) = (reading.buffered(READS_AT_ONCE), None);
+        while let Some(increment) = block_on(reading.next()).transpose()? {
+            if previous.replace(increment.index.chapter.id).is_some_and(|id| id != increment.index.previous) {
+                return Err(backup.bucket.damaged(&increment.name, "does not continue the file before it"));
+            }
+            if !take(increment) {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn range_of(&self, block: u32) -> Range<u64> {
+        self.offsets[block as usize]..self.offsets[block as usize + 1]
+    }
+
+    /// The pieces in the bytes of one of its blocks.
+    pub fn decode(&self, backup: &Backup, block: u32, sealed: &[u8]) -> Result<Vec<(GroupId, Piece)>> {
+        let damaged = |problem| backup.bucket.damaged(&self.name, problem);
+        let packed = backup.seal(&self.name).open(part(self.index.chapter.id, block as usize), sealed);
+        let plain = packed.and_then(|packed| lz4_flex::block::decompress_size_prepended(&packed).ok());
+        let plain = plain.ok_or_else(|| damaged(seal::BROKEN))?;
+        let (mut rest, mut pieces) = (&plain[..], Vec::new());
+        while !rest.is_empty() {
+            let (piece, after) =
+                postcard::take_from_bytes(rest).map_err(|_| damaged("is from a newer release"))?;
+            pieces.push(piece);
+            rest = after;
+        }
+        Ok(pieces)
+    }
+}

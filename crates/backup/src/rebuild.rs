@@ -1,0 +1,113 @@
+//! Making one group's state at some time out of its pieces.
+
+use bytes::Bytes;
+use quorate_entity::{MemoryRows, is_entity, version_of};
+use quorate_protocol::{GroupId, Slot};
+use quorate_storage::{Milestone, Replay};
+
+use crate::format::Piece;
+use crate::show_time;
+
+/// A group as a backup has it.
+pub struct Restored {
+    /// The group.
+    pub group: GroupId,
+    /// The version of its last commit.
+    pub version: u64,
+    /// The key of each entity's row and its encoded `EntityResult`, in the order of the keys.
+    pub entities: Vec<(Vec<u8>, Bytes)>,
+}
+
+/// Why a piece cannot be used.
+pub enum Flaw {
+    /// Its file is at fault, for this reason.
+    Wrong(String),
+    /// The backup does not know the group's state at that time.
+    Gap(String),
+}
+
+/// Is given a group's pieces in order, from the beginning of a base on.
+pub struct Rebuild {
+    group: GroupId,
+    time: u64,
+    /// It is `None` before the group's first image or first slot.
+    state: Option<Replay<MemoryRows>>,
+    image: Vec<(Vec<u8>, Bytes)>,
+    /// All further pieces are of later times.
+    is_done: bool,
+    /// Entries have been passed over, for which a sweep's image must follow.
+    lacks_image: bool,
+}
+
+impl Rebuild {
+    pub fn new(group: GroupId, time: u64) -> Rebuild {
+        Rebuild { group, time, state: None, image: Vec::new(), is_done: false, lacks_image: false }
+    }
+
+    pub fn add(&mut self, piece: Piece) -> Result<(), Flaw> {
+        let group = self.group;
+        let wrong =
+            |what: &dyn std::fmt::Display| Flaw::Wrong(format!("cannot be used for group {group}: {what}"));
+        match piece {
+            _ if self.is_done => {}
+            Piece::ImageStart => self.image.clear(),
+            Piece::ImageRows(rows) => self.image.extend(rows.into_iter().map(|(key, row)| (key.into(), row))),
+            Piece::ImageEnd { milestone, gap_after } => {
+                let rows = MemoryRows(self.image.drain(..).collect());
+                let version = version_of(&rows).map_err(|error| wrong(&error))?.unwrap_or(0);
+                // After a salvage, a later image may have an earlier version.
+                self.is_done = gap_after >= self.time && !self.lacks_image;
+                if !self.is_done && version > self.time {
+                    let (before, after) = (show_time(gap_after), show_time(version));
+                    return Err(Flaw::Gap(format!(
+                        "the backup lacks the history of group {group} between {before} and {after}. Choose a --time outside that"
+                    )));
+                }
+                if !self.is_done {
+                    (self.state, self.lacks_image) = (Some(Replay::new(rows, milestone)), false);
+                }
+            }
+            Piece::Run { first, .. } if self.state.is_none() && first != Slot(1) => self.lacks_image = true,
+            Piece::Run { first, entries, digest } => {
+                let state = self
+                    .state
+                    .get_or_insert_with(|| Replay::new(MemoryRows::default(), Milestone::default()));
+                if state.position().0.next() != first {
+                    return Err(wrong(&format!(
+                        "its slot {} does not follow slot {}",
+                        first.0,
+                        state.position().0.0
+                    )));
+                }
+                for entry in &entries {
+                    if state.advance(entry, self.time).map_err(|error| wrong(&error.cause()))?.is_break() {
+                        self.is_done = true;
+                        return Ok(());
+                    }
+                }
+                if state.position().1 != digest {
+                    return Err(wrong(&"its entries now give another result than they gave in the cluster"));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The group, unless it had no entities at that time.
+    pub fn finish(self) -> Result<Option<Restored>, Flaw> {
+        let unusable = |what: &str| Flaw::Wrong(format!("has group {}, but {what}", self.group));
+        let Some(state) = self.state else {
+            return if self.lacks_image { Err(unusable("its base has no image of that")) } else { Ok(None) };
+        };
+        let version = version_of(&state);
+        let version = version.map_err(|_| unusable("its head makes no sense"))?;
+        let (mut rows, changes) = state.into_parts();
+        rows.write(changes);
+        let entities = Vec::from_iter(rows.0.into_iter().filter(|(key, _)| is_entity(key)));
+        Ok(version.filter(|_| !entities.is_empty()).map(|version| Restored {
+            group: self.group,
+            version,
+            entities,
+        }))
+    }
+}

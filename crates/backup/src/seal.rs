@@ -1,0 +1,83 @@
+//! What protects each part of a file: a checksum, or AES-256-GCM.
+//!
+//! A file is [`MAGIC`], the format, the length of its first part in four bytes, and its parts. Each part's seal depends on
+//! the backup's id, the file's name and a number for the part. So a file that has been renamed, or comes from another
+//! backup, fails just as a damaged one does.
+
+use ring::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
+
+const MAGIC: &[u8] = b"quorate backup\n";
+/// The format of the files, and of the map's sections.
+pub const FORMAT: u8 = 1;
+/// The bytes before a file's first part.
+pub const PREAMBLE_BYTES: usize = MAGIC.len() + 5;
+/// What is said of a file whose seal is broken.
+pub const BROKEN: &str = "is damaged, or belongs to another backup";
+
+/// The seal of one file.
+pub enum Seal {
+    Checksum(u64),
+    Cipher(Box<LessSafeKey>),
+}
+
+impl Seal {
+    pub fn new(backup: u64, key: Option<&[u8; 32]>, name: &str) -> Seal {
+        let Some(key) = key else { return Seal::Checksum(xxh3_64_with_seed(name.as_bytes(), backup)) };
+        let own = blake3::keyed_hash(key, &[&backup.to_le_bytes(), name.as_bytes()].concat());
+        let key = UnboundKey::new(&AES_256_GCM, own.as_bytes()).expect("the key has 32 bytes");
+        Seal::Cipher(Box::new(LessSafeKey::new(key)))
+    }
+
+    pub fn close(&self, part: u64, mut bytes: Vec<u8>) -> Vec<u8> {
+        match self {
+            Seal::Checksum(seed) => bytes.extend(xxh3_128_with_seed(&bytes, seed ^ part).to_le_bytes()),
+            Seal::Cipher(key) => {
+                let (nonce, part) = (rand::random::<[u8; NONCE_LEN]>(), Aad::from(part.to_le_bytes()));
+                key.seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), part, &mut bytes)
+                    .expect("a part is far below the cipher's limit");
+                bytes.extend(nonce);
+            }
+        }
+        bytes
+    }
+
+    pub fn open(&self, part: u64, sealed: &[u8]) -> Option<Vec<u8>> {
+        match self {
+            Seal::Checksum(seed) => {
+                let (bytes, checksum) = sealed.split_last_chunk()?;
+                (xxh3_128_with_seed(bytes, seed ^ part).to_le_bytes() == *checksum).then(|| bytes.to_vec())
+            }
+            Seal::Cipher(key) => {
+                let (bytes, &nonce) = sealed.split_last_chunk()?;
+                let (mut bytes, part) = (bytes.to_vec(), Aad::from(part.to_le_bytes()));
+                let length =
+                    key.open_in_place(Nonce::assume_unique_for_key(nonce), part, &mut bytes).ok()?.len();
+                bytes.truncate(length);
+                Some(bytes)
+            }
+        }
+    }
+
+    /// The beginning of a file whose first part is this value.
+    pub fn begin(&self, value: &impl serde::Serialize) -> Vec<u8> {
+        let part = self.close(0, postcard::to_stdvec(value).expect("it is plain data"));
+        let length = u32::try_from(part.len()).expect("an index is far below 4 GB");
+        [MAGIC, &[FORMAT], &length.to_le_bytes(), &part].concat()
+    }
+
+    /// The value in the first part of a file, which `bytes` must hold whole.
+    pub fn first_part<T: serde::de::DeserializeOwned>(&self, bytes: &[u8]) -> Result<T, &'static str> {
+        let part = bytes.get(PREAMBLE_BYTES..end_of_first_part(bytes)?).ok_or("is cut short, or damaged")?;
+        postcard::from_bytes(&self.open(0, part).ok_or(BROKEN)?).map_err(|_| "is from a newer release")
+    }
+}
+
+/// Where the first part ends, in a file that begins with these bytes.
+pub fn end_of_first_part(bytes: &[u8]) -> Result<usize, &'static str> {
+    match bytes.strip_prefix(MAGIC) {
+        Some(&[FORMAT, a, b, c, d, ..]) => Ok(PREAMBLE_BYTES + u32::from_le_bytes([a, b, c, d]) as usize),
+        Some([format, ..]) if *format > FORMAT => Err("is from a newer release, or damaged"),
+        _ => Err("is damaged, or was not written by Quorate"),
+    }
+}

@@ -1,0 +1,223 @@
+//! What the tests share. A round here stands in for a node's, and sweeps only a few groups.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+use std::path::Path;
+use std::sync::{Arc, Mutex};
+
+use bytes::Bytes;
+use quorate_backup::{Backup, Chain, Location, Point, Restored, Result, Saving, Tally, TallyFile};
+use quorate_entity::pb::key::{PathElement, path_element::IdType};
+use quorate_entity::pb::mutation::Operation;
+use quorate_entity::pb::property_transform::TransformType;
+use quorate_entity::pb::value::ValueType;
+use quorate_entity::{Catalog, Commit, MemoryRows, Mutation, ReadSet, Scope, Window, is_entity, pb};
+use quorate_protocol::{Disk, Effort, Entry, GroupId, Shard, Slot, Txn, TxnId};
+use quorate_storage::{NOWHERE, Options, Reach, Store};
+use tempfile::TempDir;
+
+const SHARDS: u16 = 2;
+const USERS: i64 = 9;
+const SWEPT_IN_A_ROUND: usize = 2;
+
+/// The entities of each group that has any.
+pub type Groups = BTreeMap<GroupId, Vec<(Vec<u8>, Bytes)>>;
+
+pub struct World {
+    pub rng: fastrand::Rng,
+    pub location: Location,
+    pub backup: Arc<Backup>,
+    dir: TempDir,
+    store: Store,
+    chains: BTreeMap<Shard, Chain>,
+    /// Each transaction is stamped one later than the one before.
+    now: u64,
+    log: Vec<(u64, GroupId, Txn)>,
+}
+
+fn new_store() -> Store {
+    Store::open(Path::new(NOWHERE), &Options { shards: SHARDS, partitions: 1, cache_bytes: 16 << 20 })
+        .unwrap()
+        .0
+}
+
+fn key(user: i64, message: Option<i64>) -> pb::Key {
+    let element = |kind: &str, id| PathElement { kind: kind.into(), id_type: Some(IdType::Id(id)) };
+    let path = [element("User", user)].into_iter().chain(message.map(|id| element("Message", id)));
+    pb::Key { partition_id: None, path: path.collect() }
+}
+
+fn value(value: ValueType) -> pb::Value {
+    pb::Value { value_type: Some(value), exclude_from_indexes: true, meaning: 0 }
+}
+
+impl World {
+    pub fn new(seed: u64, key: Option<&[u8]>) -> World {
+        let dir = TempDir::new().unwrap();
+        let location = Location::new(&format!("file://{}", dir.path().display()), key).unwrap();
+        let backup = Arc::new(Backup::open_or_begin(&location, 1, "test", SHARDS).unwrap());
+        let (rng, chains, log) = (fastrand::Rng::with_seed(seed), BTreeMap::new(), Vec::new());
+        World { rng, location, backup, dir, store: new_store(), chains, now: 1000, log }
+    }
+
+    pub fn folder(&self) -> &Path {
+        self.dir.path()
+    }
+
+    /// Applies so many entries, of up to three transactions. Some of those are refused.
+    pub fn write(&mut self, entries: usize) {
+        for _ in 0..entries {
+            let user = self.rng.i64(1..=USERS);
+            let txns = Vec::from_iter((0..self.rng.usize(1..4)).map(|_| self.transaction(user)));
+            let entry = Entry { txns: txns.iter().map(|(_, txn)| txn.clone()).collect(), ..Entry::default() };
+            let head = self.store.load(txns[0].0).unwrap().head.after(&entry);
+            self.store.apply(txns[0].0, &[entry], head).unwrap();
+        }
+    }
+
+    fn transaction(&mut self, user: i64) -> (GroupId, Txn) {
+        let message = key(user, Some(self.rng.i64(1..8)));
+        // One mailbox takes several blocks.
+        let body = vec![self.rng.u8(..); if user == 1 { 60_000 } else { self.rng.usize(..100) }];
+        let properties = [("body".into(), value(ValueType::BlobValue(body.into())))].into();
+        let entity = pb::Entity { key: Some(message.clone()), properties };
+        let operation = match self.rng.u8(..4) {
+            0 => Operation::Delete(message),
+            1 => Operation::Insert(entity),
+            _ => Operation::Upsert(entity),
+        };
+        let increment = Some(TransformType::Increment(value(ValueType::IntegerValue(1))));
+        let count = pb::Mutation {
+            operation: Some(Operation::Upsert(pb::Entity {
+                key: Some(key(user, None)),
+                ..Default::default()
+            })),
+            property_mask: Some(pb::PropertyMask::default()),
+            property_transforms: vec![pb::PropertyTransform {
+                property: "n".into(),
+                transform_type: increment,
+            }],
+            ..Default::default()
+        };
+        let mutations = [count, pb::Mutation { operation: Some(operation), ..Default::default() }];
+        let mutations = mutations.map(|it| Mutation::new(Scope::new("p", "").unwrap(), it, || 0).unwrap());
+        self.now += 1;
+        let (group, id) = (mutations[0].group, TxnId(self.rng.u128(..).to_be_bytes()));
+        let txn = Commit::new(id, self.now, self.now, ReadSet::default(), mutations.into()).into_txn();
+        self.log.push((self.now, group, txn.clone()));
+        (group, txn)
+    }
+
+    /// Executes the transactions up to that time one by one, with no store.
+    pub fn model_at(&self, time: u64) -> Groups {
+        let mut groups = BTreeMap::<GroupId, MemoryRows>::new();
+        for (stamp, group, txn) in self.log.iter().filter(|(stamp, ..)| *stamp <= time) {
+            let (rows, entry) = (
+                groups.entry(*group).or_default(),
+                [Entry { txns: [txn.clone()].into(), ..Entry::default() }],
+            );
+            let applied = quorate_entity::apply(
+                rows,
+                &Catalog::default(),
+                Slot(*stamp),
+                &entry,
+                Effort::Long,
+                &mut Window::default(),
+            );
+            rows.write(applied.unwrap().changes);
+        }
+        let entities = |rows: MemoryRows| rows.0.into_iter().filter(|(key, _)| is_entity(key)).collect();
+        groups.into_iter().map(|(group, rows)| (group, entities(rows))).collect()
+    }
+
+    fn groups(&self, shard: Shard) -> Vec<GroupId> {
+        let ((first, last), mut groups) = (shard.bounds(SHARDS), Vec::new());
+        let mut note = |group, _, _| {
+            groups.push(group);
+            ControlFlow::Continue(())
+        };
+        self.store.scan(first, last, &mut note).unwrap();
+        groups
+    }
+
+    pub fn move_to_a_replica_without_the_log(&mut self) {
+        let other = new_store();
+        for group in (0..SHARDS).flat_map(|shard| self.groups(Shard(shard))) {
+            other.install(group, &self.store.export(group, None).unwrap().unwrap()).unwrap();
+        }
+        self.store = other;
+    }
+
+    pub fn forget_chains(&mut self) {
+        self.chains.clear();
+    }
+
+    pub fn round_of(&self, chain: &mut Chain, shard: Shard, horizon: u64) -> Result<()> {
+        chain.tidy(horizon)?;
+        let (mut draft, groups) = (chain.draft(0), self.groups(shard));
+        let swept =
+            draft.chain().sweep().map(|next| &groups[groups.partition_point(|&group| group < next)..]);
+        let turns = groups
+            .iter()
+            .map(|it| (it, false))
+            .chain(swept.into_iter().flatten().take(SWEPT_IN_A_ROUND).map(|it| (it, true)));
+        for (&group, is_swept) in turns {
+            let view = self.store.view(group, Reach::Disk)?;
+            assert!(draft.save(&self.store, &view, Saving { may_leave_gap: true, is_swept })?);
+        }
+        if let Some(swept) = swept {
+            draft.swept_to(swept.get(SWEPT_IN_A_ROUND).copied(), self.now);
+        }
+        draft.finish(Some(self.now))
+    }
+
+    /// One round in each shard, and then the tallies.
+    pub fn round(&mut self, horizon: u64) {
+        let ends = self.backup.tally().unwrap().ends;
+        for (shard, end) in (0..SHARDS).map(Shard).zip(ends) {
+            let mut chain = self
+                .chains
+                .remove(&shard)
+                .unwrap_or_else(|| Chain::load(self.backup.clone(), shard, end).unwrap());
+            self.round_of(&mut chain, shard, horizon).unwrap();
+            self.chains.insert(shard, chain);
+        }
+        let earliest = self.chains.values().try_fold(0, |latest, chain| Some(chain.earliest()?.max(latest)));
+        let tally = Tally {
+            time: self.now,
+            earliest,
+            ends: self.chains.values().map(Chain::end).collect(),
+            ..Tally::default()
+        };
+        self.backup.put_tally(TallyFile::Latest, &tally).unwrap();
+    }
+
+    /// Makes rounds until no sweep is under way, and returns the time.
+    pub fn complete(&mut self) -> u64 {
+        self.round(0);
+        while self.chains.values().any(|chain| chain.sweep().is_some()) {
+            self.round(0);
+        }
+        self.now
+    }
+
+    pub fn read(&self, time: Option<u64>) -> Result<Groups> {
+        read_all(&Backup::open(&self.location)?, time)
+    }
+
+    pub fn verify(&self) -> Result<()> {
+        let backup = Backup::open(&self.location)?;
+        Point::choose(&backup, None, None)?.verify(&backup, 2, &drop).map(drop)
+    }
+}
+
+pub fn read_all(backup: &Backup, time: Option<u64>) -> Result<Groups> {
+    let (groups, all) = (Mutex::new(Groups::new()), [GroupId::default()..=GroupId([u8::MAX; 16])]);
+    let take = |some: Vec<Restored>| {
+        some.into_iter()
+            .for_each(|it| assert!(groups.lock().unwrap().insert(it.group, it.entities).is_none()));
+        Ok(())
+    };
+    Point::choose(backup, time, None)?.read(backup, &all, 2, &take, &drop)?;
+    Ok(groups.into_inner().unwrap())
+}

@@ -1,0 +1,76 @@
+//! A founder fills its shards from a backup, if the cluster's first map names one.
+//!
+//! It does so before it founds its replicas. So a node that is interrupted, or meets a damaged file, never votes or answers
+//! with a part of the data. The map decides this, and not the configuration, which a node that has lost its disk still has.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use quorate_backup::{Backup, Origin, Restored};
+use quorate_cluster::{ClusterMap, ID_COUNTER_GROUP};
+use quorate_protocol::Shard;
+use quorate_storage::{Founded, Store};
+
+use crate::{Config, StartError, Waiting};
+
+const TELL_EVERY: Duration = Duration::from_secs(5);
+
+/// `shards` are those that the node is about to found.
+pub async fn restore_shards(
+    store: &Arc<Store>,
+    config: &Config,
+    map: &ClusterMap,
+    shards: Vec<Shard>,
+    waiting: &Waiting,
+) -> Result<(), StartError> {
+    let origin = Origin::find(&map.sections)?.filter(|_| !shards.is_empty());
+    let Some(origin) = origin else {
+        let data = config.data.display();
+        let is_ignored = config.is_standalone && config.seed.is_some();
+        let why = format!(
+            "{data} has data already, and was left as it is. Leave out --restore-from, or choose another --dir"
+        );
+        return if is_ignored { Err(why.into()) } else { Ok(()) };
+    };
+    let location = config.seed()?.filter(|seed| seed.origin.label == origin.label).map(|seed| seed.location);
+    let location = location
+        .ok_or("a restore into this data folder has not ended. Start it with the same backup again")?;
+    let ranges = shards.iter().map(|shard| shard.bounds(config.cluster.shards));
+    let ranges = Vec::from_iter(ranges.map(|(first, last)| first..=last));
+    let (store, progress) = (store.clone(), waiting.clone());
+    waiting.send_replace(Some(format!("it is restoring {}", location.url)));
+    let restoring = tokio::task::spawn_blocking(move || {
+        let backup = Backup::open(&location)?;
+        backup.check_id(origin.label.id)?;
+        let install = |groups: Vec<Restored>| {
+            // The counter may be behind the ids that were given out. A new one begins somewhere else.
+            let groups = groups.into_iter().filter(|it| it.group != ID_COUNTER_GROUP);
+            Ok(store
+                .found(&Vec::from_iter(groups.map(|it| Founded::new(it.group, it.version, &it.entities))))?)
+        };
+        let (began, told) = (Instant::now(), Mutex::new((0, Instant::now())));
+        let tell = |all| {
+            let (done, last) = &mut *told.lock();
+            *done += 1;
+            if last.elapsed() > TELL_EVERY {
+                let news = format!("it is restoring {}, and has {}% so far", location.url, 100 * *done / all);
+                tracing::warn!("this node does not serve yet: {news}");
+                (*last, _) = (Instant::now(), progress.send_replace(Some(news)));
+            }
+        };
+        let threads = std::thread::available_parallelism().map_or(1, usize::from);
+        origin.point.read(&backup, &ranges, threads, &install, &tell)?;
+        tracing::info!(
+            url = location.url,
+            seconds = began.elapsed().as_secs_f32(),
+            "restored this node's shards"
+        );
+        Ok::<_, quorate_backup::Error>(())
+    });
+    restoring
+        .await?
+        .map_err(|error| format!("the restore has failed, and this node serves nothing of it: {error}"))?;
+    waiting.send_replace(None);
+    Ok(())
+}

@@ -1,0 +1,223 @@
+//! Asking for rounds, and writing the tallies.
+//!
+//! The holders of the first shard read the latest tally every few seconds. Whichever has written it is the keeper, and
+//! another takes over once it is old.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use quorate_backup::{Error, Settings, Tally, TallyFile};
+use quorate_protocol::Shard;
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+use super::round::{Ask, Progress};
+use super::{Answer, Backups, text};
+use crate::Service;
+
+/// Each shard with changes gets an increment this often.
+const ROUND_EVERY: Duration = Duration::from_secs(10);
+const LOOK_EVERY: Duration = Duration::from_secs(2);
+/// The age of the latest tally at which the first region takes over. Each later region waits one more look.
+const TAKE_OVER_AFTER: Duration = Duration::from_secs(5);
+/// A dead or paused node fails a call at once, so this is only for one whose disk or folder hangs.
+const ROUND_TIMEOUT: Duration = Duration::from_secs(600);
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// For how long `wait` lets one shard fail.
+const MAX_TROUBLE: Duration = Duration::from_secs(45);
+const AWAITED_AT_ONCE: usize = 256;
+/// Every replica keeps its entries for this long, so that another can take over without a gap.
+const KEEP_LOG_FOR: Duration = Duration::from_secs(300);
+const WARN_AT_LAG: Duration = Duration::from_secs(60);
+
+/// The tasks of a keeper, which end when it is dropped, and what they have heard.
+struct Keeping {
+    settings: Settings,
+    table: Arc<Mutex<Vec<Progress>>>,
+    _tasks: JoinSet<()>,
+}
+
+impl Backups {
+    pub(super) async fn keep(self: Arc<Self>) {
+        let (mut keeping, mut warned) = (None, Instant::now());
+        loop {
+            sleep(LOOK_EVERY).await;
+            let map = self.node.map();
+            let settings = Settings::find(&map.sections).ok().flatten();
+            self.node.store().keep_log_for(if settings.is_some() { KEEP_LOG_FOR } else { Duration::ZERO });
+            self.forget_idle_shards();
+            let rank = map.holders(Shard(0)).iter().position(|&holder| holder == self.node.id());
+            let Some((settings, rank)) = settings.zip(rank) else {
+                (keeping, *self.covered.lock()) = (None, None);
+                continue;
+            };
+            self.covered.lock().get_or_insert(settings.started);
+            let trouble = self.look(settings, rank as u32, &mut keeping).await.unwrap_or_else(Some);
+            if let Some(lag) = self.lag().filter(|&lag| lag > WARN_AT_LAG && warned.elapsed() > WARN_AT_LAG) {
+                tracing::warn!(lag_s = lag.as_secs(), trouble, "the backup lags");
+                warned = Instant::now();
+            }
+        }
+    }
+
+    /// Reads the latest tally, and writes the next if this node is the keeper. Returns what is wrong with some shard.
+    async fn look(
+        self: &Arc<Self>,
+        settings: Settings,
+        rank: u32,
+        keeping: &mut Option<Keeping>,
+    ) -> Answer<Option<String>> {
+        // An error leaves this node no keeper.
+        let kept = keeping.take().filter(|kept| kept.settings == settings);
+        let latest = self.read_tally(&settings, TallyFile::Latest).await?;
+        *self.covered.lock() = Some(latest.time.max(settings.started));
+        let age = Duration::from_micros(self.node.stamp().abs_diff(latest.written.max(settings.started)));
+        let is_vacant = latest.author == self.node.config().name || age > TAKE_OVER_AFTER + LOOK_EVERY * rank;
+        if !is_vacant || self.node.membership().is_cut_off() {
+            return Ok(latest.trouble);
+        }
+        let kept = kept.unwrap_or_else(|| self.take_over(settings, &latest));
+        let table = kept.table.lock().clone();
+        let trouble = self.write_tally(&kept.settings, TallyFile::Latest, latest, &table).await?;
+        *keeping = Some(kept);
+        Ok(trouble)
+    }
+
+    fn take_over(self: &Arc<Self>, settings: Settings, latest: &Tally) -> Keeping {
+        let (table, mut tasks) = (Arc::new(Mutex::new(table_of(latest))), JoinSet::new());
+        let shards = self.node.config().cluster.shards;
+        for shard in (0..shards).map(Shard) {
+            let (this, settings, table) = (self.clone(), settings.clone(), table.clone());
+            // After the first, the shards' rounds are spread evenly over the period.
+            let offset = ROUND_EVERY * (u32::from(shard.0) + 1) / u32::from(shards);
+            let mut ticks = tokio::time::interval_at(tokio::time::Instant::now() + offset, ROUND_EVERY);
+            ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Skip);
+            tasks.spawn(async move {
+                loop {
+                    let known = table.lock()[usize::from(shard.0)].clone();
+                    let progress = this.advance(&settings, shard, known).await;
+                    table.lock()[usize::from(shard.0)] = progress.clone();
+                    match progress.trouble {
+                        Some(_) => sleep(3 * RETRY_AFTER).await,
+                        None if progress.is_sweeping => {}
+                        None => drop(ticks.tick().await),
+                    }
+                }
+            });
+        }
+        Keeping { settings, table, _tasks: tasks }
+    }
+
+    /// Has one region after another make a round, until one has left out no group. A gap is left only once all have tried.
+    async fn advance(&self, settings: &Settings, shard: Shard, mut known: Progress) -> Progress {
+        let mut holders = self.node.map().holders(shard).to_vec();
+        let first = usize::from(shard.0) % holders.len();
+        holders.rotate_left(first);
+        let mut trouble = None;
+        for may_leave_gap in [false, true] {
+            let mut have_left_out = Vec::new();
+            for &holder in &holders {
+                let ask = Ask {
+                    settings: settings.clone(),
+                    shard,
+                    least_end: known.end,
+                    covered: known.time,
+                    may_leave_gap,
+                };
+                let ask = postcard::to_stdvec(&ask).expect("a question is plain data").into();
+                let reply =
+                    self.node.call(holder, Service::Backup, ask, Instant::now() + ROUND_TIMEOUT).await;
+                let answer = reply
+                    .map_err(text)
+                    .and_then(|it| postcard::from_bytes::<Answer<Progress>>(&it).map_err(text)?);
+                let why = match answer {
+                    Ok(progress @ Progress { trouble: None, .. }) => return progress,
+                    Ok(progress) => {
+                        have_left_out.push(holder);
+                        known = progress;
+                        trouble = None;
+                        known.trouble.take().unwrap_or_default()
+                    }
+                    Err(why) => why,
+                };
+                let name = self.node.membership().name_of(holder);
+                trouble.get_or_insert_with(|| format!("shard {} at {name}: {why}", shard.0));
+            }
+            holders = have_left_out;
+        }
+        Progress { trouble, ..known }
+    }
+
+    /// Returns once every write that was acknowledged before this call is in the backup.
+    pub async fn wait(&self) -> Answer<()> {
+        let settings = Settings::find(&self.current_map().await?.sections).map_err(text)?;
+        let settings =
+            &settings.ok_or("no backup is running. Start one with `quorate backup start --to URL`")?;
+        let latest = self.read_tally(settings, TallyFile::Latest).await?;
+        let complete = |(shard, mut known): (u16, Progress)| async move {
+            let mut sound = Instant::now();
+            loop {
+                known = self.advance(settings, Shard(shard), known).await;
+                match &known.trouble {
+                    None if known.earliest.is_some() => return Ok(known),
+                    None => sound = Instant::now(),
+                    Some(why) if sound.elapsed() > MAX_TROUBLE => return Err(why.clone()),
+                    Some(_) => sleep(RETRY_AFTER).await,
+                }
+                if Settings::find(&self.node.map().sections)
+                    .map_err(text)?
+                    .is_none_or(|it| it.id != settings.id)
+                {
+                    return Err("the backup has been stopped".into());
+                }
+            }
+        };
+        let rounds = stream::iter((0..).zip(table_of(&latest))).map(complete).buffered(AWAITED_AT_ONCE);
+        let table: Vec<_> = rounds.try_collect().await?;
+        let before = self.read_tally(settings, TallyFile::Awaited).await?;
+        self.write_tally(settings, TallyFile::Awaited, before, &table).await.map(drop)
+    }
+
+    /// A tally that is damaged counts as empty, since the next is made from the shards.
+    async fn read_tally(&self, settings: &Settings, file: TallyFile) -> Answer<Tally> {
+        let ends = vec![0; self.node.config().cluster.shards.into()];
+        let reading = self.with_backup(settings, move |backup, id| match backup.tally_in(file) {
+            Err(Error::Damaged { .. }) => backup.check_id(id).map(|()| Tally { ends, ..Tally::default() }),
+            tally => tally,
+        });
+        reading.await
+    }
+
+    async fn write_tally(
+        &self,
+        settings: &Settings,
+        file: TallyFile,
+        before: Tally,
+        table: &[Progress],
+    ) -> Answer<Option<String>> {
+        let trouble = table.iter().find_map(|it| it.trouble.clone());
+        let tally = Tally {
+            time: table.iter().map(|it| it.time).min().unwrap_or(0),
+            earliest: table.iter().try_fold(0, |latest, it| Some(it.earliest?.max(latest))),
+            ends: table.iter().map(|it| it.end).collect(),
+            catalog: self.node.map().catalog.clone(),
+            written: self.node.stamp(),
+            author: self.node.config().name.clone(),
+            trouble: trouble.clone(),
+        };
+        let tally = Tally { written: 0, ..before }.merged(tally);
+        self.with_backup(settings, move |backup, id| {
+            backup.check_id(id).and_then(|()| backup.put_tally(file, &tally))
+        })
+        .await?;
+        Ok(trouble)
+    }
+}
+
+/// What a tally says of each shard.
+fn table_of(tally: &Tally) -> Vec<Progress> {
+    let of_shard = |&end| Progress { end, time: tally.time, earliest: tally.earliest, ..Progress::default() };
+    tally.ends.iter().map(of_shard).collect()
+}

@@ -1,0 +1,215 @@
+//! The running backup. `docs/backup.md` says what it promises, and [`quorate_backup`] what its files are.
+//!
+//! The map says where it goes. One node, the `keeper`, asks a replica of each shard for a `round` every few seconds, and
+//! writes down how far all have got. Nothing but speed depends on there being only one keeper, or one replica at work.
+
+mod founding;
+mod keeper;
+mod round;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+pub(crate) use founding::restore_shards;
+use parking_lot::Mutex;
+use quorate_backup::{Backup, Location, Origin, Settings, Tally};
+use quorate_protocol::Shard;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
+
+use crate::{Node, Service};
+
+const MAP_TIMEOUT: Duration = Duration::from_secs(10);
+/// How many of the control plane's threads the backup may keep waiting for disks and buckets.
+const THREADS: usize = 8;
+
+/// Why something failed, in words for the operator.
+type Answer<T> = Result<T, String>;
+
+/// What `quorate backup start` asks for.
+#[derive(Serialize, Deserialize)]
+pub struct BackupOrder {
+    /// Where the backup goes.
+    pub location: Location,
+    /// As in [`Settings::retention_s`].
+    pub retention_s: u64,
+    /// As in [`Settings::pace`].
+    pub pace: u64,
+}
+
+/// What `quorate backup status` shows. It has no secrets.
+#[derive(Serialize, Deserialize)]
+pub struct BackupStatus {
+    /// The [clusters](quorate_backup::Label::cluster) whose backups are this one's: itself, and any that it was copied or restored from.
+    pub clusters: Vec<String>,
+    /// The time by the node's clock.
+    pub now: u64,
+    /// The backup, if one is running.
+    pub running: Option<RunningBackup>,
+}
+
+/// How the running backup is getting on.
+#[derive(Serialize, Deserialize)]
+pub struct RunningBackup {
+    /// Its URL.
+    pub url: String,
+    /// Its [id](quorate_backup::Label::id).
+    pub id: u64,
+    /// Whether it has a key.
+    pub is_encrypted: bool,
+    /// As in [`Settings::retention_s`].
+    pub retention_s: u64,
+    /// The first and the last time that can be restored, once it has every group.
+    pub covers: Option<(u64, u64)>,
+    /// Why it is not getting on.
+    pub trouble: Option<String>,
+}
+
+/// This node's part in the backup. It runs on the control plane, and does next to nothing while there is no backup.
+pub struct Backups {
+    node: Arc<Node>,
+    opened: Mutex<Option<(Settings, Arc<Backup>)>>,
+    /// The shards in which this node has made a round lately.
+    followed: Mutex<FxHashMap<Shard, Arc<tokio::sync::Mutex<round::Followed>>>>,
+    threads: Semaphore,
+    /// One shard at a time takes images.
+    sweeping: Arc<Semaphore>,
+    /// Up to when the backup is complete, if this node is one of those that may keep it.
+    covered: Mutex<Option<u64>>,
+}
+
+impl Backups {
+    /// From now on the node follows the map's settings, and makes the rounds that it is asked for.
+    pub fn start(node: &Arc<Node>) -> Arc<Backups> {
+        let (opened, followed, covered) = Default::default();
+        let (threads, sweeping) = (Semaphore::new(THREADS), Arc::new(Semaphore::new(1)));
+        let backups = Arc::new(Backups { node: node.clone(), opened, followed, threads, sweeping, covered });
+        let this = backups.clone();
+        node.handle(Service::Backup, move |ask, _| {
+            // A round must run to its end, even if the node that has asked for it is gone.
+            let round = this.node.control().spawn(this.clone().answer(ask));
+            async move { round.await.unwrap_or_default() }
+        });
+        node.control().spawn(backups.clone().keep());
+        backups
+    }
+
+    /// For how long the backup has lacked acknowledged writes. Only the holders of the first shard know.
+    pub fn lag(&self) -> Option<Duration> {
+        self.covered.lock().map(|time| Duration::from_micros(self.node.stamp().saturating_sub(time)))
+    }
+
+    /// Starts a backup, or changes the settings of the one that runs at the same URL.
+    pub async fn begin(&self, BackupOrder { location, retention_s, pace }: BackupOrder) -> Answer<()> {
+        let url = location.url.clone();
+        let check = |sections: &_| match Settings::find(sections).map_err(text)? {
+            Some(other) if other.location.url != url && self.check_owner(&other).is_ok() => {
+                Err(format!("a backup to {} is running. Run `quorate backup stop` first", other.location.url))
+            }
+            _ => Ok(()),
+        };
+        let map = self.current_map().await?;
+        check(&map.sections)?;
+        let (cluster, to) = (self.node.config().cluster.clone(), location.clone());
+        let open = move || Backup::open_or_begin(&to, map.identity(), &cluster.id, cluster.shards);
+        let id = self.blocking(open).await?.label().id;
+        let settings =
+            Settings { location, id, owner: self.owner(), started: self.node.stamp(), retention_s, pace };
+        self.change_sections(|sections| {
+            check(sections).map(|()| drop(sections.insert(Settings::SECTION.into(), settings.encode())))
+        })
+        .await
+    }
+
+    /// Ends the backup, and leaves its files. Returns its URL, unless none was running.
+    pub async fn stop(&self) -> Answer<Option<String>> {
+        let settings = Settings::find(&self.current_map().await?.sections).map_err(text)?;
+        self.change_sections(|sections| {
+            sections.remove(Settings::SECTION);
+            Ok(())
+        })
+        .await?;
+        Ok(settings.map(|settings| settings.location.url))
+    }
+
+    /// What the map and the backup's own files say.
+    pub async fn status(&self) -> Answer<BackupStatus> {
+        // An operator needs this most when there is no majority.
+        let map = self.current_map().await.unwrap_or_else(|_| self.node.map());
+        let origin = Origin::find(&map.sections).map_err(text)?.map(|origin| origin.label.cluster);
+        let clusters = [map.identity(), map.creation.cluster]
+            .into_iter()
+            .chain(origin)
+            .map(|it| it.to_string())
+            .collect();
+        let mut running = None;
+        if let Some(settings) = Settings::find(&map.sections).map_err(text)? {
+            let tally =
+                self.with_backup(&settings, |backup, id| backup.check_id(id).and_then(|()| backup.tally()));
+            let tally = tally.await.unwrap_or_else(|why| Tally { trouble: Some(why), ..Tally::default() });
+            let Settings { location, id, retention_s, .. } = settings;
+            let (covers, trouble) =
+                (tally.earliest.map(|first| (first, tally.time.max(first))), tally.trouble);
+            let is_encrypted = location.key.is_some();
+            running =
+                Some(RunningBackup { url: location.url, id, is_encrypted, retention_s, covers, trouble });
+        }
+        Ok(BackupStatus { clusters, now: self.node.stamp(), running })
+    }
+
+    fn owner(&self) -> (u128, String) {
+        let config = self.node.config();
+        let folder = config.is_standalone.then(|| config.data.canonicalize().ok()).flatten();
+        (self.node.map().identity(), folder.unwrap_or_default().display().to_string())
+    }
+
+    fn check_owner(&self, settings: &Settings) -> Answer<()> {
+        let why = "the data has been copied or moved since the backup was started. Run `quorate backup start` again";
+        (settings.owner == self.owner()).then_some(()).ok_or(why.into())
+    }
+
+    async fn current_map(&self) -> Answer<Arc<quorate_cluster::ClusterMap>> {
+        self.node.membership().current_map(Instant::now() + MAP_TIMEOUT).await.map(Arc::new).map_err(text)
+    }
+
+    async fn change_sections(
+        &self,
+        change: impl Fn(&mut crate::membership::Sections) -> Answer<()>,
+    ) -> Answer<()> {
+        self.node.membership().change_sections(change, Instant::now() + MAP_TIMEOUT).await.map_err(text)
+    }
+
+    async fn blocking<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> quorate_backup::Result<T> + Send + 'static,
+    ) -> Answer<T> {
+        self.node.control().spawn_blocking(work).await.map_err(text)?.map_err(text)
+    }
+
+    /// Does some I/O in the backup that these settings name. It is given the id that the backup must have.
+    async fn with_backup<T: Send + 'static>(
+        &self,
+        settings: &Settings,
+        work: impl FnOnce(Arc<Backup>, u64) -> quorate_backup::Result<T> + Send + 'static,
+    ) -> Answer<T> {
+        self.check_owner(settings)?;
+        let (id, location) = (settings.id, settings.location.clone());
+        let known = self.opened.lock().as_ref().filter(|(of, _)| of == settings).map(|(_, it)| it.clone());
+        let backup = match known {
+            Some(backup) => backup,
+            None => {
+                let open =
+                    move || Backup::open(&location).and_then(|it| it.check_id(id).map(|()| Arc::new(it)));
+                let backup = self.blocking(open).await?;
+                *self.opened.lock() = Some((settings.clone(), backup.clone()));
+                backup
+            }
+        };
+        self.blocking(move || work(backup, id)).await
+    }
+}
+
+fn text(error: impl ToString) -> String {
+    error.to_string()
+}

@@ -1,0 +1,282 @@
+//! A *round*: one replica brings a shard's increments up to date.
+//!
+//! The order of its steps is what makes its time true. It reads the clock and the chain, and only then passes a barrier. So
+//! the replica knows of every write that was acknowledged by that time, and of every slot that the chain has.
+
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures_util::future::join_all;
+use quorate_backup::{Chain, Draft, Error, Result, Saving, Settings};
+use quorate_cluster::SYSTEM_GROUP;
+use quorate_protocol::{Disk, GroupId, Shard, Slot};
+use quorate_storage::{Reach, View};
+use quorate_worker::Worker;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use super::{Answer, Backups, text};
+use crate::Node;
+
+const BARRIER_TIMEOUT: Duration = Duration::from_secs(2);
+const GROUP_TIMEOUT: Duration = Duration::from_secs(3);
+/// A replica with more stale or busy groups than this leaves the round to another.
+const MAX_UNSETTLED: usize = 8192;
+const GROUPS_AT_ONCE: usize = 512;
+/// The images that one round adds, unless a single group has more.
+const SWEEP_STEP_BYTES: usize = 16 << 20;
+/// A round waits this long for its turn to take images, and then saves only what has changed.
+const MAX_WAIT_FOR_SWEEP: Duration = Duration::from_secs(5);
+/// A replica that has not been asked for this long forgets the chain, and stops noting which groups move.
+const MAX_IDLE: Duration = Duration::from_secs(60);
+
+/// Asks for a round.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Ask {
+    pub settings: Settings,
+    pub shard: Shard,
+    /// The shard's increments have reached this number.
+    pub least_end: u64,
+    /// They have every write that was acknowledged before this time.
+    pub covered: u64,
+    /// As in [`Saving::may_leave_gap`].
+    pub may_leave_gap: bool,
+}
+
+/// How far a shard's increments have got. The fields are those of its [`Chain`].
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Progress {
+    pub end: u64,
+    pub time: u64,
+    pub earliest: Option<u64>,
+    pub is_sweeping: bool,
+    /// Why the round has had to leave out some group.
+    pub trouble: Option<String>,
+}
+
+/// What a replica keeps between rounds.
+#[derive(Default)]
+pub struct Followed {
+    /// With the settings that it was loaded under, and the groups that the last round has left out.
+    chain: Option<(Settings, Chain, BTreeSet<GroupId>)>,
+    asked: Option<Instant>,
+}
+
+impl Backups {
+    pub(super) async fn answer(self: Arc<Self>, ask: Bytes) -> Bytes {
+        let answer = async { self.round(postcard::from_bytes(&ask).map_err(text)?).await };
+        postcard::to_stdvec(&answer.await).expect("an answer is plain data").into()
+    }
+
+    pub(super) fn forget_idle_shards(&self) {
+        self.followed.lock().retain(|&shard, followed| {
+            let is_old = |it: &Followed| it.asked.is_none_or(|asked| asked.elapsed() > MAX_IDLE);
+            let is_idle = Arc::strong_count(followed) == 1 && followed.try_lock().is_ok_and(|it| is_old(&it));
+            if is_idle {
+                self.node.store().unfollow(shard);
+            }
+            !is_idle
+        });
+    }
+
+    /// An error drops the chain, so the next round begins with what the files say.
+    async fn round(&self, ask: Ask) -> Answer<Progress> {
+        let (&Ask { shard, least_end, .. }, node) = (&ask, self.node.clone());
+        let followed = self.followed.lock().entry(shard).or_default().clone();
+        let mut followed = followed.lock().await;
+        followed.asked = Some(Instant::now());
+        let time = node.confirmed_stamp(Instant::now() + BARRIER_TIMEOUT).await.map_err(text)?;
+        // This only spares a replica that is of no use the loading of the chain.
+        if followed.chain.is_none() {
+            pass_barrier(&node, shard).await?;
+        }
+
+        let kept = followed.chain.take().filter(|(settings, ..)| *settings == ask.settings);
+        let (store, horizon) =
+            (node.store().clone(), time.saturating_sub(ask.settings.retention_s.saturating_mul(1_000_000)));
+        let thread = self.threads.acquire().await;
+        let loading = self.with_backup(&ask.settings, move |backup, _| {
+            let (mut chain, left_out) = match kept {
+                Some((_, chain, left_out)) if chain.end() >= least_end && !chain.has_been_continued()? => {
+                    (chain, left_out)
+                }
+                _ => {
+                    store.unfollow(shard);
+                    (Chain::load(backup, shard, least_end)?, BTreeSet::new())
+                }
+            };
+            chain.tidy(horizon).map(|()| (chain, left_out))
+        });
+        let (mut chain, left_out) = loading.await?;
+        drop(thread);
+
+        let unsettled = match pass_barrier(&node, shard).await {
+            Ok(unsettled) => unsettled,
+            Err(why) => {
+                followed.chain = Some((ask.settings, chain, left_out));
+                return Err(why);
+            }
+        };
+        let turn = match chain.sweep() {
+            Some(_) => timeout(MAX_WAIT_FOR_SWEEP, self.sweeping.clone().acquire_owned()).await.ok(),
+            None => None,
+        };
+        let (_thread, settings) = (self.threads.acquire().await, ask.settings.clone());
+        let working = self.blocking(move || {
+            let draft = chain.draft(ask.covered);
+            let mut round = Round { node: &node, ask: &ask, draft, unsettled, left_out, trouble: None };
+            round.save_changes()?;
+            if let Some(turn) = turn {
+                let (began, bytes) = (tokio::time::Instant::now(), round.sweep(time)?);
+                let rested = began + Duration::from_secs_f64(bytes as f64 / ask.settings.pace.max(1) as f64);
+                node.control().spawn(async move { (tokio::time::sleep_until(rested).await, turn) });
+            }
+            let Round { draft, left_out, trouble, .. } = round;
+            draft.finish(trouble.is_none().then_some(time))?;
+            Ok((chain, left_out, trouble))
+        });
+        let (chain, left_out, trouble) = working.await?;
+        let (end, time, earliest, is_sweeping) =
+            (chain.end(), chain.time(), chain.earliest(), chain.sweep().is_some());
+        *followed = Followed { chain: Some((settings, chain, left_out)), asked: Some(Instant::now()) };
+        Ok(Progress { end, time, earliest, is_sweeping, trouble })
+    }
+}
+
+fn on_owner<R: Send + 'static, F: Future<Output = R> + 'static>(
+    node: &Node,
+    group: GroupId,
+    start: impl FnOnce(Rc<Worker>) -> F + Send + 'static,
+) -> impl Future<Output = R> + Send {
+    let options = node.workers().options();
+    node.workers().each().call(options.owner_of(options.partition_of(group)), start)
+}
+
+/// Returns the groups whose copies on this disk may lack an acknowledged write.
+async fn pass_barrier(node: &Node, shard: Shard) -> Answer<BTreeSet<GroupId>> {
+    let ((first, last), deadline) =
+        (shard.bounds(node.config().cluster.shards), Instant::now() + BARRIER_TIMEOUT);
+    let passing = move |worker: Rc<Worker>| async move {
+        worker.pass_barrier(first..=last, MAX_UNSETTLED, deadline).await
+    };
+    match on_owner(node, first, passing).await {
+        Ok(unsettled) if unsettled.len() < MAX_UNSETTLED => Ok(unsettled),
+        Ok(_) => Err("its replica is far behind".into()),
+        Err(_) => Err("its replica is out of service, or reaches no majority".into()),
+    }
+}
+
+/// The part of a round that may block.
+struct Round<'a> {
+    node: &'a Node,
+    ask: &'a Ask,
+    draft: Draft<'a>,
+    unsettled: BTreeSet<GroupId>,
+    left_out: BTreeSet<GroupId>,
+    trouble: Option<String>,
+}
+
+impl Round<'_> {
+    fn save_changes(&mut self) -> Result<()> {
+        let (store, shard, chain) = (self.node.store(), self.ask.shard, self.draft.chain());
+        let mut groups = std::mem::take(&mut self.left_out);
+        groups.extend(&self.unsettled);
+        match store.take_moved(shard) {
+            Some(moved) => groups.extend(moved),
+            None => {
+                // A salvage may have lost groups that the backup has.
+                let mut unseen = rustc_hash::FxHashSet::from_iter(chain.groups());
+                let (first, last) = shard.bounds(self.node.config().cluster.shards);
+                store.scan(first, last, &mut |group, _, head| {
+                    unseen.remove(&group);
+                    groups.extend((!chain.has(group, head.applied)).then_some(group));
+                    ControlFlow::Continue(())
+                })?;
+                groups.extend(unseen.into_iter().filter(|&group| !chain.has(group, Slot(0))));
+            }
+        }
+        let groups = Vec::from_iter(groups.into_iter().filter(|&group| !chain.awaits_sweep(group)));
+        for groups in groups.chunks(GROUPS_AT_ONCE) {
+            for (group, view) in self.confirmed_views(groups, Reach::Disk)? {
+                self.save(group, view, false)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes the next images, and returns their size. It stops at a group that it cannot save.
+    fn sweep(&mut self, time: u64) -> Result<usize> {
+        let (_, last) = self.ask.shard.bounds(self.node.config().cluster.shards);
+        let (mut next, before) = (self.draft.chain().sweep(), self.draft.bytes());
+        'sweep: while let Some(first) = next.take() {
+            let mut groups = BTreeSet::new();
+            self.node.store().scan(first, last, &mut |group, _, _| {
+                groups.insert(group);
+                if groups.len() > GROUPS_AT_ONCE { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+            })?;
+            self.check_shard_has_stayed()?;
+            groups.extend(self.unsettled.range(first..).take(GROUPS_AT_ONCE + 1));
+            next = groups.iter().nth(GROUPS_AT_ONCE).copied();
+            let groups = Vec::from_iter(groups.into_iter().take(GROUPS_AT_ONCE));
+            for (group, view) in self.confirmed_views(&groups, Reach::Sweep)? {
+                if self.draft.bytes() - before >= SWEEP_STEP_BYTES || !self.save(group, view, true)? {
+                    next = Some(group);
+                    break 'sweep;
+                }
+            }
+        }
+        self.draft.swept_to(next, time);
+        Ok(self.draft.bytes() - before)
+    }
+
+    /// Returns whether the group is in the backup now.
+    fn save(&mut self, group: GroupId, view: Option<View>, is_swept: bool) -> Result<bool> {
+        let how = Saving { may_leave_gap: self.ask.may_leave_gap, is_swept };
+        let why = match view {
+            Some(view) if self.draft.save(self.node.store(), &view, how)? => return Ok(true),
+            Some(_) => "has entries that are no longer in the log",
+            None => "cannot be read",
+        };
+        self.left_out.insert(group);
+        self.trouble.get_or_insert_with(|| format!("group {group} {why}"));
+        Ok(false)
+    }
+
+    /// A view of each group that a majority has confirmed, and that has all that was known at the barrier. The map is left out: it
+    /// has the backup's secrets, and means nothing to another cluster.
+    fn confirmed_views(&self, groups: &[GroupId], reach: Reach) -> Result<Vec<(GroupId, Option<View>)>> {
+        let (store, deadline) = (self.node.store(), Instant::now() + GROUP_TIMEOUT);
+        let from_disk = |group| {
+            // In the other order, the confirmation could be that of a copy which has replaced the one in the view.
+            let (stored, view) = (store.load_within(group, reach).ok()?, store.view(group, reach).ok()?);
+            (stored.confirmed().slot == view.head().applied && !store.is_stopped(group)).then_some(view)
+        };
+        let groups = groups.iter().copied().filter(|&group| group != SYSTEM_GROUP);
+        let is_unsettled = |group| self.unsettled.contains(&group);
+        let mut views = Vec::from_iter(
+            groups.map(|group| (group, (!is_unsettled(group)).then(|| from_disk(group)).flatten())),
+        );
+        let from_worker = async |(group, view): &mut (GroupId, Option<View>)| {
+            let (group, is_unsettled) = (*group, is_unsettled(*group));
+            let ask = move |worker: Rc<Worker>| async move {
+                worker.confirmed_view(group, is_unsettled, deadline).await
+            };
+            let answer = timeout(GROUP_TIMEOUT, on_owner(self.node, group, ask)).await;
+            *view = answer.ok().and_then(|view| Some(view.ok()?.reaching(reach)));
+        };
+        self.node
+            .control()
+            .block_on(join_all(views.iter_mut().filter(|(_, view)| view.is_none()).map(from_worker)));
+        self.check_shard_has_stayed().map(|()| views)
+    }
+
+    /// A shard that has moved away and been deleted would look empty.
+    fn check_shard_has_stayed(&self) -> Result<()> {
+        let has_stayed = self.node.store().is_followed(self.ask.shard);
+        has_stayed.then_some(()).ok_or_else(|| Error::Refused("its replica has moved away".into()))
+    }
+}

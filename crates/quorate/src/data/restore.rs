@@ -1,0 +1,270 @@
+//! `quorate restore`: one group, as a backup has it, into a running cluster.
+
+use std::collections::BTreeMap;
+use std::io::{BufWriter, Write};
+use std::path::PathBuf;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use prost::Message;
+use quorate_backup::{Backup, Point, parse_time, show_time};
+use quorate_entity::pb;
+use quorate_entity::pb::mutation::{ConflictDetectionStrategy, Operation};
+use serde_json::json;
+
+use super::export::Chunk;
+use super::notation::{parse_key, show_key};
+use super::progress::{Progress, count};
+use super::writer::Writer;
+use super::{Common, tree};
+use crate::client::Client;
+use crate::operator::backup::{self, Key};
+use crate::output::say;
+
+/// Put one group back as it was at an earlier time, from a backup
+///
+/// Without --apply it only shows the difference. With it, the group's present state is first saved to a
+/// file. The restore takes many commits, and overwrites nothing that is written meanwhile. If it is
+/// interrupted, run it again with the same --time.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The backup: file:///FOLDER or s3://BUCKET/PREFIX
+    #[arg(long, value_name = "URL")]
+    from: String,
+    /// In RFC 3339, such as 2027-01-08T14:05:00Z [default: the latest that the backup has]
+    #[arg(long, value_name = "T", value_parser = parse_time)]
+    time: Option<u64>,
+    /// The group's root key, such as User/ada
+    #[arg(long, value_name = "KEY")]
+    group: String,
+    /// Make the changes
+    #[arg(long)]
+    apply: bool,
+    /// Leave the entities that were written after T as they are, and bring back only those that were deleted
+    #[arg(long, conflicts_with = "discard_newer")]
+    keep_newer: bool,
+    /// Undo the writes after T too, so that the group is exactly as it was
+    #[arg(long)]
+    discard_newer: bool,
+    /// The folder in which the present state is saved
+    #[arg(long, value_name = "DIR", default_value = ".")]
+    save_in: PathBuf,
+    #[command(flatten)]
+    key: Key,
+    #[command(flatten)]
+    common: Common,
+}
+
+/// A group's entities by their encoded keys.
+type Entities = BTreeMap<Vec<u8>, pb::EntityResult>;
+
+/// An entity that is not as it was.
+struct Difference {
+    key: pb::Key,
+    past: Option<pb::Entity>,
+    /// Its present version, or zero if it is missing.
+    version: i64,
+}
+
+impl Difference {
+    fn is_newer(&self) -> bool {
+        self.version != 0
+    }
+
+    fn name(&self) -> &'static str {
+        match (&self.past, self.is_newer()) {
+            (Some(_), false) => "deleted",
+            (Some(_), true) => "changed",
+            (None, _) => "created",
+        }
+    }
+
+    /// The mutation that undoes it, unless the entity has been written again by then.
+    fn undo(self) -> pb::Mutation {
+        pb::Mutation {
+            operation: Some(self.past.map_or(Operation::Delete(self.key), Operation::Upsert)),
+            conflict_detection_strategy: Some(ConflictDetectionStrategy::BaseVersion(self.version)),
+            ..Default::default()
+        }
+    }
+}
+
+fn by_key(result: pb::EntityResult) -> (Vec<u8>, pb::EntityResult) {
+    (
+        result.entity.as_ref().and_then(|it| it.key.as_ref()).map(Message::encode_to_vec).unwrap_or_default(),
+        result,
+    )
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let (Common { json, project, .. }, client) = (&args.common, args.common.target.connect()?);
+    let root = parse_key(&args.group, &args.common.partition())?;
+    tree::check_complete(&root)?;
+    let (name, top) = (show_key(&root), show_key(&pb::Key { path: root.path[..1].into(), ..root.clone() }));
+    ensure!(name == top, "{name} is not the root of its group. Use --group {top}");
+    let (past, time) = read_past(&args, &root).context("nothing was restored")?;
+    let mut present = Entities::new();
+    tree::each_batch(&client, &root, tree::under(&root, ""), |batch| {
+        present.extend(batch.into_iter().map(by_key));
+        Ok(())
+    })?;
+    ensure!(
+        !past.is_empty() || !present.is_empty(),
+        "there was nothing at or under {name} in project {project} at {time}, and there is nothing now"
+    );
+    let mut differences = compare(past, &present);
+    let newer = differences.iter().filter(|it| it.is_newer()).count() as u64;
+    let deleted = differences.len() as u64 - newer;
+    let choice =
+        format!("{} of {name} had writes after {time}. Add --keep-newer or --discard-newer", count(newer));
+    if !args.apply {
+        for difference in &differences {
+            let (key, change) = (show_key(&difference.key), difference.name());
+            if *json { say!("{}", json!({ "key": key, "since": change })) } else { say!("{change}  {key}") }?;
+        }
+        if !json {
+            say!("Since {time}, {name} has had {} deleted, and {newer} changed or created.", count(deleted))?;
+            let flags = if newer > 0 && !args.keep_newer && !args.discard_newer {
+                ", and --keep-newer or --discard-newer"
+            } else {
+                ""
+            };
+            say!(
+                "Nothing was changed.{}",
+                if differences.is_empty() {
+                    String::new()
+                } else {
+                    format!(" To restore it, add --apply{flags}.")
+                }
+            )?;
+        }
+        return Ok(());
+    }
+    ensure!(newer == 0 || args.keep_newer || args.discard_newer, "nothing was restored: {choice}");
+    differences.retain(|it| args.discard_newer || !it.is_newer());
+    let mut way_back = None;
+    if !differences.is_empty() {
+        let commands = way_back.insert(save(&args, &name, present).context("nothing was restored")?);
+        if *json {
+            say!("{}", json!({ "to_return": commands }))
+        } else {
+            say!("The present state is saved. To return to it:\n  {commands}")
+        }?;
+    }
+    let restored = undo(&client, project, differences)
+        .with_context(|| format!("{name} may be restored in part, so run this again"))?;
+    let kept = if args.discard_newer { 0 } else { newer };
+    match json {
+        true => say!("{}", json!({ "group": name, "time": time, "restored": restored, "kept_newer": kept })),
+        false => {
+            say!("Restored {name} to {time}: {} put back or removed, and {kept} newer kept.", count(restored))
+        }
+    }
+}
+
+/// The group as the backup has it, and the time of that in words.
+fn read_past(args: &Args, root: &pb::Key) -> Result<(Entities, String)> {
+    let (backup, group) = (Backup::open(&args.key.locate(&args.from)?)?, quorate_entity::group_of(root)?);
+    let (label, target) = (backup.label(), &args.common.target);
+    let status = backup::status(target)?;
+    if !status.clusters.contains(&label.cluster.to_string()) {
+        bail!(backup.foreign("To get at its data, run `quorate serve --restore-from`, and export from that"));
+    }
+    let covered = backup.tally()?.time;
+    let is_running = status.running.is_some_and(|running| running.id == label.id);
+    if is_running && args.time.is_some_and(|time| covered < time && time <= status.now) {
+        backup::wait(target, Duration::MAX)?;
+    }
+    let (point, found) = (Point::choose(&backup, args.time, Some(group))?, Mutex::new(Vec::new()));
+    point.read(
+        &backup,
+        &[group..=group],
+        1,
+        &|groups| {
+            found.lock().expect("no thread panics").extend(groups);
+            Ok(())
+        },
+        &drop,
+    )?;
+    let restored = found.into_inner()?.pop();
+    let time = args.time.unwrap_or(covered.max(restored.as_ref().map_or(0, |it| it.version)));
+    let entities = restored
+        .into_iter()
+        .flat_map(|it| it.entities)
+        .map(|(_, row)| pb::EntityResult::decode(row).map(by_key));
+    Ok((entities.collect::<Result<_, _>>()?, show_time(time)))
+}
+
+/// An entity that has been written again with the same contents is no difference, so a restore can be repeated.
+fn compare(mut past: Entities, present: &Entities) -> Vec<Difference> {
+    let encoded = |result: &pb::EntityResult| result.entity.as_ref().map(Message::encode_to_vec);
+    let key_of =
+        |result: &pb::EntityResult| result.entity.as_ref().and_then(|it| it.key.clone()).unwrap_or_default();
+    let mut differences = Vec::new();
+    for (key, now) in present {
+        let then = past.remove(key);
+        if then.as_ref().and_then(encoded) != encoded(now) {
+            differences.push(Difference {
+                key: key_of(now),
+                past: then.and_then(|it| it.entity),
+                version: now.version,
+            });
+        }
+    }
+    differences.extend(past.into_values().map(|then| Difference {
+        key: key_of(&then),
+        past: then.entity,
+        version: 0,
+    }));
+    differences
+}
+
+/// Writes the present state to a new file, durably, and returns the commands that bring it back.
+fn save(args: &Args, name: &str, present: Entities) -> Result<String> {
+    let folder = &args.save_in;
+    let write = || {
+        let mut new = tempfile::Builder::new();
+        let (file, path) =
+            new.prefix("before-restore-").suffix(".jsonl").tempfile_in(folder.canonicalize()?)?.keep()?;
+        let mut out = BufWriter::new(&file);
+        present
+            .into_values()
+            .try_for_each(|result| anyhow::Ok(out.write_all(&Chunk::of(vec![result])?.lines)?))?;
+        out.flush().and_then(|()| file.sync_all()).and_then(|()| std::fs::File::open(folder)?.sync_all())?;
+        anyhow::Ok(path)
+    };
+    let path = write()
+        .with_context(|| format!("cannot save the present state in {}. Use --save-in", folder.display()))?;
+    let Common { project, database, namespace, target, .. } = &args.common;
+    let place = [
+        ("--project", Some(project)),
+        ("--database", database.as_ref()),
+        ("--namespace", namespace.as_ref()),
+    ];
+    let flags =
+        place.into_iter().filter_map(|(flag, value)| Some((flag, value?.clone()))).chain(target.flags());
+    let flags = String::from_iter(flags.map(|(flag, value)| format!(" {flag} {}", quoted(&value))));
+    Ok(format!(
+        "quorate delete --recursive {}{flags} && quorate import {}{flags}",
+        quoted(name),
+        quoted(&path.to_string_lossy())
+    ))
+}
+
+/// A word as a shell must be given it.
+fn quoted(word: &str) -> String {
+    let is_plain =
+        !word.is_empty() && word.bytes().all(|it| it.is_ascii_alphanumeric() || b"/.:_-@".contains(&it));
+    if is_plain { word.into() } else { format!("'{}'", word.replace('\'', r"'\''")) }
+}
+
+fn undo(client: &Client, project: &str, differences: Vec<Difference>) -> Result<u64> {
+    let (mut progress, all) = (Progress::new(), differences.len() as f64);
+    Writer::run(client, project, |writer| {
+        differences.into_iter().try_for_each(|difference| {
+            progress.show("restored", writer.written(), Some(writer.written() as f64 / all));
+            writer.add_mutation(difference.undo())
+        })
+    })
+}

@@ -1,0 +1,270 @@
+//! `quorate backup`, and the flags with which other commands name a backup.
+
+use std::path::PathBuf;
+use std::sync::Mutex;
+use std::sync::mpsc::{RecvTimeoutError, channel};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use humantime::format_duration;
+use quorate_backup::{Backup, Location, Origin, Point, Seed, parse_time, show_time};
+use quorate_node::{BackupOrder, BackupStatus};
+use serde_json::json;
+
+use crate::client::Target;
+use crate::data::progress::Progress;
+use crate::output::{remark, say};
+
+/// `start` waits this long for the first copy, which is enough for a small cluster.
+const START_WAITS_FOR: Duration = Duration::from_secs(20);
+/// `wait` rides out the restart of the node that it asks.
+const RETRY_FOR: Duration = Duration::from_secs(30);
+const HEALTHY_LAG: Duration = Duration::from_secs(60);
+/// A backup of up to this size is read whole before a cluster is set up from it. Of a larger one only the indexes are.
+const MAX_REHEARSED_BYTES: u64 = 1 << 30;
+
+/// Back up the whole cluster continuously, to a folder or an S3-compatible store
+///
+/// `quorate restore` puts one group back from it. `--restore-from` on `cluster init`, `demo` and `serve` starts a new cluster.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+    /// Print JSON
+    #[arg(long, global = true)]
+    json: bool,
+    /// Makes no difference, since a backup has all projects
+    #[arg(long, global = true)]
+    project: Option<String>,
+    #[command(flatten)]
+    target: Target,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Start the backup, go on with one that was stopped, or change its settings
+    ///
+    /// For S3, set AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY, and AWS_REGION or AWS_ENDPOINT_URL. The nodes
+    /// are given this command's AWS_ variables, in addition to their own.
+    Start {
+        /// file:///FOLDER, which all nodes must share, or s3://BUCKET/PREFIX
+        #[arg(long, value_name = "URL")]
+        to: String,
+        /// For how long every moment stays restorable, such as 36h or 30d
+        #[arg(long, value_name = "TIME", default_value = "7d", value_parser = humantime::parse_duration)]
+        retention: Duration,
+        /// How fast each node may copy whole groups. New writes are never held back
+        #[arg(long, value_name = "MB_A_SECOND", default_value_t = 50, value_parser = clap::value_parser!(u32).range(1..))]
+        pace: u32,
+        #[command(flatten)]
+        key: Key,
+    },
+    /// Show which times can be restored. Fails if no backup runs, or if it lags by over a minute
+    Status,
+    /// Return once everything that was acknowledged before now is in the backup
+    Wait,
+    /// Read every file of a backup, and rebuild every group from it. With --from it needs no cluster
+    Verify {
+        /// The backup [default: the one that is running]
+        #[arg(long, visible_alias = "to", value_name = "URL")]
+        from: Option<String>,
+        #[command(flatten)]
+        key: Key,
+    },
+    /// Stop the backup, and leave its files. To have the last writes in it, run `wait` first
+    Stop,
+}
+
+/// The operator's key.
+#[derive(Clone, clap::Args)]
+pub struct Key {
+    /// The key that encrypts the backup, as from `openssl rand -hex 32`. Without it, nothing can be restored
+    #[arg(long, value_name = "FILE", env = "QUORATE_BACKUP_KEY_FILE")]
+    key_file: Option<PathBuf>,
+}
+
+impl Key {
+    pub fn locate(&self, url: &str) -> Result<Location> {
+        let read =
+            |path: &PathBuf| std::fs::read(path).with_context(|| format!("cannot read {}", path.display()));
+        Ok(Location::new(url, self.key_file.as_ref().map(read).transpose()?.as_deref())?)
+    }
+}
+
+/// The flags of a command that can create a cluster from a backup.
+#[derive(clap::Args)]
+#[command(next_help_heading = "Restoring")]
+pub struct RestoreFrom {
+    /// Begin with the contents of this backup: file:///FOLDER or s3://BUCKET/PREFIX
+    #[arg(long, value_name = "URL")]
+    restore_from: Option<String>,
+    /// Restore it as it was at this time, in RFC 3339 [default: the latest]
+    #[arg(long, value_name = "T", requires = "restore_from", value_parser = parse_time)]
+    time: Option<u64>,
+    #[command(flatten)]
+    backup_key: Key,
+}
+
+impl RestoreFrom {
+    /// Fixes what the founders will read, and checks it.
+    pub fn seed(&self) -> Result<Option<Seed>> {
+        let Some(url) = &self.restore_from else { return Ok(None) };
+        let check = || {
+            let location = self.backup_key.locate(url)?;
+            let backup = Backup::open(&location)?;
+            let point = Point::choose(&backup, self.time, None)?;
+            let (bytes, tally) = (point.survey(&backup)?.bytes, backup.tally()?);
+            if bytes <= MAX_REHEARSED_BYTES {
+                let all = [Default::default()..=quorate_protocol::GroupId([u8::MAX; 16])];
+                point.read(&backup, &all, threads(), &|_| Ok(()), &shard_counter("checked"))?;
+            }
+            let time = self.time.map_or(format!("{} or a little later", show_time(tally.time)), show_time);
+            remark!("Restoring {} of {url} as of {time}, into a new cluster.", megabytes(bytes));
+            let origin = Origin { label: backup.label().clone(), point };
+            anyhow::Ok(Seed { location, origin, catalog: tally.catalog })
+        };
+        check().map(Some).context("nothing was restored")
+    }
+}
+
+fn threads() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+fn megabytes(bytes: u64) -> String {
+    format!("{:.1} MB", bytes as f64 / 1e6)
+}
+
+/// Shows progress, if it is called after each of so many shards.
+fn shard_counter(done: &str) -> impl Fn(usize) + Sync {
+    let state = Mutex::new((Progress::new(), 0));
+    move |all| {
+        let (progress, count) = &mut *state.lock().expect("no thread panics");
+        *count += 1;
+        progress.say(format!("{done} {count} of {all} shards"));
+    }
+}
+
+pub fn status(target: &Target) -> Result<BackupStatus> {
+    target.connect()?.get("/admin/backup")
+}
+
+/// Waits for the backup to have all that has been acknowledged, or else for `most`. Returns whether it has.
+pub fn wait(target: &Target, most: Duration) -> Result<bool> {
+    status(target)?;
+    let ((sender, answer), target) = (channel(), target.clone());
+    std::thread::spawn(move || {
+        let mut failing_since = None;
+        sender.send(loop {
+            let asked = Instant::now();
+            match target.connect().and_then(|client| client.post::<()>("/admin/backup/wait", &())) {
+                Err(error) if error.downcast_ref::<ureq::Error>().is_some() => {
+                    failing_since.take_if(|_| asked.elapsed() > RETRY_FOR);
+                    if failing_since.get_or_insert_with(Instant::now).elapsed() > RETRY_FOR {
+                        break Err(error);
+                    }
+                }
+                answer => break answer,
+            }
+            std::thread::sleep(RETRY_FOR / 30);
+        })
+    });
+    let (began, mut progress) = (Instant::now(), Progress::new());
+    while began.elapsed() < most {
+        match answer.recv_timeout(Duration::from_secs(1)) {
+            Err(RecvTimeoutError::Timeout) => {
+                progress.say(format!("waited {} s for the backup", began.elapsed().as_secs()))
+            }
+            answer => return answer?.map(|()| true),
+        }
+    }
+    Ok(false)
+}
+
+pub fn run(Args { command, json, target, .. }: Args) -> Result<()> {
+    match command {
+        Command::Start { to, retention, pace, key } => {
+            ensure!(retention.as_secs() > 0, "--retention must be at least a second");
+            let order = BackupOrder {
+                location: key.locate(&to)?,
+                retention_s: retention.as_secs(),
+                pace: u64::from(pace) * 1_000_000,
+            };
+            target
+                .connect()?
+                .post::<()>("/admin/backup/start", &order)
+                .context("the backup was not started")?;
+            wait(&target, START_WAITS_FOR).context("the backup has been started, but is not getting on")?;
+            show(&status(&target)?, json).map(drop)
+        }
+        Command::Status => show(&status(&target)?, json)?.map_or(Ok(()), |problem| bail!(problem)),
+        Command::Wait => {
+            wait(&target, Duration::MAX).context("the backup may lack acknowledged writes")?;
+            show(&status(&target)?, json).map(drop)
+        }
+        Command::Verify { from, key } => {
+            let running =
+                || status(&target)?.running.context("no backup is running. Name one with --from URL");
+            verify(&key.locate(&from.map_or_else(|| running().map(|it| it.url), Ok)?)?, json)
+        }
+        Command::Stop => match target.connect()?.post::<Option<String>>("/admin/backup/stop", &())? {
+            stopped if json => say!("{}", json!({ "stopped": stopped })),
+            Some(url) => say!("Stopped the backup to {url}. Its files stay, and no longer expire."),
+            None => say!("No backup is running."),
+        },
+    }
+}
+
+/// Prints the status, and returns what is wrong.
+fn show(status: &BackupStatus, json: bool) -> Result<Option<String>> {
+    let Some(running) = &status.running else {
+        if json {
+            say!("{}", json!({ "running": false }))?;
+        }
+        return Ok(Some("no backup is running. Start one with `quorate backup start --to URL`".into()));
+    };
+    let lag = running.covers.map(|(_, last)| Duration::from_micros(status.now.saturating_sub(last)));
+    if json {
+        let (earliest, latest) =
+            running.covers.map(|(first, last)| (show_time(first), show_time(last))).unzip();
+        let status = json!({
+            "running": true, "url": running.url, "encrypted": running.is_encrypted, "retention_seconds": running.retention_s,
+            "earliest": earliest, "latest": latest, "lag_seconds": lag.map(|it| it.as_secs_f64()), "trouble": running.trouble,
+        });
+        say!("{status}")?;
+    } else {
+        let encrypted = if running.is_encrypted { "encrypted" } else { "not encrypted" };
+        let retention = format_duration(Duration::from_secs(running.retention_s));
+        say!("Backing up to {} ({encrypted}, retention {retention}).", running.url)?;
+        match running.covers.zip(lag) {
+            Some(((first, last), lag)) => say!(
+                "Restorable from {} to {}. The lag is {:.1} s.",
+                show_time(first),
+                show_time(last),
+                lag.as_secs_f64()
+            )?,
+            None if running.trouble.is_none() => {
+                say!("The first copy is under way. `quorate backup wait` returns when it ends.")?
+            }
+            None => {}
+        }
+    }
+    let is_late = lag.map_or(running.trouble.is_some(), |lag| lag > HEALTHY_LAG);
+    Ok(is_late
+        .then(|| format!("the backup lags: {}", running.trouble.as_deref().unwrap_or("see the nodes' logs"))))
+}
+
+fn verify(location: &Location, json: bool) -> Result<()> {
+    let backup = Backup::open(location)?;
+    let latest = show_time(backup.tally()?.time);
+    let found = Point::choose(&backup, None, None)?.verify(&backup, threads(), &shard_counter("verified"))?;
+    let (files, earliest) = (found.files, show_time(found.earliest));
+    if json {
+        return say!(
+            "{}",
+            json!({ "files": files, "bytes": found.bytes, "earliest": earliest, "latest": latest })
+        );
+    }
+    let size = megabytes(found.bytes);
+    say!("The backup at {} is sound: {files} files, {size}, from {earliest} to {latest}.", location.url)
+}

@@ -1,0 +1,303 @@
+//! `quorate backup`, `quorate restore` and `--restore-from`, to a folder and to SeaweedFS's S3 server.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::net::TcpListener;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use quorate_lab::Region::{EuWest, UsCentral, UsEast, UsWest};
+use quorate_lab::{Fault, Region};
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempDir;
+
+use crate::client::Client;
+use crate::load::Load;
+use crate::rig::{BINARY, Rig, eventually};
+
+/// `scripts/setup test` installs it.
+const WEED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/tools/seaweedfs/bin/weed");
+
+/// A process that ends with the test.
+struct Running(Child, Signal);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        _ = kill_process(Pid::from_child(&self.0), self.1);
+        _ = self.0.wait();
+    }
+}
+
+/// An operator's folder and environment.
+struct Desk {
+    dir: TempDir,
+    variables: Vec<(&'static str, String)>,
+}
+
+impl Desk {
+    fn new() -> Desk {
+        let dir = TempDir::new().unwrap();
+        fs::write(dir.path().join("key"), "an operator's key of enough length\n").unwrap();
+        Desk { dir, variables: Vec::new() }
+    }
+
+    fn path(&self) -> &Path {
+        self.dir.path()
+    }
+
+    fn url(&self) -> String {
+        format!("file://{}/backup", self.path().display())
+    }
+
+    fn shell(&self, line: &str) -> Command {
+        let mut command = Command::new("sh");
+        command.args(["-c", &format!("quorate() {{ {BINARY} \"$@\"; }}; {line}")]);
+        command.current_dir(self.path()).envs(self.variables.clone());
+        command
+    }
+
+    fn try_run(&self, line: &str) -> Result<String, String> {
+        let output = self.shell(line).output().unwrap();
+        let text = |bytes| String::from_utf8(bytes).unwrap();
+        if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
+    }
+
+    #[track_caller]
+    fn run(&self, line: &str) -> String {
+        self.try_run(line).unwrap()
+    }
+
+    #[track_caller]
+    fn refuses(&self, line: &str, words: &str) {
+        let said = self.try_run(line).unwrap_err();
+        assert!(said.contains(words), "{said}");
+    }
+
+    /// Starts `serve` or `demo`, and returns once it is ready.
+    fn start(&self, arguments: &str) -> Running {
+        let mut child =
+            self.shell(&format!("exec {BINARY} {arguments}")).stdout(Stdio::piped()).spawn().unwrap();
+        let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
+        assert!(lines.any(|line| line.unwrap().starts_with("Quorate is ready")));
+        Running(child, if arguments.starts_with("demo") { Signal::TERM } else { Signal::KILL })
+    }
+
+    fn serve(&self, flags: &str) -> Running {
+        self.start(&format!("serve --listen 127.0.0.1:0 {flags}"))
+    }
+
+    async fn start_s3(&mut self) -> Running {
+        let sockets = [(); 8].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let ports = sockets.map(|socket| socket.local_addr().unwrap().port());
+        let names =
+            ["master", "volume", "filer", "s3"].map(|it| [format!("-{it}.port"), format!("-{it}.port.grpc")]);
+        let flags = names.as_flattened().iter().zip(ports).map(|(name, port)| format!("{name}={port}"));
+        let (master, endpoint) =
+            (format!("127.0.0.1:{}.{}", ports[0], ports[1]), format!("http://127.0.0.1:{}", ports[6]));
+        self.variables = [("AWS_ACCESS_KEY_ID", "quorate"), ("AWS_SECRET_ACCESS_KEY", "only for this test")]
+            .map(|(name, value)| (name, value.into()))
+            .into();
+        self.variables.push(("AWS_ENDPOINT_URL", endpoint));
+        fs::create_dir(self.path().join("s3")).unwrap();
+        let mut weed = Command::new(WEED);
+        weed.args(
+            "server -s3 -dir=s3 -ip=127.0.0.1 -ip.bind=127.0.0.1 -s3.port.iceberg=0 -master.telemetry=false"
+                .split(' '),
+        );
+        weed.args(["-master.volumeSizeLimitMB=64", "-volume.max=64", "-volume.minFreeSpace=0"]).args(flags);
+        weed.current_dir(self.path())
+            .envs(self.variables.clone())
+            .stdout(Stdio::null())
+            .stderr(Stdio::null());
+        let server = Running(weed.spawn().expect("`scripts/setup test` installs SeaweedFS"), Signal::KILL);
+        let create = format!("echo s3.bucket.create -name mail | timeout 5 {WEED} shell -master={master}");
+        eventually("the bucket exists", async || {
+            self.try_run(&create).is_ok_and(|it| it.contains("created bucket"))
+        })
+        .await;
+        server
+    }
+}
+
+fn now() -> String {
+    quorate_backup::show_time(SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_micros() as u64)
+}
+
+async fn allocate_ids(client: &Client) -> BTreeSet<Vec<u8>> {
+    let keys = futures_util::future::join_all((0..20).map(|_| client.allocate_id())).await;
+    keys.into_iter().map(|key| prost::Message::encode_to_vec(&key.unwrap())).collect()
+}
+
+/// The keeper's region goes dark, a disk is lost and a node is killed, all under load. Then the whole cluster is destroyed.
+async fn a_destroyed_cluster_comes_back(desk: &Desk, url: &str, shape: &str) {
+    let rig = Rig::start_with(|options| options.shards = Some(12)).await;
+    let old = format!("--dir {} --via us-west", rig.demo.dir().display());
+    let mut load = Load::start(&rig).await;
+    let (ids, indexes) =
+        (allocate_ids(&rig.client(UsWest)).await, desk.run(&format!("quorate index list --yaml {old}")));
+    assert!(
+        desk.run(&format!("quorate backup start --to {url} --key-file key {old}"))
+            .contains("Restorable from")
+    );
+    let covered = || {
+        let status = desk.run(&format!("quorate backup status --json {old}"));
+        let status: serde_json::Value = serde_json::from_str(&status).unwrap();
+        quorate_backup::parse_time(status["latest"].as_str().unwrap()).unwrap()
+    };
+    let goes_on_by_itself = async || {
+        let since = quorate_backup::parse_time(&now()).unwrap();
+        eventually("the backup goes on by itself", async || covered() > since).await
+    };
+    goes_on_by_itself().await;
+    rig.inject(Fault::Dark { region: UsEast }).await;
+    rig.inject(Fault::Kill { node: rig.name(UsCentral) }).await;
+    goes_on_by_itself().await;
+    rig.mend().await;
+    rig.inject(Fault::Wipe { node: rig.name(EuWest) }).await;
+    rig.mend().await;
+    load.progress_in(&Region::ALL).await;
+    let (time, early) = (load.acknowledged(), now());
+    load.progress_in(&Region::ALL).await;
+    let due = load.acknowledged();
+    desk.run(&format!("quorate backup wait {old}"));
+    for region in Region::ALL {
+        rig.inject(Fault::Kill { node: rig.name(region) }).await;
+    }
+    drop((load, rig));
+
+    assert!(desk.run(&format!("quorate backup verify --from {url} --key-file key")).contains("is sound"));
+    let _demo = desk.start(&format!("demo --dir new --port 0 {shape} --restore-from {url} --key-file key"));
+    let _serve = desk.serve(&format!("--dir one --restore-from {url} --key-file key --time {early}"));
+    let nodes = quorate_lab::Cluster::attach(desk.path().join("new")).await.unwrap().nodes().await.unwrap();
+    let (client, single) = (
+        Client::new(&nodes[0].endpoint),
+        Client::new(&quorate_lab::Served::address(&desk.path().join("one")).unwrap()),
+    );
+    for ((tally, due), then) in (1..).zip(due).zip(time) {
+        let last = due.last().unwrap() + 900;
+        let (count, marks) = client.marks(tally, last).await.unwrap();
+        assert!(due.is_subset(&marks) && count == marks.len() as i64, "tally {tally}");
+        let (early_count, marks) = single.marks(tally, last).await.unwrap();
+        assert!(
+            then.is_subset(&marks) && early_count == marks.len() as i64 && early_count < count,
+            "tally {tally}"
+        );
+        assert_eq!(Client::new(&nodes[nodes.len() - 1].endpoint).mark(tally, last).await.unwrap(), count + 1);
+    }
+    assert!(ids.is_disjoint(&allocate_ids(&client).await) && ids.is_disjoint(&allocate_ids(&single).await));
+    assert_eq!(desk.run("quorate index list --yaml --dir new"), indexes);
+    eventually("the replicas agree", async || desk.try_run("quorate verify --dir new").is_ok()).await;
+    desk.refuses(
+        &format!("quorate backup start --to {url} --key-file key --dir new"),
+        "belongs to another cluster",
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_cluster_is_restored_from_a_folder() {
+    let desk = Desk::new();
+    a_destroyed_cluster_comes_back(&desk, &desk.url(), "--regions 3 --nodes-per-region 2 --shards 20").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_cluster_is_restored_from_s3() {
+    let mut desk = Desk::new();
+    let _server = desk.start_s3().await;
+    a_destroyed_cluster_comes_back(&desk, "s3://mail/quorate", "--shards 5").await;
+}
+
+#[test]
+fn one_mailbox_is_put_back() {
+    let desk = Desk::new();
+    let (url, _server) = (desk.url(), desk.serve(""));
+    let export = || desk.run("quorate export User/ada User/bob");
+    desk.refuses("quorate backup wait", "no backup is running");
+    desk.run("quorate put User/bob && quorate put User/ada n=1 && quorate put User/ada/Message/1 a=1");
+    desk.run(&format!("quorate backup start --to {url} && quorate put User/ada/Message/2 a=2"));
+    let (before, restore) =
+        (export(), format!("quorate restore --from {url} --time {} --group User/ada", now()));
+    desk.run("quorate delete User/ada/Message/1 User/ada/Message/2");
+    assert!(desk.run(&restore).starts_with("deleted  User/ada/Message/1\ndeleted  User/ada/Message/2\n"));
+    assert_ne!(export(), before);
+    desk.run(&format!("{restore} --apply"));
+    assert_eq!(export(), before);
+
+    desk.run(
+        "quorate delete User/ada/Message/2 && quorate put User/ada n=2 && quorate put User/ada/Message/3",
+    );
+    let spoiled = export();
+    desk.refuses(&format!("{restore} --apply"), "2 entities of User/ada had writes after");
+    assert_eq!(export(), spoiled);
+    let said = desk.run(&format!("{restore} --apply --keep-newer"));
+    assert!(
+        desk.run("quorate get User/ada User/ada/Message/2 User/ada/Message/3 --json").contains(r#"{"n":2}"#)
+    );
+    desk.run(said.lines().nth(1).unwrap());
+    assert_eq!(export(), spoiled);
+    desk.run(&format!("{restore} --apply --discard-newer"));
+    assert_eq!(export(), before);
+
+    desk.refuses(&format!("{restore}/Message/1"), "Use --group User/ada");
+    desk.refuses(&format!("{restore}m"), "there was nothing at or under User/adam");
+    desk.refuses(
+        &format!("quorate restore --from {url} --group User/ada --time 2001-01-01T00:00:00Z"),
+        "begins at",
+    );
+    desk.refuses(
+        &format!("quorate restore --from {url} --group User/ada --time 2301-01-01T00:00:00Z"),
+        "ends at",
+    );
+    let _other = desk.serve("--dir other");
+    desk.refuses(&format!("{restore} --dir other"), "label says that it belongs to another cluster");
+    desk.refuses(&format!("quorate backup start --to {url}2"), "Run `quorate backup stop` first");
+}
+
+#[test]
+fn a_backup_goes_on_after_a_crash_and_a_stop_and_is_never_restored_in_part() {
+    let desk = Desk::new();
+    let (url, server) = (desk.url(), desk.serve(""));
+    desk.run(&format!("quorate put User/1 && quorate backup start --to {url} && quorate put User/2"));
+    drop(server);
+    desk.run("cp -r quorate-data copy");
+    let (server, _copy) = (desk.serve(""), desk.serve("--dir copy"));
+    desk.refuses(
+        "quorate put User/9 --dir copy && quorate backup wait --dir copy",
+        "has been copied or moved",
+    );
+    desk.run("quorate put User/3 && quorate backup stop && quorate put User/4");
+    desk.refuses("quorate backup status", "no backup is running");
+    desk.run(&format!("quorate backup start --to {url} && quorate put User/5 && quorate backup wait && quorate backup verify"));
+    let all = desk.run("quorate export");
+    drop((server, desk.serve(&format!("--dir new --restore-from {url}"))));
+    desk.refuses(
+        &format!("quorate serve --listen 127.0.0.1:0 --dir new --restore-from {url}"),
+        "has data already",
+    );
+    let _new = desk.serve("--dir new");
+    assert_eq!((desk.run("quorate export --dir new"), all.lines().count()), (all.clone(), 5));
+
+    // The file is damaged only after `cluster init` has checked it.
+    let [peer, client] =
+        [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap()).map(|it| it.local_addr().unwrap().port());
+    desk.run(&format!("quorate cluster init only=127.0.0.1:{peer}:{client} --no-tls --restore-from {url}"));
+    let file = "backup/shards/00007/0000000001";
+    desk.run(&format!("mv {file} aside"));
+    desk.refuses(&format!("quorate serve --dir none --restore-from {url}"), &format!("{file} is missing"));
+    let node = "quorate node --config quorate-cluster/only-1.toml";
+    let create = "quorate cluster create --config quorate-cluster/only-1.toml";
+    let mut creating = desk.shell(&format!("exec {BINARY} {}", &create[8..]));
+    let _creating =
+        Running(creating.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap(), Signal::KILL);
+    desk.refuses(node, &format!("{file} is missing"));
+    desk.run(&format!("mv aside {file}"));
+    let _node = Running(
+        desk.shell(&format!("exec {BINARY} {}", &node[8..])).stderr(Stdio::null()).spawn().unwrap(),
+        Signal::KILL,
+    );
+    let export = format!(
+        "for i in $(seq 600); do quorate export --endpoint 127.0.0.1:{client} && exit; sleep 0.1; done"
+    );
+    assert_eq!(desk.run(&export), all);
+}
