@@ -58,13 +58,7 @@ impl MemoryLimit {
                 Err(error) => reason = format!("{error:#}"),
             }
         }
-        let (stop, stopped) = mpsc::channel();
-        std::thread::Builder::new().name("evict".into()).spawn(move || {
-            while stopped.recv_timeout(EVICTION_INTERVAL) == Err(RecvTimeoutError::Timeout) {
-                folders.iter().for_each(|folder| evict(folder));
-            }
-        })?;
-        Ok(MemoryLimit::Eviction { reason, _stop: stop })
+        Ok(MemoryLimit::Eviction { reason, _stop: keep_evicting(folders)? })
     }
 
     /// Holds the nodes to the limit from now on. The preload is spared, because it takes more memory than the load.
@@ -98,6 +92,17 @@ impl MemoryLimit {
             ),
         }
     }
+}
+
+/// Evicts the files in these folders from the kernel's cache again and again, until the result is dropped.
+pub fn keep_evicting(folders: Vec<PathBuf>) -> io::Result<mpsc::Sender<()>> {
+    let (stop, stopped) = mpsc::channel();
+    std::thread::Builder::new().name("evict".into()).spawn(move || {
+        while stopped.recv_timeout(EVICTION_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+            folders.iter().for_each(|folder| evict(folder));
+        }
+    })?;
+    Ok(stop)
 }
 
 /// Files come and go while a node runs, so one that cannot be opened is passed over.

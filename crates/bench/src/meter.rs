@@ -59,7 +59,7 @@ pub fn resident_bytes(pid: u32) -> u64 {
 }
 
 /// One of the counters that proc_pid_io(5) describes.
-fn io_counter(pid: u32, name: &str) -> Option<u64> {
+pub fn io_counter(pid: u32, name: &str) -> Option<u64> {
     let counters = fs::read_to_string(format!("/proc/{pid}/io")).ok()?;
     counters.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(": "))?.parse().ok()
 }
@@ -89,7 +89,7 @@ pub async fn disk_bytes(cluster: &Cluster) -> Result<f64> {
 }
 
 /// Files come and go while a node runs; one that has gone takes no room.
-fn size(path: &Path) -> u64 {
+pub fn size(path: &Path) -> u64 {
     match fs::read_dir(path) {
         Ok(entries) => entries.flatten().map(|entry| size(&entry.path())).sum(),
         Err(_) => fs::metadata(path).map_or(0, |file| file.len()),

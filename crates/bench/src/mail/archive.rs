@@ -1,6 +1,6 @@
 //! Mailboxes that have been in use for years, for the benchmarks that copy them.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -24,12 +24,22 @@ const SAMPLES: usize = 20;
 pub struct Archive {
     generator: Generator,
     data: Arc<Data>,
+    users: Range<u32>,
 }
 
 impl Archive {
-    pub fn new(seed: u32, count: u32, generator: Generator) -> Archive {
-        let users = Users { seed, count, locality: true, mailboxes: Mailboxes::Full };
-        Archive { generator, data: Arc::new(Data::new(users, false)) }
+    pub fn new(seed: u32, users: Range<u32>, generator: Generator) -> Archive {
+        let all = Users { seed, count: users.end, locality: true, mailboxes: Mailboxes::Full };
+        Archive { generator, data: Arc::new(Data::new(all, false)), users }
+    }
+
+    /// Some of the mailboxes, which one thread calls.
+    pub fn part(&self, users: Range<u32>) -> Archive {
+        Archive {
+            generator: Generator { threads: 1, ..self.generator.clone() },
+            data: self.data.clone(),
+            users,
+        }
     }
 
     /// Puts these messages in every mailbox, from any region but `except`. Returns the bytes that were stored.
@@ -72,8 +82,9 @@ impl Archive {
     ) -> Result<u64> {
         let (data, work, total) = (self.data.clone(), Arc::new(work), Arc::new(AtomicU64::default()));
         let (sum, at_once) = (total.clone(), SIDE_BY_SIDE.div_ceil(self.generator.threads as usize));
+        let (Range { start, end }, threads) = (self.users.clone(), self.generator.threads as usize);
         let job = move |worker: Rc<Worker>| {
-            let users = stream::iter(Vec::from_iter(worker.share.slice().users(data.users.count).map(Ok)));
+            let users = stream::iter((start + worker.share.thread.index..end).step_by(threads).map(Ok));
             let (data, work, sum) = (data.clone(), work.clone(), sum.clone());
             users.try_for_each_concurrent(at_once, move |user| {
                 let (done, sum) = (work(worker.clone(), data.clone(), user), sum.clone());

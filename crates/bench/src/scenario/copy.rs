@@ -66,7 +66,7 @@ impl Mailboxes {
         );
         let node = nodes.into_iter().find(|it| it.region == self.region).context("no such region")?;
         let generator = Generator { routes: site.nodes.clone(), ..site.generator.clone() };
-        let archive = Archive::new(site.seed, self.mailboxes, generator);
+        let archive = Archive::new(site.seed, 0..self.mailboxes, generator);
         let bytes = archive.deliver(1..=self.messages, None).await?;
         Ok((site, archive, bytes as f64, node))
     }

@@ -4,6 +4,7 @@ mod attacks;
 mod beyond_memory;
 mod copy;
 mod faults;
+mod fill;
 mod fleet;
 mod hostile;
 mod hot;
@@ -39,6 +40,7 @@ pub enum Benchmark {
     Rejoin(rejoin::Options),
     Outage(copy::Outage),
     Refill(copy::Refill),
+    Fill(fill::Options),
     Travel(travel::Options),
     Grow(fleet::Grow),
     Kill(fleet::Kill),
@@ -63,6 +65,7 @@ impl Benchmark {
             Benchmark::Rejoin(options) => options.run().await,
             Benchmark::Outage(options) => options.run().await,
             Benchmark::Refill(options) => options.run().await,
+            Benchmark::Fill(options) => options.run().await,
             Benchmark::Travel(options) => options.run().await,
             Benchmark::Grow(options) => options.run().await,
             Benchmark::Kill(options) => options.run().await,

@@ -123,6 +123,9 @@ impl Tuning {
         options.set_max_write_buffer_number(4);
         options.set_level_zero_slowdown_writes_trigger(LEVEL_0_SLOWDOWN);
         options.set_level_zero_stop_writes_trigger(48);
+        // Level 0 alone decides that. Refilling a store of terabytes would pass RocksDB's own limits of 64 and 256 GiB.
+        options.set_soft_pending_compaction_bytes_limit(0);
+        options.set_hard_pending_compaction_bytes_limit(0);
         options.set_target_file_size_base(self.buffer as u64);
         options.set_max_bytes_for_level_base(4 * self.buffer as u64);
         match family {
