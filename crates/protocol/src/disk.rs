@@ -492,6 +492,19 @@ pub struct Advance {
     /// What the first few of the entries were forecast to do. The disk need not execute those again, unless the rows have
     /// changed since.
     pub forecasts: Vec<Forecast>,
+    /// The state after the entries, if the peer that has sent them knows that to be confirmed.
+    pub attested: Option<Confirmed>,
+}
+
+impl Advance {
+    /// How far the copy is confirmed once it has that digest after that slot. A replica that catches up then need not keep
+    /// what would undo the slots, only to delete it a moment later.
+    /// Script: confirm/catching_up_keeps_what_undoes_a_wrong_execution
+    pub fn confirmed_with(&self, slot: Slot, digest: Digest) -> Slot {
+        let holds =
+            |it: &Confirmed| it.slot == slot && (it.digest == digest || Rule::AttestedDigestMatches.is_off());
+        self.attested.filter(holds).map_or(self.confirmed, |it| it.slot)
+    }
 }
 
 /// A request to execute some entries that may yet be chosen, and to change nothing.

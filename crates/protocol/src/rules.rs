@@ -149,6 +149,8 @@ rules! {
     AnswersAreConfirmed,
     /// A confirmation needs two replicas that executed the slot themselves.
     CopiesDoNotConfirm,
+    /// An apply counts as confirmed on its source's word only if it gives the source's digest.
+    AttestedDigestMatches,
     /// A forecast counts only for a copy that has the very digest which it foretold.
     ForecastMustMatch,
     /// A forecast says which of the slots before it its sender has only copied.

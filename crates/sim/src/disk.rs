@@ -476,7 +476,7 @@ impl Disk for Lent<'_> {
 
     fn advance(&self, advance: &Advance, effort: Effort) -> Result<Advanced, Infallible> {
         let mut drive = self.0.borrow_mut();
-        let Advance { group, entries, head, confirmed, forecasts } = advance;
+        let Advance { group, entries, head, forecasts, .. } = advance;
         for (forecast, entry) in forecasts.iter().zip(entries) {
             assert!(
                 foreseen(forecast).entry == *entry,
@@ -501,12 +501,16 @@ impl Disk for Lent<'_> {
         if let Some(first) = taken.first() {
             let mistake = drive.next_mistake.take_if(|_| !first.txns.is_empty() && !is_damaged);
             let head = taken.iter().fold(before, Head::after);
+            let (log_digest, old) =
+                drive.visible.groups.get(group).map_or((0, 0), |it| (it.log_digest, it.mistake));
+            let digest = digest_of(taken.iter().fold(log_digest, chain), mistake.unwrap_or(old));
             let taken = Advance {
                 group: *group,
                 entries: taken.to_vec(),
                 head,
-                confirmed: *confirmed,
+                confirmed: advance.confirmed_with(head.applied, digest),
                 forecasts: Vec::new(),
+                attested: None,
             };
             outcomes = drive.change(Change::Apply(taken, mistake));
         }

@@ -94,7 +94,7 @@ impl Replica {
         let (head, confirmed) = (head.after(&entry), head.applied);
         self.store
             .advance(
-                &Advance { group: group(), entries: vec![entry], head, confirmed, forecasts },
+                &Advance { group: group(), entries: vec![entry], head, confirmed, forecasts, attested: None },
                 Effort::Long,
             )
             .unwrap();

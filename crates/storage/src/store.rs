@@ -204,6 +204,7 @@ impl Store {
                 head,
                 confirmed: head.applied,
                 forecasts: Vec::new(),
+                attested: None,
             };
             let advanced = self.advance(&advance, Effort::Long)?;
             entries = &entries[entries.len() - head.applied.since(advanced.head.applied) as usize..];

@@ -172,7 +172,14 @@ mod tests {
         let head = store.load(group).unwrap().head.after(&entry);
         store
             .advance(
-                &Advance { group, entries: vec![entry], head, confirmed: Slot(0), forecasts: Vec::new() },
+                &Advance {
+                    group,
+                    entries: vec![entry],
+                    head,
+                    confirmed: Slot(0),
+                    forecasts: Vec::new(),
+                    attested: None,
+                },
                 Effort::Long,
             )
             .unwrap();

@@ -348,6 +348,16 @@ impl Group {
         }
     }
 
+    /// The state after that slot, if a peer knows it to be confirmed. A choice of an operator's that is news here has to
+    /// be saved before the rows rest on it.
+    pub fn attested(&self, slot: Slot) -> Option<Confirmed> {
+        let attests = |it: &&Testimony| {
+            it.slot == slot && it.confirmed >= slot && it.choice.is_same_as(self.state.acceptor.choice)
+        };
+        let testimony = self.confirmations.ahead.iter().map(|(_, it)| it).find(attests)?;
+        Some(Confirmed { slot, digest: testimony.digest })
+    }
+
     pub(super) fn compare(&mut self, cx: &mut Cx, region: RegionId, testimony: Testimony) {
         let Some(own) = self.digest_after(testimony.slot) else { return };
         let Witness { agreed, contradicted, .. } = self.confirmations.witness(region);

@@ -426,8 +426,9 @@ impl Group {
         let may_trim = self.state.provenance.is_some() && self.is_choice_saved(cx);
         let confirmed = if may_trim { self.confirmed() } else { Slot(0) };
         let entries = Vec::from_iter(offered.cloned());
-        let advance =
-            Advance { group: self.id, forecasts: self.forecasts_of(&entries), entries, head, confirmed };
+        let (forecasts, attested) =
+            (self.forecasts_of(&entries), self.attested(head.applied).filter(|_| may_trim));
+        let advance = Advance { group: self.id, entries, head, confirmed, forecasts, attested };
         if is_long {
             cx.env.count(Event::LongApply);
             cx.env.start(Work::ApplyAtLength { advance, background: self.is_background(cx) });

@@ -336,7 +336,11 @@ impl Host {
             && !outcomes.is_empty()
         {
             let is_background = self.env.backlog.admitted.contains_key(&group);
-            self.note_digest((group, head.applied, *digest), is_background);
+            let attested = || self.groups.busy.get(&group).and_then(|it| it.group.attested(head.applied));
+            // Otherwise a peer would read each of millions of groups, to compare what has just been compared.
+            if !is_background || attested().is_none_or(|it| it.digest != *digest) {
+                self.note_digest((group, head.applied, *digest), is_background);
+            }
         }
         self.enter(group, Input::Written(change));
     }

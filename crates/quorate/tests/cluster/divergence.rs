@@ -95,7 +95,14 @@ async fn with_one_execution(is_repeatable: bool) -> Rig {
     let (head, confirmed) = (before.head.after(&entry), before.head.applied);
     stores[0]
         .advance(
-            &Advance { group: group(), entries: vec![entry], head, confirmed, forecasts: Vec::new() },
+            &Advance {
+                group: group(),
+                entries: vec![entry],
+                head,
+                confirmed,
+                forecasts: Vec::new(),
+                attested: None,
+            },
             Effort::Long,
         )
         .unwrap();
@@ -160,6 +167,7 @@ fn execute(store: &Store, entries: &[Entry]) {
             head,
             confirmed: Slot(0),
             forecasts: Vec::new(),
+            attested: None,
         };
         store.advance(&advance, Effort::Long).unwrap();
     }
@@ -467,6 +475,7 @@ async fn restarted_nodes_without_a_majority_serve_snapshot_reads_from_what_is_co
         entries: vec![entry],
         confirmed: before.applied,
         forecasts: Vec::new(),
+        attested: None,
     };
     let outcome = stores[0].advance(&advance, Effort::Long).unwrap().outcomes.remove(0).unwrap();
     assert!(matches!(Outcome::decode(&outcome), Ok(Outcome::Committed(_))));

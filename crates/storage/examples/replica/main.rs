@@ -220,7 +220,8 @@ fn replicate(store: &Store, votes: &mpsc::Receiver<Bunch>) -> Result<Replicated>
                 (forecasts.remove(&group).unwrap_or_default(), store.load(group)?.acceptor);
             forecasts.extend((own.len() > 1).then(|| (group, own.split_off(1))));
             let (head, confirmed) = (Head { applied: vote.slot, ..Head::default() }, Slot(vote.slot.0 - 1));
-            let advance = Advance { group, entries: vec![vote.entry], head, confirmed, forecasts: own };
+            let advance =
+                Advance { group, entries: vec![vote.entry], head, confirmed, forecasts: own, attested: None };
             let confirmed =
                 Confirmed { slot: vote.slot, digest: store.advance(&advance, Effort::Long)?.digest };
             let state = AcceptorState { confirmed, ..pledge };

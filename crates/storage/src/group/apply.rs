@@ -91,6 +91,7 @@ pub fn replay(parts: &Parts, record: Applied, at: Position, entry: Option<Entry>
         head: Head { applied: slot, ..Head::default() },
         confirmed,
         forecasts: Vec::new(),
+        attested: None,
     };
     let decided =
         decide_or_mark(parts, &advance, Effort::Long, During::Replay).map_err(|error| match error {
@@ -200,8 +201,14 @@ fn decide<'a>(parts: &'a Parts, advance: &'a Advance, effort: Effort, reach: Rea
 /// Executes the next of the entries that a damaged group has passed over, on the `view` of what is beneath its mark.
 pub fn make_up_for(lock: GroupLock<'_>, view: &View, catalog: &Catalog, entry: Entry) -> Result<()> {
     let head = view.head().after(&entry);
-    let advance =
-        Advance { group: lock.group, entries: vec![entry], head, confirmed: Slot(0), forecasts: Vec::new() };
+    let advance = Advance {
+        group: lock.group,
+        entries: vec![entry],
+        head,
+        confirmed: Slot(0),
+        forecasts: Vec::new(),
+        attested: None,
+    };
     let Decided { lock, write, work, .. } =
         match execute(lock, view, &advance, Effort::Long, catalog, Window::default())? {
             Attempt::Decided(decided) => decided,
@@ -259,17 +266,17 @@ fn pack(
         return Ok(Ok(GroupWrite::unchanged(record)));
     }
     let (entries, mut excess) = (&advance.entries[..execution.count()], None);
-    let write =
-        seal::twice(|| match undo::record(rows, entries, advance.confirmed, effort, &applied.changes)? {
-            Undo::Kept(own, steps) => {
-                let changes = borrowed(&applied.changes).chain(borrowed(&own));
-                Ok(Some(GroupWrite::packing(record, changes).with_steps(steps)))
-            }
-            Undo::Deferred(found) => {
-                excess = Some(found);
-                Ok(None)
-            }
-        })?;
+    let confirmed = advance.confirmed_with(execution.after.head.applied, execution.after.digest);
+    let write = seal::twice(|| match undo::record(rows, entries, confirmed, effort, &applied.changes)? {
+        Undo::Kept(own, steps) => {
+            let changes = borrowed(&applied.changes).chain(borrowed(&own));
+            Ok(Some(GroupWrite::packing(record, changes).with_steps(steps)))
+        }
+        Undo::Deferred(found) => {
+            excess = Some(found);
+            Ok(None)
+        }
+    })?;
     let Some(write) = write else { return excess.map(Err).ok_or_else(seal::broken) };
     // The rows have their checksums now, and have not changed since they went into the digest.
     let is_intact = applied.is_intact(rows)?;
@@ -318,7 +325,7 @@ impl<'a> Decided<'a> {
             entries: &advance.entries[..digests_before.len()],
             digests_before,
             before,
-            confirmed: advance.confirmed,
+            confirmed: advance.confirmed_with(after.head.applied, after.digest),
             write,
             outcomes: applied.outcomes,
             needs_upkeep: applied.needs_upkeep,

@@ -63,6 +63,7 @@ impl Mailboxes {
             entries: vec![entry.clone()],
             confirmed: head.applied,
             forecasts: Vec::new(),
+            attested: None,
         };
         // A store that is behind may block, or apply nothing.
         while *head != advance.head {

@@ -175,6 +175,7 @@ impl<'a> Replica<'a> {
             head: moments[moments.len() - 1].head,
             confirmed: Slot(moments[0].head.applied.0.saturating_sub(2)),
             forecasts: Vec::new(),
+            attested: None,
         }
     }
 
@@ -275,6 +276,7 @@ impl<'a> Replica<'a> {
                 head: moment.head,
                 confirmed: moment.head.applied,
                 forecasts: Vec::new(),
+                attested: None,
             };
             assert!(moment.has_digest(peer.advance(&advance, Effort::Long).unwrap().digest));
         }

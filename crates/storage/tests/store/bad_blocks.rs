@@ -165,6 +165,7 @@ fn a_damaged_group_gives_out_nothing_but_keeps_its_votes_and_follows_its_log() {
         head: head(2),
         confirmed: head(1).applied,
         forecasts: Vec::new(),
+        attested: None,
     };
     let advanced = pair.own.store.advance(&advance, Effort::Quick).unwrap();
     assert!(advanced.is_damaged && advanced.outcomes == [None]);

@@ -20,7 +20,10 @@ fn advance(disk: &Fixture, entries: &[Entry], forecasts: &[Forecast], confirmed:
     let head = entries.iter().fold(disk.view(1).head(), Head::after);
     let (entries, forecasts) = (entries.to_vec(), forecasts.to_vec());
     disk.store
-        .advance(&Advance { group: group(1), entries, head, confirmed, forecasts }, Effort::Long)
+        .advance(
+            &Advance { group: group(1), entries, head, confirmed, forecasts, attested: None },
+            Effort::Long,
+        )
         .unwrap()
 }
 

@@ -227,6 +227,7 @@ fn applying_in_bulk_does_the_same_as_one_by_one_or_nothing_at_all() {
                 head: head(slot as u64),
                 confirmed: Slot(0),
                 forecasts: Vec::new(),
+                attested: None,
             }
         };
         let mut advances: Vec<_> = users.clone().map(advance).collect();
@@ -262,6 +263,7 @@ fn an_entry_is_not_executed_after_a_gap() {
         entries,
         confirmed: Slot(0),
         forecasts: Vec::new(),
+        attested: None,
     };
 
     let disk = Fixture::new();

@@ -35,6 +35,7 @@ fn a_view_is_one_moment_and_no_older_than_any_before_it() {
                     head: head(message),
                     confirmed: head(message - 1).applied,
                     forecasts: Vec::new(),
+                    attested: None,
                 };
                 disk.store.advance_in_bulk(&[advance], message % 2 == 0).unwrap();
             } else {

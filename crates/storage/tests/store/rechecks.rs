@@ -29,6 +29,7 @@ pub fn advance(disk: &Fixture, mut entries: &[Entry], confirmed: u64) {
             head,
             confirmed: Slot(confirmed),
             forecasts: Vec::new(),
+            attested: None,
         };
         let after = disk.store.advance(&advance, Effort::Long).unwrap().head;
         entries = &entries[after.applied.since(before.applied) as usize..];
@@ -708,4 +709,19 @@ fn a_step_does_not_hold_all_of_very_many_small_entities() {
     assert!(agrees(&copy_of(&disk, |page| page)));
     confirm(&disk);
     eventually("the confirmed steps are deleted", || undo_bytes(&disk) == 0);
+}
+
+#[test]
+fn an_apply_keeps_no_step_if_it_gives_the_digest_that_its_source_has_confirmed() {
+    let (source, entries) = (Fixture::new(), vec![delivery(1, 1, 10), delivery(1, 2, 5000)]);
+    advance(&source, &entries, 0);
+    let (head, right) = (source.view(1).head(), source.store.digest(group(1), Slot(2)).unwrap().unwrap());
+    for (digest, skipped) in [(right, 2), (Default::default(), 0)] {
+        let (disk, attested) = (Fixture::new(), Some(quorate_protocol::Confirmed { slot: Slot(2), digest }));
+        let (entries, forecasts) = (entries.clone(), Vec::new());
+        let advance = Advance { group: group(1), entries, head, confirmed: Slot(0), forecasts, attested };
+        disk.store.advance(&advance, Effort::Quick).unwrap();
+        let skips = |disk: &Fixture| disk.store.recheck(group(1)).unwrap().unwrap().skipped;
+        assert_eq!([skips(&disk), skips(&disk.reopen())], [Slot(skipped); 2]);
+    }
 }

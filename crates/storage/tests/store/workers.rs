@@ -20,6 +20,7 @@ fn the_usual_write_never_leaves_memory() {
             head: head(slot),
             confirmed: head(slot - 1).applied,
             forecasts: Vec::new(),
+            attested: None,
         };
         digests.push(Some(memory.advance(&advance, Effort::Quick).unwrap().digest));
         disk.store.checkpoint().unwrap();
@@ -42,6 +43,7 @@ fn an_apply_that_would_block_changes_nothing() {
         head: head(2),
         confirmed: head(1).applied,
         forecasts: Vec::new(),
+        attested: None,
     };
     assert_eq!(disk.store.cached().advance(&advance, Effort::Quick), Err(Error::WouldBlock));
     assert_eq!(disk.checksum(1), before);
