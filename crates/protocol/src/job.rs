@@ -404,6 +404,7 @@ impl Job {
 
     /// Tries the job on a disk that answers only from memory, and whose failures change nothing. A job that
     /// fails there, or that is of a kind which needs the real disk, is handed back to be [run](Job::run).
+    #[allow(clippy::result_large_err, reason = "the job is only handed back")]
     pub fn try_run<D: Disk>(mut self, memory: &D) -> Result<Done, Job> {
         let finished = match &mut self.0 {
             &mut Work::Load { group, .. } => {

@@ -24,13 +24,11 @@ const MAX_EXPORTS: usize = 4 * 8192;
 /// Ages count rounds of tidying, about a second each, so that a pause of the process expires nothing.
 const MAX_IDLE_ROUNDS: u32 = 120;
 
-/// What [`Page::next`] holds.
+/// What [`Page::next`] begins with. The size of the page's rows follows it.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Bookmark<'a> {
     export: u64,
     pub row: &'a [u8],
-    /// The size of the rows of the page before.
-    pub last_bytes: usize,
 }
 
 struct Export {
@@ -67,7 +65,7 @@ impl Exports {
                 // Random, so that a bookmark from before a restart names no transfer after it.
                 let export = RandomState::new().hash_one(group);
                 let view = undo::with_rows(parts, &View::new(parts, group, Reach::Sweep)?)?;
-                (view, Bookmark { export, ..Bookmark::default() })
+                (view, Bookmark { export, row: &[] })
             }
             Some(from) => match self.resume(group, from) {
                 Some(resumed) => resumed,
@@ -81,7 +79,7 @@ impl Exports {
                 Some(outline) => patch::make(&view, start.row, outline)?,
                 None => pack(&view, start.row)?,
             };
-            let next = next.map(|row| layout::encode(&Bookmark { row: &row, last_bytes, ..start }));
+            let next = next.map(|row| layout::encode(&(Bookmark { row: &row, ..start }, last_bytes)));
             Ok((page::checksum(&plain), next.map(Bytes::from)))
         })?;
         let rows = page::close(&plain, checksum);

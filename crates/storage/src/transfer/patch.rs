@@ -113,13 +113,13 @@ pub fn is_large(view: &View) -> Result<bool> {
     Ok(bytes > LARGE_BYTES)
 }
 
-fn bookmark(from: Option<&Bytes>) -> Bookmark<'_> {
+fn bookmark(from: Option<&Bytes>) -> (Bookmark<'_>, usize) {
     from.and_then(|from| postcard::from_bytes(from).ok()).unwrap_or_default()
 }
 
 /// The outline of the receiver's rows for the page that begins at `from`.
 pub fn outline(view: &View, from: Option<&Bytes>) -> Result<Bytes> {
-    let Bookmark { row, last_bytes, .. } = bookmark(from);
+    let (Bookmark { row, .. }, last_bytes) = bookmark(from);
     let most = if from.is_some() { last_bytes.saturating_mul(GROWTH).min(MAX_BYTES) } else { MAX_BYTES };
     let Runs { runs, next, .. } = Runs::read(view, row, |_, bytes, _| bytes > most)?;
     Ok(layout::encode(&Outline { end: next, runs: runs.into_iter().map(|(_, hash)| hash).collect() }).into())
@@ -157,9 +157,10 @@ pub fn complete(view: &View, outline: &[u8], patch: &Page) -> Result<Option<Page
         return Ok(None);
     };
     let Ok(Patch { checksum, header, pieces }) = postcard::from_bytes(&plain) else { return Ok(None) };
-    let Runs { packer, runs, .. } = Runs::read(view, bookmark(patch.from.as_ref()).row, |key, bytes, _| {
-        bytes > 2 * MAX_BYTES || end.as_deref().is_some_and(|end| key >= end)
-    })?;
+    let Runs { packer, runs, .. } =
+        Runs::read(view, bookmark(patch.from.as_ref()).0.row, |key, bytes, _| {
+            bytes > 2 * MAX_BYTES || end.as_deref().is_some_and(|end| key >= end)
+        })?;
     let own: HashMap<Hash, &[u8]> =
         runs.into_iter().map(|(place, hash)| (hash, &packer.rows()[place])).collect();
     let mut whole = Vec::with_capacity(packer.rows().len() + plain.len());
