@@ -4,7 +4,7 @@
 # apart from the rest: it turns on the protocol's planted bugs, which no binary of ours may have.
 
 .PHONY: build demo dist quick test soak journal checker check setup-lint setup-test compile-tests install-clients
-.PHONY: lint lint-rust lint-scripts test-go test-rust test-crashes test-floods test-sim test-check test-planted-bugs test-console test-clients
+.PHONY: lint lint-rust lint-scripts test-go test-rust test-crashes test-floods test-sim test-check test-planted-bugs test-console test-clients test-chart
 
 export PATH := $(CURDIR)/target/tools/bin:$(PATH)
 PRODUCT := --release --locked --workspace --exclude quorate-sim
@@ -124,6 +124,10 @@ test-planted-bugs: checker ## the check catches gateways that break a safety rul
 test-console: build
 	npm ci --prefix tests/console --no-audit --no-fund --ignore-scripts
 	node --test --test-reporter spec tests/console/console.test.js
+
+test-chart: build ## the Helm chart's commands, in namespaces; needs helm and Python's yaml
+	helm lint --strict deploy/chart --set region=a,image=b
+	tests/chart.py
 
 test-clients: build
 	tests/clients/run

@@ -116,6 +116,20 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Syncs at {{ $labels.instance }} take {{ $value | humanizeDuration }} at p99."
+      - alert: QuorateDiskIsFilling
+        expr: >
+          quorate_disk_free_bytes < 0.25 * quorate_disk_size_bytes or
+          (quorate_disk_free_bytes < 0.5 * quorate_disk_size_bytes and predict_linear(quorate_disk_free_bytes[6h], 86400) < 0)
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanize }}B free, which is under a quarter or will be gone within a day."
+      - alert: QuorateDiskIsNearlyFull
+        expr: quorate_disk_free_bytes < 0.05 * quorate_disk_size_bytes
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} has only {{ $value | humanize }}B free. With a full disk it stops voting, and other regions have the same data."
       - alert: QuorateStoreIsKept
         expr: quorate_kept_stores > 0
         labels: { severity: warning }

@@ -71,6 +71,8 @@ pub struct Config {
     /// How long a node may be silent before its shards are rebuilt on others. Zero stands for ever.
     #[serde(default = "number::<1800>")]
     pub rebuild_after_s: usize,
+    /// See [`Config::stop_notice`].
+    pub stop_notice_s: Option<u64>,
     /// The period in which the scrubber reads the whole store once. Zero turns it off.
     #[serde(default = "number::<604_800>")]
     pub scrub_every_s: usize,
@@ -243,6 +245,13 @@ impl Config {
         let Some(path) = &self.restore_from else { return Ok(self.seed.clone()) };
         let read = || Ok::<_, std::io::Error>(serde_json::from_str(&crate::read_text(path)?)?);
         read().map(Some).map_err(|error| format!("cannot use {}: {error}", path.display()))
+    }
+
+    /// For how long the node serves after SIGTERM. Common load balancers need up to 10 s to notice, and one that
+    /// listens on loopback, or is the only node, seldom has any.
+    pub fn stop_notice(&self) -> Duration {
+        let is_alone = self.is_standalone || self.client_listen.ip().is_loopback();
+        Duration::from_secs(self.stop_notice_s.unwrap_or(if is_alone { 0 } else { 15 }))
     }
 
     /// How many workers the node runs: one for each core unless `workers` says otherwise, and at most one for each

@@ -134,10 +134,24 @@ pub async fn wait_for_room(dir: &Path) {
     }
 }
 
+/// The bytes of a file system.
+#[derive(Clone, Copy)]
+pub struct Space {
+    /// Those that a node may still use.
+    pub free: u64,
+    /// All of them.
+    pub size: u64,
+}
+
+pub(crate) fn space(dir: &Path) -> io::Result<Space> {
+    let found = rustix::fs::statvfs(dir)?;
+    let bytes = |blocks: u64| blocks.saturating_mul(found.f_frsize);
+    Ok(Space { free: bytes(found.f_bavail), size: bytes(found.f_blocks) })
+}
+
 fn probe(dir: &Path) -> io::Result<()> {
     std::fs::create_dir_all(dir)?;
-    let space = rustix::fs::statvfs(dir)?;
-    if space.f_bavail.saturating_mul(space.f_frsize) < ROOM {
+    if space(dir)?.free < ROOM {
         return Err(io::ErrorKind::StorageFull.into());
     }
     let path = dir.join("probe");

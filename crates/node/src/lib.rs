@@ -26,7 +26,7 @@ mod start;
 
 pub use backup::{BackupOrder, BackupStatus, Backups, RunningBackup};
 pub use config::{ClientSecurity, ClusterConfig, Config, ConfigError, Founder, default_partitions};
-pub use disk::{outwait_disk, restore_store};
+pub use disk::{Space, outwait_disk, restore_store};
 pub use error::{Refused, Standby, StartError, Waiting};
 pub use membership::{
     Created, Membership, Provenance, Upgrade, Versions, await_vacancy, create_cluster, prepare_move,

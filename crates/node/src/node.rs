@@ -49,6 +49,7 @@ pub struct Node {
     is_closed: AtomicBool,
     /// It waits no longer for the calls in progress.
     drain_ended: Notify,
+    dismissal: Notify,
 }
 
 impl Node {
@@ -72,6 +73,7 @@ impl Node {
             handlers,
             is_closed,
             drain_ended,
+            dismissal: Notify::new(),
         })
     }
 
@@ -336,6 +338,33 @@ impl Node {
     pub fn remember(&self, name: &str, value: &[u8]) -> quorate_storage::Result<()> {
         self.store.set_local(name, value)?;
         self.control.block_on(self.workers.advance_counter())
+    }
+
+    /// The space of the data folder's file system, if there is one.
+    pub async fn disk_space(&self) -> Option<disk::Space> {
+        let data = self.config.data.clone();
+        tokio::task::spawn_blocking(move || disk::space(&data)).await.ok()?.ok()
+    }
+
+    /// Fails `/readyz` while it serves as usual, so that a load balancer stops sending connections before the node stops.
+    pub async fn give_notice(&self) {
+        let notice = self.config.stop_notice();
+        if notice.is_zero() {
+            return;
+        }
+        tracing::info!(
+            "stopping in {} s, so that load balancers notice. A second signal skips that",
+            notice.as_secs()
+        );
+        self.membership.give_notice();
+        sleep(notice.saturating_sub(FAREWELL)).await;
+        self.dismissal.notify_one();
+        sleep(FAREWELL).await;
+    }
+
+    /// Returns when the clients that are still connected should be asked to connect elsewhere.
+    pub async fn dismissal(&self) {
+        self.dismissal.notified().await
     }
 
     /// Gives up leases, passes requests to other regions for a moment, then refuses new ones, and

@@ -21,7 +21,7 @@ mod token;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use tokio::signal::unix::{SignalKind, signal};
 
 /// A transactional store that keeps working when a whole region goes dark.
@@ -67,7 +67,9 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let result = match Cli::parse().command {
+    let (mut code, given) =
+        (ExitCode::SUCCESS, Cli::command().mut_subcommand("cluster", cluster::tidy_help).get_matches());
+    let result = match Cli::from_arg_matches(&given).unwrap_or_else(|error| error.exit()).command {
         Command::Serve(args) => serve::run(args),
         Command::Demo(args) => demo::run(args),
         Command::Fault(args) => block_on(fault::run(args)),
@@ -88,7 +90,7 @@ fn main() -> ExitCode {
         Command::Log(args) => data::log::run(args),
         Command::Diverged(args) => data::diverged::run(args),
         Command::Index(args) => operator::index::run(args),
-        Command::Status(args) => operator::status::run(&args),
+        Command::Status(args) => operator::status::run(&args).map(|verdict| code = verdict),
         Command::Verify(args) => operator::verify::run(&args),
         Command::Vouch(args) => operator::vouch::run(args),
         Command::PrepareMove(args) => operator::prepare_move::run(&args),
@@ -97,7 +99,7 @@ fn main() -> ExitCode {
         Command::Completions(args) => completions::run(&args),
     };
     match result {
-        Ok(()) => ExitCode::SUCCESS,
+        Ok(()) => code,
         Err(error) => {
             output::remark!("error: {error:#}");
             ExitCode::FAILURE

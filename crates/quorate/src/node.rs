@@ -14,6 +14,7 @@ use nix::sys::signal::{SigSet, Signal};
 use quorate_api::{Listener, Protection, Security};
 use quorate_node::{Config, Node, Refused, Standby, StartError, Waiting};
 use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
+use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
 /// Holds the reason, in a process that has replaced one which the cluster refused.
@@ -27,7 +28,7 @@ const STANDBYS: [(Standby, &str); 2] =
 /// The same command is right for a first start, a restart and an empty disk. It never creates a
 /// cluster: `quorate cluster create` does.
 ///
-/// It stops gracefully on SIGTERM or Ctrl-C, and killing it loses nothing. RUST_LOG=debug logs more.
+/// It stops gracefully on Ctrl-C, and on SIGTERM after `stop_notice_s`. Killing it loses nothing. RUST_LOG=debug logs more.
 #[derive(clap::Args)]
 pub struct Args {
     /// The node's configuration: see docs/node.example.toml, and `quorate cluster init`.
@@ -160,14 +161,17 @@ async fn serve(
         Ok(refused) => restart(Some(*refused)),
         Err(error) => anyhow!(error),
     })?;
-    let stop = crate::stop_signal()?;
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     signals.end_at_once.store(false, SeqCst);
     let Config { name, region, client_listen, peer_listen, .. } = node.config();
     tracing::info!(name, region, %client_listen, %peer_listen, "serving");
     announce();
 
     let stopped = async {
-        stop.await;
+        let is_planned = tokio::select! { _ = interrupt.recv() => false, _ = terminate.recv() => true };
+        if is_planned {
+            tokio::select! { () = node.give_notice() => {}, _ = interrupt.recv() => {}, _ = terminate.recv() => {} }
+        }
         tracing::info!("stopping");
         node.stop().await;
     };

@@ -4,6 +4,7 @@ mod backup;
 mod cluster;
 mod diverged;
 mod group;
+mod health;
 mod index;
 mod status;
 mod tokens;
@@ -25,6 +26,7 @@ use tokio::time::timeout;
 
 pub use diverged::{KeptCopy, StoppedGroups};
 pub use group::{GroupLog, GroupReplica, LoggedSlot, ReplicaLog};
+pub use health::Health;
 pub use index::{IndexChange, Indexes};
 pub use status::{CatchUp, ClusterStatus, Link, Member, NodeStatus, RegionStatus};
 pub(crate) use tokens::REVOKE;

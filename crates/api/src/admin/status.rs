@@ -1,6 +1,6 @@
 //! `/admin/status` and `/admin/vouch`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,6 +24,10 @@ const NODES_AT_ONCE: usize = 256;
 /// The answer of `/admin/status`: what every node says of itself.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ClusterStatus {
+    /// The verdict.
+    pub health: super::Health,
+    /// The verdict and its reason, in a sentence.
+    pub summary: String,
     /// The node that was asked, and that asked the others.
     pub via: String,
     /// The number of shards, and so of the replicas that each region should have.
@@ -56,6 +60,8 @@ pub struct RegionStatus {
 pub struct Member {
     /// The node's name.
     pub name: String,
+    /// Whether the map gives it any shard. A drained node is not missed.
+    pub has_shards: bool,
     /// Its answer, if it gave one.
     pub status: Option<NodeStatus>,
     /// Why it gave none.
@@ -73,6 +79,8 @@ pub struct NodeStatus {
     pub expiring: Option<String>,
     /// Its replicas that are in good standing, and so vote.
     pub good_replicas: usize,
+    /// The shards of those.
+    pub good_shards: BTreeSet<u16>,
     /// Its replicas that are comparing or copying data before they vote.
     pub recovering_replicas: usize,
     /// Its replicas that another node has taken over.
@@ -93,6 +101,8 @@ pub struct NodeStatus {
     pub links: Vec<Link>,
     /// The size of its store's files.
     pub disk_bytes: u64,
+    /// The room that is left on its disk, unless that is unknown.
+    pub disk_free_bytes: Option<u64>,
     /// The indexes that it goes by, and from 0 to 1 how far it has built each.
     pub indexes: BTreeMap<String, f64>,
     /// How long its clients' calls have taken.
@@ -146,10 +156,14 @@ pub async fn of_cluster(State(node): State<Arc<Node>>) -> Json<ClusterStatus> {
     let map = node.map();
     let alive = map.members().filter(|member| member.role != Role::Retired);
     let asking = alive.map(|member| (member.id, member.name.clone())).map(|(id, name)| {
+        let has_shards = map.shards().any(|shard| map.place(shard, id.region).is_settled_at(id.number));
         let node = node.clone();
         async move {
             let answer = ask(&node, id, &Question::Status, QUICK_TIMEOUT).await;
-            (id.region, Member { name, error: answer.as_ref().err().cloned(), status: answer.ok() })
+            (
+                id.region,
+                Member { name, has_shards, error: answer.as_ref().err().cloned(), status: answer.ok() },
+            )
         }
     });
     let mut members: Vec<_> =
@@ -167,12 +181,15 @@ pub async fn of_cluster(State(node): State<Arc<Node>>) -> Json<ClusterStatus> {
             nodes,
         }
     });
-    let config = node.config();
+    let (config, regions) = (node.config(), Vec::from_iter(regions));
+    let (health, summary) = super::health::judge(config.cluster.shards, &regions);
     Json(ClusterStatus {
+        health,
+        summary,
         via: config.name.clone(),
         shards: config.cluster.shards,
         version: node.membership().versions().cluster,
-        regions: Vec::from_iter(regions),
+        regions,
         buckets_ms: BUCKETS_MS.into(),
     })
 }
@@ -203,6 +220,12 @@ pub async fn of_node(node: &Arc<Node>) -> NodeStatus {
         versions: node.membership().versions(),
         expiring: crate::tls::expiry_warning(node.config()),
         good_replicas: count(|status| status == ReplicaStatus::Good),
+        good_shards: report
+            .replicas
+            .iter()
+            .filter(|it| it.status == ReplicaStatus::Good)
+            .map(|it| it.shard.0)
+            .collect(),
         recovering_replicas: count(|status| matches!(status, ReplicaStatus::Recovering { .. })),
         superseded_replicas: count(|status| status == ReplicaStatus::Superseded),
         leased_replicas: report.replicas.iter().filter(|replica| replica.leased).count(),
@@ -213,6 +236,7 @@ pub async fn of_node(node: &Arc<Node>) -> NodeStatus {
         catch_up,
         links: node.quorum().others(node.id().region).map(|region| link(node, &report, region)).collect(),
         disk_bytes: tokio::task::spawn_blocking(move || store.folder_bytes()).await.unwrap_or_default(),
+        disk_free_bytes: node.disk_space().await.map(|space| space.free),
         indexes,
         calls: Calls::so_far(),
         hot: report.hot.iter().filter(|it| it.leader == node.id().region).map(|it| hot(node, it)).collect(),

@@ -62,6 +62,17 @@ impl Page {
         self.one("certificate_seconds_left", help, left);
         let sizes = node.store().sizes();
         self.by("disk_bytes", "The store's files.", "part", [("tables", sizes.tables), ("log", sizes.log)]);
+        let space = node.disk_space().await;
+        self.one(
+            "disk_free_bytes",
+            "The room that is left for them.",
+            space.map_or(f64::NAN, |it| it.free as f64),
+        );
+        self.one(
+            "disk_size_bytes",
+            "The size of their file system.",
+            space.map_or(f64::NAN, |it| it.size as f64),
+        );
         self.one("live_bytes", "An estimate of the data that is not deleted or overwritten.", sizes.live);
         self.one("pending_compaction_bytes", "What compaction has yet to rewrite.", sizes.pending_compaction);
         let memory =

@@ -92,15 +92,15 @@ pub async fn serve_here(
     shutdown: impl Future<Output = ()>,
 ) -> bool {
     let hand_over = |accepted| drop(spawn_local(attend(accepted, None, backend.clone())));
-    accept_until(listener, 1, shutdown, MAX_DRAIN + MAX_LINGER, hand_over).await
+    accept_until(listener, 1, (std::future::pending(), shutdown), MAX_DRAIN + MAX_LINGER, hand_over).await
 }
 
 /// Hands each connection over to the one of so many `threads` that its registration names. Once `shutdown` has ended,
-/// it asks them all to end, and returns whether they have done so within `max_wait`.
+/// it asks them all to end, and returns whether they have done so within `max_wait`. At the `dismissal` it only asks.
 async fn accept_until(
     mut listener: Listener,
     threads: usize,
-    shutdown: impl Future<Output = ()>,
+    (dismissal, shutdown): (impl Future<Output = ()>, impl Future<Output = ()>),
     max_wait: Duration,
     hand_over: impl Fn(Accepted),
 ) -> bool {
@@ -108,6 +108,7 @@ async fn accept_until(
     let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     let connections = Connections::new(MAX_CONNECTIONS.min(files / 2) as usize, threads);
     let (mut shutdown, unstarted) = (pin!(shutdown), Arc::new(Semaphore::new(MAX_UNSTARTED)));
+    let mut dismissal = pin!(dismissal.fuse());
     let serving_since = quorate_worker::uptime();
     let accept = async |listener: &mut Listener| {
         let place = listener.idle_until(unstarted.clone().acquire_owned()).await.map_err(io::Error::other)?;
@@ -118,6 +119,7 @@ async fn accept_until(
     loop {
         tokio::select! {
             () = &mut shutdown => break,
+            () = &mut dismissal => connections.ask_to_end(),
             _ = second.tick() => connections.sweep(),
             accepted = accept(&mut listener) => match accepted {
                 Ok((socket, since, place)) => {

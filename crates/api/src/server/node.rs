@@ -65,7 +65,7 @@ pub async fn serve(
             .post(accepted.registration.worker, |services| drop(spawn_local(services.attend(accepted, tls))));
     };
     tokio::select! {
-        _ = accept_until(listener, services.workers(), shutdown, MAX_LINGER, hand_over) => {}
+        _ = accept_until(listener, services.workers(), (node.dismissal(), shutdown), MAX_LINGER, hand_over) => {}
         () = keep_certificate(&node, &tls) => {}
     }
     Ok(())

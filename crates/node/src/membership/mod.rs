@@ -132,6 +132,10 @@ impl Membership {
         self.readiness.check().await
     }
 
+    pub(crate) fn give_notice(&self) {
+        self.readiness.has_given_notice.store(true, std::sync::atomic::Ordering::Relaxed);
+    }
+
     /// Takes an operator's word that this node's disk is intact. Returns how many replicas that concerned, or the
     /// evidence that the operator is mistaken.
     pub async fn vouch(&self) -> Result<usize, String> {

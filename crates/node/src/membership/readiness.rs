@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use quorate_protocol::{RegionId, RegionSet, ReplicaStatus, Report, Shard};
@@ -20,6 +21,7 @@ const HUNG_AFTER: Duration = Duration::from_secs(5);
 pub(super) struct Readiness {
     node: Arc<Parts>,
     last: LastAnswer,
+    pub has_given_notice: AtomicBool,
 }
 
 /// What the replicas last said, and when they were asked.
@@ -42,7 +44,7 @@ impl LastAnswer {
 
 impl Readiness {
     pub fn new(node: Arc<Parts>) -> Readiness {
-        Readiness { node, last: LastAnswer::default() }
+        Readiness { node, last: LastAnswer::default(), has_given_notice: false.into() }
     }
 
     /// `Ok` when all this node's replicas are in good standing and a majority is in reach; otherwise why not.
@@ -50,7 +52,7 @@ impl Readiness {
         if let Some(error) = self.node.workers.failure().error() {
             return Err(error.to_string());
         }
-        if self.node.workers.is_stopping() {
+        if self.node.workers.is_stopping() || self.has_given_notice.load(Relaxed) {
             return Err("the node is stopping".into());
         }
         self.last.or_else(self.check_replicas()).await.map_err(|why| match self.node.peers.complaint() {

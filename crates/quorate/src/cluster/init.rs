@@ -44,19 +44,47 @@ pub struct Args {
     open_clients: bool,
     #[command(flatten)]
     restore: crate::operator::backup::RestoreFrom,
+    /// TLS and tokens for clients even if all nodes are on loopback
+    #[arg(long, conflicts_with_all = ["no_tls", "open_clients"])]
+    secure: bool,
 }
 
 #[derive(Clone)]
-struct Machine {
-    region: String,
+pub struct Machine {
+    pub region: String,
     host: String,
     peer_port: u16,
     client_port: u16,
 }
 
 impl Machine {
-    fn bare_host(&self) -> &str {
+    pub fn bare_host(&self) -> &str {
         self.host.trim_matches(['[', ']'])
+    }
+
+    pub fn peer_address(&self) -> String {
+        format!("{}:{}", self.host, self.peer_port)
+    }
+
+    /// Fills in all of a node's file that follows from its name and its machine.
+    pub fn place(&self, name: &str, config: &mut toml::Table) {
+        config.extend(toml! {
+            name = name
+            data = (format!("data/{name}"))
+            client_listen = (SocketAddr::new(self.listen_ip(), self.client_port).to_string())
+            peer_listen = (SocketAddr::new(self.listen_ip(), self.peer_port).to_string())
+        });
+        if !config.contains_key("clients") && self.bare_host().parse::<IpAddr>().is_err() {
+            config.extend(toml! { client_hosts = [(self.bare_host())] });
+        }
+        for side in ["tls", "clients"] {
+            if let Some(toml::Value::Table(files)) = config.get_mut(side) {
+                files.extend(toml! {
+                    cert = (format!("certs/{name}.pem"))
+                    key = (format!("certs/{name}.key"))
+                });
+            }
+        }
     }
 
     fn listen_ip(&self) -> IpAddr {
@@ -64,7 +92,7 @@ impl Machine {
     }
 }
 
-fn parse_machine(text: &str) -> Result<Machine> {
+pub fn parse_machine(text: &str) -> Result<Machine> {
     let (region, address) = text.split_once('=').context("write it as REGION=HOST")?;
     let host_end =
         address.find(']').map_or(address.find(':').unwrap_or(address.len()), |bracket| bracket + 1);
@@ -98,7 +126,7 @@ pub fn run(args: &Args) -> Result<()> {
         founders = (toml::Value::try_from(&founders)?)
     };
     let exposed = args.machines.iter().any(|machine| !machine.listen_ip().is_loopback());
-    let root = (exposed && !args.no_tls && !args.open_clients).then(Hash::draw);
+    let root = ((exposed || args.secure) && !args.no_tls && !args.open_clients).then(Hash::draw);
     let files = founders.iter().zip(&args.machines).map(|(founder, machine)| {
         let mut config = configure(args, founder, machine, cluster.clone(), root.as_ref().map(|root| root.1));
         config.extend(seed.as_ref().map(|_| ("restore_from".into(), SEED.into())));
@@ -156,10 +184,10 @@ fn read_indexes(path: &Path) -> Result<String> {
 
 fn name_founders(machines: &[Machine]) -> (Vec<String>, Vec<Founder>) {
     let (mut regions, mut founders) = (Vec::new(), Vec::<Founder>::new());
-    for Machine { region, host, peer_port, .. } in machines {
+    for machine @ Machine { region, .. } in machines {
         let number = founders.iter().filter(|founder| founder.region == *region).count() + 1;
         regions.extend((number == 1).then(|| region.clone()));
-        let (name, address) = (format!("{region}-{number}"), format!("{host}:{peer_port}"));
+        let (name, address) = (format!("{region}-{number}"), machine.peer_address());
         founders.push(Founder { name, region: region.clone(), address });
     }
     (regions, founders)
@@ -172,37 +200,19 @@ fn configure(
     cluster: toml::Table,
     root: Option<Hash>,
 ) -> toml::Table {
-    let name = founder.name.as_str();
-    let ip = machine.listen_ip();
     let mut config = toml! {
-        name = name
         region = (founder.region.as_str())
-        data = (format!("data/{name}"))
-        client_listen = (SocketAddr::new(ip, machine.client_port).to_string())
-        peer_listen = (SocketAddr::new(ip, machine.peer_port).to_string())
         cluster = cluster
     };
-    if root.is_none() && machine.bare_host().parse::<IpAddr>().is_err() {
-        config.extend(toml! { client_hosts = [(machine.bare_host())] });
-    }
     if args.indexes.is_some() {
         config.extend(toml! { indexes = "index.yaml" });
     }
     if !args.no_tls {
-        config.extend(toml! {
-            [tls]
-            ca = "certs/ca.pem"
-            cert = (format!("certs/{name}.pem"))
-            key = (format!("certs/{name}.key"))
-        });
+        config.extend(toml! { tls = { ca = "certs/ca.pem" } });
     }
     if let Some(root) = root {
-        config.extend(toml! {
-            [clients]
-            cert = (format!("certs/{name}.pem"))
-            key = (format!("certs/{name}.key"))
-            root_token_hash = (root.to_hex())
-        });
+        config.extend(toml! { clients = { root_token_hash = (root.to_hex()) } });
     }
+    machine.place(&founder.name, &mut config);
     config
 }

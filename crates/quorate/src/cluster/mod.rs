@@ -2,6 +2,7 @@
 
 mod create;
 mod init;
+mod new_node;
 mod salvage;
 
 use std::num::NonZeroU16;
@@ -47,6 +48,7 @@ pub struct Args {
 enum Action {
     Init(init::Args),
     Create(create::Args),
+    NewNode(new_node::Args),
     /// List the nodes, and how many shards each holds
     List,
     /// Give nodes their share of the shards. Naming several at once moves the least data
@@ -88,10 +90,18 @@ enum Action {
     Upgrade,
 }
 
+/// Hides the flags for a running cluster from the help of the commands that work on files.
+pub fn tidy_help(cluster: clap::Command) -> clap::Command {
+    let hidden = Vec::from_iter(cluster.get_arguments().map(|flag| flag.clone().hide(true)));
+    let tidy = |cluster: clap::Command, name| cluster.mut_subcommand(name, |it| it.args(&hidden));
+    ["init", "create", "new-node"].into_iter().fold(cluster, tidy)
+}
+
 pub fn run(args: Args) -> Result<()> {
     let command = match args.action {
         Action::Init(init) => return init::run(&init),
         Action::Create(create) => return create::run(&create),
+        Action::NewNode(new) => return new_node::run(&new),
         Action::Salvage(salvage) => {
             return salvage::run(&salvage, &args.target.connect()?, args.no_wait, args.json);
         }

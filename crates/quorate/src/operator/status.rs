@@ -1,32 +1,56 @@
 //! `quorate status`.
 
-use std::time::Duration;
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use indicatif::{DecimalBytes, HumanDuration};
-use quorate_api::admin::{ClusterStatus, Link, Member, NodeStatus, RegionStatus};
+use quorate_api::admin::{ClusterStatus, Health, Link, Member, NodeStatus, RegionStatus};
 
 use crate::client::Target;
 use crate::output::{print_json, print_table};
 
-/// Show each region's and node's status, leases, stale groups and catch-up.
+const POLL_EVERY: Duration = Duration::from_millis(500);
+
+/// Say whether the cluster is healthy, and show each region's and node's status, leases and catch-up.
 ///
 /// One node asks all the others, so a region that it cannot reach shows as silent.
+///
+/// The exit code is 0 if every shard has a majority, 3 if not, and 1 if no node could be asked. With
+/// --wait it is 0 only for a healthy cluster, and 4 for one that is still degraded.
 #[derive(clap::Args)]
 pub struct Args {
     /// Print everything as one JSON object
     #[arg(long)]
     json: bool,
+    /// First wait until the cluster is healthy, as between the steps of a rolling restart, but no longer than this
+    #[arg(long, value_name = "SECONDS", num_args = 0..=1, default_missing_value = "600")]
+    wait: Option<u64>,
     #[command(flatten)]
     target: Target,
 }
 
-pub fn run(args: &Args) -> Result<()> {
-    let cluster: ClusterStatus = args.target.connect()?.get("/admin/status")?;
-    if args.json {
-        return print_json(&cluster);
-    }
+pub fn run(args: &Args) -> Result<ExitCode> {
+    let (began, patience) = (Instant::now(), Duration::from_secs(args.wait.unwrap_or(0)));
+    let cluster = loop {
+        // The node that is asked may be the one that is restarting.
+        let found: Result<ClusterStatus> = args.target.connect().and_then(|it| it.get("/admin/status"));
+        if began.elapsed() >= patience || found.as_ref().is_ok_and(|it| it.health == Health::Healthy) {
+            break found?;
+        }
+        std::thread::sleep(POLL_EVERY);
+    };
+    if args.json { print_json(&cluster) } else { print(&cluster) }?;
+    Ok(ExitCode::from(match cluster.health {
+        Health::Unavailable => 3,
+        Health::Degraded if args.wait.is_some() => 4,
+        _ => 0,
+    }))
+}
+
+fn print(cluster: &ClusterStatus) -> Result<()> {
     let mut lines = vec![
+        cluster.summary.clone(),
         format!(
             "{} shards, as {} sees them. The cluster is at version {}",
             cluster.shards, cluster.via, cluster.version
@@ -49,6 +73,7 @@ fn region_line(region: &RegionStatus, shards: u16) -> String {
     let RegionStatus { name, good_replicas, leased_replicas, stale_groups, nodes } = region;
     let summary = match nodes.iter().filter(|node| node.status.is_some()).count() {
         0 => "silent",
+        _ if nodes.iter().flat_map(|node| &node.status).all(|it| it.not_ready.is_some()) => "not ready",
         _ if *good_replicas >= usize::from(shards) => "good",
         _ => "degraded",
     };
@@ -71,9 +96,14 @@ fn node_line(Member { name, status, .. }: &Member) -> String {
         status.leased_replicas,
         status.stale_groups,
         catch_up(status),
-        DecimalBytes(status.disk_bytes),
+        disk(status),
         status.links.iter().map(link).collect::<Vec<_>>().join(", "),
     )
+}
+
+fn disk(status: &NodeStatus) -> String {
+    let free = status.disk_free_bytes.map(|free| format!(", {} free", DecimalBytes(free)));
+    format!("{}{}", DecimalBytes(status.disk_bytes), free.unwrap_or_default())
 }
 
 fn catch_up(NodeStatus { catch_up, .. }: &NodeStatus) -> String {
@@ -123,7 +153,7 @@ fn upgrade_note(version: u32, nodes: &[&Member]) -> Option<String> {
 }
 
 /// What needs a sentence.
-fn notes(Member { name, status, error }: &Member) -> Vec<String> {
+fn notes(Member { name, status, error, .. }: &Member) -> Vec<String> {
     let mut notes: Vec<_> = error.iter().cloned().collect();
     if let Some(status) = status {
         notes

@@ -165,7 +165,7 @@ async fn a_node_that_missed_a_revocation_serves_no_data_until_it_knows() {
     let current = lookup(pb::read_options::ReadConsistency::Strong);
     assert_eq!(read(entitled, &current), 503);
     let works = |line| secure.running.try_command(&format!("{line} --via {} --token {leaked}", away.name));
-    assert_eq!(["log User/ada", "status"].map(|line| works(line).status.success()), [false, true]);
+    assert_eq!(["log User/ada", "status"].map(|line| works(line).status.code()), [Some(1), Some(3)]);
     assert_eq!(post(secure, 4, leaked, "/admin/tokens", NEW_ADMIN), 503);
     assert_eq!(post(secure, 4, leaked, "/admin/vouch", b""), 503);
     let victim = format!("{:?}", Hash::of(bystander.as_bytes()).id());

@@ -26,6 +26,7 @@ mod machines;
 mod majority;
 mod membership;
 mod narrow_links;
+mod on_call;
 mod operator;
 mod orders;
 mod origins;

@@ -1,0 +1,69 @@
+//! The verdict on a cluster, from what its nodes say of themselves.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Member, RegionStatus};
+
+/// How a cluster is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Health {
+    /// Every shard has all its replicas, and they are up to date. A node may be restarted.
+    Healthy,
+    /// All data is served, with less than the usual reserve.
+    Degraded,
+    /// Some data cannot be written.
+    Unavailable,
+}
+
+/// A replica that has fewer stale groups than this is only a moment behind, as all are under load.
+const FAR_BEHIND: usize = 1000;
+
+/// The verdict, and a sentence that explains it.
+pub fn judge(shards: u16, regions: &[RegionStatus]) -> (Health, String) {
+    let members = || regions.iter().flat_map(|region| &region.nodes);
+    let replicas = (0..shards).map(|shard| {
+        let holds =
+            |member: &Member| member.status.as_ref().is_some_and(|it| it.good_shards.contains(&shard));
+        regions.iter().filter(|region| region.nodes.iter().any(holds)).count()
+    });
+    let (replicas, majority) = (Vec::from_iter(replicas), regions.len() / 2 + 1);
+    let (fewest, lost) =
+        (replicas.iter().min().copied().unwrap_or(0), replicas.iter().filter(|it| **it < majority));
+    let troubles = Vec::from_iter(members().filter_map(|it| Some(format!("{} {}", it.name, trouble(it)?))));
+    let why = match troubles.len() {
+        0 => "shards are moving".into(),
+        1..=3 => troubles.join(", "),
+        all => format!("{}, and {} more nodes are in trouble", troubles[..2].join(", "), all - 2),
+    };
+    match lost.count() {
+        0 if fewest == regions.len() && troubles.is_empty() => {
+            (Health::Healthy, "Healthy: every region serves all data.".into())
+        }
+        0 => {
+            let spare = fewest - majority;
+            (
+                Health::Degraded,
+                format!(
+                    "Degraded: every shard is served, and can lose {spare} more of its replicas, but {why}."
+                ),
+            )
+        }
+        lost => (
+            Health::Unavailable,
+            format!("Unavailable: {lost} of {shards} shards have no majority, since {why}."),
+        ),
+    }
+}
+
+fn trouble(member: &Member) -> Option<&'static str> {
+    let Some(status) = &member.status else { return member.has_shards.then_some("is silent") };
+    let troubles = [
+        (status.recovering_replicas > 0, "is recovering"),
+        (status.not_ready.is_some(), "is not ready"),
+        (status.stopped_groups.count > 0, "has stopped groups"),
+        (status.damage.damaged_groups > 0, "has damaged groups"),
+        (status.stale_groups >= FAR_BEHIND, "is catching up"),
+    ];
+    troubles.into_iter().find_map(|(applies, trouble)| applies.then_some(trouble))
+}

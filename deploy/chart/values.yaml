@@ -1,0 +1,32 @@
+# Built from the repository's Dockerfile. Required.
+image: ""
+# As given to `quorate cluster init`. The pods are REGION-1, REGION-2 and so on, as the nodes are. Required.
+region: ""
+# Drain a node before you lower this.
+nodes: 1
+# Holds each node's NAME.toml, NAME.pem and NAME.key, ca.pem, and any index.yaml. The default is the region's name.
+secret: ""
+# The headless service, which gives each pod the name POD.SERVICE.NAMESPACE.svc. The default is the region's name.
+service: ""
+# As in the nodes' files.
+ports: { client: 8081, peer: 9081 }
+# Further lines for the top of each node's file, such as `cache_mib = 8192`.
+settings: ""
+
+data: { size: 100Gi, storageClass: null }
+# The freshness counter, by which a new pod knows its disk to be the latest. Never restore this volume from a snapshot.
+counter: { size: 1Gi, storageClass: null }
+
+resources:
+  requests: { cpu: 4, memory: 8Gi }
+nodeSelector: {}
+tolerations: []
+
+# An application with a gateway as its sidecar. With no image there is none, and the template shows what yours needs.
+application:
+  image: ""
+  replicas: 2
+  # The client addresses of some nodes, in several regions.
+  nodes: []
+  # Holds `token` and ca.pem.
+  secret: ""
