@@ -112,6 +112,31 @@ test("a group is found by its key, which is never taken for markup", async () =>
   await see('[data-replica="eu-east"] .applied-to', /^1$/);
 });
 
+test("nodes show their disks", () => see('[data-node="eu-east-1"]', /ready[\d,]+[\d.]+ [kM]?B[\d.]+ [MGT]B$/));
+
+test("data is browsed page by page, and stored text stays text", async () => {
+  const run = async (gql) => {
+    await page.getByLabel("GQL").fill(gql);
+    await page.getByRole("button", { name: "Run" }).click();
+  };
+  await put("User/<i>ada/Note/it's`", "<b>=<img src=x onerror=alert(1)>");
+  await run("SELECT * WHERE __key__ HAS ANCESTOR KEY(User, '<i>ada')");
+  await see("#data td", '"<img src=x onerror=alert(1)>"');
+  assert.equal(await page.locator("#data :is(img, b, i)").count(), 0);
+  await page.getByRole("button", { name: "Note/it's`" }).click();
+  await see("#data", /^Key<b>User[^U]*$/);
+
+  await Promise.all(Array.from({ length: 60 }, (_, index) => put(`Book/1/Page/${index + 1}`, `n=${index + 1}`)));
+  const pages = "FROM Page WHERE __key__ HAS ANCESTOR KEY(Book, 1)";
+  await run(`SELECT * ${pages} ORDER BY n DESC`);
+  await page.getByRole("button", { name: "Next page" }).click();
+  await see("#data tbody", /^Book\/1\/Page\/1010.*Page\/11$/);
+  await run(`SELECT SUM(n) ${pages}`);
+  await see("#data td", /^1830$/);
+  await run("SELECT FROM");
+  await see("#data .bad", "column 8");
+});
+
 test("a slow region loses its lease, and its links show why", async () => {
   await press("eu-east", "Slow");
   await see(region("eu-east"), /slow\s*none/);
@@ -144,9 +169,9 @@ test("another site can neither press the buttons nor frame them", async () => {
   site.close();
 });
 
-test("the alert rules name only metrics that exist", async () => {
+test("the alert rules and the dashboard name only metrics that exist", async () => {
   const metrics = await (await fetch(`http://${nodes[0].endpoint}/metrics`)).text();
-  const rules = readFileSync(new URL("../../deploy/alerts.yaml", import.meta.url), "utf8");
+  const rules = ["alerts.yaml", "dashboard.json"].map((file) => readFileSync(new URL(`../../deploy/${file}`, import.meta.url))).join();
   for (const [name] of rules.matchAll(/quorate_\w+|event="\w+"/g)) assert.match(metrics, new RegExp(`\\b${name}[ {}]`));
 });
 

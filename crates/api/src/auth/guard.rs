@@ -69,7 +69,14 @@ impl Guard {
         if head.headers.contains_key(HOST) || head.headers.contains_key(ORIGIN) {
             self.refuse_other_sites(head)?;
         }
-        self.for_grpc(&head.headers).await
+        // The console's data browser has only the browser's password. Its origin has just been found to be ours.
+        let is_query = [":runQuery", ":runAggregationQuery"].iter().any(|it| head.uri.path().ends_with(it));
+        let Some((keeper, hash)) =
+            self.shown(&head.headers, is_query && head.headers.contains_key(ORIGIN))?
+        else {
+            return Ok(None);
+        };
+        Pass::of(keeper, hash).await.map(Some)
     }
 
     /// Any other request. A path needs the most unless it is named here, so a new one is never open by mistake.

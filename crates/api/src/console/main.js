@@ -1,9 +1,11 @@
 // Polls this node, and draws. The group whose log is shown is kept in the address, after the #.
 
+import { firstPage, results } from "./data.js";
 import { demoPanel } from "./demo.js";
-import { pill, show } from "./dom.js";
+import { el, pill, show } from "./dom.js";
 import { SLOTS_SHOWN, groupLog, hotGroups, hotTable } from "./groups.js";
 import { Model } from "./model.js";
+import { nodeTable } from "./nodes.js";
 import { map, regionTable, troubles, verdict } from "./regions.js";
 
 const POLL_MS = 1000;
@@ -20,7 +22,10 @@ async function call(path, body) {
   const post = body && { method: "POST", headers: { "content-type": "application/json" }, body: JSON.stringify(body) };
   // With the origin spelled out, this also works if the page's address holds a password.
   const response = await fetch(location.origin + path, { ...post, signal: AbortSignal.timeout(TIMEOUT_MS) });
-  if (!response.ok) throw new Error(await response.text());
+  if (!response.ok) {
+    const isJson = response.headers.get("content-type") === "application/json";
+    throw new Error(isJson ? (await response.json()).error.message : await response.text());
+  }
   return response.json();
 }
 
@@ -34,6 +39,7 @@ async function refreshStatus() {
   show("map", map(regions));
   show("regions", regionTable(regions));
   show("troubles", troubles(regions));
+  show("nodes", nodeTable(regions));
   show("hot", hotTable(hot));
 }
 
@@ -83,6 +89,29 @@ document.getElementById("find").addEventListener("submit", (event) => {
     const group = name ? await call(`/console/group?${new URLSearchParams({ project, namespace, kind, name })}`) : key;
     location.hash = new URLSearchParams({ group, name: name ? `${kind}/${name}` : key });
   });
+});
+
+const browser = document.getElementById("browse");
+let asked = null, page = null;
+
+/** Only the answer to the latest question is shown. */
+async function browse(question) {
+  asked = question;
+  show("data", el("p", { class: "quiet" }, "Reading…"));
+  const answer = await question.catch((error) => error);
+  if (asked === question) show("data", answer instanceof Error ? el("p", { class: "bad", role: "alert" }, answer.message) : results((page = answer)));
+}
+
+browser.addEventListener("submit", (event) => {
+  event.preventDefault();
+  browse(firstPage(call, Object.fromEntries(new FormData(browser))));
+});
+
+document.getElementById("data").addEventListener("click", ({ target: { dataset } }) => {
+  if ("next" in dataset) browse(page.next());
+  if (!dataset.gql) return;
+  browser.elements.gql.value = dataset.gql;
+  browser.requestSubmit();
 });
 
 addEventListener("hashchange", () => act(refreshLog));

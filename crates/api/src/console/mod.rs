@@ -19,7 +19,7 @@ use tokio::net::UnixStream;
 use crate::admin::{Refusal, bad_request};
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
-const FILES: [(&str, &str, &str); 8] = [
+const FILES: [(&str, &str, &str); 10] = [
     ("/", "text/html; charset=utf-8", include_str!("index.html")),
     ("/console/style.css", "text/css; charset=utf-8", include_str!("style.css")),
     ("/console/main.js", SCRIPT, include_str!("main.js")),
@@ -27,6 +27,8 @@ const FILES: [(&str, &str, &str); 8] = [
     ("/console/model.js", SCRIPT, include_str!("model.js")),
     ("/console/regions.js", SCRIPT, include_str!("regions.js")),
     ("/console/groups.js", SCRIPT, include_str!("groups.js")),
+    ("/console/nodes.js", SCRIPT, include_str!("nodes.js")),
+    ("/console/data.js", SCRIPT, include_str!("data.js")),
     ("/console/demo.js", SCRIPT, include_str!("demo.js")),
 ];
 

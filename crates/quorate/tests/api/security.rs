@@ -42,6 +42,16 @@ impl Secure {
     }
 
     pub fn status(&self, method: &str, path: &str, token: Option<&str>, origin: Option<&str>) -> u16 {
+        self.status_with(method, path, token.map(|token| format!("Bearer {token}")), origin)
+    }
+
+    fn status_with(
+        &self,
+        method: &str,
+        path: &str,
+        credentials: Option<String>,
+        origin: Option<&str>,
+    ) -> u16 {
         let roots = RootCerts::new_with_certs(&[ureq::tls::Certificate::from_pem(&self.ca).unwrap()]);
         let config = ureq::Agent::config_builder().proxy(None).http_status_as_error(false);
         let agent: ureq::Agent =
@@ -51,9 +61,7 @@ impl Secure {
             .method(method)
             .uri(uri)
             .header("content-type", quorate_api::PROTOBUF);
-        let request = token
-            .iter()
-            .fold(request, |request, token| request.header("authorization", format!("Bearer {token}")));
+        let request = credentials.iter().fold(request, |request, it| request.header("authorization", it));
         let request = origin.iter().fold(request, |request, origin| request.header("origin", *origin));
         agent.run(request.body(()).unwrap()).unwrap().status().as_u16()
     }
@@ -187,4 +195,22 @@ fn a_node_without_security_stays_on_loopback() {
         let output = Command::new(BINARY).args(["node", "--config"]).arg(config).output().unwrap();
         assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("--insecure"));
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_browsers_password_serves_only_the_consoles_queries() {
+    use base64::prelude::{BASE64_STANDARD, Engine};
+    let secure = Secure::start().await;
+    let password = format!(
+        "Basic {}",
+        BASE64_STANDARD.encode(format!(":{}", secure.token("--access admin --all-projects")))
+    );
+    let ours = format!("https://{}", secure.running.nodes[0].endpoint);
+    let status = |method, origin| {
+        secure.status_with("POST", &format!("/v1/projects/mail:{method}"), Some(password.clone()), origin)
+    };
+    // The request is let in, and is then found to be empty.
+    assert_eq!(status("runQuery", Some(&ours)), 400);
+    assert_eq!([status("commit", Some(&ours)), status("runQuery", None)], [401, 401]);
+    assert_eq!(status("runQuery", Some("https://site.example")), 403);
 }

@@ -6,10 +6,9 @@ use std::time::Duration;
 use nix::sys::signal::Signal;
 use quorate_lab::Fault;
 use quorate_lab::Region::{EuEast, EuWest, UsWest};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::machines::{self, new_host};
-use crate::rig::{BINARY, Rig, eventually};
+use crate::rig::{BINARY, Rig, eventually, metric};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn status_gives_a_verdict_and_an_exit_code() {
@@ -20,6 +19,8 @@ async fn status_gives_a_verdict_and_an_exit_code() {
         output.status.code() == Some(code) && text.lines().next().is_some_and(|it| it.contains(words))
     };
     assert!(says("status --wait", 0, "Healthy"));
+    let bytes = async |name| metric(rig.node(EuEast), name).await;
+    assert!((1..bytes("quorate_disk_size_bytes").await).contains(&bytes("quorate_disk_free_bytes").await));
     rig.inject(Fault::Kill { node: rig.name(EuEast) }).await;
     assert!(says("status", 0, "can lose 1 more") && says("status --wait 1", 4, "eu-east-1 is silent"));
     for region in [EuWest, UsWest] {
@@ -32,25 +33,6 @@ async fn status_gives_a_verdict_and_an_exit_code() {
     .await;
     rig.mend().await;
     assert!(says("status --wait", 0, "Healthy"));
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn alerts_and_the_dashboard_use_only_metrics_that_exist() {
-    let rig = Rig::with_few_shards().await;
-    rig.command("put User/ada a=1");
-    let mut page = String::new();
-    let mut socket = tokio::net::TcpStream::connect(&rig.node(EuEast).endpoint).await.unwrap();
-    socket.write_all(b"GET /metrics HTTP/1.0\r\nHost: localhost\r\n\r\n").await.unwrap();
-    socket.read_to_string(&mut page).await.unwrap();
-    let files = concat!(
-        include_str!("../../../../deploy/alerts.yaml"),
-        include_str!("../../../../deploy/dashboard.json")
-    );
-    let words = files.split(|it: char| !it.is_ascii_lowercase() && it != '_');
-    let missing = Vec::from_iter(words.filter(|it| it.starts_with("quorate_") && !page.contains(it)));
-    assert_eq!(missing, [""; 0]);
-    let bytes = async |name| crate::rig::metric(rig.node(EuEast), name).await;
-    assert!((1..bytes("quorate_disk_size_bytes").await).contains(&bytes("quorate_disk_free_bytes").await));
 }
 
 /// Bug 1405.
