@@ -795,7 +795,7 @@ async fn a_node_returns_after_its_clone_although_all_the_others_have_new_machine
 /// Makes each of these nodes call all the members, which is the only way in which it learns their places.
 async fn call_everybody(nodes: &[Machine]) {
     for node in nodes {
-        let all_answer = async || node.order("status").await.is_ok_and(|said| !said.contains("silent"));
+        let all_answer = async || node.status_table().await.is_some_and(|said| !said.contains("silent"));
         eventually("all nodes answer", all_answer).await;
     }
 }
@@ -859,7 +859,7 @@ async fn a_node_keeps_out_a_fork_whose_disks_have_visited_three_live_machines() 
             // The fork's last two nodes call it there.
             for copy in &copies[3..] {
                 let has_answered = async || {
-                    let (Ok(said) | Err(said)) = copy.order("status").await;
+                    let said = copy.status_table().await.unwrap_or_default();
                     said.lines().any(|line| line.contains(&nodes[index].name) && !line.contains("silent"))
                 };
                 eventually("the visitor answers", has_answered).await;
@@ -1285,7 +1285,7 @@ async fn uncopied_nodes_of_three_regions_keep_a_fork_out() {
             said.lines().filter(|line| line.contains("-2 ") && line.contains("no shards")).count() == 3
         };
         eventually("the spares are connected", async || {
-            spares[0].order("status").await.is_ok_and(is_answered)
+            spares[0].status_table().await.is_some_and(is_answered)
         })
         .await;
         let is_refused = is_refused_as_a_fork(&mut copies[1], &spares[0]).await;

@@ -171,6 +171,12 @@ impl Machine {
         said(command.args(words.split(' ')).args(["--endpoint", &self.endpoint()]).output().await.unwrap())
     }
 
+    /// What `quorate status` shows of the nodes, whatever its verdict, unless this node does not answer.
+    pub async fn status_table(&self) -> Option<String> {
+        let (Ok(said) | Err(said)) = self.order("status").await;
+        Some(said.split_once("REGION, NODE")?.1.to_owned())
+    }
+
     pub fn signal(&self, signal: Signal) {
         kill(Pid::from_raw(self.process.as_ref().unwrap().id().unwrap() as i32), signal).unwrap();
     }
