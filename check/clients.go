@@ -1,6 +1,7 @@
 package main
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -18,16 +19,17 @@ type clients struct {
 	ordinary                      *load.Load
 	hostile                       *hostile.Clients
 	ordinaryDialer, hostileDialer dialer
+	provisional                   bool
 	nodes                         atomic.Pointer[[]demo.Node]
 }
 
 func (r run) connect(nodes []demo.Node) (*clients, error) {
-	c := &clients{ordinaryDialer: dialer{}, hostileDialer: dialer{}}
+	c := &clients{ordinaryDialer: dialer{}, hostileDialer: dialer{}, provisional: r.provisional}
 	ordinary, others, err := c.dial(nodes)
 	if err != nil {
 		return nil, err
 	}
-	options := load.Options{Run: strconv.FormatInt(time.Now().UnixMilli(), 36), Seed: r.seed, Rate: r.rate}
+	options := load.Options{Run: strconv.FormatInt(time.Now().UnixMilli(), 36), Seed: r.seed, Rate: r.rate, Provisional: r.provisional}
 	kinds := strings.FieldsFunc(r.hostile, func(c rune) bool { return c == ',' })
 	c.ordinary = load.New(options, ordinary)
 	c.hostile, err = hostile.New(hostile.Options{Options: options, Kinds: kinds, Pause: time.Second}, others)
@@ -47,7 +49,9 @@ func (c *clients) use(nodes []demo.Node) error {
 func (c *clients) dial(nodes []demo.Node) (ordinary, hostile []*client.Node, err error) {
 	c.nodes.Store(&nodes)
 	if ordinary, err = c.ordinaryDialer.dial(nodes); err == nil {
-		hostile, err = c.hostileDialer.dial(nodes)
+		// Hostile clients know every right answer, and a provisional read has none.
+		isProvisional := func(node demo.Node) bool { return c.provisional && node.IsGateway() }
+		hostile, err = c.hostileDialer.dial(slices.DeleteFunc(slices.Clone(nodes), isProvisional))
 	}
 	return ordinary, hostile, err
 }

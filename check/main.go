@@ -33,6 +33,8 @@ type options struct {
 	// demoFlags are whatever follows "--".
 	demoFlags []string
 
+	provisional bool
+
 	hostile string
 	calm    time.Duration
 
@@ -54,6 +56,7 @@ func parseFlags() options {
 	flag.StringVar(&o.faults, "faults", strings.Join(demo.FaultNames(), ","), "the kinds of fault to draw from")
 	flag.BoolVar(&o.secure, "secure", false, "run the demo with TLS and tokens, and revoke tokens during the run")
 	flag.BoolVar(&o.direct, "direct", false, "start no gateways, and send every call straight to a node")
+	flag.BoolVar(&o.provisional, "provisional-reads", false, "the gateways read provisionally: start the demo so, or say so of those that --gateways names")
 	flag.IntVar(&o.regions, "regions", 5, "the demo's regions: 3, 5 or 7")
 	flag.IntVar(&o.nodesPerRegion, "nodes-per-region", 1, "the demo's size")
 	flag.IntVar(&o.partitions, "partitions", 4, "the demo's partitions; each start of a node draws between one worker and this many")

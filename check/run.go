@@ -101,6 +101,9 @@ func (r run) examineDemo(ctx context.Context) error {
 	if !r.direct {
 		flags = append(flags, "--gateways")
 	}
+	if r.provisional {
+		flags = append(flags, "--provisional-reads")
+	}
 	cluster, err := demo.Start(r.binary, filepath.Join(r.folder, "demo"), flags)
 	if err != nil {
 		return err

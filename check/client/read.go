@@ -31,6 +31,8 @@ type View struct {
 	Mode    Mode
 	Timeout time.Duration
 	Op      *history.Op
+	// Provisional says that what it sees means nothing until its transaction has committed.
+	Provisional bool
 	// Transaction is set by Begin, or else by a transaction's first read.
 	Transaction []byte
 }
@@ -129,7 +131,9 @@ func (v *View) noteLookup(cells []string, reply *pb.LookupResponse) error {
 		return malformedf("A lookup of %v returned %s.", cells, saw)
 	}
 	for cell, earlier := range v.Op.Reads {
-		if again, reread := saw[cell]; reread && again != earlier {
+		if again, reread := saw[cell]; reread && again != earlier && v.Provisional {
+			v.Op.Reads[cell] = history.Torn
+		} else if reread && again != earlier {
 			return malformedf("One transaction read %s as %d and then as %d.", cell, earlier, again)
 		}
 	}

@@ -5,6 +5,7 @@
 package history
 
 import (
+	"math"
 	"regexp"
 	"slices"
 	"strings"
@@ -31,6 +32,9 @@ const (
 	Absent  int64 = 0
 	Present int64 = -1
 )
+
+// Torn is what provisional reads have seen of a cell if they differ. No state has it, so their transaction must not commit.
+const Torn int64 = math.MinInt64
 
 // Count is the cell that every write to a logged group increments. See Op.ID.
 const Count = "count"

@@ -21,6 +21,8 @@ const maxInFlight = 20_000
 
 // Options shape the load.
 type Options struct {
+	// Provisional says that read-write transactions through gateways read provisionally.
+	Provisional bool
 	// Run starts every group's name. It must be new to the store.
 	Run  string
 	Seed uint64

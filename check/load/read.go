@@ -59,12 +59,16 @@ func (a action) view(node *client.Node, mode client.Mode) *client.View {
 	}
 	op := a.group.newRead(kind, string(mode))
 	op.ForWrite = mode == client.ReadWrite
-	return &client.View{Node: node, Mode: mode, Timeout: a.timeout(), Op: op}
+	provisional := op.ForWrite && node.Host.Gateway && a.load.options.Provisional
+	return &client.View{Node: node, Mode: mode, Provisional: provisional, Timeout: a.timeout(), Op: op}
 }
 
 // finish records a view's reads, with the answer to the last of them.
 func (a action) finish(view *client.View, answer history.Answer) bool {
 	view.Op.Answers = []history.Answer{answer}
+	if view.Provisional && answer.Code == history.OK {
+		return true // They count only with their commit.
+	}
 	// Only a log says which prefix a snapshot shows.
 	if view.Op.Kind != history.Snapshot || a.group.class.logged {
 		a.group.Record(view.Op)

@@ -80,6 +80,14 @@ func (a action) transaction(node *client.Node) *history.Op {
 	if a.chance(0.05) {
 		a.sleep(dawdling)
 	}
+	if view.Provisional && a.chance(0.3) {
+		// A commit without mutations that succeeds makes them a current read.
+		view.Op.How += ", commit"
+		nothing := client.NewCommit(&history.Op{Group: view.Op.Group}, view.Transaction)
+		view.Provisional = false
+		a.finish(view, view.Node.Commit(nothing, a.timeout()))
+		return nil
+	}
 	unread := func(cell string) bool { _, saw := view.Op.Reads[cell]; return !saw }
 	cells := slices.DeleteFunc(slices.Clone(items), unread)
 	if len(cells) == 0 || a.chance(0.5) {

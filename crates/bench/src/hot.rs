@@ -12,6 +12,7 @@ use crate::client::request::{self, Operator, Query, entity, indexed, integer, te
 use crate::client::{Reading, Session, pb};
 use crate::load::{Clock, Count, Due, Generator, Measure, Record, Schedule, Worker, dice};
 
+const HOME: Region = Region::EuEast;
 const SLOT_MICROS: i64 = 15 * 60 * 1_000_000;
 /// The events that a read asks for: the last acknowledged, and those that may be in flight.
 const AGENDA: i64 = 20;
@@ -24,6 +25,8 @@ pub enum Style {
     Increments,
     /// Read the counter and write it back, so that any two conflict.
     Contended,
+    /// The same, with every client in the region that has created the counter.
+    ContendedAtHome,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -65,12 +68,7 @@ pub async fn run(
         let calendar = Rc::new(Calendar { worker, style, root, known: RefCell::default() });
         // From the region farthest from the others: a good place for the leader has to be found.
         let create = vec![request::upsert(calendar.counter(0))];
-        calendar
-            .worker
-            .patient_session(Region::EuEast)
-            .put(create)
-            .await
-            .context("cannot create the calendar")?;
+        calendar.worker.patient_session(HOME).put(create).await.context("cannot create the calendar")?;
         calendar.offer(seed).await?;
         calendar.worker.drain().await?;
         calendar.worker.note_audit(calendar.audit().await);
@@ -87,7 +85,8 @@ impl Calendar {
             let writes = random.f64() * (phase.hot_writes + phase.hot_reads) < phase.hot_writes;
             let (measure, origin) =
                 (if writes { Measure::HotWrite } else { Measure::HotRead }, Region::ALL[random.usize(..5)]);
-            let calendar = self.clone();
+            let (origin, calendar) =
+                (if self.style == Style::ContendedAtHome { HOME } else { origin }, self.clone());
             worker.launch(due, measure, origin, async move { calendar.perform(due, measure, origin).await });
         };
         worker.offer(dice((seed, self.style)), |phase| phase.hot_writes + phase.hot_reads, arrive).await
@@ -116,7 +115,9 @@ impl Calendar {
         let outcome = match self.style {
             Style::Events => session.transact(async |session| self.book(session, number as i64).await).await,
             Style::Increments => self.increment(session).await,
-            Style::Contended => session.transact(async |session| self.add_one(session).await).await,
+            Style::Contended | Style::ContendedAtHome => {
+                session.transact(async |session| self.add_one(session).await).await
+            }
         };
         if let Ok(reached) = outcome
             && self.style != Style::Events

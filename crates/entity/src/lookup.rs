@@ -16,7 +16,7 @@ use crate::message::{Key, wire};
 use crate::meter::{Meter, cost};
 use crate::packed_list::PackedList;
 use crate::read_set::ReadSet;
-use crate::stored::{self, Stored};
+use crate::stored;
 use crate::{Invalid, Reply, Rows, codec, layout};
 
 // The fields of `LookupResponse`.
@@ -172,7 +172,7 @@ pub fn lookup<R: Rows>(
             return Ok(Err(guess.min(Reply::MAX_BYTES).max(least)));
         }
         if let Some(read_set) = &mut read_set {
-            read_set.add_entity(sought.row, row.as_deref().map(Stored::parse).transpose()?);
+            read_set.add_entity(sought.row, row.as_deref())?;
         }
     }
     Ok(Ok(response))

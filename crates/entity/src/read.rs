@@ -44,6 +44,8 @@ struct Options {
     /// The client has asked for a snapshot read.
     may_lag: bool,
     observing: bool,
+    /// What it observes is provisional.
+    is_provisional: bool,
     /// The most bytes that a lookup's reply may have.
     room: usize,
     /// A lookup may defer some of its keys.
@@ -155,6 +157,7 @@ impl Read {
             tenant,
             may_lag: false,
             observing: false,
+            is_provisional: false,
             room,
             in_parts: false,
             sequel: Sequel::Unchecked,
@@ -246,6 +249,12 @@ impl Read {
     #[must_use]
     pub fn observing(self) -> Read {
         self.with(|options| options.observing = true)
+    }
+
+    /// Asks for a [provisional](ReadSet::is_provisional) [`Reply::observed`]. A lookup may then be answered from any rows at all.
+    #[must_use]
+    pub fn provisional(self) -> Read {
+        self.with(|options| (options.observing, options.is_provisional) = (true, true))
     }
 
     /// What the read may look at. It need not wait for a write whose footprint does not overlap this.
@@ -453,7 +462,8 @@ pub fn read_metered<R: Rows>(
 
 /// The reply is incomplete if `meter` has stopped.
 fn answer<R: Rows>(rows: &R, applied: Slot, read: &Read, meter: &Meter) -> Result<Reply, R::Error> {
-    let mut observed = read.options.observing.then(|| ReadSet::at(applied));
+    let unread = || if read.options.is_provisional { ReadSet::default() } else { ReadSet::at(applied) };
+    let mut observed = read.options.observing.then(unread);
     let reply = match &*read.request {
         Request::Lookup(keys, mask) => {
             match lookup(
@@ -472,11 +482,13 @@ fn answer<R: Rows>(rows: &R, applied: Slot, read: &Read, meter: &Meter) -> Resul
             let body = scan.answer(rows, read.options.group, read.options.room, meter)?;
             Reply { body: body.into(), ..Reply::default() }
         }
-        Request::Listing(listing) => search(rows, meter, &mut observed, listing, |searcher, version| {
-            listing.answer(searcher, version, &read.options.sequel)
-        })?,
+        Request::Listing(listing) => {
+            search(rows, applied, meter, &mut observed, listing, |searcher, version| {
+                listing.answer(searcher, version, &read.options.sequel)
+            })?
+        }
         Request::Aggregation(aggregation) => {
-            search(rows, meter, &mut observed, &aggregation.over, |searcher, _| {
+            search(rows, applied, meter, &mut observed, &aggregation.over, |searcher, _| {
                 let (body, stopped) = aggregation.run(searcher)?;
                 Ok((Reply { body, ..Reply::default() }, stopped))
             })?
@@ -489,6 +501,7 @@ fn answer<R: Rows>(rows: &R, applied: Slot, read: &Read, meter: &Meter) -> Resul
 /// `run` returns the response, and the edge at which it stopped early, if it did.
 fn search<R: Rows>(
     rows: &R,
+    applied: Slot,
     meter: &Meter,
     observed: &mut Option<ReadSet>,
     listing: &Listing,
@@ -498,7 +511,7 @@ fn search<R: Rows>(
     let mut searcher = Searcher::new(rows, &head.indexes, meter);
     let (reply, stopped) = run(&mut searcher, head.version)?;
     if let Some(observed) = observed.as_mut().filter(|_| meter.stopped().is_none()) {
-        observed.add_query(&mut searcher, listing.query.read_up_to(stopped))?;
+        observed.add_query(&mut searcher, listing.query.read_up_to(stopped), applied)?;
     }
     Ok(Reply { wish: searcher.wish, ..reply })
 }

@@ -4,6 +4,9 @@
 //! replica makes this check, so the check uses replicated rows only, and never an index or a query
 //! plan. A key is checked by its version. A query is tried on each entity that has changed since it
 //! ran, which the group's [record of recent changes](crate::write::RecentChanges) names.
+//!
+//! A *provisional* read set has no snapshot. Its lookups may have seen writes that are never chosen, and another write may then get
+//! the same version. So each of its keys is checked by a hash of the whole entity, even if the group has not been written since.
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
@@ -20,7 +23,7 @@ use crate::query::{Detail, Order, Probe, Query, Search, Searcher};
 use crate::short_bytes::ShortBytes;
 use crate::stored::Stored;
 use crate::write::{Budget, Changed, Format, Interrupt, Refusal, Subject, Window, Work};
-use crate::{Invalid, Outcome, Rows, codec, layout};
+use crate::{Corrupt, Invalid, Outcome, Rows, codec, layout};
 
 /// The largest read set. It crosses the WAN with the commit, and every replica may have to check it.
 const MAX_BYTES: usize = 4 << 20;
@@ -38,12 +41,13 @@ const CHANGED: u64 = 1;
 /// What a transaction has read, which is checked when it commits.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ReadSet {
-    /// The slot of the earliest snapshot that was read. [`ReadSet::check`] relies on this field coming first.
+    /// The slot of the earliest snapshot that was read, unless the set is empty or provisional. [`ReadSet::check`] relies on
+    /// this field coming first.
     since: Option<Slot>,
-    /// The version of each entity that was looked up, by the key of its row.
+    /// The version of each entity that was looked up, or in a provisional set its hash, by the key of its row.
     entities: BTreeMap<ShortBytes, u64>,
     /// Each [`Query`] that was run, with its [`Results`]. They are encoded, because an open transaction holds them for
-    /// minutes, and a decoded query can take sixteen times as much memory.
+    /// minutes, and a decoded query can take sixteen times as much memory. The slot that it ran after follows in a provisional set.
     queries: Vec<Bytes>,
     /// The sum of a checksum of each item above, so that a merge need not go through them all.
     checksum: u64,
@@ -89,11 +93,25 @@ impl ReadSet {
         ReadSet { since: Some(applied), checksum: codec::checksum(&applied), ..ReadSet::default() }
     }
 
-    /// Notes the version of an entity that was looked up, or that it was missing.
-    pub(crate) fn add_entity(&mut self, row: &[u8], entity: Option<Stored>) {
-        let version = entity.map_or(MISSING, |entity| entity.version);
+    /// Whether it has reads that mean nothing until they have been checked, even if the transaction writes nothing.
+    pub fn is_provisional(&self) -> bool {
+        self.since.is_none() && !(self.entities.is_empty() && self.queries.is_empty())
+    }
+
+    /// What is noted of a stored entity, to tell later whether it is the same.
+    fn mark_of(&self, stored: &[u8]) -> Result<u64, Corrupt> {
+        match self.since {
+            Some(_) => Ok(Stored::parse(stored)?.version),
+            None => Ok(xxh3_64(stored).max(CHANGED + 1)),
+        }
+    }
+
+    /// Notes the stored entity that was looked up, or that it was missing.
+    pub(crate) fn add_entity(&mut self, row: &[u8], stored: Option<&[u8]>) -> Result<(), Corrupt> {
+        let version = stored.map_or(Ok(MISSING), |stored| self.mark_of(stored))?;
         let earlier = self.entities.insert(row.into(), version);
         self.account(earlier.map(|earlier| of_entity(row, earlier)), Some(of_entity(row, version)));
+        Ok(())
     }
 
     /// The checksum of what was put into it.
@@ -115,11 +133,12 @@ impl ReadSet {
         all.fold(0, u64::wrapping_add) == self.checksum
     }
 
-    /// Runs a query again to note which entities it finds.
+    /// Runs a query again to note which entities it finds in the state after the slot `applied`.
     pub(crate) fn add_query<R: Rows>(
         &mut self,
         searcher: &mut Searcher<R>,
         query: Query,
+        applied: Slot,
     ) -> Result<(), R::Error> {
         let (mut hashes, meter) = (Vec::new(), searcher.meter);
         searcher.each(&query, Order::Any, Detail::Places, usize::MAX, &mut |hit| {
@@ -139,7 +158,10 @@ impl ReadSet {
             hashes.dedup();
             Results::Listed(hashes)
         };
-        let encoded = codec::with_encoded(&(query, results), Bytes::copy_from_slice);
+        let encoded = match self.since {
+            Some(_) => codec::with_encoded(&(query, results), Bytes::copy_from_slice),
+            None => codec::with_encoded(&(query, results, applied), Bytes::copy_from_slice),
+        };
         self.account(None, Some(xxh3_64(&encoded)));
         self.queries.push(encoded);
         Ok(())
@@ -203,6 +225,7 @@ impl ReadSet {
     /// Refuses the transaction whose read set is `encoded`, unless all that it read is as it was.
     pub(crate) fn check<R: Rows>(
         encoded: &[u8],
+        format: Format,
         rows: &R,
         head: &Head,
         window: &mut Window,
@@ -211,14 +234,24 @@ impl ReadSet {
         let garbled = |_| Interrupt::Refused(Refusal::Garbled);
         // Usually nobody has written the group since, and then the first field is all that need be decoded.
         let since: Option<Slot> = postcard::from_bytes(encoded).map_err(garbled)?;
-        let Some(since) = since.filter(|&since| head.written > since) else { return Ok(()) };
+        if since.map_or(format == Format::Four, |since| head.written <= since) {
+            return Ok(());
+        }
         let read_set: ReadSet = postcard::from_bytes(encoded).map_err(garbled)?;
-        read_set.check_changes(since, rows, head, window, budget)
+        read_set.check_entities(rows, budget)?;
+        let slots = read_set.queries.iter().filter(|_| since.is_none()).map(|encoded| {
+            postcard::from_bytes(encoded).map(|(_, _, slot): (Query, Results, Slot)| slot).map_err(garbled)
+        });
+        let earliest = slots.collect::<Result<Vec<_>, _>>()?.into_iter().chain(since).min();
+        match earliest.filter(|&since| head.written > since && !read_set.queries.is_empty()) {
+            Some(since) => read_set.check_queries(since, rows, head, window, budget),
+            None => Ok(()),
+        }
     }
 
-    /// Refuses the transaction if a change after the slot `since` has touched what it read.
+    /// Refuses the transaction if a change after the slot `since` has touched the results of its queries.
     #[inline(never)]
-    fn check_changes<R: Rows>(
+    fn check_queries<R: Rows>(
         &self,
         since: Slot,
         rows: &R,
@@ -226,10 +259,6 @@ impl ReadSet {
         window: &mut Window,
         budget: &mut Budget,
     ) -> Result<(), Interrupt<R::Error>> {
-        self.check_entities(rows, budget)?;
-        if self.queries.is_empty() {
-            return Ok(());
-        }
         let queries = self.queries.iter().map(|encoded| postcard::from_bytes(encoded));
         let queries: Vec<(Query, Results)> =
             queries.collect::<Result<_, _>>().map_err(|_| Interrupt::Refused(Refusal::Garbled))?;
@@ -255,9 +284,9 @@ impl ReadSet {
         for (row, &version) in &self.entities {
             let now = rows.get(row).map_err(Interrupt::Failed)?;
             budget.load_to_check(now.as_ref().map_or(0, |now| now.len()))?;
-            match now.as_deref().map(Stored::parse).transpose()? {
-                Some(now) if now.version != version => {
-                    return abort(Refusal::ReadChanged(Subject::of(now.entity)));
+            match now.as_deref() {
+                Some(now) if self.mark_of(now)? != version => {
+                    return abort(Refusal::ReadChanged(Subject::of(Stored::parse(now)?.entity)));
                 }
                 None if version != MISSING => {
                     return abort(Refusal::ReadDeleted);

@@ -50,7 +50,7 @@ pub fn run<F: Future<Output = ()> + 'static>(
 async fn serve(options: Options, stop: impl Future<Output = ()>) -> Result<()> {
     let dialer = Dialer::new(&options)?;
     let (listener, address) = options.listen()?;
-    let calls = Calls::new(Box::new(ListFile::open(&options.list_for(address))?));
+    let calls = Calls::new(Box::new(ListFile::open(&options.list_for(address))?), options.provisional_reads);
     spawn_local(quorate_worker::attention::keep_watch());
     let gateway = Rc::new(Gateway::new(Rc::new(calls), Cluster::new(dialer, &options)));
     tracing::info!(%address, "serving");

@@ -35,6 +35,12 @@ pub struct Options {
     /// [default: /dev/shm/quorate-gateway-ADDRESS.list]
     #[arg(long, value_name = "FILE")]
     pub list: Option<PathBuf>,
+    /// Make the reads of read-write transactions provisional: faster, but meaningless until the commit succeeds
+    // It saves a distant transaction its barrier, and lets one entity take hundreds of updates a second. It is off because a
+    // program may act on what it has read before it commits. Turn it on for one that never does. See
+    // journal/transactions/provisional-reads.md.
+    #[arg(long)]
+    pub provisional_reads: bool,
     /// A SOCKS5 proxy for the calls to other regions
     #[arg(long, value_name = "ADDRESS", requires = "region")]
     pub wan_proxy: Option<SocketAddr>,

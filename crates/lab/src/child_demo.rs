@@ -66,7 +66,11 @@ fn flags(options: &DemoOptions) -> Vec<OsString> {
     ];
     let settings = options.settings.iter().map(|setting| ("--set", Some(setting.into())));
     let valued = valued.into_iter().chain(settings).filter_map(|(flag, value)| Some([flag.into(), value?]));
-    let switches = [options.secure.then_some("--secure"), options.gateways.then_some("--gateways")];
+    let switches = [
+        options.secure.then_some("--secure"),
+        options.gateways.then_some("--gateways"),
+        options.provisional_reads.then_some("--provisional-reads"),
+    ];
     valued.flatten().chain(switches.into_iter().flatten().map(OsString::from)).collect()
 }
 

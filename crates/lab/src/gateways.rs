@@ -52,6 +52,7 @@ impl Gateway {
         layout: &Layout,
         nodes: &[NodeInfo],
         wan: &Wan,
+        provisional_reads: bool,
     ) -> Result<Gateway> {
         let socket: TcpListener = ports::listen(layout.gateway_port(region))?;
         let info = GatewayInfo { region, endpoint: socket.local_addr()?.to_string(), pid: None };
@@ -71,6 +72,7 @@ impl Gateway {
             &seeds.join(","),
         ]);
         command.args(["--wan-proxy", &wan.proxy(region).to_string(), "--list"]).arg(&list);
+        command.args(provisional_reads.then_some("--provisional-reads"));
         for variable in ["QUORATE_CA", "QUORATE_TOKEN"] {
             command.env_remove(variable);
         }

@@ -25,6 +25,9 @@ pub struct DemoOptions {
     /// Also start a gateway in each region, on the ports after the nodes'
     #[arg(long, overrides_with = "gateways")]
     pub gateways: bool,
+    /// Start its gateways, if it has any, with --provisional-reads
+    #[arg(long)]
+    pub provisional_reads: bool,
     /// Which regions may answer a group's current reads without a WAN message [default: adaptive]
     #[arg(long, value_name = "POLICY", value_parser = ["adaptive", "all", "none"])]
     pub readers: Option<String>,

@@ -223,8 +223,14 @@ impl Supervisor {
     fn start_gateways(&self) -> Result<()> {
         let regions = self.layout.borrow().saved.all_regions();
         for &region in regions.iter().filter(|_| self.options.gateways) {
-            let mut gateway =
-                Gateway::new(region, &self.binary, &self.layout.borrow(), &self.list(), &self.wan)?;
+            let mut gateway = Gateway::new(
+                region,
+                &self.binary,
+                &self.layout.borrow(),
+                &self.list(),
+                &self.wan,
+                self.options.provisional_reads,
+            )?;
             gateway.start()?;
             self.gateways.borrow_mut().push(gateway);
         }

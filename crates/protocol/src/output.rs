@@ -26,8 +26,8 @@ pub enum Freshness {
     /// user is.
     ForUpdate,
     /// The read is as fresh as this replica knows, with no barrier. Only validation at commit makes it
-    /// current.
-    Optimistic,
+    /// current. A replica that reaches no majority refuses it, since that commit could only fail.
+    Provisional,
 }
 
 /// A transaction's claim to be the next that reads and writes a contended entity.

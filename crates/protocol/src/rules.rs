@@ -30,6 +30,8 @@ rules! {
     KeepVotesWithinReach,
     /// A request gets no vote if its slot is out of reach of what it says to be decided.
     RequestsWithinReach,
+    /// A replica that reaches no majority refuses provisional reads.
+    ProvisionalNeedsMajority,
     /// A transaction gets its slot before its deadline or not at all, wherever it has waited.
     SlotBeforeDeadline,
     /// A node drops its waiting writes when a peer's clock shows that its own has stood still.

@@ -43,6 +43,9 @@ enum Action {
         /// Let it make snapshot reads at a node that reaches no majority. Such a node cannot hear of its revocation
         #[arg(long)]
         reads_without_majority: bool,
+        /// Make the reads of its read-write transactions provisional: faster, but meaningless until the commit succeeds
+        #[arg(long)]
+        provisional_reads: bool,
     },
     /// List the tokens, revoked ones too
     List,
@@ -66,10 +69,25 @@ pub fn run(Args { action, json, target }: Args) -> Result<()> {
     let changed: ChangedToken = match action {
         Action::Root => return root(json),
         Action::List => return list(&target, json),
-        Action::Create { name, access, projects, all_projects, reads_without_majority } => {
+        Action::Create {
+            name,
+            access,
+            projects,
+            all_projects,
+            reads_without_majority,
+            provisional_reads,
+        } => {
             let access = [Access::Read, Access::Write, Access::Admin][access as usize];
-            let grant =
-                Grant { access, projects: (!all_projects).then_some(projects), reads_without_majority };
+            anyhow::ensure!(
+                !provisional_reads || access != Access::Read,
+                "--provisional-reads needs --access write or admin, since a reader's transactions are read-only"
+            );
+            let grant = Grant {
+                access,
+                projects: (!all_projects).then_some(projects),
+                reads_without_majority,
+                provisional_reads,
+            };
             target.connect()?.post("/admin/tokens", &NewToken { name, grant })?
         }
         Action::Revoke { id } => {
@@ -127,7 +145,8 @@ fn list(target: &Target, json: bool) -> Result<()> {
     }
     let line = |ListedToken { id, name, grant, made_by, revoked }| {
         let right = if grant.reads_without_majority { ",reads-without-majority" } else { "" };
-        let access = if revoked { "revoked".into() } else { format!("{}{right}", grant.access) };
+        let mode = if grant.provisional_reads { ",provisional-reads" } else { "" };
+        let access = if revoked { "revoked".into() } else { format!("{}{right}{mode}", grant.access) };
         let projects = grant.projects.map_or("all".into(), |projects| projects.join(","));
         let made_by = made_by.unwrap_or("-".into());
         format!("{id}\t{access}\t{}\t{made_by}\t{}", show_name(&projects), show_name(&name))

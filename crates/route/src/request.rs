@@ -12,6 +12,9 @@ pub enum Consistency {
     Current,
     /// The same, in this transaction, which means to write.
     ForUpdate(TxnId),
+    /// It is for this transaction, whose commit will check it. It takes no barrier, and a lookup may show writes that have only
+    /// been proposed. Each such read shows the newest state, and a snapshot only keeps the transaction's place.
+    Provisional(TxnId),
     /// It shows some committed prefix of the group's log.
     Snapshot,
     /// It is current, and does not skip the writes in flight that leave its answer as it is. So its slot is no older than
@@ -39,7 +42,7 @@ pub enum SnapshotUse {
     Keep,
     /// The same if the read is a query whose batch is unfinished, and otherwise nothing.
     KeepIfUnfinished,
-    /// The read sees that state again, and its consistency is ignored.
+    /// The read sees that state again, and its consistency is ignored, unless that is provisional.
     Reuse(SnapshotId),
 }
 

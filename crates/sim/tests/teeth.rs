@@ -26,6 +26,8 @@ fn witness(rule: Rule) -> (&'static str, Option<&'static str>) {
         KeepVotesWithinReach => ("basics/a_vote_far_beyond_the_log_is_reached_in_steps", None),
         // Without it the votes are cast, but nobody counts them.
         RequestsWithinReach => ("basics/a_request_out_of_reach_gets_no_vote", None),
+        // Without it the read is answered, but no commit can succeed that rests on it.
+        ProvisionalNeedsMajority => ("turns/a_provisional_read_needs_a_majority", None),
         SlotBeforeDeadline => ("late/a_forward_that_waited_in_a_link_is_dropped", LATE),
         StandstillEndsWrites => ("clocks/a_write_that_waited_through_a_standstill_is_dropped", LATE),
         StandstillEndsForwards => ("clocks/a_forward_from_before_a_standstill_is_dropped", LATE),

@@ -19,6 +19,7 @@ fn transactions_through_gateways_keep_their_promises() {
         "Commit hears Refused",
         "Commit hears Cancelled",
         "Commit hears InDoubt",
+        "CommitNothing hears Refused",
         "Part hears InDoubt",
         "Read hears Aborted",
         "Read hears AfterCommit",
@@ -42,8 +43,11 @@ fn every_rule_of_the_coordinator_is_needed() {
     for rule in Rule::ALL {
         let failures = Vec::from_iter(seeds().filter_map(|seed| run(seed, Some(rule)).err()));
         println!("without {rule:?}, {} seeds fail, such as {:?}", failures.len(), failures.first());
-        let harm =
-            if rule == Rule::OnlyOpenTransactionsWrite { "has lost an update" } else { ", and has applied" };
+        let harm = match rule {
+            Rule::OnlyOpenTransactionsWrite => "has lost an update",
+            Rule::ProvisionalReadsAreChecked => "has read no one state",
+            _ => ", and has applied",
+        };
         assert!(failures.iter().any(|why| why.contains(harm)), "without {rule:?}, nothing {harm}");
     }
 }

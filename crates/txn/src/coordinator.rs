@@ -230,16 +230,16 @@ impl Coordinator {
                 .table
                 .seal(id, Some(primary.group), now)
                 .map(|open| self.commit(call, primary, open.held)),
-            Ask::CommitNothing(time) => self.table.seal(id, None, now).map(|open| {
-                call.unwanted = open.held;
-                // A read-only transaction has no effect, so nobody needs to know later how it has ended.
-                let noted = if call.handle.read_only {
-                    Ok(())
-                } else {
-                    self.note(call, Record::CommittedNothing(time))
-                };
-                Next::End(noted.map_or_else(Ending::Unlisted, |()| Ending::CommittedNothing(time)))
-            }),
+            Ask::CommitNothing(time) => match self.table.touch(id, now).and_then(|open| open.held) {
+                Some(home)
+                    if home.ticket.is_provisional
+                        && !call.handle.read_only
+                        && !self.is_off(Rule::ProvisionalReadsAreChecked) =>
+                {
+                    Ok(call.send(To::Home(home), Step::Check(home.ticket)))
+                }
+                _ => self.commit_nothing(call, time, now),
+            },
             Ask::Rollback => {
                 self.table.close(id, TxnStatus::RolledBack).ok_or(Refusal::NotOpen).map(|open| {
                     call.unwanted = open.held;
@@ -251,6 +251,14 @@ impl Coordinator {
             Refusal::SeveralGroups => Next::End(Ending::SeveralGroups),
             Refusal::NotOpen => self.start_after_the_end(call),
         })
+    }
+
+    fn commit_nothing(&mut self, call: &mut Exchange, time: u64, now: Instant) -> Result<Next, Refusal> {
+        call.unwanted = self.table.seal(call.handle.id, None, now)?.held;
+        // A read-only transaction has no effect, so nobody needs to know later how it has ended.
+        let noted =
+            if call.handle.read_only { Ok(()) } else { self.note(call, Record::CommittedNothing(time)) };
+        Ok(Next::End(noted.map_or_else(Ending::Unlisted, |()| Ending::CommittedNothing(time))))
     }
 
     /// Sends the one commit of a transaction that has just been closed.
@@ -337,6 +345,7 @@ impl Coordinator {
         let unless_in_doubt = if call.has_strays { Ending::InDoubt } else { Ending::AsHeard };
         Next::End(match (step, call.ask.clone()) {
             (Step::Read(_), _) => return self.hear_read(call, heard, now),
+            (Step::Check(_), Ask::CommitNothing(time)) => return self.hear_check(call, heard, time, now),
             (Step::Settle(_), Ask::Rollback) => match heard.fate {
                 Fate::Committed => Ending::HasCommitted,
                 Fate::Refused | Fate::Cancelled => Ending::RolledBack,
@@ -360,6 +369,19 @@ impl Coordinator {
             (Step::Plain, _) if !(heard.has_strays && heard.is_passing) => Ending::AsHeard,
             _ => Ending::InDoubt,
         })
+    }
+
+    /// A check has no effect, so the transaction stays open meanwhile, and it is still this gateway that decides how it ends.
+    /// Its home takes no read after the check, so all that has been shown was checked.
+    fn hear_check(&mut self, call: &mut Exchange, heard: Heard, time: u64, now: Instant) -> Next {
+        let ended = match heard.fate {
+            Fate::Committed => self.commit_nothing(call, time, now).ok(),
+            fate => self.table.close(call.handle.id, TxnStatus::Abandoned).map(|open| {
+                call.unwanted = open.held;
+                Next::End(if fate == Fate::Refused { Ending::AsHeard } else { Ending::Aborted })
+            }),
+        };
+        ended.unwrap_or_else(|| self.start_after_the_end(call))
     }
 
     /// A read is shown only if it was made at the transaction's one home, and the transaction is still open. Only then does

@@ -40,7 +40,8 @@ impl Handle {
     /// The transaction's commit, with the stamp `now`. Every copy has the same id and beginning, whichever node makes it.
     pub fn commit(self, now: u64, observed: ReadSet, mutations: Vec<Mutation>) -> Commit {
         // Reads of one current state need no check, unless something is written because of them.
-        let observed = if mutations.is_empty() { ReadSet::default() } else { observed };
+        let observed =
+            if mutations.is_empty() && !observed.is_provisional() { ReadSet::default() } else { observed };
         Commit::new(self.id, self.begun, now, observed, mutations)
     }
 

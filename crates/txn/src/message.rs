@@ -24,6 +24,8 @@ pub enum Step {
         /// The encoded root key of the group that decides the transaction. The commit must write that group.
         primary: Bytes,
     },
+    /// Have the log check the provisional reads at the home that gave this ticket, for a commit without mutations.
+    Check(Ticket),
     /// Send one group's part of a commit to which its client gave no id.
     Part,
     /// Put a cancellation in the log of the group with this encoded root key, and report what that log has decided.
@@ -37,7 +39,7 @@ impl Step {
     pub fn ticket(&self) -> Option<Ticket> {
         match *self {
             Step::Read(ticket) | Step::Commit { ticket, .. } => ticket,
-            Step::Release(ticket) => Some(ticket),
+            Step::Check(ticket) | Step::Release(ticket) => Some(ticket),
             Step::Plain | Step::Part | Step::Settle(_) => None,
         }
     }
@@ -50,6 +52,8 @@ pub struct Ticket {
     pub partition: Partition,
     /// Drawn by the home, so that no restarted node and no other home takes the transaction for one that has read nothing.
     pub secret: [u8; 16],
+    /// Whether its reads are provisional. The gateway may have asked for that, or its token.
+    pub is_provisional: bool,
 }
 
 impl Ticket {

@@ -11,14 +11,17 @@ pub enum Rule {
     OnlyAWholeListAcquits,
     /// A commit has done nothing only if every copy of it has done nothing.
     EveryCopyCounts,
+    /// A commit without mutations succeeds only once the log has checked the transaction's provisional reads.
+    ProvisionalReadsAreChecked,
 }
 
 impl Rule {
     /// Every rule.
-    pub const ALL: [Rule; 4] = [
+    pub const ALL: [Rule; 5] = [
         Rule::RecordBeforeSending,
         Rule::OnlyOpenTransactionsWrite,
         Rule::OnlyAWholeListAcquits,
         Rule::EveryCopyCounts,
+        Rule::ProvisionalReadsAreChecked,
     ];
 }

@@ -32,6 +32,8 @@ pub struct Open<H> {
     used: Instant,
     /// Fixed by its first read.
     pub group: Option<GroupId>,
+    /// Whether its reads are provisional, which must be decided before the first.
+    pub is_provisional: bool,
     /// What the table's owner keeps for it, such as its snapshot.
     pub held: H,
     /// What its reads have shown.
@@ -108,18 +110,18 @@ impl<H: Default> Table<H> {
 
     /// Opens a transaction. It never refuses, because a table can fill with transactions that nobody will end: their
     /// clients have hung up before they learnt the ids.
-    pub fn begin(&mut self, id: TxnId, tenant: Tenant, now: Instant) {
+    pub fn begin(&mut self, id: TxnId, tenant: Tenant, now: Instant) -> &mut Open<H> {
         if self.open.len() >= self.max_open
             && let Some((tenant, held)) = self.largest_share(Resource::Places)
         {
             self.make_room(Resource::Places, tenant, held);
         }
         let (group, held, observed) = Default::default();
-        let open = Open { tenant, begun: now, used: now, group, held, observed };
+        let open = Open { tenant, begun: now, used: now, group, is_provisional: false, held, observed };
         self.observed_bytes += open.observed.memory();
         let share = self.shares.entry(tenant).or_default();
         *share = [share[0] + 1, share[1] + open.observed.memory()];
-        self.open.insert(id, open);
+        self.open.entry(id).insert_entry(open).into_mut()
     }
 
     /// The project that holds most of a resource, and how much that is.
@@ -248,7 +250,7 @@ mod tests {
     #[test]
     fn open_transactions_are_bounded_and_old_statuses_make_room() {
         let mut table = Table::new(1);
-        (0..MAX_OPEN).for_each(|number| table.begin(id(number), Tenant(1), Instant(0)));
+        (0..MAX_OPEN).for_each(|number| _ = table.begin(id(number), Tenant(1), Instant(0)));
         for number in 0..=2 * MIN_STATUSES {
             assert!(table.close(id(number), TxnStatus::Committed).is_some());
             table.begin(id(MAX_OPEN + number), Tenant(1), Instant(0));
@@ -286,7 +288,7 @@ mod tests {
     #[test]
     fn transactions_that_nobody_ends_give_way_to_their_projects_new_ones() {
         let mut table = Table::new(1);
-        (0..=MAX_OPEN).for_each(|number| table.begin(id(number), Tenant(1), Instant(number as u64)));
+        (0..=MAX_OPEN).for_each(|number| _ = table.begin(id(number), Tenant(1), Instant(number as u64)));
         assert!(table.open.len() <= MAX_OPEN && table.touch(id(MAX_OPEN), Instant(0)).is_some());
         assert_eq!(
             [0, MAX_OPEN - 1].map(|number| table.status(id(number))),
@@ -298,7 +300,7 @@ mod tests {
     fn a_project_that_fills_the_table_gives_way_to_the_others() {
         let (mut table, modest, greedy) = (Table::new(1), Tenant(1), Tenant(2));
         table.begin(id(0), modest, Instant(0));
-        (1..MAX_OPEN).for_each(|number| table.begin(id(number), greedy, Instant(number as u64)));
+        (1..MAX_OPEN).for_each(|number| _ = table.begin(id(number), greedy, Instant(number as u64)));
         table.begin(id(MAX_OPEN), modest, Instant(0));
         assert_eq!(
             [0, 1, MAX_OPEN - 1].map(|number| table.status(id(number))),

@@ -35,6 +35,7 @@ mod jobs;
 mod links;
 mod mailbox;
 mod pool;
+mod provisional;
 mod read;
 mod shared;
 mod signal;

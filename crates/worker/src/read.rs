@@ -68,11 +68,14 @@ impl Worker {
         request: &Arc<ReadRequest>,
         deadline: Instant,
     ) -> Result<ReadResult, AttemptError> {
-        let result = self.read_own_group(request, deadline).await?;
+        let result = match request.consistency {
+            Consistency::Provisional(_) => Box::pin(self.read_provisionally(request, deadline)).await?,
+            _ => self.read_own_group(request, deadline).await?,
+        };
         request.is_sound().then_some(result).ok_or(AttemptError::Elsewhere)
     }
 
-    async fn read_own_group(
+    pub(crate) async fn read_own_group(
         &self,
         request: &Arc<ReadRequest>,
         deadline: Instant,
@@ -99,6 +102,7 @@ impl Worker {
         let freshness = match consistency {
             Consistency::Current | Consistency::Newest => Some(Freshness::Current),
             Consistency::ForUpdate(_) => Some(Freshness::ForUpdate),
+            Consistency::Provisional(_) => Some(Freshness::Provisional),
             Consistency::Snapshot => None,
         };
         let driver = self.driver(partition);

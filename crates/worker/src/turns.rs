@@ -4,7 +4,7 @@ use quorate_entity::{Outcome, ReadSet};
 use quorate_protocol::{Answer, GroupId, Turn};
 use quorate_storage::Reach;
 
-use crate::{Consistency, Driver, ReadRequest, Worker};
+use crate::{Consistency, Driver, ReadRequest, SnapshotUse, Worker};
 
 /// A transaction's place in the line, and then its turn. Dropping it lets the next one go, so a read that fails or is
 /// cancelled holds up nobody.
@@ -15,14 +15,21 @@ pub(crate) struct Place<'a> {
 }
 
 impl<'a> Place<'a> {
-    /// The place that a read needs, if it does. A query takes none: two that read one kind seldom conflict.
+    /// The place that a transaction's first read needs, if it does. A query takes none: two that read one kind seldom conflict.
     pub fn needed_by(request: &ReadRequest, driver: &'a Driver) -> Option<Place<'a>> {
-        let (Consistency::ForUpdate(txn), group) = (request.consistency, request.group) else { return None };
+        let ReadRequest { group, consistency, snapshot: SnapshotUse::Keep, .. } = *request else {
+            return None;
+        };
+        let (Consistency::ForUpdate(txn) | Consistency::Provisional(txn)) = consistency else { return None };
         let entity = driver.look(|host, now| {
             let may_need = host.has_contention(now, group) && request.read.is_lookup();
             may_need.then(|| host.contended(now, group, &request.read.footprint()))?
         })?;
-        Some(Place { driver, group, turn: Turn { txn, entity, is_provisional: false } })
+        Some(Place {
+            driver,
+            group,
+            turn: Turn { txn, entity, is_provisional: consistency == Consistency::Provisional(txn) },
+        })
     }
 
     /// Waits for the turn while the read waits to be `fresh`. A refusal of either ends both.

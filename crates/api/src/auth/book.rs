@@ -35,8 +35,7 @@ impl Token {
     /// The small record that is kept for ever, so that no old copy of the book can bring the token back.
     pub fn to_revoked(&self) -> Token {
         let name = &self.name[..self.name.floor_char_boundary(REVOKED_NAME_BYTES)];
-        let nothing =
-            Grant { access: self.grant.access, projects: Some(Vec::new()), reads_without_majority: false };
+        let nothing = Grant { access: self.grant.access, projects: Some(Vec::new()), ..Grant::EVERYTHING };
         Token { revoked: true, ..Token::new(self.hash, name, nothing, self.made_by) }
     }
 }

@@ -1,5 +1,5 @@
-//! A grant as it is stored and sent to peers. A stored struct can get no new field, so the right to read without a
-//! majority is part of the access level here.
+//! A grant as it is stored and sent to peers. A stored struct can get no new field, so how it
+//! reads is part of the access level here.
 
 use std::sync::Arc;
 
@@ -15,6 +15,7 @@ enum Access {
     ReadWithoutMajority,
     WriteAndReadWithoutMajority,
     AdminAndReadWithoutMajority,
+    WithProvisionalReads { is_admin: bool, reads_without_majority: bool },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -25,6 +26,9 @@ struct Grant {
 
 pub fn serialize<S: Serializer>(grant: &super::Grant, serializer: S) -> Result<S::Ok, S::Error> {
     let access = match (grant.access, grant.reads_without_majority) {
+        (access, reads_without_majority) if grant.reads_provisionally(false) => {
+            Access::WithProvisionalReads { is_admin: access == Admin, reads_without_majority }
+        }
         (Read, false) => Access::Read,
         (Write, false) => Access::Write,
         (Admin, false) => Access::Admin,
@@ -37,6 +41,7 @@ pub fn serialize<S: Serializer>(grant: &super::Grant, serializer: S) -> Result<S
 
 pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Arc<super::Grant>, D::Error> {
     let Grant { access, projects } = Grant::deserialize(deserializer)?;
+    let provisional_reads = matches!(access, Access::WithProvisionalReads { .. });
     let (access, reads_without_majority) = match access {
         Access::Read => (Read, false),
         Access::Write => (Write, false),
@@ -44,8 +49,11 @@ pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Arc<sup
         Access::ReadWithoutMajority => (Read, true),
         Access::WriteAndReadWithoutMajority => (Write, true),
         Access::AdminAndReadWithoutMajority => (Admin, true),
+        Access::WithProvisionalReads { is_admin, reads_without_majority } => {
+            (if is_admin { Admin } else { Write }, reads_without_majority)
+        }
     };
-    Ok(Arc::new(super::Grant { access, projects, reads_without_majority }))
+    Ok(Arc::new(super::Grant { access, projects, reads_without_majority, provisional_reads }))
 }
 
 #[cfg(test)]
@@ -60,7 +68,15 @@ mod tests {
         let kinds =
             [false, true].into_iter().flat_map(|right| [Read, Write, Admin].map(|access| (access, right)));
         for (byte, (access, reads_without_majority)) in (0..).zip(kinds) {
-            let grant = crate::Grant { access, projects: Some(vec!["p".into()]), reads_without_majority };
+            let grant = crate::Grant {
+                access,
+                projects: Some(vec!["p".into()]),
+                reads_without_majority,
+                provisional_reads: false,
+            };
+            let provisional =
+                Stored(crate::Grant { provisional_reads: access != Read, ..grant.clone() }.into());
+            assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&provisional).unwrap()), Ok(provisional));
             let (grant, bytes) = (Stored(grant.into()), [byte, 1, 1, 1, b'p']);
             assert_eq!(postcard::to_stdvec(&grant).unwrap(), bytes);
             assert_eq!(postcard::from_bytes(&bytes), Ok(grant));

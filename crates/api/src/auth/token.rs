@@ -35,12 +35,24 @@ pub struct Grant {
     /// Whether it may make snapshot reads at a node that reaches no majority, and so cannot know that it is revoked.
     #[serde(default)]
     pub reads_without_majority: bool,
+    /// Whether the reads of its read-write transactions are provisional.
+    #[serde(default)]
+    pub provisional_reads: bool,
 }
 
 impl Grant {
     /// The grant of a root token.
-    pub const EVERYTHING: Grant =
-        Grant { access: Access::Admin, projects: None, reads_without_majority: false };
+    pub const EVERYTHING: Grant = Grant {
+        access: Access::Admin,
+        projects: None,
+        reads_without_majority: false,
+        provisional_reads: false,
+    };
+
+    /// Whether its read-write transactions read provisionally. A reader's never do, since they cannot have a log check them.
+    pub fn reads_provisionally(&self, gateway_asks: bool) -> bool {
+        self.access >= Access::Write && (self.provisional_reads || gateway_asks)
+    }
 
     /// Fails unless this grant gives that access to the project. `project` is `None` for what concerns the whole
     /// cluster, and so every project.

@@ -213,9 +213,10 @@ impl Call<'_> {
             return self.commit_again(handle, written, mutations, size).await;
         };
         let abandon = || self.transactions.borrow_mut().record(handle.id, TxnStatus::Abandoned);
-        match mutations.is_empty() {
-            true => self.drop_snapshot(&open),
-            false => self.take_snapshot(&open).await.inspect_err(|_| abandon())?,
+        let is_checked = !mutations.is_empty() || open.observed.is_provisional();
+        match is_checked {
+            false => self.drop_snapshot(&open),
+            true => self.take_snapshot(&open).await.inspect_err(|_| abandon())?,
         }
         let (group, source) = match written.or(open.group) {
             Some(group) => {
@@ -225,7 +226,7 @@ impl Call<'_> {
             None => (self.own_fence(handle), Source::NewTransaction),
         };
         let now = self.stamp().await.inspect_err(|_| abandon())?;
-        let bytes = if mutations.is_empty() { 0 } else { open.observed.size() + size };
+        let bytes = if is_checked { open.observed.size() + size } else { 0 };
         match self.send(group, handle.commit(now, open.observed, mutations), bytes, source).await {
             Ok(outcome) => {
                 self.learn(handle, &outcome);

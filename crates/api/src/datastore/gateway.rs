@@ -42,6 +42,8 @@ pub struct Order {
     pub step: Step,
     /// The id that the gateway has given to a request which names no transaction.
     pub naming: Option<Naming>,
+    /// Whether the gateway asks for provisional reads, should this be the first read of a read-write transaction.
+    pub is_provisional: bool,
     /// The groups that it reads besides the one that it is sent to. Their nodes need stamps too.
     #[serde(skip)]
     pub also_reads: Vec<GroupId>,
@@ -62,7 +64,15 @@ pub type Place = [u8; 4];
 impl Order {
     /// A call that a node answers as if its client had made it there.
     pub fn plain(method: Method, library: Library, request: Bytes) -> Order {
-        Order { method, library, request, step: Step::Plain, naming: None, also_reads: Vec::new() }
+        Order {
+            method,
+            library,
+            request,
+            step: Step::Plain,
+            naming: None,
+            is_provisional: false,
+            also_reads: Vec::new(),
+        }
     }
 
     /// About how many bytes it takes.
@@ -125,9 +135,15 @@ impl Datastore {
         expires: Instant,
         stamps: Stamps,
     ) -> Answer {
-        let Order { method, library, request, step, naming, .. } = order;
+        let Order { method, library, request, step, naming, is_provisional, .. } = order;
         let opens_a_home = step == Step::Read(None);
-        let new = || Ticket { partition: self.router.worker().first_partition(), secret: unguessable() };
+        let is_provisional =
+            pass.map_or(is_provisional, |pass| pass.grant.reads_provisionally(is_provisional));
+        let new = || Ticket {
+            partition: self.router.worker().first_partition(),
+            secret: unguessable(),
+            is_provisional,
+        };
         let ticket = opens_a_home.then(new).or(step.ticket());
         let errand =
             (step != Step::Plain).then(|| Arc::new(Errand { step, naming, ticket, fate: Mutex::default() }));
@@ -170,7 +186,7 @@ impl Call<'_> {
                 let reads = if errand.naming.is_some() { reads } else { in_parts(reads) };
                 return self.read_at_home(errand, handle, shown.is_none(), reads).await;
             }
-            (Step::Commit { .. } | Step::Part | Step::Settle(_), Action::Commit(writes)) => {
+            (Step::Commit { .. } | Step::Check(_) | Step::Part | Step::Settle(_), Action::Commit(writes)) => {
                 return Box::pin(self.commit(writes, size)).await;
             }
             (Step::Settle(root), Action::Rollback) => {
@@ -192,7 +208,9 @@ impl Call<'_> {
         reads: Reads,
     ) -> Result<Message, Status> {
         let unannounced = is_first.then(|| {
-            self.transactions.borrow_mut().begin(self.key(handle), self.tenant, uptime());
+            let is_provisional = !handle.read_only && errand.ticket.is_some_and(|it| it.is_provisional);
+            self.transactions.borrow_mut().begin(self.key(handle), self.tenant, uptime()).is_provisional =
+                is_provisional;
             Unannounced(self, handle)
         });
         let body = self.read_within(handle, reads).await;
@@ -225,8 +243,8 @@ impl Call<'_> {
             (Step::Commit { primary, .. }, Some(group)) if self.group_of(primary)? != group => {
                 return Err(misfit());
             }
-            (_, Some(group)) => self.send_on_errand(errand, handle, group, mutations, size).await?,
-            (_, None) => return Err(misfit()),
+            (step, _) if written.is_none() != matches!(step, Step::Check(_)) => return Err(misfit()),
+            _ => self.send_on_errand(errand, handle, written, mutations, size).await?,
         };
         errors::verdict_on(fingerprint, outcome)
     }
@@ -235,21 +253,22 @@ impl Call<'_> {
         &self,
         errand: &Errand,
         handle: Handle,
-        group: GroupId,
+        written: Option<GroupId>,
         mutations: Vec<Mutation>,
         size: usize,
     ) -> Result<Outcome, Status> {
-        let (observed, source) = match errand.ticket {
-            None => (ReadSet::default(), Source::NewTransaction),
+        let (group, observed, source) = match errand.ticket {
+            None => (written, ReadSet::default(), Source::NewTransaction),
             Some(_) => {
-                let Some(open) = self.seal(handle, Some(group))? else {
+                let Some(open) = self.seal(handle, written)? else {
                     *errand.fate.lock() = Fate::NoHome;
                     return Err(errors::not_open());
                 };
                 self.take_snapshot(&open).await?;
-                (open.observed, Source::AdmittedTransaction)
+                (open.group, open.observed, Source::AdmittedTransaction)
             }
         };
+        let group = group.ok_or_else(misfit)?;
         let now = self.stamp().await?;
         if handle.is_from_the_future(self.node.running_time()) {
             return Err(errors::failed_harmlessly(Error::Unavailable {

@@ -32,7 +32,10 @@ impl Call<'_> {
         let begun = self.node.running_time();
         let issuer = Issuer::Node { home: self.node.id(), partition: self.router.worker().first_partition() };
         let handle = Handle::new(self.database, Terms { issuer, begun, read_only, secret: unguessable() });
-        self.transactions.borrow_mut().begin(handle.id, self.tenant, uptime());
+        let is_provisional =
+            !read_only && self.pass.is_some_and(|pass| pass.grant.reads_provisionally(false));
+        self.transactions.borrow_mut().begin(handle.id, self.tenant, uptime()).is_provisional =
+            is_provisional;
         Ok((handle, handle.to_bytes(self.database)))
     }
 

@@ -345,7 +345,14 @@ mod tests {
                 .err()
                 .map(|it| it.code())
         };
-        assert_eq!(refusal(Step::Release(Ticket { partition: Default::default(), secret: [0; 16] })), None);
+        assert_eq!(
+            refusal(Step::Release(Ticket {
+                partition: Default::default(),
+                secret: [0; 16],
+                is_provisional: false
+            })),
+            None
+        );
         assert_eq!(refusal(Step::Settle(Bytes::new())), Some(tonic::Code::PermissionDenied));
     }
 

@@ -69,7 +69,7 @@ impl Call<'_> {
         Ok(answer.map_err(errors::failed_harmlessly)?.0)
     }
 
-    /// The first read of a transaction is current, and the others see the state that it saw.
+    /// The first read of a transaction is current, and the others see the state that it saw, unless they are provisional.
     pub(super) async fn read_within(&self, handle: Handle, mut reads: Reads) -> Result<Bytes, Status> {
         let Some((group, read)) = reads.pop() else { return Ok(Bytes::new()) };
         if !reads.is_empty() && self.is_open(handle) {
@@ -80,10 +80,10 @@ impl Call<'_> {
             if needs_referral {
                 open.held.referral.get_or_insert_with(|| self.refer(handle, group, false));
             }
-            open.held.first_read.clone()
+            (open.held.first_read.clone(), open.is_provisional)
         });
-        let first_read = match aimed {
-            Ok(first_read) => first_read,
+        let (first_read, is_provisional) = match aimed {
+            Ok(aimed) => aimed,
             Err(Refusal::NotOpen) => return Err(self.refuse_read(handle).await),
             Err(Refusal::SeveralGroups) => return Err(errors::several_groups()),
         };
@@ -92,12 +92,12 @@ impl Call<'_> {
             self.transactions.borrow_mut().touch(key, uptime()).and_then(|open| open.held.snapshot);
         let _lock = snapshot.is_none().then_some(lock);
 
-        let how = if handle.read_only || self.is_reader() {
-            Consistency::Current
-        } else {
-            Consistency::ForUpdate(handle.id)
+        let (how, read) = match () {
+            _ if handle.read_only => (Consistency::Current, read),
+            _ if is_provisional => (Consistency::Provisional(handle.id), read.provisional()),
+            _ if self.is_reader() => (Consistency::Current, read.observing()),
+            _ => (Consistency::ForUpdate(handle.id), read.observing()),
         };
-        let read = if handle.read_only { read } else { read.observing() };
         let snapshot_use = snapshot.map_or(SnapshotUse::Keep, SnapshotUse::Reuse);
         let request = self.stamped(ReadRequest::new(group, how, snapshot_use, read));
         let (reply, taken) = match self.router.read(request, self.deadline).await {

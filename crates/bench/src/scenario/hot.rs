@@ -52,6 +52,8 @@ enum Scenario {
     Counter,
     /// 80 read-modify-writes a second of one entity, each retried for up to 10 s
     Contended,
+    /// 200 of those a second, all from one region. Try it with --provisional-reads
+    ContendedAtHome,
     /// 20 simultaneous deliveries to one mailbox, or as many as --rate says, each tried three times as by Go's client
     Bursts,
     /// 80 events a second while each region in turn, and so the leader, is dark
@@ -84,6 +86,9 @@ impl Options {
             Scenario::Busy => self.steady(site, Style::Events, self.load(5000.0), report).await,
             Scenario::Counter => self.steady(site, Style::Increments, self.load(5000.0), report).await,
             Scenario::Contended => self.contended(site, report).await,
+            Scenario::ContendedAtHome => {
+                self.steady(site, Style::ContendedAtHome, self.load(200.0), report).await
+            }
             Scenario::Bursts => self.bursts(site, report).await,
             Scenario::Dark => {
                 self.faulty(site, Region::ALL.map(|region| Fault::Dark { region }), report).await
@@ -103,6 +108,7 @@ impl Options {
             Style::Events => "events",
             Style::Increments => "increments",
             Style::Contended => "conflicting writes",
+            Style::ContendedAtHome => "conflicting writes from one region",
         };
         let measured = load.then(format!("{} {what} a second", load.hot_writes), self.seconds);
         offer(site, style, vec![load.interlude("warm-up", WARM_UP_SECONDS), measured], report).await

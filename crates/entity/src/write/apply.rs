@@ -187,7 +187,14 @@ impl<R: Rows> Group<'_, R> {
         if let Some(group) = proposal.referral {
             return Ok(Outcome::Referred(group));
         }
-        ReadSet::check(proposal.read_set, &self.rows, &self.head, &mut self.window, &mut self.budget)?;
+        ReadSet::check(
+            proposal.read_set,
+            format,
+            &self.rows,
+            &self.head,
+            &mut self.window,
+            &mut self.budget,
+        )?;
         let mut draft = Draft::new(&self.head, proposal.now, format);
         let mut committed = Committed::new(draft.version, proposal.fingerprint);
         for change in &proposal.changes {

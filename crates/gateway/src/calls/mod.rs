@@ -27,11 +27,12 @@ pub struct Calls {
     echoes: RefCell<Echoes>,
     /// How many commits without an id are in progress.
     unanswered: Cell<usize>,
+    reads_provisionally: bool,
 }
 
 impl Calls {
     /// For a process that has just taken over this list.
-    pub fn new(list: Box<dyn CommitList + Send>) -> Calls {
+    pub fn new(list: Box<dyn CommitList + Send>, reads_provisionally: bool) -> Calls {
         let echoes = RefCell::new(Echoes::inherit(&*list, uptime()));
         let coordinator = RefCell::new(Coordinator::new(list));
         #[cfg(feature = "sabotage")]
@@ -40,7 +41,7 @@ impl Calls {
             let rule = quorate_txn::Rule::ALL.into_iter().find(|rule| format!("{rule:?}") == name);
             rule.expect("QUORATE_SABOTAGE names a rule")
         }));
-        Calls { coordinator, echoes, unanswered: Cell::new(0) }
+        Calls { coordinator, echoes, unanswered: Cell::new(0), reads_provisionally }
     }
 
     /// Call it several times a second. It ends old transactions, and notices pauses of the process.
@@ -70,7 +71,8 @@ impl Calls {
         let (library, needs_an_id) = (caller.library, relay::needs_an_id(method, &request)?);
         let end = caller.end_of_call(if needs_an_id { library.end_without_id(deadline) } else { deadline });
         let terms = if needs_an_id { Some(self.draw_terms(nodes, false, end).await?) } else { None };
-        let mut order = Order::plain(method, library, request);
+        let mut order =
+            Order { is_provisional: self.reads_provisionally, ..Order::plain(method, library, request) };
         let Examined { database, mut handle, begins, intent } = examine(&order, terms).await?;
         let database = database.each_ref().map(String::as_str);
         if let Some(read_only) = begins {

@@ -112,7 +112,11 @@ impl Group {
         footprint: Footprint,
         stamp: ReadStamp,
     ) {
-        if !cx.replica.can_read(cx.env) || self.is_stopped(cx) {
+        // Script: turns/a_provisional_read_needs_a_majority
+        let is_alone = freshness == Freshness::Provisional
+            && !cx.has_majority()
+            && !Rule::ProvisionalNeedsMajority.is_off();
+        if !cx.replica.can_read(cx.env) || self.is_stopped(cx) || is_alone {
             cx.env.count(Event::Elsewhere);
             return cx.env.answer(ticket, Answer::Elsewhere);
         }
@@ -133,7 +137,7 @@ impl Group {
         {
             cx.env.count(Event::LeaseRead);
             self.take_horizon(cx, read, true);
-        } else if freshness == Freshness::Optimistic {
+        } else if freshness == Freshness::Provisional {
             self.take_horizon(cx, read, false);
         } else {
             self.begin_barrier(cx, read);

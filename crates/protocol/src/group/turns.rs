@@ -18,8 +18,8 @@ use super::Group;
 use crate::context::Cx;
 use crate::report::Event;
 use crate::{
-    Answer, Ballot, Footprint, GroupMessage, Instant, MAX_REGIONS, NodeId, RegionId, RegionSet, Slot, Ticket,
-    Turn, Txn, TxnId,
+    Answer, Ballot, Entry, Footprint, GroupMessage, Instant, MAX_REGIONS, NodeId, RegionId, RegionSet, Slot,
+    Ticket, Turn, Txn, TxnId,
 };
 
 /// How long a client may take from its read to its commit. A direct caller's commit also waits for its referral.
@@ -285,6 +285,13 @@ impl Group {
             }
         }
         line.holder.is_some() || !line.places.is_empty()
+    }
+
+    /// See [`Host::proposed`](crate::Host::proposed).
+    pub fn proposed(&self, region: RegionId, after: Slot, reads: &Footprint) -> Option<Vec<Entry>> {
+        let last = self.learner.last_relevant(after, region, reads);
+        let entry = |slot| self.learner.entry(slot, self.learner.own_ballot(slot)?).cloned();
+        (after.0 + 1..=last.0).map(Slot).map(entry).collect()
     }
 
     /// Sends this replica's clients elsewhere, since it no longer speaks for its region.

@@ -150,6 +150,10 @@ impl Groups {
         !self.loading.contains_key(&id) && self.busy.get(&id).is_none_or(|busy| busy.group.applied() >= slot)
     }
 
+    pub fn get_busy(&self, id: GroupId) -> Option<&Group> {
+        self.busy.get(&id).map(|busy| &*busy.group)
+    }
+
     pub fn count_busy(&self) -> usize {
         self.busy.len() + self.loading.len()
     }

@@ -3,7 +3,7 @@
 use super::Host;
 use crate::context::Cx;
 use crate::group::Input;
-use crate::{Footprint, GroupId, Instant, Ticket, Turn};
+use crate::{Entry, Footprint, GroupId, Instant, Slot, Ticket, Turn};
 
 impl Host {
     /// Reports that a conflict has aborted a transaction with these `writes`. Only the caller can tell that from the outcome.
@@ -31,6 +31,14 @@ impl Host {
     /// nothing about freshness, so the caller asks [`Host::read`] as well. The turn ends with the transaction's commit.
     pub fn take_turn(&mut self, now: Instant, ticket: Ticket, group: GroupId, turn: Turn) {
         self.request(now, ticket, group, Input::TakeTurn(ticket, turn));
+    }
+
+    /// The entries that this replica has voted for after that slot, up to the last that could change what a transaction `reads`.
+    /// They may never be chosen. It is `None` if one of them is unknown.
+    pub fn proposed(&self, group: GroupId, after: Slot, reads: &Footprint) -> Option<Vec<Entry>> {
+        self.groups
+            .get_busy(group)
+            .map_or(Some(Vec::new()), |it| it.proposed(self.env.me.region, after, reads))
     }
 
     /// Gives up a turn, or the wait for it, because the transaction will send no commit.

@@ -63,7 +63,7 @@ async fn a_node_takes_no_step_that_is_late_or_early_or_that_names_another_group(
     for (terms, step) in invalid {
         assert_eq!(commit(terms, step.clone(), 4).await, (Code::InvalidArgument, Fate::Nothing), "{step:?}");
     }
-    let made_up = Ticket { partition: Partition(u16::MAX), secret: [0; 16] };
+    let made_up = Ticket { partition: Partition(u16::MAX), secret: [0; 16], is_provisional: false };
     assert_eq!(commit(terms, step(Some(made_up), "mailbox"), 4).await, (Code::Aborted, Fate::NoHome));
     for begun in [terms.begun + 30_000_000, u64::MAX] {
         assert_eq!(

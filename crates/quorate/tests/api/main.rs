@@ -11,6 +11,7 @@ mod hostile;
 mod ids;
 mod long_reads;
 mod over_http;
+mod provisional;
 mod revocation;
 mod security;
 mod stolen_key;

@@ -128,9 +128,9 @@ impl Users {
             }
             self.send(world, writers, group, ask);
         } else {
-            use Freshness::{Current, ForUpdate, Optimistic};
+            use Freshness::{Current, ForUpdate, Provisional};
             let ask =
-                Ask::Read(keys, random.one_of(&[Current, Current, Current, Current, ForUpdate, Optimistic]));
+                Ask::Read(keys, random.one_of(&[Current, Current, Current, Current, ForUpdate, Provisional]));
             let ask = if random.percent(15) { Ask::Glance(keys) } else { ask };
             self.send(world, readers, group, ask);
         }

@@ -48,6 +48,8 @@ pub enum Command {
     ReadForUpdate(Node, Keys),
     /// The same, but it does not wait for the answer.
     AskForUpdate(Node, Keys),
+    /// A provisional read, which waits for the answer.
+    ReadProvisionally(Node, Keys),
     /// A snapshot read, which waits for the answer.
     Glance(Node, Keys),
     /// Prints what the node's disk shows now, without asking the protocol.
@@ -241,6 +243,9 @@ impl Stage {
             }
             Command::AskForUpdate(node, keys) => {
                 self.request(node, Ask::Read(keys, Freshness::ForUpdate), false)?
+            }
+            Command::ReadProvisionally(node, keys) => {
+                self.request(node, Ask::Read(keys, Freshness::Provisional), true)?
             }
             Command::Conflict(node, keys) => self.world.conflict(node, self.group, keys),
             Command::TakeTurn(node, ref writes) => {

@@ -7,7 +7,7 @@ use quorate_protocol::{Instant, Tenant};
 use quorate_txn::{Ask, Ending, Fate, Handle};
 
 use super::gateways::{Call, WRITE_LIFE};
-use super::nodes::{Answer, COUNTER, increment, primary, set};
+use super::nodes::{Answer, COUNTER, increment, is_provisional, primary, set};
 use super::{GATEWAYS, GROUPS, World};
 
 /// A transaction, or a commit without an id. Each adds one to a mark of its own, which so counts its applications. A
@@ -17,7 +17,8 @@ pub struct Work {
     handle: Option<Handle>,
     pub gateway: usize,
     group: usize,
-    read: Option<i64>,
+    /// The counter, as each read has shown it.
+    read: Vec<i64>,
     /// Those of its first commit, which every later one repeats.
     mutations: Option<Vec<Mutation>>,
     is_acknowledged: bool,
@@ -82,9 +83,10 @@ impl World {
     }
 
     fn commit(&mut self, work: usize) {
-        let Work { group, read, ref mut mutations, .. } = self.works[work];
+        let Work { group, ref read, ref mut mutations, .. } = self.works[work];
         let all = || {
-            read.map(|value| set(group, COUNTER, value + 1))
+            read.first()
+                .map(|value| set(group, COUNTER, value + 1))
                 .into_iter()
                 .chain([increment(group, work)])
                 .collect()
@@ -126,9 +128,13 @@ impl World {
         }
         let is_given_up = is_relayed && last.fate == Fate::Deferred;
         if let Some(value) = last.value.filter(|_| is_relayed) {
-            let is_one_state = *work.read.get_or_insert(value) == value;
-            self.require(is_one_state, call.work, "has read two states");
+            work.read.push(value);
         }
+        // Provisional reads count only once their commit has succeeded. A write that was never chosen is negative.
+        let has_committed = work.is_acknowledged || matches!(ending, Some(Ending::CommittedNothing(_)));
+        let is_one_state = work.read.iter().all(|&value| value >= 0 && value == work.read[0]);
+        let is_excused = is_provisional(call.work) && !has_committed;
+        self.require(is_one_state || is_excused, call.work, "has read no one state of its group");
         self.require(!is_given_up, call.work, "has failed, although it only had to wait for its quota");
         let name = |text: String| {
             text.split(|letter: char| !letter.is_alphabetic()).next().map(String::from).unwrap_or_default()

@@ -4,7 +4,7 @@ use prost::Message;
 use quorate_entity::pb::key::{PathElement, path_element::IdType};
 use quorate_entity::pb::value::ValueType;
 use quorate_entity::{Catalog, Commit, MemoryRows, Mutation, Outcome, Read, ReadSet, Scope, Window, pb};
-use quorate_protocol::{Effort, Entry, Instant, Partition, Slot, Tenant};
+use quorate_protocol::{Effort, Entry, Instant, Partition, Slot, Tenant, TxnId};
 use quorate_txn::{Fate, Primary, Step, Table, Ticket, TxnStatus};
 
 use super::gateways::Call;
@@ -13,6 +13,14 @@ use super::{GROUPS, World};
 pub const DATABASE: [&str; 2] = ["mail", ""];
 /// The number of a group's counter. Every other entity is the mark of the work with its number.
 pub const COUNTER: usize = usize::MAX;
+
+/// The nodes' wall clocks stand still, so that a group's versions only count its writes.
+const STAMP: u64 = 1 << 40;
+
+/// Whether the work with this number reads provisionally.
+pub fn is_provisional(work: usize) -> bool {
+    work.is_multiple_of(3)
+}
 
 /// One node's homes, each with its snapshot.
 pub type Homes = Table<Option<Log>>;
@@ -86,9 +94,9 @@ pub fn primary(group: usize) -> Primary {
 }
 
 impl Log {
-    fn read(&self, group: usize, entity: usize) -> (i64, ReadSet) {
+    fn read(&self, group: usize, entity: usize, how: fn(Read) -> Read) -> (i64, ReadSet) {
         let (_, read) = Read::lookups(scope(), vec![key(group, entity)], None).unwrap().remove(0);
-        let reply = quorate_entity::read(&self.rows, self.slot, &read.observing()).unwrap();
+        let reply = quorate_entity::read(&self.rows, self.slot, &how(read)).unwrap();
         let found = pb::LookupResponse::decode(reply.body).unwrap().found.pop();
         match found.and_then(|found| found.entity?.properties.remove("n")?.value_type) {
             Some(ValueType::IntegerValue(value)) => (value, reply.observed),
@@ -116,7 +124,7 @@ impl Log {
 
 impl World {
     pub(super) fn value(&self, group: usize, entity: usize) -> i64 {
-        self.logs[group].read(group, entity).0
+        self.logs[group].read(group, entity, Read::observing).0
     }
 
     pub(super) fn serve(&mut self, node: usize, call: Call, step: Step, expires: Instant, reply: Reply) {
@@ -132,26 +140,41 @@ impl World {
                 let ticket = shown.unwrap_or(Ticket {
                     partition: Partition(0),
                     secret: self.random.u128(..).to_le_bytes(),
+                    is_provisional: is_provisional(work),
                 });
                 let key = ticket.key(handle.id);
                 if shown.is_none() {
                     homes.begin(key, Tenant::default(), now);
                 }
                 let Ok(open) = homes.aim(key, id, now) else { return reply(self, Answer::of(Fate::NoHome)) };
-                let (value, observed) =
-                    open.held.get_or_insert_with(|| self.logs[group].clone()).read(group, COUNTER);
+                let (value, observed) = if ticket.is_provisional {
+                    let mut ahead = self.logs[group].clone();
+                    // A write that is never chosen. The next that is may well get the same version.
+                    if self.random.u8(..4) == 0 {
+                        let (slot, lost) = (ahead.slot, vec![set(group, COUNTER, -7)]);
+                        ahead.append(Commit::new(TxnId([0; 16]), now.0, STAMP, ReadSet::default(), lost));
+                        ahead.slot = slot;
+                    }
+                    ahead.read(group, COUNTER, Read::provisional)
+                } else {
+                    open.held.get_or_insert_with(|| self.logs[group].clone()).read(
+                        group,
+                        COUNTER,
+                        Read::observing,
+                    )
+                };
                 homes.observe(key, observed).unwrap().unwrap();
                 return reply(self, Answer { fate: Fate::Nothing, ticket: Some(ticket), value: Some(value) });
             }
             Step::Release(ticket) => return drop(homes.close(ticket.key(handle.id), TxnStatus::RolledBack)),
-            Step::Commit { ticket: Some(ticket), .. } => {
+            Step::Commit { ticket: Some(ticket), .. } | Step::Check(ticket) => {
                 match homes.seal(ticket.key(handle.id), Some(id), now) {
-                    Ok(open) => (group, handle.commit(now.0, open.observed, mutations)),
+                    Ok(open) => (group, handle.commit(STAMP, open.observed, mutations)),
                     Err(_) => return reply(self, Answer::of(Fate::NoHome)),
                 }
             }
             Step::Commit { ticket: None, .. } | Step::Part => {
-                (group, handle.commit(now.0, ReadSet::default(), mutations))
+                (group, handle.commit(STAMP, ReadSet::default(), mutations))
             }
             Step::Settle(root) => {
                 ((0..GROUPS).find(|&group| primary(group).root == root).unwrap(), cancellation)

@@ -53,7 +53,7 @@ pub struct Pending {
 
 fn turn_for(write: Write) -> Turn {
     let (txn, entity) = (write.into_txn(0, 0).id, write.keys.0.trailing_zeros());
-    Turn { txn, entity, is_provisional: false }
+    Turn { txn, entity, is_provisional: write.value % 16 == 15 }
 }
 
 impl World {
@@ -162,7 +162,7 @@ impl World {
         let slot = self.disk(node).applied(group);
         let if_alone = match ask {
             Ask::Glance(_) => IfAlone::Tell,
-            Ask::Read(keys, freshness) if freshness != Freshness::Optimistic => {
+            Ask::Read(keys, freshness) if freshness != Freshness::Provisional => {
                 self.oracle.read(node, group, keys, pending.floor, slot);
                 if freshness == Freshness::Current {
                     self.oracle.read_current(group, Missing { node, keys, began: pending.sent });

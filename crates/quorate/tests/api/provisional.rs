@@ -1,0 +1,60 @@
+//! Provisional reads mean nothing until their commit has succeeded, and only those who ask get them.
+
+use quorate_lab::{Fault, NodeInfo};
+use tonic::Code;
+
+use crate::calls::{Client, add, code};
+use crate::security::Secure;
+
+/// What a commit without mutations gets after its read has been overtaken.
+async fn commit_after_a_stale_read(client: &Client, path: &str) -> Code {
+    let transaction = &client.begin().await.unwrap();
+    client.get(Some(transaction), path).await.unwrap();
+    client.commit(None, &[add(path, 1)]).await.unwrap();
+    code(client.commit(Some(transaction), &[]).await)
+}
+
+async fn only_what_is_current_commits(client: &Client, path: &str) {
+    assert_eq!(commit_after_a_stale_read(client, path).await, Code::Aborted);
+
+    let transaction = &client.begin().await.unwrap();
+    assert_eq!(client.get(Some(transaction), path).await.unwrap(), 1);
+    for _ in 0..2 {
+        client.commit(Some(transaction), &[]).await.unwrap();
+    }
+    assert_eq!(code(client.rollback(transaction).await), Code::Unknown);
+
+    let transaction = &client.begin().await.unwrap();
+    client.get(Some(transaction), path).await.unwrap();
+    client.commit(None, &[add(path, 1)]).await.unwrap();
+    assert_eq!(client.get(Some(transaction), path).await.unwrap(), 2);
+    assert_eq!(code(client.commit(Some(transaction), &[add(path, 100)]).await), Code::Aborted);
+    assert_eq!(client.get(None, path).await.unwrap(), 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_token_or_a_gateway_gets_provisional_reads_only_by_asking() {
+    let secure =
+        Secure::start_with(|options| (options.gateways, options.provisional_reads) = (true, true)).await;
+    let token = |flags| secure.token(&format!("--project demo --access write{flags}"));
+    let [strict, asking] =
+        ["", " --provisional-reads"].map(|flags| secure.client(0, "demo", Some(&token(flags))));
+    let abroad = secure.client(1, "demo", Some(&token("")));
+    let (running, home) = (&secure.running, &secure.running.nodes[0]);
+    assert!(running.command("token list").contains("write,provisional-reads"));
+    let endpoint = running.demo.gateways().await.unwrap().remove(0).endpoint;
+    let gateway = Client::plain(&NodeInfo { endpoint, ..home.clone() });
+    let (unasked, (), ()) = tokio::join!(
+        commit_after_a_stale_read(&strict, "strict"),
+        only_what_is_current_commits(&asking, "token"),
+        only_what_is_current_commits(&gateway, "gateway"),
+    );
+    assert_eq!(unasked, Code::Ok);
+
+    // Bug 101. The node may not have noticed yet that it is cut off, but nothing that it shows can commit.
+    let transaction = &asking.begin().await.unwrap();
+    running.demo.inject(Fault::Dark { region: home.region }).await.unwrap();
+    abroad.commit(None, &[add("token", 1)]).await.unwrap();
+    _ = asking.get(Some(transaction), "token").await;
+    assert_ne!(code(asking.commit(Some(transaction), &[]).await), Code::Ok);
+}
