@@ -21,6 +21,8 @@ const UNLINKED_AFTER: Duration = Duration::from_secs(10);
 /// If the link to a lease region is cut, one in this many of a node's slots may wait for it before its grants
 /// are suspended.
 const TOLERATED_ONE_IN: u32 = 5;
+/// A disk may lag this much before the peers' reads begin to have doubts.
+const NAME_PROPOSALS_AFTER: Duration = Duration::from_millis(600);
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Link {
@@ -40,6 +42,8 @@ pub(crate) struct Link {
     was_healthy: bool,
     /// How many of the slots that this node has proposed lately had to wait for the peer.
     waits: u32,
+    /// As in [`Writer::proposals_beyond`](crate::writer::Writer::proposals_beyond), for what this session has been told.
+    named_proposals: u64,
 }
 
 impl Link {
@@ -54,7 +58,7 @@ impl Link {
         self.pong.as_ref().map(|(pong, _)| pong.ping.sent)
     }
 
-    /// Every vote that the peer had cast by this time has been sent, although its disk may lag.
+    /// Every proposal that the peer had made by this time has been sent or named, although its disk may lag.
     pub fn votes_sent_until(&self) -> Option<Instant> {
         let (pong, _) = self.pong.as_ref()?;
         Some(pong.ping.sent - with_margin(Duration::from_millis(pong.unsynced_ms.into())))
@@ -167,7 +171,7 @@ impl Links {
 
     pub fn up(&mut self, now: Instant, peer: NodeId) {
         let link = self.all.get_or_insert_with(peer, Link::default);
-        link.since = Some(now);
+        (link.since, link.named_proposals) = (Some(now), 0);
         (link.next_ping, self.next_ping) = (now, now);
     }
 
@@ -366,9 +370,19 @@ impl Env {
             link.lease.grant(self.now + grant);
         }
         let grant_ms = grant.as_millis() as u16;
+        let mut unsynced_ms = self.writer.delay(self.now).as_micros().div_ceil(1000) as u32;
+        // A stalled disk may keep a proposal for any time. Readers would have to fence every group that this node leads, unless
+        // they knew which have one. Script: late/a_leader_whose_disk_stalls_names_its_proposals
+        if self.writer.delay(self.now) > NAME_PROPOSALS_AFTER {
+            unsynced_ms = 0;
+            for (group, slot) in self.writer.proposals_beyond(&mut link.named_proposals) {
+                if !Rule::StalledProposalsAreNamed.is_off() {
+                    let message = Message::Group(group, crate::GroupMessage::Unsynced { slot });
+                    self.out.messages.push((peer, crate::Lane::Stream, message));
+                }
+            }
+        }
         let (position, health, standstills) = (self.writer.synced(), self.health(), self.links.standstills);
-        let unsynced_ms =
-            u32::try_from(self.writer.delay(self.now).as_micros().div_ceil(1000)).unwrap_or(u32::MAX);
         self.send(
             peer,
             Message::Pong(Pong {

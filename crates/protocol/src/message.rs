@@ -61,7 +61,7 @@ pub struct Pong {
     pub ping: Ping,
     /// The sender's last synced batch. Every vote up to there has entered the stream.
     pub position: Seq,
-    /// Every vote that the sender cast more than this long ago has entered the stream.
+    /// Every proposal that the sender made more than this long ago has entered the stream, or has been named in it.
     pub unsynced_ms: u32,
     /// For this long, the sender's votes will say that the listener holds a grant. Zero for none.
     pub grant_ms: u16,
@@ -253,6 +253,8 @@ pub enum GroupMessage {
     /// Answers `AskProposals`. Nothing that was proposed before `until`, on the listener's clock, and under no higher ballot
     /// than `leader`, will be executed in a slot after `last`.
     Proposals { leader: Ballot, last: Slot, until: Instant },
+    /// The sender has proposed in that slot, and its disk is holding the proposal back.
+    Unsynced { slot: Slot },
     /// Asks for the entry of a vote that the listener's promise named without it.
     AskEntry { slot: Slot, ballot: Ballot },
     /// Answers `AskEntry`, on the bulk lane if the entry is large.

@@ -50,6 +50,8 @@ rules! {
     FenceAbsentLeaders,
     /// To have heard all four peers is enough for that only if no replica has had a new incarnation since the head's ballot.
     FenceReplacedDisks,
+    /// A pong that vouches for the proposals of a stalled disk follows word of each.
+    StalledProposalsAreNamed,
     /// A promise goes to every replica, in the stream or in a summary, as a vote does.
     PromisesAreAnnounced,
     /// A summary reports applied slots too, since they stand in for votes that a disk has lost.

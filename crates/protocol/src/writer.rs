@@ -22,6 +22,15 @@ pub(crate) enum AfterSync {
     Reinstate(Shard, u64),
 }
 
+impl AfterSync {
+    fn proposal(&self) -> Option<(GroupId, Slot)> {
+        match *self {
+            AfterSync::Vote(OwnVote { group, slot, request: Some(_), .. }) => Some((group, slot)),
+            _ => None,
+        }
+    }
+}
+
 #[derive(Clone, Debug)]
 pub(crate) struct OwnVote {
     pub group: GroupId,
@@ -44,6 +53,8 @@ pub(crate) struct Writer {
     /// Each batch that somebody waits for, and since when.
     awaited: VecDeque<(Seq, Instant)>,
     waiting: VecDeque<(Seq, AfterSync)>,
+    /// How many proposals have been put there.
+    proposals: u64,
 }
 
 impl Writer {
@@ -57,6 +68,7 @@ impl Writer {
             synced,
             awaited: [(open, now)].into(),
             waiting: VecDeque::new(),
+            proposals: 0,
         }
     }
 
@@ -114,7 +126,14 @@ impl Writer {
 
     pub fn after_sync(&mut self, action: AfterSync) {
         let last = self.awaited.back().filter(|_| !Rule::SendAfterSync.is_off());
+        self.proposals += u64::from(action.proposal().is_some());
         self.waiting.push_back((last.map_or(self.synced, |&(seq, _)| seq), action));
+    }
+
+    /// The proposals that wait for the disk, other than the first `known` of this process. It raises that to all.
+    pub fn proposals_beyond(&self, known: &mut u64) -> impl Iterator<Item = (GroupId, Slot)> + use<'_> {
+        let news = self.proposals - std::mem::replace(known, self.proposals);
+        self.waiting.iter().rev().filter_map(|(_, action)| action.proposal()).take(news as usize)
     }
 
     /// Drops the waiting messages about a shard that is being deleted. By the time that they left, the disk

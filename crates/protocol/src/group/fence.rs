@@ -78,6 +78,16 @@ impl Group {
         }
     }
 
+    /// Does for a read that has just arrived what its doubt would call for, so that this shares the barrier's round trip.
+    pub(super) fn forestall_doubt(&mut self, cx: &mut Cx) {
+        let is_certain = self.state.proposals_known_until(cx, self.state.leader) <= cx.now() - GRACE;
+        if is_certain && self.learner.heard <= self.applied() {
+            self.end_doubt(cx, cx.now());
+        } else {
+            self.ask_for_proposals(cx);
+        }
+    }
+
     /// Asks the peers what has been proposed. They may know if only this replica's link is cut, or a summary is still on its way.
     /// Script: late/a_peer_tells_a_reader_of_a_vote_that_it_has_declined
     pub(super) fn ask_for_proposals(&mut self, cx: &mut Cx) {

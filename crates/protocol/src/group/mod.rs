@@ -117,7 +117,8 @@ impl Input {
     /// The slot in which the input shows that somebody has voted, or 0.
     pub fn slot(&self) -> Slot {
         match self {
-            Input::Mark(slot) | Input::Message(_, GroupMessage::Vote { slot, .. }) => *slot,
+            Input::Mark(slot)
+            | Input::Message(_, GroupMessage::Vote { slot, .. } | GroupMessage::Unsynced { slot }) => *slot,
             _ => Slot(0),
         }
     }
@@ -396,6 +397,7 @@ impl Group {
                 self.on_ask_proposals(cx, peer, sent);
             }
             GroupMessage::Proposals { leader, last, until } => self.on_proposals(cx, leader, last, until),
+            GroupMessage::Unsynced { slot } => self.learner.learn_of(slot),
             GroupMessage::AskEntry { slot, ballot } => self.on_ask_entry(cx, peer, slot, ballot),
             GroupMessage::Entry(vote) => self.proposer.on_entry(&vote),
             GroupMessage::Vote { slot, ballot, decided, grants, entry, forecast } => {

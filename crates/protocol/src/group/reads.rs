@@ -128,7 +128,7 @@ impl Group {
         } else {
             self.lead_again(cx);
             if !self.state.knows_recent_proposals(cx) {
-                self.ask_for_proposals(cx);
+                self.forestall_doubt(cx);
             }
         }
         if self.is_lease_region(cx)
