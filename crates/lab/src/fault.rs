@@ -52,6 +52,11 @@ pub enum Fault {
         /// A name such as us-east-1 or us-east-gateway
         node: String,
     },
+    /// Kill a node and delete its freshness counter, as a reboot does. It recovers when it is started
+    PowerOff {
+        /// A name from cluster.json, such as us-east-1
+        node: String,
+    },
     /// Freeze a node or a gateway with SIGSTOP
     Pause {
         /// A name such as us-east-1 or us-east-gateway
@@ -116,6 +121,7 @@ impl fmt::Display for Fault {
             Self::Bandwidth { region, mbit } => write!(f, "{region} is capped at {mbit} Mbit/s each way"),
             Self::Heal => write!(f, "the network is healed"),
             Self::Kill { node } => write!(f, "{node} is killed"),
+            Self::PowerOff { node } => write!(f, "{node} is killed and its freshness counter is deleted"),
             Self::Pause { node } => write!(f, "{node} is paused"),
             Self::Stall { node } => write!(f, "{node}'s disk is stalled"),
             Self::Throttle { node, percent } => write!(f, "{node} loses {percent}% of its CPU"),

@@ -155,6 +155,15 @@ impl Layout {
         }
     }
 
+    /// Deletes a node's freshness counter, if it has one.
+    pub fn delete_counter(&self, node: &str) -> Result<()> {
+        let path = self.counter_dir()?.join(format!("quorate-{}-{node}.counter", self.saved.cluster_id));
+        if path.exists() {
+            fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))?;
+        }
+        Ok(())
+    }
+
     /// A folder in memory for the nodes' freshness counters, which must outlive the demo but not the
     /// machine. Each links back to its demo, so that those of deleted demos can be swept away.
     pub fn counter_dir(&self) -> Result<PathBuf> {

@@ -158,6 +158,10 @@ impl Supervisor {
                 Box::pin(self.inject(Fault::Start { node })).await?;
             }
             Fault::Kill { node } => self.kill(&node).await?,
+            Fault::PowerOff { node } => {
+                self.kill(&node).await?;
+                self.layout.borrow().delete_counter(&node)?;
+            }
             Fault::Pause { node } => {
                 let pid = self.node(&node)?.pause()?;
                 self.wait(FAULT_TIMEOUT, async || Ok(!sys::can_run(pid))).await?;

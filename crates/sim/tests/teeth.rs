@@ -39,7 +39,9 @@ fn witness(rule: Rule) -> (&'static str, Option<&'static str>) {
         FenceReplacedDisks => {
             ("late/a_disk_that_returns_brings_back_no_write_that_a_read_has_missed", Some("missed write"))
         }
-        StalledProposalsAreNamed => ("late/a_leader_whose_disk_stalls_names_its_proposals", Some("missed write")),
+        StalledProposalsAreNamed => {
+            ("late/a_leader_whose_disk_stalls_names_its_proposals", Some("missed write"))
+        }
         PromisesAreAnnounced => {
             ("late/a_read_fences_a_leader_whose_prepare_it_has_missed", Some("missed write"))
         }

@@ -2,6 +2,7 @@
 
 mod attacks;
 mod beyond_memory;
+mod comeback;
 mod copy;
 mod faults;
 mod fill;
@@ -34,6 +35,7 @@ pub enum Benchmark {
     Dark(faults::Dark),
     Slow(faults::Slow),
     Sick(sick::Options),
+    Comeback(comeback::Options),
     Hot(hot::Options),
     Large(large::Options),
     Links(links::Options),
@@ -59,6 +61,7 @@ impl Benchmark {
             Benchmark::Dark(options) => options.run().await,
             Benchmark::Slow(options) => options.run().await,
             Benchmark::Sick(options) => options.run().await,
+            Benchmark::Comeback(options) => options.run().await,
             Benchmark::Hot(options) => options.run().await,
             Benchmark::Large(options) => options.run().await,
             Benchmark::Links(options) => options.run().await,

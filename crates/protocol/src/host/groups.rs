@@ -386,7 +386,9 @@ impl Host {
         self.env.count(Event::Swamped);
         match (message.announced_promise(), message) {
             (Some(ballot), _) => replica.mark_promise(id, ballot),
-            (_, GroupMessage::Vote { slot, .. } | GroupMessage::Unsynced { slot }) => replica.marks.add(id, slot),
+            (_, GroupMessage::Vote { slot, .. } | GroupMessage::Unsynced { slot }) => {
+                replica.marks.add(id, slot)
+            }
             _ => return,
         }
         replica.least_window = replica.least_window.max(MIN_WINDOW);
