@@ -35,6 +35,8 @@ Without the rule, 361 of its 1,000 runs failed. With it, none of 20,000 did. Nor
 
 ## The cost
 
+The first three items now hold only until the shard has [made the old incarnation void](../protocol/one-fence-for-a-shard.md).
+
 - After a reboot, a move or a new disk, each group that the node led gets one empty entry at its first current read, unless it has been written since. In the simulator that read takes 140 ms instead of none
   (`late/a_recovery_costs_a_group_one_fence`). After a power cut in all regions, that is every group. [The review](#the-review) has measured it with 50,000 groups. A mere restart of the process costs nothing.
 - So does a group that has been taken over and not written since, if any of its replicas has recovered since its last writer's campaign.

@@ -350,6 +350,9 @@ pub struct ReplicaRecord {
     /// here. That of the replica's own region is where its own stream had ended when it started out of good standing.
     #[serde(with = "stored_options")]
     pub cursors: PerRegion<Option<Cursor>>,
+    /// The ballots that no campaign finishes. Version 11 had no such field, so a store keeps it beside the others.
+    #[serde(skip)]
+    pub void: crate::Void,
 }
 
 impl ReplicaRecord {
@@ -381,6 +384,7 @@ impl ReplicaRecord {
             farewell: None,
             borne_out: None,
             cursors: quorum.each(|_| None),
+            void: Default::default(),
         }
     }
 }

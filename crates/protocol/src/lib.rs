@@ -139,7 +139,7 @@ pub use output::*;
 pub use peer_clock::PeerClock;
 pub use pressure::{LinkLoad, LinkState};
 pub use regions::{MAX_REGIONS, PerRegion, Quorum, RegionId, RegionSet};
-pub use replica::Mandate;
+pub use replica::{Mandate, Void, Voiding};
 pub use report::{HotGroup, LinkReport, ReplicaReport, ReplicaState, Report};
 pub use settings::*;
 pub use stopped_clock::{ClockName, LostTime, ReadStamp, Yardstick};

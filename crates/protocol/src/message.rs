@@ -140,6 +140,8 @@ pub struct Claim {
     pub witnessed: PerRegion<Option<Witnessed>>,
     /// As in [`ReplicaRecord::cursors`](crate::ReplicaRecord::cursors), but they need not have been saved.
     pub cursors: PerRegion<Option<Cursor>>,
+    /// How far the sender has got with making the ballots of earlier incarnations void. All of it is durable.
+    pub voiding: crate::Voiding,
     /// A random number that is drawn whenever the node starts or enters recovery. While it stays the same,
     /// the disk loses nothing.
     pub life: u64,

@@ -196,6 +196,8 @@ events! {
     TurnLost "turn_lost",
     TurnMissed "turn_missed",
     Invited "leader_invited",
+    Inherited "lead_inherited",
+    MadeVoid "incarnations_made_void",
     Loaded "group_loaded",
     EntriesFetched "entries_fetched",
     FetchRepeated "fetch_repeated",

@@ -50,6 +50,10 @@ rules! {
     FenceAbsentLeaders,
     /// To have heard all four peers is enough for that only if no replica has had a new incarnation since the head's ballot.
     FenceReplacedDisks,
+    /// Earlier incarnations become void only once every replica has applied all that any had voted on until it knew of the later.
+    VoidOnlyWhenLevel,
+    /// A campaign finishes no vote under a void ballot.
+    VoidVotesAreDropped,
     /// A pong that vouches for the proposals of a stalled disk follows word of each.
     StalledProposalsAreNamed,
     /// A promise goes to every replica, in the stream or in a summary, as a vote does.

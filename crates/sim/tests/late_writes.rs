@@ -180,3 +180,46 @@ fn no_disk_that_returns_brings_back_a_write_that_a_read_has_missed() {
     let found = failures(returning_disk, 1000).filter(|(_, failure)| failure.starts_with("missed write"));
     assert_eq!(found.take(10).count(), 10);
 }
+
+/// A script in which leaders, heirs among them, cast lone votes on disks that come and go, while their shard is at any
+/// stage of making those void.
+fn heirs(seed: u64) -> String {
+    let mut random = Rng::with_seed(seed);
+    let readers = ["", "readers=all", "readers=none"][random.usize(..3)];
+    let mut nodes = ['a', 'b', 'c', 'd', 'e'];
+    random.shuffle(&mut nodes);
+    let mut script = format!("cluster {readers}\nwrite {} y=1\nrun 300\n", nodes[0]);
+    for value in 2..random.u32(6..16) {
+        let (leader, [one, other]) =
+            (nodes[random.usize(..4) / 3], [(); 2].map(|()| nodes[random.usize(..5)]));
+        let lone =
+            format!("isolate {leader}\nsend {leader} x={value}\nsend {leader} z={}\nrun 100", value + 100);
+        let (moment, long) = (random.u32(..1500), [0, 7000][random.usize(..2)]);
+        let commands = match random.u8(..12) {
+            0..3 => format!(
+                "{lone}\nbackup {leader}\nwipe {leader}\ntime_out\nrun {long}\nstart {leader}\njoin all all"
+            ),
+            3 | 4 => {
+                format!("isolate {one}\ntime_out\nrestore {leader}\nstart {leader}\nrun 3000\njoin all all")
+            }
+            5 => format!("{lone}\nrun 7000\ntime_out\nread {one} x\njoin all all"),
+            6 => format!("send {leader} y={value}\nrun {}\npower_off {one}\nstart {one}", moment / 10),
+            7 => format!("send {leader} y={value}\nrun {}\npower_off all\nstart abcde", moment / 10),
+            8 => format!("mute {one} {other}\nrun {moment}\nask_for_update {other} z"),
+            9 => format!("hang_loads {one}{other}\nrun 3000\ndisk_delay all 0"),
+            10 => format!("isolate {leader}\nrun 1000\ntime_out\nread_for_update {one} z\njoin all all"),
+            _ => format!("crash {one}\nstart {one}\njoin all all"),
+        };
+        let pause = [moment, moment, 8000][random.usize(..3)];
+        writeln!(script, "{commands}\nrun {pause}\nask {one} x\nrun {}", random.u32(..300)).unwrap();
+    }
+    script + "join all all\nrun 5000\nread a x\nread d x\n---\n"
+}
+
+#[test]
+fn making_old_incarnations_void_loses_no_write_and_brings_none_back() {
+    let seeds = std::env::var("HEIR_SEEDS").map_or(200, |it| it.parse().unwrap());
+    assert_eq!(Vec::from_iter(failures(heirs, seeds).take(5)), []);
+    rules::switch_off(Some(Rule::VoidVotesAreDropped));
+    assert!(failures(heirs, 1000).any(|(_, failure)| failure.starts_with("missed write")));
+}

@@ -35,6 +35,14 @@ fn the_model_of_farewells_fails_without_either_rule() {
 }
 
 #[test]
+fn the_model_of_voiding_fails_without_either_rule() {
+    for rule in [Rule::VoidOnlyWhenLevel, Rule::VoidVotesAreDropped] {
+        let verdict = Check::ThreeRegions(&Check::Voiding).run(Some(rule), 2);
+        assert!(verdict.counterexample.is_some(), "the model passes without {rule:?}");
+    }
+}
+
+#[test]
 fn each_model_fails_without_any_one_of_its_rules() {
     use Rule::*;
     let agreement = [LeadOnlyAfterPrepare];

@@ -36,7 +36,9 @@ fn witness(rule: Rule) -> (&'static str, Option<&'static str>) {
         GrantOutlastsStamp => ("clocks/a_stamp_from_before_a_standstill", STALE),
         SameLogBefore => ("late/an_old_vote_does_not_undo_a_later_write", LATE),
         FenceAbsentLeaders => ("late/a_write_that_a_read_has_missed_never_applies", Some("missed write")),
-        FenceReplacedDisks => {
+        FenceReplacedDisks => ("late/a_disk_that_is_not_void_yet_is_fenced", Some("missed write")),
+        VoidOnlyWhenLevel => ("late/a_chosen_write_is_not_made_void", Some("agreement")),
+        VoidVotesAreDropped => {
             ("late/a_disk_that_returns_brings_back_no_write_that_a_read_has_missed", Some("missed write"))
         }
         StalledProposalsAreNamed => {

@@ -14,7 +14,7 @@ use super::{Group, IdleGroup};
 use crate::context::Cx;
 use crate::lease::with_margin;
 use crate::rules::Rule;
-use crate::{Ballot, GroupMessage, Instant, NodeId, Slot};
+use crate::{Ballot, GroupMessage, Incarnation, Instant, NodeId, Slot, Void};
 
 /// A read need not know of proposals that were made less than this long before it began. So a short hitch costs nothing.
 pub(super) const GRACE: Duration = Duration::from_secs(2);
@@ -24,25 +24,38 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
 
 impl IdleGroup {
     /// Whatever was proposed before this time, under that ballot or a lower one, is in a slot that the group has heard of, or
-    /// will never be executed. The ballot must not be higher than the leader's.
+    /// will never be executed. The ballot must not be higher than the leader's or its heir's.
     pub(super) fn proposals_known_until(&self, cx: &Cx, ballot: Ballot) -> Instant {
         if ballot.round == 0 || ballot < self.head.ballot || Rule::FenceAbsentLeaders.is_off() {
             return cx.now();
         }
+        // A later campaign may have finished an old vote before that became void.
+        let void = (ballot >= self.leader).then(|| cx.replica.common_void());
         // A takeover alone fences nothing, since a later campaign may find the old votes. Until the log has an entry of
         // that ballot, any region may hold some. Script: late/a_takeover_without_an_entry_is_no_fence
-        let from_leader = (ballot == self.head.ballot)
-            .then(|| cx.replica.votes_known_until(cx.env, ballot.region, ballot.incarnation))
+        let from_leader = self
+            .continues_head(ballot)
+            .then(|| cx.replica.votes_known_until(cx.env, ballot.region, self.only_proposer(void)))
             .flatten();
-        let from_all = self.has_same_holders(cx).then(|| cx.replica.all_votes_known_until(cx.env)).flatten();
+        let from_all =
+            self.has_same_holders(cx, void).then(|| cx.replica.all_votes_known_until(cx.env)).flatten();
         let told = Some(self.told_until).filter(|&until| until > cx.env.links.last_standstill);
         told.max(from_leader).max(from_all).unwrap_or_default()
     }
 
-    /// Whether only the five present holders can have led since the head's ballot. Otherwise a disk that has been replaced may
-    /// hold a proposal, and may come back. Script: late/a_disk_that_returns_brings_back_no_write_that_a_read_has_missed
-    fn has_same_holders(&self, cx: &Cx) -> bool {
-        self.head.ballot.roster == cx.replica.roster || Rule::FenceReplacedDisks.is_off()
+    /// The incarnation that has every proposal that matters, if no campaign has been won since the head's. A later one
+    /// inherits nothing until this replica has stopped listening to that one.
+    fn only_proposer(&self, void: Option<&Void>) -> Incarnation {
+        let Ballot { region, incarnation, .. } = self.head.ballot;
+        void.map_or(incarnation, |void| void.heir(region).max(incarnation))
+    }
+
+    /// Whether only the five present holders can have proposals that matter. Otherwise a disk that has been replaced may
+    /// hold one, and may come back. Script: late/a_disk_that_is_not_void_yet_is_fenced
+    fn has_same_holders(&self, cx: &Cx, void: Option<&Void>) -> bool {
+        self.head.ballot.roster == cx.replica.roster
+            || void.is_some_and(|void| void.leaves_only(&cx.replica.table))
+            || Rule::FenceReplacedDisks.is_off()
     }
 
     /// Whether reads will have no doubt for some time yet.
@@ -52,12 +65,12 @@ impl IdleGroup {
 
     /// Whether every replica that may hold an old proposal is in touch with this one, or with one of its peers.
     fn can_learn_of_proposals(&self, cx: &Cx) -> bool {
-        let Ballot { region, incarnation, .. } = self.leader;
+        let (region, void) = (self.leader.region, Some(cx.replica.common_void()));
         let is_in_touch = |region| cx.replica.is_in_touch(cx.env, region);
-        if self.leader == self.head.ballot && incarnation == cx.replica.incarnation(region) {
+        if self.continues_head(self.leader) && self.only_proposer(void) == cx.replica.incarnation(region) {
             is_in_touch(region)
         } else {
-            self.has_same_holders(cx) && cx.quorum().others(cx.region()).all(is_in_touch)
+            self.has_same_holders(cx, void) && cx.quorum().others(cx.region()).all(is_in_touch)
         }
     }
 }

@@ -8,6 +8,7 @@ mod confirm;
 mod fence;
 mod forecast;
 mod give_way;
+mod heir;
 mod learner;
 mod missing;
 mod placement;
@@ -522,6 +523,7 @@ impl Group {
         // Once everything has been sent, only a poll need check that the route is still the best.
         if needs_leader && (has_work || is_poll || is_review || !self.queue.is_all_sent_to(self.state.leader))
         {
+            self.inherit(cx);
             let route = self.route(cx);
             self.requeue_lost(cx, route, is_review);
             match route {

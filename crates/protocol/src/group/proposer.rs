@@ -296,7 +296,7 @@ impl Group {
         let decided = inherited.applied;
         votes.sort_by_key(|vote| vote.ballot);
         let mut likeliest: BTreeMap<Slot, Entry> =
-            votes.into_iter().map(|vote| (vote.slot, vote.entry)).collect();
+            votes.into_iter().map(|vote| (vote.slot, super::heir::entry_to_finish(cx, vote))).collect();
         let mut last = self.forget_what_is_out_of_reach(cx, decided, &mut likeliest);
         let (acceptor, Settings { reach, pipeline, .. }) = (&mut self.state.acceptor, &cx.env.settings);
         if last.since(decided) > *reach {

@@ -87,12 +87,10 @@ impl IdleGroup {
     /// every slot that it has heard of, so there is nothing to wait for.
     pub(super) fn try_read(&mut self, cx: &mut Cx, ticket: Ticket, stamp: ReadStamp) -> bool {
         let (leader, lease_regions) = (self.leader, self.head.lease_regions);
-        let has_right_leader = lease_regions.contains(leader.region)
-            && leader.incarnation >= cx.replica.incarnation(leader.region);
         let is_answered = lease_regions.contains(cx.region())
             && cx.env.settings.lease_policy != LeasePolicy::None
             && cx.replica.is_leased_for(cx.env, stamp)
-            && has_right_leader
+            && lease_regions.contains(leader.region)
             && self.knows_recent_proposals(cx)
             && self.try_count_read(cx);
         if is_answered {
@@ -180,7 +178,7 @@ impl Group {
         match ready.read.doubt {
             Doubt::None => {}
             Doubt::Above(ballot) if ballot >= self.state.head.ballot => {}
-            _ => return self.reads.in_doubt.push((self.state.leader, ready)),
+            _ => return self.reads.in_doubt.push((self.state.leader_or_heir(cx), ready)),
         }
         cx.env.answer(ready.read.ticket, Answer::Readable);
     }

@@ -56,24 +56,20 @@ impl Group {
     /// Called when a transaction reads, so a write is coming. If that write will need a Prepare, the Prepare
     /// can share the read's round trip.
     pub(super) fn prepare_ahead(&mut self, cx: &mut Cx) {
-        if !self.is_leading(cx) && self.route(cx) == Route::Campaign {
+        if !self.is_leading(cx) && !self.may_inherit(cx) && self.route(cx) == Route::Campaign {
             self.campaign(cx);
         }
     }
 
-    /// Takes back the lead of a group that this replica lost by recovering, or while its region was away.
+    /// Takes back the lead of a group that this replica lost while its region was away.
     ///
     /// Say that Ada's mailbox is led from us-east. If us-east goes dark, another region takes over. Once
     /// us-east has its lease again, her next request there moves the lead back, so that her next write needs
     /// no detour.
     pub(super) fn lead_again(&mut self, cx: &mut Cx) {
         let (leader, lease_regions) = (self.state.leader, self.learner.released.lease_regions);
-        let is_lost = if leader.region == cx.region() {
-            leader.incarnation < cx.replica.incarnation(cx.region())
-        } else {
-            let is_stand_in = !lease_regions.contains(leader.region) && !self.state.usage.is_hot(cx.now());
-            lease_regions.contains(cx.region()) && is_stand_in && cx.replica.is_leased(cx.env)
-        };
+        let is_stand_in = !lease_regions.contains(leader.region) && !self.state.usage.is_hot(cx.now());
+        let is_lost = lease_regions.contains(cx.region()) && is_stand_in && cx.replica.is_leased(cx.env);
         let is_settled = self.learner.heard <= self.learner.released.applied;
         if is_lost && is_settled && leader.round > 0 && cx.env.changes_left > 0 && self.is_fit_to_lead(cx) {
             cx.env.changes_left -= 1;

@@ -264,8 +264,22 @@ impl Host {
                 self.unfinished.insert(shard);
             }
             self.forget_replaced(shard);
+            self.advance_succession(shard);
         }
         self.env.send_background_fetches();
+    }
+
+    fn advance_succession(&mut self, shard: Shard) {
+        let (groups, shards) = (&self.groups, self.env.settings.shards);
+        let heard = groups.heard().filter(|(group, _)| group.shard(shards) == shard);
+        let has_applied = |group, slot| groups.has_applied(group, slot);
+        if self
+            .replicas
+            .get_mut(shard)
+            .is_some_and(|it| it.advance_succession(&mut self.env, heard, has_applied))
+        {
+            self.unfinished.insert(shard);
+        }
     }
 
     /// The next group of the shard to catch up, if the window has room.

@@ -11,6 +11,7 @@ mod recovery;
 mod rollback;
 mod salvage;
 mod stream;
+mod void;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -19,6 +20,8 @@ use marks::Marks;
 pub(crate) use pull::PageBudget;
 use recovery::Recovery;
 use stream::{Checkpoint, Stream};
+use void::Succession;
+pub use void::{Void, Voiding};
 
 use crate::context::Env;
 use crate::job::Work;
@@ -96,6 +99,7 @@ pub(crate) struct Replica {
     /// The round of pings that each waiting read needs, in order.
     pub barriers: VecDeque<(u64, GroupId)>,
     recovery: Option<Recovery>,
+    succession: Succession,
     /// The regions whose replica has a new holder, so that groups must forget what they heard from the old
     /// one.
     pub replaced: RegionSet,
@@ -140,6 +144,7 @@ impl Replica {
             copies: VecDeque::new(),
             barriers: VecDeque::new(),
             recovery: None,
+            succession: Succession::resuming(record.void),
             replaced: RegionSet::NONE,
         };
         if let ReplicaStatus::Recovering { .. } = record.status {
@@ -299,6 +304,7 @@ impl Replica {
         self.has_been_doubled |=
             theirs > ours && theirs.is_some_and(|holder| holder.node == env.me) && self.is_whole();
         self.merge_served(env, claim.served);
+        self.merge_void(env, claim.voiding);
         let life = claim.life;
         let is_new = self.claims.insert(peer, claim).is_none_or(|old| old.life != life);
         self.look_for_rollback(env);
@@ -368,6 +374,7 @@ impl Replica {
             }
         }
         self.roster = Roster::of(&self.table);
+        self.succession.begin_again();
         let is_settled = self.is_good() || self.recovery.as_ref().is_some_and(Recovery::is_ending);
         if is_settled && newer.contains(env.me.region) && !Rule::StopWhenSuperseded.is_off() {
             self.step_down(env);
@@ -400,6 +407,7 @@ impl Replica {
             self.drop_goals(env);
         }
         self.status = status;
+        self.succession.begin_again();
         self.witnessed = env.quorum().each(|_| None);
         self.farewell.take_if(|_| status != ReplicaStatus::Recovering { blank: false });
         self.has_lost_writes &= status != ReplicaStatus::Good;
@@ -453,6 +461,7 @@ impl Replica {
             salvage,
             enlisted: self.enlisted.clone(),
             witnessed: self.witnessed,
+            voiding: self.succession.claimed,
             cursors: table.quorum().each(|region| self.streams[region.index()].cursor),
             life,
         }))
@@ -474,6 +483,7 @@ impl Replica {
         let (enlisted, blank) = (self.enlisted.clone(), ReplicaRecord::blank(table.quorum()));
         let mut record = ReplicaRecord { table, served, salvage, enlisted, cursors, ..blank };
         (record.is_new_holder, record.borne_out) = (self.is_new_holder, self.borne_out);
+        record.void = *self.void();
         if let Some(recovery) = &self.recovery
             && let Some((holder, status)) = recovery.ends_as()
         {

@@ -5,6 +5,7 @@ mod creation;
 mod farewell;
 mod lease;
 mod recovery;
+mod void;
 
 use std::fmt::Debug;
 use std::hash::Hash;
@@ -18,6 +19,7 @@ pub use self::creation::CreationBug;
 use self::farewell::Farewells;
 use self::lease::Leases;
 use self::recovery::{Mishap, Recovery};
+use self::void::Voiding;
 
 /// One model, with its bounds.
 #[derive(Clone, Debug)]
@@ -32,6 +34,8 @@ pub enum Check {
     Leases { is_lease_region: [bool; 2], faults: u8 },
     /// Recovery keeps majorities intersecting, through these mishaps.
     Recovery { mishaps: &'static [(Mishap, usize)], draws: u8 },
+    /// Making an incarnation void loses no chosen value, and lets none come back that a read has missed.
+    Voiding,
     /// Agreement, leases or recovery, with three regions in place of five.
     ThreeRegions(&'static Check),
     /// The same with seven.
@@ -69,6 +73,7 @@ impl Check {
                 draws: 3,
             }),
             Check::ThreeRegions(&Check::Recovery { mishaps: &[(Move, 0), (Wipe, 1), (Reboot, 2)], draws: 3 }),
+            Check::ThreeRegions(&Check::Voiding),
             Check::SevenRegions(&Check::Agreement { slots: 1, ballots: 2 }),
             Check::SevenRegions(&Check::Recovery { mishaps: &[(Replace, 0)], draws: 1 }),
             Check::SevenRegions(&Check::Leases { is_lease_region: [true, false], faults: 0 }),
@@ -118,6 +123,7 @@ impl Check {
             Check::Creation { founders, attempts, mishaps, bug } => {
                 explore(Creation { bug, founders, attempts, mishaps }, threads)
             }
+            Check::Voiding => explore(Voiding::<REGIONS> { without }, threads),
             Check::Farewells { starts, stops, draws } => {
                 explore(Farewells { without, starts, stops, draws }, threads)
             }

@@ -85,6 +85,14 @@ impl World {
             Record::AcceptorState(group, acceptor)
                 if acceptor.leading && Some(&acceptor.promise) > self.oracle.leaders.get(group) =>
             {
+                // An heir relies on the promises that the ballot's first owner got.
+                let is_heir_of = |won: &quorate_protocol::Ballot| {
+                    quorate_protocol::Ballot { incarnation: won.incarnation, ..acceptor.promise } == *won
+                };
+                let logged = self.oracle.logs.get(group).map(|log| &log.head.ballot);
+                if self.oracle.leaders.get(group).or(logged).is_some_and(is_heir_of) {
+                    return;
+                }
                 self.oracle.leaders.insert(*group, acceptor.promise);
                 self.check_promised(*group);
             }

@@ -10,6 +10,7 @@
 //! | `meta`    | `cut`                      | `Cut`: where in the vote log this checkpoint was taken |
 //! | `meta`    | `stamp/`, partition        | `Stamp`                                                |
 //! | `meta`    | `replica/`, shard          | `ReplicaRecord`                                        |
+//! | `meta`    | `void/`, shard             | `Void`: the field that `ReplicaRecord` does not encode |
 //! | `meta`    | `vote/`, group, slot       | `LoggedVote`, if the slot was undecided at the cut     |
 //! | `meta`    | `staged/`, group           | whether the rows in the spare generation are spoiled   |
 //! | `meta`    | `damaged/`, group          | `Damage`: the mark that hides the group's record       |
@@ -41,6 +42,7 @@ pub const CATALOG: &[u8] = b"node/catalog";
 pub const SWEEP: &[u8] = b"node/sweep";
 pub const SCRUBBED: &[u8] = b"node/scrubbed";
 pub const REPLICA: &[u8] = b"replica/";
+pub const VOID: &[u8] = b"void/";
 pub const VOTE: &[u8] = b"vote/";
 pub const STAGED: &[u8] = b"staged/";
 pub const DAMAGED: &[u8] = b"damaged/";
@@ -175,6 +177,10 @@ pub fn group_span(first: GroupId, last: GroupId) -> Range<Vec<u8>> {
 
 pub fn replica_key(shard: Shard) -> Vec<u8> {
     [REPLICA, &shard.0.to_be_bytes()].concat()
+}
+
+pub fn void_key(shard: Shard) -> Vec<u8> {
+    [VOID, &shard.0.to_be_bytes()].concat()
 }
 
 pub fn stamp_key(partition: Partition) -> Vec<u8> {

@@ -44,7 +44,10 @@ pub fn append(parts: &Parts, partition: Partition, batch: Batch) {
                 continue;
             }
             Record::Unvote(..) => continue,
-            Record::Replica(shard, replica) => Logged::Replica(shard, replica),
+            Record::Replica(shard, replica) => {
+                let void = replica.void;
+                Logged::ReplicaWithVoid(shard, Box::new((*replica, void)))
+            }
             Record::Stop(group, stop) => {
                 // A restart would execute the log again, and might not bring back the copy that is to be kept aside.
                 if stop.is_some() {
@@ -92,6 +95,10 @@ impl Memory {
             }
             Logged::Replica(shard, replica) => {
                 drop(self.metadata.replicas.insert(*shard, (**replica).clone()))
+            }
+            Logged::ReplicaWithVoid(shard, both) => {
+                let replica = quorate_protocol::ReplicaRecord { void: both.1, ..both.0.clone() };
+                self.metadata.replicas.insert(*shard, replica);
             }
             Logged::Stop(group, Some(stop)) => drop(self.metadata.stopped.insert(*group, *stop)),
             Logged::Stop(group, None) => drop(self.metadata.stopped.remove(group)),

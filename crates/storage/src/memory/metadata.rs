@@ -117,6 +117,12 @@ impl SavedMetadata {
             } else if let Some(rest) = key.strip_prefix(layout::REPLICA) {
                 let shard = Shard(u16::from_be_bytes(layout::field(rest, 0)?));
                 all[of_shard(shard)].replicas.insert(shard, postcard::from_bytes(value)?);
+            } else if let Some(rest) = key.strip_prefix(layout::VOID) {
+                // The keys come in order, so the replica's record has been read.
+                let shard = Shard(u16::from_be_bytes(layout::field(rest, 0)?));
+                if let Some(replica) = all[of_shard(shard)].replicas.get_mut(&shard) {
+                    replica.void = postcard::from_bytes(value)?;
+                }
             } else if let Some(rest) = key.strip_prefix(layout::VOTE) {
                 let ((partition, group), logged): (_, LoggedVote) =
                     (of_group(rest)?, postcard::from_bytes(value)?);
@@ -169,6 +175,10 @@ impl SavedMetadata {
             let mut save = |key, value: &[u8]| save(key, xxh3_128(value), &|| value.to_vec());
             save(layout::stamp_key(partition), &layout::encode(&metadata.stamp));
             metadata.replicas.iter().for_each(|(&id, it)| save(layout::replica_key(id), &layout::encode(it)));
+            metadata
+                .replicas
+                .iter()
+                .for_each(|(&id, it)| save(layout::void_key(id), &layout::encode(&it.void)));
             metadata.stopped.iter().for_each(|(&id, it)| save(layout::stopped_key(id), &layout::encode(it)));
             for (&group, staging) in &metadata.staged {
                 save(layout::staged_key(group), &layout::encode(&staging.is_spoiled));

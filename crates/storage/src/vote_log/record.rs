@@ -80,6 +80,8 @@ pub enum Logged {
     Stamp(Partition, Stamp),
     /// A value that belongs to the whole node, under its key in the `meta` family.
     NodeValue(Bytes, Bytes),
+    /// A replica's record, with the field that its encoding leaves out.
+    ReplicaWithVoid(Shard, Box<(ReplicaRecord, quorate_protocol::Void)>),
 }
 
 impl Logged {

@@ -110,7 +110,8 @@ impl<'a> Replica<'a> {
             let mut record =
                 ReplicaRecord::founding(Quorum::FIVE.each(|region| NodeId { region, number: 0 }));
             record.cursors[0] = Some(Cursor { incarnation: Incarnation::default(), seq: records.stamp.seq });
-            records.replicas.insert(shard, record.clone());
+            record.void = postcard::from_bytes(&[records.stamp.seq.0 as u8 % 128; 14]).unwrap();
+            records.replicas.insert(shard, crate::state::split(&record));
             vec![Record::Replica(shard, record.into())]
         });
     }

@@ -7,7 +7,7 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use quorate_entity::{Catalog, MemoryRows, Rows};
 use quorate_protocol::{
-    AcceptorState, Ballot, Disk, GroupId, Head, ReplicaRecord, Saved, Shard, Slot, Stamp, Stop, Stored,
+    AcceptorState, Ballot, Disk, GroupId, Head, ReplicaRecord, Saved, Shard, Slot, Stamp, Stop, Stored, Void,
 };
 use quorate_storage::{Reach, Store, View};
 use serde::{Deserialize, Serialize};
@@ -36,11 +36,17 @@ pub struct Acceptor {
     pub stop: Option<Stop>,
 }
 
+/// A record, and apart from it the field that its encoding leaves out.
+pub fn split(record: &ReplicaRecord) -> (ReplicaRecord, Void) {
+    (ReplicaRecord { void: Void::default(), ..record.clone() }, record.void)
+}
+
 /// What the batches of one partition have written.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Records {
     pub stamp: Stamp,
-    pub replicas: BTreeMap<Shard, ReplicaRecord>,
+    /// As [`split`] gives them.
+    pub replicas: BTreeMap<Shard, (ReplicaRecord, Void)>,
     /// It has an item for each of the partition's groups.
     pub acceptors: BTreeMap<User, Acceptor>,
     /// The copies that have been kept aside.
@@ -89,7 +95,8 @@ impl State {
         let kept = Vec::from_iter(kept.map(|file| file.path()));
         let mut listed = BTreeMap::new();
         for (records, saved) in state.records.iter_mut().zip(saved) {
-            (records.stamp, records.replicas) = (saved.stamp, saved.replicas.iter().cloned().collect());
+            records.stamp = saved.stamp;
+            records.replicas = saved.replicas.iter().map(|(shard, record)| (*shard, split(record))).collect();
             let (mut unsettled, mut stops) = (BTreeMap::new(), BTreeMap::from_iter(saved.stopped.clone()));
             for (&user, acceptor) in &mut records.acceptors {
                 let group = logs.group(user);
