@@ -11,6 +11,7 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::ops::ControlFlow;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use quorate_protocol::*;
@@ -65,6 +66,15 @@ impl Disk for Heads {
             outcomes: outcomes.collect(),
             is_damaged: false,
         })
+    }
+
+    fn forecast(
+        &self,
+        Outlook { after, earlier, entries, .. }: &Outlook,
+    ) -> Result<Vec<Forecast>, Infallible> {
+        let slots = (after.0 + 1 + earlier.len() as u64..).take(entries.len()).map(Slot);
+        let (digest, installed) = Default::default();
+        Ok(slots.map(|slot| Forecast { slot, digest, installed, result: Arc::new(()) }).collect())
     }
 
     fn digest(&self, _: GroupId, _: Slot) -> Result<Option<Digest>, Infallible> {

@@ -264,6 +264,7 @@ pub enum GroupMessage {
     /// A vote, which goes to every replica. Each of them counts votes, so there is no commit message. The
     /// leader's vote carries the entry, and so asks for the listener's vote. `decided` is copied from the
     /// request that the vote answers. `forecast` is as in `Forecast`, if it was ready in time.
+    /// `awaited` names the regions in which a client may wait for the votes.
     Vote {
         slot: Slot,
         ballot: Ballot,
@@ -271,6 +272,7 @@ pub enum GroupMessage {
         grants: Grants,
         entry: Option<Entry>,
         forecast: Option<Testimony>,
+        awaited: RegionSet,
     },
     /// Asks for a vote on an entry too large for the stream. When the leader asked, it knew the log to be
     /// decided up to `decided`.

@@ -6,15 +6,25 @@ use crate::{
     GroupId, Job, LostTime, Message, NodeId, RegionSet, ReplicaStatus, Shard, Slot, Stop, Ticket, TxnId,
 };
 
-/// One of the two ways in which a link carries messages. A link is one session between two nodes, and loses
+/// One of the ways in which a link carries messages. A link is one session between two nodes, and loses
 /// nothing until it goes down.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Lane {
     /// Messages stay in order: what arrives is a prefix of what was sent on this lane in this session.
     Stream,
+    /// The stream too, for a message that nobody waits for. It need not leave before the stream's next message, which is a
+    /// ping at the latest. That saves a packet, and a turn at its receiver.
+    Unhurried,
     /// Messages may arrive in any order. They use connections of their own, so that they delay nothing in the
     /// stream.
     Bulk,
+}
+
+impl Lane {
+    /// The lane to that peer for a vote or its forecast, if clients wait for it in these regions.
+    pub(crate) fn of_vote(awaited: RegionSet, peer: NodeId) -> Lane {
+        if awaited.contains(peer.region) { Lane::Stream } else { Lane::Unhurried }
+    }
 }
 
 /// How fresh a read must be.

@@ -273,6 +273,12 @@ impl RegionSet {
         RegionSet(self.0 & !(1 << region.0))
     }
 
+    /// The regions that are in either set.
+    #[must_use]
+    pub fn union(self, other: RegionSet) -> RegionSet {
+        RegionSet(self.0 | other.0)
+    }
+
     /// The regions of the set, in order.
     pub fn iter(self) -> impl Iterator<Item = RegionId> + Clone {
         let mut left = self.0 & Quorum::SEVEN.all().0;

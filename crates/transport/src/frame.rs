@@ -49,10 +49,10 @@ pub fn decode<T: DeserializeOwned>(frame: &[u8]) -> io::Result<T> {
     postcard::from_bytes(frame).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
 }
 
-fn encode(value: &impl Serialize, buffer: &mut Vec<u8>) {
+pub(crate) fn encode(value: &impl Serialize, buffer: &mut Vec<u8>) {
     let start = buffer.len();
     buffer.extend_from_slice(&[0; HEADER]);
-    postcard::to_io(value, &mut *buffer).expect("our messages serialize");
+    *buffer = postcard::to_extend(value, std::mem::take(buffer)).expect("our messages serialize");
     let length = u32::try_from(buffer.len() - start - HEADER).unwrap_or(u32::MAX);
     let (header, body) = buffer[start..].split_at_mut(HEADER);
     header[..4].copy_from_slice(&length.to_le_bytes());
@@ -215,21 +215,28 @@ struct Frames {
     bytes: Vec<u8>,
     /// Their share of the backlog.
     weight: usize,
+    /// Whether the pump has been told of them.
+    is_due: bool,
 }
 
 impl Outbox {
     /// Queues a value as one frame. After an overflow it is dropped, and [`Outbox::pump`] ends the connection.
     pub fn send(&self, value: &impl Serialize) {
+        self.add(true, |bytes| encode(value, bytes));
+    }
+
+    /// Queues the frame that `write` appends. One that is not urgent leaves with the next that is.
+    pub(crate) fn add(&self, is_urgent: bool, write: impl FnOnce(&mut Vec<u8>)) {
         let mut queue = self.queue.lock();
         if self.overflowed() {
             return;
         }
         let before = queue.bytes.len();
-        encode(value, &mut queue.bytes);
+        write(&mut queue.bytes);
         let weight = (queue.bytes.len() - before).min(MAX_FRAME_WEIGHT);
         queue.weight += weight;
         self.backlog.fetch_add(weight, Relaxed);
-        if before == 0 {
+        if is_urgent && !std::mem::replace(&mut queue.is_due, true) {
             self.ready.notify_one();
         }
     }
@@ -262,7 +269,7 @@ impl Outbox {
             if self.backlog.fetch_update(Relaxed, Relaxed, lower).is_err() {
                 return Err(io::Error::other("too much was waiting to be sent"));
             }
-            writing.weight = 0;
+            (writing.weight, writing.is_due) = (0, false);
             writing.bytes.clear();
             writing.bytes.shrink_to(kept);
         }

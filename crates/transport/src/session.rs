@@ -8,7 +8,7 @@ use quorate_protocol::{Message, NodeId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use super::frame::Outbox;
+use super::frame::{Outbox, encode};
 use crate::bulk::OnTheirWay;
 use crate::redundancy::{COPY_EVERY, Excerpt, Merge, Recent};
 
@@ -44,6 +44,33 @@ impl Frame {
         const BULK_VARIANT: u32 = 3;
         let ((variant, serial), _) = postcard::take_from_bytes::<(u32, u64)>(beginning).ok()?;
         (variant == BULK_VARIANT).then_some(serial)
+    }
+}
+
+/// A message of the stream as its frame. A vote is encoded and checksummed once, for all the links that carry it.
+#[derive(Default)]
+pub struct Encoded {
+    frame: Option<Frame>,
+    bytes: Vec<u8>,
+}
+
+impl Encoded {
+    /// The message that it holds, if any.
+    pub fn message(&self) -> Option<&Message> {
+        if let Some(Frame::Message(message)) = &self.frame { Some(message) } else { None }
+    }
+
+    /// Encodes this message in place of the last.
+    pub fn set(&mut self, message: Message) {
+        self.bytes.clear();
+        encode(self.frame.insert(Frame::Message(message)), &mut self.bytes);
+    }
+
+    /// Lets go of the message, and keeps a buffer of the usual size.
+    pub fn clear(&mut self) {
+        self.frame = None;
+        self.bytes.clear();
+        self.bytes.shrink_to(MAX_COPY_BYTES);
     }
 }
 
@@ -99,11 +126,15 @@ impl Session {
         }
     }
 
-    /// Sends a message in order with all others of the stream.
-    pub fn send_stream(&self, message: Message) {
-        self.spoke.store(true, Relaxed);
-        self.recent.lock().note(&message);
-        self.stream.send(&Frame::Message(message));
+    /// Sends a message in order with all others of the stream. One that is not urgent leaves with the next that is, or with a
+    /// keep-alive.
+    pub fn send_stream(&self, encoded: &Encoded, is_urgent: bool) {
+        let Some(message) = encoded.message() else { return };
+        if is_urgent {
+            self.spoke.store(true, Relaxed);
+        }
+        self.recent.lock().note(message);
+        self.stream.add(is_urgent, |bytes| bytes.extend_from_slice(&encoded.bytes));
     }
 
     /// Sends a message on the bulk connection that has least on its way.

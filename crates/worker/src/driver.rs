@@ -10,7 +10,7 @@ use quorate_protocol::{
 };
 use quorate_storage::{Error, Reach};
 use quorate_transport::bulk::spare_laggards;
-use quorate_transport::session::Session;
+use quorate_transport::session::{Encoded, Session};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{Notify, oneshot};
 
@@ -51,6 +51,7 @@ struct State {
     stops: [u32; 256],
     notices: Vec<Notice>,
     earlier: EarlierViews,
+    encoded: Encoded,
 }
 
 /// What a partition has for other threads at the end of a turn.
@@ -100,6 +101,7 @@ impl Driver {
             deleted: FxHashMap::default(),
             stops: [0; 256],
             notices: Vec::new(),
+            encoded: Encoded::default(),
             earlier: EarlierViews::new(shared.made_bytes.clone()),
         };
         end_of_turn.raise();
@@ -288,28 +290,10 @@ impl Driver {
         let state = &mut *self.state.borrow_mut();
         let result = act(state, boot_clock());
         self.run_cached_jobs(state);
-        let mut messages = std::mem::take(&mut state.host.output().messages);
-        spare_laggards(
-            state.host.quorum(),
-            &mut messages,
-            |peer| state.sessions.get(&peer).is_none_or(|session| session.on_their_way.lock().lags()),
-            |peer| state.host.round_trip(boot_clock(), peer.region),
-        );
-        let output = state.host.output();
-        output.messages = messages;
-        for (peer, lane, message) in output.messages.drain(..) {
-            if is_spoiled(&message) {
-                // A session may leave out no message, so nothing more is sent. The disk has what is right.
-                state.sessions.clear();
-                let why = "a transaction that this node was to send has changed in its memory";
-                self.shared.failure.report(Error::Io(why.into()));
-            }
-            match (state.sessions.get(&peer), lane) {
-                (Some(session), Lane::Stream) => session.send_stream(message),
-                (Some(session), Lane::Bulk) => session.send_bulk(message),
-                (None, _) => {}
-            }
+        if !state.host.output().messages.is_empty() {
+            self.send_messages(state);
         }
+        let output = state.host.output();
         for (ticket, answer) in output.answers.drain(..) {
             if let Some((waiter, _permit)) = state.waiting.remove(&ticket) {
                 _ = waiter.send(answer);
@@ -320,6 +304,38 @@ impl Driver {
         }
         self.end_of_turn.raise();
         result
+    }
+
+    fn send_messages(&self, State { host, sessions, encoded, .. }: &mut State) {
+        let mut messages = std::mem::take(&mut host.output().messages);
+        if messages.iter().any(|(_, lane, _)| *lane == Lane::Bulk) {
+            spare_laggards(
+                host.quorum(),
+                &mut messages,
+                |peer| sessions.get(&peer).is_none_or(|session| session.on_their_way.lock().lags()),
+                |peer| host.round_trip(boot_clock(), peer.region),
+            );
+        }
+        for (peer, lane, message) in messages.drain(..) {
+            let is_encoded = lane != Lane::Bulk && encoded.message() == Some(&message);
+            if !is_encoded && is_spoiled(&message) {
+                // A session may leave out no message, so nothing more is sent. The disk has what is right.
+                sessions.clear();
+                let why = "a transaction that this node was to send has changed in its memory";
+                self.shared.failure.report(Error::Io(why.into()));
+            }
+            let Some(session) = sessions.get(&peer) else { continue };
+            if lane == Lane::Bulk {
+                session.send_bulk(message);
+                continue;
+            }
+            if !is_encoded {
+                encoded.set(message);
+            }
+            session.send_stream(encoded, lane == Lane::Stream);
+        }
+        encoded.clear();
+        host.output().messages = messages;
     }
 
     /// A stopped copy may be wrong, and a repair does not replace the snapshots that were taken of it. So those go at once.

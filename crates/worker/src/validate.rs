@@ -86,6 +86,7 @@ mod tests {
                     decided: slot,
                     grants: Default::default(),
                     forecast: None,
+                    awaited: Default::default(),
                     entry: Some(entry.clone()),
                 },
                 GroupMessage::Promise { ballot, released: slot, head: Default::default(), votes },

@@ -18,7 +18,8 @@ use crate::job::Work;
 use crate::report::Event;
 use crate::rules::Rule;
 use crate::{
-    Ballot, Digest, Entry, Forecast, GroupMessage, Message, Outlook, Quorum, RegionId, Slot, Testimony,
+    Ballot, Digest, Entry, Forecast, GroupMessage, Lane, Message, Outlook, Quorum, RegionId, RegionSet, Slot,
+    Testimony,
 };
 
 /// Peers' forecasts of slots that have yet to be applied here are dropped beyond this.
@@ -36,6 +37,7 @@ pub(super) struct Forecasts {
     made: VecDeque<Made>,
     /// The ballot of the entries that the disk was last given.
     asked: Ballot,
+    is_running: bool,
     /// A slot that the disk has declined to forecast.
     declined: Slot,
     heard: Vec<(RegionId, Ballot, Testimony)>,
@@ -101,6 +103,12 @@ impl Group {
         Some(made.testimony).filter(|_| !cx.env.disputes.is_condemned(self.id))
     }
 
+    /// The regions that are sent a vote at once. The others need it only for their own copies, unless the slot will have no
+    /// forecast and needs their testimony. Script: basics/votes_that_nobody_waits_for_go_with_the_next_ping
+    pub fn awaiting(&self, cx: &Cx, has_forecast: bool) -> RegionSet {
+        if has_forecast || self.forecasts.is_running { self.awaited } else { cx.quorum().all() }
+    }
+
     /// Has the entries executed that this replica has voted for since its last forecast. Whatever is released goes first.
     pub(super) fn forecast_next(&mut self, cx: &mut Cx) {
         let (after, it) = (self.applied(), &self.forecasts);
@@ -117,12 +125,14 @@ impl Group {
         if !entries.is_empty() {
             let earlier = it.made.iter().map(|it| it.forecast.clone()).collect();
             cx.env.start(Work::Forecast(Outlook { group: self.id, after, earlier, entries }));
-            (self.learner.is_writing, self.forecasts.asked) = (true, self.forecasts.ballot);
+            (self.learner.is_writing, self.forecasts.is_running) = (true, true);
+            self.forecasts.asked = self.forecasts.ballot;
         }
     }
 
     pub(super) fn on_forecasts_made(&mut self, cx: &mut Cx, forecasts: Vec<Forecast>) {
         let (copy, it) = (self.state.testimony_for_peers(cx, self.id), &mut self.forecasts);
+        it.is_running = false;
         if it.asked != it.ballot {
             return;
         }
@@ -140,7 +150,7 @@ impl Group {
                 cx.env.count(Event::ForecastLate);
                 for peer in cx.replica.peers() {
                     let message = GroupMessage::Forecast { ballot: it.ballot, testimony };
-                    cx.env.send(peer, Message::Group(self.id, message));
+                    cx.env.send_on(Lane::of_vote(self.awaited, peer), peer, Message::Group(self.id, message));
                 }
             }
             it.made.push_back(Made { forecast, testimony });

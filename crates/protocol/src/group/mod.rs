@@ -200,6 +200,8 @@ pub(crate) struct Group {
     turns: Turns,
     confirmations: Confirmations,
     forecasts: Forecasts,
+    /// The regions in which a client may wait for a slot that has been proposed since the group woke.
+    awaited: RegionSet,
     is_rechecking: bool,
     catch_up: CatchUp,
     /// While a job installs a state: the choice that the state goes back to.
@@ -226,6 +228,7 @@ impl Group {
             turns: Turns::default(),
             confirmations: Confirmations::default(),
             forecasts: Forecasts::default(),
+            awaited: RegionSet::NONE,
             is_rechecking: false,
             catch_up: CatchUp::default(),
             arriving_choice: None,
@@ -249,6 +252,7 @@ impl Group {
             turns,
             confirmations,
             forecasts,
+            awaited,
             is_rechecking,
             catch_up,
             arriving_choice,
@@ -261,7 +265,7 @@ impl Group {
         (*own_id, *own_state, *progressed, *next_review) = (id, *state, now, now + REVIEW_EVERY);
         learner.reset(state.head);
         forecasts.reset();
-        (*arriving_choice, *transit, *turns) = Default::default();
+        (*arriving_choice, *transit, *turns, *awaited) = Default::default();
         (*proposer, *queue, *reads, *confirmations, *is_rechecking, *catch_up, *withheld, *given_way) =
             Default::default();
     }
@@ -401,15 +405,17 @@ impl Group {
             GroupMessage::Unsynced { slot } => self.learner.learn_of(slot),
             GroupMessage::AskEntry { slot, ballot } => self.on_ask_entry(cx, peer, slot, ballot),
             GroupMessage::Entry(vote) => self.proposer.on_entry(&vote),
-            GroupMessage::Vote { slot, ballot, decided, grants, entry, forecast } => {
+            GroupMessage::Vote { slot, ballot, decided, grants, entry, forecast, awaited } => {
                 self.hear_ballot(cx, ballot);
                 forecast.into_iter().for_each(|forecast| self.on_forecast(cx, peer.region, ballot, forecast));
                 self.learner.count(cx.env, peer.region, slot, ballot, decided, grants);
                 if let Some(entry) = entry {
+                    self.awaited = self.awaited.union(awaited);
                     self.on_accept(cx, peer, Vote { slot, ballot, entry }, decided);
                 }
             }
             GroupMessage::Accept { slot, ballot, decided, entry } => {
+                self.awaited = cx.quorum().all();
                 self.on_accept(cx, peer, Vote { slot, ballot, entry }, decided)
             }
             GroupMessage::Refuse { promise } => self.hear_ballot(cx, promise),

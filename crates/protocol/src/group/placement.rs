@@ -242,6 +242,7 @@ impl Group {
 
     pub(super) fn note_write(&mut self, cx: &Cx, origin: RegionId) {
         let (lease_regions, is_hot) = (self.planned_lease_regions(), self.state.usage.is_hot(cx.now()));
+        self.awaited = self.awaited.union(lease_regions).with(origin).with(cx.region());
         let Usage { habits, halved, has_changed, .. } = &mut self.state.usage;
         // Retries come in bursts from one region, so a hot group's last few writes say little.
         if habits.writes.map(u32::from).iter().sum::<u32>() >= 64 && cx.now().since(*halved) > HOT_WINDOW {

@@ -313,6 +313,7 @@ impl Group {
         for slot in (decided.0 + 1..=last.0).map(Slot) {
             let entry = likeliest.remove(&slot);
             cx.env.count(if entry.is_some() { Event::Finished } else { Event::NoOp });
+            self.awaited = cx.quorum().all();
             self.put(cx, slot, entry.unwrap_or_default());
         }
     }
@@ -354,6 +355,9 @@ impl Group {
             }
             self.proposer.last_proposal = cx.now();
             cx.env.links.proposed += 1;
+            if txns.is_empty() || lease_regions.is_some() || is_filling {
+                self.awaited = cx.quorum().all();
+            }
             let origin = follows
                 .filter(|_| !txns.is_empty() || is_filling)
                 .map(|follows| Origin { ballot: self.state.leader, follows });
@@ -397,6 +401,7 @@ impl Group {
         for vote in self.learner.own_votes() {
             if vote.ballot == self.state.leader && vote.slot > self.learner.released.applied {
                 cx.env.count(Event::Reproposed);
+                self.awaited = cx.quorum().all();
                 let voters = self.learner.voters(vote.slot, vote.ballot);
                 let asking = due.iter().filter(|&region| !voters.contains(region)).collect();
                 self.vote(cx, vote, self.known_decided(), Some(asking));

@@ -3,13 +3,15 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use rustc_hash::FxHashSet;
+
 use super::Host;
-use crate::context::Env;
+use crate::context::{Env, Random};
 use crate::dense_map::DenseMap;
 use crate::group::Input;
 use crate::job::Work;
 use crate::replica::Replica;
-use crate::{GroupId, Instant, Lane, Message, NodeId, RegionSet, SlotDigest, Stop};
+use crate::{Digest, GroupId, Instant, Lane, Message, NodeId, RegionSet, Slot, SlotDigest, Stop};
 
 /// Digests leave once a second, or as soon as this many wait, so that sending them is always quick.
 const MAX_UNSENT: usize = 256;
@@ -33,9 +35,37 @@ pub(super) struct Digests {
     broken: BTreeMap<NodeId, Instant>,
     missed: BTreeMap<NodeId, Vec<SlotDigest>>,
     comparing: usize,
+    /// The [`name`]s of the digests that have been executed here in this second and in the two before. A peer's digest is nearly
+    /// always one of those, and the disk then need not be asked.
+    recent: [FxHashSet<u64>; 3],
+}
+
+/// A hash that covers all of a digest's bits.
+fn name((group, slot, digest): SlotDigest) -> u64 {
+    let group = u128::from_le_bytes(group.0);
+    let words = [group as u64, (group >> 64) as u64, slot.0, u64::from_le_bytes(digest.0)];
+    words.into_iter().fold(0, |hash, word| Random(hash ^ word).draw())
 }
 
 impl Digests {
+    /// These are the group's digests after each slot up to `last`, the latest first.
+    pub fn remember(&mut self, group: GroupId, last: Slot, digests: impl Iterator<Item = Digest>) {
+        let slots = (1..=last.0).rev().map(Slot);
+        self.recent[0].extend(slots.zip(digests).map(|(slot, digest)| name((group, slot, digest))));
+    }
+
+    /// A copy has been replaced, so what it had executed says nothing any more.
+    pub fn forget_recent(&mut self) {
+        self.recent.iter_mut().for_each(FxHashSet::clear);
+    }
+
+    pub fn age_recent(&mut self) {
+        self.recent.rotate_right(1);
+        let usual = self.recent[1].len();
+        self.recent[0].clear();
+        self.recent[0].shrink_to(2 * usual);
+    }
+
     pub fn link_down(&mut self, now: Instant, peer: NodeId) {
         self.broken.entry(peer).or_insert(now);
     }
@@ -161,8 +191,12 @@ impl Host {
         });
     }
 
-    pub(super) fn on_digests(&mut self, digests: Vec<SlotDigest>) {
-        if self.digests.comparing < MAX_COMPARING {
+    pub(super) fn on_digests(&mut self, mut digests: Vec<SlotDigest>) {
+        digests.retain(|&digest| {
+            let name = name(digest);
+            !self.digests.recent.iter().any(|second| second.contains(&name))
+        });
+        if !digests.is_empty() && self.digests.comparing < MAX_COMPARING {
             self.digests.comparing += 1;
             self.env.start(Work::Compare(digests));
         }

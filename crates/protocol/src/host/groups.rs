@@ -12,6 +12,7 @@ use crate::context::{Cx, Env, UnappliedShares};
 use crate::group::{Group, IdleGroup, Input};
 use crate::job::{Change, Work, Written};
 use crate::report::Event;
+use crate::writer::OwnVote;
 use crate::{
     Answer, Ballot, GroupId, GroupMessage, Instant, NodeId, RegionSet, ReplicaStatus, Report, Shard, Slot,
     Stored, Testimony,
@@ -154,6 +155,16 @@ impl Groups {
         self.busy.get(&id).map(|busy| &*busy.group)
     }
 
+    /// What this replica's vote says of its slot as it leaves, and the regions that wait for it.
+    pub fn finish_vote(&mut self, cx: &Cx, vote: &OwnVote) -> (Option<Testimony>, RegionSet) {
+        let Some(Busy { group, .. }) = self.busy.get_mut(&vote.group) else {
+            let idle = self.cache.get_mut(vote.group, false);
+            return (idle.and_then(|it| it.testimony_for_peers(cx, vote.group)), cx.quorum().all());
+        };
+        let forecast = group.forecast_for_vote(cx, vote.slot, vote.ballot);
+        (forecast, group.awaiting(cx, forecast.is_some()))
+    }
+
     pub fn count_busy(&self) -> usize {
         self.busy.len() + self.loading.len()
     }
@@ -205,16 +216,6 @@ impl Host {
         busy.get(&id)
             .map(|it| it.group.confirmation())
             .or_else(|| Some(cache.get_mut(id, false)?.confirmation()))
-    }
-
-    /// What this replica's vote says of its slot, as it leaves.
-    pub(super) fn forecast_for_vote(&mut self, id: GroupId, slot: Slot, ballot: Ballot) -> Option<Testimony> {
-        let replica = self.replicas.get_mut(id.shard(self.env.settings.shards))?;
-        let (cx, Groups { busy, cache, .. }) = (&Cx { env: &mut self.env, replica }, &mut self.groups);
-        match busy.get_mut(&id) {
-            Some(busy) => busy.group.forecast_for_vote(cx, slot, ballot),
-            None => cache.get_mut(id, false)?.testimony_for_peers(cx, id),
-        }
     }
 
     /// Whether too few of the group's replicas can be heard to confirm anything.
@@ -336,15 +337,21 @@ impl Host {
     }
 
     pub(super) fn on_written(&mut self, Written { group, change }: Written) {
-        if let Change::Applied { head, digest, outcomes, .. } = &change
-            && !outcomes.is_empty()
-        {
-            let is_background = self.env.backlog.admitted.contains_key(&group);
-            let attested = || self.groups.busy.get(&group).and_then(|it| it.group.attested(head.applied));
-            // Otherwise a peer would read each of millions of groups, to compare what has just been compared.
-            if !is_background || attested().is_none_or(|it| it.digest != *digest) {
-                self.note_digest((group, head.applied, *digest), is_background);
+        match &change {
+            Change::Applied { head, digest, digests_before, outcomes } if !outcomes.is_empty() => {
+                let is_background = self.env.backlog.admitted.contains_key(&group);
+                if !is_background {
+                    let digests = digests_before.iter().skip(1).chain([digest]).rev().copied();
+                    self.digests.remember(group, head.applied, digests);
+                }
+                let attested = || self.groups.busy.get(&group).and_then(|it| it.group.attested(head.applied));
+                // Otherwise a peer would read each of millions of groups, to compare what has just been compared.
+                if !is_background || attested().is_none_or(|it| it.digest != *digest) {
+                    self.note_digest((group, head.applied, *digest), is_background);
+                }
             }
+            Change::Installed(..) => self.digests.forget_recent(),
+            _ => {}
         }
         self.enter(group, Input::Written(change));
     }

@@ -7,6 +7,7 @@ mod groups;
 mod narrow_links;
 mod replicas;
 mod turns;
+mod votes;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -25,7 +26,7 @@ use crate::link::Links;
 use crate::replica::Replica;
 use crate::report::{Counts, Event};
 use crate::rules::Rule;
-use crate::writer::{AfterSync, OwnVote, Writer};
+use crate::writer::{AfterSync, Writer};
 use crate::{
     Answer, Ballot, Batch, ClockName, Done, Fetched, Footprint, Freshness, GroupId, GroupMessage, IfAlone,
     Instant, LONGEST_LEASE, Lane, LinkReport, Message, Need, NodeId, Notice, Output, Quorum, ReadStamp,
@@ -473,6 +474,7 @@ impl Host {
             self.save_cursors();
             self.review_levels();
             self.send_digests();
+            self.digests.age_recent();
             self.resend_missed_digests();
             self.replicas.values_mut().for_each(|replica| replica.review_damage(&mut self.env));
             self.age_cache();
@@ -568,44 +570,6 @@ impl Host {
         let Some(replica) = self.replicas.get(group.shard(self.env.settings.shards)) else { return };
         for peer in replica.peers().filter(|peer| peer.region != ballot.region) {
             self.env.send(peer, Message::Group(group, GroupMessage::Promised { ballot }));
-        }
-    }
-
-    /// Puts a durable vote in the stream. It reports the grants as they are now, because a pong may have left
-    /// since the vote was cast.
-    fn send_vote(&mut self, vote: OwnVote) {
-        let OwnVote { group, slot, ballot, decided, cast, request } = vote;
-        let forecast = self.forecast_for_vote(group, slot, ballot);
-        let env = &mut self.env;
-        let Some(replica) =
-            self.replicas.get(group.shard(env.settings.shards)).filter(|replica| replica.is_good())
-        else {
-            return;
-        };
-        let grants = replica.grants(
-            env,
-            if Rule::GrantsAsOfSending.is_off() { env.now + env.now.since(cast) } else { env.now },
-        );
-        for peer in replica.peers() {
-            let mut entry = request
-                .as_ref()
-                .filter(|(_, regions)| regions.contains(peer.region))
-                .map(|(entry, _)| entry.clone());
-            if let Some(entry) = entry.take_if(|entry| env.lane_for(entry.size()) == Lane::Bulk) {
-                env.count(Event::LargeEntry);
-                env.send_on(
-                    Lane::Bulk,
-                    peer,
-                    Message::Group(group, GroupMessage::Accept { slot, ballot, decided, entry }),
-                );
-            }
-            env.send(
-                peer,
-                Message::Group(group, GroupMessage::Vote { slot, ballot, decided, grants, entry, forecast }),
-            );
-        }
-        if self.groups.is_busy(group) {
-            self.enter(group, Input::Voted { slot, ballot, decided, grants });
         }
     }
 }

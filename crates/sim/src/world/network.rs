@@ -26,6 +26,8 @@ pub struct Pipe {
     pub delay: Micros,
     /// The stream lane, in order of sending, and the bulk lane, in order of arrival.
     lanes: [VecDeque<Flight>; 2],
+    /// The stream's last messages, which leave with the next one that is in a hurry.
+    unhurried: Vec<Message>,
     /// The latest session between the two, and whether it still carries anything.
     session: u32,
     open: bool,
@@ -85,6 +87,17 @@ impl World {
         if !(pipe.up && pipe.open && pipe.known == pipe.session) {
             return;
         }
+        match lane {
+            Lane::Unhurried => return pipe.unhurried.push(message),
+            Lane::Stream => {
+                std::mem::take(&mut pipe.unhurried).into_iter().for_each(|it| self.launch(from, to, lane, it))
+            }
+            Lane::Bulk => {}
+        }
+        self.launch(from, to, lane, message);
+    }
+
+    fn launch(&mut self, from: Node, to: Node, lane: Lane, message: Message) {
         let (now, usual) = (self.now(), self.latency(from, to));
         let mut due = now + self.vary(usual);
         let pipe = self.network.pipe(from, to);
@@ -152,6 +165,7 @@ impl World {
             return;
         }
         pipe.known = session;
+        pipe.unhurried.clear();
         if std::mem::take(&mut pipe.up) {
             self.note(format_args!("{node} has lost its link to {peer}"));
             self.call(node, |host, now| host.link_down(now, peer.id()));
@@ -199,6 +213,7 @@ impl World {
             self.reset(node, peer);
             let pipe = self.network.pipe(node, peer);
             (pipe.known, pipe.up) = (pipe.session, false);
+            pipe.unhurried.clear();
             self.network.pipe(peer, node).lanes = Default::default();
         }
     }

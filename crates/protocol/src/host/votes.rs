@@ -1,0 +1,45 @@
+//! Sends this replica's votes, once they are durable.
+
+use super::Host;
+use crate::context::Cx;
+use crate::group::Input;
+use crate::report::Event;
+use crate::rules::Rule;
+use crate::writer::OwnVote;
+use crate::{GroupMessage, Lane, Message};
+
+impl Host {
+    /// Puts a durable vote in the stream. It reports the grants as they are now, because a pong may have left
+    /// since the vote was cast.
+    pub(super) fn send_vote(&mut self, vote: OwnVote) {
+        let OwnVote { group, slot, ballot, decided, cast, ref request } = vote;
+        let env = &mut self.env;
+        let replica = self.replicas.get_mut(group.shard(env.settings.shards));
+        let Some(replica) = replica.filter(|replica| replica.is_good()) else { return };
+        let (forecast, awaited) = self.groups.finish_vote(&Cx { env, replica }, &vote);
+        let grants = replica.grants(
+            env,
+            if Rule::GrantsAsOfSending.is_off() { env.now + env.now.since(cast) } else { env.now },
+        );
+        for peer in replica.peers() {
+            let mut entry = request
+                .as_ref()
+                .filter(|(_, regions)| regions.contains(peer.region))
+                .map(|(entry, _)| entry.clone());
+            if let Some(entry) = entry.take_if(|entry| env.lane_for(entry.size()) == Lane::Bulk) {
+                env.count(Event::LargeEntry);
+                let accept = GroupMessage::Accept { slot, ballot, decided, entry };
+                env.send_on(Lane::Bulk, peer, Message::Group(group, accept));
+            }
+            let lane = if request.is_some() { Lane::Stream } else { Lane::of_vote(awaited, peer) };
+            if lane == Lane::Unhurried {
+                env.count(Event::VoteUnhurried);
+            }
+            let vote = GroupMessage::Vote { slot, ballot, decided, grants, entry, forecast, awaited };
+            env.send_on(lane, peer, Message::Group(group, vote));
+        }
+        if self.groups.is_busy(group) {
+            self.enter(group, Input::Voted { slot, ballot, decided, grants });
+        }
+    }
+}
