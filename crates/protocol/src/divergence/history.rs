@@ -7,7 +7,7 @@
 //! all of those itself. With full histories that is a single slot.
 //!
 //! Installs take the witnesses away. So a majority of equal copies also counts if one of them has been confirmed beyond
-//! the fork, since that took two independent executions (`group/confirm.rs`).
+//! the fork, since that took two independent executions (`group/copy/confirm.rs`).
 
 use serde::{Deserialize, Serialize};
 

@@ -74,7 +74,7 @@ impl Group {
         // A replica that stayed behind would run out of room to vote, and its forecasts keep the peers from noticing before that.
         // Script: catch_up/a_replica_that_is_short_of_memory_keeps_up_with_a_small_group
         if self.learner.has_missed_next() && cx.has_none_to_spare() {
-            self.confirmations.note_wanted(cx.now());
+            self.copy.confirmations.note_wanted(cx.now());
         }
         if self.fetches_before_voting(cx, slot) {
             if has_room && self.withheld.last().is_none_or(|last| (last.0, last.1) < (slot, ballot)) {
@@ -111,7 +111,7 @@ impl Group {
             cast: cx.now(),
             request: asking.map(|regions| (vote.entry.clone(), regions)),
         };
-        self.forecasts.note_vote(vote.slot, vote.ballot);
+        self.copy.forecasts.note_vote(vote.slot, vote.ballot);
         if self.learner.own_ballot(vote.slot) != Some(vote.ballot) {
             self.promise(vote.ballot);
             self.record_vote(cx, vote);

@@ -181,12 +181,6 @@ impl Group {
         }
     }
 
-    /// Whether the group is only part of the backlog, with no client waiting for it, here or at a peer.
-    pub(super) fn is_background(&self, cx: &Cx) -> bool {
-        let is_wanted = self.has_clients() || cx.now() < self.confirmations.wanted_until;
-        !is_wanted && (cx.env.backlog.admitted.contains_key(&self.id) || self.catch_up.is_stranded(cx))
-    }
-
     /// Whether a vote in that slot waits until a peer has begun to send what this replica lacks. In a bare majority, that
     /// peer may be the only one that is up to date. If it applied the slot first, and had no older entries to send, the
     /// others could only copy its state, and nobody could confirm that.
@@ -407,7 +401,7 @@ impl Group {
                 (self.catch_up.comparison, self.catch_up.hint) = (Comparison::Due, Some(peer));
             }
             Fetched::Entries { promise, after, entries, is_partial, testimony } => {
-                self.keep_for_later(peer, testimony.filter(|_| !is_partial));
+                self.own_copy().keep_for_later(peer, testimony.filter(|_| !is_partial));
                 self.catch_up.has_more_entries = is_partial && !self.catch_up.is_repairing();
                 // The nearest peer may be one that has just left a fetch unanswered.
                 if is_partial && cx.env.is_healthy(peer) {
@@ -417,7 +411,7 @@ impl Group {
                 self.take_released(cx, after, entries, Event::EntriesFetched);
             }
             Fetched::Page { promise, after, page, disputed, testimony, .. } => {
-                self.keep_for_later(peer, testimony.filter(|_| page.next.is_none()));
+                self.own_copy().keep_for_later(peer, testimony.filter(|_| page.next.is_none()));
                 self.adopt_promise(cx, promise);
                 let is_useless = page.head.applied < self.least_useful_state() || disputed.is_some();
                 if self.catch_up.is_repairing() && is_useless {
@@ -451,7 +445,7 @@ impl Group {
     fn on_nothing(&mut self, cx: &mut Cx, peer: NodeId, was_asked: bool) {
         // A restart can undo the applies to which the peer has testified, and a campaign may then be of use again.
         // Script: health/testimony_that_a_restart_has_undone_prevents_no_takeover
-        self.confirmations.set_testified(peer.region, Slot(0));
+        self.copy.confirmations.set_testified(peer.region, Slot(0));
         // A peer whose transfer has expired does have a state to send.
         if was_asked && self.catch_up.transfer.is_none() && !self.catch_up.is_repairing() {
             self.try_votes(cx, peer);
@@ -540,11 +534,11 @@ impl Group {
         };
         if page.next.is_none() {
             let choice = self.catch_up.source_choice;
-            if !self.prepare_for_choice(cx, choice) {
+            if !self.own_copy().prepare_for_choice(cx, choice) {
                 self.catch_up.page = Some(page);
                 return None;
             }
-            self.arriving_choice = Some(choice);
+            self.copy.arriving_choice = Some(choice);
             cx.env.count(Event::StateInstalled);
             self.learner.leap(page.head);
             self.catch_up.missing.take_if(|missing| !missing.outlasts(self.learner.released.applied));

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use super::Group;
-use super::confirm::EXECUTIONS;
+use super::copy::EXECUTIONS;
 use crate::context::Cx;
 use crate::{Instant, RegionSet, Slot};
 

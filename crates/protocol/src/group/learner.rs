@@ -317,7 +317,7 @@ impl Group {
         while let Some((ballot, entry)) = self.try_release(cx) {
             let was_lease_region = self.learner.released.lease_regions.contains(cx.region());
             self.learner.push_released(entry);
-            self.confirmations.expect_testimony(cx);
+            self.own_copy().expect_testimony(cx);
             self.note_progress(cx);
             self.note_release(cx);
             // A lease region that refused the slot, because it was taking the group over, has now learnt it
@@ -423,11 +423,13 @@ impl Group {
         let offered = self.learner.ready.iter().take(if is_long { 1 } else { MAX_OFFERED });
         let head = offered.clone().fold(self.state.head, Head::after);
         // A damaged copy may be mended at any moment, and need not turn out to be the confirmed one.
-        let may_trim = self.state.provenance.is_some() && self.is_choice_saved(cx);
-        let confirmed = if may_trim { self.confirmed() } else { Slot(0) };
+        let may_trim = self.state.provenance.is_some() && self.state.is_choice_saved(cx);
+        let confirmed = if may_trim { self.state.acceptor.confirmed.slot } else { Slot(0) };
         let entries = Vec::from_iter(offered.cloned());
-        let (forecasts, attested) =
-            (self.forecasts_of(&entries), self.attested(head.applied).filter(|_| may_trim));
+        let (forecasts, attested) = (
+            self.copy.forecasts.forecasts_of(&self.learner, &entries),
+            self.attested(head.applied).filter(|_| may_trim),
+        );
         let advance = Advance { group: self.id, entries, head, confirmed, forecasts, attested };
         if is_long {
             cx.env.count(Event::LongApply);
@@ -446,27 +448,28 @@ impl Group {
         self.learner.is_writing = false;
         let outcomes = match change {
             Change::Staged => return,
-            Change::Foreseen(forecasts) => return self.on_forecasts_made(cx, forecasts),
+            Change::Foreseen(forecasts) => return self.own_copy().on_forecasts_made(cx, forecasts),
             Change::Applied { head, .. } if head.applied == self.applied() => {
                 return self.learner.needs_long_apply = true;
             }
             Change::Applied { head, digest, digests_before, outcomes } => {
                 self.move_head(cx, head);
-                self.note_executed(cx, digests_before, digest);
+                self.own_copy().note_executed(cx, digests_before, digest);
                 outcomes
             }
             Change::Passed { head, txns } => {
                 cx.env.note_damage(cx.replica, self.id);
                 self.forgo_outcomes(cx, txns);
                 self.move_head(cx, head);
-                self.note_replaced(cx, None);
+                self.own_copy().note_replaced(cx, None);
                 Vec::new()
             }
             Change::Installed(head, digest) => {
-                self.note_arrival(cx, head.applied, digest);
+                self.own_copy().note_arrival(cx, head.applied, digest);
                 self.on_installed(cx);
                 self.move_head(cx, head);
-                self.note_replaced(cx, digest.map(|digest| Provenance { digest, installed: head.applied }));
+                self.own_copy()
+                    .note_replaced(cx, digest.map(|digest| Provenance { digest, installed: head.applied }));
                 Vec::new()
             }
         };

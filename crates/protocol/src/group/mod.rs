@@ -2,11 +2,9 @@
 
 mod acceptor;
 mod catch_up;
-mod choice;
 mod compare;
-mod confirm;
+mod copy;
 mod fence;
-mod forecast;
 mod give_way;
 mod heir;
 mod learner;
@@ -16,7 +14,6 @@ mod proposer;
 mod queue;
 mod reach;
 mod reads;
-mod recheck;
 mod route;
 mod tally;
 mod transit;
@@ -26,9 +23,8 @@ use std::time::Duration;
 
 use catch_up::CatchUp;
 pub(crate) use compare::Compared;
-use confirm::Confirmations;
-pub(crate) use confirm::EXECUTIONS;
-use forecast::Forecasts;
+use copy::CopyState;
+pub(crate) use copy::EXECUTIONS;
 use give_way::GivenWay;
 use learner::Learner;
 use placement::Usage;
@@ -41,13 +37,13 @@ use transit::Transit;
 use turns::Turns;
 
 use crate::context::Cx;
-use crate::job::Change;
+use crate::job::{Change, Work};
 use crate::report::Event;
 use crate::rules::Rule;
 use crate::{
-    AcceptorState, Answer, Ballot, Choice, Entry, Fetched, Footprint, Freshness, Grants, GroupId,
-    GroupMessage, Head, HotGroup, IfAlone, Instant, NodeId, Provenance, ReadStamp, Recheck, RegionSet,
-    ReplicaStatus, Seq, Slot, Stored, Ticket, Turn, Txn, Vote,
+    AcceptorState, Answer, Ballot, Entry, Fetched, Footprint, Freshness, Grants, GroupId, GroupMessage, Head,
+    HotGroup, IfAlone, Instant, NodeId, Provenance, ReadStamp, Recheck, RegionSet, ReplicaStatus, Seq, Slot,
+    Stored, Ticket, Turn, Txn, Vote,
 };
 
 /// How often everything that waits in a group is checked for having waited too long.
@@ -198,14 +194,10 @@ pub(crate) struct Group {
     queue: Queue,
     reads: Reads,
     turns: Turns,
-    confirmations: Confirmations,
-    forecasts: Forecasts,
+    copy: CopyState,
     /// The regions in which a client may wait for a slot that has been proposed since the group woke.
     awaited: RegionSet,
-    is_rechecking: bool,
     catch_up: CatchUp,
-    /// While a job installs a state: the choice that the state goes back to.
-    arriving_choice: Option<Choice>,
     /// The votes that wait for the answer to a fetch, in order, each with what its request said to be decided.
     withheld: Vec<(Slot, Ballot, Slot)>,
     /// Set while the repair of this replica's copy is put off, because the group needs its vote.
@@ -226,12 +218,9 @@ impl Group {
             queue: Queue::default(),
             reads: Reads::default(),
             turns: Turns::default(),
-            confirmations: Confirmations::default(),
-            forecasts: Forecasts::default(),
+            copy: CopyState::default(),
             awaited: RegionSet::NONE,
-            is_rechecking: false,
             catch_up: CatchUp::default(),
-            arriving_choice: None,
             withheld: Vec::new(),
             given_way: None,
             progressed: now,
@@ -250,12 +239,9 @@ impl Group {
             queue,
             reads,
             turns,
-            confirmations,
-            forecasts,
+            copy,
             awaited,
-            is_rechecking,
             catch_up,
-            arriving_choice,
             withheld,
             given_way,
             progressed,
@@ -264,10 +250,9 @@ impl Group {
         } = self;
         (*own_id, *own_state, *progressed, *next_review) = (id, *state, now, now + REVIEW_EVERY);
         learner.reset(state.head);
-        forecasts.reset();
-        (*arriving_choice, *transit, *turns, *awaited) = Default::default();
-        (*proposer, *queue, *reads, *confirmations, *is_rechecking, *catch_up, *withheld, *given_way) =
-            Default::default();
+        copy.reset();
+        (*transit, *turns, *awaited) = Default::default();
+        (*proposer, *queue, *reads, *catch_up, *withheld, *given_way) = Default::default();
     }
 
     /// Takes up the undecided votes of a group that has just been read from the disk.
@@ -280,8 +265,8 @@ impl Group {
     pub fn rest(&self) -> Option<&IdleGroup> {
         let is_settled = self.learner.heard <= self.state.head.applied && !self.learner.is_writing;
         let is_idle = !self.has_clients() && !self.proposer.is_campaigning() && !self.catch_up.is_repairing();
-        let awaits_evidence = self.confirmations.is_lingering() || self.is_rechecking;
-        (is_settled && is_idle && self.given_way.is_none() && !awaits_evidence).then_some(&self.state)
+        (is_settled && is_idle && self.given_way.is_none() && !self.copy.awaits_evidence())
+            .then_some(&self.state)
     }
 
     /// Whether the group can be dropped from memory without a later load missing something.
@@ -322,10 +307,12 @@ impl Group {
     }
 
     pub fn has_clients(&self) -> bool {
-        !self.queue.is_empty()
-            || !self.reads.is_empty()
-            || !self.turns.is_empty()
-            || self.confirmations.has_clients()
+        self.has_unanswered() || !self.copy.held.is_empty()
+    }
+
+    /// Whether a client waits for anything but a confirmation.
+    fn has_unanswered(&self) -> bool {
+        !self.queue.is_empty() || !self.reads.is_empty() || !self.turns.is_empty()
     }
 
     /// Whether a client waits for something that time alone may bring, even while all links are healthy.
@@ -363,15 +350,15 @@ impl Group {
                 self.on_read(cx, ticket, freshness, footprint, stamp)
             }
             Input::Commit(ticket, txn, deadline) => self.on_txn(cx, Requester::Client(ticket), txn, deadline),
-            Input::Confirm(ticket, slot, if_alone) => self.on_confirm(cx, ticket, slot, if_alone),
-            Input::Chosen => self.on_chosen(cx),
-            Input::Exported if is_good => self.seek_confirmation(cx),
+            Input::Confirm(ticket, slot, if_alone) => self.own_copy().on_confirm(cx, ticket, slot, if_alone),
+            Input::Chosen => self.own_copy().on_chosen(cx),
+            Input::Exported if is_good => self.own_copy().seek_confirmation(cx),
             Input::Undecided if is_good => {
-                self.seek_confirmation(cx);
-                self.recheck_if_useful(cx);
+                self.own_copy().seek_confirmation(cx);
+                self.own_copy().recheck_if_useful(cx);
             }
-            Input::Examined(slot, provenance) => self.on_examined(cx, slot, provenance),
-            Input::Rechecked(recheck) => self.on_rechecked(cx, recheck),
+            Input::Examined(slot, provenance) => self.own_copy().on_examined(cx, slot, provenance),
+            Input::Rechecked(recheck) => self.own_copy().on_rechecked(cx, recheck),
             Input::TakeTurn(ticket, turn) => self.on_take_turn(cx, ticket, turn),
             Input::LeaveTurn(turn) => self.on_leave_turn(cx, turn),
             Input::Message(peer, message) if is_good => self.on_message(cx, peer, message),
@@ -407,7 +394,9 @@ impl Group {
             GroupMessage::Entry(vote) => self.proposer.on_entry(&vote),
             GroupMessage::Vote { slot, ballot, decided, grants, entry, forecast, awaited } => {
                 self.hear_ballot(cx, ballot);
-                forecast.into_iter().for_each(|forecast| self.on_forecast(cx, peer.region, ballot, forecast));
+                forecast
+                    .into_iter()
+                    .for_each(|forecast| self.own_copy().on_forecast(cx, peer.region, ballot, forecast));
                 self.learner.count(cx.env, peer.region, slot, ballot, decided, grants);
                 if let Some(entry) = entry {
                     self.awaited = self.awaited.union(awaited);
@@ -447,12 +436,19 @@ impl Group {
                 self.on_turn_message(cx, peer, message)
             }
             GroupMessage::Invite { leader } => self.on_invite(cx, leader),
-            GroupMessage::Testimony(testimony) => self.on_testimony(cx, peer, testimony),
-            GroupMessage::Forecast { ballot, testimony } => {
-                self.on_forecast(cx, peer.region, ballot, testimony)
+            GroupMessage::Testimony(testimony) => {
+                if self.own_copy().on_testimony(cx, peer, testimony) && testimony.slot > self.learner.heard {
+                    self.hear_decided(peer, testimony.slot);
+                }
             }
-            GroupMessage::AskTestimony { slot } => self.on_ask_testimony(cx, peer, slot),
-            GroupMessage::Abstain => self.on_abstain(cx, peer),
+            GroupMessage::Forecast { ballot, testimony } => {
+                self.own_copy().on_forecast(cx, peer.region, ballot, testimony)
+            }
+            GroupMessage::AskTestimony { slot } => {
+                self.hear_decided(peer, slot);
+                self.own_copy().on_ask_testimony(cx, peer, slot);
+            }
+            GroupMessage::Abstain => self.own_copy().on_abstain(cx, peer),
         }
     }
 
@@ -495,9 +491,9 @@ impl Group {
             self.next_review = cx.now() + REVIEW_EVERY;
             self.expire_reads(cx);
             self.expire_txns(cx);
-            self.expire_held(cx);
+            self.own_copy().expire_held(cx);
         }
-        self.advance_confirmations(cx);
+        self.own_copy().advance(cx);
         let sources = self.repair_sources(cx);
         self.catch_up.repair_from(sources);
         self.release(cx);
@@ -508,7 +504,10 @@ impl Group {
             self.place(cx);
             self.end_overdue_turns(cx);
             self.lead_or_follow(cx, is_poll, is_review);
-            self.forecast_next(cx);
+            if let Some(outlook) = self.own_copy().next_outlook(cx) {
+                cx.env.start(Work::Forecast(outlook));
+                self.learner.is_writing = true;
+            }
             self.advance_turns(cx);
         }
         self.fetch_if_behind(cx);
@@ -549,8 +548,8 @@ impl Group {
     pub fn forget(&mut self, cx: &mut Cx, regions: RegionSet) {
         self.withheld.clear();
         for region in regions.iter() {
-            self.confirmations.set_testified(region, Slot(0));
-            self.forecasts.forget_peer(region);
+            self.copy.confirmations.set_testified(region, Slot(0));
+            self.copy.forecasts.forget_peer(region);
         }
         if !Rule::ForgetSuperseded.is_off() {
             self.learner.forget_votes(regions);
@@ -562,7 +561,7 @@ impl Group {
             self.reads.send_elsewhere(cx);
             self.abandon_txns(cx);
             self.abandon_turns(cx);
-            self.drop_held(cx);
+            self.own_copy().drop_held(cx);
         }
     }
 

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use smallvec::{SmallVec, smallvec};
 
 use super::Group;
-use super::confirm::HeldOutcome;
+use super::copy::HeldOutcome;
 use super::route::Route;
 use crate::context::Cx;
 use crate::report::Event;
@@ -169,7 +169,7 @@ impl Requester {
 impl Group {
     pub(super) fn on_txn(&mut self, cx: &mut Cx, requester: Requester, txn: Txn, deadline: Instant) {
         if let Requester::Client(ticket) = requester
-            && (!cx.replica.is_good() || self.catch_up.is_transferring())
+            && !self.may_answer(cx)
         {
             cx.env.count(Event::Elsewhere);
             return cx.env.answer(ticket, Answer::Elsewhere);
@@ -199,7 +199,7 @@ impl Group {
             if !pending.requesters.contains(&requester) {
                 pending.requesters.push(requester);
             }
-        } else if queue.len() + self.confirmations.held_outcomes() >= cx.env.settings.queue
+        } else if queue.len() + self.copy.held.outcomes.len() >= cx.env.settings.queue
             || queue.bytes >= QUEUE_BYTES
         {
             cx.env.count(Event::Shed);
@@ -221,7 +221,7 @@ impl Group {
         if let Some(pending) = self.queue.remove(id) {
             self.progressed = cx.now();
             let Pending { requesters, expires, .. } = *pending;
-            self.hold_outcome(HeldOutcome { slot, id, outcome, requesters, expires });
+            self.copy.held.outcomes.push_back(HeldOutcome { slot, id, outcome, requesters, expires });
         }
     }
 
@@ -230,7 +230,7 @@ impl Group {
         if self.is_stopped(cx) {
             return self.give_up(cx, |pending| pending.txn.id == id);
         }
-        self.overtake_outcome(cx, id, &outcome);
+        self.own_copy().overtake_outcome(cx, id, &outcome);
         if let Some(pending) = self.queue.remove(id) {
             self.progressed = cx.now();
             pending

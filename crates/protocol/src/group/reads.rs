@@ -114,7 +114,7 @@ impl Group {
         let is_alone = freshness == Freshness::Provisional
             && !cx.has_majority()
             && !Rule::ProvisionalNeedsMajority.is_off();
-        if !cx.replica.can_read(cx.env) || self.is_stopped(cx) || is_alone {
+        if !cx.replica.can_read(cx.env) || !self.may_answer(cx) || is_alone {
             cx.env.count(Event::Elsewhere);
             return cx.env.answer(ticket, Answer::Elsewhere);
         }
@@ -198,7 +198,7 @@ impl Group {
         if self.reads.is_empty() {
             return;
         }
-        if self.catch_up.is_transferring() || self.is_stopped(cx) {
+        if !self.may_answer(cx) {
             return self.reads.send_elsewhere(cx);
         }
         while let Some((_, read)) =

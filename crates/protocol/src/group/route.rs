@@ -159,7 +159,7 @@ impl Group {
     /// still of use to a transaction that waits here, and for the votes on slots that nobody can send.
     fn is_merely_behind(&self, cx: &Cx) -> bool {
         let may_lack =
-            |region: &RegionId| self.confirmations.testified(*region) <= self.learner.released.applied;
+            |region: &RegionId| self.copy.confirmations.testified(*region) <= self.learner.released.applied;
         self.queue.is_empty()
             && self.catch_up.missing.is_none()
             && cx.reachable().iter().filter(may_lack).count() < cx.quorum().majority()

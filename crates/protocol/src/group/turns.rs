@@ -133,7 +133,7 @@ impl Group {
     }
 
     fn end_of_wait(&self, cx: &Cx) -> Answer {
-        if cx.replica.is_good() && !self.is_stopped(cx) { Answer::Readable } else { Answer::Elsewhere }
+        if self.may_answer(cx) { Answer::Readable } else { Answer::Elsewhere }
     }
 
     fn ask_for_turn(&mut self, cx: &mut Cx, index: usize) {

@@ -161,8 +161,9 @@ impl Groups {
             let idle = self.cache.get_mut(vote.group, false);
             return (idle.and_then(|it| it.testimony_for_peers(cx, vote.group)), cx.quorum().all());
         };
-        let forecast = group.forecast_for_vote(cx, vote.slot, vote.ballot);
-        (forecast, group.awaiting(cx, forecast.is_some()))
+        let mut copy = group.own_copy();
+        let forecast = copy.forecast_for_vote(cx, vote.slot, vote.ballot);
+        (forecast, copy.awaiting(cx, forecast.is_some()))
     }
 
     pub fn count_busy(&self) -> usize {

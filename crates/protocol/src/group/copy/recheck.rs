@@ -6,23 +6,23 @@
 //!
 //! So any three replicas with readable copies can confirm a right state, and no number of copies confirms a wrong one.
 
-use super::Group;
+use super::OwnCopy;
 use crate::context::Cx;
 use crate::job::Work;
 use crate::report::Event;
 use crate::{Fork, Recheck, Slot};
 
-impl Group {
+impl OwnCopy<'_> {
     /// An answer or a ruling waits for a confirmation, here or at a peer.
     /// Script: confirm/a_copy_is_executed_again_when_no_second_execution_is_in_reach
-    pub(super) fn recheck_if_useful(&mut self, cx: &mut Cx) {
+    pub fn recheck_if_useful(&mut self, cx: &mut Cx) {
         let is_in_doubt =
             self.state.provenance.is_some_and(|it| self.is_in_doubt(cx, it.installed, self.applied()));
         let is_settled = self.state.is_rechecked
             || cx.env.disputes.failed_recheck(self.id).is_some()
             || cx.env.disputes.is_condemned(self.id);
-        if is_in_doubt && !is_settled && !self.is_rechecking {
-            self.is_rechecking = true;
+        if is_in_doubt && !is_settled && !*self.is_rechecking {
+            *self.is_rechecking = true;
             cx.env.start(Work::Recheck(self.id));
         }
     }
@@ -32,8 +32,8 @@ impl Group {
         self.confirmed() < if self.is_stopped(cx) { applied } else { installed }
     }
 
-    pub(super) fn on_rechecked(&mut self, cx: &mut Cx, recheck: Option<Recheck>) {
-        self.is_rechecking = false;
+    pub fn on_rechecked(&mut self, cx: &mut Cx, recheck: Option<Recheck>) {
+        *self.is_rechecking = false;
         // An apply or an install may have run beside the recheck, and either may have been reported first.
         // And of a copy that has been mended, the disk may have executed more than this replica dared to assume.
         // Script: confirm/a_mended_copy_can_be_rechecked

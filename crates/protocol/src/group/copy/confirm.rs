@@ -18,17 +18,16 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use bytes::Bytes;
 use smallvec::SmallVec;
 
-use super::queue::Requesters;
-use super::{Group, IdleGroup};
+use super::{OwnCopy, is_background};
 use crate::context::Cx;
+use crate::group::IdleGroup;
 use crate::report::Event;
 use crate::rules::Rule;
 use crate::{
-    Answer, Choice, Confirmed, Digest, GroupId, GroupMessage, History, IfAlone, Instant, MAX_REGIONS, NodeId,
-    Provenance, Quorum, Record, RegionId, ReplicaStatus, Slot, Testimony, Ticket, TxnId,
+    Choice, Confirmed, Digest, GroupId, GroupMessage, History, Instant, MAX_REGIONS, NodeId, Provenance,
+    Record, RegionId, ReplicaStatus, Slot, Testimony,
 };
 
 /// How many independent executions must agree. In a cluster of one region, nothing checks the only one.
@@ -40,17 +39,15 @@ const PATIENCE: Duration = Duration::from_secs(1);
 /// Testimony on slots that have yet to be applied here is dropped beyond this.
 const MAX_AHEAD: usize = 512;
 
-/// The evidence on the slots that are not confirmed yet, and the answers that wait for them.
+/// The evidence on the slots that are not confirmed yet.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Confirmations {
+pub(in crate::group) struct Confirmations {
     /// The digest before each of the last slots that were applied, oldest first.
     digests_before: VecDeque<Digest>,
     /// The peers that have testified or abstained.
     witnesses: SmallVec<[Witness; 4]>,
     /// Testimony on a state that this replica has yet to reach.
     ahead: Vec<(RegionId, Testimony)>,
-    outcomes: VecDeque<HeldOutcome>,
-    reads: Vec<HeldRead>,
     ask_at: Instant,
     /// Whether the peers have been asked since the last progress.
     has_asked: bool,
@@ -76,34 +73,32 @@ struct Witness {
     abstains_until: Instant,
 }
 
-#[derive(Clone, Debug)]
-pub(super) struct HeldOutcome {
-    pub slot: Slot,
-    pub id: TxnId,
-    pub outcome: Bytes,
-    pub requesters: Requesters,
-    pub expires: Instant,
-}
-
-#[derive(Clone, Debug)]
-struct HeldRead {
-    slot: Slot,
-    ticket: Ticket,
-    if_alone: IfAlone,
-    expires: Instant,
-}
-
 impl Confirmations {
-    pub fn has_clients(&self) -> bool {
-        !self.outcomes.is_empty() || !self.reads.is_empty()
-    }
-
-    pub fn held_outcomes(&self) -> usize {
-        self.outcomes.len()
+    /// Begins again for another group, and keeps a little of its memory.
+    pub fn reset(&mut self) {
+        let mut digests_before = std::mem::take(&mut self.digests_before);
+        digests_before.clear();
+        digests_before.shrink_to(4);
+        *self = Confirmations { digests_before, ..Confirmations::default() };
     }
 
     pub fn is_lingering(&self) -> bool {
         self.lingers_until.is_some()
+    }
+
+    /// Whether a peer is known to have applied a later slot than that.
+    pub fn knows_of_more_than(&self, applied: Slot) -> bool {
+        let testified = self.witnesses.iter().map(|it| it.testified);
+        testified.chain(self.ahead.iter().map(|(_, it)| it.slot)).any(|slot| slot > applied)
+    }
+
+    /// The state after that slot, if a peer knows it to be confirmed. A choice of an operator's that is news here has to
+    /// be saved before the rows rest on it.
+    pub fn attested(&self, slot: Slot, choice: Choice) -> Option<Confirmed> {
+        let attests =
+            |it: &&Testimony| it.slot == slot && it.confirmed >= slot && it.choice.is_same_as(choice);
+        let testimony = self.ahead.iter().map(|(_, it)| it).find(attests)?;
+        Some(Confirmed { slot, digest: testimony.digest })
     }
 
     fn is_contradicted(&self) -> bool {
@@ -136,19 +131,12 @@ impl Confirmations {
     pub fn note_wanted(&mut self, now: Instant) {
         self.wanted_until = now + PATIENCE;
     }
-
-    /// Votes have released a slot, so the peers are about to testify by themselves.
-    pub fn expect_testimony(&mut self, cx: &Cx) {
-        if !self.has_clients() {
-            self.ask_at = cx.now() + cx.env.patience(ASK_AFTER);
-        }
-    }
 }
 
 impl IdleGroup {
     /// Whether what this replica's disk showed at that slot may be given to a client. A state from before the last
     /// install was another copy's.
-    pub(super) fn is_confirmed(&self, slot: Slot) -> bool {
+    pub fn is_confirmed(&self, slot: Slot) -> bool {
         let is_this_copy = self.provenance.is_some_and(|it| it.installed <= slot);
         (is_this_copy && slot <= self.acceptor.confirmed.slot) || Rule::AnswersAreConfirmed.is_off()
     }
@@ -173,20 +161,27 @@ impl IdleGroup {
     }
 }
 
-impl Group {
-    pub fn confirmation(&self) -> (Slot, bool) {
-        self.state.confirmation()
+impl OwnCopy<'_> {
+    /// Votes have released a slot, so the peers are about to testify by themselves.
+    pub fn expect_testimony(&mut self, cx: &Cx) {
+        if self.held.is_empty() {
+            self.confirmations.ask_at = cx.now() + cx.env.patience(ASK_AFTER);
+        }
     }
 
-    pub(super) fn confirmed(&self) -> Slot {
-        self.state.acceptor.confirmed.slot
+    pub(super) fn review_lingering(&mut self, cx: &Cx) {
+        let is_complete = self.confirmed() >= self.applied() && self.confirmations.ahead.is_empty();
+        self.confirmations.lingers_until.take_if(|until| is_complete || *until <= cx.now());
     }
 
-    /// Whether a peer is known to have applied the next slot.
-    pub fn is_outpaced(&self) -> bool {
-        let Confirmations { witnesses, ahead, .. } = &self.confirmations;
-        let mut slots = witnesses.iter().map(|it| it.testified).chain(ahead.iter().map(|(_, it)| it.slot));
-        slots.any(|slot| slot > self.applied()) || self.catch_up.is_transferring()
+    /// An answer waits for testimony.
+    pub(super) fn ask_if_due(&mut self, cx: &mut Cx) {
+        let it = &mut *self.confirmations;
+        if it.ask_at <= cx.now() {
+            (it.ask_at, it.has_asked) = (cx.now() + cx.env.patience(ASK_AFTER), true);
+            self.ask_for_testimony(cx);
+            self.recheck_if_useful(cx);
+        }
     }
 
     pub(super) fn digest_after(&self, slot: Slot) -> Option<Digest> {
@@ -197,7 +192,7 @@ impl Group {
     }
 
     /// Takes note of the slots that have just been executed here, and tells the peers.
-    pub(super) fn note_executed(&mut self, cx: &mut Cx, digests_before: Vec<Digest>, digest: Digest) {
+    pub fn note_executed(&mut self, cx: &mut Cx, digests_before: Vec<Digest>, digest: Digest) {
         let first = digests_before.first().copied();
         // The disk has mended a damaged copy, and does not vouch for the slots that it had passed over.
         if self.state.provenance.map(|it| it.digest) != first {
@@ -214,13 +209,13 @@ impl Group {
     }
 
     /// The copy has been replaced, or has become unreadable.
-    pub(super) fn note_replaced(&mut self, cx: &mut Cx, provenance: Option<Provenance>) {
+    pub fn note_replaced(&mut self, cx: &mut Cx, provenance: Option<Provenance>) {
         self.forget_copy(cx, provenance);
         self.testify(cx, false);
     }
 
     /// The disk has been asked about a copy that it has mended.
-    pub(super) fn on_examined(&mut self, cx: &mut Cx, slot: Slot, provenance: Option<Provenance>) {
+    pub fn on_examined(&mut self, cx: &mut Cx, slot: Slot, provenance: Option<Provenance>) {
         if self.state.provenance.is_none() && slot == self.applied() {
             self.note_replaced(cx, provenance);
         }
@@ -257,7 +252,13 @@ impl Group {
         self.compare_forecasts(cx);
         self.weigh(cx);
         if let Some(testimony) = self.state.testimony_for_peers(cx, self.id)
-            && !self.is_background(cx)
+            && !is_background(
+                cx,
+                self.id,
+                self.catch_up,
+                self.has_clients || !self.held.is_empty(),
+                self.confirmations,
+            )
         {
             self.confirmations.lingers_until = Some(cx.now() + PATIENCE);
             if !is_foretold {
@@ -277,8 +278,7 @@ impl Group {
     }
 
     /// A peer has applied that slot, and an answer there waits for it.
-    pub(super) fn on_ask_testimony(&mut self, cx: &mut Cx, peer: NodeId, slot: Slot) {
-        self.hear_decided(peer, slot);
+    pub fn on_ask_testimony(&mut self, cx: &mut Cx, peer: NodeId, slot: Slot) {
         if slot > self.applied() {
             self.confirmations.note_wanted(cx.now());
         }
@@ -293,7 +293,7 @@ impl Group {
 
     /// Has the state confirmed although no answer waits. That spares its copies a recheck, and can end a stop.
     /// Scripts: confirm/a_state_that_is_copied_gets_confirmed, divergence/a_stopped_group_gets_its_copies_confirmed
-    pub(super) fn seek_confirmation(&mut self, cx: &mut Cx) {
+    pub fn seek_confirmation(&mut self, cx: &mut Cx) {
         if self.confirmed() < self.applied() {
             self.confirmations.is_to_be_shared = true;
             self.confirmations.lingers_until = Some(cx.now() + PATIENCE);
@@ -318,27 +318,26 @@ impl Group {
         }
     }
 
-    pub(super) fn on_abstain(&mut self, cx: &mut Cx, peer: NodeId) {
+    pub fn on_abstain(&mut self, cx: &mut Cx, peer: NodeId) {
         self.confirmations.witness(peer.region).abstains_until = cx.now() + PATIENCE;
         self.weigh(cx);
     }
 
-    pub(super) fn on_testimony(&mut self, cx: &mut Cx, peer: NodeId, testimony: Testimony) {
+    /// Returns whether this replica has asked for it, and has yet to get there. A peer speaks only of its head.
+    pub fn on_testimony(&mut self, cx: &mut Cx, peer: NodeId, testimony: Testimony) -> bool {
         self.confirmations.set_testified(peer.region, testimony.slot);
         if testimony.slot <= self.applied() {
             self.compare(cx, peer.region, testimony);
-            return self.weigh(cx);
+            self.weigh(cx);
+            return false;
         }
         self.keep_for_later(peer, Some(testimony));
         self.confirmations.lingers_until = Some(cx.now() + PATIENCE);
-        // A peer speaks only of its head, so this replica has to get there.
-        if self.confirmations.has_asked && testimony.slot > self.learner.heard {
-            self.hear_decided(peer, testimony.slot);
-        }
+        self.confirmations.has_asked
     }
 
     /// Keeps testimony until the next change of this replica's copy.
-    pub(super) fn keep_for_later(&mut self, peer: NodeId, testimony: Option<Testimony>) {
+    pub fn keep_for_later(&mut self, peer: NodeId, testimony: Option<Testimony>) {
         let ahead = &mut self.confirmations.ahead;
         if let Some(item) = testimony.map(|it| (peer.region, it))
             && ahead.len() < MAX_AHEAD
@@ -346,16 +345,6 @@ impl Group {
         {
             ahead.push(item);
         }
-    }
-
-    /// The state after that slot, if a peer knows it to be confirmed. A choice of an operator's that is news here has to
-    /// be saved before the rows rest on it.
-    pub fn attested(&self, slot: Slot) -> Option<Confirmed> {
-        let attests = |it: &&Testimony| {
-            it.slot == slot && it.confirmed >= slot && it.choice.is_same_as(self.state.acceptor.choice)
-        };
-        let testimony = self.confirmations.ahead.iter().map(|(_, it)| it).find(attests)?;
-        Some(Confirmed { slot, digest: testimony.digest })
     }
 
     pub(super) fn compare(&mut self, cx: &mut Cx, region: RegionId, testimony: Testimony) {
@@ -414,7 +403,7 @@ impl Group {
     }
 
     /// An operator has chosen this copy.
-    pub(super) fn on_chosen(&mut self, cx: &mut Cx) {
+    pub fn on_chosen(&mut self, cx: &mut Cx) {
         if let Some(copy) = self.state.provenance {
             self.note_choice(cx, Choice::of(self.applied(), copy.digest));
             self.assume(self.applied());
@@ -443,99 +432,5 @@ impl Group {
         {
             self.tell_all(cx, testimony);
         }
-    }
-
-    pub(super) fn hold_outcome(&mut self, held: HeldOutcome) {
-        self.confirmations.outcomes.push_back(held);
-    }
-
-    /// A peer has sent an outcome, which it does only once that is confirmed there.
-    pub(super) fn overtake_outcome(&mut self, cx: &mut Cx, id: TxnId, outcome: &Bytes) {
-        self.confirmations.outcomes.retain(|held| {
-            if held.id == id {
-                held.requesters.iter().for_each(|it| it.reply(cx, self.id, id, Some(outcome.clone())));
-            }
-            held.id != id
-        });
-    }
-
-    pub(super) fn on_confirm(&mut self, cx: &mut Cx, ticket: Ticket, slot: Slot, if_alone: IfAlone) {
-        if cx.replica.status == ReplicaStatus::Superseded {
-            return cx.env.answer(ticket, Answer::Elsewhere);
-        }
-        if !self.state.is_confirmed(slot) {
-            cx.env.count(Event::ReadAwaitedConfirmation);
-            // A crash has lost the confirmation, and no testimony will come to have the evidence weighed again.
-            if cx.quorum() == Quorum::ONE {
-                self.weigh(cx);
-            }
-        }
-        let expires = cx.now() + cx.env.settings.request_timeout;
-        self.confirmations.reads.push(HeldRead { slot, ticket, if_alone, expires });
-    }
-
-    /// Gives the answers that may now be given, and asks for the testimony that the others lack.
-    pub(super) fn advance_confirmations(&mut self, cx: &mut Cx) {
-        let is_complete = self.confirmed() >= self.applied() && self.confirmations.ahead.is_empty();
-        self.confirmations.lingers_until.take_if(|until| is_complete || *until <= cx.now());
-        if !self.confirmations.has_clients() {
-            return;
-        }
-        if self.is_stopped(cx) {
-            return self.drop_held(cx);
-        }
-        // Peers testify only to their heads, which a replica in the middle of a transfer may not reach for minutes.
-        // Script: confirm/a_snapshot_read_does_not_wait_for_a_transfer
-        let is_out = !cx.replica.is_good() || self.catch_up.is_transferring();
-        let (state, it, now) = (&self.state, &mut self.confirmations, cx.now());
-        while let Some(held) = it.outcomes.pop_front_if(|held| state.is_confirmed(held.slot)) {
-            held.requesters.iter().for_each(|it| it.reply(cx, self.id, held.id, Some(held.outcome.clone())));
-        }
-        it.reads.retain(|read| {
-            let is_gone = state.provenance.is_none_or(|it| read.slot < it.installed);
-            let answer = match read.if_alone {
-                _ if state.is_confirmed(read.slot) => Answer::Readable,
-                IfAlone::Tell if !is_gone && cx.is_alone() => {
-                    let first = state.provenance.unwrap_or_default().installed;
-                    Answer::Unconfirmed { first, last: state.acceptor.confirmed.slot }
-                }
-                _ if is_gone || is_out => Answer::Elsewhere,
-                _ => return true,
-            };
-            cx.env.answer(read.ticket, answer);
-            false
-        });
-        if it.has_clients() && it.ask_at <= now {
-            (it.ask_at, it.has_asked) = (now + cx.env.patience(ASK_AFTER), true);
-            self.ask_for_testimony(cx);
-            self.recheck_if_useful(cx);
-        }
-    }
-
-    pub(super) fn expire_held(&mut self, cx: &mut Cx) {
-        let now = cx.now();
-        self.give_up_outcomes(cx, now);
-        for read in self.confirmations.reads.extract_if(.., |read| read.expires <= now) {
-            cx.env.count(Event::TimedOut);
-            cx.env.answer(read.ticket, cx.unavailable());
-        }
-    }
-
-    /// The answers that wait can no longer be given here.
-    pub(super) fn drop_held(&mut self, cx: &mut Cx) {
-        self.give_up_outcomes(cx, cx.now() + cx.env.settings.request_timeout);
-        for read in self.confirmations.reads.drain(..) {
-            cx.env.count(Event::Elsewhere);
-            cx.env.answer(read.ticket, Answer::Elsewhere);
-        }
-    }
-
-    fn give_up_outcomes(&mut self, cx: &mut Cx, due: Instant) {
-        self.confirmations.outcomes.retain(|held| {
-            if held.expires <= due {
-                held.requesters.iter().for_each(|requester| requester.give_up(cx));
-            }
-            held.expires > due
-        });
     }
 }

@@ -12,9 +12,9 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use super::Group;
+use super::OwnCopy;
 use crate::context::Cx;
-use crate::job::Work;
+use crate::group::learner::Learner;
 use crate::report::Event;
 use crate::rules::Rule;
 use crate::{
@@ -27,7 +27,7 @@ const MAX_HEARD: usize = 512;
 
 /// This replica's forecasts, and those of its peers that it cannot compare yet.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Forecasts {
+pub(in crate::group) struct Forecasts {
     /// The ballot of this replica's last vote. All its forecasts are of the entries that were proposed under that.
     ballot: Ballot,
     /// The last slot in which it has voted under that ballot, and the last whose vote has left.
@@ -69,6 +69,16 @@ impl Forecasts {
         self.cast = self.cast.max(slot);
     }
 
+    /// The forecasts of the first of these entries, which are about to be applied. Other entries may have been chosen than
+    /// those that were voted for. Script: confirm/a_forecast_of_an_entry_that_lost_is_not_applied
+    pub fn forecasts_of(&self, learner: &Learner, entries: &[Entry]) -> Vec<Forecast> {
+        let is_of = |(made, entry): &(&Made, &Entry)| {
+            let voted = learner.entry(made.forecast.slot, self.ballot);
+            voted.is_some_and(|voted| is_same(voted, entry)) || Rule::ForecastIsOfTheChosenEntry.is_off()
+        };
+        self.made.iter().zip(entries).take_while(is_of).map(|(it, _)| it.forecast.clone()).collect()
+    }
+
     pub fn forget_own(&mut self) {
         self.made.clear();
     }
@@ -89,7 +99,7 @@ impl Forecasts {
     }
 }
 
-impl Group {
+impl OwnCopy<'_> {
     /// What a vote that is leaving says of its slot. If that has been applied meanwhile, it is the truth.
     pub fn forecast_for_vote(&mut self, cx: &Cx, slot: Slot, ballot: Ballot) -> Option<Testimony> {
         let it = &mut self.forecasts;
@@ -109,29 +119,28 @@ impl Group {
         if has_forecast || self.forecasts.is_running { self.awaited } else { cx.quorum().all() }
     }
 
-    /// Has the entries executed that this replica has voted for since its last forecast. Whatever is released goes first.
-    pub(super) fn forecast_next(&mut self, cx: &mut Cx) {
+    /// The entries that this replica has voted for since its last forecast, if the disk is to execute them now. Whatever is
+    /// released goes first.
+    pub fn next_outlook(&mut self, cx: &Cx) -> Option<Outlook> {
         let (after, it) = (self.applied(), &self.forecasts);
         let first = Slot(after.next().0 + it.made.len() as u64);
         let is_free = !self.learner.is_writing && self.learner.released.applied == after;
         if first > it.cast || first == it.declined || !is_free || cx.quorum() == Quorum::ONE {
-            return;
+            return None;
         }
-        if self.state.testimony_for_peers(cx, self.id).is_none() {
-            return;
-        }
-        let slots = (first.0..=it.cast.0.min(after.0.saturating_add(cx.env.settings.pipeline))).map(Slot);
+        self.state.testimony_for_peers(cx, self.id)?;
+        let slots = (first.0..=it.cast.0.min(after.0.saturating_add(2 * cx.env.settings.pipeline))).map(Slot);
         let entries = Vec::from_iter(slots.map_while(|slot| self.learner.entry(slot, it.ballot).cloned()));
-        if !entries.is_empty() {
-            let earlier = it.made.iter().map(|it| it.forecast.clone()).collect();
-            cx.env.start(Work::Forecast(Outlook { group: self.id, after, earlier, entries }));
-            (self.learner.is_writing, self.forecasts.is_running) = (true, true);
-            self.forecasts.asked = self.forecasts.ballot;
+        if entries.is_empty() {
+            return None;
         }
+        let earlier = it.made.iter().map(|it| it.forecast.clone()).collect();
+        (self.forecasts.is_running, self.forecasts.asked) = (true, it.ballot);
+        Some(Outlook { group: self.id, after, earlier, entries })
     }
 
-    pub(super) fn on_forecasts_made(&mut self, cx: &mut Cx, forecasts: Vec<Forecast>) {
-        let (copy, it) = (self.state.testimony_for_peers(cx, self.id), &mut self.forecasts);
+    pub fn on_forecasts_made(&mut self, cx: &mut Cx, forecasts: Vec<Forecast>) {
+        let (copy, it) = (self.state.testimony_for_peers(cx, self.id), &mut *self.forecasts);
         it.is_running = false;
         if it.asked != it.ballot {
             return;
@@ -160,17 +169,7 @@ impl Group {
         }
     }
 
-    /// The forecasts of the first of these entries, which are about to be applied. Other entries may have been chosen than
-    /// those that were voted for. Script: confirm/a_forecast_of_an_entry_that_lost_is_not_applied
-    pub(super) fn forecasts_of(&self, entries: &[Entry]) -> Vec<Forecast> {
-        let is_of = |(made, entry): &(&Made, &Entry)| {
-            let voted = self.learner.entry(made.forecast.slot, self.forecasts.ballot);
-            voted.is_some_and(|voted| is_same(voted, entry)) || Rule::ForecastIsOfTheChosenEntry.is_off()
-        };
-        self.forecasts.made.iter().zip(entries).take_while(is_of).map(|(it, _)| it.forecast.clone()).collect()
-    }
-
-    pub(super) fn on_forecast(&mut self, cx: &mut Cx, region: RegionId, ballot: Ballot, forecast: Testimony) {
+    pub fn on_forecast(&mut self, cx: &mut Cx, region: RegionId, ballot: Ballot, forecast: Testimony) {
         self.confirmations.note_reached(region, forecast.confirmed);
         if forecast.slot > self.applied() {
             if self.forecasts.heard.len() < MAX_HEARD {

@@ -8,11 +8,18 @@
 //! they give up the entries of the slots that the choice has confirmed.
 //! Script: divergence/a_replica_that_has_missed_an_order_keeps_its_copy_aside
 
-use super::Group;
+use super::OwnCopy;
 use crate::context::Cx;
+use crate::group::IdleGroup;
 use crate::{Choice, Confirmed, Digest, Record, Slot};
 
-impl Group {
+impl IdleGroup {
+    pub fn is_choice_saved(&self, cx: &Cx) -> bool {
+        self.choice_written <= cx.env.writer.synced()
+    }
+}
+
+impl OwnCopy<'_> {
     /// Takes note of the choice that the copy goes back to.
     pub(super) fn note_choice(&mut self, cx: &mut Cx, choice: Choice) {
         if choice != self.state.acceptor.choice {
@@ -22,24 +29,20 @@ impl Group {
         }
     }
 
-    pub(super) fn is_choice_saved(&self, cx: &Cx) -> bool {
-        self.state.choice_written <= cx.env.writer.synced()
-    }
-
     /// Whether a state that goes back to that choice may be installed yet. A crash may leave either copy, so the disk must
     /// first have a name that is true of both.
-    pub(super) fn prepare_for_choice(&mut self, cx: &mut Cx, arriving: Choice) -> bool {
+    pub fn prepare_for_choice(&mut self, cx: &mut Cx, arriving: Choice) -> bool {
         let own = self.state.acceptor.choice;
         if !own.is_same_as(arriving) {
             self.note_choice(cx, own.or(arriving));
         }
-        self.is_choice_saved(cx)
+        self.state.is_choice_saved(cx)
     }
 
     /// Takes the name of the state that has been installed. If that is the very state which was confirmed here, it stays confirmed,
     /// and so still rests on this replica's choice, of which its source may know nothing.
     /// Script: divergence/a_chosen_copy_that_is_repaired_from_its_like_still_names_the_choice
-    pub(super) fn note_arrival(&mut self, cx: &mut Cx, slot: Slot, digest: Option<Digest>) {
+    pub fn note_arrival(&mut self, cx: &mut Cx, slot: Slot, digest: Option<Digest>) {
         let Some(arrived) = self.arriving_choice.take() else { return };
         let own = self.state.acceptor;
         let stays_confirmed = digest.is_none_or(|digest| own.confirmed == Confirmed { slot, digest });
