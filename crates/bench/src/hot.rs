@@ -21,6 +21,8 @@ const AGENDA: i64 = 20;
 pub enum Style {
     /// Read the root, look for a clash, insert an event. No two want the same time.
     Events,
+    /// Insert an event, with no read.
+    Inserts,
     /// Add one to a counter, with no read.
     Increments,
     /// Read the counter and write it back, so that any two conflict.
@@ -95,7 +97,7 @@ impl Calendar {
     async fn perform(&self, due: Due, measure: Measure, origin: Region) {
         let mut session = self.worker.session(origin, 0, due);
         let outcome = match (measure, self.style) {
-            (Measure::HotRead, Style::Events) => self.read_agenda(&mut session).await,
+            (Measure::HotRead, Style::Events | Style::Inserts) => self.read_agenda(&mut session).await,
             (Measure::HotRead, _) => self.read_counter(&mut session).await,
             _ => self.write(&mut session).await,
         };
@@ -114,13 +116,17 @@ impl Calendar {
         let (number, least) = (self.known.borrow().statuses.len(), self.least());
         let outcome = match self.style {
             Style::Events => session.transact(async |session| self.book(session, number as i64).await).await,
+            Style::Inserts => {
+                session.resends = false;
+                session.put(vec![self.new_event(number as i64)]).await.map(|_| number as i64)
+            }
             Style::Increments => self.increment(session).await,
             Style::Contended | Style::ContendedAtHome => {
                 session.transact(async |session| self.add_one(session).await).await
             }
         };
         if let Ok(reached) = outcome
-            && self.style != Style::Events
+            && !matches!(self.style, Style::Events | Style::Inserts)
         {
             self.check_count(least + 1, reached);
         }
@@ -149,9 +155,12 @@ impl Calendar {
                 "the time of event {number} is taken, though its only writer has not committed"
             ));
         }
+        session.commit(transaction, vec![self.new_event(number)]).await.map(|_| number)
+    }
+
+    fn new_event(&self, number: i64) -> pb::Mutation {
         let properties = [("start", indexed(start(number))), ("title", text("Planning, in the large room"))];
-        let event = entity(request::child(self.root.clone(), "Event", number), properties);
-        session.commit(transaction, vec![request::insert(event)]).await.map(|_| number)
+        request::insert(entity(request::child(self.root.clone(), "Event", number), properties))
     }
 
     async fn increment(&self, session: &mut Session<'_>) -> Result<i64, Status> {
@@ -202,7 +211,7 @@ impl Calendar {
 
     async fn audit(&self) -> Result<()> {
         let mut session = self.worker.patient_session(Region::UsEast);
-        if self.style != Style::Events {
+        if !matches!(self.style, Style::Events | Style::Inserts) {
             self.worker.record.borrow_mut().audited += 1;
             return Ok(self.read_counter(&mut session).await?);
         }

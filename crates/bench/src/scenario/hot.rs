@@ -48,6 +48,8 @@ enum Scenario {
     Events,
     /// 5,000 such transactions a second
     Busy,
+    /// 80 inserts a second, with no reads
+    Inserts,
     /// 5,000 increments a second of one counter
     Counter,
     /// 80 read-modify-writes a second of one entity, each retried for up to 10 s
@@ -84,6 +86,7 @@ impl Options {
                 self.steady(site, Style::Events, Phase { hot_reads: 200.0, ..self.load(80.0) }, report).await
             }
             Scenario::Busy => self.steady(site, Style::Events, self.load(5000.0), report).await,
+            Scenario::Inserts => self.steady(site, Style::Inserts, self.load(80.0), report).await,
             Scenario::Counter => self.steady(site, Style::Increments, self.load(5000.0), report).await,
             Scenario::Contended => self.contended(site, report).await,
             Scenario::ContendedAtHome => {
@@ -106,6 +109,7 @@ impl Options {
     async fn steady(&self, site: &Site, style: Style, load: Phase, report: &mut Report) -> Result<()> {
         let what = match style {
             Style::Events => "events",
+            Style::Inserts => "inserts",
             Style::Increments => "increments",
             Style::Contended => "conflicting writes",
             Style::ContendedAtHome => "conflicting writes from one region",

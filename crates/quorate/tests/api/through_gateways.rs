@@ -51,6 +51,15 @@ async fn transactions_tell_the_truth_through_a_gateway() {
     }
     assert!(slots_proposed(&running.nodes[0]).await - before < 20);
 
+    // A commit that its home knows to be doomed takes no slot.
+    let doomed = &one.begin().await.unwrap();
+    one.get(Some(doomed), "resent").await.unwrap();
+    one.commit(None, &[add("resent", 1)]).await.unwrap();
+    let before = slots_proposed(&running.nodes[0]).await;
+    assert_eq!(code(one.commit(Some(doomed), &[add("resent", 1)]).await), Code::Aborted);
+    assert_eq!(slots_proposed(&running.nodes[0]).await, before);
+    one.rollback(doomed).await.unwrap();
+
     // A transaction that a node has begun can end at a gateway.
     let direct = &Client::plain(&running.nodes[1]).begin().await.unwrap();
     assert_eq!(one.get(Some(direct), "direct").await.unwrap(), 0);
