@@ -1,0 +1,56 @@
+# Taking turns
+
+*Conflicting transactions wait in a line at the leader, and regions get equal time.*
+
+*2027-01-08. This replaces [turns for distant regions](turns-for-distant-regions.md).*
+
+## The problem, and how we knew
+
+Of ten simultaneous deliveries to one mailbox, seven failed with Go's three attempts. Six read-modify-writes a second of one entity already failed 3% of the time. Of 80, the leader's
+region got 8.9 of the 10.9 successes, and eu-east 0.27. A loser learnt of its loss only from the log, and then raced everybody again.
+
+## The limit
+
+A strict read shows only what is chosen. So one turn lasts from the proposal of the write before it, through that write's choice as the reader's region sees it, to the arrival of the reader's commit. With the
+leader in us-central that is 40 ms at home, 67 from us-east and us-west, 97 from eu-west and 122 from eu-east.
+
+| Who goes next | At most | eu-east's share |
+|---|---|---|
+| The nearest | 25 a second | none |
+| First come, first served, or each region in turn | 12.6 | 20% |
+| **The region that has had the least time** | 14.6 | 11% |
+
+Only the last leaves room for a sync and a client between the targets of twelve a second and a tenth each. The first two were not built.
+
+## The design
+
+- **The unit is the entity.** The 80 writers of a calendar all read its root and write different events. A line for the group would have cut them to a dozen a second after one conflict.
+- **Only lookups wait.** A query's footprint is its kind, so all that query one kind would wait, and their own writes would keep the line alive. Their conflicts are left to the log, and they have lost the old turns.
+- **Contention must be renewed,** by an abort or by a turn that wrote the entity while others waited. A line of transactions that only read the entity dissolves after two seconds.
+- **A turn ends when its commit gets a slot,** not when that is chosen. The next holder hears of its turn while the votes travel, and its barrier has run beside its wait.
+- **The leader holds back other writes of the entity during a turn.** Otherwise one region that had not heard of the contention, or one increment, would cost the holder an attempt.
+- **A place belongs to a transaction's id,** because gateways and routers hedge a read that waits, and each copy would have taken a turn of its own.
+- **The leader ends a wait after 3 s, and the client's replica after 3.6.** With one limit, the head of an overloaded line would always be about to give up when its turn came.
+- **Whoever has waited too long reads without a turn.** Refusing the read would have been cheaper, but programs expect a conflict at the commit. Such a commit is held back, and shares the holder's slot.
+- **The home refuses a commit whose entities it already sees changed.** Only the home can: the router may have sent a copy to another replica, so no replica's refusal would be final.
+- **A contended group counts as hot at a fifth of the usual rate,** or a dozen commits a second would never move the leader to the middle.
+
+## What it gave
+
+`quorate bench hot --scenario contended` and `bursts`, through gateways, on three cores of a busy machine. Each figure is one run.
+
+| | Of 80 a second, done | From eu-east | Of 6 a second, failed | Of 20 at once, failed | Their p50 |
+|---|---|---|---|---|---|
+| Before, from an earlier review | 10.9 | 0.27 | 3% | 7 of 10 | |
+| Turns alone | 8.4 | 1.15 | 0 of 118 | 0 of 200 | 1,290 ms |
+| Turns and forecasts | 12.9, 12.9, 13.1 | 1.5, 1.55, 1.55 | 0 of 113 | 0 of 140 | 888 ms |
+
+Turns alone *lowered* the total. Fairness costs that much, and every turn also waited for the confirmation of the write before it. A burst has about 19 aborts, which is its first round.
+
+Writes of different entities are untouched: 80 inserts a second from five regions have a p99 of 134, 133 and 132 ms (`--scenario inserts`), where eu-east's floor is 122.
+
+## What it does not do
+
+- A burst that takes over 3 s to serve sends its last transactions back to the race. From eu-east, twenty take 2.8 s.
+- A transaction waits only for its first read, and for one entity of it.
+- Before forecasts, at six a second from a leader in eu-east, the line was seconds long until the leader had moved, which took ten seconds.
