@@ -91,6 +91,11 @@ pub fn split_entity_row(row: &[u8]) -> Result<(&[u8], &[u8]), Corrupt> {
     }
 }
 
+/// The [`kind_prefix`] that `row` begins with, if it has one.
+pub fn kind_of_row(row: &[u8]) -> Option<&[u8]> {
+    is_entity(row).then(|| split_entity_row(row).ok()).flatten().map(|(kind, _)| kind)
+}
+
 /// Whether `row` is the key of an entity's row.
 pub fn is_entity(row: &[u8]) -> bool {
     row.first() == Some(&ENTITY)

@@ -79,7 +79,9 @@ pub use index::{
     Catalog, Index, IndexRequest, carry_indexes, drop_indexes, make_room, upkeep, wrong_indexes,
 };
 pub use key::{Scope, describe, group_of, tenant_of};
-pub use layout::{HEAD as HEAD_ROW, UNDO as UNDO_ROW, is_busy, is_entity, is_never_replaced, is_replicated};
+pub use layout::{
+    HEAD as HEAD_ROW, UNDO as UNDO_ROW, is_busy, is_entity, is_never_replaced, is_replicated, kind_of_row,
+};
 pub use limits::MAX_ENCODED_ENTITY_BYTES;
 pub use meter::{Meter, Signal, Stopped};
 pub use query::{Continuation, CursorNote, Habits, Overlap, global};

@@ -22,6 +22,7 @@ use rocksdb::WriteBatch;
 use crate::damage::mark;
 use crate::engine::layout::{self, Family, Generation, State};
 use crate::engine::reader::{Reach, Tables};
+use crate::engine::row_cache::Following;
 use crate::engine::tuning;
 use crate::group::record::GroupRecord;
 use crate::memory::change_set::{ChangeSet, ShardChanges};
@@ -72,6 +73,7 @@ pub fn take(parts: &Parts) -> Result<()> {
     })?;
 
     let tables = Tables::latest(engine);
+    update_cached_rows(engine.rows.follow(tables.sequence), &shards);
     let mut replaced = None;
     for mut memory in parts.memories() {
         (memory.frozen, replaced) = (None, Some(std::mem::replace(&mut memory.tables, tables.clone())));
@@ -92,6 +94,25 @@ pub fn take(parts: &Parts) -> Result<()> {
     parts.forgotten.lock().extend(forgotten);
     parts.maintenance.ring();
     Ok(())
+}
+
+fn update_cached_rows(cache: Following, shards: &[(&Shard, &ShardChanges)]) {
+    if shards.iter().any(|(_, changes)| changes.is_cleared) {
+        cache.clear(None);
+    }
+    for (&group, changes) in shards.iter().flat_map(|(_, changes)| &changes.groups) {
+        for (generation, rows) in Generation::BOTH.into_iter().zip(&changes.rows) {
+            rows.each(|change| {
+                if quorate_entity::is_entity(change.0) {
+                    cache.change(group, generation, change, changes.is_in_use);
+                }
+            });
+            // A key that has changed in memory would leave the old row of its own in the cache.
+            if rows.is_cleared || !rows.has_sound_keys() {
+                cache.clear(Some(group));
+            }
+        }
+    }
 }
 
 /// [`take`], without waiting for compactions. A bad block may be holding those up, and it is only after a checkpoint

@@ -264,7 +264,7 @@ impl Store {
         let (sizes, records) = (self.parts.engine.sizes(), self.parts.memories().map(|it| it.cached_bytes()));
         Sizes {
             log: self.parts.log.segments.bytes(),
-            cache: self.blocks.get_usage() as u64 + records.sum::<u64>(),
+            cache: self.blocks.get_usage() as u64 + records.sum::<u64>() + self.parts.engine.rows.bytes(),
             changes: self.parts.usage.bytes(),
             ..sizes
         }

@@ -3,6 +3,7 @@
 pub mod layout;
 pub mod manifest;
 pub mod reader;
+pub mod row_cache;
 pub mod tuning;
 
 use std::fs::File;
@@ -14,6 +15,7 @@ use layout::Family;
 use parking_lot::Mutex;
 use quorate_protocol::{GroupId, Shard};
 use rocksdb::{ColumnFamily, DB, FlushOptions, ReadOptions, ReadTier, WriteBatch};
+use row_cache::RowCache;
 use serde::Serialize;
 use tuning::{Settings, Tuning};
 
@@ -58,6 +60,7 @@ pub(crate) struct Engine {
     pub folder: Folder,
     /// Where bad blocks are reported.
     pub findings: Arc<Findings>,
+    pub rows: RowCache,
     purpose: Purpose,
     wanted_settings: Mutex<Option<Settings>>,
     /// How many changes of settings no flush has followed yet. Each keeps RocksDB from deleting files.
@@ -76,6 +79,7 @@ impl Engine {
             db,
             folder: folder.clone(),
             findings: tuning.findings.clone(),
+            rows: RowCache::new(tuning.row_bytes),
             purpose,
             wanted_settings: Mutex::default(),
             unproved_changes: AtomicUsize::default(),

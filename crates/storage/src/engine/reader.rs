@@ -10,8 +10,9 @@ use rocksdb::{ReadOptions, ReadTier, Snapshot};
 use serde::de::DeserializeOwned;
 
 use super::Engine;
-use super::layout::{self, Family, State};
+use super::layout::{self, Family, Generation, State};
 use crate::group::record::GroupRecord;
+use crate::memory::row::Row;
 use crate::{Error, Result};
 
 const MAX_ROWS_FROM_MEMORY: usize = 1000;
@@ -100,6 +101,23 @@ impl Reader<'_> {
         let options = &self.tables.options[self.reach as usize];
         let value = self.engine.db.get_pinned_cf_opt(self.engine.family(family), key, options);
         Ok(self.check(family, key, value)?.map(|value| take(&value)))
+    }
+
+    /// One of a group's overflow rows.
+    pub fn row(self, group: GroupId, generation: Generation, key: &[u8]) -> Result<Row> {
+        let (cache, sequence) = (&self.engine.rows, self.tables.sequence);
+        let is_cached = self.reach != Reach::Sweep && quorate_entity::is_entity(key);
+        if let Some(row) = is_cached.then(|| cache.find(sequence, group, generation, key)).flatten() {
+            return Ok(row);
+        }
+        // A value that is stored without a seal must not pass for a missing one.
+        let copy = |sealed: &[u8]| Row::copied(key, if sealed.is_empty() { &[0] } else { sealed });
+        let found = self.get(Family::Rows, &layout::row_key(group, generation, key), copy)?;
+        let row = found.unwrap_or_else(|| Row::copied(key, &[]));
+        if is_cached {
+            cache.offer(sequence, group, generation, &row);
+        }
+        Ok(row)
     }
 
     /// Ends every read that began at `key`. Even one that has succeeded may have seen rows that a bad block hid.

@@ -78,6 +78,8 @@ pub(crate) struct Tuning {
     checked: CheckedCache,
     /// Where the database reports its bad blocks.
     pub findings: Arc<Findings>,
+    /// How much of the cache may be whole rows.
+    pub row_bytes: usize,
     /// The size of a table. Write buffers have it too, but only checkpoints flush them.
     buffer: usize,
 }
@@ -89,6 +91,7 @@ impl Tuning {
             checked: CheckedCache::new(&cache),
             cache,
             findings: Arc::default(),
+            row_bytes: options.cache_bytes / 8,
             buffer: buffer(options.cache_bytes),
         }
     }

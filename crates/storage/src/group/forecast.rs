@@ -1,7 +1,7 @@
 //! Executing entries before they are chosen, and keeping the results for the apply, so that each entry is executed once.
 //!
 //! A result is of use only for the rows that it was made from. Every change to those shows in the group's digest, in the slot at which
-//! its copy was installed, or, if only an index has changed, in its head row. So an apply compares these three, and otherwise executes.
+//! its copy was installed, or, if only an index has changed, in its head row. So an apply compares these three, and the catalog, and otherwise executes.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -58,14 +58,13 @@ struct Base {
     digest: Digest,
     installed: Slot,
     head_row: Option<Bytes>,
-    /// A group that has no head yet begins with the catalog's indexes.
-    catalog: Option<Arc<Catalog>>,
+    /// An execution gives a group the catalog's indexes for the kinds that it begins to have.
+    catalog: Arc<Catalog>,
 }
 
 impl Base {
     fn of(rows: &impl Rows<Error = Error>, state: &State, catalog: &Arc<Catalog>) -> Result<Base> {
-        let head_row = rows.get(HEAD_ROW)?;
-        let catalog = head_row.is_none().then(|| catalog.clone());
+        let (head_row, catalog) = (rows.get(HEAD_ROW)?, catalog.clone());
         Ok(Base { digest: state.digest, installed: state.installed, head_row, catalog })
     }
 }
@@ -175,7 +174,7 @@ pub fn take(forecasts: &[Forecast], view: &View, catalog: &Arc<Catalog>) -> Resu
             all.work + next.work < MAX_WORK
                 && (next.base.digest, next.base.installed) == (after.digest, after.installed)
                 && &next.base.head_row == applied.changes.get(HEAD_ROW).unwrap_or(&base.head_row)
-                && next.base.catalog.as_ref().is_none_or(|it| it == catalog)
+                && next.base.catalog == *catalog
                 && is_sound(next)
         };
         let Some(next) = next.lock().take_if(continues) else { break };

@@ -213,7 +213,7 @@ impl<'a> GroupLock<'a> {
                 *old = new;
             }
         }
-        changes.work += work;
+        (changes.work, changes.is_in_use) = (changes.work + work, changes.is_in_use || is_in_use);
         let weight = if changes.work > SERIAL_WORK { parts.limits.replay_speedup } else { 1 };
         let least = if changed.as_ref().is_some_and(Changes::is_empty) { Duration::ZERO } else { MIN_WORK };
         parts.usage.add(class, bytes as i64 - freed as i64, (work * weight).max(least));

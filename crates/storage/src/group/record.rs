@@ -4,6 +4,9 @@
 //! with the state, and so do all the small rows of a group that has few. Any other row is an *overflow row*,
 //! with a key of its own. No row is in both places.
 //!
+//! The record also has the highest key of each kind among the overflow rows, its *ceiling*. Ids often rise with time, and nothing
+//! is then looked up for a new entity.
+//!
 //! The rows have one checksum, which is made with the record and stays with it in memory and in the tables. A record
 //! that has failed it is never given a good one, and neither is a revision of such a record.
 
@@ -12,7 +15,8 @@ use std::hash::{Hash, Hasher};
 use std::ops::Range;
 
 use bytes::Bytes;
-use quorate_entity::{RowChange, is_busy};
+use quorate_entity::{RowChange, is_busy, kind_of_row};
+use smallvec::SmallVec;
 
 use super::undo::RecentSteps;
 use crate::engine::layout::{self, State};
@@ -27,6 +31,11 @@ pub const ALL_KEYS: Range<&[u8]> = &[]..&[0xff];
 
 /// In a stored record, this and then the length of its [`RecentSteps`] may come before the pairs. No pair begins with so great a length.
 const HAS_STEPS: [u8; 2] = [0xff; 2];
+
+/// The key of the last pair, if the record has ceilings. Its value is pairs too, whose keys are the ceilings.
+const CEILINGS: &[u8] = ALL_KEYS.end;
+/// A group whose ceilings take more has none from then on, like one that was stored or installed without them.
+const MAX_CEILINGS_BYTES: usize = 256;
 
 type Row<'a> = (&'a [u8], &'a [u8]);
 
@@ -119,13 +128,12 @@ impl GroupRecord {
     }
 
     fn pairs(&self) -> impl Iterator<Item = Row<'_>> {
-        let mut rest = &self.pairs[..];
-        std::iter::from_fn(move || take_pair(&mut rest))
+        pairs(&self.pairs)
     }
 
     /// The rows that it holds, in order.
     pub fn rows(&self) -> impl Iterator<Item = Row<'_>> {
-        self.pairs().skip(1)
+        self.pairs().skip(1).take_while(|&(key, _)| key != CEILINGS)
     }
 
     /// One of those rows.
@@ -137,6 +145,45 @@ impl GroupRecord {
     pub fn overflow(&self) -> Range<&[u8]> {
         let (start, end) = self.pairs().next().unwrap_or_default();
         start..end
+    }
+
+    /// The ceilings, if they are known.
+    fn ceilings(&self) -> Option<impl Iterator<Item = &[u8]>> {
+        let stored = self.pairs().skip(1).find(|&(key, _)| key == CEILINGS).map(|(_, value)| value);
+        Some(pairs(stored.or(self.overflow().is_empty().then_some(&[]))?).map(|(key, _)| key))
+    }
+
+    /// Whether some overflow row of the kind that this key begins with may have it, or a higher one.
+    fn is_under_ceiling(&self, key: &[u8]) -> bool {
+        let (Some(kind), Some(mut ceilings)) = (kind_of_row(key), self.ceilings()) else { return true };
+        ceilings.any(|ceiling| ceiling.starts_with(kind) && key <= ceiling)
+    }
+
+    /// Whether an overflow row may have this key.
+    pub fn may_overflow(&self, key: &[u8]) -> bool {
+        self.overflow().contains(&key) && self.is_under_ceiling(key)
+    }
+
+    /// Whether a part of [`GroupRecord::overflow`] may hold any row.
+    pub fn may_overflow_in(&self, range: &Range<&[u8]>) -> bool {
+        kind_of_row(range.start) != kind_of_row(range.end) || self.is_under_ceiling(range.start)
+    }
+
+    /// The ceilings as they are stored once these rows have been written, unless they are not known.
+    fn raised<'a>(&'a self, written: impl Iterator<Item = &'a [u8]>) -> Option<Vec<u8>> {
+        let mut ceilings = SmallVec::<[_; 8]>::from_iter(self.ceilings()?.map(|key| (key, &[][..])));
+        for (key, kind) in written.filter_map(|key| Some((key, kind_of_row(key)?))) {
+            match ceilings.iter_mut().find(|(ceiling, _)| ceiling.starts_with(kind)) {
+                Some((ceiling, _)) => *ceiling = key.max(ceiling),
+                None => ceilings.push((key, &[])),
+            }
+            if size(&ceilings) > MAX_CEILINGS_BYTES {
+                return None;
+            }
+        }
+        let mut stored = Vec::with_capacity(size(&ceilings));
+        ceilings.into_iter().for_each(|pair| put_pair(&mut stored, pair));
+        Some(stored)
     }
 
     /// Returns the record that has these changes, and what must change among the overflow rows at the same time.
@@ -170,6 +217,10 @@ impl GroupRecord {
             passed.extend(rows.extract_if(.., |(key, _)| !is_busy(key)).map(|(key, row)| (key, Some(row))));
             overflow = borrowed(ALL_KEYS);
         }
+        let written = passed.iter().filter(|(_, value)| value.is_some()).map(|&(key, _)| key);
+        let ceilings = (!overflow.is_empty()).then(|| self.raised(written)).flatten();
+        let mut rows: Vec<Row> = rows;
+        rows.extend(ceilings.as_deref().map(|ceilings| (CEILINGS, ceilings)));
         let ends = (&overflow.start[..], &overflow.end[..]);
         let mut pairs = Vec::with_capacity(size(&[ends]) + size(&rows));
         put_pair(&mut pairs, ends);
@@ -213,6 +264,10 @@ fn put_pair(out: &mut Vec<u8>, (key, value): Row) {
     }
 }
 
+fn pairs(mut rest: &[u8]) -> impl Iterator<Item = Row<'_>> {
+    std::iter::from_fn(move || take_pair(&mut rest))
+}
+
 fn take_pair<'a>(rest: &mut &'a [u8]) -> Option<Row<'a>> {
     let mut take = || {
         let (length, after) = rest.split_first_chunk()?;
@@ -234,6 +289,11 @@ mod tests {
         let mut rng = fastrand::Rng::with_seed(0);
         let keys: Vec<Vec<u8>> =
             (b'a'..=b'm').map(|byte| vec![byte]).chain([vec![b'c', 0], vec![b'k'; 5000]]).collect();
+        let entity = |kind, id: &[u8]| [&[b'e', kind, 0, 1], id].concat();
+        let entities = (0..12).map(|id| entity(b'A' + id % 3, &[id])).chain([entity(b'A', &[5; 300])]);
+        let keys = Vec::from_iter(keys.into_iter().chain(entities));
+        assert_eq!(keys.iter().filter_map(|key| kind_of_row(key)).count(), 13);
+        let mut spared = 0;
         for _ in 0..2000 {
             let (mut record, mut overflow, mut all) =
                 (GroupRecord::default(), BTreeMap::new(), BTreeMap::new());
@@ -250,13 +310,22 @@ mod tests {
                 }
                 record = GroupRecord::decode(revised.encoded().into()).unwrap();
 
-                assert!(record.size() <= MAX_BYTES + 4 && record.rows().is_sorted());
-                assert!(overflow.keys().all(|key| record.overflow().contains(&&key[..])));
+                assert!(record.size() <= MAX_BYTES + MAX_CEILINGS_BYTES + 9 && record.rows().is_sorted());
+                assert!(overflow.keys().all(|key| record.may_overflow(key)));
+                spared += keys
+                    .iter()
+                    .filter(|key| record.overflow().contains(&&key[..]) && !record.may_overflow(key))
+                    .count();
+                let range = &rng.choice(&keys).unwrap()[..]..&rng.choice(&keys).unwrap()[..];
+                assert!(
+                    record.may_overflow_in(&range) || !overflow.keys().any(|key| range.contains(&&key[..]))
+                );
                 let mut found = Vec::from_iter(overflow.clone());
                 found.extend(record.rows().map(|(key, value)| (key.to_vec(), value.to_vec())));
                 found.sort();
                 assert_eq!(found, Vec::from_iter(all.clone()));
             }
         }
+        assert!(spared > 10_000, "{spared}");
     }
 }

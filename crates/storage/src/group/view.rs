@@ -250,7 +250,7 @@ impl View {
         stored: impl FnOnce(&dyn Fn() -> Result<Row>) -> Result<Option<Bytes>>,
     ) -> Result<Option<Bytes>> {
         let Overflow { changed, tables } = match (self.record.get(key), &self.overflow) {
-            (None, Some(overflow)) if self.record.overflow().contains(&key) => overflow,
+            (None, Some(overflow)) if self.record.may_overflow(key) => overflow,
             (row, _) => return Ok(row),
         };
         for rows in changed {
@@ -260,12 +260,7 @@ impl View {
                 None => {}
             }
         }
-        stored(&|| {
-            // A value that is stored without a seal must not pass for a missing one.
-            let copy = |sealed: &[u8]| Row::copied(key, if sealed.is_empty() { &[0] } else { sealed });
-            let found = tables.within(self.reach).get(Family::Rows, &self.key(key), copy)?;
-            Ok(found.unwrap_or_else(|| Row::copied(key, &[])))
-        })
+        stored(&|| tables.within(self.reach).row(self.group, self.record.state.generation, key))
     }
 
     fn key(&self, row: &[u8]) -> Vec<u8> {
@@ -339,7 +334,9 @@ impl View {
         let span = self.record.overflow();
         let range = range.start.max(span.start)..range.end.min(span.end);
         match &self.overflow {
-            Some(Overflow { changed, tables }) if !range.is_empty() => {
+            Some(Overflow { changed, tables })
+                if !range.is_empty() && self.record.may_overflow_in(&range) =>
+            {
                 let is_broken = Cell::new(false);
                 let mut visit = |key: &[u8], sealed: &[u8]| match seal::open(key, sealed) {
                     Some(value) if !is_broken.get() => visit(key, value),

@@ -258,6 +258,7 @@ impl Maintenance {
         }
         self.rounds += 1;
         let records: u64 = parts.memories().map(|memory| memory.cached_bytes()).sum();
+        let records = records + parts.engine.rows.bytes();
         self.blocks
             .set_capacity(self.cache_bytes.saturating_sub(records as usize).max(tuning::MIN_BLOCK_BYTES));
         let is_trimming = self.trim_log()?;

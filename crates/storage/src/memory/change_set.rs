@@ -22,6 +22,8 @@ pub struct GroupChanges {
     pub rows: [ChangedRows; 2],
     /// How long making these changes took.
     pub work: Duration,
+    /// Whether clients are using the group, so that its rows are worth caching.
+    pub is_in_use: bool,
 }
 
 /// One shard's changes.

@@ -115,6 +115,11 @@ impl ChangedRows {
         !self.is_spoiled && self.chain().flatten().all(Row::is_sound)
     }
 
+    /// Checks only the keys.
+    pub fn has_sound_keys(&self) -> bool {
+        !self.is_spoiled && self.chain().flatten().all(Row::has_sound_key)
+    }
+
     /// The newest change of a row, if it has any.
     pub fn get(&self, key: &[u8]) -> Result<Option<&Row>> {
         self.runs()?.find_map(|run| row::find(run, key).transpose()).transpose()

@@ -100,7 +100,7 @@ pub struct Memory {
 }
 
 impl Memory {
-    /// Group records may take half of `cache_bytes`, and listings a quarter. What they leave is for RocksDB's blocks.
+    /// Group records may take half of `cache_bytes`, and listings a quarter. What they leave is for rows and for RocksDB's blocks.
     pub fn new(
         shards: u16,
         tables: Arc<Tables>,
