@@ -15,6 +15,8 @@ const MICROS_PER_SECOND: f64 = 1e6;
 /// The part of the time that one project may spend on each kind of large write, on a node that others use too.
 /// It does not grow with the cores, because votes wait for the disk however many cores are idle.
 const SHARE_OF_DISK: f64 = 0.25;
+/// What a project that has written nothing large lately may write at once: a message of 25 MB, and a little more.
+const BULK_BURST_MICROS: u64 = 5_500_000;
 
 /// What a client's call holds while it is in progress, beyond its request and what its connection is charged. A read
 /// takes 14.5 kB in all once the router is asking several regions.
@@ -282,7 +284,10 @@ impl Class {
                 ..open
             },
             Class::LargeCall => at_once(bytes(settings.max_request_bytes)),
-            Class::BulkWrite => Rules { quota: share_of_disk, max_waiting: bytes(64 * MIB), ..open },
+            Class::BulkWrite => {
+                let quota = Some(Quota::of_disk(SHARE_OF_DISK * MICROS_PER_SECOND, BULK_BURST_MICROS));
+                Rules { quota, max_waiting: bytes(64 * MIB), ..open }
+            }
             Class::LargeRoute => large_commit(millis(3500)),
             // A longer wait would make the router try another region as well.
             Class::LargeCommit => large_commit(millis(700)),

@@ -126,6 +126,12 @@ class ReopenedFile : public FSRandomAccessFile {
                 IODebugContext* debug) const override {
     OpenFiles::File file;
     IOStatus status = Open(&file);
+    // Collecting garbage reads a blob file's values one by one, in order. RocksDB's own reading ahead would fail at a
+    // bad block that holds only garbage, and the kernel's does not.
+    if (status.ok() && options.io_activity == Env::IOActivity::kCompaction && path_.ends_with(".blob") &&
+        read_ahead_.exchange(offset / kReadAhead) != offset / kReadAhead) {
+      file->Prefetch(offset, kReadAhead - offset % kReadAhead, options, debug).PermitUncheckedError();
+    }
     return status.ok() ? file->Read(offset, length, options, result, scratch, debug) : status;
   }
 
@@ -149,6 +155,10 @@ class ReopenedFile : public FSRandomAccessFile {
   IOStatus GetFileSize(uint64_t* size) override { return system_.GetFileSize(path_, IOOptions(), size, nullptr); }
 
  private:
+  static constexpr uint64_t kReadAhead = 256 << 10;
+
+  // The last piece of that size that has been asked for.
+  mutable std::atomic<uint64_t> read_ahead_ = UINT64_MAX;
   FileSystem& system_;
   OpenFiles& open_;
   std::string path_;

@@ -37,6 +37,7 @@ unsafe extern "C" {
     fn quorate_check_cache(holder: *mut rocksdb_options_t);
     fn quorate_use_cache(family: *mut rocksdb_options_t, holder: *const rocksdb_options_t);
     fn quorate_guard_files(options: *mut rocksdb_options_t);
+    fn quorate_let_compactions_give_way(options: *mut rocksdb_options_t);
     fn quorate_table_may_hold(path: Bytes, prefix: Bytes) -> bool;
     fn quorate_drop_cached_blocks(db: *mut rocksdb_t);
     fn quorate_list_blob_files(db: *mut rocksdb_t, numbers: *mut c_void);
@@ -94,6 +95,12 @@ pub fn guard_compactions(database: &mut Options, watcher: Arc<dyn Watcher>) {
 pub fn guard_files(database: &mut Options) {
     // SAFETY: the options are borrowed exclusively.
     unsafe { quorate_guard_files(database.as_raw_ptr()) }
+}
+
+/// Lowers the priority of the threads that compact, so that they take little of a core that others want.
+pub fn let_compactions_give_way(database: &mut Options) {
+    // SAFETY: the options are borrowed exclusively.
+    unsafe { quorate_let_compactions_give_way(database.as_raw_ptr()) }
 }
 
 /// Whether a table may have any key with this prefix, even a deletion. It asks only the table's filter, which takes

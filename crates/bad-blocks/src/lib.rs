@@ -21,7 +21,7 @@ use std::path::Path;
 pub use blob_file::{BlobDamage, verify_blob_file};
 pub use bridge::{
     CheckedCache, blob_files, drop_cached_blocks, guard_compactions, guard_files, guard_tables,
-    rewrite_table, table_may_hold,
+    let_compactions_give_way, rewrite_table, table_may_hold,
 };
 
 /// How the failure of a compaction begins, if it has failed because a [`Watcher`] refused a gap.

@@ -18,6 +18,8 @@ const MIB: usize = 1 << 20;
 pub const MIN_BLOCK_BYTES: usize = 4 * MIB;
 /// With this many tables in level 0 of any family, checkpoints wait for compaction.
 pub const LEVEL_0_SLOWDOWN: i32 = 32;
+/// Each checkpoint has groups from all over, so compacting even a few tables rewrites the whole next level. So many are awaited.
+const LEVEL_0_TABLES: u64 = 8;
 
 /// How a store is opened.
 #[derive(Clone, Debug)]
@@ -109,6 +111,7 @@ impl Tuning {
         let mut options = options
             .get_options_from_string("max_manifest_space_amp_pct=0;avoid_flush_during_shutdown=true")?;
         quorate_bad_blocks::guard_compactions(&mut options, self.findings.clone());
+        quorate_bad_blocks::let_compactions_give_way(&mut options);
         quorate_bad_blocks::guard_files(&mut options);
         Ok(options)
     }
@@ -129,19 +132,24 @@ impl Tuning {
         // Level 0 alone decides that. Refilling a store of terabytes would pass RocksDB's own limits of 64 and 256 GiB.
         options.set_soft_pending_compaction_bytes_limit(0);
         options.set_hard_pending_compaction_bytes_limit(0);
+        // RocksDB's own limits on what waits for compaction are 64 and 256 GiB, which one refill of a large disk exceeds.
+        options.set_soft_pending_compaction_bytes_limit(1 << 40);
+        options.set_hard_pending_compaction_bytes_limit(2 << 40);
+        // Each level that a row passes rewrites it about half this many times. A higher figure saves only a little space.
+        options.set_max_bytes_for_level_multiplier(5.0);
         options.set_target_file_size_base(self.buffer as u64);
         options.set_max_bytes_for_level_base(4 * self.buffer as u64);
         match family {
             Family::Meta => options.set_write_buffer_size(self.buffer / 2),
             Family::Groups => {
                 options.set_write_buffer_size(self.buffer / 2);
+                options.set_level_zero_file_num_compaction_trigger(LEVEL_0_TABLES as i32);
                 // Ids are random and values tiny, so there is little to gain, and scans would pay.
                 options.set_compression_type(DBCompressionType::None);
                 filter(&mut options, &mut table);
             }
             Family::Records => {
-                // Each checkpoint has records from all over, so compacting even a few rewrites the whole next level.
-                options.set_level_zero_file_num_compaction_trigger(8);
+                options.set_level_zero_file_num_compaction_trigger(LEVEL_0_TABLES as i32);
                 options.set_write_buffer_size(self.buffer);
                 // The filter can then tell which groups a table with a bad block has.
                 options.set_prefix_extractor(SliceTransform::create_fixed_prefix(GROUP_LEN));
@@ -216,9 +224,9 @@ pub fn changing(space: &Space, cache_bytes: usize) -> Settings {
     // reference. References are small, so upper levels of the usual size would hide gigabytes.
     // They may grow with the data, though, and are then rewritten less often.
     let (buffer, live) = (buffer(cache_bytes) as u64, space.sizes.live);
-    let usual = (live / 64).next_power_of_two().clamp(buffer / 2, 4 * buffer);
-    let upper = if space.is_churning() { buffer / 6 } else { usual };
-    let first_level_files = if upper >= buffer { 4 } else { 2 };
+    let first_level_files =
+        if space.is_churning() { 2 } else { (live / (4 * buffer)).clamp(2, LEVEL_0_TABLES) };
+    let upper = if space.is_churning() { buffer / 6 } else { first_level_files * buffer / 4 };
     // Each compaction copies what it meets of this share of the blob files, and needs the room for both copies.
     // It does so whether or not they hold garbage, so all but a tiny store do it only when there is some.
     let collected = match space.is_churning() {
