@@ -231,6 +231,9 @@ fn a_power_cut_while_a_bad_block_is_given_up_never_brings_old_rows_back() {
         let sound = used.run(0, Fault::None, &mut random).ended().after_power_cut(None);
         let mut files = sound.disk.paths();
         files.retain(|(path, _)| path.extension().is_some_and(|it| it == extension));
+        // The cut leaves nothing of a file that a compaction had only begun.
+        files.retain(|&(_, file)| sound.disk.contents(file).is_some_and(|bytes| !bytes.is_empty()));
+        assert!(!files.is_empty(), "the workload has left no {extension} file");
         // Most flips are harmless, or cost the whole store.
         let spoil = |_| {
             let (_, file) = files[random.usize(..files.len())];
