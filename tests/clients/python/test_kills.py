@@ -18,7 +18,7 @@ from google.cloud import datastore
 
 CLIENTS, CACHE = Path(__file__).parents[1], Path(os.environ["QUORATE_CACHE"])
 DEMO = Path(os.environ["QUORATE_DEMO"])
-KILLS, CALLERS = int(os.environ.get("KILLS", 3)), 8
+KILLS, CALLERS = int(os.environ.get("KILLS", "3")), 8
 PROGRAMS = {
     "go": [CACHE / "put"],
     "java": ["java", "-cp", (CACHE / "classpath").read_text(), CLIENTS / "java/Put.java"],
