@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AcceptorState, Account, Ballot, Choice, ClockName, Cursor, Digest, Entry, Fork, GroupId, Handover, Head,
-    Holder, Instant, Landmark, LogDigest, MAX_REGIONS, NodeId, Page, PerRegion, Provenance, Quorum,
+    Holder, Instant, Landmark, LogDigest, MAX_REGIONS, NodeId, Origin, Page, PerRegion, Provenance, Quorum,
     RegionSet, ReplicaStatus, Salvage, Seq, Shard, Slot, SlotDigest, Stop, Stored, Table, Txn, TxnId, Vote,
 };
 
@@ -277,6 +277,10 @@ pub enum GroupMessage {
     /// Asks for a vote on an entry too large for the stream. When the leader asked, it knew the log to be
     /// decided up to `decided`.
     Accept { slot: Slot, ballot: Ballot, decided: Slot, entry: Entry },
+    /// Asks for a vote on an entry whose only transaction the listener has forwarded. `awaited` is as in `Vote`.
+    AcceptForwarded { slot: Slot, ballot: Ballot, decided: Slot, entry: Forwarded, awaited: RegionSet },
+    /// Answers `AcceptForwarded`: the sender no longer has that transaction, and needs the whole entry.
+    AskAgain { slot: Slot, ballot: Ballot },
     /// Declines a Prepare or a request for a vote, because the sender has promised this higher ballot.
     Refuse { promise: Ballot },
     /// The sender has every slot up to this one, and votes there no more.
@@ -315,6 +319,17 @@ pub enum GroupMessage {
     AskTestimony { slot: Slot },
     /// Answers `AskTestimony`: the sender's copy is being repaired or fetched, so it has none to give for now.
     Abstain,
+}
+
+/// An entry that changes no lease regions, and has only the transaction of one `Forward`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Forwarded {
+    /// The transaction's id.
+    pub id: TxnId,
+    /// The serial of that `Forward`.
+    pub serial: u32,
+    /// The entry's origin.
+    pub origin: Origin,
 }
 
 /// What a replica's copy of a group is after one slot, and what that is worth as evidence.
@@ -394,6 +409,7 @@ impl GroupMessage {
             Prepare { .. }
                 | Vote { entry: Some(_), .. }
                 | Accept { .. }
+                | GroupMessage::AcceptForwarded { .. }
                 | Forward { .. }
                 | Fill { .. }
                 | AskTestimony { .. }

@@ -176,6 +176,8 @@ events! {
     Shed "shed",
     Swamped "message_dropped_while_swamped",
     Forwarded "forwarded",
+    ForwardNamed "forward_not_sent_back",
+    ForwardForgotten "named_forward_was_gone",
     Relayed "relayed",
     Resent "transaction_resent",
     Campaign "prepare",

@@ -26,6 +26,8 @@ rules! {
     PromiseCoversUnreleased,
     /// A promise counts only once the candidate has the entry of every vote that it names.
     PromiseWaitsForEntries,
+    /// A replica votes for a transaction that a request only names if it still has the very copy that it forwarded.
+    NamedCopyIsTheForwardedOne,
     /// A campaign forgets only the votes that are further beyond an empty slot than anybody may propose.
     KeepVotesWithinReach,
     /// A request gets no vote if its slot is out of reach of what it says to be decided.

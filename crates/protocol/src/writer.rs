@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use crate::rules::Rule;
 use crate::{
-    Ballot, Batch, Entry, GroupId, Instant, Lane, ListGroups, Message, NodeId, Record, RegionSet, Seq, Shard,
-    Slot, Stamp,
+    Ballot, Batch, Entry, Forwarded, GroupId, Instant, Lane, ListGroups, Message, NodeId, Record, RegionSet,
+    Seq, Shard, Slot, Stamp,
 };
 
 /// Something that may happen only once all earlier writes are durable.
@@ -41,6 +41,8 @@ pub(crate) struct OwnVote {
     pub cast: Instant,
     /// If this replica leads: the entry, and the replicas whose votes it asks for.
     pub request: Option<(Entry, RegionSet)>,
+    /// The one among those that need not be sent the entry.
+    pub forwarder: Option<Box<(NodeId, Forwarded)>>,
 }
 
 #[derive(Clone, Debug)]

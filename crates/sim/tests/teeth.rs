@@ -22,6 +22,7 @@ fn witness(rule: Rule) -> (&'static str, Option<&'static str>) {
         PromiseWaitsForEntries => {
             ("basics/a_promise_names_large_entries_without_carrying_them", Some("agreement"))
         }
+        NamedCopyIsTheForwardedOne => ("basics/a_forwarded_transaction_is_not_sent_back", Some("agreement")),
         // The script shows only that a vote is forgotten. Random runs find the disagreement that can follow.
         KeepVotesWithinReach => ("basics/a_vote_far_beyond_the_log_is_reached_in_steps", None),
         // Without it the votes are cast, but nobody counts them.

@@ -103,7 +103,9 @@ impl Group {
     /// Casts a vote, or repeats one. A leader's vote asks the replicas in `asking` for theirs.
     pub(super) fn vote(&mut self, cx: &mut Cx, vote: Vote, decided: Slot, asking: Option<RegionSet>) {
         assert!(vote.ballot >= self.state.acceptor.promise, "a vote must keep the promise");
+        let is_new = self.learner.own_ballot(vote.slot) != Some(vote.ballot);
         let own = OwnVote {
+            forwarder: asking.filter(|_| is_new).and_then(|_| self.forwarder_of(&vote.entry)).map(Box::new),
             group: self.id,
             slot: vote.slot,
             ballot: vote.ballot,
@@ -112,7 +114,7 @@ impl Group {
             request: asking.map(|regions| (vote.entry.clone(), regions)),
         };
         self.copy.forecasts.note_vote(vote.slot, vote.ballot);
-        if self.learner.own_ballot(vote.slot) != Some(vote.ballot) {
+        if is_new {
             self.promise(vote.ballot);
             self.record_vote(cx, vote);
             self.save_acceptor_state(cx);

@@ -5,6 +5,7 @@ mod catch_up;
 mod compare;
 mod copy;
 mod fence;
+mod forwarded;
 mod give_way;
 mod heir;
 mod learner;
@@ -407,6 +408,11 @@ impl Group {
                 self.awaited = cx.quorum().all();
                 self.on_accept(cx, peer, Vote { slot, ballot, entry }, decided)
             }
+            GroupMessage::AcceptForwarded { slot, ballot, decided, entry, awaited } => {
+                self.awaited = self.awaited.union(awaited);
+                self.on_accept_forwarded(cx, peer, slot, ballot, decided, entry)
+            }
+            GroupMessage::AskAgain { slot, ballot } => self.on_ask_again(cx, peer, slot, ballot),
             GroupMessage::Refuse { promise } => self.hear_ballot(cx, promise),
             GroupMessage::Decided { slot } => self.hear_decided(peer, slot),
             // Script: clocks/a_forward_from_before_a_standstill_is_dropped

@@ -386,7 +386,7 @@ impl Group {
     }
 
     /// The last slot that this leader knows to be decided. Each of its requests says so.
-    fn known_decided(&self) -> Slot {
+    pub(super) fn known_decided(&self) -> Slot {
         self.learner.released.applied.max(self.decided().applied).max(self.proposer.inherited.applied)
     }
 

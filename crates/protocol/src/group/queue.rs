@@ -56,6 +56,8 @@ struct Pending {
     /// A random number that tells a refusal of this copy from a late refusal of an earlier copy, which has
     /// been given up.
     serial: u32,
+    /// Who has brought this very copy.
+    source: Requester,
     /// From then on it must get no slot.
     deadline: Instant,
     /// When it is given up. A client's transaction stays beyond a short deadline, so that a group which gets nowhere
@@ -99,6 +101,19 @@ impl Queue {
             && self.reviewed.is_some_and(|(reviewed, route)| {
                 reviewed == leader && matches!(route, Route::Propose | Route::Via(_))
             })
+    }
+
+    /// The peer that has forwarded this very copy, and the serial that it gave it.
+    pub fn source_of(&self, txn: &Txn) -> Option<(NodeId, u32)> {
+        let pending = self.pending.get(&txn.id).filter(|pending| pending.txn == *txn)?;
+        if let Requester::Peer(peer, serial) = pending.source { Some((peer, serial)) } else { None }
+    }
+
+    /// The copy that has been forwarded with that serial. Another with the same id may differ, as a cancellation does.
+    pub fn copy(&self, id: TxnId, serial: u32) -> Option<&Txn> {
+        let is_that =
+            |pending: &&Pending| pending.serial == serial || Rule::NamedCopyIsTheForwardedOne.is_off();
+        Some(&self.pending.get(&id).map(Box::as_ref).filter(is_that)?.txn)
     }
 
     pub fn seen_in_log(&mut self, slot: Slot, ballot: Ballot, entry: &Entry) {
@@ -193,6 +208,7 @@ impl Group {
             } else if pending.is_too_late(cx.now()) {
                 queue.bytes = queue.bytes - pending.txn.body.len() + txn.body.len();
                 (pending.txn, pending.deadline, pending.copies) = (txn, deadline, pending.copies + 1);
+                (pending.serial, pending.source) = (cx.env.random.draw() as u32, requester);
                 pending.sent = None;
                 queue.unsent.push_back(pending.txn.id);
             }
@@ -210,7 +226,16 @@ impl Group {
             let (requesters, serial) = (smallvec![requester], cx.env.random.draw() as u32);
             queue.pending.insert(
                 txn.id,
-                Box::new(Pending { txn, requesters, serial, deadline, expires, copies: 0, sent: None }),
+                Box::new(Pending {
+                    txn,
+                    requesters,
+                    serial,
+                    source: requester,
+                    deadline,
+                    expires,
+                    copies: 0,
+                    sent: None,
+                }),
             );
         }
     }

@@ -145,7 +145,9 @@ impl Host {
 
     /// The nodes of other regions that this one needs links to.
     pub fn peers(&self) -> BTreeSet<NodeId> {
-        self.replicas.values().flat_map(|replica| replica.contacts(self.env.me)).collect()
+        let mut peers = BTreeSet::new();
+        self.replicas.values().for_each(|replica| peers.extend(replica.contacts(self.env.me)));
+        peers
     }
 
     /// Reports that a session with `peer` has begun. Nothing that was output before this call may be sent in

@@ -12,7 +12,7 @@ impl Host {
     /// Puts a durable vote in the stream. It reports the grants as they are now, because a pong may have left
     /// since the vote was cast.
     pub(super) fn send_vote(&mut self, vote: OwnVote) {
-        let OwnVote { group, slot, ballot, decided, cast, ref request } = vote;
+        let OwnVote { group, slot, ballot, decided, cast, ref request, ref forwarder } = vote;
         let env = &mut self.env;
         let replica = self.replicas.get_mut(group.shard(env.settings.shards));
         let Some(replica) = replica.filter(|replica| replica.is_good()) else { return };
@@ -26,6 +26,12 @@ impl Host {
                 .as_ref()
                 .filter(|(_, regions)| regions.contains(peer.region))
                 .map(|(entry, _)| entry.clone());
+            if let Some(&(_, named)) = forwarder.as_deref().filter(|it| it.0 == peer) {
+                env.count(Event::ForwardNamed);
+                entry = None;
+                let accept = GroupMessage::AcceptForwarded { slot, ballot, decided, entry: named, awaited };
+                env.send(peer, Message::Group(group, accept));
+            }
             if let Some(entry) = entry.take_if(|entry| env.lane_for(entry.size()) == Lane::Bulk) {
                 env.count(Event::LargeEntry);
                 let accept = GroupMessage::Accept { slot, ballot, decided, entry };
