@@ -145,10 +145,32 @@ func (v *View) noteLookup(cells []string, reply *pb.LookupResponse) error {
 // Query runs scan through all its batches, and records it with its rows.
 func (v *View) Query(scan history.Scan) history.Answer {
 	v.Op.How += ", query"
+	return v.run(scan, keyFilter(pb.PropertyFilter_HAS_ANCESTOR, v.Op.Group))
+}
+
+// QueryGlobally does the same without an ancestor: over the range of the group's keys, or if wide, over the later
+// groups too. Their items put this group's into different batches, and are checked but not recorded.
+func (v *View) QueryGlobally(scan history.Scan, wide bool) history.Answer {
+	v.Op.How += ", query without an ancestor"
+	v.Op.Global = true
+	from := keyFilter(pb.PropertyFilter_GREATER_THAN_OR_EQUAL, v.Op.Group)
+	if wide {
+		scan.Limit = 0
+		return v.run(scan, from)
+	}
+	return v.run(scan, from, keyFilter(pb.PropertyFilter_LESS_THAN, v.Op.Group+" "))
+}
+
+func keyFilter(op pb.PropertyFilter_Operator, group string) *pb.Filter {
+	return filter("__key__", op, &pb.Value{ValueType: &pb.Value_KeyValue{KeyValue: GroupKey(group)}})
+}
+
+func (v *View) run(scan history.Scan, keys ...*pb.Filter) history.Answer {
+	isWide := v.Op.Global && len(keys) == 1
 	request := &pb.RunQueryRequest{
 		ProjectId:   Project(v.Op.Group),
 		PartitionId: &pb.PartitionId{ProjectId: Project(v.Op.Group)},
-		QueryType:   &pb.RunQueryRequest_Query{Query: query(v.Op.Group, scan)},
+		QueryType:   &pb.RunQueryRequest_Query{Query: query(keys, scan)},
 	}
 	return v.Node.Call(v.Timeout, func(ctx context.Context, api pb.DatastoreClient) error {
 		for rest := request.GetQuery(); rest != nil; {
@@ -161,11 +183,17 @@ func (v *View) Query(scan history.Scan) history.Answer {
 				return err
 			}
 			for _, result := range reply.GetBatch().GetEntityResults() {
-				row, err := decode(v.Op.Group, result.GetEntity())
+				group := v.Op.Group
+				if path := result.GetEntity().GetKey().GetPath(); isWide && len(path) > 0 {
+					group = max(group, path[0].GetName())
+				}
+				row, err := decode(group, result.GetEntity())
 				if err != nil {
 					return err
 				}
-				scan.Rows = append(scan.Rows, row)
+				if group == v.Op.Group {
+					scan.Rows = append(scan.Rows, row)
+				}
 			}
 			rest = Rest(rest, reply.GetBatch())
 		}
@@ -188,10 +216,7 @@ func Rest(query *pb.Query, batch *pb.QueryResultBatch) *pb.Query {
 	return rest
 }
 
-func query(group string, scan history.Scan) *pb.Query {
-	filters := []*pb.Filter{
-		filter("__key__", pb.PropertyFilter_HAS_ANCESTOR, &pb.Value{ValueType: &pb.Value_KeyValue{KeyValue: GroupKey(group)}}),
-	}
+func query(filters []*pb.Filter, scan history.Scan) *pb.Query {
 	if scan.Colour != 0 {
 		filters = append(filters, filter(colourProperty, pb.PropertyFilter_EQUAL, integer(scan.Colour)))
 	}

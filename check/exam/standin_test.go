@@ -206,7 +206,8 @@ func (v version) run(query *pb.Query) []*pb.Entity {
 		matches := v[name].Key.Path[1].Kind == query.Kind[0].Name
 		for _, filter := range query.Filter.GetCompositeFilter().Filters[1:] {
 			equality := filter.GetPropertyFilter()
-			matches = matches && proto.Equal(v[name].Properties[equality.Property.Name], equality.Value)
+			// The keys of a query without an ancestor begin with the group that its client records.
+			matches = matches && (equality.Property.Name == "__key__" || proto.Equal(v[name].Properties[equality.Property.Name], equality.Value))
 		}
 		if matches {
 			rows = append(rows, v[name])

@@ -67,6 +67,8 @@ type Op struct {
 	Library string `json:"library,omitempty"`
 	// ForWrite marks what a read-write transaction has read, or the condition of a write.
 	ForWrite bool `json:"for_write,omitempty"`
+	// Global marks a query without an ancestor, which keeps no failed write from applying later.
+	Global bool `json:"global,omitempty"`
 	// Result describes what a probe returned. It is for people, not for the judge.
 	Result string `json:"result,omitempty"`
 	// ID is set in a logged group, where every write also appends its ID to one

@@ -16,6 +16,9 @@ const (
 	LongTimeout = 7 * time.Second
 )
 
+// globalShare is the part of the reads that have no ancestor. Each may look at every group.
+const globalShare = 0.01
+
 // action is what one client does next, to one group.
 type action struct {
 	load   *Load
@@ -78,6 +81,14 @@ func (a action) finish(view *client.View, answer history.Answer) bool {
 
 func (a action) read() {
 	switch draw := a.random.Float64(); {
+	case draw < globalShare:
+		mode := client.Strong
+		if a.group.class.logged && a.chance(0.15) {
+			mode = client.Eventual
+		}
+		view := a.view(a.node(0.7), mode)
+		view.Timeout = LongTimeout
+		a.finish(view, view.QueryGlobally(a.someScan(), a.chance(0.1)))
 	case draw < 0.15 && a.group.class.logged:
 		view := a.view(a.node(0.7), client.Eventual)
 		a.finish(view, a.readSomething(view, len(items)))
@@ -103,17 +114,21 @@ func (a action) rollBack(node *client.Node, transaction []byte, timeout time.Dur
 func (a action) readSomething(view *client.View, most int) history.Answer {
 	switch draw := a.random.Float64(); {
 	case draw < 0.25:
-		return view.Query(history.Scan{
-			Colour: a.random.Int64N(history.Colours + 1),
-			Order:  pick(a.random, []history.Order{history.ByKey, history.Ascending, history.Descending}),
-			Limit:  a.random.IntN(4),
-		})
+		return view.Query(a.someScan())
 	case draw < 0.26 && view.Transaction == nil:
 		return view.Lookup(a.group.allCells())
 	case draw < 0.35:
 		return view.Lookup(append(someItems(a.random, most), tally))
 	}
 	return view.Lookup(someItems(a.random, most))
+}
+
+func (a action) someScan() history.Scan {
+	return history.Scan{
+		Colour: a.random.Int64N(history.Colours + 1),
+		Order:  pick(a.random, []history.Order{history.ByKey, history.Ascending, history.Descending}),
+		Limit:  a.random.IntN(4),
+	}
 }
 
 // readInTransaction makes up to three calls, sometimes with time for others to
