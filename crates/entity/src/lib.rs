@@ -84,7 +84,7 @@ pub use layout::{
 };
 pub use limits::MAX_ENCODED_ENTITY_BYTES;
 pub use meter::{Meter, Signal, Stopped};
-pub use query::{Continuation, CursorNote, Habits, Overlap, global};
+pub use query::{Continuation, CursorNote, Explain, Habits, Overlap, global, with_metrics};
 pub use read::{Read, Reply, Unanswered, read, read_metered};
 pub use read_set::ReadSet;
 pub use restored::{founding_head, version_of};

@@ -17,7 +17,7 @@ use crate::message::{Key, Partition};
 use crate::meter::{Meter, Stopped};
 use crate::ordered::Edge;
 use crate::query::{
-    Aggregation, Continuation, CursorNote, Extent, Habits, Listing, Overlap, Query, Searcher, Sequel,
+    Aggregation, Continuation, CursorNote, Explain, Extent, Habits, Listing, Overlap, Query, Searcher, Sequel,
 };
 use crate::scan::ScanGroupsRequest;
 use crate::{Index, IndexRequest, Invalid, ReadSet, Rows, Scope, codec, layout, pb};
@@ -136,6 +136,19 @@ impl Read {
         let (group, aggregation) =
             Aggregation::parse(scope, partition.map(Partition::from), Extent::Group, query)?;
         Ok(Read::of(scope, group, Request::Aggregation(Box::new(aggregation))))
+    }
+
+    /// Makes a query or an aggregation that has just been checked explain itself.
+    #[must_use]
+    pub fn explaining(mut self, explain: Explain) -> Read {
+        self.checksum ^= codec::checksum(&self.request);
+        match Arc::get_mut(&mut self.request).expect("nobody shares a new read") {
+            Request::Listing(listing) => listing.explain = Some(explain),
+            Request::Aggregation(aggregation) => aggregation.over.explain = Some(explain),
+            Request::Lookup(..) | Request::Scan(_) => {}
+        }
+        self.checksum ^= codec::checksum(&self.request);
+        self
     }
 
     /// Checks a scan, and returns what it reads of a group. That group is named with [`Read::for_group`].
@@ -283,8 +296,8 @@ impl Read {
         match &*self.request {
             _ if self.options.observing || self.continuation().is_some() => None,
             Request::Lookup(..) | Request::Scan(_) => None,
-            Request::Listing(listing) => Some((&listing.query, true)),
-            Request::Aggregation(aggregation) => Some((&aggregation.over.query, false)),
+            Request::Listing(listing) => listing.explain.is_none().then_some((&listing.query, true)),
+            Request::Aggregation(it) => it.over.explain.is_none().then_some((&it.over.query, false)),
         }
     }
 
@@ -483,12 +496,12 @@ fn answer<R: Rows>(rows: &R, applied: Slot, read: &Read, meter: &Meter) -> Resul
             Reply { body: body.into(), ..Reply::default() }
         }
         Request::Listing(listing) => {
-            search(rows, applied, meter, &mut observed, listing, |searcher, version| {
+            search(rows, applied, meter, &mut observed, listing, false, |searcher, version| {
                 listing.answer(searcher, version, &read.options.sequel)
             })?
         }
         Request::Aggregation(aggregation) => {
-            search(rows, applied, meter, &mut observed, &aggregation.over, |searcher, _| {
+            search(rows, applied, meter, &mut observed, &aggregation.over, true, |searcher, _| {
                 let (body, stopped) = aggregation.run(searcher)?;
                 Ok((Reply { body, ..Reply::default() }, stopped))
             })?
@@ -505,12 +518,17 @@ fn search<R: Rows>(
     meter: &Meter,
     observed: &mut Option<ReadSet>,
     listing: &Listing,
+    is_aggregation: bool,
     run: impl FnOnce(&mut Searcher<R>, u64) -> Result<(Reply, Option<Edge>), R::Error>,
 ) -> Result<Reply, R::Error> {
     let head = HeadSummary::load(rows)?;
     let mut searcher = Searcher::new(rows, &head.indexes, meter);
+    searcher.explain = listing.explain;
     let (reply, stopped) = run(&mut searcher, head.version)?;
-    if let Some(observed) = observed.as_mut().filter(|_| meter.stopped().is_none()) {
+    let reply = searcher.figures.explain(listing.explain, is_aggregation, reply);
+    if let Some(observed) =
+        observed.as_mut().filter(|_| meter.stopped().is_none() && listing.explain != Some(Explain::Plan))
+    {
         observed.add_query(&mut searcher, listing.query.read_up_to(stopped), applied)?;
     }
     Ok(Reply { wish: searcher.wish, ..reply })

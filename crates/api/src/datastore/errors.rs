@@ -137,10 +137,6 @@ pub fn gql() -> Status {
     Status::invalid_argument("the request has GQL among many repeated fields. Encode each field once.")
 }
 
-pub fn explain() -> Status {
-    Status::unimplemented("query explain is not supported yet. Run the query without explain_options.")
-}
-
 /// The node's own account of a failure, followed by `advice`.
 pub fn failed(error: Error, advice: &str) -> Status {
     let code = match error {

@@ -18,9 +18,13 @@ pub fn action(
     in_group: Result<(GroupId, Read), Invalid>,
     global: impl FnOnce() -> Result<GlobalQuery, Invalid>,
     options: Option<pb::ReadOptions>,
+    explain: Option<pb::ExplainOptions>,
 ) -> Result<Action, Status> {
     let how = match (in_group, options.as_ref().and_then(|options| options.consistency_type.as_ref())) {
-        (Ok(read), _) => return Ok(Action::Read(vec![read], options)),
+        (Ok((group, read)), _) => {
+            let read = explain.into_iter().fold(read, |read, explain| read.explaining(explain.into()));
+            return Ok(Action::Read(vec![(group, read)], options));
+        }
         (Err(why @ Invalid::Argument(_)), _)
         | (Err(why), Some(ConsistencyType::Transaction(_) | ConsistencyType::NewTransaction(_))) => {
             return Err(invalid(why));
@@ -33,7 +37,10 @@ pub fn action(
         (_, Some(&ConsistencyType::ReadConsistency(number))) => consistency(number)?,
         (_, None) => Consistency::Current,
     };
-    Ok(Action::Global(Box::new(global().map_err(invalid)?), how))
+    let query = explain
+        .into_iter()
+        .fold(global().map_err(invalid)?, |query, explain| query.explaining(explain.into()));
+    Ok(Action::Global(Box::new(query), how))
 }
 
 impl Call<'_> {
@@ -42,6 +49,9 @@ impl Call<'_> {
         query: GlobalQuery,
         how: Consistency,
     ) -> Result<Message, Status> {
+        if let Some(plan) = query.plan() {
+            return Ok(splice(&plan.body, None));
+        }
         let reply = self.router.gather(query, how == Consistency::Snapshot, self.deadline).await;
         let reply = reply.map_err(|error| match error {
             Error::SnapshotLost => Status::aborted(

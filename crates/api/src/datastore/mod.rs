@@ -286,7 +286,7 @@ impl Datastore {
     async fn execute(
         self: &Rc<Self>,
         Incoming { method, caller, bytes, tenant, deadline }: Incoming,
-        Prepared { database, handle, action, size, .. }: Prepared,
+        Prepared { database, handle, action, size, is_timed, .. }: Prepared,
         pass: Option<&Pass>,
         permit: Option<Permit>,
     ) -> Result<Message, Status> {
@@ -313,10 +313,12 @@ impl Datastore {
         {
             return answer;
         }
-        match call.caller.errand() {
+        let began = is_timed.then(Instant::now);
+        let reply = match call.caller.errand() {
             Some(errand) => Box::pin(call.run_errand(errand, action, size)).await,
             None => call.answer(action, size).await,
-        }
+        }?;
+        Ok(if let Some(began) = began { read::timed(&reply, began.elapsed()) } else { reply })
     }
 
     /// A call that has no transaction, no token and no permit.

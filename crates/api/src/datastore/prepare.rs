@@ -40,6 +40,8 @@ pub struct Prepared {
     pub size: usize,
     /// As [`Request::is_snapshot_read`] says.
     pub is_snapshot_read: bool,
+    /// Its reply is to say how long it has taken.
+    pub is_timed: bool,
 }
 
 /// What a request asks for.
@@ -154,6 +156,16 @@ fn prepare_encoded(
     // Any call in a read-write transaction may put a cancellation in a log, unless a gateway says what it is to do.
     access_of_step.or(handle.filter(|it| !it.read_only).map(|_| Access::Write)).map_or(Ok(()), check)?;
     let is_snapshot_read = request.is_snapshot_read();
+    let is_timed = matches!(
+        request,
+        Request::RunQuery(pb::RunQueryRequest {
+            explain_options: Some(pb::ExplainOptions { analyze: true }),
+            ..
+        }) | Request::RunAggregationQuery(pb::RunAggregationQueryRequest {
+            explain_options: Some(pb::ExplainOptions { analyze: true }),
+            ..
+        })
+    );
     let mut action = match request {
         Request::Lookup(request) => {
             let reads = Read::parse_lookups(scope, &bulk, request.property_mask).map_err(invalid)?;
@@ -171,7 +183,7 @@ fn prepare_encoded(
     if is_snapshot_read && let Action::Read(reads, _) = &mut action {
         *reads = std::mem::take(reads).into_iter().map(|(group, read)| (group, read.lagging())).collect();
     }
-    Ok(Prepared { database, handle, size: action.size(), action, is_snapshot_read })
+    Ok(Prepared { database, handle, size: action.size(), action, is_snapshot_read, is_timed })
 }
 
 impl Action {
@@ -263,7 +275,6 @@ fn query(
     habits: Habits,
 ) -> Result<Action, Status> {
     let query = match queries {
-        _ if request.explain_options.is_some() => return Err(errors::explain()),
         _ if request.query_type.is_some() => return Err(errors::gql()),
         [query] => query,
         // Several queries are merged into one when the request is decoded and encoded again.
@@ -275,19 +286,24 @@ fn query(
         read,
         || GlobalQuery::parse_query(scope, partition, query, mask, habits),
         request.read_options,
+        request.explain_options,
     )
 }
 
 fn aggregation(scope: Scope, request: pb::RunAggregationQueryRequest) -> Result<Action, Status> {
     let query = match request.query_type {
-        _ if request.explain_options.is_some() => return Err(errors::explain()),
         Some(run_aggregation_query_request::QueryType::AggregationQuery(query)) => query,
         Some(run_aggregation_query_request::QueryType::GqlQuery(_)) => return Err(errors::gql()),
         None => return Err(Status::invalid_argument("the request has no aggregation query.")),
     };
     let partition = request.partition_id.as_ref();
     let read = Read::aggregation(scope, partition, query.clone());
-    global::action(read, || GlobalQuery::aggregation(scope, partition, query), request.read_options)
+    global::action(
+        read,
+        || GlobalQuery::aggregation(scope, partition, query),
+        request.read_options,
+        request.explain_options,
+    )
 }
 
 fn writable(scope: Scope, mut keys: Vec<pb::Key>, complete: bool) -> Result<Vec<pb::Key>, Status> {

@@ -128,6 +128,14 @@ impl Call<'_> {
     }
 }
 
+/// The reply to a query that is analysed, with how long that has taken.
+#[cold]
+pub(super) fn timed(reply: &Message, taken: std::time::Duration) -> Message {
+    let stats = pb::ExecutionStats { execution_duration: taken.try_into().ok(), ..Default::default() };
+    let metrics = pb::ExplainMetrics { plan_summary: None, execution_stats: Some(stats) };
+    splice(&quorate_entity::with_metrics(reply.bytes(), &metrics), None)
+}
+
 /// What a `read_consistency` asks for.
 pub(super) fn consistency(number: i32) -> Result<Consistency, Status> {
     match ReadConsistency::try_from(number) {

@@ -41,9 +41,9 @@ const FRAMING: usize = 256;
 const HEADER_ROOM: usize = 8;
 
 // The field of `RunQueryResponse`, and those of `QueryResultBatch`.
-const BATCH: u32 = 1;
+pub(super) const BATCH: u32 = 1;
 const RESULT_TYPE: u32 = 1;
-const RESULTS: u32 = 2;
+pub(super) const RESULTS: u32 = 2;
 const SKIPPED_CURSOR: u32 = 3;
 const END_CURSOR: u32 = 4;
 const MORE_RESULTS: u32 = 5;
@@ -71,6 +71,8 @@ pub struct Listing {
     pub(super) may_lose_its_end: bool,
     /// The [trailer](super::cursor::split_trailer) of a global query's cursor.
     pub(super) trailer: Vec<u8>,
+    /// What it is to say about itself.
+    pub explain: Option<super::Explain>,
 }
 
 /// Which part of each result a query returns.
@@ -127,6 +129,8 @@ impl Listing {
         let uncounted = self.continuation.as_ref().map_or(0, |rest| rest.past.uncounted);
         let is_export = self.paging == Paging::Open && uncounted >= SHORT_BATCHES;
         let (returned, full) = match self.paging {
+            // A client shows only the last batch's figures.
+            _ if self.explain.is_some() => (Reply::MAX_BYTES, FULL_BATCH),
             _ if self.may_lose_its_end || is_export => (Reply::MAX_BYTES, Reply::MAX_BYTES),
             Paging::Counted => (MAX_RETURNED_IF_COUNTED, FULL_BATCH),
             Paging::Hidden | Paging::Open => (MAX_RETURNED, FULL_BATCH),

@@ -7,6 +7,7 @@
 mod aggregation;
 mod cursor;
 mod exact_sum;
+mod explain;
 mod filter;
 pub mod global;
 mod intersection;
@@ -23,6 +24,7 @@ mod top_results;
 pub use aggregation::Aggregation;
 use compact_str::CompactString;
 pub use cursor::{Continuation, CursorNote, Habits};
+pub use explain::{Explain, Figures, with_metrics};
 pub use listing::Listing;
 pub use parse::Extent;
 pub use probe::{Probe, UNITS_PER_WORK, ValueRange};

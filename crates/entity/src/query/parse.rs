@@ -112,6 +112,7 @@ impl Listing {
                 paging,
                 may_lose_its_end,
                 trailer,
+                explain: None,
             },
         ))
     }

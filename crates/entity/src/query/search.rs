@@ -6,11 +6,11 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 
-use super::Query;
 use super::intersection::intersect;
 use super::matcher::Matcher;
 use super::plan::{ScanTarget, Source};
 use super::top_results::TopResults;
+use super::{Explain, Figures, Query};
 use crate::index::{self, GroupIndex, excerpt};
 use crate::meter::{Meter, cost};
 use crate::ordered::{self, Edge};
@@ -103,6 +103,10 @@ pub struct Searcher<'a, R> {
     heavy_bytes: usize,
     /// What would have spared a long scan, if there was one.
     pub wish: Option<IndexRequest>,
+    /// With [`Explain::Plan`], its searches find nothing.
+    pub explain: Option<Explain>,
+    /// It has the indexes only if the searches are explained.
+    pub figures: Figures,
 }
 
 /// An entity that a scan has come to.
@@ -175,7 +179,16 @@ impl<'a, R: Rows> Search<'a> for Searcher<'a, R> {
 impl<'a, R: Rows> Searcher<'a, R> {
     /// A searcher for a group that has these indexes.
     pub fn new(rows: &'a R, indexes: &'a [GroupIndex], meter: &'a Meter<'a>) -> Self {
-        Searcher { rows, meter, indexes, examined: 0, heavy_bytes: 0, wish: None }
+        Searcher {
+            rows,
+            meter,
+            indexes,
+            examined: 0,
+            heavy_bytes: 0,
+            wish: None,
+            explain: None,
+            figures: Figures::default(),
+        }
     }
 
     fn search(
@@ -196,9 +209,13 @@ impl<'a, R: Rows> Searcher<'a, R> {
         };
         (self.examined, self.heavy_bytes) = (0, 0);
         let sources = query.plan(self.rows, self.indexes, (terms.order, terms.detail), meter)?;
+        if self.explain.is_some() {
+            sources.iter().for_each(|source| self.note_source(source));
+        }
         let is_plain = query.distinct == 0 && !query.is_spread();
         let paused = match &sources[..] {
             [] => None,
+            _ if self.explain == Some(Explain::Plan) => None,
             // Selecting one result at a time makes the scan jump over those that are not distinct.
             _ if query.distinct > 0 && sources.iter().all(|source| source.ordered) => {
                 self.select(query, sources, 1, terms, take)?
@@ -212,6 +229,7 @@ impl<'a, R: Rows> Searcher<'a, R> {
             }
             _ => self.select(query, sources, needs, terms, take)?,
         };
+        self.figures.index_entries += self.examined as u64;
         let is_heavy = terms.detail != Detail::Entities && self.heavy_bytes >= HEAVY_SCAN_BYTES;
         if (is_heavy || self.examined >= LONG_SCAN + 4 * taken) && self.wish.is_none() {
             self.wish = query.ideal_indexes(is_heavy).find_map(|ideal| index::wish_for(self.indexes, ideal));
@@ -386,7 +404,22 @@ impl<'a, R: Rows> Searcher<'a, R> {
         Ok(row)
     }
 
+    fn note_source(&mut self, source: &Source) {
+        if let ScanTarget::Entities { reverse } = source.target {
+            return self.figures.note_scan(reverse);
+        }
+        let ranges = || source.others.iter().chain([&source.range.start]);
+        let is_used =
+            |held: &&GroupIndex| ranges().any(|start| start.starts_with(&layout::index_prefix(held.number)));
+        self.indexes
+            .iter()
+            .filter(is_used)
+            .for_each(|held| self.figures.note_index(held.index.columns.clone(), true));
+    }
+
+    /// Takes note of an entity that has been read.
     fn note_weight(&mut self, entity: &[u8]) {
+        self.figures.entities += 1;
         self.heavy_bytes += if entity.len() > LIGHT_BYTES { entity.len() } else { 0 };
     }
 }

@@ -311,6 +311,56 @@ async fn metadata_lists_the_namespaces_kinds_and_indexed_properties() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn explain_names_the_index_and_counts_what_was_read() {
+    let rig = three_nodes().await;
+    let mail = Mail::at(&rig.nodes[0].endpoint);
+    mail.write((1..=400).map(|id| upsert(&format!("G/{}/K/{id}", 1 + id / 4), &[("rank", int(id))]))).await;
+    let explain = async |query: &pb::Query, analyze| {
+        let request = pb::RunQueryRequest {
+            project_id: "mail".into(),
+            query_type: Some(pb::run_query_request::QueryType::Query(query.clone())),
+            explain_options: Some(pb::ExplainOptions { analyze }),
+            ..Default::default()
+        };
+        let reply = mail.0.clone().run_query(request).await.unwrap().into_inner();
+        let metrics = reply.explain_metrics.unwrap();
+        assert_eq!((reply.batch.is_some(), metrics.execution_stats.is_some()), (analyze, analyze));
+        let text = |value: &prost_types::Value| match &value.kind {
+            Some(prost_types::value::Kind::StringValue(text)) => text.clone(),
+            other => panic!("{other:?}"),
+        };
+        let figures = metrics.execution_stats.map(|stats| {
+            assert!(stats.execution_duration.is_some_and(|it| it.nanos > 0));
+            (
+                stats.results_returned,
+                text(&stats.debug_stats.unwrap().fields["documents_scanned"]).parse::<u32>().unwrap(),
+            )
+        });
+        (
+            Vec::from_iter(
+                metrics.plan_summary.unwrap().indexes_used.iter().map(|it| text(&it.fields["properties"])),
+            ),
+            figures,
+        )
+    };
+    let in_group = pb::Query { limit: Some(1), ..build::query("G/2", "K", Vec::new(), &["-rank"]) };
+    assert_eq!(explain(&in_group, false).await, (vec!["(__name__ ASC)".into()], None));
+    for _ in 0..2 {
+        assert_eq!(explain(&in_group, true).await, (vec!["(__name__ ASC)".into()], Some((1, 4))));
+    }
+    rig.command(&format!(
+        "index apply --wait {}",
+        rig.save("index.yaml", "indexes: [{kind: K, properties: [{name: rank, direction: desc}]}]")
+    ));
+    let by_rank = vec![String::from("(rank DESC, __name__ ASC)")];
+    assert_eq!(explain(&in_group, true).await, (by_rank, Some((1, 0))));
+    let global = pb::Query { limit: Some(2), ..all("K", Vec::new(), &["rank"]) };
+    assert_eq!(explain(&global, false).await, (vec!["(rank ASC, __name__ ASC)".into()], None));
+    // Each of three nodes searches one group.
+    assert!(matches!(explain(&global, true).await.1, Some((2, 9..=12))));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_query_sees_every_acknowledged_write_in_a_region_that_lags_or_whose_shards_move() {
     let rig = Rig::start_with(|options| {
         (options.shards, options.gateways) = (Some(12), true);

@@ -156,6 +156,7 @@ impl Run<'_> {
 
     /// Searches every group.
     fn scan(&mut self) -> Result<(), Ending> {
+        self.collector.is_scanning = true;
         for &shard in self.search.session.shards.keys() {
             for group in groups_of(self.store, shard, self.search.shared.options.protocol.shards)? {
                 if self.collector.is_done() {

@@ -16,7 +16,7 @@ use crate::ordered::Edge;
 use crate::pb::entity_result::ResultType;
 use crate::query::aggregation::Total;
 use crate::query::search::Hit;
-use crate::query::{Order, Query, Search, Searcher};
+use crate::query::{Figures, Order, Query, Search, Searcher};
 use crate::stored::{self, Stored};
 use crate::{IndexRequest, Meter, Rows};
 
@@ -34,6 +34,8 @@ pub struct Part {
     pub(super) totals: Vec<Total>,
     /// For a query of metadata, in place of the results.
     pub(super) names: Names,
+    /// What finding them has taken.
+    pub(super) figures: Figures,
 }
 
 /// One result.
@@ -97,6 +99,8 @@ pub struct Collector<'a> {
     bytes: usize,
     room: usize,
     part: Part,
+    /// No index has led to the groups.
+    pub is_scanning: bool,
 }
 
 impl<'a> Collector<'a> {
@@ -111,7 +115,16 @@ impl<'a> Collector<'a> {
             }
             _ => listing.needs().min(listing.batch_size().0 + 1),
         };
-        Collector { global, query, best: BTreeMap::new(), capacity, bytes: 0, room, part: Part::default() }
+        Collector {
+            global,
+            query,
+            best: BTreeMap::new(),
+            capacity,
+            bytes: 0,
+            room,
+            part: Part::default(),
+            is_scanning: false,
+        }
     }
 
     /// The query, from where its results are collected.
@@ -134,7 +147,8 @@ impl<'a> Collector<'a> {
     }
 
     /// The step for an index entry, with which the positions that it stands for begin.
-    pub fn step(&self, entry: &[u8]) -> Step {
+    pub fn step(&mut self, entry: &[u8]) -> Step {
+        self.part.figures.index_entries += 1;
         if self.is_done() || self.excludes(entry) {
             return Step::Stop;
         }
@@ -168,6 +182,7 @@ impl<'a> Collector<'a> {
         let detail = match &global.asked {
             Asked::Aggregation(aggregation) if aggregation.is_additive() => {
                 aggregation.add_group(&mut searcher, &local, &mut self.part.totals)?;
+                self.part.figures.add(&searcher.figures, false);
                 return Ok(searcher.wish);
             }
             Asked::Aggregation(aggregation) => aggregation.detail(&names),
@@ -190,6 +205,7 @@ impl<'a> Collector<'a> {
             });
             Ok(ControlFlow::Continue(()))
         })?;
+        self.part.figures.add(&searcher.figures, false);
         Ok(searcher.wish)
     }
 
@@ -207,7 +223,15 @@ impl<'a> Collector<'a> {
     }
 
     /// The part that the groups so far make.
-    pub fn finish(self) -> Part {
+    pub fn finish(mut self) -> Part {
+        if self.global.listing().explain.is_some() {
+            match self.index_ranges().filter(|_| !self.is_scanning) {
+                Some(ranges) => {
+                    ranges.iter().for_each(|it| self.part.figures.note_index(it.index.order(), false))
+                }
+                None => self.part.figures.note_scan(false),
+            }
+        }
         let is_cut = self.best.len() >= self.capacity || self.part.names.size() > self.room;
         Part { is_cut, results: self.best.into_values().collect(), ..self.part }
     }

@@ -42,6 +42,12 @@ pub struct IndexRange {
 }
 
 impl GlobalIndex {
+    /// Its columns, and then the key.
+    pub(super) fn order(&self) -> Vec<Sort> {
+        let by_key = Sort { property: KEY_PROPERTY.into(), descending: self.roots_descend };
+        self.columns.iter().cloned().chain([by_key]).collect()
+    }
+
     /// What the keys of the rows that its entries come from begin with.
     pub fn row_prefix(&self) -> Vec<u8> {
         row_prefix(self.kind.as_deref()).to_vec()

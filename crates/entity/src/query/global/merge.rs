@@ -4,7 +4,7 @@ use super::collect::{Found, Part};
 use super::{Asked, GlobalQuery};
 use crate::ordered::Edge;
 use crate::query::search::Take;
-use crate::query::{Detail, Order, Query, Search, Searcher, Sequel};
+use crate::query::{Detail, Figures, Order, Query, Search, Searcher, Sequel};
 use crate::{Corrupt, Meter, Reply};
 
 /// Why parts give no answer.
@@ -84,6 +84,13 @@ impl GlobalQuery {
     /// The encoded response, from parts that together have every group once. If the batch is unfinished, its cursor
     /// holds `note`. The reply is of [another state](Reply::is_other_state) only if the query is [rereading](Self::rereading).
     pub fn answer(&self, parts: &[Part], note: &[u8]) -> Result<Reply, Unmerged> {
+        let mut figures = Figures::default();
+        parts.iter().for_each(|part| figures.add(&part.figures, true));
+        let is_aggregation = matches!(self.asked, Asked::Aggregation(_));
+        Ok(figures.explain(self.listing().explain, is_aggregation, self.merge(parts, note)?))
+    }
+
+    fn merge(&self, parts: &[Part], note: &[u8]) -> Result<Reply, Unmerged> {
         let meter = Meter::allowing(u64::MAX);
         if let Some(metadata) = self.metadata() {
             if parts.iter().any(|part| part.is_cut) {

@@ -20,11 +20,11 @@ use serde::{Deserialize, Serialize};
 pub use within::Change;
 
 use super::parse::Extent;
-use super::{Aggregation, Habits, Listing, Query};
+use super::{Aggregation, Explain, Habits, Listing, Query};
 use crate::mask::Mask;
 use crate::message::{Key, Partition};
 use crate::short_bytes::ShortBytes;
-use crate::{Invalid, Scope, codec, layout, ordered, pb};
+use crate::{Invalid, Reply, Scope, codec, layout, ordered, pb};
 
 /// A validated query or aggregation that has no ancestor.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -94,6 +94,22 @@ impl GlobalQuery {
     fn of(scope: Scope, partition: Option<Partition>, asked: Asked) -> Result<GlobalQuery, Invalid> {
         let namespace = Namespace::of(scope, partition)?;
         Ok(GlobalQuery { namespace, tenant: scope.tenant(), asked, rereads: false })
+    }
+
+    /// Makes it explain itself.
+    #[must_use]
+    pub fn explaining(mut self, explain: Explain) -> GlobalQuery {
+        match &mut self.asked {
+            Asked::Listing(listing) => listing.explain = Some(explain),
+            Asked::Aggregation(aggregation) => aggregation.over.explain = Some(explain),
+        }
+        self
+    }
+
+    /// The answer, if it asks only for its plan.
+    pub fn plan(&self) -> Option<Reply> {
+        let explain = self.listing().explain.filter(|&it| it == Explain::Plan);
+        explain.map(|_| Collector::new(self, 0).finish().figures.explain(explain, false, Reply::default()))
     }
 
     fn listing(&self) -> &Listing {
