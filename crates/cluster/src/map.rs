@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use quorate_entity::Catalog;
+use quorate_entity::{Catalog, ProjectIndexes};
 use quorate_protocol::{GroupId, NodeId, PerRegion, Quorum, RegionId, Shard};
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +45,9 @@ pub struct ClusterMap {
     /// Further settings by name, each in an encoding of its own. A node carries along those that it does not know.
     pub sections: BTreeMap<String, Vec<u8>>,
 }
+
+/// The name of the map's section for [`ClusterMap::project_indexes`].
+const PROJECT_INDEXES: &str = "project indexes";
 
 /// A node that has joined the cluster.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -202,9 +205,29 @@ impl ClusterMap {
         &mut self.places[usize::from(shard.0)][region.index()]
     }
 
+    /// The indexes that single projects have declared.
+    pub fn project_indexes(&self) -> ProjectIndexes {
+        // No answer depends on an index, and only a change of the indexes would write this back.
+        self.sections
+            .get(PROJECT_INDEXES)
+            .and_then(|bytes| postcard::from_bytes(bytes).ok())
+            .unwrap_or_default()
+    }
+
+    /// Replaces them.
+    pub fn set_project_indexes(&mut self, mut all: ProjectIndexes) {
+        all.retain(|_, indexes| !indexes.is_empty());
+        self.sections.remove(PROJECT_INDEXES);
+        if !all.is_empty() {
+            self.sections
+                .insert(PROJECT_INDEXES.into(), postcard::to_stdvec(&all).expect("indexes serialize"));
+        }
+    }
+
     /// Fails if the declared indexes take more than their part of the map.
     pub fn check_catalog(&self) -> Result<(), String> {
-        let bytes = postcard::to_stdvec(&self.catalog).expect("indexes serialize").len();
+        let bytes = postcard::to_stdvec(&self.catalog).expect("indexes serialize").len()
+            + self.sections.get(PROJECT_INDEXES).map_or(0, Vec::len);
         if bytes > MAX_CATALOG_BYTES {
             return Err(format!(
                 "the declarations of the indexes would take {bytes} bytes, and may take {MAX_CATALOG_BYTES}. Declare \

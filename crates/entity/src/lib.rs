@@ -76,7 +76,8 @@ pub use error::{Corrupt, Invalid, ParseError};
 pub use googleapis_tonic_google_datastore_v1::google::datastore::v1 as pb;
 pub use head::{replicated_part, without_indexes};
 pub use index::{
-    Catalog, Index, IndexRequest, carry_indexes, drop_indexes, make_room, upkeep, wrong_indexes,
+    Catalog, Index, IndexMessage, IndexRequest, IndexedProperty, ProjectIndex, ProjectIndexes, carry_indexes,
+    drop_indexes, make_room, upkeep, wrong_indexes,
 };
 pub use key::{Scope, describe, group_of, tenant_of};
 pub use layout::{

@@ -5,10 +5,12 @@ import os
 import uuid
 from pathlib import Path
 
+import grpc
 import pytest
 from google.api_core import exceptions, retry
-from google.cloud import datastore
+from google.cloud import datastore, datastore_admin_v1
 from google.cloud.datastore.query import PropertyFilter
+from google.cloud.datastore_admin_v1.services.datastore_admin.transports import DatastoreAdminGrpcTransport
 
 # The suites share a node, which takes only 3 MB/s of large requests if its machine is busy. This client repeats no commit by itself.
 WHEN_THERE_IS_ROOM = retry.Retry(lambda error: "(limit: upload/quota). This call did nothing." in str(error))
@@ -108,6 +110,28 @@ def test_so_much_of_one_group_needs_a_transaction(client, user):
         client.get_multi(keys)
     with client.transaction(read_only=True):
         assert len(client.get_multi(keys)) == 6
+
+
+def test_the_admin_api_manages_the_indexes_of_one_project():
+    channel = grpc.insecure_channel(os.environ["DATASTORE_EMULATOR_HOST"])
+    admin = datastore_admin_v1.DatastoreAdminClient(transport=DatastoreAdminGrpcTransport(channel=channel))
+    project = {"project_id": f"indexed-{uuid.uuid4().hex}"}
+    columns = [{"name": "folder", "direction": "ASCENDING"}, {"name": "time", "direction": "DESCENDING"}]
+    wanted = [{"kind": "Message", "ancestor": mode, "properties": columns} for mode in ("ALL_ANCESTORS", "NONE")]
+    made = [admin.create_index({**project, "index": index}).result() for index in wanted]
+    for index, asked in zip(made, wanted, strict=True):
+        assert index == datastore_admin_v1.Index({**project, **asked, "index_id": index.index_id, "state": "READY"})
+        assert admin.get_index({**project, "index_id": index.index_id}) == index
+    assert list(admin.list_indexes({**project, "page_size": 1})) == sorted(made, key=lambda index: index.index_id)
+    assert not list(admin.list_indexes({"project_id": "another"}))
+    with pytest.raises(exceptions.AlreadyExists):
+        admin.create_index({**project, "index": wanted[0]})
+    with pytest.raises(exceptions.InvalidArgument, match="direction"):
+        admin.create_index({**project, "index": {**wanted[0], "properties": [{"name": "time"}]}})
+    for index in made:
+        assert admin.delete_index({**project, "index_id": index.index_id}).result() == index
+        with pytest.raises(exceptions.NotFound):
+            admin.get_index({**project, "index_id": index.index_id})
 
 
 def test_what_is_missing_says_what_to_do_instead(client, user):

@@ -1,12 +1,13 @@
 //! `/admin/indexes`: the declared composite indexes, which live in the system group.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Instant;
 
 use axum::Json;
-use axum::extract::State;
+use axum::extract::{Query, State};
 use http::StatusCode;
-use quorate_entity::Catalog;
+use quorate_entity::{Catalog, ProjectIndex, Scope};
 use quorate_node::{Error, Node};
 use serde::{Deserialize, Serialize};
 
@@ -31,8 +32,24 @@ pub enum IndexChange {
     Drop(Vec<String>),
 }
 
-pub async fn list(State(node): State<Arc<Node>>) -> Result<Json<Indexes>, Refusal> {
-    let catalog = node.membership().catalog(Instant::now() + QUICK_TIMEOUT).await;
+/// Whose indexes are meant: one project's, or else those that all projects have.
+#[derive(Deserialize)]
+pub struct Owner {
+    project: Option<String>,
+}
+
+pub async fn list(
+    State(node): State<Arc<Node>>,
+    Query(owner): Query<Owner>,
+) -> Result<Json<Indexes>, Refusal> {
+    let deadline = Instant::now() + QUICK_TIMEOUT;
+    let catalog = match &owner.project {
+        None => node.membership().catalog(deadline).await,
+        Some(project) => node.membership().project_indexes(project, deadline).await.map(|own| Catalog {
+            indexes: own.into_iter().map(|own| own.index).collect(),
+            ..Catalog::default()
+        }),
+    };
     let catalog = catalog.map_err(|error| (StatusCode::SERVICE_UNAVAILABLE, error.to_string()))?;
     Ok(Json(Indexes {
         names: catalog.indexes.iter().map(ToString::to_string).collect(),
@@ -42,6 +59,7 @@ pub async fn list(State(node): State<Arc<Node>>) -> Result<Json<Indexes>, Refusa
 
 pub async fn change(
     State(node): State<Arc<Node>>,
+    Query(owner): Query<Owner>,
     Json(change): Json<IndexChange>,
 ) -> Result<Json<Indexes>, Refusal> {
     let (added, dropped) = match change {
@@ -52,14 +70,26 @@ pub async fn change(
         catalog.indexes.extend(added.indexes.iter().cloned());
         catalog.indexes.retain(|index| !dropped.contains(&index.to_string()));
     };
-    node.membership().change_catalog(edit, Instant::now() + 2 * QUICK_TIMEOUT).await.map_err(|error| {
-        match error {
-            Error::Invalid(why) => bad_request(format!("{why}. Nothing was changed")),
-            error => (
-                StatusCode::SERVICE_UNAVAILABLE,
-                format!("{error}. The change may have been made. It is safe to repeat"),
-            ),
+    let edit_own = |own: &mut BTreeSet<ProjectIndex>| {
+        own.extend(
+            added.indexes.iter().map(|index| ProjectIndex { index: index.clone(), has_ancestor: true }),
+        );
+        own.retain(|own| !dropped.contains(&own.index.to_string()));
+    };
+    let deadline = Instant::now() + 2 * QUICK_TIMEOUT;
+    let changed = match &owner.project {
+        None => node.membership().change_catalog(edit, deadline).await,
+        Some(project) => {
+            Scope::new(project, "").map_err(bad_request)?;
+            node.membership().change_project_indexes(project, edit_own, deadline).await
         }
+    };
+    changed.map_err(|error| match error {
+        Error::Invalid(why) => bad_request(format!("{why}. Nothing was changed")),
+        error => (
+            StatusCode::SERVICE_UNAVAILABLE,
+            format!("{error}. The change may have been made. It is safe to repeat"),
+        ),
     })?;
-    list(State(node)).await
+    list(State(node), Query(owner)).await
 }

@@ -214,7 +214,13 @@ pub async fn of_node(node: &Arc<Node>) -> NodeStatus {
     let progress = store.index_progress().unwrap_or_default().min(0.99);
     let built = |index| if store.is_built(index) { 1.0 } else { progress };
     let catalog = store.catalog();
-    let indexes = catalog.indexes.iter().map(|index| (index.to_string(), built(index))).collect();
+    let swept = store.index_progress().map_or(1.0, |_| progress);
+    let of_projects = catalog
+        .of_projects
+        .iter()
+        .flat_map(|(project, own)| own.iter().map(move |own| (format!("{project}/{}", own.index), swept)));
+    let indexes =
+        catalog.indexes.iter().map(|index| (index.to_string(), built(index))).chain(of_projects).collect();
     NodeStatus {
         not_ready: node.membership().readiness().await.err(),
         versions: node.membership().versions(),

@@ -5,7 +5,7 @@
 use prost::encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field};
 use tonic::Status;
 
-use super::request::{MUTATIONS_FIELD, Method, PROJECT_FIELD};
+use super::request::{MUTATIONS_FIELD, Method};
 
 /// The number of `transaction` in a commit.
 const TRANSACTION_FIELD: u32 = 1;
@@ -46,7 +46,7 @@ impl<'a> Envelope<'a> {
                 next_field(&mut request).ok_or_else(|| method.malformed("it is not valid protobuf"))?;
             items += usize::from(field.0 == items_field);
             match field {
-                (PROJECT_FIELD, Some(name)) => project = name,
+                (number, Some(name)) if number == method.project_field() => project = name,
                 (TRANSACTION_FIELD, _) => {
                     ends_a_transaction = matches!(method, Method::Commit | Method::Rollback)
                 }

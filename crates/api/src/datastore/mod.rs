@@ -10,6 +10,7 @@ mod forward;
 mod gateway;
 mod global;
 mod ids;
+mod indexes;
 mod library;
 mod lifecycle;
 mod lookup;
@@ -51,7 +52,7 @@ pub use errors::{failed_harmlessly, invalid};
 pub use gateway::{Answer, Naming, Order};
 pub use library::Library;
 use prepare::{Action, Prepared, Sender, prepare};
-pub use request::{Method, PROJECT_FIELD};
+pub use request::Method;
 
 /// A request that weighs more than this is prepared away from the threads that serve sockets. It is about 0.25 ms.
 pub const MAX_INLINE_WEIGHT: usize = 256 << 10;
@@ -414,6 +415,7 @@ impl Call<'_> {
             // Boxed, so that a read's task is no larger than it needs to be.
             Action::Commit(writes) => Box::pin(self.commit(writes, size)).await,
             Action::Global(query, how) => Box::pin(self.query_globally(*query, how)).await,
+            Action::Index(call) => Box::pin(self.manage_indexes(*call)).await,
             Action::Scan(scan) => Box::pin(self.scan(*scan)).await,
             Action::Rollback => Ok(Message::of(&Box::pin(self.rollback()).await?)),
             Action::AllocateIds(keys) => Box::pin(self.allocate_ids(keys, size)).await,

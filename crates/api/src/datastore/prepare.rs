@@ -50,6 +50,8 @@ pub enum Action {
     Read(Vec<(GroupId, Read)>, Option<pb::ReadOptions>),
     /// A query without an ancestor.
     Global(Box<GlobalQuery>, quorate_worker::Consistency),
+    /// Reads or changes the project's indexes.
+    Index(Box<super::indexes::IndexCall>),
     /// Lists groups.
     Scan(Box<Scan>),
     /// Begins a transaction.
@@ -146,7 +148,11 @@ fn prepare_encoded(
     // A commit of nothing is how a reader's transaction ends.
     let writes = (method == Method::Commit && !bulk.is_empty())
         || matches!(method, Method::AllocateIds | Method::ReserveIds);
-    check(if writes { Access::Write } else { Access::Read })?;
+    check(match method {
+        Method::CreateIndex | Method::DeleteIndex => Access::Admin,
+        _ if writes => Access::Write,
+        _ => Access::Read,
+    })?;
     let scope = Scope::new(&database[0], &database[1]).map_err(invalid)?;
     let names = database.each_ref().map(String::as_str);
     let handle = match request.transaction() {
@@ -176,6 +182,7 @@ fn prepare_encoded(
         Request::ScanGroups(request) => Action::Scan(Box::new(Scan::new(scope, request).map_err(invalid)?)),
         Request::BeginTransaction(request) => Action::Begin(request.transaction_options.unwrap_or_default()),
         Request::Commit(request) => Action::Commit(commit(scope, handle, naming, &request, &bulk)?),
+        Request::Index(call) => Action::Index(call),
         Request::Rollback(_) => Action::Rollback,
         Request::AllocateIds(request) => Action::AllocateIds(writable(scope, request.keys, false)?),
         Request::ReserveIds(request) => Action::ReserveIds(writable(scope, request.keys, true)?),
@@ -203,7 +210,7 @@ impl Action {
             Action::AllocateIds(keys) | Action::ReserveIds(keys) => {
                 keys.iter().map(|key| 400 + 64 * key.path.len() + key.encoded_len()).sum()
             }
-            Action::Begin(_) | Action::Rollback => 0,
+            Action::Begin(_) | Action::Rollback | Action::Index(_) => 0,
         }
     }
 }

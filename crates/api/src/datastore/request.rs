@@ -11,7 +11,9 @@ use quorate_entity::scan::ScanGroupsRequest;
 use serde::{Deserialize, Serialize};
 use tonic::{Code, Status};
 
-/// The number of `project_id`, in every request.
+use super::indexes::{self, IndexCall};
+
+/// The number of `project_id`, in every request of `Datastore`.
 pub const PROJECT_FIELD: u32 = 8;
 /// The number of `mutations` in a commit.
 pub const MUTATIONS_FIELD: u32 = 6;
@@ -30,6 +32,11 @@ pub enum Method {
     ReserveIds,
     /// This one is our own, in the service `quorate.v1.Quorate`.
     ScanGroups,
+    /// This one and the rest are in the service `google.datastore.admin.v1.DatastoreAdmin`.
+    CreateIndex,
+    DeleteIndex,
+    GetIndex,
+    ListIndexes,
 }
 
 impl Method {
@@ -45,8 +52,25 @@ impl Method {
             "AllocateIds" | "allocateIds" => Method::AllocateIds,
             "ReserveIds" | "reserveIds" => Method::ReserveIds,
             "ScanGroups" | "scanGroups" => Method::ScanGroups,
+            "CreateIndex" => Method::CreateIndex,
+            "DeleteIndex" => Method::DeleteIndex,
+            "GetIndex" => Method::GetIndex,
+            "ListIndexes" => Method::ListIndexes,
+            "ExportEntities" | "ImportEntities" => {
+                return Err(Status::unimplemented("use `quorate export` and `quorate import` instead."));
+            }
             _ => return Err(Status::unimplemented("that is not a method of google.datastore.v1.Datastore.")),
         })
+    }
+
+    /// The number of `project_id` in its request.
+    pub fn project_field(self) -> u32 {
+        match self {
+            Method::CreateIndex | Method::DeleteIndex | Method::GetIndex | Method::ListIndexes => {
+                indexes::PROJECT_FIELD
+            }
+            _ => PROJECT_FIELD,
+        }
     }
 
     /// Whether the method writes entities.
@@ -103,6 +127,7 @@ pub enum Request {
     AllocateIds(pb::AllocateIdsRequest),
     ReserveIds(pb::ReserveIdsRequest),
     ScanGroups(ScanGroupsRequest),
+    Index(Box<IndexCall>),
 }
 
 impl Request {
@@ -116,6 +141,10 @@ impl Request {
                         let database = [take(&mut request.project_id), take(&mut request.database_id)];
                         Ok((Request::$name(request), database))
                     })*
+                    Method::CreateIndex | Method::DeleteIndex | Method::GetIndex | Method::ListIndexes => {
+                        let (call, project) = IndexCall::decode(method, bytes)?;
+                        Ok((Request::Index(Box::new(call)), [project, String::new()]))
+                    }
                     Method::ScanGroups => {
                         let request = ScanGroupsRequest::decode(bytes).map_err(|error| method.malformed(error))?;
                         let database = [request.project_id.clone(), request.database_id.clone()];

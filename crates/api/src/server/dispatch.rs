@@ -25,10 +25,11 @@ use super::time_limit::{Greeting, TimeLimit};
 use super::{Backend, Call, body, grpc, health, rest, translate};
 use crate::admin::VOUCH;
 use crate::auth::{Access, Guard, Pass};
-use crate::datastore::{Caller, Library, Method, PROJECT_FIELD, failed_harmlessly, project_of};
+use crate::datastore::{Caller, Library, Method, failed_harmlessly, project_of};
 use crate::message::Message;
 
-const GRPC_SERVICES: [&str; 2] = ["/google.datastore.v1.Datastore/", "/quorate.v1.Quorate/"];
+const GRPC_SERVICES: [&str; 3] =
+    ["/google.datastore.v1.Datastore/", "/google.datastore.admin.v1.DatastoreAdmin/", "/quorate.v1.Quorate/"];
 /// The longest that we work on a call, whatever its client would wait.
 pub const MAX_CALL_TIME: Duration = Duration::from_secs(60);
 /// No project has a longer name, so a header that claims one is not kept.
@@ -279,7 +280,7 @@ impl<B: Backend> Dispatcher<B> {
             return Err(failed_harmlessly(Error::Unavailable { why: why.into(), sent: false }));
         }
         // The path names the project. Of two values for a field, protobuf keeps the last.
-        string::encode(PROJECT_FIELD, &project, &mut request);
+        string::encode(method.project_field(), &project, &mut request);
         self.credit.note_call(tenant);
         let library = Library::of(&head.headers);
         let deadline = Instant::now() + library.time_over_http(method).unwrap_or(MAX_CALL_TIME);

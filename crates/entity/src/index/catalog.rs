@@ -1,12 +1,13 @@
 //! Declared indexes, and Datastore's `index.yaml`.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::fmt;
 
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
-use super::{Index, Sort};
+use super::{Index, ProjectIndex, ProjectIndexes, Sort};
 use crate::Invalid;
 use crate::error::require;
 use crate::key::check_name;
@@ -17,8 +18,11 @@ const MAX_PROPERTIES: usize = 100;
 /// The indexes that every group is to have, once it has an entity of their kind.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Catalog {
-    /// The declared indexes.
+    /// Those of the whole cluster.
     pub indexes: BTreeSet<Index>,
+    /// Those of single projects, which are stored apart.
+    #[serde(skip)]
+    pub of_projects: ProjectIndexes,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -68,7 +72,10 @@ impl Catalog {
         let file: Option<File> = serde_norway::from_str(text.trim_start_matches('\u{feff}'))
             .map_err(|error| Invalid::Argument(format!("this is not an index.yaml: {error}")))?;
         let declared = file.unwrap_or_default().indexes.unwrap_or_default();
-        Ok(Catalog { indexes: declared.into_iter().map(Index::try_from).collect::<Result<_, _>>()? })
+        Ok(Catalog {
+            indexes: declared.into_iter().map(Index::try_from).collect::<Result<_, _>>()?,
+            ..Catalog::default()
+        })
     }
 
     /// Writes the catalog in the format that [`Catalog::from_yaml`] reads.
@@ -91,10 +98,23 @@ impl Catalog {
         serde_norway::to_string(&file).expect("strings and lists can be written as YAML")
     }
 
-    /// The indexes of one kind.
-    pub(super) fn of_kind(&self, kind: &str) -> impl Iterator<Item = &Index> {
+    /// The indexes of one kind in a project's groups. Some may repeat.
+    pub(super) fn of_kind(&self, project: &str, kind: &str) -> impl Iterator<Item = &Index> {
         let first = Index { kind: kind.into(), depth: 0, columns: Vec::new() };
-        self.indexes.range(first..).take_while(move |index| index.kind == kind)
+        let own_first = ProjectIndex { index: first.clone(), has_ancestor: false };
+        let own = self.of_projects.get(project).map(|own| own.range(own_first..)).into_iter().flatten();
+        let own = own.take_while(move |own| own.index.kind == kind).filter(|own| own.has_ancestor);
+        self.indexes
+            .range(first..)
+            .take_while(move |index| index.kind == kind)
+            .chain(own.map(|own| &own.index))
+    }
+
+    /// All indexes of a project's groups.
+    pub(super) fn of_project(&self, project: &str) -> Cow<'_, BTreeSet<Index>> {
+        let Some(own) = self.of_projects.get(project) else { return Cow::Borrowed(&self.indexes) };
+        let own = own.iter().filter(|own| own.has_ancestor).map(|own| &own.index);
+        Cow::Owned(self.indexes.iter().chain(own).cloned().collect())
     }
 }
 
@@ -102,18 +122,28 @@ impl TryFrom<Declaration> for Index {
     type Error = Invalid;
 
     fn try_from(Declaration { kind, properties, .. }: Declaration) -> Result<Index, Invalid> {
+        let sort = |it: Property| Sort {
+            property: it.name.into(),
+            descending: it.direction == Some(Direction::Desc),
+        };
+        Index::declared(kind, properties.unwrap_or_default().into_iter().map(sort).collect())
+    }
+}
+
+impl Index {
+    /// Checks the declaration of an index.
+    pub(super) fn declared(kind: String, properties: Vec<Sort>) -> Result<Index, Invalid> {
         check_name("an index's kind", &kind)?;
-        let properties = properties.unwrap_or_default();
         require!(
             properties.len() <= MAX_PROPERTIES,
             "an index of {kind} has more than {MAX_PROPERTIES} properties"
         );
         let mut columns: Vec<Sort> = Vec::new();
-        for Property { name, direction, .. } in properties {
-            check_name("an index's property", &name)?;
+        for sort in properties {
+            check_name("an index's property", &sort.property)?;
             // No two entities have the same key, so later columns change no order.
-            if columns.last().is_none_or(|sort| sort.property != KEY_PROPERTY) {
-                columns.push(Sort { property: name.into(), descending: direction == Some(Direction::Desc) });
+            if columns.last().is_none_or(|last| last.property != KEY_PROPERTY) {
+                columns.push(sort);
             }
         }
         if columns.iter().all(|sort| sort.property != KEY_PROPERTY) {
@@ -121,11 +151,9 @@ impl TryFrom<Declaration> for Index {
         }
         Ok(Index { kind: kind.into(), depth: 0, columns })
     }
-}
 
-impl Index {
     /// The columns as `index.yaml` lists them, which is without the ascending key that ends an index by default.
-    fn declared_columns(&self) -> impl Iterator<Item = &Sort> {
+    pub(super) fn declared_columns(&self) -> impl Iterator<Item = &Sort> {
         self.columns.iter().filter(|sort| self.columns.len() == 1 || **sort != Sort::ascending(KEY_PROPERTY))
     }
 }

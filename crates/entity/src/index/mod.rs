@@ -7,6 +7,7 @@ mod automatic;
 mod catalog;
 mod check;
 pub mod excerpt;
+mod project;
 mod row;
 mod upkeep;
 
@@ -14,6 +15,7 @@ pub use automatic::{IndexRequest, has_room_for, make_room, wish_for};
 pub use catalog::Catalog;
 pub use check::{drop_indexes, have_followed, wrong_indexes};
 use compact_str::CompactString;
+pub use project::{IndexMessage, IndexedProperty, ProjectIndex, ProjectIndexes};
 pub use row::{Row, follows, revise};
 use serde::{Deserialize, Serialize};
 pub use upkeep::{carry_indexes, enlist_kind, upkeep};

@@ -8,7 +8,7 @@ use crate::ordered::Edge;
 use crate::rows::{continue_if, memory_of_change, try_scan};
 use crate::short_bytes::ShortBytes;
 use crate::stored::Stored;
-use crate::{Changes, Rows, layout};
+use crate::{Changes, Rows, layout, root_of};
 
 /// One step looks at about this many rows, and at about this many bytes of entities.
 const STEP_ROWS: usize = 256;
@@ -85,8 +85,10 @@ fn enlist<R: Rows>(
     catalog: &Catalog,
     wanted: Option<&Index>,
 ) -> Result<(), R::Error> {
+    let root = if catalog.of_projects.is_empty() { None } else { root_of(rows)? };
+    let catalog = catalog.of_project(&root.and_then(|root| root.partition_id).unwrap_or_default().project_id);
     for held in indexes.iter_mut() {
-        let declared = catalog.indexes.contains(&held.index);
+        let declared = catalog.contains(&held.index);
         if held.declared && !declared {
             held.state = State::DROPPED;
         } else if held.state == State::Unfit || wanted == Some(&held.index) && held.is_outdated() {
@@ -95,11 +97,11 @@ fn enlist<R: Rows>(
         held.declared = declared;
     }
     if let Some(index) = wanted.filter(|index| has_room_for(indexes, index)) {
-        add(indexes, index, catalog.indexes.contains(index), State::UNBUILT);
+        add(indexes, index, catalog.contains(index), State::UNBUILT);
     }
     // The catalog is in the order of the rows, so one look at the rows rules out all kinds before the next entity's.
     let mut next_entity = Some(ShortBytes::new());
-    for index in &catalog.indexes {
+    for index in catalog.iter() {
         if indexes.iter().all(|held| held.index.kind != index.kind) {
             let kind = layout::kind_prefix(&index.kind);
             if next_entity.as_ref().is_some_and(|row| *row < kind) {
@@ -124,14 +126,15 @@ pub fn enlist_kind<R: Rows>(
     [row, entity]: [&[u8]; 2],
     is_new: bool,
 ) -> Result<(), R::Error> {
-    if catalog.indexes.is_empty()
+    if (catalog.indexes.is_empty() && catalog.of_projects.is_empty())
         || indexes.iter().any(|held| layout::is_of_kind(row, held.index.kind.as_bytes()))
     {
         return Ok(());
     }
     let key = Stored::parse(entity)?.key()?;
     let kind = String::from_utf8_lossy(key.path.last().map_or(&[][..], |last| last.kind));
-    let mut declared = catalog.of_kind(&kind).peekable();
+    let project = String::from_utf8_lossy(key.partition.unwrap_or_default().project);
+    let mut declared = catalog.of_kind(&project, &kind).peekable();
     if declared.peek().is_some() {
         let prefix = layout::kind_prefix(&*kind);
         let is_first = is_new || first_row(rows, prefix.clone(), &prefix)?.is_none();

@@ -21,7 +21,8 @@ pub fn load_map(store: &Store, shards: u16) -> Result<Option<ClusterMap>, Error>
 /// Stores the map, and tells the store about its version and its indexes.
 pub fn save_map(store: &Store, map: &ClusterMap) -> Result<(), Error> {
     store.raise_version(map.cluster_version)?;
-    store.set_catalog(map.catalog.clone())?;
+    store
+        .set_catalog(quorate_entity::Catalog { of_projects: map.project_indexes(), ..map.catalog.clone() })?;
     store.set_local(STORED_AS, &map.encode())
 }
 

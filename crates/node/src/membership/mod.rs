@@ -38,7 +38,7 @@ pub use newcomer::await_membership;
 pub use origin::Origin;
 pub use provenance::Provenance;
 use quorate_cluster::{ClusterMap, CreationAnswer, Directory};
-use quorate_entity::Catalog;
+use quorate_entity::{Catalog, ProjectIndex};
 use quorate_protocol::{GroupId, NodeId, Quorum, Shard};
 use quorate_storage::Store;
 use quorate_transport::handshake::{Accepted, Purpose, Transport};
@@ -173,6 +173,34 @@ impl Membership {
     /// Whether no majority is in reach.
     pub(crate) fn is_cut_off(&self) -> bool {
         self.node.reachability.is_cut_off()
+    }
+
+    /// The indexes that one project has declared, by a current read.
+    pub async fn project_indexes(
+        &self,
+        project: &str,
+        deadline: Instant,
+    ) -> Result<std::collections::BTreeSet<ProjectIndex>, Error> {
+        Ok(self.current_map(deadline).await?.project_indexes().remove(project).unwrap_or_default())
+    }
+
+    /// Changes those, as [`Membership::change_catalog`] does the cluster's.
+    pub async fn change_project_indexes(
+        &self,
+        project: &str,
+        change: impl Fn(&mut std::collections::BTreeSet<ProjectIndex>),
+        deadline: Instant,
+    ) -> Result<(), Error> {
+        let change_map = |map: &mut ClusterMap| {
+            let mut all = map.project_indexes();
+            let own = all.entry(project.into()).or_default();
+            let before = own.clone();
+            change(own);
+            let has_grown = !own.is_subset(&before);
+            map.set_project_indexes(all);
+            if has_grown { map.check_catalog() } else { Ok(()) }
+        };
+        self.change_map(deadline, change_map).await
     }
 
     /// What this node knows of its disk's past.

@@ -12,8 +12,6 @@ use serde::Serialize;
 use crate::client::{Client, Target};
 use crate::output::{print_json, print_table};
 
-const PATH: &str = "/admin/indexes";
-
 /// Declare, list and drop composite indexes.
 ///
 /// Indexes only make queries faster. Each node builds its own while traffic flows, and a query uses
@@ -22,6 +20,9 @@ const PATH: &str = "/admin/indexes";
 pub struct Args {
     #[command(subcommand)]
     action: Action,
+    /// The indexes of this project alone. Without it, those that all projects have
+    #[arg(long, global = true)]
+    project: Option<String>,
     /// Print the resulting list as JSON
     #[arg(long, global = true)]
     json: bool,
@@ -60,23 +61,35 @@ struct Listed {
     built: f64,
 }
 
+impl Args {
+    fn path(&self) -> String {
+        format!(
+            "/admin/indexes{}",
+            self.project.as_ref().map(|it| format!("?project={it}")).unwrap_or_default()
+        )
+    }
+}
+
 pub fn run(args: Args) -> Result<()> {
+    args.project.iter().try_for_each(|project| quorate_entity::Scope::new(project, "").map(drop))?;
     let client = args.target.connect()?;
-    let indexes: Indexes = match args.action {
+    let indexes: Indexes = match &args.action {
         Action::Apply { file, wait } => {
-            let indexes = client.post(PATH, &IndexChange::Apply(read(&file)?))?;
-            if wait {
-                wait_until_built(&client)?;
+            let indexes = client.post(&args.path(), &IndexChange::Apply(read(file)?))?;
+            if *wait {
+                wait_until_built(&client, &args)?;
             }
             indexes
         }
         Action::List { yaml: true } => {
-            return print_table([client.get::<Indexes>(PATH)?.yaml.trim_end().into()]);
+            return print_table([client.get::<Indexes>(&args.path())?.yaml.trim_end().into()]);
         }
-        Action::List { yaml: false } => client.get(PATH)?,
-        Action::Drop { indexes } => client.post(PATH, &IndexChange::Drop(declared(&client, &indexes)?))?,
+        Action::List { yaml: false } => client.get(&args.path())?,
+        Action::Drop { indexes } => {
+            client.post(&args.path(), &IndexChange::Drop(declared(&client, &args, indexes)?))?
+        }
     };
-    let listed = list(&client, indexes)?;
+    let listed = list(&client, &args, indexes)?;
     if args.json {
         return print_json(&listed);
     }
@@ -92,8 +105,8 @@ fn read(file: &std::path::Path) -> Result<String> {
 }
 
 /// The exact names of indexes that were given by name, with any spacing, or by file.
-fn declared(client: &Client, given: &[String]) -> Result<Vec<String>> {
-    let known = client.get::<Indexes>(PATH)?.names;
+fn declared(client: &Client, args: &Args, given: &[String]) -> Result<Vec<String>> {
+    let known = client.get::<Indexes>(&args.path())?.names;
     let mut names = Vec::new();
     for given in given {
         if std::path::Path::new(given).is_file() {
@@ -110,21 +123,25 @@ fn declared(client: &Client, given: &[String]) -> Result<Vec<String>> {
     Ok(names)
 }
 
-fn list(client: &Client, indexes: Indexes) -> Result<Vec<Listed>> {
+fn list(client: &Client, args: &Args, indexes: Indexes) -> Result<Vec<Listed>> {
     let cluster: ClusterStatus = client.get("/admin/status")?;
     let nodes =
         cluster.regions.iter().flat_map(|region| &region.nodes).filter_map(|node| node.status.as_ref());
     let listed = indexes.names.into_iter().map(|name| {
-        let built = |node: &NodeStatus| node.indexes.get(&name).copied().unwrap_or_default();
+        let known_as = args.project.as_ref().map_or(name.clone(), |project| format!("{project}/{name}"));
+        let built = |node: &NodeStatus| node.indexes.get(&known_as).copied().unwrap_or_default();
         Listed { built: nodes.clone().map(built).fold(1.0, f64::min), name }
     });
     Ok(listed.collect())
 }
 
-fn wait_until_built(client: &Client) -> Result<()> {
+fn wait_until_built(client: &Client, args: &Args) -> Result<()> {
     let progress = ProgressBar::new(100);
     loop {
-        let built = list(client, client.get(PATH)?)?.iter().map(|index| index.built).fold(1.0, f64::min);
+        let built = list(client, args, client.get(&args.path())?)?
+            .iter()
+            .map(|index| index.built)
+            .fold(1.0, f64::min);
         if built == 1.0 {
             progress.finish_and_clear();
             return Ok(());

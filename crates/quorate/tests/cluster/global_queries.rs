@@ -311,7 +311,7 @@ async fn metadata_lists_the_namespaces_kinds_and_indexed_properties() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn explain_names_the_index_and_counts_what_was_read() {
+async fn explain_names_the_projects_own_index_and_counts_what_was_read() {
     let rig = three_nodes().await;
     let mail = Mail::at(&rig.nodes[0].endpoint);
     mail.write((1..=400).map(|id| upsert(&format!("G/{}/K/{id}", 1 + id / 4), &[("rank", int(id))]))).await;
@@ -348,12 +348,19 @@ async fn explain_names_the_index_and_counts_what_was_read() {
     for _ in 0..2 {
         assert_eq!(explain(&in_group, true).await, (vec!["(__name__ ASC)".into()], Some((1, 4))));
     }
-    rig.command(&format!(
-        "index apply --wait {}",
-        rig.save("index.yaml", "indexes: [{kind: K, properties: [{name: rank, direction: desc}]}]")
-    ));
+    let file = rig.save("index.yaml", "indexes: [{kind: K, properties: [{name: rank, direction: desc}]}]");
+    rig.command(&format!("index apply --wait {file} --project other"));
+    assert_eq!(explain(&in_group, false).await.0, ["(__name__ ASC)"]);
+    rig.command(&format!("index apply --wait {file} --project mail"));
+    assert_eq!(rig.command("index list").trim(), "no index is declared");
     let by_rank = vec![String::from("(rank DESC, __name__ ASC)")];
     assert_eq!(explain(&in_group, true).await, (by_rank, Some((1, 0))));
+    mail.write([upsert("G/new/K/1", &[("rank", int(500))])]).await;
+    let in_new_group = build::query("G/new", "K", Vec::new(), &["-rank"]);
+    assert_eq!(explain(&in_new_group, false).await.0, ["(rank DESC, __name__ ASC)"]);
+    rig.command(&format!("index drop {file} --project mail"));
+    eventually("the index is dropped", async || explain(&in_group, false).await.0 == ["(__name__ ASC)"])
+        .await;
     let global = pb::Query { limit: Some(2), ..all("K", Vec::new(), &["rank"]) };
     assert_eq!(explain(&global, false).await, (vec!["(rank ASC, __name__ ASC)".into()], None));
     // Each of three nodes searches one group.

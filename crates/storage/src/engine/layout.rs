@@ -17,6 +17,7 @@
 //! | `meta`    | `left/`, group             | nothing: the group's acceptor state has a `decided`    |
 //! | `meta`    | `stopped/`, group          | `Stop`: why the group is not served                    |
 //! | `meta`    | `node/catalog`             | `Catalog`: the declared indexes                        |
+//! | `meta`    | `node/project indexes`     | `ProjectIndexes`: those of single projects             |
 //! | `meta`    | `node/sweep`               | which of those are built                               |
 //! | `meta`    | `node/scrubbed`            | the time up to which the scrubber has done its work    |
 //! | `meta`    | `node/local/`, name        | whatever the node keeps under that name                |
@@ -39,6 +40,7 @@ pub const CUT: &[u8] = b"cut";
 pub const STAMP: &[u8] = b"stamp/";
 pub const NODE: &[u8] = b"node/";
 pub const CATALOG: &[u8] = b"node/catalog";
+pub const PROJECT_INDEXES: &[u8] = b"node/project indexes";
 pub const SWEEP: &[u8] = b"node/sweep";
 pub const SCRUBBED: &[u8] = b"node/scrubbed";
 pub const REPLICA: &[u8] = b"replica/";

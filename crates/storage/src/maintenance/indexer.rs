@@ -65,7 +65,7 @@ struct Sweep {
 impl Indexer {
     /// Takes up the catalog and the sweep that the store has saved.
     pub fn load(&self, parts: &Parts) -> Result<()> {
-        *self.catalog.write() = Arc::new(stored(parts, layout::CATALOG)?);
+        *self.catalog.write() = Arc::new(stored_catalog(parts)?);
         *self.sweep.lock() = stored(parts, layout::SWEEP)?;
         Ok(())
     }
@@ -81,6 +81,8 @@ impl Indexer {
         let mut sweep = self.sweep.lock();
         let anew = Sweep { next: Some(GroupId::default()), built: &sweep.built & &catalog.indexes };
         parts.set_node_values([
+            // A replay takes up both when it comes to the second.
+            (layout::PROJECT_INDEXES.to_vec(), layout::encode(&catalog.of_projects)),
             (layout::CATALOG.to_vec(), layout::encode(&catalog)),
             (layout::SWEEP.to_vec(), layout::encode(&anew)),
         ])?;
@@ -274,9 +276,13 @@ fn stored<T: DeserializeOwned + Default>(parts: &Parts, key: &[u8]) -> Result<T>
     Ok(parts.node_value(key).map(|value| postcard::from_bytes(&value)).transpose()?.unwrap_or_default())
 }
 
+fn stored_catalog(parts: &Parts) -> Result<Catalog> {
+    Ok(Catalog { of_projects: stored(parts, layout::PROJECT_INDEXES)?, ..stored(parts, layout::CATALOG)? })
+}
+
 /// Gives every partition a copy of the catalog that the store has saved, for the groups that are born from now on.
 pub fn share_stored_catalog(parts: &Parts) -> Result<()> {
-    let catalog: Catalog = stored(parts, layout::CATALOG)?;
+    let catalog = stored_catalog(parts)?;
     parts.memories().for_each(|mut memory| memory.catalog = Arc::new(catalog.clone()));
     Ok(())
 }

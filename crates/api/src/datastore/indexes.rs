@@ -1,0 +1,177 @@
+//! The calls of `google.datastore.admin.v1.DatastoreAdmin` for a project's indexes.
+
+use std::collections::BTreeSet;
+use std::time::Instant;
+
+use prost::Message as _;
+use quorate_entity::{IndexMessage, ProjectIndex};
+use quorate_node::{Error, WRITE_LIFE};
+use tonic::Status;
+
+use super::{Call, Method, errors, invalid};
+use crate::message::Message;
+
+/// The number of `project_id` in these requests.
+pub const PROJECT_FIELD: u32 = 1;
+const PACKAGE: &str = "google.datastore.admin.v1";
+
+#[derive(prost::Message)]
+struct CreateIndexRequest {
+    #[prost(string, tag = "1")]
+    project_id: String,
+    #[prost(message, optional, tag = "3")]
+    index: Option<IndexMessage>,
+}
+
+/// A `GetIndexRequest` or a `DeleteIndexRequest`.
+#[derive(prost::Message)]
+struct NamedIndexRequest {
+    #[prost(string, tag = "1")]
+    project_id: String,
+    #[prost(string, tag = "3")]
+    index_id: String,
+}
+
+#[derive(prost::Message)]
+struct ListIndexesRequest {
+    #[prost(string, tag = "1")]
+    project_id: String,
+    #[prost(string, tag = "3")]
+    filter: String,
+    #[prost(int32, tag = "4")]
+    page_size: i32,
+    #[prost(string, tag = "5")]
+    page_token: String,
+}
+
+#[derive(prost::Message)]
+struct ListIndexesResponse {
+    #[prost(message, repeated, tag = "1")]
+    indexes: Vec<IndexMessage>,
+    #[prost(string, tag = "2")]
+    next_page_token: String,
+}
+
+/// `google.longrunning.Operation`.
+#[derive(prost::Message)]
+struct Operation {
+    #[prost(string, tag = "1")]
+    name: String,
+    #[prost(message, optional, tag = "2")]
+    metadata: Option<prost_types::Any>,
+    #[prost(bool, tag = "3")]
+    done: bool,
+    #[prost(message, optional, tag = "5")]
+    response: Option<prost_types::Any>,
+}
+
+#[derive(prost::Message)]
+struct IndexOperationMetadata {
+    #[prost(string, tag = "3")]
+    index_id: String,
+}
+
+/// What such a call asks for.
+pub enum IndexCall {
+    Create(ProjectIndex),
+    Delete(String),
+    Get(String),
+    /// At most so many of those whose ids come after this one.
+    List(usize, String),
+}
+
+impl IndexCall {
+    /// Decodes and checks a request, and returns its project with it.
+    pub fn decode(method: Method, bytes: &[u8]) -> Result<(IndexCall, String), Status> {
+        let malformed = |why| method.malformed(why);
+        Ok(match method {
+            Method::CreateIndex => {
+                let CreateIndexRequest { project_id, index } =
+                    CreateIndexRequest::decode(bytes).map_err(malformed)?;
+                (IndexCall::Create(index.unwrap_or_default().try_into().map_err(invalid)?), project_id)
+            }
+            Method::ListIndexes => {
+                let request = ListIndexesRequest::decode(bytes).map_err(malformed)?;
+                if !request.filter.is_empty() {
+                    return Err(Status::unimplemented("indexes cannot be filtered: list them all."));
+                }
+                let size =
+                    usize::try_from(request.page_size).ok().filter(|&size| size > 0).unwrap_or(usize::MAX);
+                (IndexCall::List(size, request.page_token), request.project_id)
+            }
+            _ => {
+                let NamedIndexRequest { project_id, index_id } =
+                    NamedIndexRequest::decode(bytes).map_err(malformed)?;
+                (
+                    if method == Method::GetIndex {
+                        IndexCall::Get(index_id)
+                    } else {
+                        IndexCall::Delete(index_id)
+                    },
+                    project_id,
+                )
+            }
+        })
+    }
+}
+
+impl Call<'_> {
+    pub(super) async fn manage_indexes(&self, call: IndexCall) -> Result<Message, Status> {
+        let (project, membership) = (self.database[0], self.node.membership());
+        let deadline = self.deadline.min(Instant::now() + WRITE_LIFE);
+        let declared =
+            membership.project_indexes(project, deadline).await.map_err(errors::failed_harmlessly)?;
+        let find = |id: &str| {
+            let missing = || {
+                Status::not_found(
+                    "the project has no index with this id. ListIndexes shows those that it has.",
+                )
+            };
+            declared.iter().find(|index| index.id() == id).cloned().ok_or_else(missing)
+        };
+        let (index, is_wanted) = match call {
+            IndexCall::Get(id) => return Ok(Message::of(&find(&id)?.to_message(project))),
+            IndexCall::List(size, after) => {
+                let mut indexes = Vec::from_iter(declared.iter().map(|index| index.to_message(project)));
+                indexes.retain(|index| index.index_id > after);
+                indexes.sort_unstable_by(|a, b| a.index_id.cmp(&b.index_id));
+                let next_page_token =
+                    if indexes.len() > size { indexes[size - 1].index_id.clone() } else { String::new() };
+                indexes.truncate(size);
+                return Ok(Message::of(&ListIndexesResponse { indexes, next_page_token }));
+            }
+            IndexCall::Create(index) if declared.contains(&index) => {
+                return Err(Status::already_exists(format!(
+                    "the project has this index, with the id {}.",
+                    index.id()
+                )));
+            }
+            IndexCall::Create(index) => (index, true),
+            IndexCall::Delete(id) => (find(&id)?, false),
+        };
+        if let Some(pass) = self.pass {
+            pass.confirm(deadline).await?;
+        }
+        let change = |all: &mut BTreeSet<_>| {
+            _ = if is_wanted { all.insert(index.clone()) } else { all.remove(&index) }
+        };
+        membership.change_project_indexes(project, change, deadline).await.map_err(|error| match error {
+            Error::Invalid(why) => invalid(why),
+            error => {
+                Status::unavailable(format!("{error}. The change may have been made. It is safe to repeat."))
+            }
+        })?;
+        let any = |name, value| {
+            Some(prost_types::Any { type_url: format!("type.googleapis.com/{PACKAGE}.{name}"), value })
+        };
+        Ok(Message::of(&Operation {
+            name: format!("projects/{project}/operations/{}", index.id()),
+            metadata: any(
+                "IndexOperationMetadata",
+                IndexOperationMetadata { index_id: index.id() }.encode_to_vec(),
+            ),
+            done: true,
+            response: any("Index", index.to_message(project).encode_to_vec()),
+        }))
+    }
+}
