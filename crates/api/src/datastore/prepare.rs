@@ -178,7 +178,7 @@ fn prepare_encoded(
             Action::Read(reads, request.read_options)
         }
         Request::RunQuery(request) => query(scope, request, &bulk, habits)?,
-        Request::RunAggregationQuery(request) => aggregation(scope, request)?,
+        Request::RunAggregationQuery(request) => aggregation(scope, request, others)?,
         Request::ScanGroups(request) => Action::Scan(Box::new(Scan::new(scope, request).map_err(invalid)?)),
         Request::BeginTransaction(request) => Action::Begin(request.transaction_options.unwrap_or_default()),
         Request::Commit(request) => Action::Commit(commit(scope, handle, naming, &request, &bulk)?),
@@ -297,17 +297,26 @@ fn query(
     )
 }
 
-fn aggregation(scope: Scope, request: pb::RunAggregationQueryRequest) -> Result<Action, Status> {
+/// A global query is decoded again from the `encoded` request, so that no other has to be copied.
+fn aggregation(
+    scope: Scope,
+    request: pb::RunAggregationQueryRequest,
+    encoded: &[u8],
+) -> Result<Action, Status> {
     let query = match request.query_type {
         Some(run_aggregation_query_request::QueryType::AggregationQuery(query)) => query,
         Some(run_aggregation_query_request::QueryType::GqlQuery(_)) => return Err(errors::gql()),
         None => return Err(Status::invalid_argument("the request has no aggregation query.")),
     };
     let partition = request.partition_id.as_ref();
-    let read = Read::aggregation(scope, partition, query.clone());
+    let read = Read::aggregation(scope, partition, query);
+    let again = || match pb::RunAggregationQueryRequest::decode(encoded).map(|request| request.query_type) {
+        Ok(Some(run_aggregation_query_request::QueryType::AggregationQuery(query))) => query,
+        _ => unreachable!("these bytes have been decoded before"),
+    };
     global::action(
         read,
-        || GlobalQuery::aggregation(scope, partition, query),
+        || GlobalQuery::aggregation(scope, partition, again()),
         request.read_options,
         request.explain_options,
     )

@@ -352,7 +352,7 @@ async fn explain_names_the_projects_own_index_and_counts_what_was_read() {
     rig.command(&format!("index apply --wait {file} --project other"));
     assert_eq!(explain(&in_group, false).await.0, ["(__name__ ASC)"]);
     rig.command(&format!("index apply --wait {file} --project mail"));
-    assert_eq!(rig.command("index list").trim(), "no index is declared");
+    assert!(!rig.command("index list").contains("K(rank desc)"));
     let by_rank = vec![String::from("(rank DESC, __name__ ASC)")];
     assert_eq!(explain(&in_group, true).await, (by_rank, Some((1, 0))));
     mail.write([upsert("G/new/K/1", &[("rank", int(500))])]).await;

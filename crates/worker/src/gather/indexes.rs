@@ -52,9 +52,10 @@ struct Content {
     /// The states that were not known to be confirmed when they were read, each with the number of that reading.
     unconfirmed: FxHashMap<GroupId, (Slot, u64)>,
     readings: u64,
-    /// The groups that have yet to be read, beside those of the shards from `next_shard` on.
+    /// The shards that queries have asked for. A node that only stands in for one shard reads no other.
+    shards: FxHashSet<Shard>,
+    /// Their groups that have yet to be read.
     unread: Vec<GroupId>,
-    next_shard: u16,
     bytes: usize,
 }
 
@@ -125,12 +126,13 @@ impl Receipt {
 }
 
 impl Indexes {
-    /// The index, once it shows all that has been applied before this call, unless it is too large. If `is_over` ends the
+    /// The index, once it shows all that these shards have applied before this call, unless it is too large. If `is_over` ends the
     /// work, the next call goes on with it.
     pub fn current(
         &self,
         shared: &Shared,
         definition: &GlobalIndex,
+        shards: impl Iterator<Item = Shard>,
         is_over: &dyn Fn() -> bool,
     ) -> Result<Option<(Arc<Index>, Receipt)>, Ending> {
         let index = self.find(&shared.store, definition);
@@ -143,7 +145,7 @@ impl Indexes {
         };
         let Some(content) = guard.as_mut() else { return Ok(None) };
         content.unread.extend(index.watch.take_changed().ok_or(Ending::Overrun)?);
-        let result = content.catch_up(shared, definition, is_over);
+        let result = content.catch_up(shared, definition, shards, is_over);
         let receipt = Receipt {
             index: index.clone(),
             unindexed: content.unindexed.iter().copied().collect(),
@@ -202,27 +204,28 @@ impl Index {
 }
 
 impl Content {
-    /// Reads the groups that it lacks, unless it outgrows the memory first.
+    /// Reads the groups that have changed, and those of the `wanted` shards that it lacks, unless it outgrows the memory first.
     fn catch_up(
         &mut self,
         shared: &Shared,
         definition: &GlobalIndex,
+        mut wanted: impl Iterator<Item = Shard>,
         is_over: &dyn Fn() -> bool,
     ) -> Result<(), Ending> {
         let shards = shared.options.protocol.shards;
+        self.unread.retain(|group| self.shards.contains(&group.shard(shards)));
         while self.bytes <= MAX_BYTES {
-            match self.unread.last() {
-                None if self.next_shard == shards => break,
-                _ if is_over() => return Err(Ending::Abandoned),
-                Some(&group) => {
-                    self.read(&shared.store, definition, group).map_err(Ending::Failed)?;
-                    self.unread.pop();
+            if let Some(&group) = self.unread.last() {
+                if is_over() {
+                    return Err(Ending::Abandoned);
                 }
-                None => {
-                    self.unread = groups_of(&shared.store, Shard(self.next_shard), shards)?;
-                    self.unread.reverse();
-                    self.next_shard += 1;
-                }
+                self.read(&shared.store, definition, group).map_err(Ending::Failed)?;
+                self.unread.pop();
+            } else {
+                let Some(shard) = wanted.find(|shard| !self.shards.contains(shard)) else { break };
+                self.unread = groups_of(&shared.store, shard, shards)?;
+                self.unread.reverse();
+                self.shards.insert(shard);
             }
         }
         Ok(())

@@ -176,8 +176,12 @@ impl Run<'_> {
         let mut indexes: Vec<Arc<Index>> = Vec::new();
         for range in &ranges {
             if indexes.iter().all(|index| index.definition != range.index) {
-                let Some((index, receipt)) =
-                    shared.gatherer.indexes.current(shared, &range.index, self.is_over)?
+                let Some((index, receipt)) = shared.gatherer.indexes.current(
+                    shared,
+                    &range.index,
+                    self.search.session.shards.keys().copied(),
+                    self.is_over,
+                )?
                 else {
                     return Ok(false);
                 };

@@ -17,6 +17,7 @@ use crate::pb::entity_result::ResultType;
 use crate::query::aggregation::Total;
 use crate::query::search::Hit;
 use crate::query::{Figures, Order, Query, Search, Searcher};
+use crate::rows::continue_if;
 use crate::stored::{self, Stored};
 use crate::{IndexRequest, Meter, Rows};
 
@@ -191,6 +192,7 @@ impl<'a> Collector<'a> {
                 listing.shape.detail()
             }
         };
+        let mut taken = 0;
         searcher.each(&local, Order::Kept, detail, self.capacity, &mut |hit| {
             let place = local.position_beyond(&hit, &root);
             if self.excludes(&place.0) {
@@ -203,7 +205,8 @@ impl<'a> Collector<'a> {
                 }
                 false => Found::new(place, hit.row),
             });
-            Ok(ControlFlow::Continue(()))
+            taken += 1;
+            Ok(continue_if(taken < self.capacity))
         })?;
         self.part.figures.add(&searcher.figures, false);
         Ok(searcher.wish)
