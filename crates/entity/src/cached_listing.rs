@@ -77,23 +77,27 @@ impl CachedListing {
     /// The answer to its `read`, given the group's present head row and last slot. It is `None` if the query has to be run after all.
     pub fn reply(&mut self, read: &Read, head: Option<&[u8]>, slot: Slot) -> Option<Reply> {
         (self.checksum == self.checksum()).then_some(())?;
-        if let Some(old) = self.version {
-            let new = HeadSummary::version_in(head?)?;
-            if new != old {
-                // The version is the last field. One of another length would change the lengths around it.
-                let (old_bytes, new_bytes) = (varint(old), varint(new));
-                let kept = self
-                    .body
-                    .len()
-                    .checked_sub(new_bytes.len())
-                    .filter(|_| old_bytes.len() == new_bytes.len())?;
-                (self.body, self.version) = ([&self.body[..kept], &new_bytes].concat().into(), Some(new));
-                self.checksum = self.checksum();
-            }
+        let new = HeadSummary::version_in(head?)?;
+        if let Some(old) = self.version.filter(|&old| old != new) {
+            // The version is the last field. One of another length would change the lengths around it.
+            let (old_bytes, new_bytes) = (varint(old), varint(new));
+            let kept = self
+                .body
+                .len()
+                .checked_sub(new_bytes.len())
+                .filter(|_| old_bytes.len() == new_bytes.len())?;
+            (self.body, self.version) = ([&self.body[..kept], &new_bytes].concat().into(), Some(new));
+            self.checksum = self.checksum();
         }
         Some(
-            Reply { body: self.body.clone(), slot, work: self.body.len() as u64, ..Reply::default() }
-                .sealed(read),
+            Reply {
+                body: self.body.clone(),
+                slot,
+                version: new,
+                work: self.body.len() as u64,
+                ..Reply::default()
+            }
+            .sealed(read),
         )
     }
 

@@ -362,6 +362,8 @@ pub struct Reply {
     pub(crate) is_past_unclear_end: bool,
     /// The last slot of the state that it shows.
     pub slot: Slot,
+    /// The group's version in that state.
+    pub version: u64,
     /// The work that the read took, as its [`Meter`] counted it.
     pub work: u64,
     /// What would have shortened the scan, if it was long.
@@ -384,7 +386,7 @@ impl Reply {
 
     fn checksum(&self) -> u64 {
         let verdicts = (self.needs_room, self.is_other_state, self.is_past_unclear_end, &self.overlap);
-        xxh3_64_with_seed(&self.body, codec::checksum(&(verdicts, self.unfinished, self.slot)))
+        xxh3_64_with_seed(&self.body, codec::checksum(&(verdicts, self.unfinished, self.slot, self.version)))
     }
 
     /// Fails if the reply to a query has no body, because no answer would surely be right.
@@ -487,7 +489,9 @@ fn answer<R: Rows>(rows: &R, applied: Slot, read: &Read, meter: &Meter) -> Resul
                 meter,
                 observed.as_mut(),
             )? {
-                Ok(body) => Reply { body: body.into(), ..Reply::default() },
+                Ok(body) => {
+                    Reply { body: body.into(), version: HeadSummary::load(rows)?.version, ..Reply::default() }
+                }
                 Err(needed) => Reply { needs_room: Some(needed), ..Reply::default() },
             }
         }
@@ -531,5 +535,5 @@ fn search<R: Rows>(
     {
         observed.add_query(&mut searcher, listing.query.read_up_to(stopped), applied)?;
     }
-    Ok(Reply { wish: searcher.wish, ..reply })
+    Ok(Reply { wish: searcher.wish, version: head.version, ..reply })
 }

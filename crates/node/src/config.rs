@@ -76,6 +76,9 @@ pub struct Config {
     /// The period in which the scrubber reads the whole store once. Zero turns it off.
     #[serde(default = "number::<604_800>")]
     pub scrub_every_s: usize,
+    /// For how long earlier states are kept for reads with a `read_time`, up to an hour. Zero turns that off.
+    #[serde(default = "number::<3600>")]
+    pub history_s: usize,
     /// The number of workers. See [`Config::worker_count`].
     #[serde(alias = "threads")]
     pub workers: Option<usize>,

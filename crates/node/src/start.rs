@@ -82,6 +82,7 @@ impl Node {
         crate::backup::restore_shards(&store, &config, &map, shards, waiting).await?;
         membership::found_replicas(&store, &mut counter, &map, id, ticket, &mut saved)?;
         let has_served = origin.judge(&store, &config, &mut saved)?;
+        store.keep_history(Duration::from_secs(config.history_s.min(3600) as u64));
         let provenance = Provenance::load(&store, &saved)?;
         let mut known = membership::load_addresses(&store)?;
         let home = Home::load(&store, &config, &saved, known.1.remove(&id), arrival, has_served)?;

@@ -13,6 +13,9 @@ pub enum Error {
     /// A transaction cannot go on reading.
     #[error("the transaction's snapshot has expired, or the node that held it is gone")]
     SnapshotLost,
+    /// A read's time is too long ago.
+    #[error("no region still has this group's state at that read_time")]
+    NoHistory,
     /// Some node's admission control has refused it.
     #[error("{node} refused this call because {rejected}")]
     Overloaded {
@@ -55,7 +58,7 @@ impl Error {
     /// Whether a commit or a call that ended so may have taken effect, or still may.
     pub fn may_take_effect(&self) -> bool {
         match self {
-            Error::Invalid(_) | Error::SnapshotLost => false,
+            Error::Invalid(_) | Error::SnapshotLost | Error::NoHistory => false,
             Error::Overloaded { sent, .. } | Error::Unavailable { sent, .. } | Error::Deadline { sent } => {
                 *sent
             }

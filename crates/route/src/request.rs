@@ -20,6 +20,8 @@ pub enum Consistency {
     /// It is current, and does not skip the writes in flight that leave its answer as it is. So its slot is no older than
     /// any that has been shown before.
     Newest,
+    /// It shows the group at its last version up to this time, in microseconds since 1970.
+    At(u64),
 }
 
 /// Names a snapshot of one group, which is held by the worker that served a transaction's first read, or a query's first batch.
@@ -153,6 +155,8 @@ pub enum AttemptError {
     TooMuchWork,
     /// It no longer has the snapshot that the read names.
     SnapshotLost,
+    /// It no longer has the state at the time that the read names.
+    NoHistory,
 }
 
 impl AttemptError {

@@ -64,6 +64,8 @@ struct Search<'a, T> {
     paid: Vec<NodeId>,
     silent: RegionSet,
     stopped: RegionSet,
+    /// The regions that lack the state at a read's time.
+    forgetful: RegionSet,
     /// An attempt that has ended may have had an effect.
     sent: bool,
     /// A refusal that would hold in any region, and the node that gave it.
@@ -243,6 +245,12 @@ impl<R: Vantage> Router<R> {
             }
             AttemptError::Refused(_) | AttemptError::Elsewhere | AttemptError::SnapshotLost => {}
             AttemptError::TooMuchWork => return Err(Error::too_much_work()),
+            AttemptError::NoHistory => {
+                search.forgetful = search.forgetful.with(node.region);
+                if search.forgetful.count() == self.quorum().count() {
+                    return Err(Error::NoHistory);
+                }
+            }
             AttemptError::Stopped => {
                 search.stopped = search.stopped.with(node.region);
                 if search.stopped.count() >= self.quorum().majority() {
@@ -305,8 +313,8 @@ fn why_unserved(quorum: Quorum, silent: &[&str]) -> String {
 
 impl<'a, T> Search<'a, T> {
     fn new() -> Self {
-        let (running, asked, failed, paid, silent, stopped, sent, refusal) = Default::default();
-        Search { running, asked, failed, paid, silent, stopped, sent, refusal }
+        let (running, asked, failed, paid, silent, stopped, forgetful, sent, refusal) = Default::default();
+        Search { running, asked, failed, paid, silent, stopped, forgetful, sent, refusal }
     }
 
     fn add(&mut self, node: NodeId, attempt: impl Future<Output = Result<T, AttemptError>> + 'a) {

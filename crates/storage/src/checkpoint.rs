@@ -74,6 +74,7 @@ pub fn take(parts: &Parts) -> Result<()> {
 
     let tables = Tables::latest(engine);
     update_cached_rows(engine.rows.follow(tables.sequence), &shards);
+    parts.moments.lock().note(cut.position, &tables, !forgotten.is_empty());
     let mut replaced = None;
     for mut memory in parts.memories() {
         (memory.frozen, replaced) = (None, Some(std::mem::replace(&mut memory.tables, tables.clone())));

@@ -25,6 +25,7 @@ mod following;
 mod group;
 mod maintenance;
 mod memory;
+mod moments;
 mod open;
 mod parts;
 mod past;

@@ -68,6 +68,7 @@ pub struct Parts {
     pub mended: Mutex<BTreeMap<GroupId, u64>>,
     /// The age up to which the log is kept for a backup, in seconds.
     pub least_log_age_s: AtomicU64,
+    pub moments: Mutex<crate::moments::Moments>,
     pub exports: Exports,
     pub indexer: Indexer,
     /// Wakes the maintenance thread.
@@ -104,6 +105,7 @@ impl Parts {
             forgotten: Mutex::default(),
             mended: Mutex::default(),
             least_log_age_s: AtomicU64::default(),
+            moments: Mutex::default(),
             exports: Exports::default(),
             indexer: Indexer::default(),
             maintenance: Alarm::default(),

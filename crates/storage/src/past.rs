@@ -78,6 +78,14 @@ impl<R: Rows> Replay<R> {
         (self.state.head.applied, self.state.digest)
     }
 
+    pub(crate) fn milestone(&self) -> Milestone {
+        Milestone { head: self.state.head, log_digest: self.state.log_digest, digest: self.state.digest }
+    }
+
+    pub(crate) fn changes(&self) -> &Changes {
+        &self.changes
+    }
+
     /// The rows that it began with, and how they have changed.
     pub fn into_parts(self) -> (R, Changes) {
         (self.base, self.changes)

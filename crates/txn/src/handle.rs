@@ -38,6 +38,8 @@ pub struct Terms {
     pub begun: u64,
     /// Whether it may only read.
     pub read_only: bool,
+    /// The time at which it reads, if it is read-only and has named one.
+    pub read_time: Option<u64>,
     /// Random bytes that nobody can guess.
     pub secret: [u8; 16],
 }
@@ -75,22 +77,30 @@ impl Terms {
             Issuer::Node { home, partition } => postcard::to_extend(&(OF_NODE, home, partition, rest), out),
             Issuer::Gateway { list } => postcard::to_extend(&(OF_GATEWAY, list, rest), out),
         };
-        encoded.expect("a vector grows")
+        let mut encoded = encoded.expect("a vector grows");
+        encoded.extend(self.read_time.into_iter().flat_map(u64::to_le_bytes));
+        encoded
     }
 
     fn decode(encoded: &[u8]) -> Option<Terms> {
-        let (issuer, (begun, read_only, secret)) = match encoded.split_first()? {
+        let (issuer, (begun, read_only, secret), tail) = match encoded.split_first()? {
             (&OF_NODE, fields) => {
-                let (home, partition, rest) = postcard::from_bytes(fields).ok()?;
-                (Issuer::Node { home, partition }, rest)
+                let ((home, partition, rest), tail) = postcard::take_from_bytes(fields).ok()?;
+                (Issuer::Node { home, partition }, rest, tail)
             }
             (&OF_GATEWAY, fields) => {
-                let (list, rest) = postcard::from_bytes(fields).ok()?;
-                (Issuer::Gateway { list }, rest)
+                let ((list, rest), tail) = postcard::take_from_bytes(fields).ok()?;
+                (Issuer::Gateway { list }, rest, tail)
             }
             _ => return None,
         };
-        Some(Terms { issuer, begun, read_only, secret })
+        Some(Terms {
+            issuer,
+            begun,
+            read_only,
+            read_time: tail.try_into().ok().map(u64::from_le_bytes),
+            secret,
+        })
     }
 }
 
@@ -141,13 +151,17 @@ mod tests {
             issuer: Issuer::Node { home, partition: Partition(2) },
             begun: 99,
             read_only: true,
+            read_time: None,
             secret: [7; 16],
         }
     }
 
     #[test]
     fn a_handle_is_good_only_whole_and_in_its_own_database() {
-        for terms in [of_a_node(), Terms { issuer: Issuer::Gateway { list: [9; 8] }, ..of_a_node() }] {
+        for terms in [
+            of_a_node(),
+            Terms { issuer: Issuer::Gateway { list: [9; 8] }, read_time: Some(5), ..of_a_node() },
+        ] {
             let handle = Handle::new(MAIL, terms);
             let bytes = handle.to_bytes(MAIL);
             assert_eq!(Handle::parse(MAIL, &bytes), Ok(handle));

@@ -34,6 +34,7 @@ mod group_commit;
 mod jobs;
 mod links;
 mod mailbox;
+mod past;
 mod pool;
 mod provisional;
 mod read;

@@ -100,7 +100,7 @@ impl Worker {
             admission.admit(Request::new(Class::Commit, tenant).costing(crate::commit::FIXED_COST)).await?;
         }
         let freshness = match consistency {
-            Consistency::Current | Consistency::Newest => Some(Freshness::Current),
+            Consistency::Current | Consistency::Newest | Consistency::At(_) => Some(Freshness::Current),
             Consistency::ForUpdate(_) => Some(Freshness::ForUpdate),
             Consistency::Provisional(_) => Some(Freshness::Provisional),
             Consistency::Snapshot => None,
@@ -111,7 +111,8 @@ impl Worker {
         let answer = match freshness {
             Some(freshness) => {
                 // Later reads may look at anything in a kept snapshot, so it may skip no write in flight.
-                let skips_none = *snapshot == SnapshotUse::Keep || *consistency == Consistency::Newest;
+                let skips_none = *snapshot == SnapshotUse::Keep
+                    || matches!(consistency, Consistency::Newest | Consistency::At(_));
                 let reads = if skips_none { Footprint::Everything } else { read.footprint() };
                 let stamp = || quorate_transport::stamp_by_boot_clock(request.stamp_at(self.options().me));
                 let fresh = driver
@@ -142,6 +143,7 @@ impl Worker {
         };
         // A transaction needs a view for its later reads, so it takes no answer that the store has kept.
         if *snapshot != SnapshotUse::Keep
+            && !matches!(consistency, Consistency::At(_))
             && let Some((mut reply, slot)) = self.shared.store.cached_listing(group, read)
         {
             if reply.body.len() > LARGE_REPLY {
@@ -151,12 +153,17 @@ impl Worker {
                 return Ok((reply, None));
             }
         }
-        let (mut reply, mut view) =
-            match self.evaluate(request, self.shared.store.view(group, Reach::Memory), deadline)? {
-                Evaluation::Done(reply, view) => (reply, view),
-                Evaluation::Pending(pending) => pending.await?,
-            };
-        if let Some(confirmed) = confirm(view.head().applied).await? {
+        let (view, rests_on) = match *consistency {
+            Consistency::At(time) => Box::pin(self.view_at(request, time, deadline))
+                .await
+                .map(|(view, slot)| (Ok(view), Some(slot)))?,
+            _ => (self.shared.store.view(group, Reach::Memory), None),
+        };
+        let (mut reply, mut view) = match self.evaluate(request, view, deadline)? {
+            Evaluation::Done(reply, view) => (reply, view),
+            Evaluation::Pending(pending) => pending.await?,
+        };
+        if let Some(confirmed) = confirm(rests_on.unwrap_or(view.head().applied)).await? {
             drop(reply);
             (reply, view) =
                 Box::pin(self.read_earlier(request, view, confirmed, is_same_copy, deadline)).await?;

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use tonic::Status;
 
 use super::read::join;
-use super::{Call, errors};
+use super::{Call, errors, read_time};
 use crate::message::Message;
 
 /// What the cursor of an unfinished batch says of its state. The batches of a transaction leave it blank, which
@@ -37,6 +37,8 @@ impl Call<'_> {
         let may_lag = how == Consistency::Snapshot;
         let source =
             read.continuation().map(|rest| postcard::from_bytes::<Source>(&rest.note).unwrap_or_default());
+        // A later batch may come from a state of any age.
+        let age = if source.is_some() { u64::MAX } else { 0 };
         let must_be_current = !may_lag && read.may_be_new();
         let request = self.stamped(ReadRequest::new(group, how, SnapshotUse::KeepIfUnfinished, read));
         let answer = match source.filter(|source| may_lag || !source.may_lag) {
@@ -57,7 +59,7 @@ impl Call<'_> {
             return Err(errors::lookup_too_large());
         }
         reply.check_end().map_err(errors::invalid)?;
-        join(std::slice::from_ref(&reply), reply.body.len(), |out| {
+        join(std::slice::from_ref(&reply), reply.body.len() + read_time::MAX_BYTES, |out| {
             let start = out.len() - reply.body.len();
             if reply.unfinished.is_some() {
                 let mut note = CursorNote::default();
@@ -65,6 +67,7 @@ impl Call<'_> {
                     .expect("a note has room for a source");
                 reply.write_note(&mut out[start..], &note);
             }
+            read_time::put(self.method, self.time_of(std::slice::from_ref(&reply), how, age), out, start);
         })
     }
 

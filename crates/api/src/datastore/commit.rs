@@ -70,7 +70,7 @@ pub fn check_mode(request: &pb::CommitRequest, handle: Option<Handle>, writes: b
     let read_only = match (Mode::try_from(request.mode), &request.transaction_selector) {
         (Ok(Mode::NonTransactional), None) => return Ok(false),
         (Ok(Mode::Transactional | Mode::Unspecified), Some(selector)) => match selector {
-            TransactionSelector::SingleUseTransaction(options) => is_read_only(options.clone())?,
+            TransactionSelector::SingleUseTransaction(options) => is_read_only(options),
             TransactionSelector::Transaction(_) => handle.is_some_and(|handle| handle.read_only),
         },
         _ => {

@@ -126,12 +126,6 @@ pub fn query_outlived_its_state() -> Status {
     )
 }
 
-pub fn read_time() -> Status {
-    Status::unimplemented(
-        "read_time is not supported yet. To see one group at one moment, use a read-only transaction without it.",
-    )
-}
-
 /// The port parses GQL, so a request has some here only if the port has overlooked it.
 pub fn gql() -> Status {
     Status::invalid_argument("the request has GQL among many repeated fields. Encode each field once.")
@@ -142,6 +136,9 @@ pub fn failed(error: Error, advice: &str) -> Status {
     let code = match error {
         Error::Invalid(why) => return invalid(why),
         Error::SnapshotLost => return aborted(error),
+        Error::NoHistory => {
+            return Status::failed_precondition(format!("{error}. Use `quorate restore` with a backup."));
+        }
         Error::Overloaded { .. } | Error::Unavailable { .. } => Code::Unavailable,
         Error::Deadline { .. } => Code::DeadlineExceeded,
     };

@@ -16,7 +16,7 @@ use quorate_worker::{Consistency, LARGE_REPLY};
 use tonic::Status;
 
 use super::read::join;
-use super::{Call, errors, in_slices};
+use super::{Call, errors, in_slices, read_time};
 use crate::message::Message;
 
 const GROUPS_AT_ONCE: usize = 128;
@@ -130,7 +130,10 @@ impl Call<'_> {
             }
         }
         let deferred = Read::defer_all(pending.iter().map(|one| &one.read));
-        join(&bodies, size, |out| out.extend_from_slice(&deferred))
+        join(&bodies, size + read_time::MAX_BYTES, |out| {
+            out.extend_from_slice(&deferred);
+            read_time::put(self.method, self.time_of(&bodies, how, 0), out, 0);
+        })
     }
 }
 

@@ -17,6 +17,7 @@ mod lookup;
 mod parts;
 mod prepare;
 mod read;
+mod read_time;
 pub mod relay;
 mod request;
 mod reservations;
@@ -103,6 +104,7 @@ struct Call<'a> {
     transactions: &'a RefCell<Table>,
     /// The worker's part of the service, for work that outlives the call.
     datastore: &'a Rc<Datastore>,
+    method: Method,
     /// The project and the database.
     database: [&'a str; 2],
     tenant: Tenant,
@@ -297,6 +299,7 @@ impl Datastore {
         let database = database.each_ref().map(String::as_str);
         let (Datastore { node, router, transactions, .. }, permit) = (&**self, permit.map(RefCell::new));
         let call = Call {
+            method,
             node,
             router,
             transactions,
@@ -332,6 +335,7 @@ impl Datastore {
         let Datastore { node, router, transactions, .. } = &**self;
         let (handle, caller, pass, permit) = (None, Caller::new(Library::None, None), None, None);
         Call {
+            method: Method::Commit,
             node,
             router,
             transactions,

@@ -367,8 +367,13 @@ mod tests {
     #[test]
     fn a_readers_gateway_may_release_a_transaction_but_not_settle_it() {
         use quorate_txn::{Issuer, Step, Terms, Ticket};
-        let terms =
-            Terms { issuer: Issuer::Gateway { list: [0; 8] }, begun: 1, read_only: true, secret: [0; 16] };
+        let terms = Terms {
+            issuer: Issuer::Gateway { list: [0; 8] },
+            begun: 1,
+            read_only: true,
+            read_time: None,
+            secret: [0; 16],
+        };
         let rollback = request(1, &[&Handle::new(["mail", ""], terms).to_bytes(["mail", ""])]).into();
         let grant = Some(&Grant { access: Access::Read, ..Grant::EVERYTHING });
         let refusal = |step| {

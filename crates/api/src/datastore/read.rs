@@ -10,7 +10,7 @@ use quorate_txn::Refusal;
 use quorate_worker::{Consistency, ReadRequest, SnapshotUse, uptime};
 use tonic::Status;
 
-use super::{Call, errors};
+use super::{Call, errors, read_time};
 use crate::message::Message;
 use crate::transaction::{Handle, TxnStatus};
 
@@ -28,7 +28,7 @@ impl Call<'_> {
         let how = match options.and_then(|options| options.consistency_type) {
             None => Consistency::Current,
             Some(ConsistencyType::ReadConsistency(number)) => consistency(number)?,
-            Some(ConsistencyType::ReadTime(_)) => return Err(errors::read_time()),
+            Some(ConsistencyType::ReadTime(time)) => self.at(read_time::micros(time)?)?,
             Some(ConsistencyType::Transaction(_)) => {
                 let handle = self.handle.expect("the request names a transaction");
                 return Ok(splice(&Box::pin(self.read_within(handle, in_parts(reads))).await?, None));
@@ -92,7 +92,8 @@ impl Call<'_> {
             self.transactions.borrow_mut().touch(key, uptime()).and_then(|open| open.held.snapshot);
         let _lock = snapshot.is_none().then_some(lock);
 
-        let (how, read) = match () {
+        let (how, read) = match handle.read_time {
+            Some(time) => (self.at(time)?, read),
             _ if handle.read_only => (Consistency::Current, read),
             _ if is_provisional => (Consistency::Provisional(handle.id), read.provisional()),
             _ if self.is_reader() => (Consistency::Current, read.observing()),
@@ -115,11 +116,16 @@ impl Call<'_> {
                     return Err(errors::lookup_too_large());
                 }
                 reply.check_end().map_err(errors::invalid)?;
+                let age = self.node.running_time().saturating_sub(handle.begun);
+                let time = self.time_of(std::slice::from_ref(&reply), how, age);
                 transactions
                     .observe(key, reply.observed)
                     .map_err(|_| errors::table_full())?
                     .map_err(errors::invalid)?;
-                return Ok(reply.body);
+                let mut body = Vec::with_capacity(reply.body.len() + read_time::MAX_BYTES);
+                body.extend_from_slice(&reply.body);
+                read_time::put(self.method, time, &mut body, 0);
+                return Ok(body.into());
             }
         }
         // It ended meanwhile. Its commit did not check this read, so the client must not see it.

@@ -32,8 +32,8 @@ pub struct Examined {
     pub database: [String; 2],
     /// The transaction that it names, or the id that a commit without one has been given.
     pub handle: Option<Handle>,
-    /// If it begins a transaction, whether that is read-only.
-    pub begins: Option<bool>,
+    /// If it begins a transaction, whether that is read-only, and its `read_time`.
+    pub begins: Option<(bool, Option<u64>)>,
     /// What it asks for.
     pub intent: Intent,
 }
@@ -105,7 +105,7 @@ pub fn examine(
     let (handle, mut begins) = (prepared.handle, None);
     let intent = match prepared.action {
         Action::Begin(options) => {
-            begins = Some(is_read_only(options)?);
+            begins = Some((is_read_only(&options), super::read_time::of_transaction(&options)?));
             Intent::Begin
         }
         Action::Read(reads, options) => {
@@ -113,7 +113,7 @@ pub fn examine(
             {
                 // A library that loses the id does so before any gateway could see it.
                 library.may_begin_with(method)?;
-                begins = Some(is_read_only(options)?);
+                begins = Some((is_read_only(&options), super::read_time::of_transaction(&options)?));
             }
             match (&reads[..], handle.is_some() || begins.is_some()) {
                 ([], true) => Intent::ReadNothing,

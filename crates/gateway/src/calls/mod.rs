@@ -75,8 +75,8 @@ impl Calls {
             Order { is_provisional: self.reads_provisionally, ..Order::plain(method, library, request) };
         let Examined { database, mut handle, begins, intent } = examine(&order, terms).await?;
         let database = database.each_ref().map(String::as_str);
-        if let Some(read_only) = begins {
-            let terms = self.draw_terms(nodes, read_only, end).await?;
+        if let Some((read_only, read_time)) = begins {
+            let terms = Terms { read_time, ..self.draw_terms(nodes, read_only, end).await? };
             let begun = *handle.insert(Handle::new(database, terms));
             self.coordinator.borrow_mut().begin(begun, tenant_of(database[0].as_bytes()), uptime());
             order.naming = Some(Naming { terms, places: Vec::new() });
@@ -115,7 +115,13 @@ impl Calls {
 
     async fn draw_terms(&self, nodes: &impl Nodes, read_only: bool, end: Instant) -> Result<Terms, Status> {
         let begun = nodes.running_time(end.min(Instant::now() + WRITE_LIFE)).await?;
-        Ok(Terms { issuer: self.coordinator.borrow().issuer(), begun, read_only, secret: rand::random() })
+        Ok(Terms {
+            issuer: self.coordinator.borrow().issuer(),
+            begun,
+            read_only,
+            read_time: None,
+            secret: rand::random(),
+        })
     }
 
     /// Commits mutations to which the client gave no id, under the one of this `handle`.

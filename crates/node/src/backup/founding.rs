@@ -61,6 +61,7 @@ pub async fn restore_shards(
         };
         let threads = std::thread::available_parallelism().map_or(1, usize::from);
         origin.point.read(&backup, &ranges, threads, &install, &tell)?;
+        store.checkpoint()?;
         tracing::info!(
             url = location.url,
             seconds = began.elapsed().as_secs_f32(),

@@ -77,6 +77,16 @@ impl Client {
 
     /// One batch of a current query for all of a tally's entities.
     pub async fn batch(&self, tally: i64, start_cursor: prost::bytes::Bytes) -> Result<pb::QueryResultBatch> {
+        self.batch_as(None, tally, start_cursor).await
+    }
+
+    pub async fn batch_as(
+        &self,
+        how: Option<ConsistencyType>,
+        tally: i64,
+        start_cursor: prost::bytes::Bytes,
+    ) -> Result<pb::QueryResultBatch> {
+        let read_options = how.map(|how| pb::ReadOptions { consistency_type: Some(how) });
         let root = Some(ValueType::KeyValue(key(&[("Tally", tally)])));
         let filter_type = Some(pb::filter::FilterType::PropertyFilter(pb::PropertyFilter {
             property: Some(pb::PropertyReference { name: "__key__".into() }),
@@ -86,7 +96,12 @@ impl Client {
         let query =
             pb::Query { filter: Some(pb::Filter { filter_type }), start_cursor, ..Default::default() };
         let query_type = Some(pb::run_query_request::QueryType::Query(query));
-        let request = pb::RunQueryRequest { project_id: PROJECT.into(), query_type, ..Default::default() };
+        let request = pb::RunQueryRequest {
+            project_id: PROJECT.into(),
+            query_type,
+            read_options,
+            ..Default::default()
+        };
         Ok(self.0.clone().run_query(request).await?.into_inner().batch.unwrap())
     }
 
@@ -104,6 +119,12 @@ impl Client {
 
     pub async fn begin(&self) -> Result<prost::bytes::Bytes> {
         let request = pb::BeginTransactionRequest { project_id: PROJECT.into(), ..Default::default() };
+        Ok(self.0.clone().begin_transaction(request).await?.into_inner().transaction)
+    }
+
+    pub async fn begin_with(&self, options: pb::TransactionOptions) -> Result<prost::bytes::Bytes> {
+        let (project_id, transaction_options) = (PROJECT.into(), Some(options));
+        let request = pb::BeginTransactionRequest { project_id, transaction_options, ..Default::default() };
         Ok(self.0.clone().begin_transaction(request).await?.into_inner().transaction)
     }
 

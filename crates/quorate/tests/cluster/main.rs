@@ -31,6 +31,7 @@ mod operator;
 mod orders;
 mod origins;
 mod overload;
+mod read_time;
 mod recovery;
 mod regions;
 mod released;

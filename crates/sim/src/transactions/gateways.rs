@@ -105,7 +105,13 @@ impl World {
             (self.gateways[gateway].coordinator.issuer(), self.now.0 - self.random.u64(..5_000_000));
         Handle::new(
             DATABASE,
-            Terms { issuer, begun, read_only: false, secret: self.random.u128(..).to_le_bytes() },
+            Terms {
+                issuer,
+                begun,
+                read_only: false,
+                read_time: None,
+                secret: self.random.u128(..).to_le_bytes(),
+            },
         )
     }
 

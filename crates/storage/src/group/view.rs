@@ -134,6 +134,11 @@ impl View {
         }
     }
 
+    /// A group as it is before its first slot.
+    pub(crate) fn empty(group: GroupId) -> View {
+        View { group, record: GroupRecord::default(), overflow: None, reach: Reach::Disk, taken_back: None }
+    }
+
     /// The group that it shows.
     pub fn group(&self) -> GroupId {
         self.group
@@ -151,7 +156,7 @@ impl View {
     }
 
     /// The view as a write that takes steps back would leave it.
-    pub(super) fn taken_back(&self, parts: &Parts, write: GroupWrite) -> View {
+    pub(crate) fn taken_back(&self, parts: &Parts, write: GroupWrite) -> View {
         let bytes = write.rows.iter().map(|edits| edits.bytes()).sum();
         View { taken_back: Some(Arc::new(bytes)), ..self.after(parts, write) }
     }

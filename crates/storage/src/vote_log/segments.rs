@@ -135,6 +135,11 @@ impl SegmentLog {
         before.take_while(|segment| segment.end > *positions.start()).map(|segment| segment.start).collect()
     }
 
+    /// Where the oldest segment begins.
+    pub fn start(&self) -> u64 {
+        self.list.read().keys().next().copied().unwrap_or(0)
+    }
+
     /// The position after the last segment.
     pub fn end(&self) -> u64 {
         self.list.read().last_key_value().map_or(0, |(_, segment)| segment.end)

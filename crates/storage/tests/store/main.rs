@@ -20,6 +20,7 @@ mod long_keys;
 mod model;
 mod moments;
 mod passing_errors;
+mod read_time;
 mod rechecks;
 mod restoring;
 mod small_tables;

@@ -1,0 +1,116 @@
+//! `read_time`, in requests and in replies.
+
+use prost::Message as _;
+use prost::encoding::{WireType, decode_key, decode_varint, encode_key, encode_varint, skip_field};
+use quorate_entity::{Reply, pb, timestamp};
+use quorate_worker::Consistency;
+use tonic::Status;
+
+use super::{Call, Method};
+
+const MAX_AGE_MICROS: u64 = 3_600_000_000;
+/// A client's clock may be this far ahead of the cluster's.
+const MAX_LEAD_MICROS: u64 = 2_000_000;
+/// Every commit with a stamp this old has been decided, so a current read has seen it.
+const SETTLED_AFTER_MICROS: u64 = 10_000_000;
+/// The number of `batch` in the responses to both sorts of query.
+const BATCH_FIELD: u32 = 1;
+
+/// The most that [`put`] adds.
+pub const MAX_BYTES: usize = 20;
+
+/// A request's `read_time`, in microseconds since 1970.
+pub fn micros(time: prost_types::Timestamp) -> Result<u64, Status> {
+    let seconds = u64::try_from(time.seconds).ok().and_then(|seconds| seconds.checked_mul(1_000_000));
+    let within = u64::try_from(time.nanos).ok().filter(|&nanos| nanos < 1_000_000_000);
+    let micros = seconds.zip(within).and_then(|(seconds, nanos)| seconds.checked_add(nanos / 1000));
+    micros.ok_or_else(|| Status::invalid_argument("read_time is not a valid time after 1970."))
+}
+
+/// The `read_time` of a read-only transaction with these options.
+pub fn of_transaction(options: &pb::TransactionOptions) -> Result<Option<u64>, Status> {
+    match options.mode {
+        Some(pb::transaction_options::Mode::ReadOnly(only)) => only.read_time.map(micros).transpose(),
+        _ => Ok(None),
+    }
+}
+
+impl Call<'_> {
+    /// The consistency of a read at this time, which must be in the last hour.
+    pub(super) fn at(&self, time: u64) -> Result<Consistency, Status> {
+        let now = self.node.stamp();
+        match time {
+            _ if time > now + MAX_LEAD_MICROS => Err(Status::invalid_argument("read_time is in the future.")),
+            _ if time < now.saturating_sub(MAX_AGE_MICROS) => Err(Status::failed_precondition(
+                "read_time is more than an hour ago. For older states, use `quorate restore` with a backup.",
+            )),
+            _ => Ok(Consistency::At(time)),
+        }
+    }
+
+    /// A time at which a read would give these replies again, if they are of one group. Their state was current `age` microseconds ago.
+    pub(super) fn time_of(&self, replies: &[Reply], how: Consistency, age: u64) -> u64 {
+        let version = replies.iter().map(|reply| reply.version).max().unwrap_or(0);
+        match how {
+            Consistency::At(time) => time,
+            Consistency::Snapshot => version,
+            _ => version.max(self.node.stamp().saturating_sub(SETTLED_AFTER_MICROS).saturating_sub(age)),
+        }
+    }
+}
+
+/// Adds a `read_time` to the encoded response of a read, which begins at `start`.
+pub fn put(method: Method, time: u64, out: &mut Vec<u8>, start: usize) {
+    let (time, end) = (timestamp(time), out.len());
+    let number = match method {
+        Method::Lookup => return prost::encoding::message::encode(7, &time, out),
+        Method::RunQuery => 8,
+        _ => 3,
+    };
+    // Protobuf would merge a second batch into the first, but Node's library keeps only the last.
+    let Some((length_at, batch)) = find_batch(&out[start..]) else { return };
+    let (length_at, batch) = (start + length_at, start + batch.start..start + batch.end);
+    encode_key(number, WireType::LengthDelimited, out);
+    time.encode_length_delimited(out).expect("a vector grows");
+    let added = out.len() - end;
+    out[batch.end..].rotate_right(added);
+    let mut length = [0; 10];
+    let unused = {
+        let mut rest = &mut length[..];
+        encode_varint((batch.len() + added) as u64, &mut rest);
+        rest.len()
+    };
+    out.splice(length_at..batch.start, length[..length.len() - unused].iter().copied());
+}
+
+/// Where the length of a response's batch is, and where the batch is.
+fn find_batch(response: &[u8]) -> Option<(usize, std::ops::Range<usize>)> {
+    let mut rest = response;
+    loop {
+        let (number, wire_type) = decode_key(&mut rest).ok()?;
+        if number == BATCH_FIELD {
+            let (length_at, length) = (response.len() - rest.len(), decode_varint(&mut rest).ok()? as usize);
+            let start = response.len() - rest.len();
+            return (length <= rest.len()).then_some((length_at, start..start + length));
+        }
+        skip_field(wire_type, number, &mut rest, Default::default()).ok()?;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_batch_of_any_length_gets_its_time_and_stays_one_field() {
+        for length in (0..300).chain(16_350..16_400) {
+            let batch = pb::QueryResultBatch { end_cursor: vec![7; length].into(), ..Default::default() };
+            let mut response =
+                pb::RunQueryResponse { batch: Some(batch), transaction: "t".into(), ..Default::default() };
+            let mut encoded = [&b"head"[..], &response.encode_to_vec()].concat();
+            put(Method::RunQuery, 1_800_000_000_123_456, &mut encoded, 4);
+            response.batch.as_mut().unwrap().read_time = Some(timestamp(1_800_000_000_123_456));
+            assert_eq!(encoded, [&b"head"[..], &response.encode_to_vec()].concat());
+        }
+    }
+}

@@ -1,0 +1,60 @@
+//! Views of a group at an earlier time.
+
+use std::time::Duration;
+
+use quorate_entity::{Rows, version_of};
+use quorate_storage::View;
+use tempfile::TempDir;
+
+use crate::fixture::*;
+
+fn entities(view: &View) -> Vec<(Vec<u8>, Vec<u8>)> {
+    let mut all = Vec::new();
+    let mut note = |key: &[u8], row: &[u8]| {
+        all.push((key.to_vec(), row.to_vec()));
+        std::ops::ControlFlow::Continue(())
+    };
+    view.scan(&b"e"[..]..&b"f"[..], false, &mut note).unwrap();
+    all
+}
+
+#[test]
+fn every_state_since_a_kept_checkpoint_is_shown_again_and_none_before_an_install() {
+    let (mut rng, peer, fixture) = (fastrand::Rng::with_seed(0), Fixture::new(), Fixture::new());
+    (1..=20).for_each(|message| peer.apply(1, delivery(1, message, 2000)));
+    let page = quorate_protocol::Disk::export(&peer.store, group(1), None).unwrap().unwrap();
+    quorate_protocol::Disk::install(&fixture.store, group(1), &page).unwrap();
+    fixture.store.checkpoint().unwrap();
+    fixture.store.keep_history(Duration::from_secs(3600));
+    let mut states = Vec::new();
+    for step in 0..150 {
+        states.push((version_of(&fixture.view(1)).unwrap().unwrap(), entities(&fixture.view(1))));
+        let message = rng.i64(1..30);
+        fixture.apply(
+            1,
+            if rng.bool() { deletion(1, message) } else { delivery(1, message, rng.usize(..3000)) },
+        );
+        if step % 40 == 39 {
+            fixture.store.checkpoint().unwrap();
+        }
+    }
+    let at = |time| fixture.store.view_at(&fixture.view(1), time, &|| false).unwrap();
+    for (time, expected) in &states {
+        assert!(entities(&at(*time).unwrap()) == *expected, "at {time}");
+    }
+    assert!(at(states[0].0 - 1).is_none());
+}
+
+#[test]
+fn a_state_whose_entries_have_been_trimmed_is_never_guessed() {
+    let fixture = Fixture::open_with(TempDir::new().unwrap(), &CRAMPED);
+    fixture.store.keep_history(Duration::from_secs(3600));
+    (1..=3).for_each(|message| fixture.apply(1, delivery(1, message, 100)));
+    let time = version_of(&fixture.view(1)).unwrap().unwrap() - 1;
+    let at = || fixture.store.view_at(&fixture.view(1), time, &|| false).unwrap();
+    eventually("the log is trimmed", || {
+        (0..20).for_each(|_| fixture.apply(2, delivery(2, 1, 50_000)));
+        fixture.store.checkpoint().unwrap();
+        at().inspect(|view| assert_eq!(entities(view).len(), 2)).is_none()
+    });
+}
