@@ -22,14 +22,16 @@ impl Call<'_> {
     /// Opens a transaction with this worker as its home, and returns it with the bytes by which its client names it.
     pub(super) async fn begin(&self, options: pb::TransactionOptions) -> Result<(Handle, Bytes), Status> {
         // A reader's transactions are read-only, because any other kind may put a cancellation in a log.
-        let (read_only, read_time) = (is_read_only(&options) || self.is_reader(), read_time::of_transaction(&options)?);
+        let (read_only, read_time) =
+            (is_read_only(&options) || self.is_reader(), read_time::of_transaction(&options)?);
         read_time.map(|time| self.at(time)).transpose()?;
         if !read_only {
             self.stamp().await?;
         }
         let begun = self.node.running_time();
         let issuer = Issuer::Node { home: self.node.id(), partition: self.router.worker().first_partition() };
-        let handle = Handle::new(self.database, Terms { issuer, begun, read_only, read_time, secret: unguessable() });
+        let handle =
+            Handle::new(self.database, Terms { issuer, begun, read_only, read_time, secret: unguessable() });
         let is_provisional =
             !read_only && self.pass.is_some_and(|pass| pass.grant.reads_provisionally(false));
         self.transactions.borrow_mut().begin(handle.id, self.tenant, uptime()).is_provisional =

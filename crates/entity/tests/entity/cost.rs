@@ -58,11 +58,11 @@ fn distinct_values_are_found_by_hopping() {
 }
 
 #[test]
-fn a_lookup_is_one_get() {
+fn a_lookup_is_one_get_beside_the_head() {
     let replica = mailbox(BY_FOLDER, 5);
     replica.cost.take();
     replica.observe(lookup(&["User/ada"]));
-    assert_eq!(replica.cost.take(), Cost { gets: 1, ..Cost::default() });
+    assert_eq!(replica.cost.take(), Cost { gets: 2, ..Cost::default() });
 }
 
 #[test]
