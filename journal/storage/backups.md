@@ -1,0 +1,66 @@
+# Backups: images and entries, in a chain that any replica may continue
+
+*A backup holds images of groups and the entries after them. Each shard's files are created only if absent, so nobody is elected.*
+
+Five replicas repeat a wrong delete faithfully, and an export is neither continuous nor cheap. Issue 58 asked for any moment of a
+retention period, a lag of 30 s, and at most 10% of `mail`'s CPU.
+
+## What goes into it
+
+| Option | Exact to | A write pays | Why not |
+|---|---|---|---|
+| The rows that differ at each round | a round, 10 s | nothing | A message that arrives and is deleted between two rounds is in no backup, and that is the very mistake to undo |
+| Rows, captured as they are applied | a slice of entries | a copy, on all five replicas | A crash loses what was captured, and a slice of catch-up merges minutes |
+| RocksDB's own checkpoints | a checkpoint | nothing | They are unconfirmed, tied to one node's shards, and uploaded again after each compaction |
+| **Images, and entries from the vote log** | a transaction | one insertion into a set, at one replica | A restore must execute entries, by rules that are frozen anyway |
+
+Only the last was built. The others fail on what they can restore, and not on a number. Each run of entries ends with the digest that the cluster
+confirmed, so a restore proves that it has executed them alike. `read_time` uses the same `Replay`.
+
+One slot holds several transactions, and a time can fall between them. Executing a shorter entry would be wrong, since an entry's budget depends on its
+length. So the later transactions stay, with empty bodies.
+
+## Who writes it
+
+An increment is created with `If-None-Match`, and a loser loads the chain again. That makes the choice of a writer a matter of speed alone. One *keeper* asks
+a fixed region for each shard, and the next region if that fails or lacks entries. An image stands in for entries only after all have tried, and is marked as a gap.
+`backup wait` simply makes a round of its own in every shard, so its promise rests on no clock and no keeper.
+
+Four holes were found on paper, and each has a test or a rule of its own.
+
+- **Retention reopens a number.** A writer that has slept finds its next file deleted, creates it, and believes that it has saved its groups. So a writer checks that the file before still exists.
+- **The last file of a shard can vanish unnoticed,** as a chain cannot know its own length. So a *tally* lists the ends. With one tally, a periodic write that began before
+  `wait` could take back the time that `wait` had promised, so there are two.
+- **A copy of the data has the backup's settings,** and would mix its own history into the chain. So the settings name their owner.
+- **After a salvage an image can be older than the entries before it.** Going by versions alone, a restore to a time before the salvage would have given the state after it.
+
+## Restoring a cluster
+
+Importing through the API would pay five regions' votes for each entity, and lose versions. Instead each founder reads its own shards, and installs them as confirmed before it founds its
+replicas. It keeps only entities. That avoids three traps at once: no old ballot or lease region, no outcome with the old cluster's running time, and no digest to carry.
+The first map names the backup and the last increment of each shard, so all founders read the same, and an interrupted node cannot serve a part.
+
+The counter of ids is dropped, because it may be behind what was handed out. The new cluster begins at a random one of 2^31 blocks, as any new cluster does. The chance of an overlap is the number of
+blocks that both have taken, over 2^31.
+
+## Numbers
+
+These are from three cores of a machine under heavy load, with the files in memory.
+
+| | |
+|---|---|
+| One mailbox of 5,001 entities, from a backup of a million groups, with deliveries meanwhile | 0.31 s |
+| The first copy of those groups, 374 MB, at the default pace | 27 s |
+| Verifying it | 1.3 s |
+| Restoring 5,000 mailboxes of 190 KB, 794 MB of files | 3.2 s, or 245 MB/s |
+| Restoring a million groups of one small entity | 8.7 s, or **43 MB/s** |
+| The lag under `mail`; with the keeper's region dark and another node killed | 12.0 s; 19.5 s |
+
+Tiny groups cost 25 µs each, of which reading and rebuilding are 2. The rest is the store's path for one install, through its log, its memory and a checkpoint.
+Writing sorted tables directly would remove it, and has not been tried.
+
+## What is left
+
+- Reading one group reads the index of every increment since a base, which is up to a day's 8,192. A merged index would bound that.
+- A group is rebuilt in memory.
+- A transaction over several groups will need the point to be extended to the slots that it names. The indexes have each group's last slot for that.
