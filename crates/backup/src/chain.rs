@@ -40,6 +40,8 @@ impl Chain {
     /// sweep begins afresh after them.
     pub fn load(backup: Arc<Backup>, shard: Shard, least_end: u64) -> Result<Chain> {
         let sizes = backup.bucket.list(&increment::folder(shard))?;
+        // A folder that has lost its mount is empty too, and must not be filled.
+        backup.check_id(backup.label().id)?;
         let end = sizes.last_key_value().map_or(0, |(&number, _)| number).max(least_end);
         let mut chain = Chain { backup, shard, end, chapter: Chapter::default(), tips: FxHashMap::default() };
         let mut read = || {

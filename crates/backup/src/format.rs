@@ -4,7 +4,7 @@
 //! says how far each group has got, which is what extending a restore point takes. Anything else is a new kind of [`Piece`].
 
 use bytes::Bytes;
-use quorate_entity::Catalog;
+use quorate_entity::{Catalog, ProjectIndexes};
 use quorate_protocol::{Digest, Entry, GroupId, Slot};
 use quorate_storage::Milestone;
 use serde::{Deserialize, Serialize};
@@ -37,6 +37,8 @@ pub struct Tally {
     pub ends: Vec<u64>,
     /// The declared indexes.
     pub catalog: Catalog,
+    /// Those of single projects.
+    pub project_indexes: ProjectIndexes,
     /// When it was written.
     pub written: u64,
     /// The name of the node that wrote it.

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::sync::Mutex;
 
 use futures_util::future::try_join_all;
-use quorate_entity::Catalog;
+use quorate_entity::{Catalog, ProjectIndexes};
 use quorate_protocol::{GroupId, Shard};
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +39,8 @@ pub struct Seed {
     pub origin: Origin,
     /// The indexes that the old cluster had declared.
     pub catalog: Catalog,
+    /// Those of single projects.
+    pub project_indexes: ProjectIndexes,
 }
 
 impl std::fmt::Debug for Seed {

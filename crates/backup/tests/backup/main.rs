@@ -144,6 +144,16 @@ fn a_writer_that_finds_a_file_lost_copies_the_shard_afresh() {
 }
 
 #[test]
+fn a_writer_whose_folder_is_no_longer_mounted_begins_no_copy_beneath_it() {
+    let mut world = World::new(4, None);
+    world.write(20);
+    world.complete();
+    fs::remove_dir_all(world.folder()).unwrap();
+    let error = Chain::load(world.backup.clone(), Shard(0), 1).err().unwrap();
+    assert!(error.to_string().contains("label is missing"));
+}
+
+#[test]
 fn only_the_same_key_opens_a_backup_however_its_file_was_saved() {
     let world = World::new(5, Some(KEY));
     let open = |key: Option<&[u8]>| Backup::open(&Location::new(&world.location.url, key)?).map(drop);

@@ -203,6 +203,7 @@ impl Backups {
             earliest: table.iter().try_fold(0, |latest, it| Some(it.earliest?.max(latest))),
             ends: table.iter().map(|it| it.end).collect(),
             catalog: self.node.map().catalog.clone(),
+            project_indexes: self.node.map().project_indexes(),
             written: self.node.stamp(),
             author: self.node.config().name.clone(),
             trouble: trouble.clone(),

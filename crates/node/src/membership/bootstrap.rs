@@ -59,6 +59,7 @@ impl Plan {
         let mut map = ClusterMap::new(members, cluster.shards, catalog.transpose()?.unwrap_or_default());
         if let Some(seed) = config.seed()? {
             map.catalog.indexes.extend(seed.catalog.indexes);
+            map.set_project_indexes(seed.project_indexes);
             map.sections.insert(Origin::SECTION.into(), seed.origin.encode());
         }
         map.check_catalog()?;

@@ -121,7 +121,12 @@ impl RestoreFrom {
             let time = self.time.map_or(format!("{} or a little later", show_time(tally.time)), show_time);
             remark!("Restoring {} of {url} as of {time}, into a new cluster.", megabytes(bytes));
             let origin = Origin { label: backup.label().clone(), point };
-            anyhow::Ok(Seed { location, origin, catalog: tally.catalog })
+            anyhow::Ok(Seed {
+                location,
+                origin,
+                catalog: tally.catalog,
+                project_indexes: tally.project_indexes,
+            })
         };
         check().map(Some).context("nothing was restored")
     }

@@ -268,7 +268,11 @@ fn a_backup_goes_on_after_a_crash_and_a_stop_and_is_never_restored_in_part() {
     );
     desk.run("quorate put User/3 && quorate backup stop && quorate put User/4");
     desk.refuses("quorate backup status", "no backup is running");
+    desk.run("echo 'indexes: [{kind: Event, properties: [{name: a}, {name: b}]}]' > index.yaml");
+    desk.run("quorate index apply index.yaml --project one");
     desk.run(&format!("quorate backup start --to {url} && quorate put User/5 && quorate backup wait && quorate backup verify"));
+    desk.refuses("mv backup away && quorate backup status", "label is missing");
+    desk.run("rm -rf backup && mv -T away backup && quorate backup wait");
     let all = desk.run("quorate export");
     drop((server, desk.serve(&format!("--dir new --restore-from {url}"))));
     desk.refuses(
@@ -276,6 +280,7 @@ fn a_backup_goes_on_after_a_crash_and_a_stop_and_is_never_restored_in_part() {
         "has data already",
     );
     let _new = desk.serve("--dir new");
+    assert!(desk.run("quorate index list --project one --dir new").contains("Event(a, b)"));
     assert_eq!((desk.run("quorate export --dir new"), all.lines().count()), (all.clone(), 5));
 
     // The file is damaged only after `cluster init` has checked it.
