@@ -12,6 +12,8 @@ const PATIENCE: Duration = Duration::from_millis(100);
 const LAST_PATIENCE: Duration = Duration::from_millis(350);
 /// Pings do not wait for admission. One from a node that keeps calls waiting counts as this much slower.
 const OVERLOAD_DELAY: Duration = Duration::from_millis(100);
+/// A node counts as overloaded until so many pings have said otherwise. The flag comes and goes while its clients back off.
+const CALM_PINGS: u8 = 8;
 /// A node is slow if it answers later than the best other region, by more than this.
 const MARGIN: Duration = Duration::from_millis(10);
 /// So much recent trouble is forgiven at once. Moving traffic moves leases and leaders, which costs more than a hiccup.
@@ -68,6 +70,8 @@ pub struct Health {
     samples: [Option<Duration>; 3],
     /// The smoothed round trip, with the time that pings wait at the node.
     delay: Option<Duration>,
+    /// How many more calm pings it takes to [have room](Health::has_room).
+    calm_in: u8,
     trouble: Duration,
     probation_ends: Instant,
 }
@@ -80,6 +84,17 @@ impl Health {
 
     pub fn delay(&self) -> Option<Duration> {
         self.delay
+    }
+
+    /// Whether it is worth giving the node another region's calls. They cost it more than its own, so among overloaded nodes
+    /// each keeps its share.
+    pub fn has_room(&self) -> bool {
+        self.calm_in == 0
+    }
+
+    /// Takes in whether a pong says that the node is holding anything back, for its links or for itself.
+    pub fn note_load(&mut self, is_overloaded: bool) {
+        self.calm_in = if is_overloaded { CALM_PINGS } else { self.calm_in.saturating_sub(1) };
     }
 
     /// Takes in the round trip of a ping.
@@ -100,7 +115,8 @@ impl Health {
             Condition::Refusing => Grade::Down,
             _ if overdue >= LAST_PATIENCE => Grade::Silent,
             Condition::CutOff => Grade::CutOff,
-            _ if overdue >= PATIENCE => Grade::Quiet,
+            // An overloaded worker has long turns, and a second copy of each of its calls would overload the next.
+            _ if overdue >= PATIENCE && self.has_room() => Grade::Quiet,
             Condition::Unwell => Grade::Unwell,
             Condition::Well if is_slow => Grade::Slow,
             Condition::Well => {
@@ -134,6 +150,17 @@ mod tests {
     fn a_hiccup_diverts_calls_only_while_it_lasts() {
         let grades = grades(400, |now| if now < 300 { now } else { 0 });
         assert_eq!([grades[99], grades[100], grades[300]], [Grade::Healthy, Grade::Quiet, Grade::Healthy]);
+    }
+
+    #[test]
+    fn a_node_has_no_room_between_two_bouts_of_overload() {
+        let mut health = Health::default();
+        let mut after = |(pings, is_overloaded)| {
+            (0..pings).for_each(|_| health.note_load(is_overloaded));
+            health.has_room()
+        };
+        let pings = [(1, false), (1, true), (5, false), (1, true), (8, false)];
+        assert_eq!(pings.map(&mut after), [true, false, false, false, true]);
     }
 
     #[test]

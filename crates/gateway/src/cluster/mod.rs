@@ -108,14 +108,21 @@ impl Cluster {
     /// Of two nodes, the one with the lower rank is asked first.
     fn rank(&self, id: NodeId) -> (Grade, bool, Duration) {
         let of_region = self.known.delays.borrow().get(id.region.index()).copied().flatten();
-        let (grade, delay) = match self.known.peers.borrow().get(&id) {
-            Some(peer) => (peer.grade.get(), peer.state.borrow().health.delay()),
-            None => (Grade::Healthy, None),
+        let (grade, delay, has_room) = match self.known.peers.borrow().get(&id) {
+            Some(peer) => {
+                let health = &peer.state.borrow().health;
+                (peer.grade.get(), health.delay(), health.has_room())
+            }
+            None => (Grade::Healthy, None, true),
         };
         match self.known.home.get() == Some(id.region) {
             // A call that any node can answer keeps to one, which then has a stock of ids, and the states of long reads.
             true => (grade, false, Duration::from_nanos((usize::from(id.number) ^ self.lot) as u64)),
-            false => (grade, true, delay.or(of_region).unwrap_or(Duration::MAX)),
+            false => (
+                if has_room { grade } else { grade.max(Grade::Slow) },
+                true,
+                delay.or(of_region).unwrap_or(Duration::MAX),
+            ),
         }
     }
 

@@ -168,8 +168,11 @@ impl Nodes for Rc<Cluster> {
                 Some((peer, Some(answer))) => {
                     // A healthy node has tried its best already. When all regions are overloaded, asking each in turn
                     // would only make that worse. And a copy that has no time to be answered would leave a write in doubt.
+                    let has_room =
+                        || self.choose(group, &asked).is_some_and(|it| it.state.borrow().health.has_room());
                     let is_worth_another = || match peer.grade.get() {
                         _ if copies.expires.since(now) < now.since(began) => false,
+                        grade if grade < Grade::Unwell && !has_room() => false,
                         Grade::Healthy => may_hedge && refused.is_none() && hedging.spend(),
                         _ => true,
                     };

@@ -186,7 +186,7 @@ impl Cluster {
         let (mut delays, mut paths) = (vec![None; regions], vec![None; regions]);
         for peer in peers {
             let (health, region) = (&peer.state.borrow().health, peer.id.region);
-            let delay = health.delay().filter(|_| peer.grade.get() < Grade::Unwell);
+            let delay = health.delay().filter(|_| peer.grade.get() < Grade::Unwell && health.has_room());
             delays[region.index()] = delay.into_iter().chain(delays[region.index()]).min();
             paths[region.index()] =
                 health.path().map(|path| (path, region)).into_iter().chain(paths[region.index()]).min();
@@ -258,6 +258,7 @@ impl Cluster {
     /// Takes in what a pong says of the node's speed, and of the cluster.
     fn learn(self: &Rc<Self>, peer: &Peer, link: &Rc<Link>, pong: &Pong, asked: Instant) {
         let (known, now) = (&self.known, uptime());
+        peer.state.borrow_mut().health.note_load(pong.is_overloaded);
         // A gateway that was held up meanwhile has not measured the node.
         if asked >= known.attentive_since.get() && now.since(known.ticked.get()) < HELD_UP {
             peer.state
