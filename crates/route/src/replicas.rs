@@ -38,6 +38,11 @@ pub trait Vantage {
     /// Whether no majority of the regions is in reach.
     fn is_cut_off(&self) -> bool;
 
+    /// Whether none is just now. That may be a mere hitch, which is worth waiting out for whatever is in doubt.
+    fn lacks_a_majority(&self) -> bool {
+        self.is_cut_off()
+    }
+
     /// Whether the sender has so much work that hedges would only add to it.
     fn is_overloaded(&self) -> bool;
 

@@ -264,8 +264,9 @@ impl<R: Vantage> Router<R> {
                 search.silent = search.silent.iter().chain(silent.iter()).collect()
             }
         }
-        // A sender that is cut off too has nobody else to ask.
-        if matches!(error, AttemptError::CutOff { .. }) && self.replicas.is_cut_off() {
+        // A sender that is cut off too has nobody else to ask. What may have taken effect is worth the wait.
+        let is_cut_off = matches!(error, AttemptError::CutOff { .. }) && self.replicas.lacks_a_majority();
+        if is_cut_off && !search.may_take_effect() {
             return Err(self.unavailable(search));
         }
         Ok(())

@@ -328,7 +328,7 @@ async fn commit_patiently<F: Future<Output = Result<Outcome, Error>>>(
             Ok(outcome) => return Ok(outcome),
             Err(error) => error,
         };
-        let was_refused = matches!(error, Error::Overloaded { .. });
+        let was_refused = matches!(error, Error::Overloaded { .. } | Error::Unavailable { sent: false, .. });
         // The first error is the one that counts: a later copy that did nothing does not take the first one back.
         let first = doubt.take().unwrap_or(error);
         if !first.may_take_effect() || !(was_refused || began.elapsed() >= WHOLE_ATTEMPT) {

@@ -63,7 +63,11 @@ impl Vantage for Peers {
     }
 
     fn is_cut_off(&self) -> bool {
-        self.reachability.is_cut_off() || self.worker.is_cut_off()
+        self.reachability.is_cut_off()
+    }
+
+    fn lacks_a_majority(&self) -> bool {
+        self.is_cut_off() || self.worker.is_cut_off()
     }
 
     fn is_overloaded(&self) -> bool {

@@ -56,6 +56,20 @@ async fn a_commit_without_an_id_waits_for_its_outcome_and_is_then_not_told_to_co
     assert!(began.elapsed() > Duration::from_secs(8), "it gave up after {:?}", began.elapsed());
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_commit_in_doubt_outlasts_its_nodes_knowing_that_it_is_cut_off() {
+    let running = Running::start(|_| {}).await;
+    let client = Client::plain(&running.nodes[0]);
+    client.commit(None, &[add("mailbox", 1)]).await.unwrap();
+    running.demo.inject(Fault::Dark { region: running.nodes[0].region }).await.unwrap();
+    let heal = async {
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        running.demo.inject(Fault::Heal).await.unwrap();
+    };
+    let mutations = [insert("mailbox/?")];
+    tokio::join!(client.commit(None, &mutations), heal).0.unwrap();
+}
+
 pub const JAVA: &str = "gl-java/17.0.15 gccl/2.37.0 gax/2.76.0";
 
 pub fn without_id(mutations: Vec<pb::Mutation>) -> pb::CommitRequest {

@@ -26,18 +26,25 @@ async fn time_after_a_pause(running: &Running, seconds: u64, call: impl Future<O
     began.elapsed()
 }
 
-/// A cluster whose first node is dark, and no longer reads.
-async fn with_a_dark_node() -> (Running, Client) {
-    with_a_dark_node_of(|_| {}).await
+/// A cluster whose first node no longer reads, and must wait. It hears a majority, but two of those cannot recover from
+/// their reboots. A node that hears none would refuse at once.
+async fn with_a_waiting_node() -> (Running, Client) {
+    with_a_waiting_node_of(|_| {}).await
 }
 
-async fn with_a_dark_node_of(adjust: impl FnOnce(&mut DemoOptions)) -> (Running, Client) {
+async fn with_a_waiting_node_of(adjust: impl FnOnce(&mut DemoOptions)) -> (Running, Client) {
     let running = Running::start(adjust).await;
     let client = Client::plain(&running.nodes[0]);
-    running.demo.inject(Fault::Dark { region: running.nodes[0].region }).await.unwrap();
+    let names = || running.nodes[1..].iter().map(|node| node.name.clone());
+    let (offs, starts) =
+        (names().map(|node| Fault::PowerOff { node }), names().map(|node| Fault::Start { node }));
+    for fault in offs.chain(starts.take(2)) {
+        running.demo.inject(fault).await.unwrap();
+    }
+    sleep(Duration::from_secs(1)).await;
     let began = Instant::now();
     while client.get(None, "a").await.is_ok() {
-        assert!(began.elapsed() < PATIENCE, "a dark region went on reading");
+        assert!(began.elapsed() < PATIENCE, "it went on reading without a majority");
     }
     (running, client)
 }
@@ -50,7 +57,7 @@ async fn answer(raw: &mut Raw) {
 /// The test then asks with pings whether the answer has come, so a stall delays that question as much as the answer.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_read_that_has_used_most_of_its_time_unseen_gets_no_more() {
-    let (running, client) = with_a_dark_node_of(|it| it.settings = vec!["workers=1".into()]).await;
+    let (running, client) = with_a_waiting_node_of(|it| it.settings = vec!["workers=1".into()]).await;
     let (mut raw, mut witness) = (Raw::open(&running.nodes[0]).await, Raw::open(&running.nodes[0]).await);
     raw.settle().await;
     witness.settle().await;
@@ -80,7 +87,7 @@ async fn a_read_that_has_used_most_of_its_time_unseen_gets_no_more() {
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "known issue 660:")]
 async fn known_issue_660_an_unseen_read_that_later_bytes_have_followed_gets_no_more_time() {
-    let (running, _client) = with_a_dark_node().await;
+    let (running, _client) = with_a_waiting_node().await;
     let mut raw = Raw::open(&running.nodes[0]).await;
     raw.settle().await;
     let read = async {
@@ -98,7 +105,7 @@ async fn known_issue_660_an_unseen_read_that_later_bytes_have_followed_gets_no_m
 /// The read may be as old as the pause, for all that the node knows without asking its socket.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_fresh_read_at_a_node_that_was_paused_for_long_gets_its_second() {
-    let (running, client) = with_a_dark_node().await;
+    let (running, client) = with_a_waiting_node().await;
     let read = async {
         sleep(Duration::from_millis(4900)).await;
         let sent = Instant::now();
@@ -111,7 +118,7 @@ async fn a_fresh_read_at_a_node_that_was_paused_for_long_gets_its_second() {
 /// Bug 834. Only the head has waited for the node.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_read_whose_body_comes_after_a_long_pause_of_its_node_gets_its_second() {
-    let (running, _client) = with_a_dark_node().await;
+    let (running, _client) = with_a_waiting_node().await;
     let mut raw = Raw::open(&running.nodes[0]).await;
     raw.settle().await;
     let head_bytes = raw.call(None).len();
@@ -127,7 +134,7 @@ async fn a_read_whose_body_comes_after_a_long_pause_of_its_node_gets_its_second(
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_read_counts_the_time_for_which_its_body_lay_unread_but_not_the_time_until_it_came() {
-    let (running, _client) = with_a_dark_node().await;
+    let (running, _client) = with_a_waiting_node().await;
     let mut raw = Raw::open(&running.nodes[0]).await;
     let head_bytes = raw.call(None).len();
     let call = raw.call(Some(&lookup(&["a"], None)));
@@ -148,7 +155,7 @@ async fn a_read_counts_the_time_for_which_its_body_lay_unread_but_not_the_time_u
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_read_counts_its_wait_in_the_socket_and_for_its_connections_greeting() {
-    let (running, client) = with_a_dark_node().await;
+    let (running, client) = with_a_waiting_node().await;
     let node = &running.nodes[0];
     let in_socket = async { assert_eq!(code(client.get(None, "a").await), Code::Unavailable) };
     let after_greeting = async {
