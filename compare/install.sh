@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Fetches etcd and Cassandra with apt-get and mvn into .cache, beside this script.
+# Fetches etcd, MongoDB and Cassandra with apt-get, micromamba and mvn into .cache, beside this script.
 # Nothing is installed system-wide and no service is started.
 set -euo pipefail
 
@@ -14,6 +14,8 @@ rm -f ./*.deb
 apt-get download etcd-server || { apt-get update && apt-get download etcd-server; }
 dpkg-deb -x etcd-server_*.deb .
 usr/bin/etcd --version
+
+[[ -x $home/mongodb/bin/mongod ]] || micromamba create --yes --quiet --prefix "$home/mongodb" --channel conda-forge mongodb=8.3.7
 
 # cassandra-all is the whole server as a jar. Importing
 # cassandra-parent pins the transitive versions to those of the release.

@@ -15,11 +15,12 @@ import (
 	"compare/backend"
 	"compare/launch"
 	"compare/report"
+	"compare/wan"
 )
 
 const usage = `usage:
-  compare measure etcd|cassandra FOLDER    FOLDER is what install.sh filled
-  compare measure NAME BINARY              a build of Quorate
+  compare measure etcd|cassandra|mongodb|mongodb-one-set FOLDER    FOLDER is what install.sh filled
+  compare measure quorate|c64d4c4|5637b1b BINARY                   a build of Quorate
   compare table RESULTS
   compare plot RESULTS`
 
@@ -49,12 +50,20 @@ func measure(ctx context.Context, name, path string) error {
 	if err != nil {
 		return err
 	}
-	system, s := launch.Quorate(path), suite{open: backend.OpenDatastore}
+	system, s := launch.Quorate(path), suite{open: backend.OpenDatastore, parts: everything}
 	switch name {
+	case "c64d4c4":
+		system = launch.QuorateWithoutGateways(path)
+	case "5637b1b":
+		system = launch.FirstQuorate(path)
+	case "mongodb":
+		system, s.open = launch.MongoDB(path, wan.N), backend.OpenMongoDB
+	case "mongodb-one-set":
+		system, s = launch.MongoDB(path, 1), suite{open: backend.OpenOneMongoDB, parts: onlyCapacity}
 	case "etcd":
-		system, s = launch.Etcd(path), suite{open: backend.OpenEtcd}
+		system, s.open = launch.Etcd(path), backend.OpenEtcd
 	case "cassandra":
-		system, s = launch.Cassandra(path), suite{open: backend.OpenCassandra, onJVM: true}
+		system, s = launch.Cassandra(path), suite{open: backend.OpenCassandra, parts: onJVM}
 	}
 	dir, err := os.MkdirTemp("", "compare-"+name+"-")
 	if err != nil {

@@ -1,21 +1,31 @@
 #!/usr/bin/env bash
-# Measures the four stores in turn, ROUNDS times, and rewrites results/. See README.md.
+# Measures the STORES in turn, ROUNDS times, and rewrites results/. See README.md.
 set -euo pipefail
 cd "$(dirname "$0")"
 
-compgen -G '.cache/cassandra/lib/cassandra-all-*.jar' >/dev/null || ./install.sh
+compgen -G '.cache/cassandra/lib/cassandra-all-*.jar' >/dev/null && [[ -d .cache/mongodb ]] || ./install.sh
 go build -o .cache/compare .
-if [[ ! -x .cache/baseline/target/release/quorate ]]; then
-    mkdir -p .cache/baseline
-    git -C .. archive baseline | tar -x -C .cache/baseline
-    (cd .cache/baseline && cargo build --release --locked -p quorate)
-fi
+
+# The servers get a quarter of the cores, so that the clients and the relay are not the limit.
+cores=$(nproc)
+export SERVER_CORES=0-$((cores / 4 - 1))
 
 for _ in $(seq "${ROUNDS:-3}"); do
-    .cache/compare measure etcd .cache
-    .cache/compare measure baseline .cache/baseline/target/release/quorate
-    .cache/compare measure cassandra .cache
-    .cache/compare measure quorate ../target/release/quorate
+    for store in ${STORES:-etcd mongodb mongodb-one-set cassandra 5637b1b c64d4c4 quorate}; do
+        case $store in
+        quorate) path=../target/release/quorate ;;
+        5637b1b | c64d4c4)
+            path=.cache/$store/target/release/quorate
+            if [[ ! -x $path ]]; then
+                mkdir -p ".cache/$store"
+                git -C .. archive "$store" | tar -x -C ".cache/$store"
+                (cd ".cache/$store" && cargo build --release --locked -p quorate)
+            fi
+            ;;
+        *) path=.cache ;;
+        esac
+        taskset -c "$((cores / 4))-$((cores - 1))" .cache/compare measure "$store" "$path"
+    done
 done >.cache/runs.jsonl
 
 mv .cache/runs.jsonl results/

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log"
 	"math"
+	"slices"
 	"time"
 
 	"compare/backend"
@@ -37,38 +38,36 @@ var (
 		{"write_away", (*probe.Probe).WriteAway, 300, 6},
 		{"read_away", (*probe.Probe).ReadAway, 300, 6},
 	}
-	// Fixed costs hide less at these rates, but five Cassandras on one machine cannot take them.
-	busy = []step{
-		{"write_busy", (*probe.Probe).Write, 2500, 6},
-		{"read_busy", (*probe.Probe).Read, 10000, 6},
-	}
-	// The hot group comes last, since it can leave a backlog.
 	stressed = []step{
 		{"slow", (*probe.Probe).Slow, 300, 10},
 		{"dark", (*probe.Probe).Dark, 300, 10},
 		{"events", (*probe.Probe).HotEvents, 80, 10},
 		{"counter", (*probe.Probe).HotCounter, 80, 10},
 	}
+	// These come last, since they leave a backlog. Their rates are the first that are tried.
+	capacity = []step{
+		{"read_most", (*probe.Probe).MostReads, 2000, 3},
+		{"write_most", (*probe.Probe).MostWrites, 400, 3},
+	}
+
+	everything   = slices.Concat(warmUp, steady, stressed, capacity)
+	onlyCapacity = slices.Concat(warmUp, capacity)
+	// Five Cassandras on one machine collapse at the first of those rates.
+	onJVM = slices.Concat(warmUpJVM, steady, stressed)
 )
 
 // suite is one round on one store.
 type suite struct {
 	open  backend.Open
-	onJVM bool
+	parts []step
 	run   report.Run
 }
 
 func (s *suite) measure(ctx context.Context, cluster launch.Cluster) error {
 	s.keep("relay", probe.Result{"excess": cluster.Relay.Excess(time.Second)})
-	parts := [][]step{warmUp, steady, busy, stressed}
-	if s.onJVM {
-		parts = [][]step{warmUpJVM, steady, stressed}
-	}
-	for _, steps := range parts {
-		for _, step := range steps {
-			if err := s.take(ctx, cluster, step); err != nil {
-				return fmt.Errorf("step %q: %w", step.name, err)
-			}
+	for _, step := range s.parts {
+		if err := s.take(ctx, cluster, step); err != nil {
+			return fmt.Errorf("step %q: %w", step.name, err)
 		}
 	}
 	return nil

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net"
 
+	"go.mongodb.org/mongo-driver/v2/mongo"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
@@ -41,8 +42,14 @@ type Client interface {
 type Txn struct {
 	Group   string
 	Counter int64
-	handle  []byte // the server's transaction, where there is one
+	// Provisional says that Counter may be stale, unless the commit succeeds.
+	Provisional bool
+	handle      []byte // Datastore's transaction
+	session     *mongo.Session
 }
+
+// Home is the region of the group's user, with which its name begins.
+func Home(group string) int { return int(group[0] - '0') }
 
 // Item is a message or an event.
 type Item struct {

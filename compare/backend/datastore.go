@@ -40,8 +40,14 @@ func (c *datastore) Read(ctx context.Context, group string) (int64, error) {
 }
 
 func (c *datastore) Begin(ctx context.Context, group string) (Txn, error) {
-	return c.lookup(ctx, group, &pb.ReadOptions{
-		ConsistencyType: &pb.ReadOptions_NewTransaction{NewTransaction: readWrite()}})
+	// Google's clients begin a transaction with a call of its own.
+	begun, err := c.api.BeginTransaction(ctx, &pb.BeginTransactionRequest{ProjectId: datastoreProject})
+	if err != nil {
+		return Txn{}, err
+	}
+	t, err := c.lookup(ctx, group, &pb.ReadOptions{ConsistencyType: &pb.ReadOptions_Transaction{Transaction: begun.Transaction}})
+	t.handle = begun.Transaction
+	return t, err
 }
 
 func (c *datastore) lookup(ctx context.Context, group string, opts *pb.ReadOptions) (Txn, error) {

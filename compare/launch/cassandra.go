@@ -41,7 +41,7 @@ func Cassandra(home string) System {
 	for i := range wan.N {
 		seeds = append(seeds, wan.IP(i))
 	}
-	return System{7000, 9042, func(i int, dir string) (*exec.Cmd, error) {
+	return System{[]int{7000}, 9042, func(i int, dir string) ([]*exec.Cmd, error) {
 		jamm, _ := filepath.Glob(filepath.Join(lib, "jamm-*.jar"))
 		if len(jamm) != 1 {
 			return nil, fmt.Errorf("no Cassandra in %s: run install.sh", lib)
@@ -74,6 +74,6 @@ func Cassandra(home string) System {
 		for _, pkg := range cassandraOpens {
 			args = append(args, "--add-opens="+pkg+"=ALL-UNNAMED")
 		}
-		return exec.Command("java", append(args, "org.apache.cassandra.service.CassandraDaemon")...), nil
+		return []*exec.Cmd{exec.Command("java", append(args, "org.apache.cassandra.service.CassandraDaemon")...)}, nil
 	}}
 }

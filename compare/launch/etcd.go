@@ -16,8 +16,8 @@ func Etcd(home string) System {
 	for i, name := range wan.Regions {
 		members = append(members, name+"="+url(i, peerPort))
 	}
-	return System{peerPort, clientPort, func(i int, dir string) (*exec.Cmd, error) {
-		return exec.Command(filepath.Join(home, "etcd/usr/bin/etcd"),
+	return System{[]int{peerPort}, clientPort, func(i int, dir string) ([]*exec.Cmd, error) {
+		return []*exec.Cmd{exec.Command(filepath.Join(home, "etcd/usr/bin/etcd"),
 			"--name="+wan.Regions[i],
 			"--data-dir="+filepath.Join(dir, "data"),
 			"--listen-peer-urls="+url(i, peerPort),
@@ -33,6 +33,6 @@ func Etcd(home string) System {
 			"--quota-backend-bytes=8589934592",
 			"--logger=zap",
 			"--log-level=error", // at warn it logs every read slower than 100 ms
-		), nil
+		)}, nil
 	}}
 }

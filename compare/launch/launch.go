@@ -1,4 +1,4 @@
-// Package launch runs one server per region on the emulated WAN.
+// Package launch runs each region's servers on the emulated WAN.
 package launch
 
 import (
@@ -16,12 +16,13 @@ import (
 
 // System says how to run a store.
 type System struct {
-	PeerPort, ClientPort int
-	// Command prepares dir, an empty folder, and returns the region's server.
-	Command func(region int, dir string) (*exec.Cmd, error)
+	PeerPorts  []int
+	ClientPort int
+	// Commands prepares dir, an empty folder, and returns the region's processes.
+	Commands func(region int, dir string) ([]*exec.Cmd, error)
 }
 
-// Cluster is the running servers, one for each region.
+// Cluster is the running servers.
 type Cluster struct {
 	Relay     *wan.Relay
 	Addresses []string // for clients, each inside its region's namespace
@@ -32,7 +33,7 @@ type Cluster struct {
 // client port is open. Its context ends if a server exits. When Run returns,
 // all the servers are stopped.
 func Run(ctx context.Context, sys System, dir string, use func(context.Context, Cluster) error) error {
-	relay, err := wan.NewRelay(sys.PeerPort, wan.EchoPort)
+	relay, err := wan.NewRelay(append(sys.PeerPorts, wan.EchoPort)...)
 	if err != nil {
 		return err
 	}
@@ -43,21 +44,30 @@ func Run(ctx context.Context, sys System, dir string, use func(context.Context, 
 	defer fail(nil)
 	cluster := Cluster{Relay: relay}
 	for i, name := range wan.Regions {
-		cmd, err := start(sys, i, relay.Netns[i], filepath.Join(dir, name))
+		dir := filepath.Join(dir, name)
+		if err := os.Mkdir(dir, 0o700); err != nil {
+			return err
+		}
+		commands, err := sys.Commands(i, dir)
 		if err != nil {
 			return fmt.Errorf("%s: %w", name, err)
 		}
-		exited := make(chan struct{})
-		go func() {
-			fail(fmt.Errorf("%s exited (%v); see its server.log", name, cmd.Wait()))
-			close(exited)
-		}()
-		defer func() {
-			cmd.Process.Kill()
-			<-exited
-		}()
+		for _, cmd := range commands {
+			if cmd, err = start(cmd, relay.Netns[i], dir); err != nil {
+				return fmt.Errorf("%s: %w", name, err)
+			}
+			exited := make(chan struct{})
+			go func() {
+				fail(fmt.Errorf("%s exited (%v); see its server.log", name, cmd.Wait()))
+				close(exited)
+			}()
+			defer func() {
+				cmd.Process.Kill()
+				<-exited
+			}()
+			cluster.PIDs = append(cluster.PIDs, cmd.Process.Pid)
+		}
 		cluster.Addresses = append(cluster.Addresses, wan.Addr(i, sys.ClientPort))
-		cluster.PIDs = append(cluster.PIDs, cmd.Process.Pid)
 	}
 	for i, addr := range cluster.Addresses {
 		if err := awaitPort(running, relay.Netns[i], addr); err != nil {
@@ -67,15 +77,12 @@ func Run(ctx context.Context, sys System, dir string, use func(context.Context, 
 	return errors.Join(use(running, cluster), context.Cause(running))
 }
 
-func start(sys System, region int, ns *wan.Netns, dir string) (*exec.Cmd, error) {
-	if err := os.Mkdir(dir, 0o700); err != nil {
-		return nil, err
+// start holds the process to the cores in SERVER_CORES, if that is set.
+func start(cmd *exec.Cmd, ns *wan.Netns, dir string) (*exec.Cmd, error) {
+	if cores := os.Getenv("SERVER_CORES"); cores != "" {
+		cmd = exec.Command("taskset", append([]string{"-c", cores}, cmd.Args...)...)
 	}
-	cmd, err := sys.Command(region, dir)
-	if err != nil {
-		return nil, err
-	}
-	log, err := os.Create(filepath.Join(dir, "server.log"))
+	log, err := os.OpenFile(filepath.Join(dir, "server.log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	if err != nil {
 		return nil, err
 	}

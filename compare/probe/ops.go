@@ -12,7 +12,7 @@ import (
 )
 
 func (p *Probe) newGroup(home int) *group {
-	g := newGroup(fmt.Sprintf("%s-%d", p.runID, len(p.groups)), home)
+	g := newGroup(fmt.Sprintf("%d-%s-%d", home, p.runID, len(p.groups)), home)
 	p.groups = append(p.groups, g)
 	return g
 }
@@ -89,9 +89,14 @@ func (p *Probe) readModifyWrite(g *group) operation {
 		if err != nil {
 			return err
 		}
-		p.checks.record(g.observed(floor, t.Counter))
+		if !t.Provisional {
+			p.checks.record(g.observed(floor, t.Counter))
+		}
 		item := g.newItem()
 		err = p.Clients[s.region].Commit(ctx, t, item)
+		if t.Provisional && err == nil {
+			p.checks.record(g.observed(floor, t.Counter))
+		}
 		p.checks.record(g.committed(item.ID, t.Counter, err))
 		return err
 	}

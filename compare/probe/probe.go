@@ -70,16 +70,49 @@ func (p *Probe) steady(ctx context.Context, op func(*group) operation) (Result, 
 	if err := p.seedUsers(ctx); err != nil {
 		return nil, err
 	}
+	return p.measure(ctx, p.Rate, op)
+}
+
+func (p *Probe) measure(ctx context.Context, rate float64, op func(*group) operation) (Result, error) {
 	before, err := p.CPUTime()
 	if err != nil {
 		return nil, err
 	}
-	samples := p.onUsers(ctx, p.Rate, p.Duration, op)
+	samples := p.onUsers(ctx, rate, p.Duration, op)
 	after, err := p.CPUTime()
 	result := latencies(samples)
 	succeeded := len(filter(samples, func(s sample) bool { return s.ok }))
 	result["cpu"] = (after - before).Seconds() * 1e6 / float64(max(succeeded, 1))
 	return result, err
+}
+
+// MostWrites finds the highest rate of Write that the store carries.
+func (p *Probe) MostWrites(ctx context.Context) (Result, error) {
+	return p.most(ctx, p.readModifyWrite)
+}
+
+// MostReads finds the highest rate of Read that the store carries.
+func (p *Probe) MostReads(ctx context.Context) (Result, error) { return p.most(ctx, p.read) }
+
+// most raises the rate in steps, until the p99 has twice in a row been over a second.
+// Its figures are those of the last step before that.
+func (p *Probe) most(ctx context.Context, op func(*group) operation) (Result, error) {
+	const factor, limitMillis = 1.25, 1000
+	if err := p.seedUsers(ctx); err != nil {
+		return nil, err
+	}
+	best := Result{"rate": 0}
+	for rate, misses := p.Rate, 0; misses < 2 && ctx.Err() == nil; {
+		result, err := p.measure(ctx, rate, op)
+		if err != nil {
+			return nil, err
+		}
+		if misses++; result["p99"] <= limitMillis {
+			result["rate"] = rate
+			best, rate, misses = result, rate*factor, 0
+		}
+	}
+	return best, nil
 }
 
 // HotEvents has all regions insert different events into one group, each if absent.

@@ -21,9 +21,14 @@ type Run struct {
 // Results is all the runs.
 type Results []Run
 
-var systems = []struct{ name, title, colour string }{
+type system struct{ name, title, colour string }
+
+var systems = []system{
 	{"quorate", "Quorate", "#0072b2"},
-	{"baseline", "Quorate at its baseline", "#56b4e9"},
+	{"c64d4c4", "c64d4c4", "#56b4e9"},
+	{"5637b1b", "5637b1b", "#999999"},
+	{"mongodb", "MongoDB", "#009e73"},
+	{"mongodb-one-set", "One MongoDB", "#7fceb9"},
 	{"etcd", "etcd", "#e69f00"},
 	{"cassandra", "Cassandra", "#cc79a7"},
 }
@@ -52,11 +57,11 @@ var rows = []row{
 	{"events.p99", "One group, 80 inserts offered: p99", "ms", false},
 	{"counter.goodput", "One counter, 80 updates offered: done", perSecond, true},
 	{"write.cpu", "CPU of a read-modify-write, at 300 a second", "µs", true},
-	{"write_busy.cpu", "CPU of a read-modify-write, at 2,500 a second", "µs", true},
-	{"write_busy.p99", "p99 at that rate", "ms", false},
+	{"write_most.rate", "The most read-modify-writes", perSecond, true},
+	{"write_most.cpu", "CPU of each, at that rate", "µs", false},
 	{"read.cpu", "CPU of a read, at 1,000 a second", "µs", true},
-	{"read_busy.cpu", "CPU of a read, at 10,000 a second", "µs", true},
-	{"read_busy.p99", "p99 at that rate", "ms", false},
+	{"read_most.rate", "The most current reads", perSecond, true},
+	{"read_most.cpu", "CPU of each, at that rate", "µs", false},
 	{"relay.excess", "The emulator's own error, on its worst link", "ms", false},
 }
 
@@ -76,6 +81,13 @@ func Print(path string, render func(Results) string) error {
 	}
 	_, err = fmt.Print(render(results))
 	return err
+}
+
+// systems are those that were run.
+func (r Results) systems() []system {
+	return slices.DeleteFunc(slices.Clone(systems), func(s system) bool {
+		return !slices.ContainsFunc(r, func(run Run) bool { return run.System == s.name })
+	})
 }
 
 // spread is a figure over the rounds.
@@ -108,6 +120,7 @@ func (r row) format(value float64) string {
 // Table is Markdown: each figure's median over the rounds, and its range.
 func (r Results) Table() string {
 	var out strings.Builder
+	systems := r.systems()
 	out.WriteString("| median (least to most) |")
 	for _, system := range systems {
 		fmt.Fprintf(&out, " %s |", system.title)

@@ -1,0 +1,85 @@
+package backend
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.mongodb.org/mongo-driver/v2/bson"
+	"go.mongodb.org/mongo-driver/v2/mongo"
+	"go.mongodb.org/mongo-driver/v2/mongo/options"
+	"go.mongodb.org/mongo-driver/v2/mongo/writeconcern"
+
+	"compare/launch"
+	"compare/wan"
+)
+
+// OpenMongoDB is an Open for five replica sets, each with its primary in another region.
+func OpenMongoDB(ctx context.Context, endpoints []Endpoint) ([]Client, error) {
+	return openMongo(ctx, endpoints, []int{0, 1, 2, 3, 4})
+}
+
+// OpenOneMongoDB is an Open for one replica set, with every client beside its primary. That is its cheapest setup.
+func OpenOneMongoDB(ctx context.Context, endpoints []Endpoint) ([]Client, error) {
+	return openMongo(ctx, slices.Repeat(endpoints[wan.Central:wan.Central+1], wan.N), []int{wan.Central})
+}
+
+func openMongo(ctx context.Context, endpoints []Endpoint, primaries []int) (clients []Client, _ error) {
+	for set, primary := range primaries {
+		if err := prepareSet(ctx, endpoints[primary], set, primary); err != nil {
+			return nil, fmt.Errorf("MongoDB's set %d: %w", set, err)
+		}
+	}
+	journaled := true
+	for _, e := range endpoints {
+		var sets mongodb
+		for set, primary := range primaries {
+			// Each call in progress needs a connection of its own.
+			client, err := mongo.Connect(dialing(e, set, primary).SetReplicaSet(fmt.Sprint("set", set)).
+				SetWriteConcern(&writeconcern.WriteConcern{W: "majority", Journal: &journaled}).
+				SetRetryReads(false).SetRetryWrites(false).SetMinPoolSize(20).SetMaxPoolSize(2000).SetMaxConnecting(100))
+			if err != nil {
+				return nil, err
+			}
+			sets = append(sets, client)
+		}
+		clients = append(clients, sets)
+	}
+	time.Sleep(3 * time.Second) // for the pools to fill
+	return clients, nil
+}
+
+func dialing(from Endpoint, set, region int) *options.ClientOptions {
+	return options.Client().SetDialer(from.Netns).SetHosts([]string{wan.Addr(region, launch.MongoPort+set)})
+}
+
+// prepareSet starts the set if it is new, and waits until its primary is at home and has the collections.
+func prepareSet(ctx context.Context, e Endpoint, set, home int) (err error) {
+	client, err := mongo.Connect(dialing(e, set, home).SetDirect(true))
+	if err != nil {
+		return err
+	}
+	defer client.Disconnect(ctx)
+	nearest := []int{0, 1, 2, 3, 4}
+	slices.SortFunc(nearest, func(a, b int) int { return cmp.Compare(wan.RTT(home, a), wan.RTT(home, b)) })
+	var members bson.A
+	for rank, region := range nearest {
+		members = append(members, bson.M{"_id": rank, "host": wan.Addr(region, launch.MongoPort+set), "priority": max(3-rank, 0)})
+	}
+	settings := bson.M{"chainingAllowed": false, "heartbeatIntervalMillis": 500, "electionTimeoutMillis": 2000, "catchUpTimeoutMillis": 0}
+	initiate := bson.M{"replSetInitiate": bson.M{"_id": fmt.Sprint("set", set), "members": members, "settings": settings}}
+	clustered := options.CreateCollection().SetClusteredIndex(bson.M{"key": bson.M{"_id": 1}, "unique": true})
+	for range 120 {
+		client.Database("admin").RunCommand(ctx, initiate) // refused after the first time
+		// Only a primary takes these, and repeating them changes nothing.
+		err = cmp.Or(client.Database(mongoDatabase).CreateCollection(ctx, "counters", clustered),
+			client.Database(mongoDatabase).CreateCollection(ctx, "items", clustered))
+		if err == nil {
+			break
+		}
+		time.Sleep(500 * time.Millisecond)
+	}
+	return err
+}
