@@ -143,5 +143,5 @@ fuzz: ## not part of CI; needs cargo-fuzz and a nightly compiler (fuzz/README.md
 	done
 
 .PHONY: compare
-compare: build ## etcd, Cassandra, the baseline and this commit side by side: 35 minutes, as root (compare/README.md)
+compare: build ## this commit beside other stores: 90 minutes, as root (compare/README.md)
 	compare/run.sh

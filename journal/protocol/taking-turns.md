@@ -54,3 +54,6 @@ Writes of different entities are untouched: 80 inserts a second from five region
 - A burst that takes over 3 s to serve sends its last transactions back to the race. From eu-east, twenty take 2.8 s.
 - A transaction waits only for its first read, and for one entity of it.
 - Before forecasts, at six a second from a leader in eu-east, the line was seconds long until the leader had moved, which took ten seconds.
+
+**Clients with a short deadline.** The comparison with other stores gives each try 3 s, and one counter then took only 6 updates a second: turns went to clients that were about to give up.
+A client with less time than a request's now counts as having waited already, which gave 10.4 and 10.6. So it also goes before those that have more time.

@@ -49,6 +49,8 @@ pub struct Turn {
     pub entity: u32,
     /// Whether it may read as soon as the write before it has been proposed, and not only once that is applied.
     pub is_provisional: bool,
+    /// How long its client will wait for the read.
+    pub time_left: std::time::Duration,
 }
 
 /// What becomes of a read whose state is not confirmed, at a replica that cannot reach a majority.

@@ -107,7 +107,7 @@ impl Worker {
         };
         let driver = self.driver(partition);
         let (deletions, stops) = (driver.deletions(), driver.stops(group));
-        let place = Place::needed_by(request, driver);
+        let place = Place::needed_by(request, driver, deadline);
         let answer = match freshness {
             Some(freshness) => {
                 // Later reads may look at anything in a kept snapshot, so it may skip no write in flight.

@@ -1,5 +1,7 @@
 //! Transactions whose entities are contended. They wait for a turn before they read, and send no commit that is doomed.
 
+use std::time::Instant;
+
 use quorate_entity::{Outcome, ReadSet};
 use quorate_protocol::{Answer, GroupId, Turn};
 use quorate_storage::Reach;
@@ -16,7 +18,7 @@ pub(crate) struct Place<'a> {
 
 impl<'a> Place<'a> {
     /// The place that a transaction's first read needs, if it does. A query takes none: two that read one kind seldom conflict.
-    pub fn needed_by(request: &ReadRequest, driver: &'a Driver) -> Option<Place<'a>> {
+    pub fn needed_by(request: &ReadRequest, driver: &'a Driver, deadline: Instant) -> Option<Place<'a>> {
         let ReadRequest { group, consistency, snapshot: SnapshotUse::Keep, .. } = *request else {
             return None;
         };
@@ -25,11 +27,9 @@ impl<'a> Place<'a> {
             let may_need = host.has_contention(now, group) && request.read.is_lookup();
             may_need.then(|| host.contended(now, group, &request.read.footprint()))?
         })?;
-        Some(Place {
-            driver,
-            group,
-            turn: Turn { txn, entity, is_provisional: consistency == Consistency::Provisional(txn) },
-        })
+        let is_provisional = consistency == Consistency::Provisional(txn);
+        let time_left = deadline.saturating_duration_since(Instant::now());
+        Some(Place { driver, group, turn: Turn { txn, entity, is_provisional, time_left } })
     }
 
     /// Waits for the turn while the read waits to be `fresh`. A refusal of either ends both.

@@ -27,6 +27,11 @@ const PATIENCE: Duration = Duration::from_millis(200);
 /// A longer line could not be served within a request's time.
 const MAX_LINE: usize = 2048;
 
+/// Places run out well before their requests do, so that no turn goes to a client that is about to give up.
+fn stay_in_line(time_of_request: Duration) -> Duration {
+    time_of_request * 3 / 4
+}
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Turns {
     /// This replica's clients that wait for a turn, in order of arrival.
@@ -119,14 +124,20 @@ impl Group {
             return cx.env.answer(ticket, self.end_of_wait(cx));
         }
         self.follow_with_turns(cx);
-        self.turns.waiting.push(Waiter { ticket, turn, began: cx.now(), after: None });
+        // A client with little time counts as having waited already, so that its place runs out before it gives up.
+        let began = cx.now() - stay_in_line(cx.env.settings.request_timeout.saturating_sub(turn.time_left));
+        self.turns.waiting.push(Waiter { ticket, turn, began, after: None });
         self.ask_for_turn(cx, self.turns.waiting.len() - 1);
     }
 
     /// A client of this replica's wants no turn any more, or is done with the one that it has.
     pub(super) fn on_leave_turn(&mut self, cx: &mut Cx, turn: Turn) {
         let answer = self.end_of_wait(cx);
-        for waiter in self.turns.waiting.extract_if(.., |waiter| waiter.turn == turn) {
+        for waiter in self
+            .turns
+            .waiting
+            .extract_if(.., |waiter| (waiter.turn.txn, waiter.turn.entity) == (turn.txn, turn.entity))
+        {
             cx.env.answer(waiter.ticket, answer.clone());
         }
         self.tell_leader(cx, GroupMessage::LeaveTurn { txn: turn.txn, entity: turn.entity });
@@ -265,8 +276,7 @@ impl Group {
 
     /// Returns whether the line is still in use.
     fn serve_line(&mut self, cx: &mut Cx, entity: u32, line: &mut Line) -> bool {
-        // Places run out well before their requests do, so that no turn goes to a client that is about to give up.
-        let (now, limit) = (cx.now(), cx.env.settings.request_timeout * 3 / 4);
+        let (now, limit) = (cx.now(), stay_in_line(cx.env.settings.request_timeout));
         while let Some(place) = line.places.pop_front_if(|place| now.since(place.began) >= limit) {
             cx.env.count(Event::TurnMissed);
             self.let_read(cx, place, Slot(0));

@@ -53,7 +53,8 @@ pub struct Pending {
 
 fn turn_for(write: Write) -> Turn {
     let (txn, entity) = (write.into_txn(0, 0).id, write.keys.0.trailing_zeros());
-    Turn { txn, entity, is_provisional: write.value % 16 == 15 }
+    let time_left = std::time::Duration::from_millis(if write.value % 16 == 14 { 400 } else { 60_000 });
+    Turn { txn, entity, is_provisional: write.value % 16 == 15, time_left }
 }
 
 impl World {
