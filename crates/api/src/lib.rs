@@ -23,4 +23,6 @@ pub use auth::{Access, Grant, Guard, Hash, Protection, Security};
 pub use datastore::{Answer, Caller, Library, Method, Naming, Order, failed_harmlessly, project_of, relay};
 pub use message::Message;
 pub use metrics::{Stopwatch, flush as flush_metrics};
-pub use server::{API_PREFIX, Backend, Call, Listener, PROTOBUF, RpcStatus, explain_wait, serve, serve_here};
+pub use server::{
+    API_PREFIX, Backend, Call, Listener, PROTOBUF, RpcStatus, explain_wait, is_grpc, serve, serve_here,
+};

@@ -67,7 +67,7 @@ fn configure(files: &ClientSecurity) -> Result<ServerConfig, Box<dyn Error>> {
         .with_no_client_auth()
         .with_single_cert(chain, PrivateKeyDer::from_pem_slice(read_text(&files.key)?.as_bytes())?)?;
     config.ignore_client_order = true;
-    // gRPC offers only HTTP/2. Browsers and scrapers offer both, and must get the first.
-    config.alpn_protocols = vec![b"http/1.1".into(), HTTP2.into()];
+    // A proxy offers both, and only HTTP/2 can carry gRPC.
+    config.alpn_protocols = vec![HTTP2.into(), b"http/1.1".into()];
     Ok(config)
 }

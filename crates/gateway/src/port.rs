@@ -12,7 +12,7 @@ use http::request::Parts;
 use http::uri::Authority;
 use http::{HeaderValue, Method, Request, Response};
 use quorate_api::wire::Foreign;
-use quorate_api::{API_PREFIX, Backend, Call, Guard, Message, PROTOBUF, Stopwatch};
+use quorate_api::{API_PREFIX, Backend, Call, Guard, Message, PROTOBUF, Stopwatch, is_grpc};
 use tonic::Status;
 
 use crate::calls::Calls;
@@ -93,9 +93,7 @@ impl Backend for Gateway {
                 Ok(text) => Ok(([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], text).into_response()),
                 Err(why) => Err(Status::internal(why.to_string())),
             },
-            path if path.starts_with(API_PREFIX) || request.version() == http::Version::HTTP_2 => {
-                self.pass_on(request).await
-            }
+            path if path.starts_with(API_PREFIX) || is_grpc(request.headers()) => self.pass_on(request).await,
             _ => Err(Status::not_found(
                 "a gateway serves only Datastore's API, /livez, /readyz and /metrics. For the console and the \
                  operator's commands, use a node's address.",

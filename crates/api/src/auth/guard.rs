@@ -65,8 +65,11 @@ impl Guard {
 
     /// The token of a Datastore call over plain HTTP.
     pub async fn for_rest(&self, head: &Parts) -> Result<Option<Pass>, Status> {
-        // A browser's POST always has both headers, so a call with neither is a program's.
-        if head.headers.contains_key(HOST) || head.headers.contains_key(ORIGIN) {
+        // A browser's POST always names a host and an origin, so a call with neither is a program's.
+        if head.uri.authority().is_some()
+            || head.headers.contains_key(HOST)
+            || head.headers.contains_key(ORIGIN)
+        {
             self.refuse_other_sites(head)?;
         }
         // The console's data browser has only the browser's password. Its origin has just been found to be ours.

@@ -59,7 +59,7 @@ pub trait Backend: 'static {
     /// The guard of connections that use TLS, if the port has that.
     fn guard(&self) -> &Guard;
 
-    /// A check of every request over HTTP/1.1, which comes before the guard's.
+    /// A check of every request that is not gRPC, which comes before the guard's.
     fn screen(&self, _: &Parts) -> Result<(), Status> {
         Ok(())
     }

@@ -222,7 +222,7 @@ impl Connections {
         self.now.store(now, Relaxed);
         let short = self.held.load(Relaxed) > SHARED_BYTES as isize / 4;
         let mut open = self.open.lock();
-        open.retire_largest(now);
+        open.retire_largest();
         open.by_age.retain(|_, (connection, _)| {
             let (held, is_retired) = (connection.held.load(Relaxed), connection.is_retired());
             if (held == 0 && !is_retired) || connection.is_committing() {
@@ -258,7 +258,7 @@ impl Connections {
 impl Open {
     /// Retires the connections with the largest tables, until the others fit in [`SHARED_STREAMS`]. Strangers
     /// give way first, or many of them could fill it and leave no room for a client's burst.
-    fn retire_largest(&self, now: u64) {
+    fn retire_largest(&self) {
         let size =
             |connection: &Connection| connection.streams.load(Relaxed).saturating_sub(RESERVED_STREAMS);
         let serving = self.by_age.values().map(|(connection, _)| connection).filter(|it| !it.is_retired());
@@ -269,9 +269,7 @@ impl Open {
         for (_, size, connection) in sizes {
             total += size;
             if total > SHARED_STREAMS {
-                connection.moved.store(now, Relaxed);
-                connection.is_retired.store(true, Relaxed);
-                connection.ask_to_end();
+                connection.retire();
             }
         }
     }
@@ -290,6 +288,13 @@ impl Connection {
     fn ask_to_end(&self) {
         self.is_asked_to_end.store(true, Relaxed);
         self.task.wake();
+    }
+
+    /// From now on it takes no more calls, and it is closed once those in progress stop moving.
+    pub fn retire(&self) {
+        self.moved.store(self.all.now.load(Relaxed), Relaxed);
+        self.is_retired.store(true, Relaxed);
+        self.ask_to_end();
     }
 
     /// Takes note that it has had so many streams at once.
@@ -313,7 +318,7 @@ impl Connection {
         self.nonsense.fetch_add(1, Relaxed);
     }
 
-    /// Refusing its calls one by one costs us more than sending them costs it, so it should be closed, once its commits
+    /// Refusing its calls one by one costs us more than sending them costs it, so it should be ended, once its commits
     /// have been answered.
     pub fn is_hopeless(&self) -> bool {
         self.nonsense.load(Relaxed) > MAX_NONSENSE && !self.is_committing()

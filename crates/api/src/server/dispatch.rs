@@ -1,6 +1,7 @@
 //! Takes each request to whoever answers it: Datastore, the health check, or the other routes.
 
 use std::cell::Cell;
+use std::pin::{Pin, pin};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -8,13 +9,16 @@ use std::time::{Duration, Instant};
 use axum::body::Body;
 use axum::response::IntoResponse;
 use bytes::Bytes;
+use futures_util::FutureExt;
 use http::header::{WWW_AUTHENTICATE, X_FRAME_OPTIONS};
-use http::{HeaderValue, Request, Response};
+use http::request::Parts;
+use http::{HeaderValue, Request, Response, Version};
 use prost::encoding::string;
 use quorate_admission::Priority;
 use quorate_entity::tenant_of;
 use quorate_node::{Error, WRITE_LIFE};
 use quorate_protocol::Tenant;
+use tokio::sync::Semaphore;
 use tonic::{Code, Status};
 
 use super::arrivals::Arrivals;
@@ -34,6 +38,8 @@ const GRPC_SERVICES: [&str; 3] =
 pub const MAX_CALL_TIME: Duration = Duration::from_secs(60);
 /// No project has a longer name, so a header that claims one is not kept.
 const MAX_PROJECT_BYTES: usize = 256;
+/// So many of a connection's requests may be with the control thread, which has no admission control.
+const ROUTES_AT_ONCE: usize = 6;
 
 /// Answers the requests of one connection.
 pub struct Dispatcher<B> {
@@ -43,6 +49,7 @@ pub struct Dispatcher<B> {
     pub arrivals: Arrivals,
     pub is_encrypted: Cell<bool>,
     pub greeting: Greeting,
+    turns_for_routes: Semaphore,
 }
 
 impl<B: Backend> Dispatcher<B> {
@@ -54,6 +61,7 @@ impl<B: Backend> Dispatcher<B> {
             arrivals,
             is_encrypted: Cell::new(false),
             greeting: Greeting::default(),
+            turns_for_routes: Semaphore::new(ROUTES_AT_ONCE),
         }
     }
 
@@ -84,7 +92,8 @@ impl<B: Backend> Dispatcher<B> {
     ) -> Result<Bytes, Status> {
         let (head, mut incoming) = request.into_parts();
         let mut limit = self.time_limit(head.uri.path(), waited);
-        if head.uri.path() == health::PATH {
+        if let Some(name) = head.uri.path().strip_prefix(health::SERVICE) {
+            health::check_method(name)?;
             // Decoded headers can take over 100 KiB, which nobody is charged for. So no call waits with them.
             drop(head);
             let mut charge = self.connection.clone().admit_anonymous_call()?;
@@ -116,17 +125,8 @@ impl<B: Backend> Dispatcher<B> {
             grpc::project(&head.headers).filter(|it| it.len() <= MAX_PROJECT_BYTES).map(str::to_owned);
         let (library, pass) = (Library::of(&head.headers), self.guard().for_grpc(&head.headers));
         drop(head);
-        let judged = tokio::select! {
-            biased;
-            judged = limit.bound(&*self.backend, pass) => judged,
-            full = body::hold(&mut incoming, &charge) => Err(full.into()),
-        };
-        let allowed = judged.and_then(|pass| Ok((pass, method?)));
-        let is_nonsense = |status: &Status| status.code() != Code::Unavailable;
-        if allowed.as_ref().is_err_and(is_nonsense) {
-            self.connection.made_nonsense();
-        }
-        let (pass, method) = allowed?;
+        let allowed = pass.map(|pass| Ok((pass?, method?)));
+        let (pass, method) = self.judge(pin!(allowed), limit, &mut incoming, &charge).await?;
         let mut tenant = uploader(project.as_deref(), pass.as_ref());
         charge.bill(tenant);
         let request = grpc::unframe(
@@ -149,6 +149,28 @@ impl<B: Backend> Dispatcher<B> {
         self.credit.note_call(tenant);
         let call = self.call(method, self.caller(method, library, limit), request, pass, deadline, waited);
         deliver(method, limit.bound(&*self.backend, call).await?, charge)
+    }
+
+    /// Waits for the verdict on a request's head, and charges what arrives of its body meanwhile.
+    async fn judge<T>(
+        &self,
+        mut verdict: Pin<&mut impl Future<Output = Result<T, Status>>>,
+        limit: TimeLimit,
+        body: &mut impl Source,
+        charge: &Charge,
+    ) -> Result<T, Status> {
+        let verdict = match verdict.as_mut().now_or_never() {
+            Some(verdict) => verdict,
+            None => tokio::select! {
+                biased;
+                verdict = Box::pin(limit.bound(&*self.backend, verdict)) => verdict,
+                full = body::hold(body, charge) => Err(full.into()),
+            },
+        };
+        if verdict.as_ref().is_err_and(|why| why.code() != Code::Unavailable) {
+            self.connection.made_nonsense();
+        }
+        verdict
     }
 
     fn caller(&self, method: Method, library: Library, limit: TimeLimit) -> Caller {
@@ -221,8 +243,8 @@ impl<B: Backend> Dispatcher<B> {
         Ok(deadline.min(Instant::now() + WRITE_LIFE.checked_sub(unread).ok_or_else(too_late)?))
     }
 
-    /// Answers one request over HTTP/1.1.
-    pub async fn over_http(&self, request: Request<impl Source>) -> Response<Body> {
+    /// Answers one request that is not gRPC, over either version of HTTP. Its head may have `waited` so long to be read.
+    pub async fn over_http(&self, request: Request<impl Source>, waited: Option<Duration>) -> Response<Body> {
         let (head, incoming) = request.into_parts();
         if let Err(status) = self.backend.screen(&head) {
             return (rest::http_status(status.code()), format!("{}\n", status.message())).into_response();
@@ -232,7 +254,7 @@ impl<B: Backend> Dispatcher<B> {
         if request.uri().path().starts_with(rest::PREFIX) && !is_foreign {
             let (failure, encoding) =
                 (failure_of(request.uri().path()), rest::Encoding::of(request.headers()));
-            return rest::respond(encoding, self.over_rest(request).await.map_err(failure));
+            return rest::respond(encoding, self.over_rest(request, waited).await.map_err(failure));
         }
         self.route(request).await.unwrap_or_else(|status| {
             let mut refusal =
@@ -247,12 +269,17 @@ impl<B: Backend> Dispatcher<B> {
         })
     }
 
-    async fn over_rest(&self, request: Request<impl Source>) -> Result<Bytes, Status> {
-        let (mut charge, waited) = (self.connection.clone().admit_call()?, self.arrivals.waited());
-        let (head, incoming) = request.into_parts();
+    async fn over_rest(
+        &self,
+        request: Request<impl Source>,
+        waited: Option<Duration>,
+    ) -> Result<Bytes, Status> {
+        let (head, mut incoming) = request.into_parts();
+        let mut charge = self.connection.clone().admit_call()?;
+        charge.add(weight_of(&head))?;
         let mut limit = self.time_limit(head.uri.path(), waited);
-        let pass = limit.bound(&*self.backend, self.guard().for_rest(&head)).await?;
-        let (project, method) = rest::parse(&head)?;
+        let allowed = self.guard().for_rest(&head).map(|pass| Ok((pass?, rest::parse(&head)?)));
+        let (pass, (project, method)) = self.judge(pin!(allowed), limit, &mut incoming, &charge).await?;
         let tenant = uploader(Some(&project), pass.as_ref());
         charge.bill(tenant);
         let request = body::collect(
@@ -274,7 +301,7 @@ impl<B: Backend> Dispatcher<B> {
             .inspect_err(|why| self.note_outcome(why.code()))?,
             false => Vec::from(request),
         };
-        if method.writes() && !self.arrivals.is_last_request().await {
+        if method.writes() && head.version != Version::HTTP_2 && !self.arrivals.is_last_request().await {
             let why = "another request follows this one on its connection, which could hide that the client has \
                        given up: do not pipeline commits";
             return Err(failed_harmlessly(Error::Unavailable { why: why.into(), sent: false }));
@@ -295,12 +322,16 @@ impl<B: Backend> Dispatcher<B> {
     }
 
     async fn route(&self, request: Request<impl Source>) -> Result<Response<Body>, Status> {
-        let mut charge = self.connection.clone().admit_call()?;
-        let (mut head, incoming) = request.into_parts();
-        let is_open = matches!(head.uri.path(), "/livez" | "/readyz");
+        let (mut head, mut incoming) = request.into_parts();
+        let (is_open, connection) =
+            (matches!(head.uri.path(), "/livez" | "/readyz"), self.connection.clone());
+        let mut charge = if is_open { connection.admit_anonymous_call() } else { connection.admit_call() }?;
+        charge.add(weight_of(&head))?;
         let mut pass = None;
         if !is_open {
-            pass = self.guard().for_route(&head).await?;
+            pass = self
+                .judge(pin!(self.guard().for_route(&head)), TimeLimit::NONE, &mut incoming, &charge)
+                .await?;
             charge.succeeded();
         }
         let (most, mut limit) = (if is_open { health::MAX_BYTES } else { body::MAX_BYTES }, TimeLimit::NONE);
@@ -316,6 +347,7 @@ impl<B: Backend> Dispatcher<B> {
             )
             .await?,
         );
+        let _turn = if is_open { None } else { self.turns_for_routes.acquire().await.ok() };
         let needs_majority = Guard::needs_majority(&head);
         if let Some(pass) = &pass {
             // The body may have taken minutes to arrive.
@@ -336,11 +368,23 @@ impl<B: Backend> Dispatcher<B> {
             }
             None => answering.await,
         };
-        let mut response = answer?;
+        let (head, body) = answer?.into_parts();
+        let body = body::whole(body).await?;
+        // It may report an order that has been carried out, so it is sent even if there is no room.
+        _ = charge.add(body.len());
+        let mut response = Response::from_parts(head, body::charged(body.into(), charge).into());
         // Otherwise another site could show the console in a frame, and trick a click out of its visitor.
         response.headers_mut().insert(X_FRAME_OPTIONS, HeaderValue::from_static("DENY"));
         Ok(response)
     }
+}
+
+/// The memory that a decoded head takes beyond an ordinary one's. It is charged if the head is kept while its request waits.
+fn weight_of(head: &Parts) -> usize {
+    const FIELD_BYTES: usize = 256;
+    let fields: usize =
+        head.headers.iter().map(|(name, value)| FIELD_BYTES + name.as_str().len() + value.len()).sum();
+    (fields + head.uri.path_and_query().map_or(0, |it| it.as_str().len())).saturating_sub(8 * FIELD_BYTES)
 }
 
 fn method_of(path: &str) -> Option<Method> {

@@ -343,7 +343,7 @@ impl<'a> Conversation<'a> {
                 http::Response::new(self.dispatcher.over_grpc(request, None).await?.into())
             }
             Ok(request) if request.uri().path().starts_with(rest::PREFIX) => {
-                self.dispatcher.over_http(request).await
+                self.dispatcher.over_http(request, None).await
             }
             _ => return Err(Status::invalid_argument("that is no request of the API.")),
         }

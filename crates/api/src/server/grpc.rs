@@ -11,6 +11,7 @@ use tonic::Status;
 
 use crate::message::HEADER;
 
+/// Whether a request with these headers is a gRPC call.
 pub fn is_grpc(headers: &HeaderMap) -> bool {
     headers.get(CONTENT_TYPE).is_some_and(|kind| kind.as_bytes().starts_with(b"application/grpc"))
 }

@@ -1,4 +1,4 @@
-//! One gRPC connection. Its calls run in its own task, so a read that needs no disk and no other node
+//! One connection of HTTP/2. Its calls run in its own task, so a read that needs no disk and no other node
 //! is answered without a hand-over, and the answers to calls that came together leave in one write.
 //! journal/network/client-port.md compares this with hyper and tonic.
 
@@ -13,7 +13,8 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use h2::server::SendResponse;
 use h2::{Ping, PingPong, Reason, RecvStream};
-use http::Request;
+use http::header::CONTENT_LENGTH;
+use http::{Request, Response};
 use http_body::{Body, Frame, SizeHint};
 use quorate_protocol::Instant;
 use quorate_worker::uptime;
@@ -97,6 +98,10 @@ pub async fn converse(
         ration.fit(dispatcher.credit.is_good(), dispatcher.credit.last_round());
         ration.begin(dispatcher.credit.is_good());
         ration.limit_frames(!dispatcher.connection.is_proven());
+        // A proxy's connection carries other clients' calls too, so those get their answers first.
+        if dispatcher.connection.is_hopeless() && !dispatcher.connection.is_retired() {
+            dispatcher.connection.retire();
+        }
         if dispatcher.connection.take_request_to_end(cx) {
             connection.graceful_shutdown();
         }
@@ -107,8 +112,7 @@ pub async fn converse(
         let before = calls.len();
         // This also writes out the answers so far. Each new answer wakes us to do that.
         while let Poll::Ready(accepted) = connection.poll_accept(cx)? {
-            let Some((request, mut respond)) = accepted.filter(|_| !dispatcher.connection.is_hopeless())
-            else {
+            let Some((request, mut respond)) = accepted else {
                 _ = socket.poll_send(cx);
                 return Poll::Ready(Ok(()));
             };
@@ -135,7 +139,7 @@ pub async fn converse(
                 break;
             }
         }
-        if is_behind && dispatcher.connection.has_only_failed() {
+        if is_behind && calls.is_empty() && dispatcher.connection.has_only_failed() {
             return Poll::Ready(Ok(()));
         }
         // Calls that wait are charged, and other streams are not. No commit has begun on a stranger's connection, so
@@ -199,21 +203,31 @@ async fn call<'a>(
     abandoned: &'a Cell<usize>,
     waited: Option<Duration>,
 ) {
-    // Answering fails only if the client has given up on the call.
+    // A call stops when its client cancels it, as it does when the connection ends. If it was read together with its
+    // cancellation, it must not begin. Answering fails only if the client has given up on the call.
+    let cancelled = poll_fn(|cx| respond.poll_reset(cx));
     if grpc::is_grpc(request.headers()) {
         let answer = tokio::select! {
             biased;
-            // A call stops when its client cancels it, as it does when the connection ends. If it was read together
-            // with its cancellation, it must not begin.
-            _ = poll_fn(|cx| respond.poll_reset(cx)) => return,
+            _ = cancelled => return,
             answer = dispatcher.over_grpc(request.map(Incoming::new), waited) => answer,
         };
         let answer = answer.map(|unsent| Reply { unsent, abandoned });
         _ = grpc::respond(answer.inspect_err(|_| dispatcher.connection.failed()), respond);
     } else {
-        // gRPC's refusals say 200, which a health check or a scraper would take for success.
-        dispatcher.connection.made_nonsense();
-        respond.send_reset(Reason::HTTP_1_1_REQUIRED);
+        let length = request.headers().get(CONTENT_LENGTH).and_then(|it| it.to_str().ok()?.parse().ok());
+        let request = request.map(|stream| Incoming::without_grpc(stream, length));
+        let (head, body) = tokio::select! {
+            biased;
+            _ = cancelled => return,
+            response = Box::pin(dispatcher.over_http(request, waited)) => response.into_parts(),
+        };
+        if !head.status.is_success() {
+            dispatcher.connection.failed();
+        }
+        let Ok(unsent) = body::whole(body).await else { return };
+        let stream = respond.send_response(Response::from_parts(head, ()), false);
+        _ = stream.and_then(|mut stream| stream.send_data(Reply { unsent, abandoned }, true));
     }
 }
 
@@ -245,7 +259,7 @@ impl Drop for Reply<'_> {
 
 struct Incoming {
     stream: RecvStream,
-    /// What is still to come, by the length that the first piece gave. An oversized message need not be read.
+    /// What is still to come, by the length that the head or the first piece gave. An oversized message need not be read.
     promised: Option<usize>,
     /// What has been taken from h2 while the call waited. It still counts against the stream's window.
     aside: BytesMut,
@@ -254,6 +268,10 @@ struct Incoming {
 impl Incoming {
     fn new(stream: RecvStream) -> Incoming {
         Incoming { stream, promised: None, aside: BytesMut::new() }
+    }
+
+    fn without_grpc(stream: RecvStream, length: Option<usize>) -> Incoming {
+        Incoming { promised: Some(length.unwrap_or(0)), ..Incoming::new(stream) }
     }
 }
 

@@ -52,6 +52,7 @@ pub use backend::{Backend, Call};
 use backpressure::{Backpressure, Ration};
 use connections::{Connections, Registration};
 use dispatch::Dispatcher;
+pub use grpc::is_grpc;
 pub use listener::Listener;
 pub use node::serve;
 pub use rest::{PREFIX as API_PREFIX, PROTOBUF, RpcStatus};
@@ -220,7 +221,9 @@ async fn converse(
         http2::converse(socket, opened, dispatcher).await.err().map(|error| error.to_string())
     } else {
         dispatcher.greeting.note(opened);
-        let service = service_fn(|request| dispatcher.over_http(request).map(Ok::<_, Infallible>));
+        let service = service_fn(|request| {
+            dispatcher.over_http(request, dispatcher.arrivals.waited()).map(Ok::<_, Infallible>)
+        });
         let ration = Ration::default();
         let mut conversation = http1::Builder::new()
             .timer(TokioTimer::new())

@@ -12,6 +12,7 @@ mod ids;
 mod long_reads;
 mod over_http;
 mod provisional;
+mod proxies;
 mod revocation;
 mod security;
 mod stolen_key;
