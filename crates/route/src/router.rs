@@ -38,6 +38,11 @@ impl<R: Vantage> Router<R> {
         &self.replicas
     }
 
+    /// Takes note of a request that has been answered without the router. It adds to the budget as any other does.
+    pub fn note_answer(&self) {
+        self.budget.note_answer();
+    }
+
     /// Whether no majority of the regions is in reach.
     pub fn is_cut_off(&self) -> bool {
         self.replicas.is_cut_off()

@@ -110,9 +110,9 @@ impl Store {
         )
     }
 
-    /// The answer that a query would get from the group as it is now, if the store has kept it, and the group's last slot. It never blocks.
+    /// The answer that a query would get from the group as it is now, if the store has kept it, and the group's head. It never blocks.
     /// It stands in for a view and a read of it, and so for nothing that has to happen before a view is taken.
-    pub fn cached_listing(&self, group: GroupId, read: &Read) -> Option<(Reply, Slot)> {
+    pub fn cached_listing(&self, group: GroupId, read: &Read) -> Option<(Reply, quorate_protocol::Head)> {
         listings::find(&self.parts, group, read)
     }
 

@@ -5,12 +5,13 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use quorate_protocol::{
-    Answer, Batch, GroupId, Host, Instant, Job, Lane, Message, NodeId, Notice, Partition, RegionSet, Saved,
-    Seq, Settings, Shard, Ticket,
+    Answer, Batch, Footprint, Freshness, GroupId, Host, IfAlone, Instant, Job, Lane, Message, NodeId, Notice,
+    Partition, ReadStamp, RegionSet, Saved, Seq, Settings, Shard, Slot, Ticket,
 };
 use quorate_storage::{Error, Reach};
 use quorate_transport::bulk::spare_laggards;
 use quorate_transport::session::{Encoded, Session};
+use quorate_transport::stamp_by_boot_clock;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{Notify, oneshot};
 
@@ -162,6 +163,30 @@ impl Driver {
             Ok(answer) => answer,
             Err(later) => later.await.unwrap_or(Answer::Unavailable { silent: RegionSet::NONE }),
         }
+    }
+
+    /// The group's last applied slot, if the group is in memory and that slot is confirmed.
+    pub(crate) fn settled_slot(&self, group: GroupId) -> Option<Slot> {
+        self.state.borrow_mut().host.confirmed(group).and_then(|(slot, is_last)| is_last.then_some(slot))
+    }
+
+    /// Whether a current read that has just been answered from the state after `slot` may leave now. These are the two
+    /// questions of any read, in one step. An answer that comes later is dropped.
+    pub(crate) fn is_current(&self, group: GroupId, slot: Slot, reads: Footprint, stamp: ReadStamp) -> bool {
+        !self.shared.failure.has_happened()
+            && self.step(|State { host, last_ticket, .. }, now| {
+                *last_ticket += 1;
+                let ticket = Ticket(*last_ticket);
+                let is_readable = |host: &mut Host| {
+                    host.output().answers.pop_if(|it| *it == (ticket, Answer::Readable)).is_some()
+                };
+                host.read(now, ticket, group, Freshness::Current, reads, stamp_by_boot_clock(stamp));
+                // The protocol has spoken of its applied state, which must be the one that was read.
+                is_readable(host) && host.confirmed(group) == Some((slot, true)) && {
+                    host.confirm(now, ticket, group, slot, IfAlone::Wait);
+                    is_readable(host)
+                }
+            })
     }
 
     pub(crate) fn link_up(&self, session: &Arc<Session>) {

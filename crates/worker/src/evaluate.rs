@@ -29,7 +29,7 @@ use crate::{AttemptError, Permit, ReadRequest, Worker};
 /// The most work that a read may do on a thread that others are waiting for, in about nanoseconds.
 const SHORT: u64 = 256 << 10;
 /// Up to this much work is free of charge. A project that is in debt gets no more than this on such a thread.
-const ORDINARY: u64 = 96 << 10;
+pub(crate) const ORDINARY: u64 = 96 << 10;
 /// A read may have fetched one large entity before it finds that it is too long.
 const MAX_OVERRUN: u64 = 1 << 20;
 /// The work that a medium read may do. It is enough for a full reply.

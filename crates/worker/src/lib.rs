@@ -45,6 +45,7 @@ mod survey;
 mod turns;
 mod validate;
 mod vigour;
+mod warm;
 mod worker;
 mod workers;
 

@@ -144,12 +144,12 @@ impl Worker {
         // A transaction needs a view for its later reads, so it takes no answer that the store has kept.
         if *snapshot != SnapshotUse::Keep
             && !matches!(consistency, Consistency::At(_))
-            && let Some((mut reply, slot)) = self.shared.store.cached_listing(group, read)
+            && let Some((mut reply, head)) = self.shared.store.cached_listing(group, read)
         {
             if reply.body.len() > LARGE_REPLY {
                 reply.body = Box::pin(self.count_reply(tenant, reply.body)).await?;
             }
-            if confirm(slot).await?.is_none() {
+            if confirm(head.applied).await?.is_none() {
                 return Ok((reply, None));
             }
         }

@@ -23,6 +23,7 @@ mod request;
 mod reservations;
 mod results;
 mod scan;
+mod warm;
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -416,7 +417,7 @@ impl Call<'_> {
                 let (_, transaction) = self.begin(options).await?;
                 Ok(Message::of(&pb::BeginTransactionResponse { transaction }))
             }
-            // Boxed, so that a read's task is no larger than it needs to be.
+            // Boxed, so that no call's task has room for another method.
             Action::Commit(writes) => Box::pin(self.commit(writes, size)).await,
             Action::Global(query, how) => Box::pin(self.query_globally(*query, how)).await,
             Action::Index(call) => Box::pin(self.manage_indexes(*call)).await,

@@ -44,7 +44,7 @@ impl Call<'_> {
         if reads.len() == 1
             && let Some((group, read)) = reads.pop()
         {
-            return self.read_alone(group, how, read).await;
+            return Box::pin(self.read_alone(group, how, read)).await;
         }
         Box::pin(self.read_groups(reads, how)).await
     }

@@ -2,7 +2,7 @@
 //! two readings of the clock, and a count that the worker keeps to itself until the end of its connection's round.
 
 use std::sync::LazyLock;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use prometheus::core::Metric;
 use prometheus::local::LocalHistogram;
@@ -52,6 +52,11 @@ pub fn flush() {
     UNFLUSHED.with(|histograms| histograms.iter().for_each(LocalHistogram::flush));
 }
 
+/// Records a read that `took` so long.
+pub fn note_read(took: Duration) {
+    UNFLUSHED.with(|[reads, _]| reads.observe(took.as_secs_f64()));
+}
+
 /// Which histogram a call's time goes into.
 #[derive(Clone, Copy)]
 pub enum CallKind {
@@ -95,10 +100,10 @@ impl Stopwatch {
 
 impl Drop for Stopwatch {
     fn drop(&mut self) {
-        let seconds = self.began.elapsed().as_secs_f64();
+        let took = self.began.elapsed();
         match self.kind {
-            CallKind::Read => UNFLUSHED.with(|[reads, _]| reads.observe(seconds)),
-            CallKind::Commit => UNFLUSHED.with(|[_, commits]| commits.observe(seconds)),
+            CallKind::Read => note_read(took),
+            CallKind::Commit => UNFLUSHED.with(|[_, commits]| commits.observe(took.as_secs_f64())),
             CallKind::Other => {}
         }
         if self.code != Code::Ok {

@@ -6,11 +6,13 @@ use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use bytes::{Bytes, BytesMut};
+use futures_util::FutureExt;
 use http_body::Body;
 use http_body_util::BodyExt;
 use quorate_admission::{Class, Limit, Rejected};
 use quorate_protocol::Tenant;
 use quorate_worker::count_refusal;
+use tokio::time::timeout;
 use tonic::Status;
 
 use super::Backend;
@@ -78,9 +80,15 @@ pub async fn collect(
     }
     let (mut whole, mut is_admitted) = (BytesMut::new(), false);
     loop {
-        let asked = Instant::now();
-        let piece = next_piece(&mut body).await?;
-        limit.excuse(asked.elapsed().saturating_sub(arrivals.surely_waited()));
+        let piece = match next_piece(&mut body).now_or_never() {
+            Some(piece) => piece,
+            None => {
+                let asked = Instant::now();
+                let piece = Box::pin(timeout(SILENCE, next_piece(&mut body))).await.map_err(|_| broken())?;
+                limit.excuse(asked.elapsed().saturating_sub(arrivals.surely_waited()));
+                piece
+            }
+        }?;
         let Some(piece) = piece else { return Ok(whole.freeze()) };
         charge.add(piece.len())?;
         let expected = (whole.len() + piece.len()).saturating_add(body.size_hint().lower() as usize);
@@ -123,11 +131,13 @@ async fn await_admission(
     admitted.await
 }
 
+fn broken() -> Status {
+    Status::unavailable("the request stopped arriving. This call did nothing. Send it again.")
+}
+
 /// The last piece, which is usually the only one, is copied. It would otherwise keep the whole buffer that it was read into.
 async fn next_piece(body: &mut impl Source) -> Result<Option<Bytes>, Status> {
-    let broken =
-        || Status::unavailable("the request stopped arriving. This call did nothing. Send it again.");
-    match tokio::time::timeout(SILENCE, body.frame()).await.map_err(|_| broken())? {
+    match body.frame().await {
         Some(frame) => {
             let piece = frame.map_err(|_| broken())?.into_data().ok();
             Ok(piece.map(|piece| if body.is_end_stream() { Bytes::copy_from_slice(&piece) } else { piece }))

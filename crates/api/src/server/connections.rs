@@ -366,6 +366,13 @@ impl Connection {
         self.charge(CALL_BYTES)
     }
 
+    /// Charges a project for the reply to a call that has held nothing else.
+    pub fn admit_reply(self: Arc<Self>, tenant: Tenant, bytes: usize) -> Result<Charge, Full> {
+        let mut charge = self.charge(0)?;
+        charge.bill(tenant);
+        charge.add(size_of::<Charge>() + bytes).map(|()| charge)
+    }
+
     /// Admits a call that anybody may make, such as a health check.
     pub fn admit_anonymous_call(self: Arc<Self>) -> Result<Charge, Full> {
         if !self.is_proven() && self.held.load(Relaxed) >= ANONYMOUS_BYTES {

@@ -1,8 +1,8 @@
 //! One connection from a gateway, at a node. `wire` says what travels on it.
 //!
 //! A gateway is a client like any other. Its connection takes its turns, its memory is charged, and each of its calls has
-//! its token checked and waits for admission. The calls run in the connection's own task, and the answers of one round
-//! leave in one write.
+//! its token checked. A warm read is answered as it is read, in the connection's time. The other calls wait for admission,
+//! and run in the connection's own task, and the answers of one round leave in one write.
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
@@ -11,6 +11,7 @@ use std::io;
 use std::pin::pin;
 use std::rc::Rc;
 use std::task::Poll;
+use std::time::Duration;
 
 use futures_util::future::{AbortHandle, Abortable};
 use futures_util::stream::FuturesUnordered;
@@ -20,6 +21,7 @@ use http::header::{AUTHORIZATION, CONTENT_TYPE, HOST};
 use http_body_util::Full;
 use quorate_protocol::{Host, Instant, ReplicaStatus};
 use quorate_transport::frame::{self, Connection, Inbox, Outbox};
+use quorate_txn::Report;
 use quorate_worker::uptime;
 use rustc_hash::FxHashMap;
 use tokio::net::TcpStream;
@@ -34,7 +36,7 @@ use super::dispatch::{Dispatcher, uploader};
 use super::node::Services;
 use super::{Accepted, Backend, HANDSHAKE, body, grpc, rest, turns};
 use crate::auth::Pass;
-use crate::datastore::{Order, project_of};
+use crate::datastore::{Answer, Order, project_of};
 use crate::wire::{self, Condition, Foreign, Head, Pong, Preface, Reply, Request, Stamps, Welcome};
 
 /// Datastore's limit on a request, and room for what the gateway adds.
@@ -45,6 +47,9 @@ const MAX_UNSENT_BYTES: usize = 64 << 10;
 const KEPT_BUFFER: usize = 16 << 10;
 /// A round begins at most so many requests, and then lets the worker do other things.
 const REQUESTS_IN_A_ROUND: usize = 256;
+/// After this long, a round's reads wait for admission as other calls do. An overload then shows in a queue, where calls can
+/// be refused, and not in the socket.
+const WARM_TIME_IN_A_ROUND: Duration = Duration::from_millis(2);
 
 /// A frame's number, its request unless that is of a later release, and its charge or the reason why it has none.
 type Arrived = (u64, Option<Request<'static>>, Result<Charge, Status>);
@@ -56,6 +61,7 @@ struct Conversation<'a> {
     arrived: RefCell<Vec<Arrived>>,
     running: RefCell<FxHashMap<u64, AbortHandle>>,
     outbox: Outbox,
+    warm_until: Cell<Instant>,
     /// How many bytes have ever been put in the outbox.
     queued: Cell<usize>,
     /// The charges of the replies that are still there, each with the value of `queued` at its end.
@@ -100,8 +106,8 @@ pub async fn refuse(mut connection: Connection, why: Status) -> io::Result<()> {
 
 impl<'a> Conversation<'a> {
     fn new(dispatcher: &'a Dispatcher<Services>) -> Self {
-        let (headers, arrived, running, outbox, queued, unsent) = Default::default();
-        Conversation { dispatcher, headers, arrived, running, outbox, queued, unsent }
+        let (headers, arrived, running, outbox, warm_until, queued, unsent) = Default::default();
+        Conversation { dispatcher, headers, arrived, running, outbox, warm_until, queued, unsent }
     }
 
     async fn run(&self, mut connection: Connection, preface: Preface) -> io::Result<()> {
@@ -114,7 +120,8 @@ impl<'a> Conversation<'a> {
         let (Head { number, .. }, Request::Hello(token)) = frame::decode(&hello)? else {
             return Err(io::ErrorKind::InvalidData.into());
         };
-        match self.welcome(token).await {
+        self.show(token.as_deref());
+        match self.welcome().await {
             Ok(welcome) => self.outbox.send(&(number, welcome)),
             Err(why) => return connection.send(&(number, Reply::from(why))).await,
         }
@@ -127,6 +134,7 @@ impl<'a> Conversation<'a> {
         poll_fn(|cx| {
             must_end |= self.dispatcher.connection.take_request_to_end(cx);
             let was_clogged = self.is_clogged();
+            self.warm_until.set(uptime() + WARM_TIME_IN_A_ROUND);
             _ = reading.as_mut().poll(cx)?;
             for (number, request, charge) in self.arrived.borrow_mut().drain(..) {
                 if let Some(Request::Cancel) = request {
@@ -153,8 +161,9 @@ impl<'a> Conversation<'a> {
         .await
     }
 
-    /// Reads requests into `arrived`. It ends only with an error.
+    /// Answers warm reads, and puts the other requests in `arrived`. It ends only with an error.
     async fn read(&self, mut inbox: Inbox) -> io::Result<()> {
+        let mut in_round = 0;
         loop {
             // The round that gets rid of the backlog asks for another.
             poll_fn(|_| if self.is_clogged() { Poll::Pending } else { Poll::Ready(()) }).await;
@@ -164,15 +173,66 @@ impl<'a> Conversation<'a> {
             if inbox.next_frame().is_some_and(|(length, _)| length > body::LARGE / 4) {
                 admitted = Box::pin(self.read_long_frame(&mut inbox)).await?;
             }
+            let mut pass = self.pass().now_or_never().and_then(Result::ok);
             while let Some(frame) = inbox.pop()? {
-                let charge = std::mem::replace(&mut admitted, Ok(())).and_then(|()| self.charge(frame.len()));
                 let (head, rest): (Head, _) = postcard::take_from_bytes(&frame).map_err(io::Error::other)?;
-                self.arrived.borrow_mut().push((head.number, frame::decode(rest).ok(), charge));
-                if self.arrived.borrow().len() >= REQUESTS_IN_A_ROUND {
+                let (request, admitted) =
+                    (frame::decode(rest).ok(), std::mem::replace(&mut admitted, Ok(())));
+                let is_answered = match (&request, &pass) {
+                    (Some(Request::Call { order, expires, stamps }), Some(pass))
+                        if uptime() < self.warm_until.get().min(*expires) =>
+                    {
+                        self.answer_warm(head.number, order, pass.as_ref(), stamps).is_some()
+                    }
+                    (Some(Request::Hello(token)), _) => {
+                        self.show(token.as_deref());
+                        pass = None;
+                        false
+                    }
+                    _ => false,
+                };
+                if !is_answered {
+                    let charge = admitted.and_then(|()| self.charge(frame.len()));
+                    self.arrived.borrow_mut().push((head.number, request, charge));
+                }
+                in_round += 1;
+                if in_round == REQUESTS_IN_A_ROUND {
+                    in_round = 0;
                     yield_now().await;
                 }
             }
         }
+    }
+
+    /// Answers a call if it is a warm read, and the connection has room for its reply.
+    fn answer_warm(&self, number: u64, order: &Order, pass: Option<&Pass>, stamps: &Stamps) -> Option<()> {
+        let Dispatcher { backend, connection, credit, .. } = self.dispatcher;
+        (number != wire::UNANSWERED).then_some(())?;
+        let (tenant, reply) = backend.datastore.read_warm(order, pass, stamps)?;
+        let charge = connection.clone().admit_reply(tenant, reply.len()).ok()?;
+        credit.note_call(tenant);
+        self.dispatcher.note_outcome(Code::Ok);
+        charge.succeeded();
+        self.send(
+            number,
+            Reply::Answer(Answer { result: Ok(reply), report: Report::default() }),
+            Some(charge),
+        );
+        Some(())
+    }
+
+    /// Queues a reply, which keeps its charge until it has left.
+    fn send(&self, number: u64, reply: Reply, charge: Option<Charge>) {
+        let before = self.outbox.backlog();
+        self.outbox.send(&(number, reply));
+        self.queued.set(self.queued.get() + self.outbox.backlog() - before);
+        self.unsent.borrow_mut().extend(charge.map(|charge| (self.queued.get(), charge.for_reply())));
+    }
+
+    /// All later requests are judged by this token.
+    fn show(&self, token: Option<&str>) {
+        let shown = token.and_then(|token| format!("Bearer {token}").try_into().ok());
+        self.headers.replace(shown.into_iter().map(|value| (AUTHORIZATION, value)).collect());
     }
 
     fn is_clogged(&self) -> bool {
@@ -233,10 +293,7 @@ impl<'a> Conversation<'a> {
         }
         self.running.borrow_mut().remove(&number);
         if number != wire::UNANSWERED {
-            let before = self.outbox.backlog();
-            self.outbox.send(&(number, reply.unwrap_or_else(Reply::from)));
-            self.queued.set(self.queued.get() + self.outbox.backlog() - before);
-            self.unsent.borrow_mut().extend(charge.map(|charge| (self.queued.get(), charge.for_reply())));
+            self.send(number, reply.unwrap_or_else(Reply::from), charge.ok());
         }
     }
 
@@ -272,8 +329,8 @@ impl<'a> Conversation<'a> {
     }
 
     async fn answer_rare(&self, request: Request<'_>, charge: &mut Charge) -> Result<Reply, Status> {
-        if let Request::Hello(token) = request {
-            return self.welcome(token).await;
+        if let Request::Hello(_) = request {
+            return self.welcome().await;
         }
         self.pass().await?;
         match request {
@@ -288,9 +345,7 @@ impl<'a> Conversation<'a> {
         }
     }
 
-    async fn welcome(&self, token: Option<String>) -> Result<Reply, Status> {
-        let shown = token.and_then(|token| format!("Bearer {token}").try_into().ok());
-        self.headers.replace(shown.into_iter().map(|value| (AUTHORIZATION, value)).collect());
+    async fn welcome(&self) -> Result<Reply, Status> {
         self.pass().await?;
         // An idle gateway's connection must not be the first to be closed. Its token could buy as much with one read.
         self.charge(0)?.succeeded();

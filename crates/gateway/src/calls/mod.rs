@@ -109,7 +109,7 @@ impl Calls {
             }
             (Some(handle), Intent::Rollback) => (handle, Ask::Rollback, PATIENCE),
         };
-        let (ending, _, last) = call.exchange(handle, ask, &mut order, patience).await;
+        let (ending, _, last) = Box::pin(call.exchange(handle, ask, &mut order, patience)).await;
         Ok(relay::splice(&relay::conclude(method, ending, last)?, begun.as_ref()))
     }
 

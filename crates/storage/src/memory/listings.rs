@@ -6,7 +6,7 @@
 
 use quick_cache::unsync::{Cache, DefaultLifecycle};
 use quorate_entity::{CachedListing, Changes, HEAD_ROW, Read, Reply};
-use quorate_protocol::{GroupId, Slot};
+use quorate_protocol::{GroupId, Head};
 use rustc_hash::FxBuildHasher;
 
 use crate::View;
@@ -55,15 +55,15 @@ impl Listings {
     }
 }
 
-/// The answer that `read` would get from the group as it is now, if that is kept, and the group's last slot.
-pub fn find(parts: &Parts, group: GroupId, read: &Read) -> Option<(Reply, Slot)> {
+/// The answer that `read` would get from the group as it is now, if that is kept, and the group's head.
+pub fn find(parts: &Parts, group: GroupId, read: &Read) -> Option<(Reply, Head)> {
     read.is_cacheable().then_some(())?;
     let mut memory = parts.memory_of(group);
     let place = memory.listings.0.peek(&group)?.iter().position(|listing| listing.is_for(read))?;
-    let (head, slot) = memory.with_record(group, |record| {
-        (record.get(HEAD_ROW).filter(|_| record.is_sound()), record.state.head.applied)
+    let (head_row, head) = memory.with_record(group, |record| {
+        (record.get(HEAD_ROW).filter(|_| record.is_sound()), record.state.head)
     })?;
-    Some((memory.listings.0.get_mut(&group)?[place].reply(read, head.as_deref(), slot)?, slot))
+    Some((memory.listings.0.get_mut(&group)?[place].reply(read, head_row.as_deref(), head.applied)?, head))
 }
 
 /// Keeps the answer that `read` got from `view`, unless the group has changed since that was taken.

@@ -1,0 +1,51 @@
+//! A gateway's read that needs to wait for nothing, as one function from the request's bytes to the reply's.
+//!
+//! It gives either the answer or nothing. Whatever must wait or fail is left to the general way, which words all errors.
+
+use std::time::Instant;
+
+use bytes::Bytes;
+use quorate_entity::pb::read_options::{ConsistencyType, ReadConsistency};
+use quorate_entity::tenant_of;
+use quorate_protocol::{ReadStamp, Tenant};
+use quorate_txn::Step;
+
+use super::envelope::Part;
+use super::prepare::{Action, Sender, prepare};
+use super::{Datastore, Order, SLIGHT_BYTES, project_of};
+use crate::auth::{Access, Pass};
+use crate::metrics::note_read;
+use crate::wire::Stamps;
+
+/// A heavier request is decoded only once it has been admitted.
+const MAX_WEIGHT: usize = 64 << 10;
+
+impl Datastore {
+    /// The project and the encoded reply, if the order is a warm read of one of this worker's groups. It waits for no
+    /// admission, so the caller must limit and charge the time that it spends here.
+    pub fn read_warm(&self, order: &Order, pass: Option<&Pass>, stamps: &Stamps) -> Option<(Tenant, Bytes)> {
+        let &Order { method, library, ref request, .. } = order;
+        (order.step == Step::Plain && method.reads() && request.len() <= SLIGHT_BYTES).then_some(())?;
+        let (began, project, worker) = (Instant::now(), project_of(method, request)?, self.router.worker());
+        let (tenant, grant) = (tenant_of(project.as_bytes()), pass.map(|pass| &*pass.grant));
+        grant.map_or(Ok(()), |grant| grant.check(Access::Read, Some(project))).ok()?;
+        worker.admission().note_project(tenant);
+        (self.node.check_open().is_ok() && !Part::Request(method).outweighs(request, MAX_WEIGHT))
+            .then_some(())?;
+
+        let prepared =
+            prepare(method, request, Sender { grant, habits: library.habits(), ..Sender::default() }).ok()?;
+        let (Action::Read(reads, options), None) = (prepared.action, prepared.handle) else { return None };
+        let strong = ConsistencyType::ReadConsistency(ReadConsistency::Strong.into());
+        let is_current = options.and_then(|it| it.consistency_type).is_none_or(|it| it == strong);
+        let [(group, read)] = &reads[..] else { return None };
+        (is_current && read.continuation().is_none()).then_some(())?;
+
+        let stamp = stamps.iter().find(|(node, _)| *node == self.node.id()).map(|(_, stamp)| *stamp);
+        let reply = worker.read_warm(*group, read, stamp.filter(|it| *it != ReadStamp::BARRIER)?)?;
+        pass.map_or(Ok(()), |pass| pass.recheck_for_result(false)).ok()?;
+        self.router.note_answer();
+        note_read(began.elapsed());
+        Some((tenant, reply.body))
+    }
+}

@@ -1,0 +1,46 @@
+//! A warm read: a current read that its worker can answer on the spot, from memory and under a lease.
+//!
+//! Nearly all reads are such. Any other gets no answer here, and then takes the way of `read`, where it can wait.
+//! `journal/speed/a-warm-read-is-a-plain-function.md` has the trials.
+
+use quorate_admission::Class;
+use quorate_entity::{Meter, Read, Reply, read_metered};
+use quorate_protocol::{GroupId, Head, ReadStamp};
+use quorate_storage::Reach;
+
+use crate::Worker;
+use crate::evaluate::ORDINARY;
+
+impl Worker {
+    /// The answer to a current read outside a transaction, if it is warm. The caller must count the reply's memory.
+    ///
+    /// The protocol is asked last, so that it does not count a read twice which turns out to be cold.
+    pub fn read_warm(&self, group: GroupId, read: &Read, stamp: ReadStamp) -> Option<Reply> {
+        let partition = self.options().partition_of(group);
+        let is_free = self.options().owner_of(partition) == self.index()
+            && self.check_in_service().is_ok()
+            && self.admission().debt(Class::HeavyRead, read.tenant()).is_none();
+        let driver = is_free.then(|| self.driver(partition))?;
+        let slot = driver.settled_slot(group)?;
+        let may_serve =
+            |head: Head| head.applied == slot && head.lease_regions.contains(self.options().me.region);
+        let store = &self.shared.store;
+        let reply = match store.cached_listing(group, read) {
+            Some((reply, head)) => may_serve(head).then_some(reply)?,
+            None => {
+                let view = store.view(group, Reach::Memory).ok().filter(|view| may_serve(view.head()))?;
+                let reply = read_metered(&view, slot, read, &Meter::allowing(ORDINARY)).ok()?.ok()?;
+                (reply.wish.is_none() && view.group() == group).then_some(())?;
+                store.offer_listing(&view, read, &reply);
+                reply
+            }
+        };
+        let is_whole = reply.unfinished.is_none() && reply.needs_room.is_none() && reply.check_end().is_ok();
+        let is_answered = is_whole
+            && driver.is_current(group, reply.slot, read.footprint(), stamp)
+            && read.is_meant_for(group, false)
+            && reply.answers(read);
+        self.meters.borrow_mut().reads += usize::from(is_answered);
+        is_answered.then_some(reply)
+    }
+}
