@@ -3,7 +3,7 @@
 # Everything uses the release profile, so that RocksDB is compiled once. The simulator is kept
 # apart from the rest: it turns on the protocol's planted bugs, which no binary of ours may have.
 
-.PHONY: build demo dist quick test soak journal checker check setup-lint setup-test compile-tests install-clients
+.PHONY: build fast demo dist quick test soak journal checker check setup-lint setup-test compile-tests install-clients
 .PHONY: lint lint-rust lint-scripts test-go test-rust test-crashes test-floods test-sim test-check test-planted-bugs test-console test-clients test-chart
 
 export PATH := $(CURDIR)/target/tools/bin:$(PATH)
@@ -17,6 +17,12 @@ IN_TURN = $(MAKE) --no-print-directory --jobs=1
 build: ## target/release/quorate
 	scripts/setup build
 	cargo build --release --locked -p quorate
+
+fast: ## target/fast/quorate, optimized as a release is; use it for benchmarks
+	scripts/setup build
+	scripts/train
+	cargo build --locked -p quorate --profile fast --target host-tuple --config target/fast/profile.toml
+	install target/$$(rustc --print host-tuple)/fast/quorate target/fast/
 
 demo: build ## five regions on this machine; pass flags as DEMO="--port 9000"
 	exec target/release/quorate demo --gateways $(DEMO)
@@ -68,7 +74,7 @@ lint-rust:
 	ROCKSDB_LIB_DIR=/usr/lib cargo check --locked --manifest-path fuzz/Cargo.toml --target-dir target/fuzz
 
 lint-scripts: setup-lint
-	shellcheck scripts/dist tests/packages deploy/debian/p*
+	shellcheck scripts/dist scripts/train tests/packages deploy/debian/p*
 	$(LINTERS)/ruff check
 	$(LINTERS)/mypy --strict --cache-dir target/mypy --follow-imports silent --ignore-missing-imports \
 		$$($(LINTERS)/ruff check --show-files --extend-exclude tests | grep '\.py$$')
