@@ -2,25 +2,32 @@
 //!
 //! A query's results depend only on the entities of its kind. Indexes change how they are found, and never what
 //! they are. The only other thing in a response is the group's version, which is brought up to date when it is sent.
+//!
+//! After a few of those entities have changed, the query is run over just them and its old results. See
+//! `journal/speed/patching-a-listing.md`.
 
-use std::hash::{Hash, Hasher};
 use std::ops::Bound::{Included, Unbounded};
 
 use bytes::Bytes;
 use prost::encoding::encode_varint;
 use quorate_protocol::Slot;
-use xxhash_rust::xxh3::Xxh3Default;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::head::HeadSummary;
+use crate::head::{Head, HeadSummary};
+use crate::query::Listing;
 use crate::short_bytes::ShortBytes;
-use crate::{Changes, Read, Reply, Rows, codec, layout};
+use crate::stored::Stored;
+use crate::{Changes, MemoryRows, Meter, Read, Reply, Rows, codec, layout};
 
 /// Larger answers are not kept. They are rarely asked for twice, and each would push out many small ones.
 const MAX_BYTES: usize = 64 << 10;
+/// An answer is dropped once more entities than this have changed, or if patching it would take more work than that.
+const MAX_CHANGED: usize = 8;
+const MAX_PATCH_WORK: u64 = 96 << 10;
 
-/// A query or an aggregation, with its answer. It stays right until [`CachedListing::is_changed_by`] says otherwise,
-/// or the group's rows are replaced.
-#[derive(Debug)]
+/// A query or an aggregation, with its answer. It must [hear](CachedListing::note_changes) of every change to its group's
+/// rows, and be dropped if those are replaced.
+#[derive(Clone, Debug)]
 pub struct CachedListing {
     /// The read is kept encoded, because only then is it certain how much memory it takes.
     read: Box<[u8]>,
@@ -29,8 +36,12 @@ pub struct CachedListing {
     body: Bytes,
     /// The group's version, if the body ends with one.
     version: Option<u64>,
+    is_patchable: bool,
     /// Of all that, as it was made. An answer may wait in memory for hours.
     checksum: u64,
+    /// The keys of the rows that have changed since, and their checksum.
+    changed: Vec<Box<[u8]>>,
+    checksum_of_changed: u64,
 }
 
 impl CachedListing {
@@ -51,16 +62,23 @@ impl CachedListing {
             depends_on: query.kind.as_ref().map_or_else(every_entity, layout::kind_prefix)[..].into(),
             body: Bytes::copy_from_slice(&reply.body),
             version,
+            is_patchable: read.is_patchable(),
             checksum: 0,
+            changed: Vec::new(),
+            checksum_of_changed: 0,
         };
         let listing = CachedListing { checksum: listing.checksum(), ..listing };
         (reply.answers(read) && listing.body == reply.body).then_some(listing)
     }
 
     fn checksum(&self) -> u64 {
-        let mut hasher = Xxh3Default::new();
-        (&self.read, &self.depends_on[..], &self.body, self.version).hash(&mut hasher);
-        hasher.finish()
+        let terms = codec::checksum(&(&self.depends_on[..], self.version, self.is_patchable));
+        xxh3_64_with_seed(&self.body, xxh3_64_with_seed(&self.read, terms))
+    }
+
+    fn is_sound(&self) -> bool {
+        let of_changed = self.changed.iter().fold(0, |sum, key| xxh3_64_with_seed(key, sum));
+        self.checksum == self.checksum() && self.checksum_of_changed == of_changed
     }
 
     /// Whether it is for exactly this request, given that the request is for the same group.
@@ -68,15 +86,55 @@ impl CachedListing {
         read.size() <= MAX_BYTES && codec::with_encoded(read, |encoded| *encoded == *self.read)
     }
 
-    /// Whether these changes to the group's rows may change the answer.
-    pub fn is_changed_by(&self, changes: &Changes) -> bool {
-        let first = changes.range::<[u8], _>((Included(&self.depends_on[..]), Unbounded)).next();
-        first.is_some_and(|(row, _)| row.starts_with(&self.depends_on))
+    /// Takes note of changes to the group's rows, and returns whether the answer is still of any use.
+    pub fn note_changes(&mut self, changes: &Changes) -> bool {
+        let later = changes.range::<[u8], _>((Included(&self.depends_on[..]), Unbounded));
+        for (key, _) in later.take_while(|(key, _)| key.starts_with(&self.depends_on)) {
+            if self.changed.iter().all(|known| **known != **key) {
+                if !self.is_patchable || self.changed.len() == MAX_CHANGED {
+                    return false;
+                }
+                self.checksum_of_changed = xxh3_64_with_seed(key, self.checksum_of_changed);
+                self.changed.push(key[..].into());
+            }
+        }
+        true
+    }
+
+    /// Whether it has no [reply](CachedListing::reply) until it is [patched](CachedListing::patched).
+    pub fn needs_a_patch(&self) -> bool {
+        !self.changed.is_empty()
+    }
+
+    /// The answer that its `read` would get from the group's present `rows`, of which it reads only those that have changed.
+    /// It is `None` if an entity that the old answer left out may have become a result.
+    pub fn patched<R: Rows>(&self, rows: &R, slot: Slot, read: &Read) -> Option<Reply> {
+        // As any read, it is evaluated twice.
+        let [first, second] = [(); 2].map(|()| self.patch_once(rows, slot, read));
+        first.filter(|first| second.is_some_and(|it| it.is_same_as(first)) && self.is_sound())
+    }
+
+    fn patch_once<R: Rows>(&self, rows: &R, slot: Slot, read: &Read) -> Option<Reply> {
+        let head = Head { version: HeadSummary::load(rows).ok()?.version, ..Head::unwritten() };
+        let mut candidates = MemoryRows([(layout::HEAD.to_vec(), head.encode())].into());
+        for row in Listing::rows_in(&self.body) {
+            let key = layout::entity_row(&Stored::parse(row?).ok()?.key().ok()?);
+            candidates.0.insert(key.to_vec(), self.body.slice_ref(row?));
+        }
+        let present = self.changed.iter().map(|key| Some((key.to_vec(), rows.get(key).ok()?)));
+        candidates.write(present.collect::<Option<_>>()?);
+        let meter = Meter::allowing(MAX_PATCH_WORK);
+        let reply = crate::read::answer(&candidates, slot, read, &meter).ok()?;
+        // Every other entity lies beyond where the old answer stopped, so the new one must stop no later.
+        let is_complete = Listing::stop_in(&self.body)
+            .is_none_or(|old| Listing::stop_in(&reply.body).is_some_and(|new| new <= old));
+        (is_complete && meter.stopped().is_none() && reply.unfinished.is_none() && reply.wish.is_none())
+            .then_some(reply)
     }
 
     /// The answer to its `read`, given the group's present head row and last slot. It is `None` if the query has to be run after all.
     pub fn reply(&mut self, read: &Read, head: Option<&[u8]>, slot: Slot) -> Option<Reply> {
-        (self.checksum == self.checksum()).then_some(())?;
+        (self.is_sound() && !self.needs_a_patch()).then_some(())?;
         let new = HeadSummary::version_in(head?)?;
         if let Some(old) = self.version.filter(|&old| old != new) {
             // The version is the last field. One of another length would change the lengths around it.
@@ -103,7 +161,8 @@ impl CachedListing {
 
     /// About how many bytes it holds.
     pub fn size(&self) -> usize {
-        size_of::<CachedListing>() + self.body.len() + self.read.len() + self.depends_on.len()
+        let changed: usize = self.changed.iter().map(|key| 48 + key.len()).sum();
+        size_of::<CachedListing>() + self.body.len() + self.read.len() + self.depends_on.len() + changed
     }
 }
 

@@ -291,6 +291,11 @@ impl Read {
         self.cacheable_query().is_some()
     }
 
+    /// Whether a kept answer can be [patched](crate::CachedListing::patched).
+    pub(crate) fn is_patchable(&self) -> bool {
+        matches!(&*self.request, Request::Listing(listing) if listing.shows_its_rows())
+    }
+
     /// The query of such a read, and whether its response ends with the group's version.
     pub(crate) fn cacheable_query(&self) -> Option<(&Query, bool)> {
         match &*self.request {
@@ -410,7 +415,7 @@ impl Reply {
         self.checksum == self.checksum()
     }
 
-    fn is_same_as(&self, other: &Reply) -> bool {
+    pub(crate) fn is_same_as(&self, other: &Reply) -> bool {
         let checksums = |it: &Reply| (it.request, it.checksum, it.observed.checksum());
         checksums(self) == checksums(other)
     }
@@ -476,7 +481,12 @@ pub fn read_metered<R: Rows>(
 }
 
 /// The reply is incomplete if `meter` has stopped.
-fn answer<R: Rows>(rows: &R, applied: Slot, read: &Read, meter: &Meter) -> Result<Reply, R::Error> {
+pub(crate) fn answer<R: Rows>(
+    rows: &R,
+    applied: Slot,
+    read: &Read,
+    meter: &Meter,
+) -> Result<Reply, R::Error> {
     let unread = || if read.options.is_provisional { ReadSet::default() } else { ReadSet::at(applied) };
     let mut observed = read.options.observing.then(unread);
     let reply = match &*read.request {

@@ -14,7 +14,7 @@ use super::envelope::Part;
 use super::prepare::{Action, Sender, prepare};
 use super::{Datastore, Order, SLIGHT_BYTES, project_of};
 use crate::auth::{Access, Pass};
-use crate::metrics::note_read;
+use crate::metrics::note_warm_read;
 use crate::wire::Stamps;
 
 /// A heavier request is decoded only once it has been admitted.
@@ -45,7 +45,7 @@ impl Datastore {
         let reply = worker.read_warm(*group, read, stamp.filter(|it| *it != ReadStamp::BARRIER)?)?;
         pass.map_or(Ok(()), |pass| pass.recheck_for_result(false)).ok()?;
         self.router.note_answer();
-        note_read(began.elapsed());
+        note_warm_read(began.elapsed());
         Some((tenant, reply.body))
     }
 }

@@ -5,8 +5,11 @@ use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use prometheus::core::Metric;
-use prometheus::local::LocalHistogram;
-use prometheus::{Histogram, IntCounterVec, register_histogram_vec, register_int_counter_vec};
+use prometheus::local::{LocalHistogram, LocalIntCounter};
+use prometheus::{
+    Histogram, IntCounter, IntCounterVec, register_histogram_vec, register_int_counter,
+    register_int_counter_vec,
+};
 use serde::{Deserialize, Serialize};
 use tonic::{Code, Status};
 
@@ -26,6 +29,7 @@ struct Meters {
     reads: Histogram,
     commits: Histogram,
     failures: IntCounterVec,
+    warm_reads: IntCounter,
 }
 
 static METERS: LazyLock<Meters> = LazyLock::new(|| {
@@ -39,21 +43,30 @@ static METERS: LazyLock<Meters> = LazyLock::new(|| {
         failures.with_label_values(&[format!("{code:?}")]);
     }
     let [reads, commits] = ["read", "commit"].map(|call| seconds.with_label_values(&[call]));
-    Meters { reads, commits, failures }
+    let help = "Reads of gateways that this node has answered on the spot, from memory and under a lease.";
+    let warm_reads = register_int_counter!("quorate_warm_reads_total", help).expect("once");
+    Meters { reads, commits, failures, warm_reads }
 });
 
 thread_local! {
     /// This worker's reads and commits since the last [`flush`].
     static UNFLUSHED: [LocalHistogram; 2] = [METERS.reads.local(), METERS.commits.local()];
+    static WARM_READS: LocalIntCounter = METERS.warm_reads.local();
 }
 
 /// Adds what this worker has measured to the node's histograms.
 pub fn flush() {
     UNFLUSHED.with(|histograms| histograms.iter().for_each(LocalHistogram::flush));
+    WARM_READS.with(LocalIntCounter::flush);
 }
 
-/// Records a read that `took` so long.
-pub fn note_read(took: Duration) {
+/// Records a warm read that `took` so long.
+pub fn note_warm_read(took: Duration) {
+    WARM_READS.with(LocalIntCounter::inc);
+    note_read(took);
+}
+
+fn note_read(took: Duration) {
     UNFLUSHED.with(|[reads, _]| reads.observe(took.as_secs_f64()));
 }
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use axum::extract::State;
 use axum::response::IntoResponse;
-pub use calls::{BUCKETS_MS, Calls, Stopwatch, flush, note_read};
+pub use calls::{BUCKETS_MS, Calls, Stopwatch, flush, note_warm_read};
 use http::header::CONTENT_TYPE;
 use quorate_admission::Class;
 use quorate_node::Node;

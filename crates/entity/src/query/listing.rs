@@ -119,6 +119,28 @@ impl Listing {
             }
     }
 
+    /// Whether its reply has the rows of the first results as they are stored, each at a position of its own.
+    pub fn shows_its_rows(&self) -> bool {
+        self.shape == Shape::Whole(None) && self.offset == 0 && self.query.distinct == 0
+    }
+
+    /// The rows in a reply to such a query.
+    pub fn rows_in(body: &[u8]) -> impl Iterator<Item = Option<&[u8]>> {
+        wire::delimited(body, BATCH).flat_map(|batch| wire::delimited(batch, RESULTS)).map(|result| {
+            let cursor = wire::delimited(result, stored::CURSOR).next()?;
+            result.get(..result.len().checked_sub(wire::delimited_size(stored::CURSOR, cursor.len()))?)
+        })
+    }
+
+    /// If a finished reply has stopped at the query's limit, its end cursor. Those of one query sort as their positions do.
+    pub fn stop_in(body: &[u8]) -> Option<&[u8]> {
+        let batch = wire::delimited(body, BATCH).next()?;
+        let at_limit = More::MoreResultsAfterLimit as u64;
+        wire::fields(batch)
+            .any(|field| matches!(field, (MORE_RESULTS, wire::Field::Number(more)) if more == at_limit))
+            .then(|| wire::delimited(batch, END_CURSOR).next().unwrap_or_default())
+    }
+
     /// How many results it skips and returns at most.
     pub fn needs(&self) -> usize {
         self.offset.saturating_add(self.limit.unwrap_or(usize::MAX))

@@ -3,12 +3,14 @@
 use std::borrow::Cow;
 use std::time::Duration;
 
+use bytes::Bytes;
 use prost::Message;
 use quorate_api::wire::{self, Head, Preface, Reply, Request};
 use quorate_api::{Library, Method, Order};
 use quorate_entity::pb;
 use quorate_entity::pb::commit_request::TransactionSelector;
-use quorate_protocol::Partition;
+use quorate_lab::{Fault, NodeInfo};
+use quorate_protocol::{NodeId, Partition, ReadStamp, RegionId};
 use quorate_transport::frame::Connection;
 use quorate_transport::uptime;
 use quorate_txn::{Fate, Handle, Issuer, Step, Terms, Ticket};
@@ -18,19 +20,63 @@ use tonic::Code;
 
 use crate::Running;
 use crate::calls::{Client, add, key};
+use crate::expensive::patiently;
+use crate::holding::{lookup, metric};
 
 const DEMO: [&str; 2] = ["demo", ""];
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_node_takes_no_step_that_is_late_or_early_or_that_names_another_group() {
-    let running = Running::start(|_| {}).await;
-    let client = Client::plain(&running.nodes[0]);
-    let mut socket = TcpStream::connect(&running.nodes[0].endpoint).await.unwrap();
+async fn connect(node: &NodeInfo) -> Connection {
+    let mut socket = TcpStream::connect(&node.endpoint).await.unwrap();
     let preface = Preface { version: wire::VERSION, is_encrypted: false, partition: Partition(0) };
     socket.write_all(&preface.encode()).await.unwrap();
     let mut connection = Connection::over(socket);
     connection.send(&(Head::of(1), Request::Hello(None))).await.unwrap();
     connection.inbox.next::<(u64, Reply)>().await.unwrap();
+    connection
+}
+
+/// The cut-off node still has the group in memory, and is still one of its lease regions.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_read_is_warm_only_while_its_node_holds_a_lease() {
+    let running = Running::start(|options| options.settings = vec!["workers=1".into()]).await;
+    let (node, other) = (&running.nodes[0], &Client::plain(&running.nodes[1]));
+    let (mut connection, request) = (connect(node).await, Bytes::from(lookup(&["a"], None).encode_to_vec()));
+    let mut read = async || {
+        // The node has this machine's clock.
+        let (now, elapsed) = (uptime(), Duration::from_millis(600));
+        let call = Request::Call {
+            stamps: [(
+                NodeId { region: RegionId::new(0), number: 0 },
+                ReadStamp { reading: now - elapsed, elapsed },
+            )]
+            .into(),
+            order: Cow::Owned(Order::plain(Method::Lookup, Library::None, request.clone())),
+            expires: now + Duration::from_millis(500),
+        };
+        connection.send(&(Head::of(2), call)).await.unwrap();
+        let (2u64, Reply::Answer(answer)) = connection.inbox.next().await.unwrap() else { return None };
+        Some(pb::LookupResponse::decode(answer.result.ok()?).unwrap().found)
+    };
+    let own = &Client::plain(node);
+    own.commit(None, &[add("a", 1)]).await.unwrap();
+    let written = own.lookup(vec![key("a")]).await.unwrap().found;
+    let warming = async {
+        while metric(node, "quorate_warm_reads_total").await < Some(3) {
+            assert!(read().await.is_none_or(|found| found == written));
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), warming).await.expect("no read was warm");
+
+    running.demo.inject(Fault::Dark { region: node.region }).await.unwrap();
+    patiently(async || other.commit(None, &[add("a", 1)]).await).await.unwrap();
+    assert_eq!(read().await, None);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_takes_no_step_that_is_late_or_early_or_that_names_another_group() {
+    let running = Running::start(|_| {}).await;
+    let client = Client::plain(&running.nodes[0]);
+    let mut connection = connect(&running.nodes[0]).await;
     let mut commit = async |terms: Terms, step: Step, seconds: u64| {
         let transaction_selector =
             Some(TransactionSelector::Transaction(Handle::new(DEMO, terms).to_bytes(DEMO)));

@@ -104,7 +104,7 @@ fn memory(node: &NodeInfo, name: &str) -> usize {
     figure.trim_matches(|it: char| !it.is_ascii_digit()).parse::<usize>().unwrap() >> 10
 }
 
-async fn metric(node: &NodeInfo, series: &str) -> Option<u64> {
+pub async fn metric(node: &NodeInfo, series: &str) -> Option<u64> {
     let metrics = quorate_lab::get(&node.endpoint, "/metrics").await.unwrap();
     metrics.lines().find_map(|line| line.strip_prefix(series)?.trim().parse().ok())
 }

@@ -2,15 +2,15 @@
 //!
 //! A mailbox is listed again and again, and a listing reads several blocks. Every change to a group's rows passes
 //! through [`Listings::note_write`] under the partition's lock, and an answer is kept only if its group has not
-//! changed since it was read. So an answer that is found here is current.
+//! changed since it was read. So an answer that is found here is current, or knows which rows to patch it with.
 
 use quick_cache::unsync::{Cache, DefaultLifecycle};
 use quorate_entity::{CachedListing, Changes, HEAD_ROW, Read, Reply};
 use quorate_protocol::{GroupId, Head};
 use rustc_hash::FxBuildHasher;
 
-use crate::View;
 use crate::parts::Parts;
+use crate::{Reach, View};
 
 /// A group keeps the answers to this many different queries, such as one for each of a few folders.
 const MAX_PER_GROUP: usize = 4;
@@ -36,10 +36,10 @@ impl Listings {
         Listings(Cache::with(bytes as u64, BySize, FxBuildHasher, DefaultLifecycle::default()))
     }
 
-    /// Drops the answers that these changes to a group may alter. With `None`, its rows have been replaced.
+    /// Tells a group's answers of changes, and drops those that cannot be patched. With `None`, its rows have been replaced.
     pub fn note_write(&mut self, group: GroupId, changes: Option<&Changes>) {
         if let Some(mut listings) = self.0.peek_mut(&group) {
-            listings.retain(|listing| changes.is_some_and(|changes| !listing.is_changed_by(changes)));
+            listings.retain_mut(|listing| changes.is_some_and(|changes| listing.note_changes(changes)));
             listings.shrink_to_fit();
         }
     }
@@ -60,6 +60,16 @@ pub fn find(parts: &Parts, group: GroupId, read: &Read) -> Option<(Reply, Head)>
     read.is_cacheable().then_some(())?;
     let mut memory = parts.memory_of(group);
     let place = memory.listings.0.peek(&group)?.iter().position(|listing| listing.is_for(read))?;
+    if let Some(outdated) = memory.listings.0.get(&group).map(|it| &it[place]).filter(|it| it.needs_a_patch())
+    {
+        let (outdated, record) = (outdated.clone(), memory.with_record(group, |record| record.clone())?);
+        drop(memory);
+        let view =
+            View::new(parts, group, Reach::Memory).ok().filter(|it| it.record().is_same_version(&record))?;
+        let reply = outdated.patched(&view, view.head().applied, read)?;
+        offer(parts, &view, read, &reply);
+        return Some((reply, view.head()));
+    }
     let (head_row, head) = memory.with_record(group, |record| {
         (record.get(HEAD_ROW).filter(|_| record.is_sound()), record.state.head)
     })?;
@@ -72,7 +82,7 @@ pub fn offer(parts: &Parts, view: &View, read: &Read, reply: &Reply) {
     if !read.is_cacheable() || view.record().overflow().is_empty() {
         return;
     }
-    let Some(listing) = CachedListing::new(&view.reaching(crate::Reach::Memory), read, reply) else { return };
+    let Some(listing) = CachedListing::new(&view.reaching(Reach::Memory), read, reply) else { return };
     let (group, mut memory) = (view.group(), parts.memory_of(view.group()));
     if memory.with_record(group, |record| record.is_same_version(view.record())) != Some(true) {
         return;

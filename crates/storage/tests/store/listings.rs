@@ -71,7 +71,22 @@ fn a_kept_listing_outlives_writes_of_other_kinds_and_is_not_given_to_a_transacti
     disk.apply(1, root_write(1));
     assert_eq!(disk.store.cached_listing(group(1), &read).unwrap().0.body, run(&disk.view(1), &read).body);
     assert!(disk.store.cached_listing(group(1), &read.clone().observing()).is_none());
-    disk.apply(1, delivery(1, 2, 10));
+}
+
+#[test]
+fn a_kept_listing_is_patched_unless_an_entity_that_it_left_out_may_move_up() {
+    let (disk, read) = (Fixture::new(), reads(1).remove(0));
+    (1..=5).for_each(|message| disk.apply(1, delivery(1, message, 2000)));
+    disk.store.offer_listing(&disk.view(1), &read, &run(&disk.view(1), &read));
+    for change in [delivery(1, 6, 10), delivery(1, 5, 20), deletion(1, 1), delivery(1, 2, 30)] {
+        disk.apply(1, change);
+        assert_eq!(
+            disk.store.cached_listing(group(1), &read).unwrap().0.body,
+            run(&disk.view(1), &read).body
+        );
+    }
+    disk.apply(1, deletion(1, 5));
+    disk.apply(1, delivery(1, 1, 10));
     assert!(disk.store.cached_listing(group(1), &read).is_none());
 }
 
