@@ -1,0 +1,19 @@
+# Patching a listing
+
+**The problem.** Every change to a message dropped the mailbox's cached listings. The next listing then scanned an index and fetched twenty rows, twice, and with full mailboxes from the disk.
+
+**The options.**
+
+| | For | Against |
+|---|---|---|
+| Replace the changed result in the encoded reply | It is cheapest | It handles only a change that moves nothing, and no delivery. It would be a second definition of what a query means |
+| Keep the changed rows with the answer | It needs no read | They would have to be charged, and would wait in memory without their seals |
+| **Keep their keys, and run the query over those rows and its old results** | The one evaluator does it, twice as always, on rows that have passed their checks | It parses and matches twenty rows again |
+
+**The rule.** Every entity that is neither an old result nor changed lies beyond the old answer's last position. So the new answer is right if the old one was complete, or if both stop at the limit and the new one stops no later.
+A deletion from a full page therefore still costs a whole query. So do offsets, masks, projections, distinct results and aggregations, whose replies do not hold their rows.
+
+The patch is made by the next read and not by the write, since four of five replicas will never be asked.
+
+**Not measured by itself.** It was in the runs of [the warm read](a-warm-read-is-a-plain-function.md), whose mailboxes were small and in memory, and which showed no gain. Its purpose is to save cold reads, and that has not been timed.
+`a_kept_listing_is_never_stale_whatever_changes_the_group` compares every patched answer with a whole query, byte for byte.
