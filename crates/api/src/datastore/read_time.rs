@@ -3,6 +3,7 @@
 use prost::Message as _;
 use prost::encoding::{WireType, decode_key, decode_varint, encode_key, encode_varint, skip_field};
 use quorate_entity::{Reply, pb, timestamp};
+use quorate_node::Node;
 use quorate_worker::Consistency;
 use tonic::Status;
 
@@ -50,12 +51,17 @@ impl Call<'_> {
 
     /// A time at which a read would give these replies again, if they are of one group. Their state was current `age` microseconds ago.
     pub(super) fn time_of(&self, replies: &[Reply], how: Consistency, age: u64) -> u64 {
-        let version = replies.iter().map(|reply| reply.version).max().unwrap_or(0);
-        match how {
-            Consistency::At(time) => time,
-            Consistency::Snapshot => version,
-            _ => version.max(self.node.stamp().saturating_sub(SETTLED_AFTER_MICROS).saturating_sub(age)),
-        }
+        time_of(self.node, replies, how, age)
+    }
+}
+
+/// [`Call::time_of`], where there is no call.
+pub fn time_of(node: &Node, replies: &[Reply], how: Consistency, age: u64) -> u64 {
+    let version = replies.iter().map(|reply| reply.version).max().unwrap_or(0);
+    match how {
+        Consistency::At(time) => time,
+        Consistency::Snapshot => version,
+        _ => version.max(node.stamp().saturating_sub(SETTLED_AFTER_MICROS).saturating_sub(age)),
     }
 }
 

@@ -9,11 +9,14 @@ use quorate_entity::pb::read_options::{ConsistencyType, ReadConsistency};
 use quorate_entity::tenant_of;
 use quorate_protocol::{ReadStamp, Tenant};
 use quorate_txn::Step;
+use quorate_worker::Consistency;
 
 use super::envelope::Part;
 use super::prepare::{Action, Sender, prepare};
-use super::{Datastore, Order, SLIGHT_BYTES, project_of};
+use super::read::join;
+use super::{Datastore, Order, SLIGHT_BYTES, project_of, read_time};
 use crate::auth::{Access, Pass};
+use crate::message::HEADER;
 use crate::metrics::note_warm_read;
 use crate::wire::Stamps;
 
@@ -39,13 +42,16 @@ impl Datastore {
         let strong = ConsistencyType::ReadConsistency(ReadConsistency::Strong.into());
         let is_current = options.and_then(|it| it.consistency_type).is_none_or(|it| it == strong);
         let [(group, read)] = &reads[..] else { return None };
-        (is_current && read.continuation().is_none()).then_some(())?;
+        (is_current && !prepared.is_timed && read.continuation().is_none()).then_some(())?;
 
         let stamp = stamps.iter().find(|(node, _)| *node == self.node.id()).map(|(_, stamp)| *stamp);
         let reply = worker.read_warm(*group, read, stamp.filter(|it| *it != ReadStamp::BARRIER)?)?;
+        let (size, replies) = (reply.body.len() + read_time::MAX_BYTES, [reply]);
+        let time = read_time::time_of(&self.node, &replies, Consistency::Current, 0);
+        let message = join(&replies, size, |out| read_time::put(method, time, out, HEADER)).ok()?;
         pass.map_or(Ok(()), |pass| pass.recheck_for_result(false)).ok()?;
         self.router.note_answer();
         note_warm_read(began.elapsed());
-        Some((tenant, reply.body))
+        Some((tenant, Bytes::from(message.into_framed()).slice(HEADER..)))
     }
 }

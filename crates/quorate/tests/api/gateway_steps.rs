@@ -55,7 +55,9 @@ async fn a_read_is_warm_only_while_its_node_holds_a_lease() {
         };
         connection.send(&(Head::of(2), call)).await.unwrap();
         let (2u64, Reply::Answer(answer)) = connection.inbox.next().await.unwrap() else { return None };
-        Some(pb::LookupResponse::decode(answer.result.ok()?).unwrap().found)
+        let response = pb::LookupResponse::decode(answer.result.ok()?).unwrap();
+        assert!(response.read_time.is_some());
+        Some(response.found)
     };
     let own = &Client::plain(node);
     own.commit(None, &[add("a", 1)]).await.unwrap();
