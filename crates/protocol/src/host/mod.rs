@@ -475,6 +475,7 @@ impl Host {
             self.measure_held_entries();
             self.save_cursors();
             self.review_levels();
+            self.env.backlog.taken_back = 0;
             self.send_digests();
             self.digests.age_recent();
             self.resend_missed_digests();
