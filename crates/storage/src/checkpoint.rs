@@ -14,7 +14,9 @@
 //! 7. Only then do the segments before the cut become old, so that they may be recycled.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed, Ordering::SeqCst};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, Weak, mpsc};
+use std::thread;
+use std::time::Duration;
 
 use quorate_protocol::Shard;
 use rocksdb::WriteBatch;
@@ -27,15 +29,59 @@ use crate::engine::tuning;
 use crate::group::record::GroupRecord;
 use crate::memory::change_set::{ChangeSet, ShardChanges};
 use crate::memory::changed_rows::ChangedRows;
-use crate::memory::metadata::Metadata;
+use crate::memory::metadata::{Metadata, SavedMetadata};
 use crate::parts::Parts;
-use crate::vote_log::SPOILED_VOTE;
+use crate::vote_log::{Cut, SPOILED_VOTE};
 use crate::{Error, Result, diverged};
+
+/// After so many checkpoints in a row, whoever else waits for one gets a turn.
+const MAX_IN_A_ROW: usize = 16;
+/// How often it is asked, during a flush, whether the next checkpoint is due.
+const LOOK_EVERY: Duration = Duration::from_millis(5);
 
 /// Takes a checkpoint of all that has been made visible, and waits until it is durable. If it fails, nothing more is
 /// written to the store.
 pub fn take(parts: &Parts) -> Result<()> {
-    let (engine, mut saved_metadata) = (&parts.engine, parts.checkpointing.lock());
+    let mut saved_metadata = parts.checkpointing.lock();
+    flush(parts, &write(parts, &mut saved_metadata)?)
+}
+
+/// [`take`], and further checkpoints as long as each falls due before the last is durable. One is then written while the
+/// one before it is flushed. Those steps take about as long as each other, and are what limits a node that is being refilled.
+pub fn take_while_due(parts: &Parts) -> Result<()> {
+    let mut saved_metadata = parts.checkpointing.lock();
+    let mut written = write(parts, &mut saved_metadata)?;
+    for _ in 0..MAX_IN_A_ROW {
+        let next = thread::scope(|scope| {
+            let (written, (flushed, result)) = (&written, mpsc::channel());
+            let flusher = thread::Builder::new().name("store-flush".into());
+            if flusher.spawn_scoped(scope, move || flushed.send(flush(parts, written))).is_err() {
+                return flush(parts, written).map(|()| None);
+            }
+            while !parts.usage.is_due() {
+                if let Ok(flushed) = result.recv_timeout(LOOK_EVERY) {
+                    return flushed.map(|()| None);
+                }
+            }
+            let next = write(parts, &mut saved_metadata);
+            result.recv().expect("a panic ends the process").and(next).map(Some)
+        })?;
+        let Some(next) = next else { return Ok(()) };
+        written = next;
+    }
+    flush(parts, &written)
+}
+
+/// A checkpoint that readers see, and that is not durable yet.
+struct Written {
+    cut: Cut,
+    /// How many cuts there have been, with this one.
+    cuts: u64,
+    forgotten: Vec<Shard>,
+}
+
+fn write(parts: &Parts, saved_metadata: &mut SavedMetadata) -> Result<Written> {
+    let engine = &parts.engine;
     let (cut, frozen, bytes, cuts) = engine.write(|| {
         parts.log.sync_at_cut(|close_frame| {
             let mut memories = Vec::from_iter(parts.memories());
@@ -87,9 +133,11 @@ pub fn take(parts: &Parts) -> Result<()> {
     retired.tables.extend(replaced);
     retired.rows.extend(pinned);
     retired.sweep(parts);
-    drop(retired);
+    Ok(Written { cut, cuts, forgotten })
+}
 
-    engine.write(|| engine.flush_through(cut))?;
+fn flush(parts: &Parts, &Written { cut, cuts, ref forgotten }: &Written) -> Result<()> {
+    parts.engine.write(|| parts.engine.flush_through(cut))?;
     parts.mended.lock().retain(|_, cuts_before| *cuts_before >= cuts);
     parts.log.segments.retire_before(cut.position);
     parts.forgotten.lock().extend(forgotten);

@@ -57,6 +57,15 @@ async fn a_hot_group_gives_right_answers() {
 }
 
 #[tokio::test]
+async fn large_mailboxes_are_patched_without_the_logs_and_copied_to_an_empty_disk() {
+    let (rig, data) = (Rig::start().await, "--dir . --mailboxes 5 --messages 400");
+    let report = passing(&rig, &format!("outage --without-logs {data}")).await;
+    assert!(report["figures"]["fetched_of_stored_percent"].as_f64() < Some(5.0), "{}", report["figures"]);
+    let report = passing(&rig, &format!("refill {data}")).await;
+    assert_eq!(report["figures"]["bodies_read_back"], 100.0);
+}
+
+#[tokio::test]
 async fn a_cold_run_on_full_mailboxes_reports_its_conditions() {
     let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     std::os::unix::fs::symlink(BINARY, folder.path().join("other")).unwrap();

@@ -147,7 +147,7 @@ impl Engine {
         *self.wanted_settings.lock() = Some(settings);
     }
 
-    /// Waits until the tables hold the checkpoint that was taken at `cut`, which has been written.
+    /// Waits until the tables hold the checkpoint that was taken at `cut`, which has been written, or a later one.
     pub fn flush_through(&self, cut: Cut) -> Result<()> {
         let wanted = self.wanted_settings.lock().take();
         wanted.map_or(Ok(()), |settings| self.change_settings(&settings))?;
@@ -184,7 +184,12 @@ impl Engine {
                     other => other,
                 }
             })?;
-            if self.db.get_opt(layout::CUT, &in_tables)? == Some(layout::encode(&cut)) {
+            // The next checkpoint may have been written by now, and have been flushed along with this one.
+            let flushed = self
+                .db
+                .get_opt(layout::CUT, &in_tables)?
+                .and_then(|it| postcard::from_bytes::<Cut>(&it).ok());
+            if flushed.is_some_and(|it| it.run == cut.run && it.position >= cut.position) {
                 return Ok(());
             }
         }

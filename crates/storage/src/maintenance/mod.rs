@@ -142,7 +142,7 @@ fn take_checkpoints(parts: &Parts) {
         let is_late = Instant::now() >= deadline;
         let has_news = parts.usage.bytes() > 0 || parts.log.synced() > parts.last_cut.load(SeqCst);
         if parts.usage.is_due() || (is_late && has_news) {
-            if let Err(error) = checkpoint::take(parts) {
+            if let Err(error) = checkpoint::take_while_due(parts) {
                 // The next sync reports it to the node.
                 return tracing::error!(%error, "a checkpoint failed, so the store takes no more writes");
             }
