@@ -64,9 +64,9 @@ impl Space {
 }
 
 /// What a log of `log` bytes may take for a peer that is behind, on a disk with so many bytes used and free. A quarter of the disk
-/// stays free, for compactions and new data.
+/// stays free, for compactions and new data. On a disk that is fuller than that anyway, it still takes a small part of what is left.
 pub fn room_for_log(log: u64, used: u64, free: u64) -> u64 {
-    (log + free).saturating_sub((used + free) / 4)
+    (log + free).saturating_sub((used + free) / 4).max((log + free) / 16)
 }
 
 #[cfg(test)]
@@ -88,7 +88,7 @@ mod tests {
         let room = |data: u64, log: u64| room_for_log(log, data + log, 4000 - data - log);
         assert_eq!(
             [room(2000, 0), room(2000, 1500), room(2900, 1000), room(3500, 100)],
-            [1000, 1000, 100, 0]
+            [1000, 1000, 100, 31]
         );
     }
 
