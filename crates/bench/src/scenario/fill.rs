@@ -1,5 +1,6 @@
 //! `quorate bench fill`: what grows with the size of a store.
 
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::sync::Arc;
@@ -82,7 +83,11 @@ impl Options {
         let (_evicting, mut report) = (keep_evicting(vec![dir.to_owned()])?, Report::new(seed));
         let (mut node, mut count) = (Node::start(dir).await?, 0);
         for gb in &self.sizes {
-            let mut add = |name: &str, value| report.figures.add(format!("at_{gb}_gb_{name}"), value);
+            let mut add = |name: &str, value: f64| {
+                // A large store takes hours, so each figure is shown as it comes.
+                _ = writeln!(std::io::stderr(), "at {gb} GB: {name} {value:.2}");
+                report.figures.add(format!("at_{gb}_gb_{name}"), value)
+            };
             let users = count..(count + 1).max((gb * 1e9 / MAILBOX_BYTES) as u32);
             count = users.end;
             let (written, began) = (node.counter("write_bytes"), Instant::now());
