@@ -192,6 +192,19 @@ fn a_step_that_changes_in_its_record_is_given_to_no_peer_and_costs_the_copy() {
 }
 
 #[test]
+fn a_view_that_is_kept_for_reading_does_not_keep_the_steps_of_its_record() {
+    let replica = Replica::new();
+    replica.write(".".repeat(1400));
+    replica.store.checkpoint().unwrap();
+    drop(replica.store);
+    let store = Store::open(replica.dir.path(), &OPTIONS).unwrap().0;
+    let view = store.view(group(), Reach::Disk).unwrap();
+    let (steps, kept) = (view.record().steps.0.clone(), view.only_for_reading());
+    drop(store);
+    assert!(!steps.is_empty() && steps.is_unique() && kept.checksum().is_ok());
+}
+
+#[test]
 fn a_forecast_that_changes_while_it_waits_is_not_stored() {
     makes_no_difference(b"forecast", "foreseen", 0, |replica, text| {
         replica.write_after_forecast(text + "!", true);

@@ -94,9 +94,9 @@ impl Memory {
                 changed.take_if(|changed| changed.len() >= most);
                 if let Some(changed) = changed.as_mut() {
                     let keeps_state = matches!(watch.keeps, Keeps::States(_));
-                    changed
-                        .entry(group)
-                        .or_insert_with(|| keeps_state.then(|| Box::new(self.capture(group, true))));
+                    changed.entry(group).or_insert_with(|| {
+                        keeps_state.then(|| Box::new(self.capture(group, true).only_for_reading()))
+                    });
                 }
             }
         }

@@ -78,7 +78,7 @@ impl Snapshots {
 
     /// Keeps a view. Numbers are random, so that one from before a restart finds nothing.
     pub fn keep(&mut self, view: View, tenant: Tenant, reader: Reader, turn: Option<Turn>) -> u64 {
-        let (number, now) = (rand::random(), Instant::now());
+        let (number, now, view) = (rand::random(), Instant::now(), view.only_for_reading());
         self.make_room(1);
         self.kept.insert(number, Snapshot { reader, view, tenant, taken: now, used: now, turn });
         number

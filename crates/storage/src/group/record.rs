@@ -90,8 +90,9 @@ impl GroupRecord {
             Some(rest) => postcard::take_from_bytes(rest).map_err(|_| broken())?,
             None => (&[][..], pairs),
         };
-        let steps = RecentSteps(value.slice_ref(steps));
-        Ok(GroupRecord { state, pairs: value.slice_ref(pairs), checksum: of_pairs, steps })
+        // The rows outlive the steps, and must not keep their memory.
+        let pairs = if steps.is_empty() { value.slice_ref(pairs) } else { Bytes::copy_from_slice(pairs) };
+        Ok(GroupRecord { state, pairs, checksum: of_pairs, steps: RecentSteps(value.slice_ref(steps)) })
     }
 
     /// Replaces the contents of `out` with the record's value in RocksDB.

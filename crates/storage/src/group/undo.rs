@@ -376,6 +376,7 @@ impl Serialize for Plain<'_> {
 
 /// The view with all its steps in chunks, as the functions below need them, and as peers get them.
 pub fn with_rows(parts: &Parts, view: &View) -> Result<View> {
+    assert!(!view.is_only_for_reading, "the view has let go of its steps");
     if view.record().steps.is_empty() {
         return Ok(view.clone());
     }

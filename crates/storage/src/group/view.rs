@@ -34,6 +34,8 @@ pub struct View {
     reach: Reach,
     /// If it shows an [earlier] state, the memory that the earlier rows take. Some of them only name the chunks that hold their entities.
     taken_back: Option<Arc<u64>>,
+    /// It has let go of the steps of its unconfirmed slots, and must not pass for a state that has none.
+    pub(super) is_only_for_reading: bool,
 }
 
 /// The three layers of a group's overflow rows. They are captured under one lock, because a checkpoint moves rows
@@ -75,11 +77,23 @@ impl Memory {
             changed: self.changed_rows(group, record.state.generation),
             tables: self.tables.clone(),
         });
-        Captured::Warm(View { group, record, overflow, reach: Reach::Memory, taken_back: None })
+        Captured::Warm(View {
+            group,
+            record,
+            overflow,
+            reach: Reach::Memory,
+            taken_back: None,
+            is_only_for_reading: false,
+        })
     }
 }
 
 impl Captured {
+    /// As [`View::only_for_reading`].
+    pub fn only_for_reading(self) -> Captured {
+        if let Captured::Warm(view) = self { Captured::Warm(view.only_for_reading()) } else { self }
+    }
+
     /// Reads the record, if that is necessary.
     pub fn into_view(self, reach: Reach) -> Result<View> {
         match self {
@@ -88,7 +102,7 @@ impl Captured {
                 let record = tables.within(reach).record(group)?;
                 let overflow =
                     (!record.overflow().is_empty()).then(|| Overflow { changed: Default::default(), tables });
-                Ok(View { group, record, overflow, reach, taken_back: None })
+                Ok(View { group, record, overflow, reach, taken_back: None, is_only_for_reading: false })
             }
         }
     }
@@ -136,7 +150,14 @@ impl View {
 
     /// A group as it is before its first slot.
     pub(crate) fn empty(group: GroupId) -> View {
-        View { group, record: GroupRecord::default(), overflow: None, reach: Reach::Disk, taken_back: None }
+        View {
+            group,
+            record: GroupRecord::default(),
+            overflow: None,
+            reach: Reach::Disk,
+            taken_back: None,
+            is_only_for_reading: false,
+        }
     }
 
     /// The group that it shows.
@@ -153,6 +174,13 @@ impl View {
     #[must_use]
     pub fn reaching(&self, reach: Reach) -> View {
         View { reach, ..self.clone() }
+    }
+
+    /// The same moment, to be kept for long. It holds no more than its record's rows, and [cannot be taken back](crate::Store::last_confirmed).
+    #[must_use]
+    pub fn only_for_reading(mut self) -> View {
+        (self.record.steps, self.is_only_for_reading) = (Default::default(), true);
+        self
     }
 
     /// The view as a write that takes steps back would leave it.
