@@ -8,4 +8,4 @@
 
 **The test.** `a_bad_sector_beyond_the_end_of_the_log_costs_nothing_and_one_within_it_is_never_taken_for_its_end`.
 
-**The cost.** Each recycled segment is read once, so a busy log is read about as fast as it is written. That was not measured.
+**The cost.** Each recycled segment is read once, so a busy log is read about as fast as it is written. That was not measured. The reading [has since gone](../storage/what-an-apply-costs.md#what-did-not-help-or-was-left).
