@@ -66,6 +66,16 @@ fn every_clause_finds_its_field() {
     assert_eq!(self::query("SELECT *"), pb::Query::default());
 }
 
+/// Bug 1761. Text that is pasted from a page has no-break spaces.
+#[test]
+fn every_kind_of_space_ends_a_name() {
+    let plain = "SELECT a FROM K WHERE b = 1 AND c = @n ";
+    for space in ["\u{a0}", "\u{202f}", "\u{3000}"] {
+        assert_eq!(query(&plain.replace(' ', space)), query(plain));
+        assert_eq!(query(&format!("SELECT * FROM `K{space}`")).kind[0].name, format!("K{space}"));
+    }
+}
+
 #[test]
 fn conditions_and_literals_mean_what_datastore_says() {
     let key = |partition| {

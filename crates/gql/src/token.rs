@@ -24,7 +24,7 @@ pub enum Token<'a> {
 pub fn split(text: &str) -> Result<Vec<(usize, Token<'_>)>, Error> {
     let (mut tokens, mut rest) = (Vec::new(), text.trim_start_matches('\u{feff}'));
     loop {
-        rest = rest.trim_ascii_start();
+        rest = rest.trim_start();
         let place = text.len() - rest.len();
         let Some(first) = rest.chars().next() else {
             tokens.push((place, Token::End));
@@ -59,7 +59,7 @@ fn take<'a>(first: char, rest: &mut &'a str) -> Result<Token<'a>, String> {
 }
 
 fn is_in_word(it: char) -> bool {
-    it.is_ascii_alphanumeric() || matches!(it, '_' | '$') || !it.is_ascii()
+    it.is_ascii_alphanumeric() || matches!(it, '_' | '$') || !(it.is_ascii() || it.is_whitespace())
 }
 
 fn word<'a>(rest: &mut &'a str) -> &'a str {
