@@ -192,6 +192,18 @@ impl HomeKeeper {
         self.node.workers.on_all(is_recovering).await.contains(&true)
     }
 
+    /// All partitions share one disk, so one replica's proof of a rollback holds for the others. It reaches them within the
+    /// second for which a recovery waits if a peer is not in good standing (bug 1760).
+    pub async fn share_proof_of_rollback(self: Arc<Self>) {
+        let workers = &self.node.workers;
+        while self.recovers_on_old_data().await {
+            if workers.on_all(|driver| driver.look(|host, _| host.shows_rollback())).await.contains(&true) {
+                workers.on_all(|driver| driver.act(|host, now| host.count_as_rolled_back(now))).await;
+            }
+            tokio::time::sleep(LOOK_EVERY / 4).await;
+        }
+    }
+
     /// Until this node has recovered, watches the address at which its folder last served. If the node is still
     /// running there, this process is a copy. Then it keeps the present place as its home.
     pub async fn keep(self: Arc<Self>, readiness: Arc<Readiness>) {

@@ -114,6 +114,7 @@ impl Membership {
         let readiness = Arc::new(Readiness::new(node.clone()));
         let home = Arc::new(HomeKeeper::new(node.clone(), home));
         tokio::spawn(home.clone().keep(readiness.clone()));
+        tokio::spawn(home.clone().share_proof_of_rollback());
 
         let membership = Arc::new(Membership { node, client, copy, changing, readiness, home });
         tokio::spawn(membership.clone().keep_replicas());

@@ -162,6 +162,18 @@ impl Host {
         self.replicas.get(shard).is_some_and(|replica| replica.has_been_doubled)
     }
 
+    /// Whether the peers of some replica show that this disk has been rolled back.
+    pub fn shows_rollback(&self) -> bool {
+        self.replicas.values().any(|replica| replica.shows_rollback(self.env.me.region))
+    }
+
+    /// Counts the disk as lost in every replica that has yet to recover.
+    pub fn count_as_rolled_back(&mut self, now: Instant) {
+        self.begin(now);
+        self.replicas.values_mut().for_each(|replica| replica.count_as_rolled_back(&mut self.env));
+        self.finish();
+    }
+
     /// The operator says that this disk has lost nothing. Returns how many replicas stop recovering.
     pub fn vouch(&mut self, now: Instant) -> usize {
         self.begin(now);

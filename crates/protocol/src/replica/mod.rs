@@ -305,6 +305,9 @@ impl Replica {
             theirs > ours && theirs.is_some_and(|holder| holder.node == env.me) && self.is_whole();
         self.merge_served(env, claim.served);
         self.merge_void(env, claim.voiding);
+        if claim.has_lost_writes && self.claims.get(&peer).is_some_and(|old| !old.has_lost_writes) {
+            self.recount_disks();
+        }
         let life = claim.life;
         let is_new = self.claims.insert(peer, claim).is_none_or(|old| old.life != life);
         self.look_for_rollback(env);

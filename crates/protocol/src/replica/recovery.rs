@@ -486,6 +486,12 @@ impl Replica {
         is_held_up
     }
 
+    /// Ends an attempt that has counted on a disk which has since turned out to be lost.
+    pub(super) fn recount_disks(&mut self) {
+        let counted = self.recovery.iter_mut().flat_map(|recovery| &mut recovery.counted);
+        counted.filter(|counted| !counted.good).for_each(|counted| counted.interrupted = true);
+    }
+
     pub(super) fn recovery_lost_link(&mut self, peer: NodeId) {
         let counted = self.recovery.iter_mut().flat_map(|recovery| &mut recovery.counted);
         for counted in counted.filter(|counted| counted.node == peer) {

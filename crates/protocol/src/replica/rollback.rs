@@ -3,6 +3,7 @@
 //! A pong names a batch only once that is synced, so no power cut leaves a disk with fewer batches than a peer's cursor
 //! covers. A replica that starts out of good standing keeps where its own stream ends, as the cursor of its own region.
 //! Claims carry all cursors, and a disk whose stream ends before anybody's cursor counts as lost.
+//! A quiet shard's cursors are seldom saved, so the node passes a proof on to all its replicas.
 
 use super::Replica;
 use crate::context::Env;
@@ -34,11 +35,23 @@ impl Replica {
         self.has_seen_past(peer.region, claim.cursors[peer.region.index()])
     }
 
-    /// Saves that this disk is lost, if the claims show it. The proof then outlasts the peers that gave it.
+    /// Whether the claims show that this disk has been rolled back.
+    pub fn shows_rollback(&self, me: RegionId) -> bool {
+        self.has_seen_past(me, self.streams[me.index()].cursor)
+    }
+
     pub(super) fn look_for_rollback(&mut self, env: &mut Env) {
-        let end = self.streams[env.me.region.index()].cursor;
-        if !self.has_lost_writes && self.has_seen_past(env.me.region, end) {
+        if self.shows_rollback(env.me.region) {
+            self.count_as_rolled_back(env);
+        }
+    }
+
+    /// Saves that this disk is lost, unless the replica has recovered since. The proof then outlasts the peers that gave it.
+    pub fn count_as_rolled_back(&mut self, env: &mut Env) {
+        let has_recovered = self.streams[env.me.region.index()].cursor.is_none();
+        if !self.has_lost_writes && !has_recovered {
             (self.has_lost_writes, self.has_been_doubled) = (true, true);
+            self.recount_disks();
             self.save(env);
             self.announce(env);
         }

@@ -593,15 +593,19 @@ async fn a_rollback_with_a_reboot_is_noticed(mut nodes: Vec<Machine>, do_all_go_
         kill(&mut nodes[3..]).await;
     }
     mark(&nodes[0], 4).await;
-    power_off(&mut nodes[..3]).await;
-    for (node, snapshot) in nodes.iter().zip(&snapshots) {
+    roll_back(&mut nodes[..3], &snapshots).await;
+    start(&mut nodes);
+    ends_up_saying(&nodes[0], LOST).await
+}
+
+async fn roll_back(nodes: &mut [Machine], snapshots: &[Machine]) {
+    power_off(nodes).await;
+    for (node, snapshot) in nodes.iter().zip(snapshots) {
         let store = node.data().join("state");
         let mut empty = std::process::Command::new("find");
         assert!(empty.arg(&store).args(["-mindepth", "1", "-delete"]).status().unwrap().success());
         crate::machines::copy_folder(&snapshot.data().join("state/."), &store);
     }
-    start(&mut nodes);
-    ends_up_saying(&nodes[0], LOST).await
 }
 
 /// Returns whether the first nodes serve again after a reboot, while the last ones are off.
@@ -667,6 +671,30 @@ async fn known_issue_261_a_reboot_beside_two_dark_regions_needs_no_operator() {
 #[tokio::test]
 async fn three_rollbacks_in_place_are_noticed_if_a_survivor_has_seen_past_them() {
     assert!(a_rollback_with_a_reboot_is_noticed(cluster().await, true).await);
+}
+
+/// Bug 1760. The survivors have saved a later cursor only in the shard that was written.
+#[tokio::test]
+async fn a_rollback_that_shows_in_one_shard_stops_them_all() {
+    let mut nodes = cluster().await;
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    signal(&nodes, Signal::SIGSTOP);
+    let snapshots = Vec::from_iter(nodes[..3].iter().map(Machine::duplicate));
+    signal(&nodes, Signal::SIGCONT);
+    for number in 1..=12 {
+        mark(&nodes[number % 5], number as i64).await;
+        tokio::time::sleep(Duration::from_millis(250)).await;
+    }
+    power_off(&mut nodes[3..]).await;
+    roll_back(&mut nodes[..3], &snapshots).await;
+    start(&mut nodes);
+    assert!(ends_up_saying(&nodes[0], LOST).await);
+    // By now a shard that has overlooked the rollback serves.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    let said = nodes[0].order("cluster salvage").await.unwrap();
+    assert!(said.contains("Lost: shards 0-3."), "{said}");
+    salvage(&nodes[0]).await;
+    all_become_ready(&nodes).await;
 }
 
 #[tokio::test]
