@@ -18,6 +18,16 @@ In the simulator, a commit at us-central took 70 ms where its votes took 40, and
 
 The store could have kept the results in a table of its own, with no handle in the protocol. It would then have had to guess when to drop those of entries that lost.
 
+## What it gains by itself
+
+These are three alternating runs of `quorate bench mail --users 6000 --writes 200 --reads 50 --seconds 10 --partitions 2`, through gateways, with one binary and a switch. They had four cores of a machine
+that was three times overloaded, and their data in memory, so trust the counts more than the times.
+
+| | Write p50 | Write p99 | Home transaction over its floor, p50 | Packets a second from the nodes | WAN bytes for a write |
+|---|---|---|---|---|---|
+| Without forecasts | 105, 106, 105 | 267, 273, 267 | 16, 19, 18 | 9,614, 9,462, 9,658 | 6,851, 6,905, 6,774 |
+| With them, and every vote sent at once | 77, 76, 79 | 232, 231, 235 | 6.6, 5.9, 8.6 | 6,459, 6,534, 6,467 | 6,191, 6,219, 6,154 |
+
 ## What went wrong
 
 - **A replica that was behind stayed behind.** In a bare majority, the peers' questions for testimony had been what hurried its fetch. With its forecasts they had no questions, until it ran out of room to vote,

@@ -17,4 +17,18 @@ Saving the counts would have added a field to every stored group, for a guess th
 
 Where the leader is the only lease region, its reads can change nothing, so they no longer wake the group every third time.
 
+## Measured
+
+These are single runs of `quorate bench mail --writes 300 --cold-and-warm --seconds 20`, with a switch for the first read alone, on four cores of an overloaded machine. Times are in ms.
+
+| | Cold: all reads p99, mean from elsewhere | Warm: the same | Warm write p50 / p99 |
+|---|---|---|---|
+| From the third read | 76, 55 | 68, 27 | 80 / 247 |
+| From the first | 76, 43 | 44, 12 | 82 / 239 |
+
+That is far from the trial's 2 to 5 ms. About 1% of home reads took over 15 ms, half of them for a write in flight to their keys, which only hidden slots would spare. The p99 therefore lies on a cliff.
+
+In `bench hot --scenario events`, where all regions read, the charge by origin moves time from reads to writes. Against the code of that morning, the mean read went from 81 to 75 ms and the mean commit
+from 120 to 133, with the same p99s (141 and 137, 169 and 168). We take it that Europe now keeps its leases, since its own writes lose nothing by them.
+
 The scripts about fences count slots and place old votes in them, so they run with `first_reads=0`.

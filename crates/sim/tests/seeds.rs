@@ -121,3 +121,14 @@ fn a_late_answer_to_a_repair_does_not_replace_a_right_copy() {
 fn a_crash_at_the_end_of_a_rebuild_does_not_count_as_a_lost_disk() {
     assert_eq!(Plan::draw(100_128_853).run(false).failure, None);
 }
+
+/// Bug 1700. A shard is deleted and acquired again while its disk stalls, and a snapshot read would load the old copy.
+#[test]
+fn a_blank_replica_does_not_load_a_copy_that_is_being_deleted() {
+    assert_eq!(Plan::draw(1_009_901).run(false).failure, None);
+}
+
+#[test]
+fn an_heir_may_continue_a_ballot_that_only_the_log_shows_to_have_won() {
+    assert_eq!(Plan::draw(1_010_074).run(false).failure, None);
+}

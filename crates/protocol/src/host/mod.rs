@@ -276,7 +276,9 @@ impl Host {
         let is_full = self.groups.count_busy() >= self.env.settings.busy_groups;
         // A stale group begins to catch up once it is in memory.
         let has_room = |replica: &mut Replica| !(is_full && replica.marks.contains(group));
-        let replica = self.replicas.get_mut(group.shard(self.env.settings.shards));
+        // The disk may still show a blank replica the copy that it is about to delete (bug 1700).
+        let is_blank = |replica: &&mut Replica| replica.status == ReplicaStatus::Recovering { blank: true };
+        let replica = self.replicas.get_mut(group.shard(self.env.settings.shards)).filter(|it| !is_blank(it));
         if replica.is_some_and(has_room) && self.env.disputes.stop(group).is_none() {
             self.enter(group, Input::Confirm(ticket, slot, if_alone));
         } else {

@@ -90,7 +90,7 @@ impl World {
                     quorate_protocol::Ballot { incarnation: won.incarnation, ..acceptor.promise } == *won
                 };
                 let logged = self.oracle.logs.get(group).map(|log| &log.head.ballot);
-                if self.oracle.leaders.get(group).or(logged).is_some_and(is_heir_of) {
+                if self.oracle.leaders.get(group).into_iter().chain(logged).any(is_heir_of) {
                     return;
                 }
                 self.oracle.leaders.insert(*group, acceptor.promise);
