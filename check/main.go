@@ -24,7 +24,7 @@ type options struct {
 	seed                    uint64
 	rate                    float64
 	keepGoing               bool
-	secure, direct          bool
+	secure, direct, backup  bool
 	dir                     string
 
 	binary, readers, faults string
@@ -56,6 +56,7 @@ func parseFlags() options {
 	flag.StringVar(&o.faults, "faults", strings.Join(demo.FaultNames(), ","), "the kinds of fault to draw from")
 	flag.BoolVar(&o.secure, "secure", false, "run the demo with TLS and tokens, and revoke tokens during the run")
 	flag.BoolVar(&o.direct, "direct", false, "start no gateways, and send every call straight to a node")
+	flag.BoolVar(&o.backup, "backup", true, "back the demo up throughout, and judge two clusters that are restored from that")
 	flag.BoolVar(&o.provisional, "provisional-reads", false, "the gateways read provisionally: start the demo so, or say so of those that --gateways names")
 	flag.IntVar(&o.regions, "regions", 5, "the demo's regions: 3, 5 or 7")
 	flag.IntVar(&o.nodesPerRegion, "nodes-per-region", 1, "the demo's size")

@@ -84,7 +84,8 @@ func (r run) examineEndpoints(ctx context.Context) error {
 		return err
 	}
 	r.calm = 0 // Nothing is known about when this cluster is free of faults.
-	return r.examine(ctx, clients, exam.Outside{Survivors: survivors}, nil)
+	_, err = r.examine(ctx, clients, exam.Outside{Survivors: survivors}, nil)
+	return err
 }
 
 func (r run) examineDemo(ctx context.Context) error {
@@ -137,8 +138,17 @@ func (r run) examineDemo(ctx context.Context) error {
 		return err
 	}
 	storms.NodesChanged = clients.use
-	if err = r.examine(ctx, clients, storms, storms.Groups); err == nil {
+	if r.backup {
+		if err := cluster.StartBackup(); err != nil {
+			return err
+		}
+	}
+	e, err := r.examine(ctx, clients, storms, storms.Groups)
+	if err == nil {
 		err = errors.Join(storms.Verify(), storms.Effects.Check())
+	}
+	if err == nil && r.backup {
+		err = r.examineBackup(e, cluster, storms)
 	}
 	total := 0
 	for _, count := range storms.Faults {
@@ -149,11 +159,11 @@ func (r run) examineDemo(ctx context.Context) error {
 	return err
 }
 
-func (r run) examine(ctx context.Context, clients *clients, weather exam.Weather, groups func() ([]string, error)) error {
+func (r run) examine(ctx context.Context, clients *clients, weather exam.Weather, groups func() ([]string, error)) (*exam.Exam, error) {
 	start := time.Now()
-	e := exam.Exam{
+	e := &exam.Exam{
 		Load: clients.ordinary, Hostile: clients.hostile, Metrics: clients.metrics, Groups: groups, CalmSpell: r.calm,
-		Weather: weather, Length: r.length, Patience: r.patience, KeepGoing: r.keepGoing,
+		Weather: weather, Length: r.length, Patience: r.patience, KeepGoing: r.keepGoing, Moment: start.Add(r.calm + r.length/2).UnixMicro(),
 		Progress: func(t exam.Totals) {
 			fmt.Printf("%7s  round %d: %d operations judged\n", time.Since(start).Round(time.Second), t.Rounds, t.Operations())
 		},
@@ -161,7 +171,7 @@ func (r run) examine(ctx context.Context, clients *clients, weather exam.Weather
 	err := e.Run(ctx)
 	fmt.Printf("%.0f s, %s; %d scans of all groups\n", time.Since(start).Seconds(), e.Totals, e.Scans.Load())
 	fmt.Println("hostile trials that ran to their end:", clients.hostile)
-	return errors.Join(err, report(e.Findings, e.Totals, r.folder))
+	return e, errors.Join(err, report(e.Findings, e.Totals, r.folder))
 }
 
 func judgeFile(path string) error {

@@ -32,6 +32,8 @@ type Address struct {
 	Host *Host
 	// HTTP sends some calls as protobuf over HTTP/1.1.
 	HTTP bool
+	// Plain marks a node of another cluster, which has neither TLS nor tokens.
+	Plain bool
 }
 
 // Node is a client of one node or gateway. It sends each call on a connection that is chosen at random.
@@ -46,7 +48,7 @@ type Node struct {
 // restart are among those most worth examining.
 func Dial(address Address) (*Node, error) {
 	node := &Node{Address: address, access: toNodes}
-	if node.Host = cmp.Or(node.Host, &Host{}); node.Host.Gateway {
+	if node.Host = cmp.Or(node.Host, &Host{}); node.Host.Gateway || node.Plain {
 		node.access = toGateways
 	}
 	for _, agent := range append(make([]string, connectionsToANode), ndbAgent) {

@@ -9,6 +9,7 @@ import (
 
 	pb "cloud.google.com/go/datastore/apiv1/datastorepb"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"quorate/check/history"
@@ -35,6 +36,7 @@ type View struct {
 	Provisional bool
 	// Transaction is set by Begin, or else by a transaction's first read.
 	Transaction []byte
+	replies     int
 }
 
 func transactionOptions(mode Mode) *pb.TransactionOptions {
@@ -44,8 +46,31 @@ func transactionOptions(mode Mode) *pb.TransactionOptions {
 	return &pb.TransactionOptions{Mode: &pb.TransactionOptions_ReadWrite_{ReadWrite: &pb.TransactionOptions_ReadWrite{}}}
 }
 
+func (v *View) readTime() *timestamppb.Timestamp {
+	return timestamppb.New(time.UnixMicro(v.Op.ReadTime))
+}
+
+func (v *View) transactionOptions() *pb.TransactionOptions {
+	options := transactionOptions(v.Mode)
+	if v.Op.ReadTime != 0 {
+		options.GetReadOnly().ReadTime = v.readTime()
+	}
+	return options
+}
+
+// noteTime records a reply's read_time, which speaks of that reply alone.
+func (v *View) noteTime(at *timestamppb.Timestamp) {
+	if v.replies++; v.replies == 1 && at != nil && !v.Provisional {
+		v.Op.ReplyTime = at.AsTime().UnixMicro()
+	} else {
+		v.Op.ReplyTime = 0
+	}
+}
+
 func (v *View) options() *pb.ReadOptions {
 	switch {
+	case v.Mode == Strong && v.Op.ReadTime != 0:
+		return &pb.ReadOptions{ConsistencyType: &pb.ReadOptions_ReadTime{ReadTime: v.readTime()}}
 	case v.Mode == Strong:
 		return nil // The default.
 	case v.Mode == Eventual:
@@ -53,7 +78,7 @@ func (v *View) options() *pb.ReadOptions {
 	case v.Transaction != nil:
 		return &pb.ReadOptions{ConsistencyType: &pb.ReadOptions_Transaction{Transaction: v.Transaction}}
 	}
-	return &pb.ReadOptions{ConsistencyType: &pb.ReadOptions_NewTransaction{NewTransaction: transactionOptions(v.Mode)}}
+	return &pb.ReadOptions{ConsistencyType: &pb.ReadOptions_NewTransaction{NewTransaction: v.transactionOptions()}}
 }
 
 func (v *View) adopt(transaction []byte) error {
@@ -72,7 +97,7 @@ func (v *View) Begin() history.Answer {
 	v.Op.How += ", begin"
 	return v.Node.Call(v.Timeout, func(ctx context.Context, api pb.DatastoreClient) error {
 		reply, err := api.BeginTransaction(ctx, &pb.BeginTransactionRequest{
-			ProjectId: Project(v.Op.Group), TransactionOptions: transactionOptions(v.Mode)})
+			ProjectId: Project(v.Op.Group), TransactionOptions: v.transactionOptions()})
 		if err != nil {
 			return err
 		}
@@ -99,6 +124,7 @@ func (v *View) Lookup(cells []string) history.Answer {
 			if err := v.adopt(reply.Transaction); err != nil {
 				return err
 			}
+			v.noteTime(reply.ReadTime)
 			// The official clients ask for deferred keys with the same options, even if those begin a transaction.
 			whole.Found, whole.Missing = append(whole.Found, reply.Found...), append(whole.Missing, reply.Missing...)
 			request.Keys = reply.Deferred
@@ -182,6 +208,7 @@ func (v *View) run(scan history.Scan, keys ...*pb.Filter) history.Answer {
 			if err := v.adopt(reply.Transaction); err != nil {
 				return err
 			}
+			v.noteTime(reply.GetBatch().GetReadTime())
 			for _, result := range reply.GetBatch().GetEntityResults() {
 				group := v.Op.Group
 				if path := result.GetEntity().GetKey().GetPath(); isWide && len(path) > 0 {

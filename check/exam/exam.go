@@ -45,6 +45,8 @@ type archived struct {
 	group *load.Group
 	// final is nil if a write in doubt may still change the group.
 	final *history.Op
+	// moment is what it was at the exam's Moment, if that is known.
+	moment judge.Moment
 }
 
 // Exam is one run of the check.
@@ -63,6 +65,8 @@ type Exam struct {
 	CalmSpell time.Duration
 	// Patience is how long a healthy region may fail to serve a request.
 	Patience time.Duration
+	// Moment is a time in microseconds, to which a backup will be restored.
+	Moment int64
 	// KeepGoing lets the run go on after a wrong answer.
 	KeepGoing bool
 	// Progress is told the totals after each round.
@@ -149,11 +153,16 @@ func (e *Exam) examine(auditor load.Auditor, group *load.Group) {
 	}
 	violation := judge.Group(group.Ops(), false)
 	e.report(group, violation)
+	moment := judge.MomentOf(group.Ops(), e.Moment)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.Totals.Add(group.Ops())
 	if violation == nil {
-		e.archive = append(e.archive, archived{group, group.Forget()})
+		final := group.Forget()
+		if final == nil {
+			moment = nil
+		}
+		e.archive = append(e.archive, archived{group, final, moment})
 	}
 }
 

@@ -10,7 +10,9 @@ import (
 type Totals struct {
 	Rounds, Groups int
 	// Reads and Snapshots count only those that were answered.
-	Reads, Snapshots            int
+	Reads, Snapshots int
+	// Past counts the snapshots that had a read_time, and PastRefused such reads that were refused for good.
+	Past, PastRefused           int
 	Committed, Refused, InDoubt int
 	// Resent, RolledBack and Disowned count writes that also appear above.
 	Resent, RolledBack, Disowned int
@@ -26,14 +28,19 @@ func (t Totals) Operations() int {
 
 func (t Totals) String() string {
 	return fmt.Sprintf("%d operations on %d groups: %d current reads, %d snapshot reads, %d hostile reads, %d commits, %d refused, %d in doubt "+
-		"(%d sent again, %d rolled back, %d told that nothing was written); %d more reads failed", t.Operations(), t.Groups, t.Reads, t.Snapshots, t.Probes,
-		t.Committed, t.Refused, t.InDoubt, t.Resent, t.RolledBack, t.Disowned, t.FailedReads)
+		"(%d sent again, %d rolled back, %d told that nothing was written); %d more reads failed; %d reads at a read_time were answered, and %d refused", t.Operations(), t.Groups, t.Reads, t.Snapshots, t.Probes,
+		t.Committed, t.Refused, t.InDoubt, t.Resent, t.RolledBack, t.Disowned, t.FailedReads, t.Past, t.PastRefused)
 }
 
 // Add counts one group's record.
 func (t *Totals) Add(ops []*history.Op) {
 	t.Groups++
 	for _, op := range ops {
+		if op.ReadTime != 0 && op.Success() != nil {
+			t.Past++
+		} else if op.ReadTime != 0 && !op.Last().Code.Retryable() {
+			t.PastRefused++
+		}
 		switch succeeded := op.Success() != nil; {
 		case op.Kind == history.Write:
 			t.addWrite(op)

@@ -67,8 +67,13 @@ type Op struct {
 	Library string `json:"library,omitempty"`
 	// ForWrite marks what a read-write transaction has read, or the condition of a write.
 	ForWrite bool `json:"for_write,omitempty"`
-	// Global marks a query without an ancestor, which keeps no failed write from applying later.
+	// Global marks a query without an ancestor, which cannot keep an absent replica's failed write from applying later.
+	// InCalm says that no replica was absent.
 	Global bool `json:"global,omitempty"`
+	InCalm bool `json:"in_calm,omitempty"`
+	// ReadTime is the read_time of its requests, and ReplyTime that of its only reply. Like versions, they are in microseconds.
+	ReadTime  int64 `json:"read_time,omitempty"`
+	ReplyTime int64 `json:"reply_time,omitempty"`
 	// Result describes what a probe returned. It is for people, not for the judge.
 	Result string `json:"result,omitempty"`
 	// ID is set in a logged group, where every write also appends its ID to one
@@ -164,6 +169,16 @@ func (op *Op) Last() Answer { return op.Answers[len(op.Answers)-1] }
 // Success returns the first answer that acknowledged the operation, or nil.
 func (op *Op) Success() *Answer {
 	return op.earliest(func(a *Answer) bool { return a.OfCommit() && a.Code == OK })
+}
+
+// Version returns the group's version after a write, or 0 if its client was not told.
+func (op *Op) Version() (version int64) {
+	if success := op.Success(); success != nil {
+		for _, result := range success.Results {
+			version = max(version, result.Version)
+		}
+	}
+	return version
 }
 
 // Denial returns the first answer that said the write will never commit, or nil.

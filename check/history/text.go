@@ -26,6 +26,9 @@ func (op *Op) String() string {
 	if op.Library != "" {
 		fmt.Fprintf(&text, " as %s", op.Library)
 	}
+	times := Cells{"read_time": op.ReadTime, "reply": op.ReplyTime, "version": op.Version()}
+	maps.DeleteFunc(times, func(_ string, time int64) bool { return time == 0 })
+	text.WriteString(times.labelled("with"))
 	text.WriteString(op.Reads.labelled("saw"))
 	for _, scan := range op.Scans {
 		fmt.Fprintf(&text, " query(colour %d, by %s, limit %d)=%v", scan.Colour, scan.Order, scan.Limit, scan.Rows)

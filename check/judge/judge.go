@@ -37,6 +37,8 @@ const (
 	FreshIDs         Promise = "an allocated id is new, and not a reserved one"
 	Versions         Promise = "versions rise, are the same everywhere, and decide conditional writes"
 	WholeScans       Promise = "a scan lists each group that had an entity when it began"
+	ReadTimes        Promise = "a read_time names the group's last version up to then"
+	Restores         Promise = "a restore gives each group as it was"
 	// Undecided is no promise of the store's. A record that cannot be judged fails too.
 	Undecided Promise = "the record can be judged"
 )
@@ -65,7 +67,7 @@ func (v *Violation) String() string {
 // violation or nil. Cells start absent, or unknown if the group was preloaded.
 func Group(ops []*history.Op, preloaded bool) *Violation {
 	var violation *Violation
-	onCells := slices.DeleteFunc(slices.Clone(ops), func(op *history.Op) bool { return op.Kind == history.Probe })
+	onCells := withoutProbes(ops)
 	if slices.ContainsFunc(ops, func(op *history.Op) bool { return op.ID != 0 || op.SawLog() }) {
 		violation = replay(onCells)
 	} else {
@@ -82,6 +84,10 @@ func Group(ops []*history.Op, preloaded bool) *Violation {
 		}
 	}
 	return violation
+}
+
+func withoutProbes(ops []*history.Op) []*history.Op {
+	return slices.DeleteFunc(slices.Clone(ops), func(op *history.Op) bool { return op.Kind == history.Probe })
 }
 
 // Failed judges the last try of an operation that had to succeed, and did not.

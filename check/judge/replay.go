@@ -20,21 +20,26 @@ type serial struct {
 // replay judges a logged group. The log fixes the order of the writes, so
 // nothing is searched for, and no amount of concurrency can make it time out.
 func replay(ops []*history.Op) *Violation {
-	witness, violation := longestLog(ops)
+	run, violation := serialize(ops)
 	if violation != nil {
-		return violation
-	}
-	run, violation := orderWrites(ops, witness)
-	if violation != nil {
-		return violation
-	}
-	if violation := run.execute(witness); violation != nil {
 		return violation
 	}
 	if violation := run.checkRealTime(ops); violation != nil {
 		return violation
 	}
-	return cmp.Or(run.checkNoLateWrites(), run.checkMissedWrites(ops))
+	return cmp.Or(run.checkNoLateWrites(), run.checkMissedWrites(ops), run.checkTimes(ops))
+}
+
+func serialize(ops []*history.Op) (*serial, *Violation) {
+	witness, violation := longestLog(ops)
+	if violation != nil {
+		return nil, violation
+	}
+	run, violation := orderWrites(ops, witness)
+	if violation != nil {
+		return nil, violation
+	}
+	return run, run.execute(witness)
 }
 
 // longestLog returns the read that saw most, if all others saw a prefix of that.

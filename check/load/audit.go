@@ -96,6 +96,17 @@ func (au Auditor) Reread(group *Group) *history.Op {
 	return au.read(a, au.Load.nodeIn(pick(a.random, au.Regions), a.random))
 }
 
+// ReadCopy reads the whole group in another cluster, and returns the last try. It records nothing.
+func (au Auditor) ReadCopy(group *Group, nodes []*client.Node) *history.Op {
+	a := au.action(group)
+	return au.persist(func() *history.Op {
+		view := a.view(pick(a.random, nodes), client.Strong)
+		view.Op.How, view.Timeout = "restored", LongTimeout
+		view.Op.Answers = []history.Answer{view.Lookup(group.allCells())}
+		return view.Op
+	})
+}
+
 func (au Auditor) action(group *Group) action {
 	return action{au.Load, group, rand.New(rand.NewPCG(rand.Uint64(), 0))}
 }

@@ -160,6 +160,18 @@ func (g *Group) Record(op *history.Op) {
 	g.ops = append(g.ops, op)
 }
 
+// someVersion returns the version of one of its writes, or 0.
+func (g *Group) someVersion(random *rand.Rand) int64 {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for _, op := range g.ops[random.IntN(len(g.ops)+1):] {
+		if version := op.Version(); version != 0 {
+			return version
+		}
+	}
+	return 0
+}
+
 // Ops returns the record of a group that has been retired.
 func (g *Group) Ops() []*history.Op { return g.ops }
 

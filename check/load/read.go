@@ -19,6 +19,9 @@ const (
 // globalShare is the part of the reads that have no ancestor. Each may look at every group.
 const globalShare = 0.01
 
+// pastShare is the part of the reads that have a read_time.
+const pastShare = 0.02
+
 // action is what one client does next, to one group.
 type action struct {
 	load   *Load
@@ -89,6 +92,8 @@ func (a action) read() {
 		view := a.view(a.node(0.7), mode)
 		view.Timeout = LongTimeout
 		a.finish(view, view.QueryGlobally(a.someScan(), a.chance(0.1)))
+	case draw < globalShare+pastShare && a.group.class.logged:
+		a.readThePast()
 	case draw < 0.15 && a.group.class.logged:
 		view := a.view(a.node(0.7), client.Eventual)
 		a.finish(view, a.readSomething(view, len(items)))
@@ -100,6 +105,20 @@ func (a action) read() {
 		if a.readInTransaction(view) {
 			a.group.Record(a.rollBack(view.Node, view.Transaction, shortTimeout))
 		}
+	}
+}
+
+// readThePast reads at the version of some write, just before that, or at a moment of the last seconds.
+func (a action) readThePast() {
+	view := a.view(a.node(0.7), pick(a.random, []client.Mode{client.Strong, client.Strong, client.ReadOnly}))
+	view.Op.Kind, view.Op.ReadTime = history.Snapshot, a.group.someVersion(a.random)-a.random.Int64N(2)
+	if view.Op.ReadTime <= 0 || a.chance(0.3) {
+		view.Op.ReadTime = time.Now().UnixMicro() - a.random.Int64N(pick(a.random, []int64{1e5, 1e7}))
+	}
+	if view.Mode == client.Strong {
+		a.finish(view, a.readSomething(view, len(items)))
+	} else if a.readInTransaction(view) {
+		a.group.Record(a.rollBack(view.Node, view.Transaction, shortTimeout))
 	}
 }
 
