@@ -36,10 +36,9 @@ impl Calls {
         let echoes = RefCell::new(Echoes::inherit(&*list, uptime()));
         let coordinator = RefCell::new(Coordinator::new(list));
         #[cfg(feature = "sabotage")]
-        coordinator.borrow_mut().switch_off(std::env::var("QUORATE_SABOTAGE").ok().map(|name| {
-            tracing::warn!("the safety rule {name} is switched off, so this gateway gives wrong answers");
-            let rule = quorate_txn::Rule::ALL.into_iter().find(|rule| format!("{rule:?}") == name);
-            rule.expect("QUORATE_SABOTAGE names a rule")
+        coordinator.borrow_mut().switch_off(std::env::var("QUORATE_SABOTAGE").ok().and_then(|name| {
+            tracing::warn!("the safety rule {name} is switched off, so this cluster gives wrong answers");
+            quorate_txn::Rule::ALL.into_iter().find(|rule| format!("{rule:?}") == name)
         }));
         Calls { coordinator, echoes, unanswered: Cell::new(0), reads_provisionally }
     }

@@ -249,9 +249,14 @@ impl Worker {
         let mut lagging = if may_lag {
             driver.look(|host, _| host.unserved(&shards).collect())
         } else {
-            pass_barrier(driver, &shards).await?;
+            if !is_off("QueriesPassABarrier") {
+                pass_barrier(driver, &shards).await?;
+            }
             let began = Instant::now();
             let mut lagging = driver.look(|host, _| host.lagging(&shards, &footprint, GROUPS_AT_ONCE + 1));
+            if is_off("QueriesAwaitLaggingGroups") {
+                lagging.clear();
+            }
             while lagging.values().any(|lag| lag.is_under_way()) && began.elapsed() < READ_AFTER {
                 sleep(LOOK_EVERY).await;
                 driver.look(|host, _| lagging.retain(|&group, lag| host.still_lags(group, &footprint, lag)));
@@ -307,6 +312,11 @@ impl Worker {
         });
         unless_any(answers.buffer_unordered(GROUPS_AT_ONCE).collect::<Vec<_>>().await.into_iter().flatten())
     }
+}
+
+/// Whether a test build has been told to break this rule (`make test-planted-bugs`).
+fn is_off(rule: &str) -> bool {
+    cfg!(feature = "sabotage") && std::env::var("QUORATE_SABOTAGE").is_ok_and(|name| name == rule)
 }
 
 /// Declines the shards that this node cannot answer for.
