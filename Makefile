@@ -116,15 +116,19 @@ test-check: build checker
 
 # The check must name the promise that a planted bug breaks.
 CATCH = QUORATE_SABOTAGE=$(1) target/release/quorate-check --binary target/sabotage/quorate --dir target/sabotage \
-	--length 2m --storm 10s --rate 400 --calm 0 --hostile call-orders,forged-ids --faults gateway-kill,gateway-pause,gateway-wipe \
+	--length 2m --storm 10s --rate 400 --calm 0 --backup=false $(3) \
 	> target/sabotage/$(1).log; cat target/sabotage/$(1).log; grep -qE 'cases break "($(2))' target/sabotage/$(1).log
+AT_GATEWAYS := --hostile call-orders,forged-ids --faults gateway-kill,gateway-pause,gateway-wipe
+AT_LINKS := --hostile "" --faults slow,dark,cut
 
-test-planted-bugs: checker ## the check catches gateways that break a safety rule
+test-planted-bugs: checker ## the check catches gateways and queries that break a safety rule
 	cargo build --release --locked -p quorate --features sabotage
 	mkdir -p target/sabotage && mv target/release/quorate target/sabotage/
 	$(IN_TURN) build
-	$(call CATCH,RecordBeforeSending,an aborted or refused|Rollback succeeds)
-	$(call CATCH,OnlyOpenTransactionsWrite,an aborted or refused|transactions are strictly serializable)
+	$(call CATCH,RecordBeforeSending,an aborted or refused|Rollback succeeds,$(AT_GATEWAYS))
+	$(call CATCH,OnlyOpenTransactionsWrite,an aborted or refused|transactions are strictly serializable,$(AT_GATEWAYS))
+	$(call CATCH,QueriesPassABarrier,a current read reflects|once a current read,$(AT_LINKS))
+	$(call CATCH,QueriesAwaitLaggingGroups,a current read reflects|once a current read,$(AT_LINKS))
 	rm -r target/sabotage
 
 test-console: build

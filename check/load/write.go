@@ -166,5 +166,10 @@ func (a action) readBack(write *history.Op) {
 	if write.Success() != nil && a.chance(0.7) {
 		view := a.view(a.node(a.group.class.strangers), client.Strong)
 		a.finish(view, view.Lookup(slices.Sorted(maps.Keys(write.Writes))))
+	} else if write.Success() != nil && a.chance(0.3) {
+		// A query without an ancestor takes no lease, so it is most likely to be stale where the users are not.
+		view := a.view(a.node(1), client.Strong)
+		view.Timeout = LongTimeout
+		a.finish(view, view.QueryGlobally(history.Scan{Order: history.ByKey}, false))
 	}
 }

@@ -404,9 +404,16 @@ async fn a_query_sees_every_acknowledged_write_in_a_region_that_lags_or_whose_sh
         assert_eq!(slow.keys(&newest).await, expect(id));
     }
     rig.mend().await;
+    // This one hears of each vote in time, but gets no entry from the leader.
+    rig.inject(Fault::Cut { a: UsWest, b: EuWest, one_way: false }).await;
+    for id in 104..=106 {
+        writer.write([user(id)]).await;
+        assert_eq!(slow.keys(&newest).await, expect(id));
+    }
+    rig.mend().await;
     rig.command("cluster add --new 1 --region us-east --no-wait");
     rig.command("cluster drain us-east-1 --no-wait --at-once 2");
-    let mut id = 103;
+    let mut id = 106;
     eventually("the shards have moved", async || {
         id += 1;
         writer.write([user(id)]).await;
