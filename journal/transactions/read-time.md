@@ -17,6 +17,6 @@ A read at a reply's time should give that reply again.
 | The newest version among the results | It can be before a write to another entity that the client has just made |
 | **The group's version, or ten seconds ago if that is later** | A lookup reads the head as well, which is in the same record |
 
-A write gets its slot within 4.5 s of being sent, so what a current read has not seen has a later stamp than that.
+A write gets its slot within 4.5 s of being sent, so what a current read has not seen has a later stamp than that. That was too little, and it is twenty seconds since [bug 1840](../bugs/bug-1840-a-reply-has-a-time-in-the-future.md).
 
 The first idea was to append a second `batch` with only the time, since protobuf merges them. But protobuf.js is known to keep only the last, so the time is spliced into the one batch.

@@ -227,7 +227,8 @@ impl WallClock {
         if is_nearer || current < 0 || state.confirmed_at.is_none() { current } else { 0 }
     }
 
-    fn confirmed(&self) -> Option<u64> {
+    /// The time, if a majority of the regions has confirmed it recently.
+    pub fn confirmed(&self) -> Option<u64> {
         let confirmed_at = Instant(self.confirmed_at.load(SeqCst));
         let is_recent = confirmed_at.0 > 0 && is_within(VALID_FOR_US, confirmed_at, now());
         // A cluster of one region is its own majority.

@@ -133,6 +133,11 @@ impl Node {
         self.clock.wall.read()
     }
 
+    /// [`Node::confirmed_stamp`], if that needs no wait.
+    pub fn stamp_if_confirmed(&self) -> Option<u64> {
+        self.clock.wall.confirmed()
+    }
+
     /// For how long the cluster has been running, in microseconds, whatever wall clocks have shown. A transaction's
     /// beginning is given in this time. Ask for it after [`Node::confirmed_stamp`] has succeeded.
     pub fn running_time(&self) -> u64 {

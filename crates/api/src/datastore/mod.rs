@@ -116,6 +116,7 @@ struct Call<'a> {
     pass: Option<&'a Pass>,
     /// Its place among the calls in progress, unless that is with the worker that has its connection.
     permit: Option<RefCell<Permit>>,
+    began: Instant,
     deadline: Instant,
 }
 
@@ -300,6 +301,7 @@ impl Datastore {
         let database = database.each_ref().map(String::as_str);
         let (Datastore { node, router, transactions, .. }, permit) = (&**self, permit.map(RefCell::new));
         let call = Call {
+            began: Instant::now(),
             method,
             node,
             router,
@@ -336,6 +338,7 @@ impl Datastore {
         let Datastore { node, router, transactions, .. } = &**self;
         let (handle, caller, pass, permit) = (None, Caller::new(Library::None, None), None, None);
         Call {
+            began: Instant::now(),
             method: Method::Commit,
             node,
             router,

@@ -1,5 +1,7 @@
 //! `read_time`, in requests and in replies.
 
+use std::time::Instant;
+
 use prost::Message as _;
 use prost::encoding::{WireType, decode_key, decode_varint, encode_key, encode_varint, skip_field};
 use quorate_entity::{Reply, pb, timestamp};
@@ -12,8 +14,9 @@ use super::{Call, Method};
 const MAX_AGE_MICROS: u64 = 3_600_000_000;
 /// A client's clock may be this far ahead of the cluster's.
 const MAX_LEAD_MICROS: u64 = 2_000_000;
-/// Every commit with a stamp this old has been decided, so a current read has seen it.
-const SETTLED_AFTER_MICROS: u64 = 10_000_000;
+/// A commit with a stamp this old has been seen by a current read, or never applies. One without an id is sent for ten seconds
+/// under one stamp, a read may miss a proposal for two more, and clocks differ.
+const SETTLED_AFTER_MICROS: u64 = 20_000_000;
 /// The number of `batch` in the responses to both sorts of query.
 const BATCH_FIELD: u32 = 1;
 
@@ -39,29 +42,40 @@ pub fn of_transaction(options: &pb::TransactionOptions) -> Result<Option<u64>, S
 impl Call<'_> {
     /// The consistency of a read at this time, which must be in the last hour.
     pub(super) fn at(&self, time: u64) -> Result<Consistency, Status> {
-        let now = self.node.stamp();
+        let confirmed = self.node.stamp_if_confirmed();
+        let now = confirmed.unwrap_or_else(|| self.node.stamp());
         match time {
-            _ if time > now + MAX_LEAD_MICROS => Err(Status::invalid_argument("read_time is in the future.")),
-            _ if time < now.saturating_sub(MAX_AGE_MICROS) => Err(Status::failed_precondition(
+            _ if (now.saturating_sub(MAX_AGE_MICROS)..=now + MAX_LEAD_MICROS).contains(&time) => {
+                Ok(Consistency::At(time))
+            }
+            _ if confirmed.is_none() => Err(Status::unavailable(
+                "read_time is not in the last hour by this node's clock, which no majority has confirmed. Try again.",
+            )),
+            _ if time > now => Err(Status::invalid_argument("read_time is in the future.")),
+            _ => Err(Status::failed_precondition(
                 "read_time is more than an hour ago. For older states, use `quorate restore` with a backup.",
             )),
-            _ => Ok(Consistency::At(time)),
         }
     }
 
-    /// A time at which a read would give these replies again, if they are of one group. Their state was current `age` microseconds ago.
+    /// A time at which a read would give these replies again, if they are of one group. Their state was current `age` microseconds before the call.
     pub(super) fn time_of(&self, replies: &[Reply], how: Consistency, age: u64) -> u64 {
-        time_of(self.node, replies, how, age)
+        time_of(self.node, replies, how, self.began, age)
     }
 }
 
 /// [`Call::time_of`], where there is no call.
-pub fn time_of(node: &Node, replies: &[Reply], how: Consistency, age: u64) -> u64 {
+pub fn time_of(node: &Node, replies: &[Reply], how: Consistency, began: Instant, age: u64) -> u64 {
     let version = replies.iter().map(|reply| reply.version).max().unwrap_or(0);
     match how {
         Consistency::At(time) => time,
         Consistency::Snapshot => version,
-        _ => version.max(node.stamp().saturating_sub(SETTLED_AFTER_MICROS).saturating_sub(age)),
+        _ => {
+            // In this order, a pause of the process only makes the time earlier.
+            let now = node.stamp_if_confirmed().unwrap_or(0);
+            let age = age.saturating_add(began.elapsed().as_micros() as u64 + SETTLED_AFTER_MICROS);
+            version.max(now.saturating_sub(age))
+        }
     }
 }
 

@@ -124,6 +124,30 @@ async fn a_node_that_starts_with_a_wrong_clock_stamps_its_first_commit_rightly()
     .await;
 }
 
+/// Bug 1840. It reaches one peer, which answers its reads.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_clock_that_no_majority_has_confirmed_neither_gives_nor_refuses_a_read_time() {
+    let clock = FakeClock::new();
+    let rig = Rig::start_with(|options| clock.give_to("us-west-1", options)).await;
+    rig.client(UsEast).mark(1, 1).await.unwrap();
+    let marked = rig.client(UsEast).batch(1, Default::default()).await.unwrap().read_time.unwrap();
+    rig.inject(Fault::Kill { node: rig.name(HOLDER) }).await;
+    for b in [UsEast, Region::EuWest, Region::EuEast] {
+        rig.inject(Fault::Cut { a: HOLDER, b, one_way: false }).await;
+    }
+    clock.set("+365d");
+    rig.inject(Fault::Start { node: rig.name(HOLDER) }).await;
+    eventually("the node answers a current read", async || {
+        let Ok(batch) = rig.client(HOLDER).batch(1, Default::default()).await else { return false };
+        assert_eq!(batch.read_time, Some(marked));
+        true
+    })
+    .await;
+    let at = Some(ConsistencyType::ReadTime(marked));
+    let refusal = rig.client(HOLDER).batch_as(at, 1, Default::default()).await.unwrap_err();
+    assert_eq!(refusal.code(), tonic::Code::Unavailable);
+}
+
 /// A stamp from the future would stay in its group's versions.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_node_whose_clock_no_majority_has_confirmed_stamps_nothing() {
