@@ -30,6 +30,11 @@ At 9,000 both workers of every node were fully busy, each gateway used about 0.8
 **A wrong guess.** That version admitted a warm read as any other call, and so only while no call was waiting. Once a worker was behind, every read took the dear way, just when the cheap one was needed.
 Now a connection's round answers warm reads for up to 2 ms, which is charged to the connection, and queues the rest. That has not been measured on 32 cores.
 
+**Reads alone, with that correction.** One binary had a switch, and ran `bench mail --users 10000 --writes 0 --reads 20000` on four cores of a very busy machine. The nodes took 51, 46 and 59 µs a read without warm reads, and 43, 41 and 50 with them.
+The gateways, which did not change, took 62, 50 and 58, and then 53, 52 and 57. So the gain is about a seventh, and hardly beyond the noise. With 4,000 reads a second at each node, turns are small and caches are cold.
+
+At 400 reads a second on those cores, a gateway added 0.27, 0.21 and 0.19 ms to the median.
+
 **What is left.**
 
 - A gateway's profile is flat: HTTP/2 24%, the kernel 19%, Tokio and futures 14%, clocks 8% and parsing 7%. Gateways are about a fifth of all the CPU, so an HTTP/2 of our own could not gain the tenth that it must, and was not built.
