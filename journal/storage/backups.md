@@ -26,7 +26,7 @@ An increment is created with `If-None-Match`, and a loser loads the chain again.
 a fixed region for each shard, and the next region if that fails or lacks entries. An image stands in for entries only after all have tried, and is marked as a gap.
 `backup wait` simply makes a round of its own in every shard, so its promise rests on no clock and no keeper.
 
-Four holes were found on paper, and each has a test or a rule of its own.
+Four holes were found on paper, and each has a rule of its own.
 
 - **Retention reopens a number.** A writer that has slept finds its next file deleted, creates it, and believes that it has saved its groups. So a writer checks that the file before still exists.
 - **The last file of a shard can vanish unnoticed,** as a chain cannot know its own length. So a *tally* lists the ends. With one tally, a periodic write that began before
@@ -58,6 +58,19 @@ These are from three cores of a machine under heavy load, with the files in memo
 
 Tiny groups cost 25 µs each, of which reading and rebuilding are 2. The rest is the store's path for one install, through its log, its memory and a checkpoint.
 Writing sorted tables directly would remove it, and has not been tried.
+
+On a quiet machine of 32 cores, `scripts/backup_costs.py bare usual restore -- --writes 3000 --users 60000 --seconds 20` gave this in three alternating runs. The backup was encrypted, and on the nodes' own disk.
+
+| | Nodes' cores | Write p99, ms | Read p99, ms | Lag at most, s |
+|---|---|---|---|---|
+| No history for `read_time` | 6.81, 6.92, 6.65 | 238, 262, 239 | 48, 49, 47 | |
+| The default | 6.54, 6.74, 6.68 | 240, 240, 239 | 52, 47, 55 | |
+| With a backup | 7.04, 7.02, 6.80 | 258, 257, 261 | 47, 47, 48 | 11.7, 11.9, 11.4 |
+
+So history costs nothing that so short a run shows, and is on by default. A backup adds 5% to the CPU. **It adds 7% to the writes' p99, where the aim was 5%.** The cause is not known. One suspect is the shared disk. Another
+is that a group with a write in flight gets a current read, which counts as use by the uploader's region. Restoring those 130 MB of small mailboxes took 1.7 s with the check and the start, or 76 MB/s.
+
+A review found two faults after the first version. Indexes of single projects were left out, and a node whose folder had lost its mount began a fresh copy beneath it, and reported success.
 
 ## What is left
 
