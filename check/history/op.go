@@ -171,14 +171,13 @@ func (op *Op) Success() *Answer {
 	return op.earliest(func(a *Answer) bool { return a.OfCommit() && a.Code == OK })
 }
 
-// Version returns the group's version after a write, or 0 if its client was not told.
-func (op *Op) Version() (version int64) {
-	if success := op.Success(); success != nil {
-		for _, result := range success.Results {
-			version = max(version, result.Version)
-		}
+// Version returns a logged group's version after a write, or 0 if its client was not told. The first mutation
+// is an increment in that group, and later ones may be in others.
+func (op *Op) Version() int64 {
+	if success := op.Success(); success != nil && len(success.Results) > 0 {
+		return success.Results[0].Version
 	}
-	return version
+	return 0
 }
 
 // Denial returns the first answer that said the write will never commit, or nil.

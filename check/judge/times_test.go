@@ -6,14 +6,14 @@ import (
 	"quorate/check/history"
 )
 
-// twoWrites sets x to 1 and then to 2, with these versions. They are acknowledged at 1 and at 5.
+// twoWrites sets x to 1 and then to 2, with these versions. They also write another group, and are acknowledged at 1 and at 5.
 func twoWrites(versions ...int64) []*history.Op {
 	audit := read(8, 9, cells{"x": 2, history.Count: 2})
 	ops := []*history.Op{audit}
 	for i, version := range versions {
 		id := int64(i + 1)
 		op := write(4*id-4, 4*id-3, history.OK, nil, cells{"x": id})
-		op.ID, op.Adds, op.Answers[0].Results = id, cells{history.Count: 1}, []history.Result{{Version: version}}
+		op.ID, op.Adds, op.Answers[0].Results = id, cells{history.Count: 1}, []history.Result{{Version: version}, {Version: 999}}
 		ops, audit.Log = append(ops, op), append(audit.Log, id)
 	}
 	return ops
