@@ -7,7 +7,7 @@ took the majority's copy, so a transaction that only this replica had committed 
 **The cause.** Paxos made the replicas agree on entries before anybody was answered, but on outcomes only afterwards.
 
 **The fix.** Each replica tells its peers the digest of every slot as it applies it. No outcome and no read leaves a replica until a majority has the same digest, of which two replicas executed
-the slot themselves. [The protocol](../../docs/protocol.md#no-answer-rests-on-one-execution-groupconfirmrs) has the rule and its argument.
+the slot themselves. [The protocol](../../docs/protocol.md#no-answer-rests-on-one-execution-groupcopyconfirmrs) has the rule and its argument.
 
 | Option | Why not |
 |---|---|
