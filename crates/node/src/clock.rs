@@ -35,7 +35,7 @@ const MAX_EXCHANGE_US: u64 = 5_000_000;
 const WAIT_FOR_MORE_US: u64 = 3_000_000;
 /// Both times are stored whenever the running time has gone on by this much. That is as far as it can fall back when all
 /// nodes restart, and groups keep outcomes for far longer. The wall time is evidence against slow clocks after a restart.
-const STORE_EVERY_US: u64 = 30_000_000;
+const STORE_EVERY_US: u64 = 20_000_000;
 const STORED_AS: &str = "time";
 /// How often a node looks whether it has a time to store.
 const LOOK_EVERY: Duration = Duration::from_millis(200);

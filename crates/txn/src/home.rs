@@ -8,8 +8,9 @@ use quorate_protocol::{GroupId, Instant, TxnId};
 
 use crate::{Handle, Open, Table, TxnStatus};
 
-/// How far ahead of a node's running time a gateway's commit may say that it has begun, in microseconds.
-const MAX_LEAD: u64 = 5_000_000;
+/// How far ahead of a node's running time a gateway's commit may say that it has begun, in microseconds. That time
+/// falls back by up to 20 s if all nodes crash, and outcomes are kept 30 s longer than is promised.
+const MAX_LEAD: u64 = 25_000_000;
 
 /// Why a transaction cannot take a step.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

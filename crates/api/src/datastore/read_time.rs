@@ -14,6 +14,8 @@ use super::{Call, Method};
 const MAX_AGE_MICROS: u64 = 3_600_000_000;
 /// A client's clock may be this far ahead of the cluster's.
 const MAX_LEAD_MICROS: u64 = 2_000_000;
+/// Another node's stamps may be this far ahead, so a time within that may be right.
+const MAX_DOUBT_MICROS: u64 = 120_000_000;
 /// A commit with a stamp this old has been seen by a current read, or never applies. One without an id is sent for ten seconds
 /// under one stamp, a read may miss a proposal for two more, and clocks differ.
 const SETTLED_AFTER_MICROS: u64 = 20_000_000;
@@ -48,9 +50,11 @@ impl Call<'_> {
             _ if (now.saturating_sub(MAX_AGE_MICROS)..=now + MAX_LEAD_MICROS).contains(&time) => {
                 Ok(Consistency::At(time))
             }
-            _ if confirmed.is_none() => Err(Status::unavailable(
-                "read_time is not in the last hour by this node's clock, which no majority has confirmed. Try again.",
-            )),
+            _ if confirmed.is_none() || (now..now + MAX_DOUBT_MICROS).contains(&time) => {
+                Err(Status::unavailable(
+                    "read_time is not in the last hour by this node's clock, which may be wrong. Try again.",
+                ))
+            }
             _ if time > now => Err(Status::invalid_argument("read_time is in the future.")),
             _ => Err(Status::failed_precondition(
                 "read_time is more than an hour ago. For older states, use `quorate restore` with a backup.",

@@ -284,3 +284,18 @@ async fn a_node_answers_or_ignores_any_request_of_a_gateway_and_goes_on() {
     }
     assert_eq!(rig.client(Region::UsEast).mark(1, 1).await.unwrap(), 1);
 }
+
+/// Bug 1842. The cluster's running time falls back to what its nodes have stored, which they do every 20 s.
+#[tokio::test]
+async fn a_gateways_transaction_commits_after_all_nodes_have_crashed() {
+    let rig = Rig::start_with(|options| options.gateways = true).await;
+    let client = Client::new(&rig.demo.gateways().await.unwrap()[0].endpoint);
+    tokio::time::sleep(Duration::from_secs(15)).await;
+    let transaction = client.begin().await.unwrap();
+    for node in &rig.nodes {
+        rig.inject(Fault::Kill { node: node.name.clone() }).await;
+    }
+    rig.mend().await;
+    eventually("the gateway commits again", async || client.mark(1, 1).await.is_ok()).await;
+    client.commit(Some(transaction), vec![crate::client::upsert(key(&[("Late", 1)]))]).await.unwrap();
+}

@@ -75,7 +75,10 @@ async fn a_read_at_a_replys_time_gives_that_reply_again_in_any_region() {
     }
 
     let (now, hours) = (SystemTime::now(), Duration::from_secs(7200));
-    for (time, code) in [(now + hours, Code::InvalidArgument), (now - hours, Code::FailedPrecondition)] {
+    // Bug 1841. A node cannot tell whether it is its own clock that is a minute behind.
+    let soon = (now + Duration::from_secs(60), Code::Unavailable);
+    for (time, code) in [soon, (now + hours, Code::InvalidArgument), (now - hours, Code::FailedPrecondition)]
+    {
         let refusal = raw.lookup(lookup(Some(ConsistencyType::ReadTime(time.into())))).await.unwrap_err();
         assert_eq!(refusal.code(), code);
     }
