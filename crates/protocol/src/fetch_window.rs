@@ -32,7 +32,8 @@ pub(crate) struct FetchWindow {
 impl Default for FetchWindow {
     fn default() -> FetchWindow {
         let (sent, cut, not_before, other_delay) = Default::default();
-        FetchWindow { bytes: REPLY_BYTES, sent, cut, not_before, other_delay }
+        // Every partition begins with every peer at once, and nothing is known yet of the link that they share.
+        FetchWindow { bytes: MIN_BYTES, sent, cut, not_before, other_delay }
     }
 }
 

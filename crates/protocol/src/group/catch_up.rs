@@ -370,9 +370,10 @@ impl Group {
             if catch_up.missing.is_some() && !catch_up.is_stranded(cx) && sources.iter().any(answers) {
                 sources.retain(answers);
             }
-            // A backlog is shared out among the sound sources, each as fast as it delivers.
+            // A backlog is shared out among the sound sources, each as fast as it delivers, unless the links are the limit.
             if catch_up.misses == 0 {
-                let is_sound = |peer: &&NodeId| background && cx.replica.is_sound_source(cx.env, **peer);
+                let has_room = background && cx.env.links.state == crate::LinkState::Free;
+                let is_sound = |peer: &&NodeId| has_room && cx.replica.is_sound_source(cx.env, **peer);
                 let queues = sources.iter().take_while(is_sound).map(|&peer| cx.env.backlog.queue_at(peer));
                 catch_up.first_source = queues.zip(0..).min().map_or(0, |(_, place)| place);
             }
