@@ -90,7 +90,12 @@ impl Readiness {
                 return Err(format!("shard {} has no majority in reach", shard.0));
             }
         }
-        if self.reaches_majority().await && self.node.clock.wall.is_settled() {
+        // Gossip can be out of date, and a partition that takes itself for cut off refuses its clients at once.
+        let refuses = |driver: &Driver| {
+            driver.look(|host, _| host.has_replica(ReplicaStatus::Good) && host.cut_off_from().is_some())
+        };
+        let is_cut_off = self.node.workers.on_all(refuses).await.contains(&true);
+        if !is_cut_off && self.reaches_majority().await && self.node.clock.wall.is_settled() {
             Ok(())
         } else {
             Err(NO_MAJORITY.into())
