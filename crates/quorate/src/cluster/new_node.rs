@@ -61,7 +61,13 @@ pub fn run(Args { machine, out, name }: &Args) -> Result<()> {
     table.remove("founders");
     table.insert("seeds".into(), Vec::from_iter(seeds).into());
     let text = config.to_string();
-    Config::parse(&text, out).map_err(|problem| anyhow!(problem))?;
+    let new = Config::parse(&text, out).map_err(|problem| anyhow!(problem))?;
+    for port in [new.peer_listen, new.client_listen] {
+        ensure!(port.port() != 0, "others cannot dial port 0. Nothing was written");
+        let has_it = |node: &Config| [node.peer_listen, node.client_listen].contains(&port);
+        let is_taken = !port.ip().is_unspecified() && nodes.iter().any(|(_, node)| has_it(node));
+        ensure!(!is_taken, "another node has the address {port}. Nothing was written");
+    }
 
     if tls.is_some() {
         issue_certificate(

@@ -69,9 +69,14 @@ async fn a_new_nodes_files_let_it_join() {
     };
     let [a, b, c, new] = hosts;
     assert!(works(format!("cluster init --secure --shards 4 a={a} b={b} c={c}")));
-    for mistake in
-        [format!("d={new}"), format!("a={b}"), format!("a={new} --name b-1"), format!("a={new} --name ../x")]
-    {
+    for mistake in [
+        format!("d={new}"),
+        format!("a={b}"),
+        format!("a={b}:9082"),
+        format!("a={new}:0"),
+        format!("a={new} --name b-1"),
+        format!("a={new} --name ../x"),
+    ] {
         assert!(!works(format!("cluster new-node {mistake}")), "{mistake}");
     }
     assert!(works(format!("cluster new-node a={new}")));
