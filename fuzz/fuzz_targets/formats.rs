@@ -17,6 +17,21 @@ mod record;
 #[path = "../../crates/storage/src/vote_log/mod.rs"]
 mod vote_log;
 
+mod undo {
+    #[derive(Clone, Debug, Default)]
+    pub struct RecentSteps(pub bytes::Bytes);
+
+    impl RecentSteps {
+        pub fn is_empty(&self) -> bool {
+            self.0.is_empty()
+        }
+
+        pub fn last_seal(&self) -> Option<&[u8; 8]> {
+            self.0.last_chunk()
+        }
+    }
+}
+
 mod folder {
     pub fn sync_folder(_: &std::path::Path) -> std::io::Result<()> {
         Ok(())
