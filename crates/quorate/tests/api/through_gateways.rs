@@ -7,6 +7,8 @@ use futures_util::future::join_all;
 use prost::Message;
 use quorate_entity::pb;
 use quorate_lab::{Fault, NodeInfo};
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 use tonic::Code;
 
@@ -166,6 +168,26 @@ async fn a_librarys_copy_of_a_commit_is_not_applied_after_a_crash_or_a_hang_up()
     sleep(Duration::from_millis(500)).await;
     let refusal = post(gateway, "commit", JAVA, &body).await.unwrap_err();
     assert!(refusal.code() == Code::Unknown && refusal.message().contains("same mutations"), "{refusal}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue 1843:")]
+async fn known_issue_1843_javas_copy_is_not_applied_if_it_has_hung_up_on_the_answer() {
+    let (_running, gateways) = start().await;
+    let (gateway, body) = (&gateways[0], without_id(vec![add("unread", 1)]).encode_to_vec());
+    let head = format!(
+        "POST /v1/projects/demo:commit HTTP/1.1\r\nHost: localhost\r\nX-Goog-Api-Client: {JAVA}\r\n\
+         Content-Type: application/x-protobuf\r\nContent-Length: {}\r\n\r\n",
+        body.len()
+    );
+    let mut socket = TcpStream::connect(&gateway.endpoint).await.unwrap();
+    socket.write_all(&[head.as_bytes(), &body].concat()).await.unwrap();
+    socket.peek(&mut [0]).await.unwrap();
+    drop(socket);
+    assert_eq!(Client::plain(gateway).get(None, "unread").await.unwrap(), 1);
+    _ = post(gateway, "commit", JAVA, &body).await;
+    let count = Client::plain(gateway).get(None, "unread").await.unwrap();
+    assert_eq!(count, 1, "known issue 1843: the copy has applied too");
 }
 
 /// Bug 305. Java's client runs a transaction again if its `Rollback` succeeds, or keeps getting `UNAVAILABLE`.
