@@ -32,16 +32,13 @@ var Libraries = []Library{{}, {"Go", "gl-go/1.25.0 gccl/1.29.0", 5, []history.Co
 // Put sends op's commit, which has no id, as often as the library would. It must apply at most once.
 //
 // It leaves out only the copies of known issue 135: those after a call that a node has not
-// answered, and those to a gateway that has lost its list. And those of known issue 1843, after a time-out over HTTP.
+// answered, and those to a gateway that has lost its list.
 func (n *Node) Put(library Library, op *history.Op, c *Commit, timeout time.Duration) {
 	list := n.Host.list()
 	op.Library, op.Call = library.Name, history.Now()
 	op.Answers = []history.Answer{n.commit(library, c, timeout)}
 	for len(op.Answers) < library.copies {
 		if last := op.Last(); !slices.Contains(library.resendOn, last.Code) || last.NoReply && !n.Host.Gateway {
-			return
-		}
-		if last := op.Last(); last.HTTP && last.NoReply && last.Code == history.DeadlineExceeded {
 			return
 		}
 		time.Sleep(rand.N(200 * time.Millisecond))

@@ -92,8 +92,8 @@ func (n *Node) Call(timeout time.Duration, request Request) history.Answer {
 }
 
 func (n *Node) callAs(library Library, timeout time.Duration, request Request) history.Answer {
-	// HTTP is the default of Java's library, but only over gRPC may it send a copy after any time-out.
-	c := &channel{node: n, library: library, overHTTP: n.HTTP && (rand.IntN(10) == 0 || library.Name == java.Name && rand.IntN(2) == 0)}
+	// HTTP is the default of Java's library.
+	c := &channel{node: n, library: library, overHTTP: n.HTTP && (library.Name == java.Name) != (rand.IntN(10) == 0)}
 	sent := history.Now()
 	deadline := time.Now().Add(timeout)
 	ctx, cancel := context.WithDeadline(context.Background(), deadline)

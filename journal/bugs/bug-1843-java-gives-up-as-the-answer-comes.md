@@ -1,6 +1,6 @@
 # Bug 1843: Java gives up as the answer comes
 
-This is open.
+This is open for time-outs of under 5 s.
 
 **How it showed.** Three groups in two runs of the check, on starved cores, had a commit that applied twice. In both records that were kept, the check's imitation of Java sent it over HTTP to a gateway while writes were stalled, gave up after 7 s,
 and sent it again 0.1 s later. In one of them, other stalled commits of the group were answered within 0.1 s of that time-out.
@@ -8,11 +8,13 @@ and sent it again 0.1 s later. In one of them, other stalled commits of the grou
 **The cause,** as far as the records show. HTTP names no deadline. A gateway takes Java's default of 20 s, answers before that, and lists a commit as given up if its connection ends first. That works: seven of seven copies
 were refused on a quiet machine. But if the answer is made before the gateway has noticed the hang-up, the commit counts as answered. The default time-out and gRPC leave a margin, so they have no such race.
 
-| A fix | Why it is not built |
+**The fix.** A commit of Java over HTTP that has taken 3 s, and may have written, is listed as given up although it was answered. With a pause of the gateway that is too short to notice, that covers time-outs of 5 s or more.
+A client that did get the answer is refused the very same commit for two minutes, with an error that says so. That takes a stall of 3 s first.
+
+| Option | Why not |
 |---|---|
-| List every slow commit of Java as given up | A client with default settings would be refused a repeated increment for two minutes after any hitch |
-| List a commit if its connection is reset before the next request, which shows that the answer was not read | It is exact and would mend the test, so it is the next step. It cannot see a client that has read the answer and then given up, as the check's can |
+| List every commit of Java | No increment could be repeated |
+| List a commit if its connection is reset before the next request | It cannot see a client that has read the answer and then given up. It would narrow what remains |
+| Let the check send no copy after its own time-out over HTTP | It was tried, and taken back, since it only hid the fault |
 
-**The test** is `known_issue_1843_javas_copy_is_not_applied_if_it_has_hung_up_on_the_answer`.
-
-**The check** now sends no copy after its own time-out over HTTP, which is less strict than it was. In return, its Java uses gRPC for 45% of its calls instead of 10%, and still sends every other copy.
+**The tests** are `javas_copy_is_not_applied_after_an_answer_that_may_have_come_too_late`, and `known_issue_1843_javas_copy_is_not_applied_if_it_has_hung_up_on_the_answer` for what remains.

@@ -16,6 +16,8 @@ use crate::wire::Stamps;
 pub struct Caller {
     /// The client library that has sent the call.
     pub library: Library,
+    /// Whether its protocol names no deadline, so that it may give up at any moment.
+    pub hides_deadline: bool,
     /// Those of the client's connection, if that ends at this node.
     arrivals: Option<Arrivals>,
     awake: Awake,
@@ -30,7 +32,15 @@ pub struct Caller {
 impl Caller {
     /// For a call that begins now.
     pub fn new(library: Library, arrivals: Option<Arrivals>) -> Caller {
-        Caller { library, arrivals, awake: Awake::from_now(), time_limit: None, errand: None, stamps: None }
+        Caller {
+            library,
+            hides_deadline: false,
+            arrivals,
+            awake: Awake::from_now(),
+            time_limit: None,
+            errand: None,
+            stamps: None,
+        }
     }
 
     /// The same, for a call that is stopped at this time, however long its client would wait.

@@ -311,8 +311,9 @@ impl<B: Backend> Dispatcher<B> {
         self.credit.note_call(tenant);
         let library = Library::of(&head.headers);
         let deadline = Instant::now() + library.time_over_http(method).unwrap_or(MAX_CALL_TIME);
-        let call =
-            self.call(method, self.caller(method, library, limit), request.into(), pass, deadline, waited);
+        let mut caller = self.caller(method, library, limit);
+        caller.hides_deadline = true;
+        let call = self.call(method, caller, request.into(), pass, deadline, waited);
         let mut reply = limit.bound(&*self.backend, call).await?;
         if is_json {
             let _waiting = if method.writes() { None } else { Some(charge.beside(reply.bytes().len())?) };

@@ -4,7 +4,7 @@ mod nodes;
 mod send;
 
 use std::cell::{Cell, RefCell};
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
 use quorate_api::relay::{self, Examined, Intent, Part};
@@ -20,6 +20,8 @@ use send::Call;
 
 /// How many groups of one commit are in progress at once. Each is a call of its own at its node.
 const PARTS_AT_ONCE: usize = 256;
+/// A client that names no deadline may give a commit up just as an answer leaves that has taken this long (bug 1843).
+const SHORTEST_TIME_OUT: Duration = Duration::from_secs(3);
 
 /// The state that all of a gateway's calls share.
 pub struct Calls {
@@ -155,8 +157,13 @@ impl Calls {
             replies.borrow_mut().extend(order.naming.map(|naming| (naming.places, reply)));
             Ok(())
         };
+        let awaited_until =
+            if call.caller.hides_deadline { Instant::now() + SHORTEST_TIME_OUT } else { call.deadline };
         let result = relay::commit_parts(library, parts, || PARTS_AT_ONCE, async || Ok(()), commit).await;
-        unanswered.echo.take_if(|_| Instant::now() < call.deadline);
+        let may_have_written = result.as_ref().err().is_none_or(|why| why.code() == library.code_for_doubt());
+        unanswered
+            .echo
+            .take_if(|_| Instant::now() < if may_have_written { awaited_until } else { call.deadline });
         result.and_then(|()| relay::join(library, &replies.borrow()))
     }
 }

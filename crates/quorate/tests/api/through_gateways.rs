@@ -170,6 +170,29 @@ async fn a_librarys_copy_of_a_commit_is_not_applied_after_a_crash_or_a_hang_up()
     assert!(refusal.code() == Code::Unknown && refusal.message().contains("same mutations"), "{refusal}");
 }
 
+/// Bug 1843.
+#[tokio::test(flavor = "multi_thread")]
+async fn javas_copy_is_not_applied_after_an_answer_that_may_have_come_too_late() {
+    let (running, gateways) = start().await;
+    let (gateway, body) = (&gateways[0], without_id(vec![add("unread", 1)]).encode_to_vec());
+    Client::plain(gateway).commit(None, &[add("unread", 1)]).await.unwrap();
+    for node in &running.nodes[2..] {
+        running.demo.inject(Fault::Pause { node: node.name.clone() }).await.unwrap();
+    }
+    let resume = async {
+        sleep(Duration::from_millis(3500)).await;
+        for node in &running.nodes[2..] {
+            running.demo.inject(Fault::Resume { node: node.name.clone() }).await.unwrap();
+        }
+    };
+    let (first, ()) = tokio::join!(post(gateway, "commit", JAVA, &body), resume);
+    // On a starved machine the nodes may know that they are alone before the commit arrives. It then does nothing.
+    if !first.is_err_and(|why| says_nothing_happened(&why)) {
+        let refusal = post(gateway, "commit", JAVA, &body).await.unwrap_err();
+        assert!(refusal.code() == Code::Unknown && refusal.message().contains("same mutations"), "{refusal}");
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "known issue 1843:")]
 async fn known_issue_1843_javas_copy_is_not_applied_if_it_has_hung_up_on_the_answer() {
