@@ -28,8 +28,13 @@ Each drew from all faults, unless it says otherwise. *Calm* marks the runs that 
 | `8f465090` | 322394663 | 110 s | `--regions 3` | 31 | 60,512 | Passed. Logs had been emptied, so the restore to the middle was refused for a gap |
 | `8f465090` | 103915114 | 110 s | Only faults of gateways, reboots, old disks and dark regions | 22 | 49,394 | Passed |
 | `8f465090` | 756969143 | 110 s | `--direct` | 19 | 54,505 | Passed |
+| `943d88f7` | 416924187 | 110 s | `--provisional-reads --secure --backup=false` | 16 | 42,888 | Passed |
+| `943d88f7` | 59259321 | 110 s | `--regions 3 --backup=false` | 32 | 43,166 | **Failed:** bug 1843, after its fix |
 
-The last five leave out the copies of bug 1843. No run lost an acknowledged write or had a stale read. Every run that passed was also restored from its backup.
+The five at `8f465090` leave out the copies of bug 1843. No run lost an acknowledged write or had a stale read. Every run that passed before `943d88f7` was also restored from its backup.
+
+In the last run, Java's commit went to a gateway that was stopping. Its successor started 6.4 s later, the client gave up at 7.1 s, and the copy applied too.
+Probably the successor read the call, and counted its three seconds from then instead of from when it was sent.
 
 `quorate-sim seeds` had no failure in 30,000 seeds with five regions and 6,000 each with 1, 3 and 7 at `1b8e6ba6`, from 1799409552000.
 Nor had it any in 100,000 with five and 20,000 each with 3 and 7 at `eb394624`, from 1799410740000.
