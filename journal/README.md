@@ -14,20 +14,29 @@ and [the queue that nobody saw](speed/the-queue-that-nobody-saw.md).
 - [A large group that is behind](protocol/a-large-group-that-is-behind.md). Promises that blocked links, and a bound on what a lagging replica holds.
 - [A penalty that never ended](protocol/a-penalty-that-never-ended.md). A healthy reader that never got its lease back.
 - [Catching up without hurting clients](protocol/coming-back.md). Catching up millions of groups without hurting clients.
+- [A vote forecasts its digest](protocol/forecasts.md). How the votes that choose a slot came to confirm it too, with each entry executed once.
 - [What keeps a hot group from collapsing](protocol/hot-groups.md). What one proposer, batches and many slots in flight are each worth.
+- [A region holds a lease from its first read](protocol/lease-regions-on-the-first-read.md). Learning sooner, forgetting sooner, and not forgetting at an eviction.
+- [One fence for a shard](protocol/one-fence-for-a-shard.md). After a reboot or a move, a shard makes the old incarnation's ballots void once, and its groups pay nothing.
+- [Only what differs](protocol/only-what-differs.md). Without the logs, a replica sends hashes of its rows, and gets pages that leave those rows out.
 - [Who should be a reader](protocol/readers.md). Which regions read locally, given that every write waits for them.
 - [Replicas notice when they differ, and repair themselves](protocol/replicas-that-differ.md). Noticing a wrong execution within seconds, and repairing it without losing a write.
 - [Returning to a full load](protocol/returning-to-a-full-load.md). Five reasons why a region that came back failed its clients.
+- [Seals and hidden slots: tried, measured and left out](protocol/seals-and-hidden-slots.md). Two more ways to shorten a transaction, and why neither was built.
 - [Summaries come from a scan, marks live in memory, and recovery ignores cursors](protocol/summaries-without-an-index.md). How a seat learns which groups it has missed.
 - [A takeover in one round trip](protocol/takeover-in-one-round-trip.md). Skipping Prepare breaks the model, and one for a whole shard does not pay.
+- [Taking turns](protocol/taking-turns.md). Conflicting transactions wait in a line at the leader, and regions get equal time.
 - [Transactions are decided in the log](protocol/transactions-are-decided-in-the-log.md). The leader only orders; every replica validates.
 - [Turns for distant regions](protocol/turns-for-distant-regions.md). Far regions lost every conflict, and now get a turn.
 - [What a deleted group leaves behind](protocol/what-a-deleted-group-leaves.md). Why its small record is never reclaimed.
+- [What coming back costs](protocol/what-coming-back-costs.md). Where a returning or an empty node spends its time, and which of that was taken away.
 
 ## Nodes that come and go
 
+- [A copy counts as a lost disk](membership/a-copy-counts-as-a-lost-disk.md). One rule for bugs 262, 462, 463, 514, 610, 856 and 1016.
 - [A disk that is proved old counts as lost](membership/a-disk-that-is-proved-old.md). Three disks that had lost synced writes recovered without a warning.
 - [A move is not a lost disk, and the map must not wait for itself](membership/a-move-is-not-a-lost-disk.md). Two ways in which a move stopped shards for good.
+- [A reboot beside dark regions](membership/a-reboot-beside-dark-regions.md). No default can spare the operator here without giving up a promise, so known issues 130 and 261 stay.
 - [An address is not an identity](membership/an-address-is-not-an-identity.md). Nodes that move, copies of nodes, and retired nodes.
 - [Only an operator creates a cluster](membership/creating-a-cluster.md). Why only an operator creates a cluster, and why a wiped founder cannot vote.
 - [Following a replica back to its votes](membership/following-a-replica-back-to-its-votes.md). A rebuild that went back and forth forgot where the votes were.
@@ -37,7 +46,11 @@ and [the queue that nobody saw](speed/the-queue-that-nobody-saw.md).
 
 ## Transactions and queries
 
+- [A gateway decides how a transaction ends](transactions/a-gateway-decides-how-a-transaction-ends.md)
 - [A transaction takes effect at most once, whatever the clocks say](transactions/at-most-once-without-clocks.md). How long outcomes are kept, without trusting a clock.
+- [Crates for routing and transactions](transactions/crates-for-routing-and-transactions.md)
+- [Provisional reads](transactions/provisional-reads.md). A transaction may read what has only been proposed, and the log checks the bytes that it saw.
+- [Reads at an earlier time](transactions/read-time.md). A `read_time` executes logged entries over a kept checkpoint, so that a write stores nothing for it.
 - [A group's rows, and indexes that hold the entity](transactions/rows-and-covering-indexes.md). A group's rows, and a listing in one scan.
 - [A transaction is compressed once, where it is made](transactions/transactions-are-compressed.md). What a write costs the WAN.
 - [A transaction lives at one node, and the log has the last word](transactions/transactions-at-home.md). Answers that are safe for clients which resend and retry.
@@ -50,21 +63,33 @@ and [the queue that nobody saw](speed/the-queue-that-nobody-saw.md).
 - [A gap is not a crash](storage/a-gap-is-not-a-crash.md). Telling damage from a torn write, with a write-ahead log of our own.
 - [A stall every five seconds](storage/a-stall-every-five-seconds.md). Where a commit's p99 came from.
 - [A vote log and checkpoints](storage/a-vote-log-and-checkpoints.md). One log for votes, restarts and catch-up, and rows that wait in memory.
+- [Backups: images and entries, in a chain that any replica may continue](storage/backups.md). A backup holds images of groups and the entries after them. Each shard's files are created only if absent, so nobody is elected.
+- [Compaction gives way](storage/compaction-gives-way.md). A lower priority, fewer rewrites, and the limits that only terabytes reach.
 - [Staying under twice the live data](storage/disk-space.md). Staying under twice the live data.
 - [Fewer keys](storage/fewer-keys.md). Cost goes by the key, so a small group is one value.
+- [Indexes that carry search and quotas (bugs 1351, 1352, 1353 and 1355)](storage/indexes-for-search-and-quotas.md)
+- [Packages](storage/packages.md). One binary in a wheel, an archive and a Debian package, with hardware checksums in any build.
+- [Queries without an ancestor](storage/queries-without-an-ancestor.md). Indexes in memory that only name groups, and batches that compare instead of keeping a state.
 - [The storage engine, and what its settings are worth](storage/storage-engine.md). Why RocksDB, and how little its settings are worth.
+- [The log waits for its peers](storage/the-log-waits-for-its-peers.md). The log is kept for as long as a peer is away or behind, and the disk has room.
+- [What an apply costs](storage/what-an-apply-costs.md). Execute once, keep undo steps in the record, and ask RocksDB less. It gained a fifth, and we had hoped for half.
 
 ## The network and the client port
 
 - [A paused task holds nothing that is shared](network/a-paused-task-holds-nothing-shared.md). Slowing a hostile connection also slowed whoever waited for what it held.
+- [A sick node, and an overloaded cluster](network/a-sick-node-and-an-overloaded-cluster.md). Work leaves a node that cannot keep up, but only for nodes that have room.
 - [A stamp needs a majority of the clocks](network/a-stamp-needs-a-majority.md). One fast clock closed a group for a year.
 - [A storm of handshakes](network/a-storm-of-handshakes.md). Why a slow node among a thousand never caught up.
 - [`ABORTED` must hold in every group](network/aborted-means-in-every-group.md). A transaction that committed after `ABORTED`, and fair shares of open transactions.
 - [gRPC straight on h2, with calls run in their connection's task](network/client-port.md). gRPC straight on `h2`, and hostile connections.
+- [Full links](network/full-links.md). Pings measure each link's queue, and commits are refused at their origin to keep it short.
 - [Connections pay for their time with good calls](network/hostile-connections.md). Connections pay for their time with good calls.
+- [JSON and GQL end at the port](network/json-and-gql-end-at-the-port.md). Both are translated before a call is routed, so nodes and gateways share the code and other calls pay nothing.
 - [Links and calls between nodes](network/links.md). Noticing a dead node, and reconnecting.
 - [Lossy links: copies instead of waiting](network/lossy-links.md). Sending copies instead of waiting for TCP.
 - [Metrics and the console](network/metrics-and-console.md). What is measured, and what a request pays for it.
+- [How a gateway routes by health](network/routing-by-health.md)
+- [The wire between a gateway and a node](network/the-gateways-wire.md)
 - [A list of tokens is trusted only while a majority confirms it](network/tokens-need-a-lease.md). Three ways in which a revoked token lived on, and the one rule that ends them.
 - [Tokens spread by gossip, not through a log](network/tokens.md). Revoking a token without a majority.
 - [Frames, host names, certificates and names on a terminal](network/trusting-what-arrives.md). Checksums on frames, host names, authorities, and names on a terminal.
@@ -72,18 +97,23 @@ and [the queue that nobody saw](speed/the-queue-that-nobody-saw.md).
 ## CPU and overload
 
 - [A slow node that never recovered](speed/a-slow-node-that-never-recovered.md). A collapse that only real machines showed.
+- [A warm read is a plain function](speed/a-warm-read-is-a-plain-function.md)
 - [The baseline](speed/baseline.md). The first full run, which later figures are compared with.
 - [Every read has a budget, and every project a share](speed/expensive-reads.md). Budgets for reads, and what one project may take of a node.
 - [Large requests give way, before they are read](speed/large-requests-give-way.md). A flood of megabytes took small writes down with it.
 - [One admission control](speed/one-admission-control.md). One table in place of eleven limiters, and a backlog that prolonged an overload.
 - [One thread until it is busy, and a beat while CPU is short](speed/one-thread-until-it-is-busy.md). Waking fewer threads.
 - [Overload](speed/overload.md). The first design of admission, partly replaced.
+- [Patching a listing](speed/patching-a-listing.md)
 - [Requests and entities are checked without being decoded](speed/requests-are-not-decoded.md). Checking and editing protobuf in its encoded form, with a quarter of the allocations.
 - [Results up to `c64d4c4`](speed/results-up-to-c64d4c4.md). Every benchmark run from the baseline to that commit, with its misses.
+- [The build for releases](speed/the-build-for-releases.md)
 - [The node that outgrew its memory](speed/the-node-that-outgrew-its-memory.md). Why an overloaded node was killed at 1,400 MiB.
 - [The protocol's CPU](speed/the-protocols-cpu.md). Half the instructions for a vote and a read, and fewer pings when idle.
+- [The protocol's share of a write](speed/the-protocols-share-of-a-write.md). Fewer packets and bytes, and why its CPU was left nearly as it is.
 - [The queue that nobody saw](speed/the-queue-that-nobody-saw.md). Why overload outlasted its cause.
 - [The slowest of sixty](speed/the-slowest-of-sixty.md). One bad machine set the rate of the whole cluster.
+- [What a gateway costs](speed/what-a-gateway-costs.md)
 - [Two packets for each answer, a thread for each cold read, and what is left](speed/what-is-left-of-the-cpu.md). Fewer packets, cheaper cold reads, and why there is no vote log.
 - [What virtual machines charge for](speed/what-virtual-machines-charge-for.md). Why the same load costs more on them.
 - [Where the CPU goes, and what did not help](speed/where-the-cpu-goes.md). A flat profile, and what did not help.
@@ -93,9 +123,11 @@ and [the queue that nobody saw](speed/the-queue-that-nobody-saw.md).
 
 - [A load generator with an HTTP/2 client of its own](testing/a-cheaper-load-generator.md). Why the load generator has an HTTP/2 client of its own, and what that saves.
 - [A load generator that can be believed](testing/a-load-generator-that-can-be-believed.md). Pacing, checking every answer, and how it misled us.
+- [A quick loop](testing/a-quick-loop.md). Why the tests run under nextest, and why some keep their data in memory.
 - [Bugs found by reading the glue](testing/bugs-found-by-review.md). What reading found: all of it about sizes.
 - [Bugs that the simulator found](testing/bugs-the-simulator-found.md). And one that it missed.
 - [Checking the rebuilt node and its new store](testing/checking-the-rebuilt-node.md). The check with workers that vary, two faults that it and a review of the tests found, and a wrong guess.
+- [Checking version 12](testing/checking-version-12.md). An independent review of gateways, forecasts, the fence for a shard, queries without an ancestor, `read_time` and backups. It found four bugs, and one is open.
 - [Crashing the real store](testing/crashing-the-real-store.md). Images of a power cut before every sync, forty planted bugs, and four real ones.
 - [Do the tests of real processes bite?](testing/do-the-process-tests-bite.md). Planted bugs against the tests of real processes.
 - [Faults that the check lacked: how we missed thirty](testing/faults-that-the-check-lacked.md). How our checks missed thirty faults of disks, identity, clocks and tokens.
@@ -112,6 +144,7 @@ and [the queue that nobody saw](speed/the-queue-that-nobody-saw.md).
 - [Suspicions about waiting and memory](testing/suspicions-about-waiting-and-memory.md). What became of the suspicions that reviews of the protocol and the workers left.
 - [Tests that were loosened, and tests that fail on a busy machine](testing/tests-that-were-loosened.md). What became of each test that was loosened after a failure, and why some fail on a busy machine.
 - [The new node on virtual machines](testing/the-new-node-on-virtual-machines.md). Why workers and the vote log saved no CPU there, and why catching up is slow.
+- [The review of the fixes at the edges](testing/the-review-of-the-fixes-at-the-edges.md). An independent review tried to break the fixes for the known bugs of `c64d4c4`, and read the tests that they had changed.
 - [The review of the fixes](testing/the-review-of-the-fixes.md). What independent reviews found in the fixes for the outside audit, and in their tests.
 - [Variations on operators' slips and on credentials](testing/variations-on-slips-and-credentials.md). What an independent review tried with real nodes, and the five bugs that it found.
 - [The WAN emulator](testing/wan-emulator.md). Five regions on one machine, without root.

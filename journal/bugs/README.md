@@ -138,7 +138,7 @@ Those that are open are the [known issues](../../docs/known-issues.md). `make jo
 - [Bug 412: a commit of exactly 100,000 mutations is refused](bug-412-a-commit-of-the-most-mutations-is-refused.md)
 - [Bug 413: a batch with long positions overflows its reply](bug-413-a-batch-with-long-positions-overflows-its-reply.md)
 - [Bug 414: ndb hides a whole batch, and its query then shows two states](bug-414-ndb-hides-a-whole-batch.md)
-- [Bug 415: a stored cursor is taken for a continuation](bug-415-a-stored-cursor-is-taken-for-a-continuation.md)
+- [Bugs 415 and 1200: a stored cursor is taken for a continuation](bug-415-a-stored-cursor-is-taken-for-a-continuation.md)
 - [Bug 420: a salvage that succeeds reports a failure](bug-420-a-salvage-that-succeeds-reports-a-failure.md)
 - [Bug 430: garbage was subtracted twice from the live data](bug-430-garbage-is-subtracted-twice.md)
 - [Bug 431: a restore dropped rows that it could read](bug-431-a-restore-drops-rows-that-it-can-read.md)
@@ -377,3 +377,27 @@ Those that are open are the [known issues](../../docs/known-issues.md). `make jo
 - [Bug 1082: a late answer to a repair replaces a right copy](bug-1082-a-late-answer-to-a-repair-replaces-a-right-copy.md)
 - [Bug 1083: large groups stay behind under load, and cannot be compared](bug-1083-large-groups-stay-behind-under-load.md)
 - [Bug 1084: waiting calls outgrow their charge](bug-1084-waiting-calls-outgrow-their-charge.md)
+- [Bugs 1201 and 1350: reserved ids are allocated again](bug-1201-reserved-ids-are-allocated-again.md)
+- [Bug 1202: a revoked token reads at a node that is cut off](bug-1202-a-revoked-token-reads-at-a-node-that-is-cut-off.md)
+- [Bug 1250: a throttled replica falls behind for good, and stops its group](bug-1250-a-throttled-replica-falls-behind-for-good.md)
+- [Bug 1354: silent differences from Datastore](bug-1354-silent-differences-from-datastore.md)
+- [Bug 1356: a token or a certificate that was saved on Windows is refused](bug-1356-files-saved-on-windows-are-refused.md)
+- [Bug 1400: a node whose clock stood still undoes a later write, and gives stale reads](bug-1400-a-stopped-clock.md)
+- [Bug 1401: one host name that gets no answer stops all dialing](bug-1401-one-silent-name-stops-all-dialing.md)
+- [Bug 1403: the congestion control is silently refused](bug-1403-the-congestion-control-is-silently-refused.md)
+- [Bug 1404: a command that root runs locks the node out](bug-1404-a-command-run-as-root-locks-the-node-out.md)
+- [Bug 1405: a stopping node outruns its load balancer](bug-1405-a-stopping-node-outruns-its-balancer.md)
+- [Bug 1406: the client port fails HTTP proxies and gRPC's health checks](bug-1406-the-client-port-fails-http-proxies.md)
+- [Bug 1407: a new pod voids the durable counter](bug-1407-a-new-pod-voids-the-durable-counter.md)
+- [Bug 1520: Java sends a commit in doubt again](bug-1520-java-sends-a-commit-in-doubt-again.md)
+- [Bug 1521: an id of another release is told that nothing was done](bug-1521-an-id-of-another-release-is-told-that-nothing-was-done.md)
+- [Bug 1560: a mended copy ignores its rechecks for ever](bug-1560-a-mended-copy-ignores-its-rechecks.md)
+- [Bug 1600: an old greeting lets an image in](bug-1600-an-old-greeting-lets-an-image-in.md)
+- [Bug 1700: a blank replica loads a copy that is being deleted](bug-1700-a-blank-replica-loads-a-copy-that-is-being-deleted.md)
+- [Bug 1701: a leader whose bulk lane is clogged is never fenced (open)](bug-1701-a-clogged-leader-is-never-fenced.md)
+- [Bug 1760: a rollback is noticed in only one shard](bug-1760-a-rollback-is-noticed-in-only-one-shard.md)
+- [Bug 1761: a no-break space joins a name in GQL](bug-1761-a-no-break-space-joins-a-name-in-gql.md)
+- [Bug 1840: a reply has a time in the future](bug-1840-a-reply-has-a-time-in-the-future.md)
+- [Bug 1841: a past time is refused as being in the future](bug-1841-a-past-time-is-refused-as-future.md)
+- [Bug 1842: commits are refused after a crash of all nodes](bug-1842-commits-are-refused-after-a-crash-of-all-nodes.md)
+- [Bug 1843: Java gives up as the answer comes](bug-1843-java-gives-up-as-the-answer-comes.md)

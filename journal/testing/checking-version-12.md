@@ -34,7 +34,7 @@ Each drew from all faults, unless it says otherwise. *Calm* marks the runs that 
 The five at `8f465090` leave out the copies of bug 1843. No run lost an acknowledged write or had a stale read. Every run that passed before `943d88f7` was also restored from its backup.
 
 In the last run, Java's commit went to a gateway that was stopping. Its successor started 6.4 s later, the client gave up at 7.1 s, and the copy applied too.
-Probably the successor read the call, and counted its three seconds from then instead of from when it was sent.
+The successor had taken the call for new. The entry on that bug has the cause and the fix.
 
 `quorate-sim seeds` had no failure in 30,000 seeds with five regions and 6,000 each with 1, 3 and 7 at `1b8e6ba6`, from 1799409552000.
 Nor had it any in 100,000 with five and 20,000 each with 3 and 7 at `eb394624`, from 1799410740000.

@@ -16,8 +16,8 @@ use crate::wire::Stamps;
 pub struct Caller {
     /// The client library that has sent the call.
     pub library: Library,
-    /// Whether its protocol names no deadline, so that it may give up at any moment.
-    pub hides_deadline: bool,
+    /// If its protocol names no deadline: from when on it may give up at any moment, even as its answer leaves.
+    pub awaits_until: Option<Instant>,
     /// Those of the client's connection, if that ends at this node.
     arrivals: Option<Arrivals>,
     awake: Awake,
@@ -34,7 +34,7 @@ impl Caller {
     pub fn new(library: Library, arrivals: Option<Arrivals>) -> Caller {
         Caller {
             library,
-            hides_deadline: false,
+            awaits_until: None,
             arrivals,
             awake: Awake::from_now(),
             time_limit: None,

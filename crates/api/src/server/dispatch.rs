@@ -36,6 +36,8 @@ const GRPC_SERVICES: [&str; 3] =
     ["/google.datastore.v1.Datastore/", "/google.datastore.admin.v1.DatastoreAdmin/", "/quorate.v1.Quorate/"];
 /// The longest that we work on a call, whatever its client would wait.
 pub const MAX_CALL_TIME: Duration = Duration::from_secs(60);
+/// The least that a client over HTTP is taken to wait for an answer (bug 1843).
+const SHORTEST_TIME_OUT: Duration = Duration::from_secs(3);
 /// No project has a longer name, so a header that claims one is not kept.
 const MAX_PROJECT_BYTES: usize = 256;
 /// So many of a connection's requests may be with the control thread, which has no admission control.
@@ -312,7 +314,8 @@ impl<B: Backend> Dispatcher<B> {
         let library = Library::of(&head.headers);
         let deadline = Instant::now() + library.time_over_http(method).unwrap_or(MAX_CALL_TIME);
         let mut caller = self.caller(method, library, limit);
-        caller.hides_deadline = true;
+        caller.awaits_until =
+            Some(Instant::now() + SHORTEST_TIME_OUT.saturating_sub(waited.unwrap_or_default()));
         let call = self.call(method, caller, request.into(), pass, deadline, waited);
         let mut reply = limit.bound(&*self.backend, call).await?;
         if is_json {

@@ -52,8 +52,9 @@ impl Listener {
         poll_fn(|cx| {
             self.poll_beats(cx);
             let accepted = self.socket.poll_accept(cx);
-            // A task that has spent its budget is also told to wait, however long the queue is.
-            if accepted.is_pending() && has_budget_remaining() {
+            // A task is also told to wait, however long the queue is, if it has spent its budget or the socket is new to it.
+            let is_empty = || quorate_node::read_backlog(&self.socket).is_none_or(|it| it.waiting == 0);
+            if accepted.is_pending() && has_budget_remaining() && is_empty() {
                 (self.queued_since, self.mark) = (self.beats.attentive_until(), None);
             }
             accepted.map_ok(|(socket, _)| (socket, self.note_accepted()))
@@ -109,6 +110,16 @@ mod tests {
         for number in 0..clients.len() {
             assert_eq!(listener.accept().await.unwrap().1, opened, "connection {number}");
         }
+    }
+
+    /// Bug 1843.
+    #[tokio::test]
+    async fn a_connection_in_a_supervisors_queue_may_be_of_any_age() {
+        let socket = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let _client = std::net::TcpStream::connect(socket.local_addr().unwrap()).unwrap();
+        let mut listener = Listener::inherit(socket).unwrap();
+        let oldest = listener.queued_since;
+        assert_eq!(listener.accept().await.unwrap().1, oldest);
     }
 
     /// Bug 641. Each connection is accepted as soon as eight more have arrived, so the queue is short and never empty.

@@ -4,7 +4,7 @@ mod nodes;
 mod send;
 
 use std::cell::{Cell, RefCell};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Instant, SystemTime};
 
 use bytes::Bytes;
 use quorate_api::relay::{self, Examined, Intent, Part};
@@ -20,8 +20,6 @@ use send::Call;
 
 /// How many groups of one commit are in progress at once. Each is a call of its own at its node.
 const PARTS_AT_ONCE: usize = 256;
-/// A client that names no deadline may give a commit up just as an answer leaves that has taken this long (bug 1843).
-const SHORTEST_TIME_OUT: Duration = Duration::from_secs(3);
 
 /// The state that all of a gateway's calls share.
 pub struct Calls {
@@ -157,8 +155,7 @@ impl Calls {
             replies.borrow_mut().extend(order.naming.map(|naming| (naming.places, reply)));
             Ok(())
         };
-        let awaited_until =
-            if call.caller.hides_deadline { Instant::now() + SHORTEST_TIME_OUT } else { call.deadline };
+        let awaited_until = call.caller.awaits_until.unwrap_or(call.deadline);
         let result = relay::commit_parts(library, parts, || PARTS_AT_ONCE, async || Ok(()), commit).await;
         let may_have_written = result.as_ref().err().is_none_or(|why| why.code() == library.code_for_doubt());
         unanswered
