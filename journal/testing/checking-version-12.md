@@ -64,3 +64,8 @@ It now also cuts the reader from the leader, and then fails.
 
 A node with a slow clock and few peers can have a confirmed time that is far behind. If it stamps a commit over 20 s early, an earlier reply's `read_time` no longer gives that reply again.
 The manual states that assumption, but the check does not excuse it. No run has met it.
+
+## A race in the test of random damage
+
+`random_damage_never_gives_a_wrong_answer_and_is_always_repaired` failed once in CI, and in 11 of 144 runs on starved cores. Each time it had spoiled a table that a checkpoint had written and not yet read back.
+The store then stops on purpose, and the log still has the data. The test now lets a checkpoint that is under way end first. Its seeds and workload are the same, and it still spoils tables that a compaction is writing.

@@ -70,6 +70,11 @@ impl Store {
         checkpoint::take(&self.parts)
     }
 
+    /// Waits for the checkpoint that is under way, if one is.
+    pub fn await_checkpoint(&self) {
+        drop(self.parts.checkpointing.lock());
+    }
+
     /// The newest [version](quorate_protocol::version) of which the store may hold anything.
     pub fn version(&self) -> u32 {
         self.parts.version.load(SeqCst)

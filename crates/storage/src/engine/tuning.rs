@@ -129,9 +129,6 @@ impl Tuning {
         options.set_max_write_buffer_number(4);
         options.set_level_zero_slowdown_writes_trigger(LEVEL_0_SLOWDOWN);
         options.set_level_zero_stop_writes_trigger(48);
-        // Level 0 alone decides that. Refilling a store of terabytes would pass RocksDB's own limits of 64 and 256 GiB.
-        options.set_soft_pending_compaction_bytes_limit(0);
-        options.set_hard_pending_compaction_bytes_limit(0);
         // RocksDB's own limits on what waits for compaction are 64 and 256 GiB, which one refill of a large disk exceeds.
         options.set_soft_pending_compaction_bytes_limit(1 << 40);
         options.set_hard_pending_compaction_bytes_limit(2 << 40);

@@ -398,6 +398,8 @@ fn random_damage_never_gives_a_wrong_answer_and_is_always_repaired() {
             let dir = pair.own.path();
             let candidates = [tables_of(dir, "records"), tables_of(dir, "rows"), files(dir, "blob")];
             let file = random.choice(candidates.concat());
+            // A checkpoint whose new table does not read back stops the store on purpose, and a restart writes it again.
+            pair.own.store.await_checkpoint();
             // A compaction may have replaced the file meanwhile.
             if let Some((path, file)) =
                 file.and_then(|path| Some((path.clone(), File::options().write(true).open(path).ok()?)))
