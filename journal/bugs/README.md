@@ -397,6 +397,7 @@ Those that are open are the [known issues](../../docs/known-issues.md). `make jo
 - [Bug 1701: a leader whose bulk lane is clogged is never fenced (open)](bug-1701-a-clogged-leader-is-never-fenced.md)
 - [Bug 1760: a rollback is noticed in only one shard](bug-1760-a-rollback-is-noticed-in-only-one-shard.md)
 - [Bug 1761: a no-break space joins a name in GQL](bug-1761-a-no-break-space-joins-a-name-in-gql.md)
+- [Bug 1762: an old proof of a rollback counts again (open)](bug-1762-an-old-proof-of-a-rollback-counts-again.md)
 - [Bug 1840: a reply has a time in the future](bug-1840-a-reply-has-a-time-in-the-future.md)
 - [Bug 1841: a past time is refused as being in the future](bug-1841-a-past-time-is-refused-as-future.md)
 - [Bug 1842: commits are refused after a crash of all nodes](bug-1842-commits-are-refused-after-a-crash-of-all-nodes.md)

@@ -69,3 +69,4 @@ The manual states that assumption, but the check does not excuse it. No run has 
 
 `random_damage_never_gives_a_wrong_answer_and_is_always_repaired` failed once in CI, and in 11 of 144 runs on starved cores. Each time it had spoiled a table that a checkpoint had written and not yet read back.
 The store then stops on purpose, and the log still has the data. The test now lets a checkpoint that is under way end first. Its seeds and workload are the same, and it still spoils tables that a compaction is writing.
+An independent review agreed, and asked for a test of that stop, which is `a_checkpoint_whose_table_does_not_read_back_stops_the_store_and_loses_nothing`.

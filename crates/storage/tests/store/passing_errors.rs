@@ -325,3 +325,26 @@ fn a_disk_whose_passing_failures_are_slow_keeps_its_store() {
     drop(cable);
     assert!(matches!(Store::open(dir.path(), &OPTIONS), Err(Error::Damaged(_))));
 }
+
+#[test]
+fn a_checkpoint_whose_table_does_not_read_back_stops_the_store_and_loses_nothing() {
+    let pair = Pair::new();
+    for (user, message) in (1..=3).flat_map(|user| (1..=20).map(move |message| (user, message))) {
+        pair.apply(user, delivery(user, message, SMALL));
+    }
+    pair.own.store.sync().unwrap();
+    let (dir, is_spoiled) = (pair.own.path().canonicalize().unwrap(), AtomicBool::new(false));
+    let fault = Fault::new(&dir, move |path, call| {
+        let is_read_back = matches!(call, Call::Read(_)) && path.extension().is_some_and(|it| it == "sst");
+        if is_read_back && length(path) > 8192 && !is_spoiled.swap(true, SeqCst) {
+            crate::bad_blocks::flip(path, 10);
+        }
+        false
+    });
+    let failure = pair.own.store.checkpoint().unwrap_err();
+    assert!(matches!(&failure, Error::Io(why) if why.contains("checksum mismatch")), "{failure}");
+    assert!(pair.own.store.check_writable().is_err());
+    drop(fault);
+    let pair = pair.restart();
+    assert!(pair.refused().is_empty() && pair.damaged().is_empty());
+}
