@@ -11,9 +11,10 @@ were refused on a quiet machine. But if the answer is made before the gateway ha
 **The fix.** A commit of Java over HTTP that has taken 3 s, and may have written, is listed as given up although it was answered. With a pause of the gateway that is too short to notice, that covers time-outs of 5 s or more.
 A client that did get the answer is refused the very same commit for two minutes, with an error that says so. That takes a stall of 3 s first.
 
-**A second cause** showed after that fix. A commit had waited 6.7 s in the queue of a supervisor's socket, and the next gateway took it for new. Such a queue counts as of any age until it is found empty,
-but the runtime says "nothing yet" at its first look at any socket. The kernel is now asked too, so that commit is refused and does nothing. The three seconds also count from a call's arrival.
-The test is `a_connection_in_a_supervisors_queue_may_be_of_any_age`.
+**A second cause** showed after that fix. A commit had waited 6.7 s in the queue of a supervisor's socket, and the next gateway took it for new. Such a queue was meant to count as of any age until it was found empty,
+but the runtime says "nothing yet" at its first look at any socket. Mending only that refused every commit that had waited for a restart, however briefly, and two tests failed.
+Now the kernel says how old each connection is, so a commit that has waited for 4.5 s is refused and does nothing. The three seconds also count from a call's arrival.
+The test is `a_connection_in_a_supervisors_queue_is_as_old_as_it_is`.
 
 | Option | Why not |
 |---|---|

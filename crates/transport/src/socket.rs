@@ -131,6 +131,11 @@ pub fn read_silence(socket: &impl AsRawFd) -> Option<Duration> {
     tcp_info(socket).map(|info| Duration::from_millis(info.tcpi_last_data_recv.into()))
 }
 
+/// How long ago a connection was made, if nothing has been written to it since.
+pub fn read_age(socket: &impl AsRawFd) -> Option<Duration> {
+    tcp_info(socket).map(|info| Duration::from_millis(info.tcpi_last_data_sent.into()))
+}
+
 #[allow(unsafe_code, reason = "none of our libraries wraps TCP_INFO")]
 fn tcp_info(socket: &impl AsRawFd) -> Option<libc::tcp_info> {
     // SAFETY: it holds only integers.

@@ -20,6 +20,8 @@ pub struct Listener {
     queued_since: Instant,
     /// Once so many more connections have been accepted, the rest arrived after that time. A busy queue is never empty.
     mark: Option<(u32, Instant)>,
+    /// The socket is older than this process, so only the kernel knows for how long its connections have waited.
+    is_inherited: bool,
 }
 
 impl Listener {
@@ -28,10 +30,10 @@ impl Listener {
         Ok(Listener::new(quorate_node::listen(address)?, Duration::ZERO))
     }
 
-    /// Takes over a socket that a supervisor holds. What is in its queue may be too old for any call's limit.
+    /// Takes over a socket that a supervisor holds.
     pub fn inherit(socket: std::net::TcpListener) -> io::Result<Listener> {
         socket.set_nonblocking(true)?;
-        Ok(Listener::new(TcpListener::from_std(socket)?, super::dispatch::MAX_CALL_TIME))
+        Ok(Listener { is_inherited: true, ..Listener::new(TcpListener::from_std(socket)?, Duration::ZERO) })
     }
 
     /// The address that it listens at.
@@ -44,7 +46,7 @@ impl Listener {
         let (beats, mut beat) = (Beats::begin(), interval(BEAT_EVERY));
         beat.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let queued_since = Instant(beats.attentive_until().0.saturating_sub(age.as_micros() as u64));
-        Listener { socket, beats, beat, queued_since, mark: None }
+        Listener { socket, beats, beat, queued_since, mark: None, is_inherited: false }
     }
 
     /// Returns the next connection, and the time since which it and its first request may have waited.
@@ -52,12 +54,14 @@ impl Listener {
         poll_fn(|cx| {
             self.poll_beats(cx);
             let accepted = self.socket.poll_accept(cx);
-            // A task is also told to wait, however long the queue is, if it has spent its budget or the socket is new to it.
-            let is_empty = || quorate_node::read_backlog(&self.socket).is_none_or(|it| it.waiting == 0);
-            if accepted.is_pending() && has_budget_remaining() && is_empty() {
+            // A task that has spent its budget is also told to wait, however long the queue is.
+            if accepted.is_pending() && has_budget_remaining() {
                 (self.queued_since, self.mark) = (self.beats.attentive_until(), None);
             }
-            accepted.map_ok(|(socket, _)| (socket, self.note_accepted()))
+            accepted.map_ok(|(socket, _)| {
+                let age = self.is_inherited.then(|| quorate_transport::read_age(&socket)).flatten();
+                (socket, self.note_accepted().min(quorate_worker::uptime() - age.unwrap_or_default()))
+            })
         })
         .await
     }
@@ -114,12 +118,14 @@ mod tests {
 
     /// Bug 1843.
     #[tokio::test]
-    async fn a_connection_in_a_supervisors_queue_may_be_of_any_age() {
+    async fn a_connection_in_a_supervisors_queue_is_as_old_as_it_is() {
         let socket = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let before = quorate_worker::uptime();
         let _client = std::net::TcpStream::connect(socket.local_addr().unwrap()).unwrap();
-        let mut listener = Listener::inherit(socket).unwrap();
-        let oldest = listener.queued_since;
-        assert_eq!(listener.accept().await.unwrap().1, oldest);
+        let (after, margin) = (quorate_worker::uptime(), Duration::from_millis(500));
+        tokio::time::sleep(3 * margin).await;
+        let since = Listener::inherit(socket).unwrap().accept().await.unwrap().1;
+        assert!((before - margin..after + margin).contains(&since));
     }
 
     /// Bug 641. Each connection is accepted as soon as eight more have arrived, so the queue is short and never empty.
