@@ -55,11 +55,11 @@ A home read is 1.2 ms slower through a gateway. That, paid for each call, probab
 `make dist` failed twice, so there is no figure for the optimized build. The training ran to its end, after a build of 8 min 39 s.
 
 1. Zig names headers below the working folder by relative paths, so bindgen found no `stdbool.h`. Zig now lives outside the checkout.
-2. At `89e046ff`, without training, the last link lacked `gettid`, which glibc has only since 2.30.
+2. With that fix on `22a77c44`, and without training, the last link lacked `gettid`, which glibc has only since 2.30.
 
 ## Beside etcd and MongoDB
 
-One round of `compare measure` at `89e046ff`, with the servers on eight cores. We wrongly guessed that a store takes under four minutes: that limit stopped Quorate and MongoDB, and one of 150 s stopped etcd.
+One round of `compare measure` at `22a77c44`, with the servers on eight cores. We wrongly guessed that a store takes under four minutes: that limit stopped Quorate and MongoDB, and one of 150 s stopped etcd.
 Only the ends of their logs were kept. One MongoDB, Cassandra and the older commits were not run, so `compare/results` was not replaced.
 
 | | Quorate | etcd | MongoDB |
