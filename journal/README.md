@@ -107,6 +107,7 @@ and [the queue that nobody saw](speed/the-queue-that-nobody-saw.md).
 - [Patching a listing](speed/patching-a-listing.md)
 - [Requests and entities are checked without being decoded](speed/requests-are-not-decoded.md). Checking and editing protobuf in its encoded form, with a quarter of the allocations.
 - [Results up to `c64d4c4`](speed/results-up-to-c64d4c4.md). Every benchmark run from the baseline to that commit, with its misses.
+- [Results with gateways, beside c64d4c4](speed/results-with-gateways.md)
 - [The build for releases](speed/the-build-for-releases.md)
 - [The node that outgrew its memory](speed/the-node-that-outgrew-its-memory.md). Why an overloaded node was killed at 1,400 MiB.
 - [The protocol's CPU](speed/the-protocols-cpu.md). Half the instructions for a vote and a read, and fewer pings when idle.

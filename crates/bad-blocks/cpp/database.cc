@@ -4,6 +4,7 @@
 
 #include <pthread.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <memory>
@@ -46,7 +47,7 @@ class GivingWay : public EventListener {
   void OnCompactionBegin(DB*, const CompactionJobInfo&) override {
     char name[16] = {};
     pthread_getname_np(pthread_self(), name, sizeof name);
-    if (std::string_view(name) == "rocksdb:low") setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, getpid()) + 10);
+    if (std::string_view(name) == "rocksdb:low") setpriority(PRIO_PROCESS, syscall(SYS_gettid), getpriority(PRIO_PROCESS, getpid()) + 10);
   }
 };
 
