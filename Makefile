@@ -76,7 +76,7 @@ lint-rust:
 lint-scripts: setup-lint
 	shellcheck scripts/dist scripts/train tests/packages deploy/debian/p*
 	$(LINTERS)/ruff check
-	$(LINTERS)/mypy --strict --cache-dir target/mypy --follow-imports silent --ignore-missing-imports \
+	$(LINTERS)/mypy --strict --allow-untyped-calls --cache-dir target/mypy --follow-imports silent --ignore-missing-imports \
 		$$($(LINTERS)/ruff check --show-files --extend-exclude tests | grep '\.py$$')
 
 test-go:

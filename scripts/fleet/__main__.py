@@ -16,6 +16,7 @@ import generator
 import meter
 import node
 import report
+from gateway import Gateway
 from plan import Failure, Plan
 
 
@@ -41,7 +42,10 @@ def parser():
     plan.add_argument("--server", metavar="FILE", help="another binary for the nodes, such as an older commit's")
     plan.add_argument("--users", type=int, required=True, help="users in all regions together")
     plan.add_argument("--mailboxes", choices=["small", "full"], default="small")
-    start = command("start", "start the meter and the nodes, create the cluster if it is new, and wait until ready")
+    plan.add_argument("--direct", action="store_true", help="call the nodes, and not a gateway beside each generator")
+    plan.add_argument("--gateway-port", type=int, default=7000, metavar="FIRST",
+                      help="the gateways listen on loopback, on ports FIRST, FIRST+1, ... [7000]")
+    start = command("start", "start meters, nodes and gateways, create the cluster if it is new, and wait until ready")
     start.add_argument("--set", action="append", default=[], metavar="KEY=VALUE",
                        help="a top-level setting of the nodes, with its value as in TOML")
     start.add_argument("--memory-mib", type=int,
@@ -53,7 +57,7 @@ def parser():
     run = command("run", "offer load and read back what was acknowledged; flags after -- go to `quorate bench mail`")
     run.add_argument("name", help="names the run in the report")
     run.add_argument("start", type=int, help="the Unix time at which the load starts, the same on all machines")
-    stop = command("stop", "stop the nodes and the meter")
+    stop = command("stop", "stop gateways, nodes and meters")
     stop.add_argument("--kill", action="store_true", help="use SIGKILL")
     stop.add_argument("--wipe", action="store_true", help="then delete this cluster's data")
     command("meter", "record what the machine and its nodes use; `start` runs this")
@@ -79,6 +83,7 @@ def main(words):
         return report.print_runs(plan, options.folder, options.names)
     nodes = [node.Node(plan, member) for member in plan.local("server")]
     generators = [generator.Generator(plan, member) for member in plan.local("generator")]
+    gateways = [] if plan.direct else [Gateway(plan, member) for member in plan.local("generator")]
     if not nodes and not generators:
         raise Failure("this machine has none of the addresses in the plan, so it did nothing")
     plan.results.mkdir(parents=True, exist_ok=True)
@@ -87,6 +92,7 @@ def main(words):
             meter.start(plan)
             side_by_side(lambda one: one.start(options.set, options.memory_mib, options.cgroup), nodes)
             side_by_side(generator.Generator.wait_for_servers, generators)
+            side_by_side(Gateway.start, gateways)
         case "preload":
             side_by_side(lambda one: one.preload(flags), generators)
         case "rest":
@@ -94,12 +100,13 @@ def main(words):
         case "run":
             side_by_side(lambda one: one.run(options.name, options.start, flags), generators)
         case "stop":
+            side_by_side(lambda one: one.process.stop(options.kill), gateways)
             side_by_side(lambda one: one.stop(options.kill), nodes)
             meter.stop(plan)
             if options.wipe:
                 plan.wipe()
         case "meter":
-            meter.record(plan, nodes)
+            meter.record(plan, nodes, gateways)
 
 
 if __name__ == "__main__":

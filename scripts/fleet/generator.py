@@ -4,6 +4,7 @@ import os
 import subprocess
 import time
 
+from gateway import Gateway
 from node import LONGEST_START_SECONDS
 from plan import Failure
 
@@ -43,12 +44,13 @@ class Generator:
 
     def bench(self, stem, flags):
         plan, region = self.plan, self.member.region
-        endpoints = ",".join(f"{server.region}={server.endpoint}" for server in plan.all("server"))
+        nodes = ",".join(f"{server.region}={server.endpoint}" for server in plan.all("server"))
+        endpoints, token = (nodes, plan.token) if plan.direct else (Gateway(plan, self.member).endpoint, None)
         peers = sum(other.region == region for other in plan.all("generator"))
         command = [plan.quorate, "bench", "mail", "--endpoints", endpoints, "--seed", str(plan.seed), *plan.workload]
         command += ["--from", region, "--slice", f"{self.member.index}/{peers}", *flags]
-        command += ["--ca", plan.authority] if plan.token else []
-        environment = os.environ | ({"QUORATE_TOKEN": plan.token} if plan.token else {})
+        command += ["--ca", plan.authority] if token else []
+        environment = os.environ | ({"QUORATE_TOKEN": token} if token else {})
         log = plan.results / f"{stem}.txt"
         with open(log, "w") as output:
             failed = subprocess.run(command, env=environment, stdout=output, stderr=output).returncode

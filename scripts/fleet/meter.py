@@ -26,7 +26,7 @@ def stop(plan):
     Process(file_of(plan, "pid")).stop()
 
 
-def record(plan, nodes):
+def record(plan, nodes, gateways):
     """Runs until it is stopped."""
     output, lock = open(file_of(plan, "jsonl"), "a", buffering=1), threading.Lock()
 
@@ -42,6 +42,8 @@ def record(plan, nodes):
     for node in nodes:
         threading.Thread(target=each_second, args=("node", lambda node=node: usage(node)), daemon=True).start()
         threading.Thread(target=each_second, args=("state", lambda node=node: state(node)), daemon=True).start()
+    for gateway in gateways:
+        threading.Thread(target=each_second, args=("gateway", lambda one=gateway: usage(one)), daemon=True).start()
     each_second("server" if nodes else "generator", lambda name=file_of(plan, "jsonl").stem: machine(name))
 
 

@@ -34,20 +34,16 @@ class Node:
     def start(self, settings, memory_mib, cgroup):
         """Starts the node unless it is running, and waits until it is ready."""
         began, is_new = time.monotonic(), not self.folder.exists()
-        # Older versions, such as ccf67b4, create the cluster when a node starts with --create.
-        usage = subprocess.run([self.plan.server, "node", "--help"], check=True, capture_output=True, text=True)
-        creates_at_start = re.search(r"^ +--create\b", usage.stdout, re.MULTILINE)
         if not self.process.pid():
             self.write_config(settings, memory_mib)
             command = [self.plan.server, "node", "--config", self.config]
-            command += ["--create"] if is_new and creates_at_start else []
             command += [] if self.plan.token and "[tls]" in self.config.read_text() else ["--insecure"]
             if memory_mib:
                 members = self.limit_memory(memory_mib, cgroup)
                 command = ["sh", "-c", 'echo $$ >"$0" && exec "$@"', members, *command]
             began = time.monotonic()
             self.process.start(command, self.log)
-        if is_new and not creates_at_start and self.member == self.plan.all("server")[0]:
+        if is_new and self.member == self.plan.all("server")[0]:
             create = ["cluster", "create", "--config", self.config, "--wait", str(LONGEST_START_SECONDS)]
             subprocess.run([self.plan.server, *create], check=True)
         while self.plan.get(self.member, "/readyz") is None:

@@ -80,6 +80,7 @@ class Plan:
         self.members = [Member(**member) for member in saved["members"]]
         self.quorate, self.server, self.seed = saved["quorate"], saved["server"], saved["seed"]
         self.workload = saved["workload"]
+        self.direct, self.gateway_port = saved["direct"], saved["gateway_port"]
         # Several plans can keep their data side by side, so that two versions can take turns on the same machines.
         self.data = options.data / str(self.seed)
         token = self.folder / "root.token"
@@ -100,6 +101,8 @@ class Plan:
             "members": [asdict(member) for member in members],
             "quorate": quorate,
             "server": server,
+            "direct": options.direct,
+            "gateway_port": options.gateway_port,
             "seed": random.getrandbits(32),
             "workload": ["--users", str(options.users), "--mailboxes", options.mailboxes],
         }

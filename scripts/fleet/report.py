@@ -79,6 +79,7 @@ def print_phase(phase, start, readings, node_count):
         ("generators' lateness", latency(phase, "lateness").partition(" (")[0]),
         ("nodes", cpu("node") + ("" if metered == node_count else f"; ONLY {metered} OF {node_count} WERE METERED")),
         ("their whole machines", f"{cpu('server')}; at most {number(stolen)} cores stolen from one"),
+        ("gateways", cpu("gateway")),
         ("generators' machines", cpu("generator")),
         ("all nodes' disks", f"{disk('read_bytes', writes + reads)} bytes read for an operation, "
                              f"{disk('written_bytes', writes) if writes else 'none'} written for a write"),
