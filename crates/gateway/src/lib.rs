@@ -52,7 +52,7 @@ async fn serve(options: Options, stop: impl Future<Output = ()>) -> Result<()> {
     let (listener, address) = options.listen()?;
     let calls = Calls::new(Box::new(ListFile::open(&options.list_for(address))?), options.provisional_reads);
     spawn_local(quorate_worker::attention::keep_watch());
-    let gateway = Rc::new(Gateway::new(Rc::new(calls), Cluster::new(dialer, &options)));
+    let gateway = Rc::new(Gateway::new(calls.into(), Cluster::new(dialer, &options)));
     tracing::info!(%address, "serving");
     let stopped = async {
         stop.await;

@@ -21,14 +21,14 @@ use crate::metrics;
 use crate::pace::Pace;
 
 pub struct Gateway {
-    pub calls: Rc<Calls>,
+    pub calls: Arc<Calls>,
     pub cluster: Rc<Cluster>,
     pub pace: Pace,
     guard: Guard,
 }
 
 impl Gateway {
-    pub fn new(calls: Rc<Calls>, cluster: Rc<Cluster>) -> Gateway {
+    pub fn new(calls: Arc<Calls>, cluster: Rc<Cluster>) -> Gateway {
         Gateway { calls, cluster, pace: Pace::default(), guard: Guard::Open(Arc::default()) }
     }
 
@@ -58,6 +58,7 @@ impl Gateway {
 
 impl Backend for Gateway {
     const ROUTES_FOREIGN_CALLS: bool = true;
+    const FOLLOWS_ANSWERS: bool = true;
 
     fn guard(&self) -> &Guard {
         &self.guard
@@ -75,9 +76,10 @@ impl Backend for Gateway {
         quorate_api::failed_harmlessly(self.cluster.unavailable(false))
     }
 
-    async fn call(&self, Call { method, caller, request, deadline, .. }: Call) -> Result<Message, Status> {
+    async fn call(&self, call: Call<'_>) -> Result<Message, Status> {
+        let Call { method, caller, request, deadline, delivery, .. } = call;
         let (watch, began) = (Stopwatch::start(method.into()), Instant::now());
-        let answer = self.calls.call(&self.cluster, method, caller, request, deadline).await;
+        let answer = self.calls.call(&self.cluster, method, caller, delivery, request, deadline).await;
         self.pace.note_call(began.elapsed());
         watch.stop(answer)
     }

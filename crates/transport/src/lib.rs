@@ -36,7 +36,7 @@ pub use cert::{
 };
 pub use options::{Congestion, Copies, Options, Shape, TlsFiles, check_address, check_name};
 pub use resolver::connect_to;
-pub use socket::{Backlog, connect, read_age, read_backlog, read_path, read_silence};
+pub use socket::{Backlog, Parting, connect, read_age, read_backlog, read_parting, read_path, read_silence};
 pub use text::{clean_token, read_text};
 pub use tls::check_certificate;
 pub use uptime::{boot_clock, clock_name, deadline_by_boot_clock, make_up_for, stamp_by_boot_clock, uptime};

@@ -136,6 +136,27 @@ pub fn read_age(socket: &impl AsRawFd) -> Option<Duration> {
     tcp_info(socket).map(|info| Duration::from_millis(info.tcpi_last_data_sent.into()))
 }
 
+/// How the other side has ended a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Parting {
+    /// Its program had read all that was written to it.
+    HavingReadAll,
+    /// With a reset, or before the last bytes had reached it.
+    Abruptly,
+}
+
+/// How the other side has ended a connection that is still open on ours, if it has.
+pub fn read_parting(socket: &impl AsRawFd) -> Option<Parting> {
+    const TCP_CLOSE: u8 = 7;
+    const TCP_CLOSE_WAIT: u8 = 8;
+    let info = tcp_info(socket)?;
+    match info.tcpi_state {
+        TCP_CLOSE_WAIT if info.tcpi_unacked == 0 => Some(Parting::HavingReadAll),
+        TCP_CLOSE_WAIT | TCP_CLOSE => Some(Parting::Abruptly),
+        _ => None,
+    }
+}
+
 #[allow(unsafe_code, reason = "none of our libraries wraps TCP_INFO")]
 fn tcp_info(socket: &impl AsRawFd) -> Option<libc::tcp_info> {
     // SAFETY: it holds only integers.

@@ -16,8 +16,6 @@ use crate::wire::Stamps;
 pub struct Caller {
     /// The client library that has sent the call.
     pub library: Library,
-    /// If its protocol names no deadline: from when on it may give up at any moment, even as its answer leaves.
-    pub awaits_until: Option<Instant>,
     /// Those of the client's connection, if that ends at this node.
     arrivals: Option<Arrivals>,
     awake: Awake,
@@ -32,15 +30,7 @@ pub struct Caller {
 impl Caller {
     /// For a call that begins now.
     pub fn new(library: Library, arrivals: Option<Arrivals>) -> Caller {
-        Caller {
-            library,
-            awaits_until: None,
-            arrivals,
-            awake: Awake::from_now(),
-            time_limit: None,
-            errand: None,
-            stamps: None,
-        }
+        Caller { library, arrivals, awake: Awake::from_now(), time_limit: None, errand: None, stamps: None }
     }
 
     /// The same, for a call that is stopped at this time, however long its client would wait.

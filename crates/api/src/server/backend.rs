@@ -11,12 +11,13 @@ use quorate_protocol::Tenant;
 use quorate_worker::Admission;
 use tonic::Status;
 
+use super::Delivery;
 use crate::auth::{Guard, Pass};
 use crate::datastore::{Caller, Method};
 use crate::message::Message;
 
 /// A Datastore call that has arrived whole.
-pub struct Call {
+pub struct Call<'a> {
     /// Its method.
     pub method: Method,
     /// Who has sent it.
@@ -29,12 +30,16 @@ pub struct Call {
     pub priority: Priority,
     /// When its client stops waiting.
     pub deadline: Instant,
+    /// Over HTTP/1.1, if the backend [follows answers](Backend::FOLLOWS_ANSWERS).
+    pub delivery: Option<&'a Delivery>,
 }
 
 /// Answers the requests of all the connections that one thread serves.
 pub trait Backend: 'static {
     /// Whether a request of the API that the port cannot read goes to [`Backend::route`]. Otherwise it is refused.
     const ROUTES_FOREIGN_CALLS: bool = false;
+    /// Whether it needs to know if its answers are read.
+    const FOLLOWS_ANSWERS: bool = false;
 
     /// What shares the thread's time among connections, if anything does.
     fn admission(&self) -> Option<&Admission> {
@@ -71,7 +76,7 @@ pub trait Backend: 'static {
     fn out_of_time(&self) -> Status;
 
     /// Answers a Datastore call.
-    fn call(&self, call: Call) -> impl Future<Output = Result<Message, Status>>;
+    fn call(&self, call: Call<'_>) -> impl Future<Output = Result<Message, Status>>;
 
     /// Answers any other request.
     fn route(&self, request: Request<Body>) -> impl Future<Output = Result<Response<Body>, Status>>;

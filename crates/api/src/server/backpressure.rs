@@ -176,8 +176,9 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Backpressure<'_, S> {
         Pin::new(&mut self.socket).poll_flush(cx)
     }
 
+    /// Over HTTP/1.1 the socket's owner does that, once it has seen how the client has left.
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_shutdown(cx)
+        if self.frames.is_some() { Pin::new(&mut self.socket).poll_shutdown(cx) } else { self.poll_flush(cx) }
     }
 }
 

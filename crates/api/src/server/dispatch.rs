@@ -1,6 +1,6 @@
 //! Takes each request to whoever answers it: Datastore, the health check, or the other routes.
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 use std::pin::{Pin, pin};
 use std::rc::Rc;
 use std::sync::Arc;
@@ -26,7 +26,7 @@ use super::body::Source;
 use super::connections::{Charge, Connection};
 use super::credit::Credit;
 use super::time_limit::{Greeting, TimeLimit};
-use super::{Backend, Call, body, grpc, health, rest, translate};
+use super::{Backend, Call, Delivery, body, grpc, health, rest, translate};
 use crate::admin::VOUCH;
 use crate::auth::{Access, Guard, Pass};
 use crate::datastore::{Caller, Library, Method, failed_harmlessly, project_of};
@@ -36,8 +36,6 @@ const GRPC_SERVICES: [&str; 3] =
     ["/google.datastore.v1.Datastore/", "/google.datastore.admin.v1.DatastoreAdmin/", "/quorate.v1.Quorate/"];
 /// The longest that we work on a call, whatever its client would wait.
 pub const MAX_CALL_TIME: Duration = Duration::from_secs(60);
-/// The least that a client over HTTP is taken to wait for an answer (bug 1843).
-const SHORTEST_TIME_OUT: Duration = Duration::from_secs(3);
 /// No project has a longer name, so a header that claims one is not kept.
 const MAX_PROJECT_BYTES: usize = 256;
 /// So many of a connection's requests may be with the control thread, which has no admission control.
@@ -51,6 +49,7 @@ pub struct Dispatcher<B> {
     pub arrivals: Arrivals,
     pub is_encrypted: Cell<bool>,
     pub greeting: Greeting,
+    pub delivery: OnceCell<Delivery>,
     turns_for_routes: Semaphore,
 }
 
@@ -63,6 +62,7 @@ impl<B: Backend> Dispatcher<B> {
             arrivals,
             is_encrypted: Cell::new(false),
             greeting: Greeting::default(),
+            delivery: OnceCell::new(),
             turns_for_routes: Semaphore::new(ROUTES_AT_ONCE),
         }
     }
@@ -200,7 +200,7 @@ impl<B: Backend> Dispatcher<B> {
         let deadline =
             if method.writes() { self.deadline_of_write(deadline, waited).await? } else { deadline };
         let priority = if self.connection.is_light() { Priority::Normal } else { Priority::Bulk };
-        let code_for_doubt = caller.library.code_for_doubt();
+        let (code_for_doubt, delivery) = (caller.library.code_for_doubt(), self.delivery.get());
         let answer = tokio::select! {
             biased;
             // Its client may have cancelled it long ago.
@@ -208,7 +208,7 @@ impl<B: Backend> Dispatcher<B> {
                 code_for_doubt,
                 "this node was paused or busy, and cannot tell whether the call has been cancelled meanwhile. The write may have committed.",
             )),
-            answer = self.backend.call(Call { method, caller, request, pass, priority, deadline }) => answer,
+            answer = self.backend.call(Call { method, caller, request, pass, priority, deadline, delivery }) => answer,
         };
         self.note_outcome(answer.as_ref().map_or_else(Status::code, |_| Code::Ok));
         let Some(parsed) = parsed_gql else { return answer };
@@ -313,9 +313,7 @@ impl<B: Backend> Dispatcher<B> {
         self.credit.note_call(tenant);
         let library = Library::of(&head.headers);
         let deadline = Instant::now() + library.time_over_http(method).unwrap_or(MAX_CALL_TIME);
-        let mut caller = self.caller(method, library, limit);
-        caller.awaits_until =
-            Some(Instant::now() + SHORTEST_TIME_OUT.saturating_sub(waited.unwrap_or_default()));
+        let caller = self.caller(method, library, limit);
         let call = self.call(method, caller, request.into(), pass, deadline, waited);
         let mut reply = limit.bound(&*self.backend, call).await?;
         if is_json {

@@ -7,6 +7,7 @@ mod backpressure;
 mod body;
 mod connections;
 mod credit;
+mod delivery;
 mod dispatch;
 mod frames;
 mod gateways;
@@ -37,7 +38,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use quorate_protocol::Instant;
 use rustix::net::sockopt;
 use rustix::process::{Resource, getrlimit};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::spawn_local;
@@ -51,6 +52,7 @@ use arrivals::Watched;
 pub use backend::{Backend, Call};
 use backpressure::{Backpressure, Ration};
 use connections::{Connections, Registration};
+pub use delivery::Delivery;
 use dispatch::Dispatcher;
 pub use grpc::is_grpc;
 pub use listener::Listener;
@@ -167,10 +169,10 @@ async fn attend(
 }
 
 /// Tells TLS, HTTP/2, HTTP/1.1 and gateways apart by their first bytes, and serves all but the last.
-async fn greet(
+async fn greet<B: Backend>(
     mut socket: TcpStream,
     tls: Option<TlsAcceptor>,
-    dispatcher: &Dispatcher<impl Backend>,
+    dispatcher: &Dispatcher<B>,
 ) -> Option<(TcpStream, Preface)> {
     let opening = timeout(HANDSHAKE, peek_opening(&socket)).await.ok()?.ok()?;
     if opening == wire::OPENING {
@@ -179,6 +181,11 @@ async fn greet(
     }
     quorate_worker::wake_for(&socket);
     let opened = std::time::Instant::now() - dispatcher.arrivals.waited().unwrap_or_default();
+    // HTTP/2 opens with "PRI", and no HTTP/1.1 method that we serve begins as that does.
+    let is_http2 = opening == *b"PR";
+    if B::FOLLOWS_ANSWERS && !is_http2 {
+        _ = dispatcher.delivery.set(Delivery::over(&socket).ok()?);
+    }
     let socket = Watched { socket, arrivals: dispatcher.arrivals.clone() };
     match tls {
         Some(tls) if opening[0] == tls::OPENING => {
@@ -188,8 +195,7 @@ async fn greet(
                 Box::pin(converse(socket, is_http2, opened, dispatcher)).await;
             }
         }
-        // HTTP/2 opens with "PRI", and no HTTP/1.1 method that we serve begins as that does.
-        _ => Box::pin(converse(socket, opening == *b"PR", opened, dispatcher)).await,
+        _ => Box::pin(converse(socket, is_http2, opened, dispatcher)).await,
     }
     None
 }
@@ -212,7 +218,7 @@ async fn peek_opening(socket: &TcpStream) -> io::Result<[u8; 2]> {
 }
 
 async fn converse(
-    socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    mut socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     is_http2: bool,
     opened: std::time::Instant,
     dispatcher: &Dispatcher<impl Backend>,
@@ -222,6 +228,7 @@ async fn converse(
     } else {
         dispatcher.greeting.note(opened);
         let service = service_fn(|request| {
+            dispatcher.delivery.get().inspect(|it| it.note_next_request());
             dispatcher.over_http(request, dispatcher.arrivals.waited()).map(Ok::<_, Infallible>)
         });
         let ration = Ration::default();
@@ -229,7 +236,7 @@ async fn converse(
             .timer(TokioTimer::new())
             .header_read_timeout(SILENCE)
             .max_buf_size(2 * MAX_HEADER_BYTES)
-            .serve_connection(TokioIo::new(Backpressure::new(socket, &ration)), service);
+            .serve_connection(TokioIo::new(Backpressure::new(&mut socket, &ration)), service);
         let in_turns = poll_fn(|cx| {
             ration.begin(false);
             if dispatcher.connection.take_request_to_end(cx) {
@@ -239,7 +246,15 @@ async fn converse(
             dispatcher.arrivals.note_drained(ration.is_drained());
             polled
         });
-        in_turns.await.err().map(|error| error.to_string())
+        let broken = in_turns.await.err();
+        drop(conversation);
+        if broken.as_ref().is_none_or(hyper::Error::is_timeout) {
+            if let Some(delivery) = dispatcher.delivery.get() {
+                delivery.conclude(&mut socket).await;
+            }
+            _ = socket.shutdown().await;
+        }
+        broken.map(|error| error.to_string())
     };
     if let Some(error) = broken {
         tracing::debug!(error, "a client's connection broke");

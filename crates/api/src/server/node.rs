@@ -134,8 +134,8 @@ impl Backend for Services {
         failed_harmlessly(self.datastore.router().out_of_time())
     }
 
-    async fn call(&self, call: Call) -> Result<Message, Status> {
-        let Call { method, caller, request, pass, priority, deadline } = call;
+    async fn call(&self, call: Call<'_>) -> Result<Message, Status> {
+        let Call { method, caller, request, pass, priority, deadline, .. } = call;
         self.datastore.call(method, caller, request, pass.as_ref(), priority, deadline).await
     }
 

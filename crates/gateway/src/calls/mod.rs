@@ -2,13 +2,16 @@
 
 mod nodes;
 mod send;
+mod unread;
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
+use std::sync::Arc;
 use std::time::{Instant, SystemTime};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use quorate_api::relay::{self, Examined, Intent, Part};
-use quorate_api::{Caller, Message, Method, Naming, Order};
+use quorate_api::{Caller, Delivery, Message, Method, Naming, Order};
 use quorate_entity::{pb, tenant_of};
 use quorate_route::WRITE_LIFE;
 use quorate_transport::uptime;
@@ -17,53 +20,54 @@ use tonic::Status;
 
 pub use nodes::{Answered, Limit, Nodes};
 use send::Call;
+use unread::{AllUnread, Unread};
 
 /// How many groups of one commit are in progress at once. Each is a call of its own at its node.
 const PARTS_AT_ONCE: usize = 256;
 
 /// The state that all of a gateway's calls share.
 pub struct Calls {
-    coordinator: RefCell<Coordinator>,
-    echoes: RefCell<Echoes>,
-    /// How many commits without an id are in progress.
-    unanswered: Cell<usize>,
+    coordinator: Mutex<Coordinator>,
+    /// It is locked before the coordinator.
+    echoes: Mutex<Echoes>,
+    unread: Mutex<AllUnread>,
     reads_provisionally: bool,
 }
 
 impl Calls {
     /// For a process that has just taken over this list.
     pub fn new(list: Box<dyn CommitList + Send>, reads_provisionally: bool) -> Calls {
-        let echoes = RefCell::new(Echoes::inherit(&*list, uptime()));
-        let coordinator = RefCell::new(Coordinator::new(list));
+        let echoes = Mutex::new(Echoes::inherit(&*list, uptime()));
+        let coordinator = Mutex::new(Coordinator::new(list));
         #[cfg(feature = "sabotage")]
-        coordinator.borrow_mut().switch_off(std::env::var("QUORATE_SABOTAGE").ok().and_then(|name| {
+        coordinator.lock().switch_off(std::env::var("QUORATE_SABOTAGE").ok().and_then(|name| {
             tracing::warn!("the safety rule {name} is switched off, so this cluster gives wrong answers");
             quorate_txn::Rule::ALL.into_iter().find(|rule| format!("{rule:?}") == name)
         }));
-        Calls { coordinator, echoes, unanswered: Cell::new(0), reads_provisionally }
+        Calls { coordinator, echoes, unread: Mutex::default(), reads_provisionally }
     }
 
     /// Call it several times a second. It ends old transactions, and notices pauses of the process.
     pub fn tick(&self) {
-        let mut coordinator = self.coordinator.borrow_mut();
-        coordinator.expire(uptime());
+        self.coordinator.lock().expire(uptime());
         // A commit that depends on this write makes it again, and fails if that does.
-        _ = self.echoes.borrow_mut().tick(coordinator.list(), uptime());
+        _ = self.echoes.lock().tick(self.coordinator.lock().list(), uptime());
     }
 
     /// Call it when the last answer has left a gateway that is stopping.
     pub fn note_orderly_stop(&self) {
-        if self.unanswered.get() == 0 {
-            _ = self.echoes.borrow_mut().stop_in_order(self.coordinator.borrow_mut().list(), uptime());
+        if self.unread.lock().is_empty() {
+            _ = self.echoes.lock().stop_in_order(self.coordinator.lock().list(), uptime());
         }
     }
 
     /// Answers a client's call. It may be dropped at any time.
     pub async fn call(
-        &self,
+        self: &Arc<Self>,
         nodes: &impl Nodes,
         method: Method,
         caller: Caller,
+        delivery: Option<&Delivery>,
         request: Bytes,
         deadline: Instant,
     ) -> Result<Message, Status> {
@@ -77,11 +81,11 @@ impl Calls {
         if let Some((read_only, read_time)) = begins {
             let terms = Terms { read_time, ..self.draw_terms(nodes, read_only, end).await? };
             let begun = *handle.insert(Handle::new(database, terms));
-            self.coordinator.borrow_mut().begin(begun, tenant_of(database[0].as_bytes()), uptime());
+            self.coordinator.lock().begin(begun, tenant_of(database[0].as_bytes()), uptime());
             order.naming = Some(Naming { terms, places: Vec::new() });
         }
         let begun = begins.and(handle).map(|handle| handle.to_bytes(database));
-        let call = Call { coordinator: &self.coordinator, nodes, caller, database, deadline, end };
+        let call = Call { coordinator: &self.coordinator, nodes, caller, delivery, database, deadline, end };
         // A client that can ask again hears within five seconds.
         let soon = call.within(WRITE_LIFE);
         let (handle, ask, patience) = match (handle, intent) {
@@ -115,7 +119,7 @@ impl Calls {
     async fn draw_terms(&self, nodes: &impl Nodes, read_only: bool, end: Instant) -> Result<Terms, Status> {
         let begun = nodes.running_time(end.min(Instant::now() + WRITE_LIFE)).await?;
         Ok(Terms {
-            issuer: self.coordinator.borrow().issuer(),
+            issuer: self.coordinator.lock().issuer(),
             begun,
             read_only,
             read_time: None,
@@ -125,7 +129,7 @@ impl Calls {
 
     /// Commits mutations to which the client gave no id, under the one of this `handle`.
     async fn write(
-        &self,
+        self: &Arc<Self>,
         call: &Call<'_, impl Nodes>,
         handle: Handle,
         content: [u8; 16],
@@ -134,13 +138,16 @@ impl Calls {
         let (library, is_one_of_several, replies) =
             (call.caller.library, parts.len() > 1, RefCell::new(Vec::new()));
         let resends = library.resends_when_late();
-        let admitted =
-            self.echoes.borrow_mut().admit(self.coordinator.borrow_mut().list(), content, resends, uptime());
+        if resends && !Unread::await_verdicts(self, content, call.end).await {
+            return Err(relay::may_be_an_echo(library));
+        }
+        let admitted = self.echoes.lock().admit(self.coordinator.lock().list(), content, resends, uptime());
         if !admitted.map_err(relay::unlisted)? {
             return Err(relay::may_be_an_echo(library));
         }
-        self.unanswered.update(|count| count + 1);
-        let mut unanswered = Unanswered { calls: self, echo: resends.then_some(content) };
+        let (hang_up, deadline) = (call.delivery.map(Delivery::hang_up), call.deadline);
+        let has_left = move || hang_up.as_ref().map_or_else(|| Instant::now() >= deadline, |it| it());
+        let unread = Unread::begin(self, content, resends, has_left);
         let commit = async |Part { group, request, places }| {
             let naming = Some(Naming { terms: *handle, places });
             let mut order = Order { naming, ..Order::plain(Method::Commit, library, request) };
@@ -155,32 +162,14 @@ impl Calls {
             replies.borrow_mut().extend(order.naming.map(|naming| (naming.places, reply)));
             Ok(())
         };
-        let awaited_until = call.caller.awaits_until.unwrap_or(call.deadline);
         let result = relay::commit_parts(library, parts, || PARTS_AT_ONCE, async || Ok(()), commit).await;
         let may_have_written = result.as_ref().err().is_none_or(|why| why.code() == library.code_for_doubt());
-        unanswered
-            .echo
-            .take_if(|_| Instant::now() < if may_have_written { awaited_until } else { call.deadline });
-        result.and_then(|()| relay::join(library, &replies.borrow()))
-    }
-}
-
-/// A commit without an id that is in progress. If it is dropped with an `echo`, its client will send that again.
-struct Unanswered<'a> {
-    calls: &'a Calls,
-    echo: Option<[u8; 16]>,
-}
-
-impl Drop for Unanswered<'_> {
-    fn drop(&mut self) {
-        self.calls.unanswered.update(|count| count - 1);
-        if let Some(content) = self.echo
-            && let Err(why) = Echoes::expect(self.calls.coordinator.borrow_mut().list(), content, uptime())
-        {
-            tracing::error!(
-                "a commit that its client has given up could not be listed, and may be sent twice: {why}"
-            );
+        match call.delivery {
+            Some(delivery) if resends && may_have_written => delivery.when_read(|| unread.forget()),
+            None if Instant::now() >= deadline => drop(unread),
+            _ => unread.forget(),
         }
+        result.and_then(|()| relay::join(library, &replies.borrow()))
     }
 }
 

@@ -1,11 +1,11 @@
 //! Sends the steps that the coordinator asks for, and tells it what has come of them.
 
-use std::cell::RefCell;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use prost::Message;
-use quorate_api::{Caller, Method, Order, failed_harmlessly, wire};
+use quorate_api::{Caller, Delivery, Method, Order, failed_harmlessly, wire};
 use quorate_entity::{pb, tenant_of};
 use quorate_route::Error;
 use quorate_transport::uptime;
@@ -27,9 +27,10 @@ static UPLOADS: [Semaphore; 64] = [const { Semaphore::const_new(UPLOAD_BYTES) };
 
 /// One call of a client, and what sending its steps needs.
 pub struct Call<'a, N> {
-    pub coordinator: &'a RefCell<Coordinator>,
+    pub coordinator: &'a Mutex<Coordinator>,
     pub nodes: &'a N,
     pub caller: Caller,
+    pub delivery: Option<&'a Delivery>,
     /// The project and the database.
     pub database: [&'a str; 2],
     /// When the client stops waiting.
@@ -55,7 +56,7 @@ impl<N: Nodes> Call<'_, N> {
         let mut end = self.within(patience);
         let (mut exchange, mut fate, mut last) =
             (Exchange::new(handle, ask, uptime()), Fate::Nothing, Ok(Bytes::new()));
-        let mut next = self.coordinator.borrow_mut().start(&mut exchange, uptime());
+        let mut next = self.coordinator.lock().start(&mut exchange, uptime());
         loop {
             exchange.take_unwanted().into_iter().for_each(|home| self.release(handle, home));
             let (pause, to);
@@ -74,7 +75,7 @@ impl<N: Nodes> Call<'_, N> {
             if heard.fate == Fate::Deferred {
                 end = self.within(patience);
             }
-            (fate, next) = (heard.fate, self.coordinator.borrow_mut().hear(&mut exchange, heard, uptime()));
+            (fate, next) = (heard.fate, self.coordinator.lock().hear(&mut exchange, heard, uptime()));
         }
     }
 

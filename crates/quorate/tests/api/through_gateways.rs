@@ -7,7 +7,7 @@ use futures_util::future::join_all;
 use prost::Message;
 use quorate_entity::pb;
 use quorate_lab::{Fault, NodeInfo};
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 use tonic::Code;
@@ -170,47 +170,60 @@ async fn a_librarys_copy_of_a_commit_is_not_applied_after_a_crash_or_a_hang_up()
     assert!(refusal.code() == Code::Unknown && refusal.message().contains("same mutations"), "{refusal}");
 }
 
-/// Bug 1843.
-#[tokio::test(flavor = "multi_thread")]
-async fn javas_copy_is_not_applied_after_an_answer_that_may_have_come_too_late() {
-    let (running, gateways) = start().await;
-    let (gateway, body) = (&gateways[0], without_id(vec![add("unread", 1)]).encode_to_vec());
-    Client::plain(gateway).commit(None, &[add("unread", 1)]).await.unwrap();
-    for node in &running.nodes[2..] {
-        running.demo.inject(Fault::Pause { node: node.name.clone() }).await.unwrap();
-    }
-    let resume = async {
-        sleep(Duration::from_millis(3500)).await;
-        for node in &running.nodes[2..] {
-            running.demo.inject(Fault::Resume { node: node.name.clone() }).await.unwrap();
-        }
-    };
-    let (first, ()) = tokio::join!(post(gateway, "commit", JAVA, &body), resume);
-    // On a starved machine the nodes may know that they are alone before the commit arrives. It then does nothing.
-    if !first.is_err_and(|why| says_nothing_happened(&why)) {
-        let refusal = post(gateway, "commit", JAVA, &body).await.unwrap_err();
-        assert!(refusal.code() == Code::Unknown && refusal.message().contains("same mutations"), "{refusal}");
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue 1843:")]
-async fn known_issue_1843_javas_copy_is_not_applied_if_it_has_hung_up_on_the_answer() {
-    let (_running, gateways) = start().await;
-    let (gateway, body) = (&gateways[0], without_id(vec![add("unread", 1)]).encode_to_vec());
+/// Sends Java's increment of this entity, and returns once the answer has arrived, unread.
+async fn add_as_java(socket: &mut TcpStream, name: &str, connection: &str) {
+    let body = without_id(vec![add(name, 1)]).encode_to_vec();
     let head = format!(
         "POST /v1/projects/demo:commit HTTP/1.1\r\nHost: localhost\r\nX-Goog-Api-Client: {JAVA}\r\n\
-         Content-Type: application/x-protobuf\r\nContent-Length: {}\r\n\r\n",
+         Connection: {connection}\r\nContent-Type: application/x-protobuf\r\nContent-Length: {}\r\n\r\n",
         body.len()
     );
-    let mut socket = TcpStream::connect(&gateway.endpoint).await.unwrap();
     socket.write_all(&[head.as_bytes(), &body].concat()).await.unwrap();
     socket.peek(&mut [0]).await.unwrap();
-    drop(socket);
+}
+
+/// Bug 1843.
+#[tokio::test(flavor = "multi_thread")]
+async fn javas_equal_commit_applies_if_and_only_if_the_last_answer_was_read() {
+    let (_running, gateways) = start().await;
+    let gateway = &gateways[0];
+    Client::plain(gateway).commit(None, &[add("first", 1)]).await.unwrap();
+    let count_after = async |(connection, reads): (&str, &[bool])| {
+        let name = &format!("{connection} {reads:?}");
+        let mut socket = TcpStream::connect(&gateway.endpoint).await.unwrap();
+        for &is_read in reads {
+            add_as_java(&mut socket, name, connection).await;
+            assert!(!is_read || socket.read(&mut [0; 4096]).await.unwrap() > 0);
+        }
+        // A connection in a pool stays open.
+        let _open = (connection == "pooled").then_some(socket);
+        let again = post(gateway, "commit", JAVA, &without_id(vec![add(name, 1)]).encode_to_vec()).await;
+        (code(again), Client::plain(gateway).get(None, name).await.unwrap())
+    };
+    let hung_up: [(_, &[_]); 3] =
+        [("keep-alive", &[false]), ("close", &[false]), ("keep-alive", &[true, false])];
+    assert_eq!(join_all(hung_up.map(&count_after)).await, [1, 1, 2].map(|count| (Code::Unknown, count)));
+    let read: [(_, &[_]); 4] =
+        [("keep-alive", &[true]), ("close", &[true]), ("pooled", &[true]), ("keep-alive", &[true, true])];
+    assert_eq!(join_all(read.map(&count_after)).await, [2, 2, 2, 3].map(|count| (Code::Ok, count)));
+}
+
+/// Bug 1843. The gateway comes to the copy's connection before the one that was reset.
+#[tokio::test(flavor = "multi_thread")]
+async fn javas_copy_cannot_overtake_its_hang_up() {
+    let (running, gateways) = start().await;
+    let (gateway, node) = (&gateways[0], || gateways[0].name.clone());
+    Client::plain(gateway).commit(None, &[add("first", 1)]).await.unwrap();
+    let connect = async || TcpStream::connect(&gateway.endpoint).await.unwrap();
+    let (mut first, mut second) = (connect().await, connect().await);
+    add_as_java(&mut first, "unread", "keep-alive").await;
+    running.demo.inject(Fault::Pause { node: node() }).await.unwrap();
+    second.set_nodelay(true).unwrap();
+    second.write_all(b"\r\n").await.unwrap();
+    drop(first);
+    let resume = running.demo.inject(Fault::Resume { node: node() });
+    tokio::join!(add_as_java(&mut second, "unread", "keep-alive"), resume).1.unwrap();
     assert_eq!(Client::plain(gateway).get(None, "unread").await.unwrap(), 1);
-    _ = post(gateway, "commit", JAVA, &body).await;
-    let count = Client::plain(gateway).get(None, "unread").await.unwrap();
-    assert_eq!(count, 1, "known issue 1843: the copy has applied too");
 }
 
 /// Bug 305. Java's client runs a transaction again if its `Rollback` succeeds, or keeps getting `UNAVAILABLE`.
