@@ -17,12 +17,14 @@ pub struct Held {
     /// The referral to its group, which the first read has sent to the transaction's fence.
     pub referral: Option<Referral>,
     pub snapshot: Option<SnapshotId>,
-    /// Held by the read that takes the snapshot, so that reads made at the same time see one state.
+    /// Held by the read that takes the snapshot, so that reads made at the same time see one state, and by each read beyond that.
     pub first_read: Rc<Mutex<()>>,
+    /// What replicas keep for its reads since it spans groups.
+    pub kept: Option<Box<crate::datastore::Kept>>,
 }
 
 // The test `the_tables_of_eight_workers_take_96_mib` counts on these sizes.
-const _: () = assert!(size_of::<Held>() <= 40 && 16 + size_of::<Mutex<()>>() <= 56);
+const _: () = assert!(size_of::<Held>() <= 48 && 16 + size_of::<Mutex<()>>() <= 56);
 
 /// A referral on its way, and then what the fence has made of it.
 pub type Referral = AbortOnDropHandle<Result<Outcome, Error>>;

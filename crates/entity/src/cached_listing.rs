@@ -115,7 +115,8 @@ impl CachedListing {
     }
 
     fn patch_once<R: Rows>(&self, rows: &R, slot: Slot, read: &Read) -> Option<Reply> {
-        let head = Head { version: HeadSummary::load(rows).ok()?.version, ..Head::unwritten() };
+        let head =
+            Head { version: HeadSummary::version_in(&rows.get(layout::HEAD).ok()??)?, ..Head::unwritten() };
         let mut candidates = MemoryRows([(layout::HEAD.to_vec(), head.encode())].into());
         for row in Listing::rows_in(&self.body) {
             let key = layout::entity_row(&Stored::parse(row?).ok()?.key().ok()?);

@@ -5,11 +5,13 @@ use quorate_protocol::Slot;
 use serde::{Deserialize, Serialize};
 
 use crate::index::GroupIndex;
-use crate::write::{DedupTable, RecentChanges};
+use crate::write::{DedupTable, RecentChanges, Unfinished};
 use crate::{Corrupt, Rows, codec, layout};
 
 /// The format of the head. It also stands for the layout of all the group's other rows.
 const FORMAT: u8 = 3;
+/// The format of a head that is followed by its [`Unfinished`].
+const UNFINISHED: u8 = 4;
 const WHAT: &str = "a group's head";
 
 /// The version of a group that nobody has written.
@@ -30,6 +32,9 @@ pub struct Head {
     pub dedup: DedupTable,
     /// Which entities have changed lately.
     pub recent: RecentChanges,
+    /// What is left of transactions over several groups, if anything is.
+    #[serde(skip)]
+    pub unfinished: Option<Box<Unfinished>>,
 }
 
 /// The first fields of a [`Head`], which are all that a read needs.
@@ -39,6 +44,14 @@ pub struct HeadSummary {
     pub indexes: Vec<GroupIndex>,
     /// As in [`Head::version`].
     pub version: u64,
+    /// Whether there is a [`Head::unfinished`].
+    #[serde(skip)]
+    pub is_unfinished: bool,
+}
+
+/// Whether the group with this value in its head's row has an intent or a record.
+pub fn is_unfinished(head: &[u8]) -> bool {
+    head.first() == Some(&UNFINISHED)
 }
 
 impl Head {
@@ -51,6 +64,7 @@ impl Head {
             written: Slot(0),
             dedup: DedupTable::default(),
             recent: RecentChanges::default(),
+            unfinished: None,
         }
     }
 
@@ -62,32 +76,43 @@ impl Head {
 
     /// Decodes and checks the value of the head's row.
     pub fn decode(row: &[u8]) -> Result<Head, Corrupt> {
-        let head: Head = codec::decode(FORMAT, row, WHAT)?;
+        let whole = |(head, unfinished)| Head { unfinished: Some(unfinished), ..head };
+        let head = match is_unfinished(row) {
+            true => codec::decode(UNFINISHED, row, WHAT).map(whole)?,
+            false => codec::decode(FORMAT, row, WHAT)?,
+        };
         if head.dedup.is_plausible() && head.recent.is_plausible() { Ok(head) } else { Err(Corrupt(WHAT)) }
     }
 
     /// The value of the head's row.
     pub fn encode(&self) -> Bytes {
-        codec::encode(FORMAT, self)
+        match &self.unfinished {
+            Some(unfinished) => codec::encode(UNFINISHED, &(self, unfinished)),
+            None => codec::encode(FORMAT, self),
+        }
     }
 }
 
 impl HeadSummary {
-    /// The version in the value of a head's row, unless that cannot be decoded.
+    /// The version in the value of a head's row, unless that cannot be decoded, or a read may have to wait for an intent.
     pub fn version_in(row: &[u8]) -> Option<u64> {
-        HeadSummary::decode(row).ok().map(|head| head.version)
+        HeadSummary::decode(row).ok().filter(|head| !head.is_unfinished).map(|head| head.version)
     }
 
     /// Decodes the start of the value of a head's row.
     pub fn decode(row: &[u8]) -> Result<HeadSummary, Corrupt> {
-        codec::decode(FORMAT, row, WHAT)
+        let is_unfinished = is_unfinished(row);
+        Ok(HeadSummary {
+            is_unfinished,
+            ..codec::decode(if is_unfinished { UNFINISHED } else { FORMAT }, row, WHAT)?
+        })
     }
 
     /// Reads the start of the group's head, and leaves the rest undecoded.
     pub fn load<R: Rows>(rows: &R) -> Result<HeadSummary, R::Error> {
         match rows.get(layout::HEAD)? {
             Some(row) => Ok(HeadSummary::decode(&row)?),
-            None => Ok(HeadSummary { indexes: Vec::new(), version: UNWRITTEN }),
+            None => Ok(HeadSummary { indexes: Vec::new(), version: UNWRITTEN, is_unfinished: false }),
         }
     }
 }

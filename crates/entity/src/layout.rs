@@ -2,22 +2,30 @@
 //!
 //! | key | value |
 //! |---|---|
+//! | `c` id | a primary's [record](crate::Record) of a transaction over several groups |
 //! | `d` \[place\] | a [page of the record of deletions](crate::write::DeletionPage) |
 //! | `e` kind path | the entity, as an encoded `EntityResult` |
 //! | `h` | the [head](crate::head::Head) |
 //! | `i` number \[ancestor\] values path | an [index row](crate::index::Row), local to a replica |
 //! | `i` number 0 path | the one index row of an [outsized](crate::index::Profile::has_outsized) entity |
+//! | `l` number | what the group's [intent](crate::Intent) makes of one entity |
 //! | `o` stamp id | an outcome that has no room in the head |
 //! | `r` number | a page of the [record of recent changes](crate::write::RecentChanges) |
 //! | `u` \[number\] | what the store keeps to undo the slots that are not confirmed, local to a replica |
 //!
 //! Entities are grouped by kind, so that listing messages never steps over their bodies.
 
+use quorate_protocol::TxnId;
+
 use crate::Corrupt;
 use crate::message::Key;
 use crate::ordered::{self, END, KEY};
 use crate::short_bytes::ShortBytes;
 
+/// The first byte of the key of a primary's record.
+pub const RECORD: u8 = b'c';
+/// The first byte of the key of an intent's row.
+pub const INTENT: u8 = b'l';
 /// The key of the newest page of deletions, and the beginning of the keys of the others.
 pub const DELETIONS: &[u8] = b"d";
 /// The first byte of the key of an entity's row.
@@ -138,6 +146,16 @@ pub fn outcome_row(begun: u64, id: &[u8]) -> ShortBytes {
 pub fn outcome_stamp(row: &[u8]) -> Result<u64, Corrupt> {
     let stamp = row.get(1..).and_then(<[u8]>::first_chunk).ok_or(Corrupt("the key of an outcome"))?;
     Ok(u64::from_be_bytes(*stamp))
+}
+
+/// The key of the record of a transaction over several groups.
+pub fn record_row(txn: TxnId) -> Vec<u8> {
+    [&[RECORD][..], &txn.0].concat()
+}
+
+/// The key of one of an intent's rows.
+pub fn intent_row(number: u32) -> Vec<u8> {
+    [&[INTENT][..], &number.to_be_bytes()].concat()
 }
 
 /// The key of a page of recent changes.

@@ -38,12 +38,14 @@
 //! | Which rows a group has | `layout.rs`, `head.rs` and `stored.rs` |
 //! | How a request is checked without being decoded | `message/mod.rs`, `key.rs` and `value.rs` |
 //! | How a transaction is decided | `write/apply.rs`, and then `read_set.rs` for conflicts |
+//! | What a transaction over several groups does in each | `write/intent.rs`, `write/apply/phases.rs` and `check.rs` |
 //! | How a query is answered | `query/mod.rs`, and then `index/mod.rs` |
 //! | What bounds the work of a write, and of a read | `write/budget.rs` and `meter.rs` |
 
 #![warn(missing_docs)]
 
 mod cached_listing;
+mod check;
 mod codec;
 mod error;
 mod head;
@@ -71,10 +73,11 @@ mod value;
 mod write;
 
 pub use cached_listing::CachedListing;
+pub use check::{Basis, Check, Heed};
 pub use codec::{checksum, strong_hash};
 pub use error::{Corrupt, Invalid, ParseError};
 pub use googleapis_tonic_google_datastore_v1::google::datastore::v1 as pb;
-pub use head::{replicated_part, without_indexes};
+pub use head::{is_unfinished, replicated_part, without_indexes};
 pub use index::{
     Catalog, Index, IndexMessage, IndexRequest, IndexedProperty, ProjectIndex, ProjectIndexes, carry_indexes,
     drop_indexes, make_room, upkeep, wrong_indexes,
@@ -94,6 +97,6 @@ pub use stored::{keys_of, root_of};
 pub use validate::validate_row;
 pub use value::timestamp;
 pub use write::{
-    Applied, Commit, Committed, Fingerprint, Mutation, Outcome, Overlay, Window, apply, is_sealed,
-    later_format, proposed_entities, seal, unseal,
+    Applied, Commit, Committed, Fingerprint, Holder, Intent, Mutation, Outcome, Overlay, Record, Window,
+    apply, is_sealed, later_format, proposed_entities, seal, unseal,
 };

@@ -20,7 +20,7 @@ use crate::query::{
     Aggregation, Continuation, CursorNote, Explain, Extent, Habits, Listing, Overlap, Query, Searcher, Sequel,
 };
 use crate::scan::ScanGroupsRequest;
-use crate::{Index, IndexRequest, Invalid, ReadSet, Rows, Scope, codec, layout, pb};
+use crate::{Check, Heed, Index, IndexRequest, Invalid, ReadSet, Rows, Scope, codec, layout, pb};
 
 const MAX_KEYS: usize = 1000;
 
@@ -60,6 +60,7 @@ enum Request {
     Listing(Box<Listing>),
     Aggregation(Box<Aggregation>),
     Scan(Box<ScanGroupsRequest>),
+    Check(Box<Check>),
 }
 
 impl Read {
@@ -145,7 +146,7 @@ impl Read {
         match Arc::get_mut(&mut self.request).expect("nobody shares a new read") {
             Request::Listing(listing) => listing.explain = Some(explain),
             Request::Aggregation(aggregation) => aggregation.over.explain = Some(explain),
-            Request::Lookup(..) | Request::Scan(_) => {}
+            Request::Lookup(..) | Request::Scan(_) | Request::Check(_) => {}
         }
         self.checksum ^= codec::checksum(&self.request);
         self
@@ -157,6 +158,16 @@ impl Read {
         Ok(Read::of(scope, GroupId::default(), Request::Scan(Box::new(request))).1)
     }
 
+    /// The read that makes a check for this project.
+    pub fn check(tenant: Tenant, group: GroupId, check: Check) -> Read {
+        Read::of_tenant(tenant, group, Request::Check(Box::new(check))).1
+    }
+
+    /// What it does about an intent, if it is current.
+    pub fn heed(&self) -> Heed {
+        if let Request::Check(check) = &*self.request { check.heed } else { Heed::Wait }
+    }
+
     /// Whether these rows of its group, even if they are stale or wrong, show that the answer is empty in every state.
     pub fn rules_out<R: Rows>(&self, rows: &R) -> Result<bool, R::Error> {
         let Request::Scan(scan) = &*self.request else { return Ok(false) };
@@ -164,14 +175,17 @@ impl Read {
     }
 
     fn of(scope: Scope, group: GroupId, request: Request) -> (GroupId, Read) {
-        let (tenant, room) = (scope.tenant(), Reply::MAX_BYTES);
+        Read::of_tenant(scope.tenant(), group, request)
+    }
+
+    fn of_tenant(tenant: Tenant, group: GroupId, request: Request) -> (GroupId, Read) {
         let options = Options {
             group,
             tenant,
             may_lag: false,
             observing: false,
             is_provisional: false,
-            room,
+            room: Reply::MAX_BYTES,
             in_parts: false,
             sequel: Sequel::Unchecked,
         };
@@ -281,6 +295,7 @@ impl Read {
                 Footprint::of(keys.iter().map(|sought| layout::footprint(sought.row)))
             }
             Request::Scan(_) => Footprint::Everything,
+            Request::Check(check) => check.reads.clone(),
             Request::Listing(listing) => of_query(&listing.query),
             Request::Aggregation(aggregation) => of_query(&aggregation.over.query),
         }
@@ -300,7 +315,7 @@ impl Read {
     pub(crate) fn cacheable_query(&self) -> Option<(&Query, bool)> {
         match &*self.request {
             _ if self.options.observing || self.continuation().is_some() => None,
-            Request::Lookup(..) | Request::Scan(_) => None,
+            Request::Lookup(..) | Request::Scan(_) | Request::Check(_) => None,
             Request::Listing(listing) => listing.explain.is_none().then_some((&listing.query, true)),
             Request::Aggregation(it) => it.over.explain.is_none().then_some((&it.over.query, false)),
         }
@@ -313,6 +328,7 @@ impl Read {
                 keys.iter().map(|key| key.size()).sum::<usize>() + mask.as_ref().map_or(0, Mask::size)
             }
             Request::Scan(scan) => scan.encoded_len(),
+            Request::Check(check) => postcard::experimental::serialized_size(check).unwrap_or(0),
             Request::Listing(listing) => listing.size(),
             Request::Aggregation(aggregation) => aggregation.size(),
         }
@@ -369,6 +385,8 @@ pub struct Reply {
     pub slot: Slot,
     /// The group's version in that state.
     pub version: u64,
+    /// The group may have an [`Intent`](crate::Intent) in that state, for which a current read may have to wait.
+    pub is_unfinished: bool,
     /// The work that the read took, as its [`Meter`] counted it.
     pub work: u64,
     /// What would have shortened the scan, if it was long.
@@ -391,7 +409,10 @@ impl Reply {
 
     fn checksum(&self) -> u64 {
         let verdicts = (self.needs_room, self.is_other_state, self.is_past_unclear_end, &self.overlap);
-        xxh3_64_with_seed(&self.body, codec::checksum(&(verdicts, self.unfinished, self.slot, self.version)))
+        xxh3_64_with_seed(
+            &self.body,
+            codec::checksum(&(verdicts, self.unfinished, self.slot, self.version, self.is_unfinished)),
+        )
     }
 
     /// Fails if the reply to a query has no body, because no answer would surely be right.
@@ -489,6 +510,10 @@ pub(crate) fn answer<R: Rows>(
 ) -> Result<Reply, R::Error> {
     let unread = || if read.options.is_provisional { ReadSet::default() } else { ReadSet::at(applied) };
     let mut observed = read.options.observing.then(unread);
+    let plain = |body: Vec<u8>| {
+        let HeadSummary { version, is_unfinished, .. } = HeadSummary::load(rows)?;
+        Ok::<_, R::Error>(Reply { body: body.into(), version, is_unfinished, ..Reply::default() })
+    };
     let reply = match &*read.request {
         Request::Lookup(keys, mask) => {
             match lookup(
@@ -499,16 +524,12 @@ pub(crate) fn answer<R: Rows>(
                 meter,
                 observed.as_mut(),
             )? {
-                Ok(body) => {
-                    Reply { body: body.into(), version: HeadSummary::load(rows)?.version, ..Reply::default() }
-                }
+                Ok(body) => plain(body)?,
                 Err(needed) => Reply { needs_room: Some(needed), ..Reply::default() },
             }
         }
-        Request::Scan(scan) => {
-            let body = scan.answer(rows, read.options.group, read.options.room, meter)?;
-            Reply { body: body.into(), ..Reply::default() }
-        }
+        Request::Scan(scan) => plain(scan.answer(rows, read.options.group, read.options.room, meter)?)?,
+        Request::Check(check) => check.answer(rows, meter)?,
         Request::Listing(listing) => {
             search(rows, applied, meter, &mut observed, listing, false, |searcher, version| {
                 listing.answer(searcher, version, &read.options.sequel)
@@ -545,5 +566,5 @@ fn search<R: Rows>(
     {
         observed.add_query(&mut searcher, listing.query.read_up_to(stopped), applied)?;
     }
-    Ok(Reply { wish: searcher.wish, version: head.version, ..reply })
+    Ok(Reply { wish: searcher.wish, version: head.version, is_unfinished: head.is_unfinished, ..reply })
 }

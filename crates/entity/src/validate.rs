@@ -24,6 +24,11 @@ pub fn validate_row(key: &[u8], value: &[u8]) -> Result<(), Corrupt> {
         }
         _ if key.starts_with(layout::DELETIONS) => crate::write::DeletionPage::decode(value).map(drop),
         [layout::RECENT, ..] => crate::write::decode_page(value).map(drop),
+        [layout::RECORD, ..] => crate::Record::decode(value).map(drop),
+        [layout::INTENT, ..] => {
+            let (row, entity) = crate::write::decode_revision(value)?;
+            layout::split_entity_row(row).and_then(|_| entity.map_or(Ok(()), validate_entity_row))
+        }
         // Only the store reads these, and it checks them then.
         _ if key.starts_with(layout::UNDO) => Ok(()),
         _ => Err(Corrupt("the key of a row")),

@@ -36,6 +36,8 @@ pub enum WorkerRequest {
     Gather(GatherRequest),
     /// Lets the session of such a query go. It gets no answer.
     DropSession(u64),
+    /// Has the answer to a transaction's query stayed the same, by the guard with this number?
+    CheckGuard(u64, quorate_entity::Heed),
 }
 
 /// What one node's control plane asks another's.
@@ -102,6 +104,7 @@ impl WorkerRequest {
             WorkerRequest::Gather(request) => request.query.size(),
             WorkerRequest::DropSession(_)
             | WorkerRequest::DropSnapshot(_)
+            | WorkerRequest::CheckGuard(..)
             | WorkerRequest::TakeSnapshot(_) => 0,
         }
     }

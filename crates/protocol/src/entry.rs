@@ -18,6 +18,20 @@ pub struct Tenant(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TxnId(pub [u8; 16]);
 
+impl TxnId {
+    /// The id of one step of a transaction that takes several in one log. Copies are merged by id, so each needs its own.
+    #[must_use]
+    pub fn step(mut self, number: u8) -> TxnId {
+        self.0[0] ^= number;
+        self
+    }
+
+    /// Whether it is the id of that transaction, or of one of its steps.
+    pub fn belongs_to(self, txn: TxnId) -> bool {
+        self.0[1..] == txn.0[1..]
+    }
+}
+
 /// A transaction, as the log carries it.
 ///
 /// A transaction may reach the log more than once. Whoever applies it must give every copy after the first no
@@ -99,6 +113,17 @@ impl Footprint {
         hashes.sort_unstable();
         hashes.dedup();
         if hashes.len() > Self::MOST { Footprint::Everything } else { Footprint::Only(hashes) }
+    }
+
+    /// The footprint of the things in either.
+    #[must_use]
+    pub fn with(&self, other: &Footprint) -> Footprint {
+        match (self, other) {
+            (Footprint::Only(ours), Footprint::Only(theirs)) => {
+                Footprint::of(ours.iter().chain(theirs).copied())
+            }
+            _ => Footprint::Everything,
+        }
     }
 
     /// Whether it may have the thing with this hash.

@@ -1,21 +1,27 @@
 //! The rules that safety rests on, by name, so that a test build can break one at a time.
 
 macro_rules! rules {
-    ($($(#[$doc:meta])* $name:ident,)*) => {
-        /// One safety rule. `sim/tests/teeth.rs` says which test fails without it.
+    ($(#[$about:meta])* $list:ident: $($(#[$doc:meta])* $name:ident,)*) => {
+        $(#[$about])*
         #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-        pub enum Rule {
+        pub enum $list {
             $($(#[$doc])* $name,)*
         }
 
-        impl Rule {
+        impl $list {
             /// Every rule.
-            pub const ALL: &[Rule] = &[$(Rule::$name,)*];
+            pub const ALL: &[$list] = &[$($list::$name,)*];
         }
     };
 }
 
+mod spanning;
+
+pub use spanning::SpanRule;
+
 rules! {
+    /// One safety rule. `sim/tests/teeth.rs` says which test fails without it.
+    Rule:
     /// Having promised its own ballot does not make a replica the leader.
     LeadOnlyAfterPrepare,
     /// A leader of an earlier incarnation does not lead.

@@ -1,7 +1,7 @@
 //! The ways in which a request to the cluster fails.
 
 use quorate_admission::Rejected;
-use quorate_entity::Invalid;
+use quorate_entity::{Holder, Invalid};
 use serde::{Deserialize, Serialize};
 
 /// Says what happened to a request. [`Error::may_take_effect`] says what that means for a write.
@@ -16,6 +16,9 @@ pub enum Error {
     /// A read's time is too long ago.
     #[error("no region still has this group's state at that read_time")]
     NoHistory,
+    /// A read that must not wait has met this transaction's intent.
+    #[error("a transaction over several groups has locked this one")]
+    Locked(Holder),
     /// Some node's admission control has refused it.
     #[error("{node} refused this call because {rejected}")]
     Overloaded {
@@ -58,7 +61,7 @@ impl Error {
     /// Whether a commit or a call that ended so may have taken effect, or still may.
     pub fn may_take_effect(&self) -> bool {
         match self {
-            Error::Invalid(_) | Error::SnapshotLost | Error::NoHistory => false,
+            Error::Invalid(_) | Error::SnapshotLost | Error::NoHistory | Error::Locked(_) => false,
             Error::Overloaded { sent, .. } | Error::Unavailable { sent, .. } | Error::Deadline { sent } => {
                 *sent
             }

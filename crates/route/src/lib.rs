@@ -10,6 +10,7 @@ mod budget;
 mod deadline;
 mod error;
 mod floors;
+mod locks;
 mod replicas;
 mod request;
 mod router;
@@ -19,6 +20,7 @@ pub use budget::RetryBudget;
 pub use deadline::{WRITE_LIFE, WriteLife};
 pub use error::Error;
 pub use floors::Floors;
+pub use locks::{Settler, WAIT_FOR_INTENT};
 pub use replicas::{Replicas, Vantage};
 pub use request::{
     AttemptError, CommitRequest, Consistency, ReadRequest, ReadResult, SnapshotId, SnapshotUse,

@@ -1,7 +1,7 @@
 //! What can be asked of a replica, and the ways in which that fails.
 
 use quorate_admission::Rejected;
-use quorate_entity::{Read, Reply, checksum};
+use quorate_entity::{Holder, Read, Reply, checksum};
 use quorate_protocol::{GroupId, NodeId, Partition, ReadStamp, RegionSet, Txn, TxnId};
 use serde::{Deserialize, Serialize};
 
@@ -157,6 +157,8 @@ pub enum AttemptError {
     SnapshotLost,
     /// It no longer has the state at the time that the read names.
     NoHistory,
+    /// The read has met this transaction's intent, and has waited for as long as it may.
+    Locked(Holder),
 }
 
 impl AttemptError {

@@ -69,7 +69,14 @@ impl<R: Replicas> Router<R> {
                     None => self.read_at(node, request, is_overflow, deadline).await,
                 }
             };
-            return self.route(tenant, self.replicas.shard_of(request.group), false, deadline, attempt).await;
+            let holder = match self
+                .route(tenant, self.replicas.shard_of(request.group), false, deadline, attempt)
+                .await
+            {
+                Err(Error::Locked(holder)) => holder,
+                result => return result,
+            };
+            return Box::pin(self.read_behind(holder, request, deadline)).await;
         };
         match Box::pin(timeout_at(deadline.into(), self.read_at(snapshot.node, request, false, deadline)))
             .await
@@ -145,8 +152,22 @@ impl<R: Replicas> Router<R> {
     }
 
     /// Has a transaction decided. It may be dropped at any time, after which the transaction may still commit, but only
-    /// within its `life`. One that `is_large` is hedged later.
+    /// within its `life`. One that `is_large` is hedged later. If it `waits` for locks, its outcome is never [`Outcome::Blocked`].
     pub async fn commit(
+        &self,
+        request: &CommitRequest,
+        is_large: bool,
+        waits: bool,
+        life: WriteLife,
+    ) -> Result<Outcome, Error> {
+        let holder = match self.propose(request, is_large, life).await? {
+            Outcome::Blocked(holder) if waits => holder,
+            outcome => return Ok(outcome),
+        };
+        Box::pin(self.commit_behind(holder, request, is_large, life)).await
+    }
+
+    pub(crate) async fn propose(
         &self,
         request: &CommitRequest,
         is_large: bool,

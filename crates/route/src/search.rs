@@ -245,6 +245,7 @@ impl<R: Vantage> Router<R> {
             }
             AttemptError::Refused(_) | AttemptError::Elsewhere | AttemptError::SnapshotLost => {}
             AttemptError::TooMuchWork => return Err(Error::too_much_work()),
+            AttemptError::Locked(holder) => return Err(Error::Locked(holder)),
             AttemptError::NoHistory => {
                 search.forgetful = search.forgetful.with(node.region);
                 if search.forgetful.count() == self.quorum().count() {

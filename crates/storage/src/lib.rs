@@ -33,6 +33,7 @@ mod replay;
 mod restore;
 mod store;
 mod transfer;
+mod unfinished;
 mod version;
 mod vote_log;
 mod watch;

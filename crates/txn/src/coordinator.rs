@@ -12,7 +12,7 @@ use std::time::Duration;
 use quorate_protocol::{GroupId, Instant, NodeId, Tenant};
 use serde::{Deserialize, Serialize};
 
-use crate::{CommitList, Fate, Handle, Issuer, Primary, Refusal, Rule, Step, Table, Ticket, TxnStatus, list};
+use crate::{CommitList, Fate, Handle, Issuer, Primary, Rule, Step, Table, Ticket, TxnStatus, list};
 
 /// For so long the outcome is sought for a caller that cannot ask again: that of a commit without an id, or of `Rollback`.
 pub const PATIENCE: Duration = Duration::from_secs(10);
@@ -33,7 +33,7 @@ pub struct Home {
 /// What a client asks of a transaction.
 #[derive(Clone, Debug)]
 pub enum Ask {
-    /// To read this group.
+    /// To read this group, and perhaps others.
     Read(GroupId),
     /// To commit mutations, which this group decides.
     Commit(Primary),
@@ -88,8 +88,6 @@ pub enum Ending {
     AfterCommit,
     /// The transaction has committed, so this `Rollback` or this other commit does nothing.
     HasCommitted,
-    /// The call would take the transaction to a second group.
-    SeveralGroups,
     /// The commit list has failed for this reason, so nothing was sent, and the transaction never commits.
     Unlisted(String),
 }
@@ -221,44 +219,36 @@ impl Coordinator {
             self.table.begin(id, Tenant::default(), now);
         }
         let next = match call.ask.clone() {
-            Ask::Part { group, .. } => Ok(call.send(To::Group(Some(group)), Step::Part)),
+            Ask::Part { group, .. } => Some(call.send(To::Group(Some(group)), Step::Part)),
             Ask::Read(group) => self.table.aim(id, group, now).map(|open| match open.held {
                 Some(home) => call.send(To::Home(home), Step::Read(Some(home.ticket))),
                 None => call.send(To::Group(Some(group)), Step::Read(None)),
             }),
-            Ask::Commit(primary) => self
-                .table
-                .seal(id, Some(primary.group), now)
-                .map(|open| self.commit(call, primary, open.held)),
+            Ask::Commit(primary) => self.table.seal(id).map(|open| self.commit(call, primary, open.held)),
             Ask::CommitNothing(time) => match self.table.touch(id, now).and_then(|open| open.held) {
                 Some(home)
                     if home.ticket.is_provisional
                         && !call.handle.read_only
                         && !self.is_off(Rule::ProvisionalReadsAreChecked) =>
                 {
-                    Ok(call.send(To::Home(home), Step::Check(home.ticket)))
+                    Some(call.send(To::Home(home), Step::Check(home.ticket)))
                 }
-                _ => self.commit_nothing(call, time, now),
+                _ => self.commit_nothing(call, time),
             },
-            Ask::Rollback => {
-                self.table.close(id, TxnStatus::RolledBack).ok_or(Refusal::NotOpen).map(|open| {
-                    call.unwanted = open.held;
-                    Next::End(Ending::RolledBack)
-                })
-            }
+            Ask::Rollback => self.table.close(id, TxnStatus::RolledBack).map(|open| {
+                call.unwanted = open.held;
+                Next::End(Ending::RolledBack)
+            }),
         };
-        next.unwrap_or_else(|refusal| match refusal {
-            Refusal::SeveralGroups => Next::End(Ending::SeveralGroups),
-            Refusal::NotOpen => self.start_after_the_end(call),
-        })
+        next.unwrap_or_else(|| self.start_after_the_end(call))
     }
 
-    fn commit_nothing(&mut self, call: &mut Exchange, time: u64, now: Instant) -> Result<Next, Refusal> {
-        call.unwanted = self.table.seal(call.handle.id, None, now)?.held;
+    fn commit_nothing(&mut self, call: &mut Exchange, time: u64) -> Option<Next> {
+        call.unwanted = self.table.seal(call.handle.id)?.held;
         // A read-only transaction has no effect, so nobody needs to know later how it has ended.
         let noted =
             if call.handle.read_only { Ok(()) } else { self.note(call, Record::CommittedNothing(time)) };
-        Ok(Next::End(noted.map_or_else(Ending::Unlisted, |()| Ending::CommittedNothing(time))))
+        Some(Next::End(noted.map_or_else(Ending::Unlisted, |()| Ending::CommittedNothing(time))))
     }
 
     /// Sends the one commit of a transaction that has just been closed.
@@ -345,7 +335,7 @@ impl Coordinator {
         let unless_in_doubt = if call.has_strays { Ending::InDoubt } else { Ending::AsHeard };
         Next::End(match (step, call.ask.clone()) {
             (Step::Read(_), _) => return self.hear_read(call, heard, now),
-            (Step::Check(_), Ask::CommitNothing(time)) => return self.hear_check(call, heard, time, now),
+            (Step::Check(_), Ask::CommitNothing(time)) => return self.hear_check(call, heard, time),
             (Step::Settle(_), Ask::Rollback) => match heard.fate {
                 Fate::Committed => Ending::HasCommitted,
                 Fate::Refused | Fate::Cancelled => Ending::RolledBack,
@@ -373,9 +363,9 @@ impl Coordinator {
 
     /// A check has no effect, so the transaction stays open meanwhile, and it is still this gateway that decides how it ends.
     /// Its home takes no read after the check, so all that has been shown was checked.
-    fn hear_check(&mut self, call: &mut Exchange, heard: Heard, time: u64, now: Instant) -> Next {
+    fn hear_check(&mut self, call: &mut Exchange, heard: Heard, time: u64) -> Next {
         let ended = match heard.fate {
-            Fate::Committed => self.commit_nothing(call, time, now).ok(),
+            Fate::Committed => self.commit_nothing(call, time),
             fate => self.table.close(call.handle.id, TxnStatus::Abandoned).map(|open| {
                 call.unwanted = open.held;
                 Next::End(if fate == Fate::Refused { Ending::AsHeard } else { Ending::Aborted })

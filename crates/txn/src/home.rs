@@ -12,28 +12,30 @@ use crate::{Handle, Open, Table, TxnStatus};
 /// falls back by up to 20 s if all nodes crash, and outcomes are kept 30 s longer than is promised.
 const MAX_LEAD: u64 = 25_000_000;
 
-/// Why a transaction cannot take a step.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Refusal {
-    /// It has ended, or was never open here.
-    NotOpen,
-    /// The step is in another group than the transaction has read. It stays open.
-    SeveralGroups,
-}
-
 impl<H: Default> Table<H> {
-    /// Lets a transaction read a group. The first read fixes which one that is.
-    pub fn aim(&mut self, key: TxnId, group: GroupId, now: Instant) -> Result<&mut Open<H>, Refusal> {
-        let open = self.touch(key, now).ok_or(Refusal::NotOpen)?;
-        if *open.group.get_or_insert(group) == group { Ok(open) } else { Err(Refusal::SeveralGroups) }
+    /// Lets a transaction read a group, if it is open. It notes which group was read first.
+    pub fn aim(&mut self, key: TxnId, group: GroupId, now: Instant) -> Option<&mut Open<H>> {
+        let open = self.touch(key, now)?;
+        open.group.get_or_insert(group);
+        Some(open)
     }
 
-    /// Closes a transaction for a commit that has `written` this group. It then takes no more reads, and no other commit.
-    pub fn seal(&mut self, key: TxnId, written: Option<GroupId>, now: Instant) -> Result<Open<H>, Refusal> {
-        if let Some(group) = written {
-            self.aim(key, group, now)?;
-        }
-        self.close(key, TxnStatus::Sent).ok_or(Refusal::NotOpen)
+    /// Closes a transaction for its commit, if it is open. It then takes no more reads, and no other commit.
+    pub fn seal(&mut self, key: TxnId) -> Option<Open<H>> {
+        self.close(key, TxnStatus::Sent)
+    }
+}
+
+impl<H> Open<H> {
+    /// Whether the transaction stays in one group if it uses this one.
+    pub fn stays_in(&self, group: GroupId) -> bool {
+        !self.spans && self.group.is_none_or(|first| first == group)
+    }
+
+    /// Takes out what the log must check of a transaction that takes no locks. If that spans groups, it writes nothing, and its
+    /// reads have been checked already.
+    pub fn take_observed(&mut self) -> ReadSet {
+        self.group.filter(|_| !self.spans).map(|group| self.reads.take_observed(group)).unwrap_or_default()
     }
 }
 

@@ -11,6 +11,8 @@
 //!   without an id one too, and [`Echoes`] keeps a client's own copies of those from applying after a crash.
 //! - For a client that calls a node directly, the home records the primary in a second log (`api/src/datastore/fence.rs`).
 //!
+//! A transaction over several groups ends in the same way, after its home has locked the groups that it writes ([`spanning`]).
+//!
 //! See journal/transactions/transactions-at-home.md and journal/transactions/a-gateway-decides-how-a-transaction-ends.md.
 
 #![warn(missing_docs)]
@@ -21,14 +23,16 @@ mod handle;
 mod home;
 mod list;
 mod message;
+mod reads;
 mod rules;
+pub mod spanning;
 mod table;
 
 pub use coordinator::{Ask, Coordinator, Ending, Exchange, Heard, Home, Next, PATIENCE, To};
 pub use echoes::Echoes;
 pub use handle::{BadHandle, Handle, Issuer, Terms};
-pub use home::Refusal;
 pub use list::CommitList;
 pub use message::{Fate, Primary, Report, Step, Ticket};
+pub use reads::{Reads, Seen};
 pub use rules::Rule;
 pub use table::{Full, Open, Table, TxnStatus};

@@ -21,7 +21,7 @@ pub enum Step {
     Commit {
         /// The home's ticket, unless the transaction has read nothing.
         ticket: Option<Ticket>,
-        /// The encoded root key of the group that decides the transaction. The commit must write that group.
+        /// The encoded root key of the group that decides the transaction. That must be the group of its first mutation.
         primary: Bytes,
     },
     /// Have the log check the provisional reads at the home that gave this ticket, for a commit without mutations.
@@ -100,6 +100,7 @@ impl Fate {
     pub fn of(outcome: &Outcome) -> Fate {
         match outcome {
             Outcome::Forgotten | Outcome::Referred(_) => Fate::Forgotten,
+            Outcome::Locked(_) | Outcome::Blocked(_) | Outcome::Done => Fate::Unknown,
             Outcome::Committed(_) => Fate::Committed,
             Outcome::Cancelled => Fate::Cancelled,
             Outcome::Aborted { .. }

@@ -5,9 +5,11 @@
 
 use std::mem;
 
-use quorate_entity::{Invalid, ReadSet};
+use quorate_entity::Invalid;
 use quorate_protocol::{GroupId, Instant, Tenant, TxnId};
 use rustc_hash::FxHashMap;
+
+use crate::Reads;
 
 /// Datastore's limits, in microseconds.
 const LIFETIME: u64 = 270_000_000;
@@ -30,14 +32,16 @@ pub struct Open<H> {
     tenant: Tenant,
     begun: Instant,
     used: Instant,
-    /// Fixed by its first read.
+    /// The group that it has read first.
     pub group: Option<GroupId>,
+    /// Whether it has read beyond that group. It then no longer reads from a snapshot.
+    pub spans: bool,
     /// Whether its reads are provisional, which must be decided before the first.
     pub is_provisional: bool,
     /// What the table's owner keeps for it, such as its snapshot.
     pub held: H,
     /// What its reads have shown.
-    pub observed: ReadSet,
+    pub reads: Reads,
 }
 
 /// The table has no room for what a project has read.
@@ -55,7 +59,7 @@ impl Resource {
     fn held_by<H>(self, open: &Open<H>) -> usize {
         match self {
             Resource::Places => 1,
-            Resource::ObservedBytes => open.observed.memory(),
+            Resource::ObservedBytes => open.reads.memory(),
         }
     }
 }
@@ -116,11 +120,11 @@ impl<H: Default> Table<H> {
         {
             self.make_room(Resource::Places, tenant, held);
         }
-        let (group, held, observed) = Default::default();
-        let open = Open { tenant, begun: now, used: now, group, is_provisional: false, held, observed };
-        self.observed_bytes += open.observed.memory();
+        let (group, spans, is_provisional, held, reads) = Default::default();
+        let open = Open { tenant, begun: now, used: now, group, spans, is_provisional, held, reads };
+        self.observed_bytes += open.reads.memory();
         let share = self.shares.entry(tenant).or_default();
-        *share = [share[0] + 1, share[1] + open.observed.memory()];
+        *share = [share[0] + 1, share[1] + open.reads.memory()];
         self.open.entry(id).insert_entry(open).into_mut()
     }
 
@@ -160,7 +164,7 @@ impl<H: Default> Table<H> {
 
     /// Adds to what an open transaction has read. The outer error says that the table has no room, and the inner
     /// one that the transaction has read too much. After either, the read must not be shown.
-    pub fn observe(&mut self, id: TxnId, observed: ReadSet) -> Result<Result<(), Invalid>, Full> {
+    pub fn observe(&mut self, id: TxnId, observed: Reads) -> Result<Result<(), Invalid>, Full> {
         let Some(tenant) = self.open.get(&id).map(|open| open.tenant) else { return Ok(Ok(())) };
         let wanted = observed.memory();
         while self.observed_bytes + wanted > self.max_observed_bytes {
@@ -170,11 +174,11 @@ impl<H: Default> Table<H> {
             self.make_room(Resource::ObservedBytes, other, held);
         }
         let open = self.open.get_mut(&id).expect("only other projects give way");
-        let before = open.observed.memory();
-        let merged = open.observed.merge(observed);
+        let before = open.reads.memory();
+        let merged = open.reads.merge(observed);
         let share = &mut self.shares.entry(tenant).or_default()[Resource::ObservedBytes as usize];
         for bytes in [&mut self.observed_bytes, share] {
-            *bytes = *bytes + open.observed.memory() - before;
+            *bytes = *bytes + open.reads.memory() - before;
         }
         Ok(merged)
     }
@@ -182,9 +186,9 @@ impl<H: Default> Table<H> {
     /// Ends a transaction, if it is open. The caller lets go of its snapshot.
     pub fn close(&mut self, id: TxnId, status: TxnStatus) -> Option<Open<H>> {
         let open = self.open.remove(&id)?;
-        self.observed_bytes -= open.observed.memory();
+        self.observed_bytes -= open.reads.memory();
         let share = self.shares.entry(open.tenant).or_default();
-        *share = [share[0] - 1, share[1] - open.observed.memory()];
+        *share = [share[0] - 1, share[1] - open.reads.memory()];
         if share[Resource::Places as usize] == 0 {
             self.shares.remove(&open.tenant);
         }
@@ -224,7 +228,7 @@ mod tests {
     use super::*;
 
     /// As large as what a node holds for a transaction in its table, and beside it. `api` asserts both.
-    type Held = [u64; 5];
+    type Held = [u64; 6];
     const LOCK_BYTES: usize = 56;
     type Table = super::Table<Held>;
 

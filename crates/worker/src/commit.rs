@@ -147,9 +147,15 @@ impl Worker {
         Ok(())
     }
 
-    /// Call it before each group of a commit that has many. It waits until the project is out of debt.
-    pub async fn pay_for_group(&self, tenant: Tenant, deadline: Instant) -> Result<(), Rejected> {
-        let request = Request::new(Class::BulkWrite, tenant).costing(MICROS_PER_GROUP).by(deadline);
+    /// Call it before so many groups of a commit that has many. It waits until the project is out of debt.
+    pub async fn pay_for_groups(
+        &self,
+        tenant: Tenant,
+        groups: usize,
+        deadline: Instant,
+    ) -> Result<(), Rejected> {
+        let request =
+            Request::new(Class::BulkWrite, tenant).costing(MICROS_PER_GROUP * groups as u64).by(deadline);
         self.admission().admit(request).await.map(drop)
     }
 }

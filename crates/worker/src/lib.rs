@@ -31,6 +31,7 @@ mod event_loop;
 mod failure;
 mod gather;
 mod group_commit;
+mod intents;
 mod jobs;
 mod links;
 mod mailbox;
@@ -57,6 +58,7 @@ pub use driver::Driver;
 pub use evaluate::LARGE_REPLY;
 pub use failure::Failure;
 pub use gather::{GatherRequest, Gathering, Shards};
+pub use intents::Debt;
 pub use mailbox::PerWorker;
 pub use pool::Pool;
 pub use quorate_route::{

@@ -3,6 +3,7 @@
 use std::time::Instant;
 
 use quorate_admission::{Class, Request};
+use quorate_entity::Heed;
 use quorate_storage::{Reach, View};
 
 use crate::{AttemptError, ReadRequest, Worker};
@@ -16,6 +17,9 @@ impl Worker {
         deadline: Instant,
     ) -> Result<(View, quorate_protocol::Slot), AttemptError> {
         let (store, group) = (self.shared.store.clone(), request.group);
+        if let Some(intent) = self.present_intent(group).await?.filter(|intent| intent.version <= time) {
+            self.await_release(group, intent.holder, Heed::Wait).await?;
+        }
         let asked = Request::new(Class::MediumRead, request.read.tenant()).by(deadline);
         let making = self.run_in_background(asked, move |is_abandoned| {
             let present = store.view(group, Reach::Disk)?;

@@ -80,6 +80,7 @@ impl Worker {
             apply(&view, &store.catalog(), applied.next(), &entries, Effort::Quick, &mut Window::default());
         rows.changes = ahead.ok().filter(|ahead| ahead.effects.len() == entries.len())?.changes;
         let reply = read_metered(&rows, applied, read, &Meter::allowing(MAX_WORK)).ok()?.ok()?;
-        (reply.body.len() <= LARGE_REPLY).then_some((reply, view))
+        // What is read past an intent would only abort its transaction.
+        (reply.body.len() <= LARGE_REPLY && !reply.is_unfinished).then_some((reply, view))
     }
 }

@@ -108,12 +108,13 @@ impl Worker {
         let driver = self.driver(partition);
         let (deletions, stops) = (driver.deletions(), driver.stops(group));
         let place = Place::needed_by(request, driver, deadline);
+        // Later reads may look at anything in a kept snapshot, so it may skip no write in flight.
+        let skips_none =
+            *snapshot == SnapshotUse::Keep || matches!(consistency, Consistency::Newest | Consistency::At(_));
+        let footprint = || if skips_none { Footprint::Everything } else { read.footprint() };
         let answer = match freshness {
             Some(freshness) => {
-                // Later reads may look at anything in a kept snapshot, so it may skip no write in flight.
-                let skips_none = *snapshot == SnapshotUse::Keep
-                    || matches!(consistency, Consistency::Newest | Consistency::At(_));
-                let reads = if skips_none { Footprint::Everything } else { read.footprint() };
+                let reads = footprint();
                 let stamp = || quorate_transport::stamp_by_boot_clock(request.stamp_at(self.options().me));
                 let fresh = driver
                     .ask(None, |host, now, ticket| host.read(now, ticket, group, freshness, reads, stamp()));
@@ -153,15 +154,23 @@ impl Worker {
                 return Ok((reply, None));
             }
         }
-        let (view, rests_on) = match *consistency {
+        let (mut unread, rests_on) = match *consistency {
             Consistency::At(time) => Box::pin(self.view_at(request, time, deadline))
                 .await
                 .map(|(view, slot)| (Ok(view), Some(slot)))?,
             _ => (self.shared.store.view(group, Reach::Memory), None),
         };
-        let (mut reply, mut view) = match self.evaluate(request, view, deadline)? {
-            Evaluation::Done(reply, view) => (reply, view),
-            Evaluation::Pending(pending) => pending.await?,
+        let mut heeds_intents = freshness.is_some() && rests_on.is_none();
+        let (mut reply, mut view) = loop {
+            let (reply, view) = match self.evaluate(request, unread, deadline)? {
+                Evaluation::Done(reply, view) => (reply, view),
+                Evaluation::Pending(pending) => pending.await?,
+            };
+            let may_wait = std::mem::take(&mut heeds_intents) && reply.is_unfinished && !reply.is_other_state;
+            if !may_wait || !Box::pin(self.outwait(&view, &footprint(), read.heed())).await? {
+                break (reply, view);
+            }
+            unread = self.shared.store.view(group, Reach::Memory);
         };
         if let Some(confirmed) = confirm(rests_on.unwrap_or(view.head().applied)).await? {
             drop(reply);

@@ -37,8 +37,8 @@ impl Reader {
     /// For how long the snapshot is kept in all, and after its last use.
     fn life(self) -> [Duration; 2] {
         match self {
-            // These are Datastore's limits.
-            Reader::Transaction => [270, 60],
+            // This is Datastore's limit. A transaction may be busy in other groups, and its home ends it if it is idle.
+            Reader::Transaction => [270, 270],
             // A client asks for the next batch only when its caller has dealt with a thousand results.
             Reader::Query => [3600, 600],
             Reader::FinishedQuery => [3600, 60],

@@ -195,6 +195,7 @@ fn examine(store: &Store, group: GroupId, read: &Read, is_unsettled: bool) -> Re
         && let Ok(reply) =
             quorate_entity::read_metered(&view, applied, &read, &Meter::allowing(Meter::BATCH_WORK))?
         && reply.answers(&read)
+        && !reply.is_unfinished
     {
         return Ok(Some(reply));
     }

@@ -41,6 +41,7 @@ pub struct Worker {
     admission: Admission,
     pub(crate) snapshots: Rc<RefCell<Snapshots>>,
     pub(crate) meters: RefCell<Meters>,
+    pub(crate) lines: crate::intents::Lines,
 }
 
 /// What a worker measures in order to adjust its limits and its batch window.
@@ -107,8 +108,9 @@ impl Worker {
             stamina: Stamina::default(),
             vigour: Vigour::HasRoom,
         };
-        let meters = RefCell::new(meters);
-        let worker = Rc::new(Worker { index, shared, workers, partitions, admission, snapshots, meters });
+        let (meters, lines) = (RefCell::new(meters), Default::default());
+        let worker =
+            Rc::new(Worker { index, shared, workers, partitions, admission, snapshots, meters, lines });
         worker.set_windows();
         spawn_local(worker.clone().run(end_of_turn));
         spawn_local(worker.clone().admit_in_turns());

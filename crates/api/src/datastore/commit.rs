@@ -9,8 +9,9 @@ use quorate_entity::pb::commit_request::{Mode, TransactionSelector};
 use quorate_entity::{Commit, Committed, Fingerprint, Mutation, Outcome, ReadSet, pb};
 use quorate_node::Error;
 use quorate_protocol::{GroupId, Txn, TxnId};
-use quorate_txn::{Fate, PATIENCE, Refusal};
-use quorate_worker::{CommitRequest, in_own_task, uptime};
+use quorate_txn::spanning::Plan;
+use quorate_txn::{Fate, PATIENCE};
+use quorate_worker::{CommitRequest, in_own_task};
 use tonic::{Code, Status};
 
 use super::fence::Patience;
@@ -24,7 +25,7 @@ use crate::transaction::{Handle, Open, TxnStatus, unguessable};
 
 const GROUPS_AT_ONCE: usize = 256;
 /// A commit over more groups than this is charged to its project, at what each costs all replicas together.
-const FREE_GROUPS: usize = 16;
+pub(super) const FREE_GROUPS: usize = 16;
 /// A commit is compressed after its token has been checked for the last time, so it must not wait for long.
 const MAX_WAIT_TO_COMPRESS: Duration = Duration::from_secs(3);
 /// The longest reply that all official clients accept.
@@ -53,7 +54,10 @@ type Groups = BTreeMap<GroupId, (Vec<usize>, Vec<Mutation>)>;
 enum Destination {
     /// All are in this group, or there are none.
     One(Option<GroupId>, Vec<Mutation>),
+    /// Each group commits or fails on its own.
     Several(Groups),
+    /// They are of a transaction that spans groups.
+    Spanning(Plan),
 }
 
 /// What a commit is to write.
@@ -117,14 +121,16 @@ impl Call<'_> {
             }
             paid.map_err(|why| self.refusal(why))?;
         }
+        let is_atomic = transactional || self.handle.is_some();
+        let has_read_beyond = mutations.first().is_some_and(|first| self.has_read_beyond(first.group));
         let sorting = move || {
             results.take_keys(&mut mutations);
-            (sort(mutations), results)
+            (sort(mutations, is_atomic, has_read_beyond), results)
         };
         let (destination, mut results) = self.in_proportion(size, sorting).await;
         match (destination, self.handle) {
-            (Destination::Several(_), handle) if transactional || handle.is_some() => {
-                return Err(errors::several_groups());
+            (Destination::Spanning(plan), _) => {
+                results.add_all(Box::pin(self.commit_across(id, plan, size)).await?)
             }
             (Destination::Several(groups), _) => self.commit_groups(groups, &mut results).await?,
             (Destination::One(_, mutations), Some(handle)) if handle.read_only && mutations.is_empty() => {
@@ -172,8 +178,9 @@ impl Call<'_> {
             let (txn, is_prepaid) = (Txn { tenant, ..txn }, source == Source::AdmittedTransaction);
             let request = CommitRequest { group, txn, is_prepaid, max_result_bytes: bytes };
             let (router, caller) = (&router, &caller);
-            let send =
-                |request, deadline| router.commit_for_client(request, deadline, caller.begin_write(deadline));
+            let send = |request, deadline| {
+                router.commit_for_client(request, true, deadline, caller.begin_write(deadline))
+            };
             match source {
                 Source::SingleCall => {
                     commit_patiently(|deadline| send(request.clone(), deadline), pass.as_ref(), deadline)
@@ -209,14 +216,16 @@ impl Call<'_> {
         if self.is_open(handle) {
             self.stamp().await?;
         }
-        let Some(open) = self.seal(handle, written)? else {
-            return self.commit_again(handle, written, mutations, size).await;
+        let Some(mut open) = self.seal(handle) else {
+            let fingerprint = self.in_proportion(size, move || Fingerprint::of(&mutations)).await;
+            return errors::verdict_on(fingerprint, self.commit_again(handle, written, size).await?);
         };
         let abandon = || self.transactions.borrow_mut().record(handle.id, TxnStatus::Abandoned);
-        let is_checked = !mutations.is_empty() || open.observed.is_provisional();
+        let observed = open.take_observed();
+        let is_checked = !mutations.is_empty() || observed.is_provisional();
         match is_checked {
             false => self.drop_snapshot(&open),
-            true => self.take_snapshot(&open).await.inspect_err(|_| abandon())?,
+            true => self.take_snapshot(&open, written, &observed).await.inspect_err(|_| abandon())?,
         }
         let (group, source) = match written.or(open.group) {
             Some(group) => {
@@ -226,8 +235,8 @@ impl Call<'_> {
             None => (self.own_fence(handle), Source::NewTransaction),
         };
         let now = self.stamp().await.inspect_err(|_| abandon())?;
-        let bytes = if is_checked { open.observed.size() + size } else { 0 };
-        match self.send(group, handle.commit(now, open.observed, mutations), bytes, source).await {
+        let bytes = if is_checked { observed.size() + size } else { 0 };
+        match self.send(group, handle.commit(now, observed, mutations), bytes, source).await {
             Ok(outcome) => {
                 self.learn(handle, &outcome);
                 errors::verdict(outcome)
@@ -241,27 +250,22 @@ impl Call<'_> {
     }
 
     /// Closes the transaction if it is open here. It then takes no more reads, and no other commit.
-    pub(super) fn seal(&self, handle: Handle, written: Option<GroupId>) -> Result<Option<Open>, Status> {
-        match self.transactions.borrow_mut().seal(self.key(handle), written, uptime()) {
-            Err(Refusal::SeveralGroups) => Err(errors::several_groups()),
-            sealed => Ok(sealed.ok()),
-        }
+    pub(super) fn seal(&self, handle: Handle) -> Option<Open> {
+        self.transactions.borrow_mut().seal(self.key(handle))
     }
 
-    async fn commit_again(
+    pub(super) async fn commit_again(
         &self,
         handle: Handle,
         written: Option<GroupId>,
-        mutations: Vec<Mutation>,
         size: usize,
-    ) -> Result<Committed, Status> {
+    ) -> Result<Outcome, Status> {
         match self.status(handle) {
             Some(TxnStatus::RolledBack) => return Err(errors::ended("rolled back")),
             Some(TxnStatus::Abandoned) => return Err(errors::not_open()),
             Some(TxnStatus::Sent | TxnStatus::Committed | TxnStatus::Refused) | None => {}
         }
-        let fingerprint = self.in_proportion(size, move || Fingerprint::of(&mutations)).await;
-        errors::verdict_on(fingerprint, self.settle(handle, written, size, Patience::Brief).await?)
+        self.settle(handle, written, size, Patience::Brief).await
     }
 
     /// A commit that read nothing. The client has no id for it, so sending it again is a second commit.
@@ -300,7 +304,7 @@ impl Call<'_> {
             true => self
                 .router
                 .worker()
-                .pay_for_group(self.tenant, self.deadline)
+                .pay_for_groups(self.tenant, 1, self.deadline)
                 .await
                 .map_err(|why| self.refusal(why)),
             false => Ok(()),
@@ -356,10 +360,13 @@ async fn may_send_again(pass: Option<&Pass>, deadline: Instant) -> bool {
     false
 }
 
-fn sort(mutations: Vec<Mutation>) -> Destination {
+fn sort(mutations: Vec<Mutation>, is_atomic: bool, has_read_beyond: bool) -> Destination {
     let first = mutations.first().map(|mutation| mutation.group);
-    if mutations.iter().all(|mutation| Some(mutation.group) == first) {
+    if !has_read_beyond && mutations.iter().all(|mutation| Some(mutation.group) == first) {
         return Destination::One(first, mutations);
+    }
+    if is_atomic {
+        return Destination::Spanning(Plan::new(mutations));
     }
     let mut groups = Groups::new();
     for (place, mutation) in mutations.into_iter().enumerate() {

@@ -102,11 +102,10 @@ pub fn left_in_doubt(last: Option<Status>, advice: &str) -> Status {
     Status::unavailable(format!("{}. {advice}", cause.trim_end_matches('.')))
 }
 
-pub fn several_groups() -> Status {
-    Status::unimplemented(
-        "a transaction over several entity groups is not supported yet. Nothing was written. \
-         Give the entities a common ancestor, or use one transaction for each group.",
-    )
+/// The error of a read that does not fit the other reads of its transaction.
+pub fn outdated(read_only: bool) -> Status {
+    let advice = if read_only { ". With a read_time, a read-only transaction is never aborted" } else { "" };
+    aborted(format!("contention: another transaction changed something after this one read it{advice}"))
 }
 
 pub fn lookup_too_large() -> Status {
@@ -139,7 +138,7 @@ pub fn failed(error: Error, advice: &str) -> Status {
         Error::NoHistory => {
             return Status::failed_precondition(format!("{error}. Use `quorate restore` with a backup."));
         }
-        Error::Overloaded { .. } | Error::Unavailable { .. } => Code::Unavailable,
+        Error::Overloaded { .. } | Error::Unavailable { .. } | Error::Locked(_) => Code::Unavailable,
         Error::Deadline { .. } => Code::DeadlineExceeded,
     };
     Status::new(code, format!("{error}. {advice}"))
@@ -174,6 +173,8 @@ pub fn verdict(outcome: Outcome) -> Result<Committed, Status> {
         Outcome::Invalid(why) => invalid(why),
         // Only a fence refers, and that is followed before anybody asks for a verdict.
         Outcome::Forgotten | Outcome::Referred(_) => forgotten(),
+        // These answer steps, and never a transaction.
+        Outcome::Locked(_) | Outcome::Blocked(_) | Outcome::Done => left_in_doubt(None, MAY_STILL_COMMIT),
     })
 }
 

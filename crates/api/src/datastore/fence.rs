@@ -5,7 +5,8 @@
 //! The first record of the transaction in that group's log is final, and is one of three:
 //!
 //! - The home's *referral*, which names the one group whose log decides the transaction. The home sends its commit
-//!   only to that group, and only once it knows that the referral came first.
+//!   only to that group, and only once it knows that the referral came first. If the transaction comes to span groups and
+//!   has another primary, that group's first record is a second referral, to the primary.
 //! - The home's commit itself, if the transaction has neither read nor written any group.
 //! - Anybody's cancellation, after which the transaction commits nowhere.
 //!
@@ -123,17 +124,22 @@ impl Call<'_> {
                 .filter(|it| Fate::of(it) == Fate::Committed)
                 .ok_or_else(errors::of_another_gateway);
         };
-        let outcome = match (self.cancel(handle, self.fence_group(handle, home), 0, patience).await?, written)
-        {
-            (Outcome::Referred(group), _) => self.cancel(handle, group, results, patience).await?,
-            // A quiet group remembers for longer than a fence does. But if it has never seen the transaction, that
-            // may have committed in another group.
-            (Outcome::Forgotten, Some(group)) => match self.cancel(handle, group, results, patience).await? {
-                Outcome::Cancelled => Outcome::Forgotten,
-                outcome => outcome,
-            },
-            (outcome, _) => outcome,
-        };
+        let mut outcome =
+            match (self.cancel(handle, self.fence_group(handle, home), 0, patience).await?, written) {
+                (Outcome::Referred(group), _) => self.cancel(handle, group, results, patience).await?,
+                // A quiet group remembers for longer than a fence does. But if it has never seen the transaction, that
+                // may have committed in another group.
+                (Outcome::Forgotten, Some(group)) => {
+                    match self.cancel(handle, group, results, patience).await? {
+                        Outcome::Cancelled => Outcome::Forgotten,
+                        outcome => outcome,
+                    }
+                }
+                (outcome, _) => outcome,
+            };
+        if let Outcome::Referred(primary) = outcome {
+            outcome = self.cancel(handle, primary, results, patience).await?;
+        }
         self.learn(handle, &outcome);
         Ok(outcome)
     }

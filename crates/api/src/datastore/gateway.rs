@@ -22,7 +22,7 @@ use tonic::{Code, Status};
 use super::commit::Source;
 use super::fence::Patience;
 use super::prepare::Action;
-use super::read::{Reads, Unannounced, in_parts, splice};
+use super::read::{Unannounced, Wanted, splice};
 use super::{Call, Caller, Datastore, Library, Method, errors, invalid};
 use crate::auth::{Access, Pass};
 use crate::message::{HEADER, Message};
@@ -47,6 +47,9 @@ pub struct Order {
     /// The groups that it reads besides the one that it is sent to. Their nodes need stamps too.
     #[serde(skip)]
     pub also_reads: Vec<GroupId>,
+    /// It commits a transaction that writes several groups. A hedge would double that work, and abort it if it failed.
+    #[serde(skip)]
+    pub takes_locks: bool,
 }
 
 /// The id of a commit that had none, or of the transaction that a read begins.
@@ -72,6 +75,7 @@ impl Order {
             naming: None,
             is_provisional: false,
             also_reads: Vec::new(),
+            takes_locks: false,
         }
     }
 
@@ -166,7 +170,7 @@ impl Datastore {
     }
 }
 
-fn misfit() -> Status {
+pub(super) fn misfit() -> Status {
     Status::invalid_argument("a gateway has sent a step that does not fit its request. Nothing was done.")
 }
 
@@ -182,9 +186,10 @@ impl Call<'_> {
             self.handle.filter(|it| matches!(it.issuer, Issuer::Gateway { .. })).ok_or_else(misfit)?;
         match (&errand.step, action) {
             (Step::Read(shown), Action::Read(reads, _)) => {
-                // A lookup that begins its transaction defers nothing, since its client would ask for the rest in a new one.
-                let reads = if errand.naming.is_some() { reads } else { in_parts(reads) };
-                return self.read_at_home(errand, handle, shown.is_none(), reads).await;
+                return self.read_at_home(errand, handle, shown.is_none(), Wanted::Groups(reads)).await;
+            }
+            (Step::Read(shown), Action::Global(query, _)) => {
+                return self.read_at_home(errand, handle, shown.is_none(), Wanted::Query(query)).await;
             }
             (Step::Commit { .. } | Step::Check(_) | Step::Part | Step::Settle(_), Action::Commit(writes)) => {
                 return Box::pin(self.commit(writes, size)).await;
@@ -205,7 +210,7 @@ impl Call<'_> {
         errand: &Errand,
         handle: Handle,
         is_first: bool,
-        reads: Reads,
+        reads: Wanted,
     ) -> Result<Message, Status> {
         let unannounced = is_first.then(|| {
             let is_provisional = !handle.read_only && errand.ticket.is_some_and(|it| it.is_provisional);
@@ -213,7 +218,7 @@ impl Call<'_> {
                 is_provisional;
             Unannounced(self, handle)
         });
-        let body = self.read_within(handle, reads).await;
+        let body = self.read_within(handle, reads, errand.naming.is_none()).await;
         if !self.is_open(handle) {
             *errand.fate.lock() = Fate::NoHome;
         }
@@ -260,22 +265,23 @@ impl Call<'_> {
         let (group, observed, source) = match errand.ticket {
             None => (written, ReadSet::default(), Source::NewTransaction),
             Some(_) => {
-                let Some(open) = self.seal(handle, written)? else {
+                let Some(mut open) = self.seal(handle) else {
                     *errand.fate.lock() = Fate::NoHome;
                     return Err(errors::not_open());
                 };
-                self.take_snapshot(&open).await?;
-                (open.group, open.observed, Source::AdmittedTransaction)
+                if open.spans && written.is_none() {
+                    // Its last read has checked all the others.
+                    *errand.fate.lock() = Fate::Committed;
+                    return Ok(Outcome::Committed(Committed::new(self.node.stamp(), Fingerprint::of(&[]))));
+                }
+                let observed = open.take_observed();
+                self.take_snapshot(&open, written, &observed).await?;
+                (open.group, observed, Source::AdmittedTransaction)
             }
         };
         let group = group.ok_or_else(misfit)?;
         let now = self.stamp().await?;
-        if handle.is_from_the_future(self.node.running_time()) {
-            return Err(errors::failed_harmlessly(Error::Unavailable {
-                why: errors::NOT_BEGUN.into(),
-                sent: false,
-            }));
-        }
+        self.check_beginning(handle)?;
         let bytes = observed.size() + size;
         *errand.fate.lock() = Fate::Unknown;
         let (fate, result) =
@@ -289,7 +295,18 @@ impl Call<'_> {
         result
     }
 
-    async fn settle_at(
+    /// Refuses a commit that would make its groups forget others' outcomes early.
+    pub(super) fn check_beginning(&self, handle: Handle) -> Result<(), Status> {
+        match handle.is_from_the_future(self.node.running_time()) {
+            true => Err(errors::failed_harmlessly(Error::Unavailable {
+                why: errors::NOT_BEGUN.into(),
+                sent: false,
+            })),
+            false => Ok(()),
+        }
+    }
+
+    pub(super) async fn settle_at(
         &self,
         errand: &Errand,
         handle: Handle,
@@ -304,7 +321,7 @@ impl Call<'_> {
     }
 
     /// The group of an encoded key, which must be one of the request's own project and database.
-    fn group_of(&self, root: &[u8]) -> Result<GroupId, Status> {
+    pub(super) fn group_of(&self, root: &[u8]) -> Result<GroupId, Status> {
         const MAX_ROOT_BYTES: usize = 8 << 10;
         let mut key = (root.len() <= MAX_ROOT_BYTES)
             .then(|| pb::Key::decode(root).ok())

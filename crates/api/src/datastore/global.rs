@@ -1,7 +1,6 @@
 //! Queries and aggregations without an ancestor.
 
 use quorate_entity::global::GlobalQuery;
-use quorate_entity::pb::read_options::ConsistencyType;
 use quorate_entity::{Invalid, Read, pb};
 use quorate_node::Error;
 use quorate_protocol::GroupId;
@@ -9,7 +8,7 @@ use quorate_worker::Consistency;
 use tonic::Status;
 
 use super::prepare::Action;
-use super::read::{consistency, splice};
+use super::read::splice;
 use super::{Call, errors, invalid};
 use crate::message::Message;
 
@@ -20,27 +19,30 @@ pub fn action(
     options: Option<pb::ReadOptions>,
     explain: Option<pb::ExplainOptions>,
 ) -> Result<Action, Status> {
-    let how = match (in_group, options.as_ref().and_then(|options| options.consistency_type.as_ref())) {
-        (Ok((group, read)), _) => {
+    match in_group {
+        Ok((group, read)) => {
             let read = explain.into_iter().fold(read, |read, explain| read.explaining(explain.into()));
             return Ok(Action::Read(vec![(group, read)], options));
         }
-        (Err(why @ Invalid::Argument(_)), _)
-        | (Err(why), Some(ConsistencyType::Transaction(_) | ConsistencyType::NewTransaction(_))) => {
-            return Err(invalid(why));
-        }
-        (_, Some(ConsistencyType::ReadTime(_))) => {
-            return Err(Status::unimplemented(
-                "a query without an ancestor cannot have a read_time: add an ancestor filter.",
-            ));
-        }
-        (_, Some(&ConsistencyType::ReadConsistency(number))) => consistency(number)?,
-        (_, None) => Consistency::Current,
-    };
+        Err(why @ Invalid::Argument(_)) => return Err(invalid(why)),
+        Err(Invalid::Unsupported(_)) => {}
+    }
     let query = explain
         .into_iter()
         .fold(global().map_err(invalid)?, |query, explain| query.explaining(explain.into()));
-    Ok(Action::Global(Box::new(query), how))
+    Ok(Action::Global(Box::new(query), options))
+}
+
+/// The error of a query without an ancestor.
+pub fn failed(error: Error) -> Status {
+    match error {
+        Error::SnapshotLost => Status::aborted(
+            "the query cannot go on, because a group's results have changed both in its earlier batches and in those \
+                 to come, or a node has lost the states that those have shown. Run the query again. To go on from this \
+                 cursor in the present state, give the query a higher limit than it had, or any limit if it had none.",
+        ),
+        error => errors::failed_harmlessly(error),
+    }
 }
 
 impl Call<'_> {
@@ -49,18 +51,16 @@ impl Call<'_> {
         query: GlobalQuery,
         how: Consistency,
     ) -> Result<Message, Status> {
+        if let Consistency::At(_) = how {
+            return Err(Status::unimplemented(
+                "a query without an ancestor cannot have a read_time: add an ancestor filter.",
+            ));
+        }
         if let Some(plan) = query.plan() {
             return Ok(splice(&plan.body, None));
         }
         let reply = self.router.gather(query, how == Consistency::Snapshot, self.deadline).await;
-        let reply = reply.map_err(|error| match error {
-            Error::SnapshotLost => Status::aborted(
-                "the query cannot go on, because a group's results have changed both in its earlier batches and in those \
-                 to come, or a node has lost the states that those have shown. Run the query again. To go on from this \
-                 cursor in the present state, give the query a higher limit than it had, or any limit if it had none.",
-            ),
-            error => errors::failed_harmlessly(error),
-        })?;
+        let reply = reply.map_err(failed)?;
         reply.check_end().map_err(invalid)?;
         Ok(splice(&reply.body, None))
     }

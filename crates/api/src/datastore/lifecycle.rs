@@ -1,9 +1,9 @@
 //! How a transaction begins, and how it ends other than by committing.
 
 use bytes::Bytes;
-use quorate_entity::pb;
 use quorate_entity::pb::transaction_options::Mode;
-use quorate_protocol::TxnId;
+use quorate_entity::{ReadSet, pb};
+use quorate_protocol::{GroupId, TxnId};
 use quorate_txn::{Issuer, Terms};
 use quorate_worker::uptime;
 use tonic::Status;
@@ -71,10 +71,18 @@ impl Call<'_> {
 
     /// The same for one that is about to write. It fails if what the transaction has read may be from a wrong copy, or is
     /// known to have changed. A commit that is doomed thus takes no slot, and its client hears at once.
-    pub(super) async fn take_snapshot(&self, open: &Open) -> Result<(), Status> {
+    pub(super) async fn take_snapshot(
+        &self,
+        open: &Open,
+        written: Option<GroupId>,
+        observed: &ReadSet,
+    ) -> Result<(), Status> {
+        if written.is_some_and(|group| !open.stays_in(group)) {
+            self.drop_snapshot(open);
+            return Err(errors::aborted("the transaction has begun to read another group during its commit"));
+        }
         let Some(snapshot) = open.held.snapshot else { return Ok(()) };
-        if let Some(abort) = open.group.and_then(|it| self.router.worker().foresee_abort(it, &open.observed))
-        {
+        if let Some(abort) = open.group.and_then(|it| self.router.worker().foresee_abort(it, observed)) {
             self.drop_snapshot(open);
             return errors::verdict(abort).map(drop);
         }

@@ -49,6 +49,18 @@ impl Call<'_> {
         reads: Vec<(GroupId, Read)>,
         how: Consistency,
     ) -> Result<Message, Status> {
+        self.read_groups_by(reads, how, true, async |group, read| self.read_group(group, how, read).await)
+            .await
+    }
+
+    /// The same, with each group read by `read_one`. Unless it `may_defer`, it fails if it cannot answer for all.
+    pub(super) async fn read_groups_by(
+        &self,
+        reads: Vec<(GroupId, Read)>,
+        how: Consistency,
+        may_defer: bool,
+        read_one: impl AsyncFn(GroupId, Read) -> Result<Reply, Status>,
+    ) -> Result<Message, Status> {
         let groups = reads.len();
         let pending = |(group, read): (_, Read)| Pending {
             group,
@@ -67,7 +79,7 @@ impl Call<'_> {
         while let Some(first) = pending.front() {
             let room = Reply::MAX_BYTES.checked_sub(size).ok_or_else(errors::lookup_too_large)?;
             let has_enough = bodies.len() >= groups.div_ceil(LEAST_SHARE).min(ENOUGH_GROUPS);
-            let is_late = has_enough && Instant::now() >= half_time;
+            let is_late = may_defer && has_enough && Instant::now() >= half_time;
             if !bodies.is_empty() && (first.needs > room || work >= Meter::BATCH_WORK || is_late) {
                 break;
             }
@@ -86,8 +98,7 @@ impl Call<'_> {
                 true => vec![ask(first, room)],
                 false => pending.range(..count).map(|one| ask(one, room.min(one.needs + spare))).collect(),
             };
-            let mut replies =
-                in_slices(wave).map(|(group, read)| self.read_group(group, how, read)).buffered(count);
+            let mut replies = in_slices(wave).map(|(group, read)| read_one(group, read)).buffered(count);
             let (mut again, mut wanted, mut no_memory) = (Vec::new(), 0, None);
             while let Some(reply) = replies.next().await.transpose()? {
                 let asked = pending.pop_front().expect("each reply is for a pending group");
@@ -124,10 +135,15 @@ impl Call<'_> {
             }
             again.into_iter().rev().for_each(|one| pending.push_front(one));
             match no_memory {
-                Some(why) if bodies.len() * LEAST_SHARE < groups => return Err(self.refusal(why)),
+                Some(why) if !may_defer || bodies.len() * LEAST_SHARE < groups => {
+                    return Err(self.refusal(why));
+                }
                 Some(_) => break,
                 None => {}
             }
+        }
+        if !may_defer && !pending.is_empty() {
+            return Err(errors::lookup_too_large());
         }
         let deferred = Read::defer_all(pending.iter().map(|one| &one.read));
         join(&bodies, size + read_time::MAX_BYTES, |out| {

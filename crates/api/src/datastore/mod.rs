@@ -23,6 +23,7 @@ mod request;
 mod reservations;
 mod results;
 mod scan;
+mod spanning;
 mod warm;
 
 use std::cell::RefCell;
@@ -54,7 +55,9 @@ pub use errors::{failed_harmlessly, invalid};
 pub use gateway::{Answer, Naming, Order};
 pub use library::Library;
 use prepare::{Action, Prepared, Sender, prepare};
+use read::Wanted;
 pub use request::Method;
+pub(crate) use spanning::Kept;
 
 /// A request that weighs more than this is prepared away from the threads that serve sockets. It is about 0.25 ms.
 pub const MAX_INLINE_WEIGHT: usize = 256 << 10;
@@ -76,6 +79,8 @@ const MAX_ROLLBACK_BYTES: usize = 1 << 10;
 const PAUSE_AFTER_REFUSAL: Duration = Duration::from_millis(100);
 /// A call that has many groups starts this many, and then lets other calls have the thread.
 const GROUPS_PER_SLICE: usize = 8;
+/// A transaction's call that has moved to its home has left its permit behind. It may do this many parts at once.
+const PARTS_WITHOUT_PERMIT: usize = 64;
 
 /// Time for a refusal to reach a client before it gives up by itself.
 const DELIVERY: Duration = Duration::from_millis(30);
@@ -397,7 +402,9 @@ impl Call<'_> {
 
     /// For a call that has so many parts, such as groups. Returns how many of them it may do at once.
     fn widen(&self, parts: usize) -> usize {
-        self.permit.as_ref().map_or(1, |permit| permit.borrow_mut().widen(parts))
+        self.permit
+            .as_ref()
+            .map_or(parts.clamp(1, PARTS_WITHOUT_PERMIT), |permit| permit.borrow_mut().widen(parts))
     }
 
     /// Does a step whose work grows with the request's `size`: on the spot, unless that would hold up the worker.
@@ -415,14 +422,14 @@ impl Call<'_> {
 
     async fn answer(&self, action: Action, size: usize) -> Result<Message, Status> {
         match action {
-            Action::Read(reads, options) => self.read(reads, options).await,
+            Action::Read(reads, options) => self.read(Wanted::Groups(reads), options).await,
             Action::Begin(options) => {
                 let (_, transaction) = self.begin(options).await?;
                 Ok(Message::of(&pb::BeginTransactionResponse { transaction }))
             }
             // Boxed, so that no call's task has room for another method.
             Action::Commit(writes) => Box::pin(self.commit(writes, size)).await,
-            Action::Global(query, how) => Box::pin(self.query_globally(*query, how)).await,
+            Action::Global(query, options) => Box::pin(self.read(Wanted::Query(query), options)).await,
             Action::Index(call) => Box::pin(self.manage_indexes(*call)).await,
             Action::Scan(scan) => Box::pin(self.scan(*scan)).await,
             Action::Rollback => Ok(Message::of(&Box::pin(self.rollback()).await?)),

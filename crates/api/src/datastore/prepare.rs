@@ -10,6 +10,7 @@ use quorate_entity::global::GlobalQuery;
 use quorate_entity::pb::run_aggregation_query_request;
 use quorate_entity::{Habits, Mutation, ParseError, Read, Scope, pb};
 use quorate_protocol::{GroupId, TxnId};
+use quorate_txn::spanning;
 use smallvec::SmallVec;
 use tonic::Status;
 
@@ -49,7 +50,7 @@ pub enum Action {
     /// One read for each group.
     Read(Vec<(GroupId, Read)>, Option<pb::ReadOptions>),
     /// A query without an ancestor.
-    Global(Box<GlobalQuery>, quorate_worker::Consistency),
+    Global(Box<GlobalQuery>, Option<pb::ReadOptions>),
     /// Reads or changes the project's indexes.
     Index(Box<super::indexes::IndexCall>),
     /// Lists groups.
@@ -196,7 +197,7 @@ fn prepare_encoded(
 impl Action {
     /// Whether it is a read that begins a transaction.
     pub fn begins_with_a_read(&self) -> bool {
-        let Action::Read(_, Some(options)) = self else { return false };
+        let (Action::Read(_, Some(options)) | Action::Global(_, Some(options))) = self else { return false };
         matches!(options.consistency_type, Some(pb::read_options::ConsistencyType::NewTransaction(_)))
     }
 
@@ -267,6 +268,10 @@ fn commit(
     match mutations {
         Ok(mutations) => {
             check_reply_size(&mutations)?;
+            if transactional && mutations.len() > spanning::MAX_GROUPS {
+                let groups = std::collections::BTreeSet::from_iter(mutations.iter().map(|it| it.group));
+                spanning::check_width(groups.len()).map_err(invalid)?;
+            }
             Ok(Writes { id, transactional, results: Results::expecting(&mutations), mutations })
         }
         Err(ParseError::Malformed(error)) => Err(Method::Commit.malformed(error)),

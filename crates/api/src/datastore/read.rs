@@ -6,7 +6,7 @@ use quorate_entity::{Read, Reply, pb};
 use quorate_node::Error;
 use quorate_protocol::{GroupId, ReadStamp};
 use quorate_route::Vantage;
-use quorate_txn::Refusal;
+use quorate_txn::Seen;
 use quorate_worker::{Consistency, ReadRequest, SnapshotUse, uptime};
 use tonic::Status;
 
@@ -19,10 +19,18 @@ const TRANSACTION_FIELD: u32 = 5;
 
 pub(super) type Reads = Vec<(GroupId, Read)>;
 
+/// What a call reads.
+pub(super) enum Wanted {
+    /// Something of each of these groups.
+    Groups(Reads),
+    /// The answer to a query without an ancestor.
+    Query(Box<quorate_entity::global::GlobalQuery>),
+}
+
 impl Call<'_> {
     pub(super) async fn read(
         &self,
-        mut reads: Reads,
+        reads: Wanted,
         options: Option<pb::ReadOptions>,
     ) -> Result<Message, Status> {
         let how = match options.and_then(|options| options.consistency_type) {
@@ -31,15 +39,19 @@ impl Call<'_> {
             Some(ConsistencyType::ReadTime(time)) => self.at(read_time::micros(time)?)?,
             Some(ConsistencyType::Transaction(_)) => {
                 let handle = self.handle.expect("the request names a transaction");
-                return Ok(splice(&Box::pin(self.read_within(handle, in_parts(reads))).await?, None));
+                return Ok(splice(&Box::pin(self.read_within(handle, reads, true)).await?, None));
             }
             Some(ConsistencyType::NewTransaction(options)) => {
                 let (handle, name) = self.begin(options).await?;
                 let unannounced = Unannounced(self, handle);
-                let body = Box::pin(self.read_within(handle, reads)).await?;
+                let body = Box::pin(self.read_within(handle, reads, false)).await?;
                 std::mem::forget(unannounced);
                 return Ok(splice(&body, Some(&name)));
             }
+        };
+        let mut reads = match reads {
+            Wanted::Groups(reads) => reads,
+            Wanted::Query(query) => return Box::pin(self.query_globally(*query, how)).await,
         };
         if reads.len() == 1
             && let Some((group, read)) = reads.pop()
@@ -69,28 +81,39 @@ impl Call<'_> {
         Ok(answer.map_err(errors::failed_harmlessly)?.0)
     }
 
-    /// The first read of a transaction is current, and the others see the state that it saw, unless they are provisional.
-    pub(super) async fn read_within(&self, handle: Handle, mut reads: Reads) -> Result<Bytes, Status> {
-        let Some((group, read)) = reads.pop() else { return Ok(Bytes::new()) };
-        if !reads.is_empty() && self.is_open(handle) {
-            return Err(errors::several_groups());
+    /// The first read of a transaction is current, and the others see the state that it saw, unless they are provisional or
+    /// it spans groups. A lookup `may_defer` keys unless it begins the transaction, since its client would ask for the rest in a new one.
+    pub(super) async fn read_within(
+        &self,
+        handle: Handle,
+        wanted: Wanted,
+        may_defer: bool,
+    ) -> Result<Bytes, Status> {
+        let mut reads = match wanted {
+            Wanted::Groups(reads) => reads,
+            Wanted::Query(query) => return Box::pin(self.query_across(handle, *query)).await,
+        };
+        if may_defer && let [(_, only)] = &mut reads[..] {
+            *only = only.clone().in_parts();
         }
+        let Some((group, read)) = reads.first().cloned() else { return Ok(Bytes::new()) };
         let (key, needs_referral) = (self.key(handle), !handle.read_only && self.caller.errand().is_none());
         let aimed = self.transactions.borrow_mut().aim(key, group, uptime()).map(|open| {
             if needs_referral {
                 open.held.referral.get_or_insert_with(|| self.refer(handle, group, false));
             }
-            (open.held.first_read.clone(), open.is_provisional)
+            (open.held.first_read.clone(), open.is_provisional, open.stays_in(group))
         });
-        let (first_read, is_provisional) = match aimed {
-            Ok(aimed) => aimed,
-            Err(Refusal::NotOpen) => return Err(self.refuse_read(handle).await),
-            Err(Refusal::SeveralGroups) => return Err(errors::several_groups()),
+        let Some((first_read, is_provisional, stays)) = aimed else {
+            return Err(self.refuse_read(handle).await);
         };
+        if !stays || reads.len() > 1 {
+            return Box::pin(self.read_across(handle, reads, may_defer)).await;
+        }
         let lock = first_read.lock().await;
         let snapshot =
             self.transactions.borrow_mut().touch(key, uptime()).and_then(|open| open.held.snapshot);
-        let _lock = snapshot.is_none().then_some(lock);
+        let lock = snapshot.is_none().then_some(lock);
 
         let (how, read) = match handle.read_time {
             Some(time) => (self.at(time)?, read),
@@ -108,9 +131,11 @@ impl Call<'_> {
             }
             Err(error) => return Err(errors::failed_harmlessly(error)),
         };
+        let mut has_spread = false;
         {
             let mut transactions = self.transactions.borrow_mut();
-            if let Some(open) = transactions.touch(key, uptime()) {
+            let open = transactions.touch(key, uptime()).inspect(|open| has_spread = open.spans);
+            if let Some(open) = open.filter(|open| !open.spans) {
                 open.held.snapshot = open.held.snapshot.or(taken);
                 if reply.needs_room.is_some() {
                     return Err(errors::lookup_too_large());
@@ -118,8 +143,12 @@ impl Call<'_> {
                 reply.check_end().map_err(errors::invalid)?;
                 let age = self.node.running_time().saturating_sub(handle.begun);
                 let time = self.time_of(std::slice::from_ref(&reply), how, age);
+                let (slot, footprint) = ((!is_provisional).then_some(reply.slot), reads[0].1.footprint());
+                // The past needs no check.
+                let seen = Some(Seen { group, slot, footprint, observed: reply.observed })
+                    .filter(|_| handle.read_time.is_none());
                 transactions
-                    .observe(key, reply.observed)
+                    .observe(key, seen.map(Into::into).unwrap_or_default())
                     .map_err(|_| errors::table_full())?
                     .map_err(errors::invalid)?;
                 let mut body = Vec::with_capacity(reply.body.len() + read_time::MAX_BYTES);
@@ -128,8 +157,12 @@ impl Call<'_> {
                 return Ok(body.into());
             }
         }
-        // It ended meanwhile. Its commit did not check this read, so the client must not see it.
+        // It has ended meanwhile, or read another group. That did not check this read, so the client must not see it.
         taken.into_iter().for_each(|snapshot| self.router.drop_snapshot(snapshot));
+        drop(lock);
+        if has_spread {
+            return Box::pin(self.read_across(handle, reads, may_defer)).await;
+        }
         Err(self.refuse_read(handle).await)
     }
 }
@@ -149,11 +182,6 @@ pub(super) fn consistency(number: i32) -> Result<Consistency, Status> {
         Ok(ReadConsistency::Strong | ReadConsistency::Unspecified) => Ok(Consistency::Current),
         Err(_) => Err(Status::invalid_argument("read_consistency must be STRONG or EVENTUAL.")),
     }
-}
-
-/// Lets reads defer some of a group's keys. The client will ask for those in the same transaction, and so in the same snapshot.
-pub(super) fn in_parts(reads: Reads) -> Reads {
-    reads.into_iter().map(|(group, read)| (group, read.in_parts())).collect()
 }
 
 /// A transaction whose id its client has not been told. Nobody else would end it, so dropping this does, whether its

@@ -34,6 +34,8 @@ pub struct Examined {
     pub handle: Option<Handle>,
     /// If it begins a transaction, whether that is read-only, and its `read_time`.
     pub begins: Option<(bool, Option<u64>)>,
+    /// Whether it commits a transaction that writes several groups.
+    pub takes_locks: bool,
     /// What it asks for.
     pub intent: Intent,
 }
@@ -42,7 +44,7 @@ pub struct Examined {
 pub enum Intent {
     /// To begin a transaction, and no more.
     Begin,
-    /// To read this group, and outside a transaction perhaps these others too.
+    /// To read this group, and perhaps these others too.
     Read(GroupId, Vec<GroupId>),
     /// To look up no keys.
     ReadNothing,
@@ -54,7 +56,7 @@ pub enum Intent {
     Write {
         /// A hash of the mutations, which is the same for every copy that a client sends.
         content: [u8; 16],
-        /// One for each group.
+        /// One for each group, or one for the whole of a transaction.
         parts: Vec<Part>,
     },
     /// Something that any node can answer by itself.
@@ -103,51 +105,49 @@ pub fn examine(
         Sender { naming: naming.as_ref(), habits: library.habits(), ..Sender::default() },
     )?;
     let (handle, mut begins) = (prepared.handle, None);
+    if let Action::Read(_, Some(options)) | Action::Global(_, Some(options)) = &prepared.action
+        && let Some(ConsistencyType::NewTransaction(options)) = &options.consistency_type
+    {
+        // A library that loses the id does so before any gateway could see it.
+        library.may_begin_with(method)?;
+        begins = Some((is_read_only(options), super::read_time::of_transaction(options)?));
+    }
+    let is_in_transaction = handle.is_some() || begins.is_some();
+    let takes_locks = matches!(&prepared.action, Action::Commit(writes) if writes.transactional && spans_groups(&writes.mutations));
     let intent = match prepared.action {
         Action::Begin(options) => {
             begins = Some((is_read_only(&options), super::read_time::of_transaction(&options)?));
             Intent::Begin
         }
-        Action::Read(reads, options) => {
-            if let Some(ConsistencyType::NewTransaction(options)) = options.and_then(|it| it.consistency_type)
-            {
-                // A library that loses the id does so before any gateway could see it.
-                library.may_begin_with(method)?;
-                begins = Some((is_read_only(&options), super::read_time::of_transaction(&options)?));
-            }
-            match (&reads[..], handle.is_some() || begins.is_some()) {
-                ([], true) => Intent::ReadNothing,
-                ([], false) => Intent::Other,
-                ([_, _, ..], true) => return Err(errors::several_groups()),
-                ([(group, _), others @ ..], _) => {
-                    Intent::Read(*group, others.iter().map(|it| it.0).collect())
-                }
-            }
-        }
-        Action::Commit(writes) if writes.transactional && spans_groups(&writes.mutations) => {
-            return Err(errors::several_groups());
-        }
+        // Any node will do as the transaction's home.
+        Action::Global(..) if is_in_transaction => Intent::Read(GroupId(rand::random()), Vec::new()),
+        Action::Read(reads, _) => match (&reads[..], is_in_transaction) {
+            ([], true) => Intent::ReadNothing,
+            ([], false) => Intent::Other,
+            ([(group, _), others @ ..], _) => Intent::Read(*group, others.iter().map(|it| it.0).collect()),
+        },
         Action::Commit(writes) if terms.is_none() => {
             let primary =
                 |first: &Mutation| Primary { group: first.group, root: first.root().encode_to_vec().into() };
             Intent::Commit(writes.mutations.first().map(primary))
         }
-        Action::Commit(Writes { mutations, .. }) if !mutations.is_empty() => {
-            Intent::Write { content: Mutation::hash_as_given(&mutations), parts: split(request, &mutations) }
+        Action::Commit(Writes { mutations, transactional, .. }) if !mutations.is_empty() => {
+            let parts = split(request, &mutations, transactional);
+            Intent::Write { content: Mutation::hash_as_given(&mutations), parts }
         }
         Action::Rollback => Intent::Rollback,
         _ => Intent::Other,
     };
-    Ok(Examined { database: prepared.database, handle, begins, intent })
+    Ok(Examined { database: prepared.database, handle, begins, takes_locks, intent })
 }
 
 fn spans_groups(mutations: &[Mutation]) -> bool {
     mutations.iter().any(|mutation| mutation.group != mutations[0].group)
 }
 
-/// Splits a valid commit, which has these `mutations`, by group.
-fn split(request: &Bytes, mutations: &[Mutation]) -> Vec<Part> {
-    if !spans_groups(mutations) {
+/// Splits a valid commit, which has these `mutations`, by group, unless it is `transactional`.
+fn split(request: &Bytes, mutations: &[Mutation], transactional: bool) -> Vec<Part> {
+    if transactional || !spans_groups(mutations) {
         return vec![Part { group: mutations[0].group, request: request.clone(), places: Vec::new() }];
     }
     let (mut encoded, mut others, mut groups) =
@@ -210,7 +210,6 @@ pub fn conclude(method: Method, ending: Ending, last: Result<Bytes, Status>) -> 
         Ending::AfterCommit => errors::ended("asked to commit"),
         Ending::HasCommitted if method.writes() => errors::another_commit(),
         Ending::HasCommitted => errors::has_committed(),
-        Ending::SeveralGroups => errors::several_groups(),
         Ending::Unlisted(why) => unlisted(why),
     })
 }

@@ -83,11 +83,7 @@ fn ancestor<'a>(alternatives: &Alternatives<'a>) -> Result<Option<Key<'a>>, Inva
 
 /// The refusal of a global query where only one group can be read.
 pub(super) fn not_in_one_group() -> Invalid {
-    Invalid::Unsupported(
-        "a query without an ancestor, or of metadata, cannot be part of a transaction yet: run it outside the \
-         transaction, and look its results up inside, or add an ancestor filter"
-            .into(),
-    )
+    Invalid::Unsupported("a query without an ancestor, or of metadata, is not a read of one group".into())
 }
 
 fn multiply_out<'a>(filter: &'a Filter) -> Result<Alternatives<'a>, Invalid> {

@@ -3,6 +3,10 @@
 //! Every replica does this, and all must agree. So no outcome and no entity may depend on a clock,
 //! on which indexes the replica has, or on how many entries it applies at a time.
 
+mod phases;
+
+use std::ops::ControlFlow;
+
 use bytes::Bytes;
 use quorate_protocol::{Effort, Entry, Slot, Txn};
 use smallvec::SmallVec;
@@ -159,10 +163,16 @@ impl<R: Rows> Group<'_, R> {
         let Some(packed) = packing::unseal(txn) else { return Ok(None) };
         // Garbage is an outcome and not an error. Every replica has the same bytes, so an error would stop all.
         let unpacked = packing::unpack(packed);
-        let Some((format, Body { begun, proposal })) = unpacked.as_deref().and_then(Body::decode) else {
+        let Some((format, Body { begun, proposal }, phase)) = unpacked.as_deref().and_then(Body::decode)
+        else {
             // It has no format, and so keeps the outcome that it has always had.
             return Ok(Some(Refusal::Garbled.encode(Format::Four)));
         };
+        if (phase.is_some() || self.head.unfinished.is_some())
+            && let ControlFlow::Break(outcome) = self.in_phases(txn, begun, proposal.as_ref(), phase)?
+        {
+            return Ok(outcome);
+        }
         if let Some(outcome) = self.head.dedup.recall(&self.rows, txn.id, begun).map_err(Interrupt::Failed)? {
             self.budget.recall(outcome.len())?;
             return Ok(Some(outcome));
@@ -187,6 +197,16 @@ impl<R: Rows> Group<'_, R> {
         if let Some(group) = proposal.referral {
             return Ok(Outcome::Referred(group));
         }
+        let (draft, committed) = self.work_out(proposal, format)?;
+        // A commit without mutations leaves only its outcome, and no new version of the group.
+        if !proposal.changes.is_empty() {
+            self.adopt(draft, proposal.now)?;
+        }
+        Ok(Outcome::Committed(committed))
+    }
+
+    /// Checks what a transaction has read, and tries its mutations.
+    fn work_out<'a>(&mut self, proposal: &'a Proposal, format: Format) -> Step<(Draft<'a>, Committed), R> {
         ReadSet::check(
             proposal.read_set,
             format,
@@ -200,11 +220,7 @@ impl<R: Rows> Group<'_, R> {
         for change in &proposal.changes {
             committed.push(&draft.add(&self.rows, &self.head, change, &mut self.budget)?);
         }
-        // A commit without mutations leaves only its outcome, and no new version of the group.
-        if !proposal.changes.is_empty() {
-            self.adopt(draft, proposal.now)?;
-        }
-        Ok(Outcome::Committed(committed))
+        Ok((draft, committed))
     }
 
     /// The transaction has committed, so nothing in here may refuse it.

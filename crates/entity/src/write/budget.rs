@@ -152,14 +152,24 @@ impl Budget {
 
     /// Charges for an entity that a mutation names, whether it exists or not.
     pub fn load_to_write<E>(&mut self, bytes: usize) -> Result<(), Interrupt<E>> {
-        self.spend(work_to_load(bytes))?;
-        self.use_stored(bytes as u64 / LOADED_BYTES_PER_WORK)?;
+        self.load_again(bytes)?;
         self.transaction.loaded_bytes += bytes as u64;
         refuse_if(self.transaction.loaded_bytes > MAX_LOADED_BYTES, || Refusal::TooMuchToReplace)
     }
 
+    /// The same for an entity that an intent replaces. It never refuses, since the Lock has kept to the limit.
+    pub fn load_again<E>(&mut self, bytes: usize) -> Result<(), Interrupt<E>> {
+        self.spend(work_to_load(bytes))?;
+        self.use_stored(bytes as u64 / LOADED_BYTES_PER_WORK)
+    }
+
     /// Charges for a page of the record of deletions. It never refuses, since a transaction has only a few to read.
     pub fn use_deletions<E>(&mut self, bytes: usize) -> Result<(), Interrupt<E>> {
+        self.copy(bytes)
+    }
+
+    /// Charges for loading or storing some rows, and for copying them. It never refuses.
+    pub fn copy<E>(&mut self, bytes: usize) -> Result<(), Interrupt<E>> {
         let work = work_to_load(bytes) + bytes as u64 * WORK_PER_COPIED_BYTE;
         self.use_stored(work)?;
         self.spend(work)

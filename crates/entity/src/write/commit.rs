@@ -3,9 +3,10 @@
 use quorate_protocol::{Footprint, GroupId, Tenant, Txn, TxnId};
 use serde::{Deserialize, Serialize};
 
+use super::intent::{Holder, Phase};
 use super::mutation::{Change, Fingerprint, Mutation};
 use super::packing::{pack, seal, unpack, unseal};
-use crate::{ReadSet, codec, layout};
+use crate::{Committed, ReadSet, codec, layout};
 
 /// The first byte of a transaction, which names the rules by which it is decided, for ever. Both formats have the same [`Body`].
 ///
@@ -16,6 +17,7 @@ pub enum Format {
     /// Arrays count as levels of nesting, an entity's size is that of its encoding, and refusals are stored in words.
     Four = 4,
     /// Nesting and sizes are counted as in Datastore, and a refusal is stored as a [`Refusal`](super::Refusal).
+    /// A [`Phase`] may follow the body.
     Five = 5,
 }
 
@@ -36,6 +38,7 @@ pub struct Commit {
     referral: Option<GroupId>,
     read_set: ReadSet,
     changes: Vec<Change<'static>>,
+    phase: Option<Box<Phase>>,
     /// The sum of the mutations' checksums, and of one of the id, the stamps and the read set.
     checksum: u64,
 }
@@ -75,7 +78,7 @@ impl Commit {
         let rest = codec::checksum(&(id, begun, now, read_set.checksum()));
         let checksum = mutations.iter().map(|mutation| mutation.checksum).fold(rest, u64::wrapping_add);
         let changes = mutations.into_iter().map(|mutation| mutation.change).collect();
-        Commit { id, tenant, begun, now: Some(now), referral: None, read_set, changes, checksum }
+        Commit { id, tenant, begun, now: Some(now), referral: None, read_set, changes, phase: None, checksum }
     }
 
     /// Records that the log of `group` decides the transaction, unless a cancellation comes first. Only the node that
@@ -87,19 +90,57 @@ impl Commit {
     /// Makes sure that the transaction never commits, or else learns its outcome.
     pub fn cancel(id: TxnId, begun: u64) -> Commit {
         let (tenant, read_set, changes) = Default::default();
-        Commit { id, tenant, begun, now: None, referral: None, read_set, changes, checksum: 0 }
+        Commit { id, tenant, begun, now: None, referral: None, read_set, changes, phase: None, checksum: 0 }
+    }
+
+    /// Locks one participant of a transaction over several groups. Its primary must be told the `others`.
+    pub fn lock(
+        holder: Holder,
+        others: Option<Vec<GroupId>>,
+        now: u64,
+        read_set: ReadSet,
+        mutations: Vec<Mutation>,
+    ) -> Commit {
+        let commit = Commit::new(holder.lock_id(), holder.begun, now, read_set, mutations);
+        let phase = Phase::Lock { holder, others };
+        Commit { checksum: commit.checksum ^ codec::checksum(&phase), phase: Some(phase.into()), ..commit }
+    }
+
+    /// Commits such a transaction in its primary, unless a cancellation comes first. All participants must be locked.
+    pub fn decide(holder: Holder, results: Committed) -> Commit {
+        Commit::step(holder, 0, Phase::Decide(results))
+    }
+
+    /// Tells another participant the version at which the primary has committed, or that it never will.
+    pub fn resolve(holder: Holder, version: Option<u64>) -> Commit {
+        Commit::step(holder, 2, Phase::Resolve { holder, version })
+    }
+
+    /// Tells the primary that these participants have been resolved.
+    pub fn clear(holder: Holder, resolved: &[GroupId]) -> Commit {
+        Commit::step(holder, 3, Phase::Clear { txn: holder.txn, resolved: codec::checksum(&resolved) })
+    }
+
+    fn step(holder: Holder, number: u8, phase: Phase) -> Commit {
+        Commit { phase: Some(phase.into()), ..Commit::cancel(holder.txn.step(number), holder.begun) }
+    }
+
+    /// About how many bytes it holds.
+    pub fn size(&self) -> usize {
+        let phase = postcard::experimental::serialized_size(&self.phase).unwrap_or(0);
+        phase + self.read_set.size() + self.changes.iter().map(|it| it.row.len() + it.size()).sum::<usize>()
     }
 
     /// Does the same as [`Commit::into_txn`], and then decodes the result as a replica will. It returns `None` if anything
     /// has changed in memory, while it waited or while it was encoded, or if the mutations are not for this `group`.
     pub fn into_checked_txn(self, group: GroupId) -> Option<Txn> {
-        let checksum = self.checksum;
-        Some(self.into_txn()).filter(|txn| checksum_of(txn, group) == Some(checksum))
+        let checksum = self.now.map(|_| self.checksum);
+        Some(self.into_txn()).filter(|txn| checksum_of(txn, group) == checksum)
     }
 
     /// Encodes and compresses the transaction for the log.
     pub fn into_txn(self) -> Txn {
-        let Commit { id, tenant, begun, now, referral, read_set, changes, .. } = self;
+        let Commit { id, tenant, begun, now, referral, read_set, changes, phase, .. } = self;
         let writes = footprint(&changes);
         let size = changes.iter().map(|change| change.row.len() + change.size() + 32).sum::<usize>();
         let fingerprint = Fingerprint::of_changes(changes.iter());
@@ -109,7 +150,9 @@ impl Commit {
                 proposal: now.map(|now| Proposal { now, referral, fingerprint, read_set, changes }),
             };
             let buffer = Vec::with_capacity(size + read_set.len() + 64);
-            postcard::to_io(&(Format::NEWEST as u8, body), buffer).expect("a vector takes any value")
+            let plain = postcard::to_io(&(Format::NEWEST as u8, body), buffer);
+            let add = |plain, phase| postcard::to_io(phase, plain);
+            plain.and_then(|plain| phase.iter().try_fold(plain, add)).expect("a vector takes any value")
         });
         #[cfg(test)]
         let plain = tests::flip(plain);
@@ -129,7 +172,7 @@ fn footprint(changes: &[Change]) -> Footprint {
 /// The checksum of the [`Commit`] that an encoded transaction stands for, if its parts fit together.
 fn checksum_of(txn: &Txn, group: GroupId) -> Option<u64> {
     let unpacked = unpack(unseal(txn)?)?;
-    let Body { begun, proposal } = codec::decode(Format::NEWEST as u8, &unpacked, "a transaction").ok()?;
+    let (Body { begun, proposal }, phase) = Body::split(Format::NEWEST, &unpacked)?;
     let Proposal { now, referral, fingerprint, read_set, changes } = proposal?;
     let read_set: ReadSet = postcard::from_bytes(read_set).ok()?;
     let is_sound = referral.is_none()
@@ -137,14 +180,15 @@ fn checksum_of(txn: &Txn, group: GroupId) -> Option<u64> {
         && fingerprint == Fingerprint::of_changes(changes.iter())
         && txn.writes == footprint(&changes);
     let rest = codec::checksum(&(txn.id, begun, now, read_set.checksum()));
-    is_sound.then(|| changes.iter().map(|it| codec::checksum(&(group, it))).fold(rest, u64::wrapping_add))
+    let all = changes.iter().map(|it| codec::checksum(&(group, it))).fold(rest, u64::wrapping_add);
+    is_sound.then(|| all ^ phase.map_or(0, |phase| codec::checksum(&phase)))
 }
 
 /// An encoded `EntityResult` for each mutation of a transaction, whatever came of it. That of a delete has only a key,
 /// and that of a masked write only the properties that it was given.
 pub fn proposed_entities(txn: &Txn) -> Vec<Vec<u8>> {
     let unpacked = unseal(txn).and_then(unpack);
-    let Some((_, body)) = unpacked.as_deref().and_then(Body::decode) else { return Vec::new() };
+    let Some((_, body, _)) = unpacked.as_deref().and_then(Body::decode) else { return Vec::new() };
     let result = |change: &Change| {
         let mut result = Vec::new();
         crate::message::wire::put_bytes(&mut result, crate::stored::ENTITY, &[&change.entity]);
@@ -155,11 +199,17 @@ pub fn proposed_entities(txn: &Txn) -> Vec<Vec<u8>> {
 
 impl<'a> Body<'a> {
     /// Decodes and validates an unpacked body. Returns `None` for garbage, which only a faulty node sends.
-    pub fn decode(unpacked: &'a [u8]) -> Option<(Format, Body<'a>)> {
+    pub fn decode(unpacked: &'a [u8]) -> Option<(Format, Body<'a>, Option<Box<Phase>>)> {
         let format =
             [Format::Five, Format::Four].into_iter().find(|&it| unpacked.starts_with(&[it as u8]))?;
-        let body: Body = codec::decode(format as u8, unpacked, "a transaction").ok()?;
-        body.changes().iter().all(Change::is_well_formed).then_some((format, body))
+        let (body, phase) = Body::split(format, unpacked)?;
+        body.changes().iter().all(Change::is_well_formed).then_some((format, body, phase))
+    }
+
+    fn split(format: Format, unpacked: &'a [u8]) -> Option<(Body<'a>, Option<Box<Phase>>)> {
+        let (body, rest) = postcard::take_from_bytes(unpacked.strip_prefix(&[format as u8])?).ok()?;
+        let has_phase = format != Format::Four && !rest.is_empty();
+        Some((body, has_phase.then(|| postcard::from_bytes(rest)).transpose().ok()?))
     }
 
     fn changes(&self) -> &[Change<'a>] {

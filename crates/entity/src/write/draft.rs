@@ -98,10 +98,16 @@ impl<'a> Draft<'a> {
             }
         };
         effect.ages = after.as_ref().map(|_| (age(created), 0));
-        self.kept_bytes += bytes;
-        let before = (bytes == 0 || self.kept_bytes <= MAX_KEPT_BYTES).then_some(row);
-        self.revisions.entry(&change.row[..]).or_insert(Revision { before, after: None }).after = after;
+        self.revise(&change.row, row, after);
         Ok(effect)
+    }
+
+    /// Notes what becomes of an entity's row.
+    pub fn revise(&mut self, row: &'a [u8], before: Option<Bytes>, after: Option<Bytes>) {
+        let bytes = before.as_ref().map_or(0, Bytes::len);
+        self.kept_bytes += bytes;
+        let before = (bytes == 0 || self.kept_bytes <= MAX_KEPT_BYTES).then_some(before);
+        self.revisions.entry(row).or_insert(Revision { before, after: None }).after = after;
     }
 
     /// Whether a missing entity has the version that a precondition expects. It has version 0, and also the version of

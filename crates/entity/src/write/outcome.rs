@@ -6,13 +6,13 @@ use quorate_protocol::GroupId;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Fingerprint, Format, Refusal, refusal};
+use super::{Fingerprint, Format, Holder, Refusal, refusal};
 use crate::short_bytes::ShortBytes;
 use crate::{Corrupt, Invalid, codec, pb, timestamp};
 
 const FORMAT: u8 = 3;
 
-/// What the log decided about a transaction. All but `Committed`, `Forgotten` and `Referred` mean that the
+/// What the log decided about a transaction. Those from `Aborted` to `Cancelled` mean that the
 /// transaction never had any effect, and never will.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Outcome {
@@ -47,12 +47,23 @@ pub enum Outcome {
     Forgotten,
     /// The log of this other group decides the transaction.
     Referred(GroupId),
+    /// The Lock has taken effect, and its mutations will have these results, if the transaction commits.
+    Locked(Committed),
+    /// This copy had no effect, because that transaction has locked the group. Another copy may still have one.
+    Blocked(Holder),
+    /// The Resolve or the Clear has nothing left to do.
+    Done,
 }
 
 impl Outcome {
     /// Decodes an outcome that [`apply`](crate::apply) returned, unless it has changed since.
     pub fn decode(sealed: &[u8]) -> Result<Outcome, Corrupt> {
         Outcome::decode_stored(open(sealed).ok_or(Corrupt("an outcome"))?)
+    }
+
+    /// The version at which the transaction has committed, if it has.
+    pub fn version(&self) -> Option<u64> {
+        if let Outcome::Committed(committed) = self { Some(committed.version) } else { None }
     }
 
     /// Decodes an outcome of the deduplication table.
@@ -117,13 +128,37 @@ pub(super) struct Effect {
 
 impl Committed {
     /// A commit with no results yet.
-    pub(super) fn new(version: u64, fingerprint: Fingerprint) -> Committed {
+    pub fn new(version: u64, fingerprint: Fingerprint) -> Committed {
         Committed { version, fingerprint, effects: ShortBytes::new() }
     }
 
     /// Adds what the next mutation did.
     pub(super) fn push(&mut self, effect: &Effect) {
         codec::with_encoded(effect, |encoded| self.effects.append(encoded));
+    }
+
+    /// The results of a transaction over several groups that commits at this version. Each part has those of one Lock, and
+    /// the places of its mutations in the request. It is `None` unless they fill every place.
+    pub fn join<'a>(
+        version: u64,
+        fingerprint: Fingerprint,
+        parts: impl IntoIterator<Item = (&'a [usize], &'a Committed)>,
+    ) -> Option<Committed> {
+        let mut effects = Vec::new();
+        for (places, part) in parts {
+            // Only what the transaction itself writes has an age of zero.
+            let age = |age| if age == 0 { 0 } else { age + (version - part.version) };
+            let mut own = part.each_effect();
+            for &place in places {
+                let effect = own.next()?;
+                let ages = effect.ages.map(|(created, changed)| (age(created), age(changed)));
+                effects.push((place, Effect { ages, ..effect }));
+            }
+        }
+        effects.sort_unstable_by_key(|&(place, _)| place);
+        let mut whole = Committed::new(version, fingerprint);
+        effects.iter().for_each(|(_, effect)| whole.push(effect));
+        effects.iter().map(|&(place, _)| place).eq(0..effects.len()).then_some(whole)
     }
 
     /// The result of each mutation, without its `key`.
@@ -133,11 +168,15 @@ impl Committed {
 
     /// The same results, which are decoded only as they are taken.
     pub fn each_result(&self) -> impl Iterator<Item = pb::MutationResult> {
+        self.each_effect().map(|effect| self.result(&effect))
+    }
+
+    fn each_effect(&self) -> impl Iterator<Item = Effect> {
         let mut rest = &self.effects[..];
         std::iter::from_fn(move || {
             let effect: Effect;
             (effect, rest) = postcard::take_from_bytes(rest).ok()?;
-            Some(self.result(&effect))
+            Some(effect)
         })
     }
 

@@ -76,12 +76,12 @@ impl RecentChanges {
     }
 
     /// Every change in a later slot than this is in the record.
-    pub(super) fn floor(&self) -> Slot {
+    pub(crate) fn floor(&self) -> Slot {
         self.floor
     }
 
     /// The changes after `slot`, which must be no lower than the floor. An entity may have several.
-    pub(super) fn since<R: Rows>(
+    pub(crate) fn since<R: Rows>(
         &self,
         rows: &R,
         slot: Slot,

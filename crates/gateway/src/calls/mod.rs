@@ -76,7 +76,8 @@ impl Calls {
         let terms = if needs_an_id { Some(self.draw_terms(nodes, false, end).await?) } else { None };
         let mut order =
             Order { is_provisional: self.reads_provisionally, ..Order::plain(method, library, request) };
-        let Examined { database, mut handle, begins, intent } = examine(&order, terms).await?;
+        let Examined { database, mut handle, begins, takes_locks, intent } = examine(&order, terms).await?;
+        order.takes_locks = takes_locks;
         let database = database.each_ref().map(String::as_str);
         if let Some((read_only, read_time)) = begins {
             let terms = Terms { read_time, ..self.draw_terms(nodes, read_only, end).await? };

@@ -105,8 +105,9 @@ impl<N: Nodes> Call<'_, N> {
             false => Limit::Read(end),
         };
         // A second copy of a plain commit would cancel the first.
-        let may_hedge =
-            (order.method.reads() || order.step != Step::Plain) && order.size() <= MAX_HEDGED_BYTES;
+        let may_hedge = (order.method.reads() || order.step != Step::Plain)
+            && order.size() <= MAX_HEDGED_BYTES
+            && !order.takes_locks;
         let (group, sent) = match to {
             To::Group(group) => (group, self.nodes.to_group(group, order, may_hedge, limit).await),
             To::Home(home) => {

@@ -5,13 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures_util::future::{LocalBoxFuture, join_all};
+use futures_util::future::{LocalBoxFuture, join_all, try_join_all};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use quorate_entity::Reply;
 use quorate_entity::global::{GlobalQuery, Part, Unmerged};
+use quorate_entity::{Heed, Reply};
 use quorate_protocol::{NodeId, Shard};
-use quorate_route::{ROUTE_TIMEOUT, Vantage};
+use quorate_route::{ROUTE_TIMEOUT, Settler, Vantage};
+use quorate_txn::spanning::{Checked, Watch, settle};
 use quorate_worker::{AttemptError, GatherRequest, Gathering, Shards};
 use tokio::time::{sleep, timeout_at};
 
@@ -42,11 +43,14 @@ struct Gather<'a> {
     missing: BTreeSet<Shard>,
     parts: Vec<Part>,
     sessions: Sessions,
+    /// The guards that nodes keep, if it is a transaction's.
+    guards: Option<Sessions>,
 }
 
 impl Drop for Gather<'_> {
     fn drop(&mut self) {
         self.router.drop_sessions(&self.sessions);
+        self.guards.iter().for_each(|guards| self.router.drop_sessions(guards));
     }
 }
 
@@ -54,14 +58,30 @@ impl Router {
     /// Answers a query without an ancestor. Unless it `may_lag`, the answer reflects every write that was acknowledged before
     /// this call. It fails with [`Error::SnapshotLost`] if it cannot show the same state of each group as its earlier batches.
     pub async fn gather(&self, query: GlobalQuery, may_lag: bool, deadline: Instant) -> Result<Reply, Error> {
-        let gathering = timeout_at(deadline.into(), self.gather_batch(query, may_lag, deadline));
+        let gathering = timeout_at(deadline.into(), self.gather_batch(query, may_lag, None, deadline));
         gathering.await.unwrap_or(Err(Error::Deadline { sent: false }))
     }
 
+    /// The same for a transaction, which must [drop](Router::drop_sessions) the parts of the watch. If the snapshot of an `earlier`
+    /// watch can answer, it does. Otherwise this fails with [`Error::SnapshotLost`].
+    pub async fn gather_watched(
+        &self,
+        query: GlobalQuery,
+        earlier: Option<Watch>,
+        deadline: Instant,
+    ) -> Result<(Reply, Watch), Error> {
+        let mut watch = earlier.unwrap_or(Watch { parts: Vec::new(), scope: query.scope() });
+        let gathering =
+            timeout_at(deadline.into(), self.gather_batch(query, false, Some(&mut watch.parts), deadline));
+        Ok((gathering.await.unwrap_or(Err(Error::Deadline { sent: false }))?, watch))
+    }
+
+    /// The new `guards` replace the given ones, which answer if there are any.
     async fn gather_batch(
         &self,
         query: GlobalQuery,
         may_lag: bool,
+        guards: Option<&mut Sessions>,
         deadline: Instant,
     ) -> Result<Reply, Error> {
         let shards = self.replicas().config.cluster.shards;
@@ -76,6 +96,7 @@ impl Router {
                 missing,
                 parts,
                 sessions,
+                guards: guards.is_some().then(Vec::new),
             }
         };
         let earlier = query.note().map(|note| {
@@ -86,8 +107,11 @@ impl Router {
         });
         let bytes = if query.is_batch() { BATCH_BYTES } else { WHOLE_BYTES };
         let mut gather = begin(query, bytes);
-        if let Some(earlier) = &earlier {
-            gather.resume(earlier).await?;
+        if let Some(frozen) = guards.as_deref().filter(|guards| !guards.is_empty()) {
+            gather.resume(frozen, Shards::OfGuard).await?;
+            gather.missing.is_empty().then_some(()).ok_or(Error::SnapshotLost)?;
+        } else if let Some(earlier) = &earlier {
+            gather.resume(earlier, Shards::OfSession).await?;
             let is_lost = match gather.query.only_group_astride() {
                 Some(group) => gather.missing.contains(&group.shard(shards)),
                 None => !gather.missing.is_empty(),
@@ -108,11 +132,11 @@ impl Router {
         };
         match reply {
             Ok(Reply { is_other_state: true, .. }) => Err(Error::SnapshotLost),
-            Ok(reply) if reply.unfinished.is_some() => {
-                gather.sessions.clear();
+            Ok(reply) => {
+                gather.sessions.retain(|_| reply.unfinished.is_none());
+                guards.into_iter().for_each(|guards| *guards = gather.guards.take().unwrap_or_default());
                 Ok(reply)
             }
-            Ok(reply) => Ok(reply),
             Err(Unmerged::TooLarge) => Err(Error::refusal(format!(
                 "the query needs more than {} MiB of results at once. Nothing was read. Narrow it with filters, or take \
                  the offset, the limit and the distinct properties out of its aggregation",
@@ -125,7 +149,29 @@ impl Router {
         }
     }
 
-    fn drop_sessions(&self, sessions: &Sessions) {
+    /// Checks that a query without an ancestor has had the same answer since it was watched.
+    pub async fn check_watch(&self, watch: &Watch, heed: Heed, deadline: Instant) -> Result<Checked, Error> {
+        let (peers, give_up) = (self.replicas(), deadline.min(Instant::now() + ROUTE_TIMEOUT));
+        let check = async |&(node, number): &(NodeId, u64)| loop {
+            let answer = match node == peers.me {
+                true => peers.worker.check_guard(number, heed, give_up).await,
+                false => WorkerRequest::CheckGuard(number, heed).ask(&peers.client, node, give_up).await,
+            };
+            match answer {
+                Ok(Checked::Blocked(group, holder)) if heed == Heed::Wait => {
+                    settle(&Settler(self, give_up), holder, group).await?
+                }
+                Err(AttemptError::Refused(why)) => return Err(self.refusal_by(node, why, false)),
+                // No other node has watched those shards.
+                answer => return Ok(answer.unwrap_or(Checked::Changed)),
+            }
+        };
+        let answers = try_join_all(watch.parts.iter().map(check)).await?;
+        Ok(answers.into_iter().find(|it| *it != Checked::QUERY_HOLDS).unwrap_or(Checked::QUERY_HOLDS))
+    }
+
+    /// Lets sessions or guards go before they expire.
+    pub fn drop_sessions(&self, sessions: &Sessions) {
         for &(node, number) in sessions {
             match node == self.replicas().me {
                 true => self.worker().drop_session(number),
@@ -145,18 +191,31 @@ impl<'a> Gather<'a> {
     ) -> LocalBoxFuture<'a, Result<Gathering, AttemptError>> {
         let (peers, deadline, room) =
             (self.router.replicas(), self.deadline, MIN_ROOM.max(self.bytes / nodes));
-        let request = GatherRequest { query: self.query.clone(), shards, may_lag: self.may_lag, room };
+        let request = GatherRequest {
+            query: self.query.clone(),
+            shards,
+            may_lag: self.may_lag,
+            room,
+            is_guarded: self.guards.is_some(),
+        };
+        let logs = Settler(&self.router.routes, deadline.min(Instant::now() + ROUTE_TIMEOUT));
         async move {
-            match node == peers.me {
-                true => peers.worker.gather(&request, deadline).await,
-                false => WorkerRequest::Gather(request).ask(&peers.client, node, deadline).await,
+            loop {
+                let answer = match node == peers.me {
+                    true => peers.worker.gather(&request, deadline).await,
+                    false => WorkerRequest::Gather(request.clone()).ask(&peers.client, node, deadline).await,
+                };
+                let Ok(Gathering::Locked(intents)) = answer else { return answer };
+                let settling = intents.into_iter().map(|(group, holder)| settle(&logs, holder, group));
+                try_join_all(settling).await.map_err(|_| AttemptError::Elsewhere)?;
             }
         }
         .boxed_local()
     }
 
     /// Takes a node's part, unless another has some of its shards, as the sessions in a forged cursor could.
-    fn take(&mut self, node: NodeId, part: Part, shards: &[Shard], session: Option<u64>) {
+    fn take(&mut self, node: NodeId, part: Part, shards: &[Shard], [session, guard]: [Option<u64>; 2]) {
+        self.guards.iter_mut().for_each(|guards| guards.extend(guard.map(|number| (node, number))));
         if shards.iter().all(|shard| self.missing.contains(shard)) {
             shards.iter().for_each(|shard| _ = self.missing.remove(shard));
             self.parts.push(part);
@@ -165,16 +224,17 @@ impl<'a> Gather<'a> {
     }
 
     /// Asks the nodes that have served the last batch.
-    async fn resume(&mut self, earlier: &Sessions) -> Result<(), Error> {
-        let asked =
-            earlier.iter().map(|&(node, number)| self.ask(node, Shards::OfSession(number), earlier.len()));
+    async fn resume(&mut self, earlier: &Sessions, shards_of: fn(u64) -> Shards) -> Result<(), Error> {
+        let asked = earlier.iter().map(|&(node, number)| self.ask(node, shards_of(number), earlier.len()));
         let mut result = Ok(());
         for (&(node, _), answer) in earlier.iter().zip(join_all(asked).await) {
             match answer {
-                Ok(Gathering::Done { part, shards, session }) => self.take(node, part, &shards, session),
+                Ok(Gathering::Done { part, shards, session, guard }) => {
+                    self.take(node, part, &shards, [session, guard])
+                }
                 Ok(Gathering::Broken) => result = Err(Error::SnapshotLost),
                 Err(AttemptError::Refused(why)) => result = Err(self.router.refusal_by(node, why, false)),
-                Ok(Gathering::Declined(_)) | Err(_) => {}
+                Ok(Gathering::Declined(_) | Gathering::Locked(_)) | Err(_) => {}
             }
         }
         result
@@ -207,8 +267,8 @@ impl<'a> Gather<'a> {
             }
             let Some((node, shards, answer)) = running.next().await else { return Ok(()) };
             let declined = match answer {
-                Ok(Gathering::Done { part, shards, session }) => {
-                    self.take(node, part, &shards, session);
+                Ok(Gathering::Done { part, shards, session, guard }) => {
+                    self.take(node, part, &shards, [session, guard]);
                     continue;
                 }
                 Ok(Gathering::Declined(declined)) if !declined.is_empty() => declined,

@@ -4,6 +4,7 @@ mod gather;
 mod peers;
 mod scatter;
 mod server;
+mod unfinished;
 
 use std::cell::OnceCell;
 use std::ops::Deref;
@@ -71,6 +72,7 @@ impl Router {
             transactions: OnceCell::new(),
         });
         spawn_local(router.clone().keep_connections_warm());
+        spawn_local(router.clone().keep_finishing());
         router
     }
 
@@ -92,13 +94,15 @@ impl Router {
     /// Has a transaction decided. It may be dropped at any time, after which the transaction may still commit.
     /// But it gets its slot by the `deadline`, and within [`WRITE_LIFE`] of being sent, or not at all.
     pub async fn commit(&self, request: CommitRequest, deadline: Instant) -> Result<Outcome, Error> {
-        self.commit_for_client(request, deadline, async { WriteLife::begin(|| deadline) }).await
+        self.commit_for_client(request, true, deadline, async { WriteLife::begin(|| deadline) }).await
     }
 
     /// The same, for a client whose cancellation may be lying unread. `life` is awaited when nothing else is left to wait for.
+    /// Unless it `waits` for locks, its outcome may be [`Outcome::Blocked`].
     pub async fn commit_for_client(
         &self,
         request: CommitRequest,
+        waits: bool,
         deadline: Instant,
         life: impl Future<Output = WriteLife>,
     ) -> Result<Outcome, Error> {
@@ -111,7 +115,7 @@ impl Router {
                 Box::pin(permit).await?.ok_or(Error::Unavailable { why: NO_MAJORITY.into(), sent: false })?,
             );
         }
-        self.routes.commit(&request, is_large, life.await).await.map_err(|error| match error {
+        self.routes.commit(&request, is_large, waits, life.await).await.map_err(|error| match error {
             // Commits that cannot be decided have taken the replica's room, so trying again soon would not help.
             Error::Overloaded { rejected, sent, .. }
                 if rejected.class == Class::LargeCommit && self.replicas().reachability.is_cut_off() =>

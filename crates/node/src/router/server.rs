@@ -94,6 +94,12 @@ impl Router {
                     responder.send_when_drained(bytes, answer, || Err(no_room())).await;
                 }
             }
+            WorkerRequest::CheckGuard(number, heed) => {
+                let checking = Box::pin(self.worker().check_guard(number, heed, deadline));
+                if let Some(answer) = responder.unless_abandoned(checking).await {
+                    responder.send(answer);
+                }
+            }
             WorkerRequest::TakeSnapshot(snapshot) => {
                 responder.send(Ok::<_, AttemptError>(self.worker().take_snapshot(snapshot).await))
             }

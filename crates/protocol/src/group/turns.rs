@@ -86,7 +86,7 @@ impl Line {
     }
 
     fn is_held_by(&self, txn: TxnId) -> bool {
-        self.holder.is_some_and(|holder| holder.place.txn == txn)
+        self.holder.is_some_and(|holder| txn.belongs_to(holder.place.txn))
     }
 
     /// Takes the first place of the region that has had the least time. A region saves up no time while it asks for none.

@@ -106,8 +106,8 @@ pub async fn racing_ends_agree(home: &Client, other: &Client) {
 pub async fn mistakes_leave_it_open(home: &Client) {
     let transaction = &home.begin().await.unwrap();
     home.get(Some(transaction), "here").await.unwrap();
-    assert_eq!(code(home.get(Some(transaction), "there").await), Code::Unimplemented);
-    assert_eq!(code(home.commit(Some(transaction), &[add("there", 1)]).await), Code::Unimplemented);
+    let too_many = Vec::from_iter((0..501).map(|group| add(&format!("there{group}"), 1)));
+    assert_eq!(code(home.commit(Some(transaction), &too_many).await), Code::InvalidArgument);
     assert_eq!(
         code(home.commit(Some(&transaction.slice(1..)), &[add("here", 1)]).await),
         Code::InvalidArgument

@@ -86,7 +86,6 @@ impl Client {
         tally: i64,
         start_cursor: prost::bytes::Bytes,
     ) -> Result<pb::QueryResultBatch> {
-        let read_options = how.map(|how| pb::ReadOptions { consistency_type: Some(how) });
         let root = Some(ValueType::KeyValue(key(&[("Tally", tally)])));
         let filter_type = Some(pb::filter::FilterType::PropertyFilter(pb::PropertyFilter {
             property: Some(pb::PropertyReference { name: "__key__".into() }),
@@ -95,6 +94,15 @@ impl Client {
         }));
         let query =
             pb::Query { filter: Some(pb::Filter { filter_type }), start_cursor, ..Default::default() };
+        self.query(how, query).await
+    }
+
+    pub async fn query(
+        &self,
+        how: Option<ConsistencyType>,
+        query: pb::Query,
+    ) -> Result<pb::QueryResultBatch> {
+        let read_options = how.map(|how| pb::ReadOptions { consistency_type: Some(how) });
         let query_type = Some(pb::run_query_request::QueryType::Query(query));
         let request = pb::RunQueryRequest {
             project_id: PROJECT.into(),
@@ -179,7 +187,7 @@ pub fn write(entity: pb::Entity) -> pb::Mutation {
     pb::Mutation { operation: Some(Operation::Upsert(entity)), ..Default::default() }
 }
 
-fn integer(value: &pb::Value) -> i64 {
+pub fn integer(value: &pb::Value) -> i64 {
     let Some(ValueType::IntegerValue(integer)) = value.value_type else { panic!("not an integer") };
     integer
 }

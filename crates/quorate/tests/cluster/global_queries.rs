@@ -300,11 +300,7 @@ async fn metadata_lists_the_namespaces_kinds_and_indexed_properties() {
         read_options: Some(pb::ReadOptions { consistency_type }),
         ..Default::default()
     };
-    let refusal = mail.ask(&of("User"), inside).await.unwrap_err();
-    assert!(
-        refusal.code() == Code::Unimplemented && refusal.message().contains("outside the transaction"),
-        "{refusal}"
-    );
+    mail.ask(&of("User"), inside).await.unwrap();
     let listed = rig.command("query User --where age=1 --project mail");
     assert!(listed.contains("User/1") && !listed.contains("User/2"), "{listed}");
     assert!(rig.command("query __kind__ --project mail").contains("__kind__/Message"));

@@ -42,6 +42,7 @@ mod salvage;
 mod scans;
 mod serve;
 mod slips;
+mod spanning;
 mod surroundings;
 mod upgrades;
 mod workers;

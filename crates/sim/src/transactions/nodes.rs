@@ -4,8 +4,8 @@ use prost::Message;
 use quorate_entity::pb::key::{PathElement, path_element::IdType};
 use quorate_entity::pb::value::ValueType;
 use quorate_entity::{Catalog, Commit, MemoryRows, Mutation, Outcome, Read, ReadSet, Scope, Window, pb};
-use quorate_protocol::{Effort, Entry, Instant, Partition, Slot, Tenant, TxnId};
-use quorate_txn::{Fate, Primary, Step, Table, Ticket, TxnStatus};
+use quorate_protocol::{Effort, Entry, Footprint, Instant, Partition, Slot, Tenant, TxnId};
+use quorate_txn::{Fate, Primary, Seen, Step, Table, Ticket, TxnStatus};
 
 use super::gateways::Call;
 use super::{GROUPS, World};
@@ -146,7 +146,9 @@ impl World {
                 if shown.is_none() {
                     homes.begin(key, Tenant::default(), now);
                 }
-                let Ok(open) = homes.aim(key, id, now) else { return reply(self, Answer::of(Fate::NoHome)) };
+                let Some(open) = homes.aim(key, id, now) else {
+                    return reply(self, Answer::of(Fate::NoHome));
+                };
                 let (value, observed) = if ticket.is_provisional {
                     let mut ahead = self.logs[group].clone();
                     // A write that is never chosen. The next that is may well get the same version.
@@ -163,14 +165,15 @@ impl World {
                         Read::observing,
                     )
                 };
-                homes.observe(key, observed).unwrap().unwrap();
+                let seen = Seen { group: id, slot: None, footprint: Footprint::Everything, observed };
+                homes.observe(key, seen.into()).unwrap().unwrap();
                 return reply(self, Answer { fate: Fate::Nothing, ticket: Some(ticket), value: Some(value) });
             }
             Step::Release(ticket) => return drop(homes.close(ticket.key(handle.id), TxnStatus::RolledBack)),
             Step::Commit { ticket: Some(ticket), .. } | Step::Check(ticket) => {
-                match homes.seal(ticket.key(handle.id), Some(id), now) {
-                    Ok(open) => (group, handle.commit(STAMP, open.observed, mutations)),
-                    Err(_) => return reply(self, Answer::of(Fate::NoHome)),
+                match homes.seal(ticket.key(handle.id)) {
+                    Some(mut open) => (group, handle.commit(STAMP, open.take_observed(), mutations)),
+                    None => return reply(self, Answer::of(Fate::NoHome)),
                 }
             }
             Step::Commit { ticket: None, .. } | Step::Part => {

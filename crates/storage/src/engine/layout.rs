@@ -16,6 +16,7 @@
 //! | `meta`    | `damaged/`, group          | `Damage`: the mark that hides the group's record       |
 //! | `meta`    | `left/`, group             | nothing: the group's acceptor state has a `decided`    |
 //! | `meta`    | `stopped/`, group          | `Stop`: why the group is not served                    |
+//! | `meta`    | `unfinished/`, group       | nothing: the group may have an intent or a record      |
 //! | `meta`    | `node/catalog`             | `Catalog`: the declared indexes                        |
 //! | `meta`    | `node/project indexes`     | `ProjectIndexes`: those of single projects             |
 //! | `meta`    | `node/sweep`               | which of those are built                               |
@@ -51,6 +52,7 @@ pub const DAMAGED: &[u8] = b"damaged/";
 pub const LEFT_BEHIND: &[u8] = b"left/";
 pub const LOCAL: &[u8] = b"node/local/";
 pub const STOPPED: &[u8] = b"stopped/";
+pub const UNFINISHED: &[u8] = b"unfinished/";
 
 pub const ACCEPTOR_TAG: u8 = 0;
 pub const HEAD_TAG: u8 = 1;
@@ -203,6 +205,10 @@ pub fn left_behind_key(group: GroupId) -> Vec<u8> {
 
 pub fn stopped_key(group: GroupId) -> Vec<u8> {
     [STOPPED, &group.0].concat()
+}
+
+pub fn unfinished_key(group: GroupId) -> Vec<u8> {
+    [UNFINISHED, &group.0].concat()
 }
 
 pub fn local_key(name: &str) -> Vec<u8> {

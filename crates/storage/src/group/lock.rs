@@ -180,6 +180,7 @@ impl<'a> GroupLock<'a> {
             )));
         }
         log(&mut memory, record.as_mut());
+        record.iter().for_each(|record| memory.note_unfinished(group, record, changed.as_ref()));
 
         let mut bytes = edits.iter().map(RowEdits::bytes).sum::<u64>() + size_of::<GroupChanges>() as u64;
         let shard = memory.shard_of(group);

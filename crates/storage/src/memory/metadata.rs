@@ -54,6 +54,8 @@ pub struct Metadata {
     pub damaged: BTreeMap<GroupId, Damage>,
     /// The groups that a recovery has ended without. A start could not find their acceptor states among all others.
     pub left_behind: BTreeSet<GroupId>,
+    /// The groups that may have an intent or a record. See `unfinished.rs`.
+    pub unfinished: BTreeSet<GroupId>,
     /// What belongs to the whole node, by its key. Only the first partition has any.
     pub node_values: BTreeMap<Bytes, Bytes>,
 }
@@ -145,6 +147,9 @@ impl SavedMetadata {
             } else if let Some(rest) = key.strip_prefix(layout::LEFT_BEHIND) {
                 let (partition, group) = of_group(rest)?;
                 all[partition].left_behind.insert(group);
+            } else if let Some(rest) = key.strip_prefix(layout::UNFINISHED) {
+                let (partition, group) = of_group(rest)?;
+                all[partition].unfinished.insert(group);
             } else if key.starts_with(layout::NODE) {
                 all[0].node_values.insert(Bytes::copy_from_slice(key), Bytes::copy_from_slice(value));
             } else {
@@ -185,6 +190,7 @@ impl SavedMetadata {
             }
             metadata.damaged.iter().for_each(|(&id, it)| save(layout::damaged_key(id), &layout::encode(it)));
             metadata.left_behind.iter().for_each(|&id| save(layout::left_behind_key(id), &[]));
+            metadata.unfinished.iter().for_each(|&id| save(layout::unfinished_key(id), &[]));
             metadata.node_values.iter().for_each(|(key, value)| save(key.to_vec(), value));
         }
         before.into_keys().for_each(|key| batch.delete(key));

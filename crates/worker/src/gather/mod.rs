@@ -1,12 +1,13 @@
 //! A node's part of a query without an ancestor, for some of its shards.
 //!
-//! 1. Each partition passes one barrier, and waits for the slots that it then knows of and that write the query's kind.
+//! 1. Each partition passes one barrier, and waits for the slots and intents that it then knows of and that write the query's kind.
 //! 2. The node takes a snapshot of that kind, and searches it in the background (`search.rs`), led by indexes (`indexes.rs`).
 //! 3. It waits until all states are confirmed on which the answer rests, also those that have no results.
 //! 4. If more batches may follow, it keeps the snapshot, by which the next batch tells what has changed (`sessions.rs`).
 //!
 //! For each group that is a current read behind a barrier. A shard with a group for which it cannot be one is *declined*.
 
+mod guard;
 mod indexes;
 mod search;
 mod sessions;
@@ -19,6 +20,7 @@ use std::time::{Duration, Instant};
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use quorate_admission::{Class, Limit, Rejected, Request};
+use quorate_entity::Heed;
 use quorate_entity::global::{GlobalQuery, Part};
 use quorate_protocol::{
     Answer, Freshness, GroupId, IfAlone, Partition, ReadStamp, ReplicaStatus, Shard, Slot,
@@ -53,6 +55,8 @@ pub struct GatherRequest {
     pub may_lag: bool,
     /// About how many bytes the part may have.
     pub room: usize,
+    /// It is a transaction's, so the node is to keep a guard.
+    pub is_guarded: bool,
 }
 
 /// The shards of a [`GatherRequest`].
@@ -62,6 +66,8 @@ pub enum Shards {
     Named(Vec<Shard>),
     /// Those of the last batch's session with this number, whose states the part must fit.
     OfSession(u64),
+    /// Those of the guard with this number, in the states that it has kept.
+    OfGuard(u64),
 }
 
 /// A node's answer to a [`GatherRequest`].
@@ -75,11 +81,15 @@ pub enum Gathering {
         shards: Vec<Shard>,
         /// The number of the session that it has kept, which is to be dropped unless the query goes on.
         session: Option<u64>,
+        /// The number of the guard that it has kept, which is dropped as a session is.
+        guard: Option<u64>,
     },
     /// It cannot cover these shards now, or no longer has the session.
     Declined(Vec<Shard>),
     /// A group has changed on both sides of the cursor.
     Broken,
+    /// It has waited in vain for the intents of these transactions in these groups.
+    Locked(Vec<(GroupId, quorate_entity::Holder)>),
 }
 
 /// What a node keeps for queries without an ancestor.
@@ -87,11 +97,13 @@ pub enum Gathering {
 pub(crate) struct Gatherer {
     indexes: Indexes,
     sessions: Sessions,
+    guards: Sessions,
 }
 
 /// Drops what has not been used for long, or takes too much memory.
 pub(crate) fn expire(shared: &crate::shared::Shared, now: Instant) {
     shared.gatherer.sessions.expire(now);
+    shared.gatherer.guards.expire(now);
     let unused = shared.gatherer.indexes.expire(now);
     if !unused.is_empty() {
         shared.pools.expensive.spawn(move || drop(unused));
@@ -104,6 +116,10 @@ pub(crate) fn expire(shared: &crate::shared::Shared, now: Instant) {
 struct Held {
     shards: BTreeMap<Shard, u32>,
     stops: u32,
+}
+
+fn deletions(held: &BTreeMap<Partition, Held>) -> BTreeMap<Shard, u32> {
+    held.values().flat_map(|held| held.shards.clone()).collect()
 }
 
 /// The shards that are declined, unless there are none.
@@ -128,6 +144,7 @@ impl Worker {
     /// Lets a session go before it expires.
     pub fn drop_session(&self, number: u64) {
         self.shared.gatherer.sessions.remove(number);
+        self.shared.gatherer.guards.remove(number);
     }
 
     async fn try_gather(
@@ -144,32 +161,34 @@ impl Worker {
             };
         }
         let (&GatherRequest { ref query, may_lag, room, .. }, gatherer) = (request, &self.shared.gatherer);
-        let (shards, earlier) = match request.shards {
-            Shards::Named(ref shards) => (shards.clone(), None),
+        let (shards, earlier, frozen) = match request.shards {
+            Shards::Named(ref shards) => (shards.clone(), None, None),
             Shards::OfSession(number) => {
                 let session = or_decline!(gatherer.sessions.resume(number, query).ok_or_else(Vec::new));
-                (session.shards.keys().copied().collect(), Some(session))
+                (session.shards.keys().copied().collect(), Some(session), None)
+            }
+            Shards::OfGuard(number) => {
+                let session = or_decline!(gatherer.untouched(number, query).ok_or_else(Vec::new));
+                (session.shards.keys().copied().collect(), None, Some(session))
             }
         };
-        let mut asked = BTreeMap::<_, Vec<_>>::new();
-        shards
-            .iter()
-            .for_each(|&it| asked.entry(it.partition(self.options().partitions)).or_default().push(it));
-        // This takes no round trip, so a shard that has moved costs its query none.
-        let holding =
-            self.on_partitions(asked, move |_, driver, shards| async move { hold(&driver, shards, may_lag) });
-        let held = or_decline!(holding.await);
-        let deletions = BTreeMap::from_iter(held.values().flat_map(|held| held.shards.clone()));
-        if earlier.as_ref().is_some_and(|earlier| earlier.shards != deletions) {
+        let held = or_decline!(self.hold_all(&shards, may_lag).await);
+        let deletions = deletions(&held);
+        if earlier.iter().chain(&frozen).any(|earlier| earlier.shards != deletions) {
             return Ok(Err(shards));
         }
-        let shared = query.clone();
-        let current = self.on_partitions(held.clone(), move |worker, driver, held| async move {
-            worker.make_current(&driver, &held, &shared, may_lag).await
-        });
-        or_decline!(current.await);
+        let may_lag = may_lag || frozen.is_some();
+        or_decline!(self.make_all_current(&held, query, may_lag).await);
+        if !may_lag {
+            let left =
+                self.outwait_all(self.intents_for(query, &deletions, Heed::Wait).await?, Heed::Wait).await;
+            if !left.is_empty() {
+                return Ok(Ok(Gathering::Locked(left)));
+            }
+        }
 
-        let session = Session::begin(&self.shared.store, query, deletions, earlier.as_deref());
+        let begin = || Session::begin(&self.shared.store, query, deletions, earlier.as_deref());
+        let session = frozen.map_or_else(begin, Arc::unwrap_or_clone);
         let search =
             Arc::new(Search { shared: self.shared.clone(), query: query.clone(), room, session, earlier });
         let found = match self.search(&search, deadline).await? {
@@ -179,9 +198,45 @@ impl Worker {
             Err(Ending::Failed(error)) => return self.or_fail(Err(error)),
             Err(Ending::Overrun | Ending::Abandoned) => return Ok(Err(shards)),
         };
+        or_decline!(self.confirm_in_all(held, &found.unconfirmed).await);
+        found.receipts.into_iter().for_each(indexes::Receipt::note_confirmed);
+        let session =
+            query.is_batch().then(|| gatherer.sessions.keep(search.session.carrying(found.carried)));
+        let guard = request.is_guarded.then(|| gatherer.guards.keep(search.session.guarding(query)));
+        Ok(Ok(Gathering::Done { part: found.part, shards, session, guard }))
+    }
+
+    /// This takes no round trip, so a shard that has moved costs its query none.
+    async fn hold_all(&self, shards: &[Shard], may_lag: bool) -> Declining<BTreeMap<Partition, Held>> {
+        let mut asked = BTreeMap::<_, Vec<_>>::new();
+        shards
+            .iter()
+            .for_each(|&it| asked.entry(it.partition(self.options().partitions)).or_default().push(it));
+        self.on_partitions(asked, move |_, driver, shards| async move { hold(&driver, shards, may_lag) })
+            .await
+    }
+
+    async fn make_all_current(
+        &self,
+        held: &BTreeMap<Partition, Held>,
+        query: &Arc<GlobalQuery>,
+        may_lag: bool,
+    ) -> Declining<()> {
+        let shared = query.clone();
+        let current = self.on_partitions(held.clone(), move |worker, driver, held| async move {
+            worker.make_current(&driver, &held, &shared, may_lag).await
+        });
+        current.await.map(drop)
+    }
+
+    async fn confirm_in_all(
+        &self,
+        held: BTreeMap<Partition, Held>,
+        states: &[(GroupId, Slot)],
+    ) -> Declining<()> {
         let mut doubts =
             BTreeMap::from_iter(held.into_iter().map(|(partition, held)| (partition, (held, Vec::new()))));
-        for &(group, slot) in &found.unconfirmed {
+        for &(group, slot) in states {
             doubts
                 .entry(self.options().partition_of(group))
                 .and_modify(|(_, states)| states.push((group, slot)));
@@ -189,11 +244,7 @@ impl Worker {
         let confirming = self.on_partitions(doubts, |worker, driver, (held, states)| async move {
             worker.confirm_all(&driver, &held, states).await
         });
-        or_decline!(confirming.await);
-        found.receipts.into_iter().for_each(indexes::Receipt::note_confirmed);
-        let session =
-            query.is_batch().then(|| gatherer.sessions.keep(search.session.carrying(found.carried)));
-        Ok(Ok(Gathering::Done { part: found.part, shards, session }))
+        confirming.await.map(drop)
     }
 
     /// Takes a step at the owner of each partition, all at once.

@@ -13,6 +13,8 @@ use quorate_protocol::{GroupId, Shard};
 use quorate_storage::{Keeps, Store, View, Watch};
 use rustc_hash::FxHashMap;
 
+use super::guard::Guard;
+
 const KEPT_FOR: Duration = Duration::from_secs(600);
 /// Once the next batch has been asked for, a session is needed only if that request is repeated.
 const KEPT_AFTER_USE: Duration = Duration::from_secs(20);
@@ -39,6 +41,8 @@ pub struct Session {
     number: u64,
     /// The number of the session of the batch before.
     before: Option<u64>,
+    /// Set if it is kept for a transaction.
+    pub guard: Option<Arc<Guard>>,
 }
 
 impl Session {
@@ -56,12 +60,19 @@ impl Session {
             carried: Arc::default(),
             number: rand::random(),
             before: earlier.map(|earlier| earlier.number),
+            guard: None,
         }
     }
 
     /// The session once its batch has been found.
     pub fn carrying(&self, carried: Carried) -> Session {
         Session { carried: Arc::new(carried), ..self.clone() }
+    }
+
+    /// A session with the same snapshot, for a transaction that has run this query.
+    pub fn guarding(&self, query: &Arc<GlobalQuery>) -> Session {
+        let guard = Some(Arc::new(Guard { query: query.clone(), is_touched: false.into() }));
+        Session { number: rand::random(), guard, ..self.clone() }
     }
 
     /// About how many states it holds, unless it must be dropped.
@@ -94,6 +105,10 @@ impl Sessions {
         let session = session.clone();
         session.before.map(|before| all.remove(&before));
         Some(session)
+    }
+
+    pub fn get(&self, number: u64) -> Option<Arc<Session>> {
+        self.0.lock().get(&number).map(|(session, _)| session.clone())
     }
 
     pub fn remove(&self, number: u64) {

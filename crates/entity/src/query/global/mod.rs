@@ -4,6 +4,7 @@
 //! the ordinary query that the global one comes to there (`within.rs`). A node [collects](Collector) the first results of its
 //! groups, and the node that was called merges those parts (`merge.rs`). A [`GlobalIndex`] only says which groups to search.
 
+mod bearing;
 mod collect;
 mod index;
 mod merge;

@@ -1,0 +1,64 @@
+//! A node's side of transactions over several groups. [`quorate_txn::spanning`] takes every decision, and this connects it to the cluster.
+
+mod commit;
+mod read;
+
+use std::rc::Rc;
+use std::time::Instant;
+
+use quorate_entity::{Check, Heed, Read, Reply};
+use quorate_node::{Error, Router};
+use quorate_protocol::{GroupId, NodeId};
+use quorate_txn::spanning::{Checked, Claim};
+use quorate_worker::{Consistency, ReadRequest, SnapshotId, SnapshotUse};
+
+use super::Call;
+
+/// What replicas keep for a transaction's reads. Dropping it lets all of that go.
+pub struct Kept {
+    router: Rc<Router>,
+    /// A snapshot of each copy of a group that has been read. It is never read again, but it goes if its copy is found to be wrong.
+    snapshots: Vec<(GroupId, SnapshotId)>,
+    /// The guards of its queries without an ancestor.
+    guards: Vec<(NodeId, u64)>,
+}
+
+impl Kept {
+    fn new(router: &Rc<Router>) -> Kept {
+        Kept { router: router.clone(), snapshots: Vec::new(), guards: Vec::new() }
+    }
+
+    /// Takes over what it needs of what has been kept for a later read.
+    fn merge(&mut self, mut later: Kept) {
+        let is_new = |(group, new): &mut (GroupId, SnapshotId)| {
+            !self.snapshots.iter().any(|(other, old)| other == group && old.node == new.node)
+        };
+        let new = Vec::from_iter(later.snapshots.extract_if(.., is_new));
+        self.snapshots.extend(new);
+        self.guards.append(&mut later.guards);
+    }
+}
+
+impl Drop for Kept {
+    fn drop(&mut self) {
+        self.snapshots.iter().for_each(|&(_, snapshot)| self.router.drop_snapshot(snapshot));
+        self.router.drop_sessions(&self.guards);
+    }
+}
+
+impl Call<'_> {
+    async fn check_claim(&self, claim: &Claim, heed: Heed, deadline: Instant) -> Result<Checked, Error> {
+        let (group, check) = match claim.clone() {
+            Claim::Group(group, reads, basis) => (group, Check { reads, basis, heed }),
+            Claim::Query(watch) => return Box::pin(self.router.check_watch(&watch, heed, deadline)).await,
+        };
+        let read = Read::check(self.tenant, group, check);
+        let request = self.stamped(ReadRequest::new(group, Consistency::Current, SnapshotUse::None, read));
+        match self.router.read(request, deadline).await {
+            Ok((Reply { is_other_state: true, .. }, _)) => Ok(Checked::Changed),
+            Ok((Reply { slot, version, .. }, _)) => Ok(Checked::Holds { slot, version }),
+            Err(Error::Locked(holder)) => Ok(Checked::Blocked(group, holder)),
+            Err(error) => Err(error),
+        }
+    }
+}

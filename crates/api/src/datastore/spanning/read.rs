@@ -1,0 +1,158 @@
+//! The reads of a transaction that spans groups.
+
+use std::cell::RefCell;
+
+use bytes::Bytes;
+use quorate_entity::global::GlobalQuery;
+use quorate_entity::{Heed, Read, Reply};
+use quorate_protocol::GroupId;
+use quorate_txn::spanning::{self, Checked, Claim, States};
+use quorate_txn::{Reads, Seen};
+use quorate_worker::{Consistency, ReadRequest, SnapshotUse, uptime};
+use tonic::Status;
+
+use super::Kept;
+use crate::datastore::read::{join, splice};
+use crate::datastore::{Call, errors, global, read_time};
+use crate::message::{HEADER, Message};
+use crate::transaction::{Handle, TxnStatus};
+
+/// A reply, what replicas keep for it, and what it shows.
+type Shown = ((Message, Kept), Reads);
+
+fn body_of(message: Message) -> Bytes {
+    Bytes::from(message.into_framed()).slice(HEADER..)
+}
+
+/// Checks what a transaction has read, on behalf of its latest read.
+struct Checker<'a>(&'a Call<'a>);
+
+impl States for Checker<'_> {
+    type Error = Status;
+
+    async fn check(&self, claim: &Claim, heed: Heed) -> Result<Checked, Status> {
+        self.0.check_claim(claim, heed, self.0.deadline).await.map_err(errors::failed_harmlessly)
+    }
+}
+
+impl Call<'_> {
+    /// Reads one group or several, for a transaction that is not confined to one. A lookup `may_defer` keys unless it begins the
+    /// transaction, since its client would ask for the rest in a new one.
+    pub(in crate::datastore) async fn read_across(
+        &self,
+        handle: Handle,
+        reads: Vec<(GroupId, Read)>,
+        may_defer: bool,
+    ) -> Result<Bytes, Status> {
+        spanning::check_width(reads.len()).map_err(errors::invalid)?;
+        let how = handle.read_time.map_or(Ok(Consistency::Current), |time| self.at(time))?;
+        let make = async |is_provisional| {
+            let (seen, kept) = (RefCell::new(Reads::default()), RefCell::new(Kept::new(self.router)));
+            let read_one = async |group, read: Read| {
+                let footprint = read.footprint();
+                let (snapshot, read) = match (handle.read_only, is_provisional) {
+                    (true, _) => (SnapshotUse::None, read),
+                    // The read is a current one all the same. But a group's read set is of one sort throughout.
+                    (_, true) => (SnapshotUse::Keep, read.provisional()),
+                    _ => (SnapshotUse::Keep, read.observing()),
+                };
+                let request = self.stamped(ReadRequest::new(group, how, snapshot, read));
+                let (mut reply, taken) =
+                    self.router.read(request, self.deadline).await.map_err(errors::failed_harmlessly)?;
+                kept.borrow_mut().snapshots.extend(taken.map(|snapshot| (group, snapshot)));
+                // The past needs no check.
+                if reply.needs_room.is_none() && how == Consistency::Current {
+                    let (slot, observed) = (Some(reply.slot), std::mem::take(&mut reply.observed));
+                    let one = Seen { group, slot, footprint, observed };
+                    seen.borrow_mut().merge(one.into()).map_err(errors::invalid)?;
+                }
+                Ok(reply)
+            };
+            let message = match &reads[..] {
+                [(group, read)] => self.only_reply(read_one(*group, read.clone()).await?, how)?,
+                _ => self.read_groups_by(reads.clone(), how, may_defer, read_one).await?,
+            };
+            Ok(((message, kept.into_inner()), seen.into_inner()))
+        };
+        self.read_and_check(handle, async |_| None, make).await
+    }
+
+    /// Runs a query without an ancestor in a transaction.
+    pub(in crate::datastore) async fn query_across(
+        &self,
+        handle: Handle,
+        query: GlobalQuery,
+    ) -> Result<Bytes, Status> {
+        if handle.read_time.is_some() || query.plan().is_some() {
+            if !self.is_open(handle) {
+                return Err(self.refuse_read(handle).await);
+            }
+            let how = handle.read_time.map_or(Ok(Consistency::Current), |time| self.at(time))?;
+            return self.query_globally(query, how).await.map(body_of);
+        }
+        let gather = async |earlier| {
+            let (reply, watch) = self.router.gather_watched(query.clone(), earlier, self.deadline).await?;
+            let mut kept = Kept::new(self.router);
+            kept.guards.clone_from(&watch.parts);
+            reply.check_end()?;
+            Ok(((splice(&reply.body, None), kept), Reads { groups: Vec::new(), watches: vec![watch] }))
+        };
+        // A transaction that writes nothing may stay at the instant of its last check, if a snapshot shows the kind as it was then.
+        let stay = async |claims: &[Claim]| {
+            let mut watches =
+                claims.iter().filter_map(|it| if let Claim::Query(watch) = it { Some(watch) } else { None });
+            let earlier = watches.rfind(|watch| handle.read_only && watch.scope == query.scope());
+            gather(Some(earlier?.clone())).await.ok()
+        };
+        self.read_and_check(handle, stay, async |_| gather(None).await.map_err(global::failed)).await
+    }
+
+    fn only_reply(&self, reply: Reply, how: Consistency) -> Result<Message, Status> {
+        if reply.needs_room.is_some() {
+            return Err(errors::lookup_too_large());
+        }
+        reply.check_end().map_err(errors::invalid)?;
+        let (size, replies) = (reply.body.len() + read_time::MAX_BYTES, [reply]);
+        join(&replies, size, |out| read_time::put(self.method, self.time_of(&replies, how, 0), out, HEADER))
+    }
+
+    /// Returns the encoded reply that `make` has read, once it is known to fit all other reads of the transaction. `make` is told whether
+    /// those are provisional. But first `stay` may give a reply that needs no check.
+    async fn read_and_check(
+        &self,
+        handle: Handle,
+        stay: impl AsyncFnOnce(&[Claim]) -> Option<Shown>,
+        make: impl AsyncFn(bool) -> Result<Shown, Status>,
+    ) -> Result<Bytes, Status> {
+        let (key, table) = (self.key(handle), self.transactions);
+        let lock = table.borrow_mut().touch(key, uptime()).map(|open| open.held.first_read.clone());
+        let lock = lock.unwrap_or_default();
+        let _alone = lock.lock().await;
+        let earlier = table.borrow_mut().touch(key, uptime()).map(|open| {
+            open.spans = true;
+            (open.reads.claims(), open.is_provisional)
+        });
+        let Some((earlier, is_provisional)) = earlier else { return Err(self.refuse_read(handle).await) };
+        let renew = |group, slot| {
+            table.borrow_mut().touch(key, uptime()).into_iter().for_each(|open| open.reads.renew(group, slot))
+        };
+        let shown = match stay(&earlier).await {
+            None => {
+                spanning::read(&Checker(self), earlier, renew, async || make(is_provisional).await).await?
+            }
+            shown => shown,
+        };
+        if let Some(((message, kept), seen)) = shown {
+            let mut table = table.borrow_mut();
+            if let Some(open) = table.touch(key, uptime()) {
+                open.held.kept.get_or_insert_with(|| Kept::new(self.router).into()).merge(kept);
+                table.observe(key, seen).map_err(|_| errors::table_full())?.map_err(errors::invalid)?;
+                return Ok(body_of(message));
+            }
+        } else if self.close(handle, TxnStatus::Abandoned) {
+            return Err(errors::outdated(handle.read_only));
+        }
+        // It ended meanwhile. Its commit did not check this read, so the client must not see it.
+        Err(self.refuse_read(handle).await)
+    }
+}

@@ -1,0 +1,197 @@
+//! Taking the steps of transactions over several groups, and keeping other writes out meanwhile.
+
+use std::ops::ControlFlow::{self, Break, Continue};
+
+use bytes::Bytes;
+use quorate_protocol::rules::SpanRule;
+use quorate_protocol::{GroupId, Txn, TxnId};
+
+use super::{Group, Step, hash_of};
+use crate::write::commit::Proposal;
+use crate::write::draft::Draft;
+use crate::write::intent::{Holder, Intent, Phase, Record, Unfinished, encode_revision};
+use crate::write::{Committed, Format, Interrupt, Outcome, Refusal};
+use crate::{Rows, codec, layout};
+
+/// An encoded outcome, or `None` for a transaction that is postponed.
+type Answer = Option<Bytes>;
+
+impl<R: Rows> Group<'_, R> {
+    /// Answers a transaction that is such a step, or that comes to an unfinished group, unless the usual rules decide it.
+    #[inline(never)]
+    pub(super) fn in_phases(
+        &mut self,
+        txn: &Txn,
+        begun: u64,
+        proposal: Option<&Proposal>,
+        phase: Option<Box<Phase>>,
+    ) -> Step<ControlFlow<Answer>, R> {
+        if phase.is_some() && !self.budget.begin_transaction() {
+            return Ok(Break(None));
+        }
+        let outcome = match (phase.map(|phase| *phase), proposal) {
+            (Some(Phase::Lock { holder, others }), Some(proposal)) if txn.id == holder.lock_id() => {
+                Some(self.lock_once(txn, holder, others, proposal)?)
+            }
+            (Some(Phase::Decide(committed)), None) => self.conclude(txn.id, begun, Some(committed))?,
+            (Some(Phase::Resolve { holder, version }), None) => Some(self.resolve(holder, version)?),
+            (Some(Phase::Clear { txn, resolved }), None) => Some(self.clear(txn, resolved)?),
+            (Some(_), _) => Some(Refusal::Garbled.encode(Format::Five)),
+            (None, None) => self.conclude(txn.id, begun, None)?,
+            (None, Some(proposal)) => match self.blocked().filter(|_| proposal.referral.is_none()) {
+                Some(blocked) => Some(self.recall(txn.id, begun)?.unwrap_or(blocked)),
+                None => None,
+            },
+        };
+        self.head.unfinished.take_if(|it| it.intent.is_none() && it.records.is_empty());
+        Ok(if outcome.is_some() { Break(outcome) } else { Continue(()) })
+    }
+
+    fn unfinished(&mut self) -> &mut Unfinished {
+        self.head.unfinished.get_or_insert_default()
+    }
+
+    /// The answer to a write while the group has an intent. It is not recorded, so another copy may still take effect.
+    fn blocked(&self) -> Option<Bytes> {
+        let intent = self.head.unfinished.as_ref()?.intent.as_ref()?;
+        SpanRule::IntentsKeepWritesOut.holds().then(|| Outcome::Blocked(intent.holder).encode())
+    }
+
+    fn recall(&mut self, id: TxnId, begun: u64) -> Step<Option<Bytes>, R> {
+        let outcome = self.head.dedup.recall(&self.rows, id, begun).map_err(Interrupt::Failed)?;
+        outcome.iter().try_for_each(|outcome| self.budget.recall(outcome.len()))?;
+        Ok(outcome)
+    }
+
+    fn put(&mut self, row: Vec<u8>, value: Option<Bytes>) -> Step<(), R> {
+        self.digest(Some(&hash_of(&row, value.as_deref()).to_le_bytes()));
+        self.budget.copy(value.as_ref().map_or(0, Bytes::len))?;
+        self.rows.changes.insert(row, value);
+        Ok(())
+    }
+
+    fn lock_once(
+        &mut self,
+        txn: &Txn,
+        holder: Holder,
+        others: Option<Vec<GroupId>>,
+        proposal: &Proposal,
+    ) -> Step<Bytes, R> {
+        if others.is_some()
+            && SpanRule::CancellationBarsTheLock.holds()
+            && let Some(outcome) = self.recall(holder.txn, holder.begun)?
+        {
+            return Ok(outcome);
+        }
+        if let Some(outcome) = self.recall(txn.id, holder.begun)?.or_else(|| self.blocked()) {
+            return Ok(outcome);
+        }
+        self.head.dedup.expire(&mut self.rows, holder.begun).map_err(Interrupt::Failed)?;
+        let outcome = match self.work_out(proposal, Format::Five) {
+            Err(Interrupt::Refused(refusal)) => refusal.encode(Format::Five),
+            worked_out => {
+                let (draft, committed) = worked_out?;
+                let (version, writes, rows) =
+                    (draft.version, txn.writes.clone(), draft.revisions.len() as u32);
+                let bytes = draft.revisions.values().flat_map(|it| &it.after).map(|it| it.len() as u64).sum();
+                let intent = Intent { holder, is_primary: others.is_some(), version, writes, rows, bytes };
+                self.digest(Some(&codec::checksum(&intent).to_le_bytes()));
+                self.unfinished().intent = Some(intent);
+                for (number, (row, revision)) in (0..).zip(draft.revisions) {
+                    self.put(layout::intent_row(number), Some(encode_revision(row, revision.after)))?;
+                }
+                if let Some(others) = others.filter(|others| !others.is_empty()) {
+                    self.unfinished().records.push(holder.txn);
+                    self.put(
+                        layout::record_row(holder.txn),
+                        Some(Record { holder, others, commit: None }.encode()),
+                    )?;
+                }
+                Outcome::Locked(committed).encode()
+            }
+        };
+        self.head.dedup.record(&mut self.rows, txn.id, holder.begun, &outcome);
+        Ok(outcome)
+    }
+
+    fn record(&mut self, txn: TxnId) -> Step<Option<Record>, R> {
+        let is_kept = self.unfinished().records.contains(&txn);
+        is_kept.then(|| Record::load(&self.rows, txn)).transpose().map_err(Interrupt::Failed)
+    }
+
+    /// Takes the decision to commit, or else a cancellation, if this is the primary of a transaction that is not finished.
+    /// That may be so for longer than outcomes are kept, so the intent and the record are looked at first.
+    fn conclude(&mut self, txn: TxnId, begun: u64, decision: Option<Committed>) -> Step<Option<Bytes>, R> {
+        let record = self.record(txn)?;
+        let is_its_own = |it: &mut Intent| {
+            it.holder.txn == txn && (it.is_primary || !SpanRule::OnlyThePrimaryIsCancelled.holds())
+        };
+        let Some(intent) = self.unfinished().intent.take_if(is_its_own) else {
+            let commit =
+                record.and_then(|it| it.commit).filter(|_| SpanRule::RecordOutlivesTheOutcome.holds());
+            let Some((version, fingerprint)) = commit else { return Ok(None) };
+            let kept = self.recall(txn, begun)?.filter(|outcome| *outcome != Outcome::Forgotten.encode());
+            return Ok(
+                kept.or_else(|| Some(Outcome::Committed(Committed::new(version, fingerprint)).encode()))
+            );
+        };
+        let commit = decision.as_ref().map(|it| (it.version, it.fingerprint));
+        self.release(&intent, commit.map(|(version, _)| version))?;
+        match record {
+            Some(record) if commit.is_some() => {
+                self.put(layout::record_row(txn), Some(Record { commit, ..record }.encode()))?
+            }
+            Some(_) => self.delete_record(txn)?,
+            None => {}
+        }
+        let outcome = decision.map_or(Outcome::Cancelled, Outcome::Committed).encode();
+        self.head.dedup.record(&mut self.rows, txn, begun, &outcome);
+        Ok(Some(outcome))
+    }
+
+    fn resolve(&mut self, holder: Holder, version: Option<u64>) -> Step<Bytes, R> {
+        if let Some(intent) = self.unfinished().intent.take_if(|it| it.holder == holder && !it.is_primary) {
+            self.release(&intent, version.map(|it| if SpanRule::VersionIsShared.holds() { it } else { 0 }))?;
+        } else if self.recall(holder.lock_id(), holder.begun)?.is_none() {
+            // The Lock may still be on its way.
+            self.head.dedup.record(
+                &mut self.rows,
+                holder.lock_id(),
+                holder.begun,
+                &Outcome::Cancelled.encode(),
+            );
+        }
+        Ok(Outcome::Done.encode())
+    }
+
+    /// Deletes the rows of an intent, and with a version, makes them the entities' rows.
+    fn release(&mut self, intent: &Intent, version: Option<u64>) -> Step<(), R> {
+        if let Some(version) = version.map(|version| version.max(intent.version)) {
+            // A quick apply must give up before it has loaded megabytes.
+            self.budget.copy(intent.bytes as usize)?;
+            let changes = intent.changes(&self.rows, version).map_err(Interrupt::Failed)?;
+            let mut draft = Draft::new(&self.head, version, Format::Five);
+            for (row, after) in &changes {
+                let before = self.rows.get(row).map_err(Interrupt::Failed)?;
+                self.budget.load_again(before.as_ref().map_or(0, Bytes::len))?;
+                draft.revise(row, before, after.clone());
+            }
+            self.adopt(draft, version)?;
+        }
+        self.digest(Some(&intent.holder.txn.0));
+        (0..intent.rows).try_for_each(|number| self.put(layout::intent_row(number), None))
+    }
+
+    fn clear(&mut self, txn: TxnId, resolved: u64) -> Step<Bytes, R> {
+        if self.record(txn)?.is_some_and(|it| it.commit.is_some() && codec::checksum(&it.others) == resolved)
+        {
+            self.delete_record(txn)?;
+        }
+        Ok(Outcome::Done.encode())
+    }
+
+    fn delete_record(&mut self, txn: TxnId) -> Step<(), R> {
+        self.unfinished().records.retain(|&other| other != txn);
+        self.put(layout::record_row(txn), None)
+    }
+}

@@ -1,0 +1,141 @@
+//! What a group stores for the transactions over several groups that it has not finished with, and the steps of those.
+//!
+//! A *Lock* decides a transaction's mutations as a commit would, but changes no entity. It leaves their results as an
+//! *intent*, which keeps all other writes out. So nothing can refuse the transaction afterwards, and only its version is open.
+//! `apply/phases.rs` takes the steps, and `txn/src/spanning` sends them.
+
+use bytes::Bytes;
+use quorate_protocol::{Footprint, GroupId, Tenant, TxnId};
+use serde::{Deserialize, Serialize};
+
+use super::{Committed, Fingerprint};
+use crate::head::Head;
+use crate::stored::Stored;
+use crate::{Changes, Corrupt, Rows, codec, layout};
+
+const FORMAT: u8 = 1;
+const REVISION: Corrupt = Corrupt("a row of an intent");
+const RECORD: Corrupt = Corrupt("the record of a transaction over several groups");
+
+/// A transaction over several groups, with all that anybody needs in order to settle it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holder {
+    /// Its id.
+    pub txn: TxnId,
+    /// The stamp with which it began.
+    pub begun: u64,
+    /// The participant whose log decides it.
+    pub primary: GroupId,
+    /// Its project.
+    pub tenant: Tenant,
+}
+
+impl Holder {
+    pub(super) fn lock_id(self) -> TxnId {
+        self.txn.step(1)
+    }
+}
+
+/// A step of such a transaction. It follows the [`Body`](super::commit::Body), from format 5 on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Phase {
+    /// The body's proposal becomes an intent. Only the primary is told the other participants.
+    Lock { holder: Holder, others: Option<Vec<GroupId>> },
+    /// The primary commits with these results, if it still has the intent. Otherwise this is a cancellation.
+    Decide(Committed),
+    /// Another participant commits at the version that the primary has reported, or drops its intent.
+    Resolve { holder: Holder, version: Option<u64> },
+    /// The primary deletes its record, if the participants in that have this checksum.
+    Clear { txn: TxnId, resolved: u64 },
+}
+
+/// The end of the head of a group that is *unfinished*: it has an intent or a record.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Unfinished {
+    pub intent: Option<Intent>,
+    /// The transactions that have a [`Record`] here.
+    pub records: Vec<TxnId>,
+}
+
+/// A group's lock.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Intent {
+    /// The transaction that holds it.
+    pub holder: Holder,
+    /// Whether this group is its primary.
+    pub is_primary: bool,
+    /// The least version at which it can commit. Its rows have this one meanwhile.
+    pub version: u64,
+    /// What it may write.
+    pub writes: Footprint,
+    /// How many rows it has. Each has the key of an entity's row, and what that becomes.
+    pub(super) rows: u32,
+    /// The size of the entities in those.
+    pub(super) bytes: u64,
+}
+
+/// What a primary keeps from its Lock until all other participants have been resolved.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Record {
+    /// The transaction.
+    pub holder: Holder,
+    /// Those participants.
+    pub others: Vec<GroupId>,
+    /// Its version, and the fingerprint of all its mutations, once it has committed.
+    pub commit: Option<(u64, Fingerprint)>,
+}
+
+fn unfinished<R: Rows>(rows: &R) -> Result<Option<Box<Unfinished>>, R::Error> {
+    let head = rows.get(layout::HEAD)?.filter(|head| crate::is_unfinished(head));
+    Ok(head.map(|head| Head::decode(&head)).transpose()?.and_then(|head| head.unfinished))
+}
+
+impl Intent {
+    /// The group's intent, if it has one.
+    pub fn of<R: Rows>(rows: &R) -> Result<Option<Intent>, R::Error> {
+        Ok(unfinished(rows)?.and_then(|it| it.intent))
+    }
+
+    /// What it does to the group's entities, if it commits at this version.
+    pub fn changes<R: Rows>(&self, rows: &R, version: u64) -> Result<Changes, R::Error> {
+        let restamp = |entity: &[u8]| {
+            let stored = Stored::parse(entity)?;
+            let created = Some(stored.created()?).filter(|&created| created != self.version);
+            Ok::<_, Corrupt>(Stored::encode(stored.entity, version, created.unwrap_or(version)))
+        };
+        let change = |number| {
+            let value = rows.get(&layout::intent_row(number))?.ok_or(REVISION)?;
+            let (row, entity) = decode_revision(&value)?;
+            Ok((row.to_vec(), entity.map(restamp).transpose()?))
+        };
+        (0..self.rows).map(change).collect()
+    }
+}
+
+pub(super) fn encode_revision(row: &[u8], entity: Option<Bytes>) -> Bytes {
+    codec::encode(FORMAT, &(row, entity))
+}
+
+/// The key of an entity's row, and what an intent makes of it.
+pub fn decode_revision(value: &[u8]) -> Result<crate::RowChange<'_>, Corrupt> {
+    codec::decode(FORMAT, value, REVISION.0)
+}
+
+impl Record {
+    /// All the records of a group.
+    pub fn all<R: Rows>(rows: &R) -> Result<Vec<Record>, R::Error> {
+        unfinished(rows)?.iter().flat_map(|it| &it.records).map(|&txn| Record::load(rows, txn)).collect()
+    }
+
+    pub(super) fn load<R: Rows>(rows: &R, txn: TxnId) -> Result<Record, R::Error> {
+        Ok(Record::decode(&rows.get(&layout::record_row(txn))?.ok_or(RECORD)?)?)
+    }
+
+    pub(crate) fn decode(value: &[u8]) -> Result<Record, Corrupt> {
+        codec::decode(FORMAT, value, RECORD.0)
+    }
+
+    pub(super) fn encode(&self) -> Bytes {
+        codec::encode(FORMAT, self)
+    }
+}

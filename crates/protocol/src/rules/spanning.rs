@@ -1,0 +1,56 @@
+//! The rules of transactions over several groups. The crates `entity` and `txn` keep them.
+
+rules! {
+    /// One such rule. `sim/tests/spanning.rs` has a script that fails without it.
+    SpanRule:
+    /// No commit and no Lock takes effect in a group that has an intent.
+    IntentsKeepWritesOut,
+    /// A Lock has no effect in the primary once that has taken a cancellation.
+    CancellationBarsTheLock,
+    /// A cancellation drops an intent only in the primary.
+    OnlyThePrimaryIsCancelled,
+    /// The primary reports a commit for as long as it has the record, even if it has forgotten the outcome.
+    RecordOutlivesTheOutcome,
+    /// The record goes only once every other participant has been resolved.
+    ClearAfterAllAreResolved,
+    /// Another participant's refusal is not final until the primary has taken a cancellation.
+    OnlyThePrimaryRefuses,
+    /// The groups that were only read are checked before the decision.
+    ReadGroupsAreChecked,
+    /// That check begins once all participants are locked.
+    CheckAfterLocks,
+    /// The decision waits until whoever settles the transaction would be led to its primary.
+    ReferralsBeforeTheDecision,
+    /// A commit's check does not pass an intent that writes what was read.
+    ChecksMeetIntents,
+    /// A current read waits for an intent that writes what it reads.
+    ReadsWaitForIntents,
+    /// A transaction is shown a read only if its earlier reads still hold afterwards.
+    EarlierReadsAreChecked,
+    /// A read of several groups is shown only if each of them is unchanged afterwards.
+    OwnReadsAreChecked,
+    /// A commit's version is above that of every group that it has read.
+    VersionAboveWhatWasRead,
+    /// All participants give a commit the version that the primary has given it.
+    VersionIsShared,
+}
+
+#[cfg(feature = "sabotage")]
+thread_local!(static OFF: std::cell::Cell<Option<SpanRule>> = const { std::cell::Cell::new(None) });
+
+impl SpanRule {
+    /// Breaks one rule on this thread, or none.
+    #[cfg(feature = "sabotage")]
+    pub fn switch_off(rule: Option<SpanRule>) {
+        OFF.set(rule);
+    }
+
+    /// Whether the rule is kept, as it always is but in a test build.
+    #[inline]
+    pub fn holds(self) -> bool {
+        #[cfg(feature = "sabotage")]
+        return OFF.get() != Some(self);
+        #[cfg(not(feature = "sabotage"))]
+        true
+    }
+}

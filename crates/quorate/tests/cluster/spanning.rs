@@ -1,0 +1,194 @@
+//! Transactions over several groups.
+
+use std::cell::Cell;
+
+use futures_util::future::join_all;
+use pb::read_options::{ConsistencyType, ReadConsistency};
+use prost::bytes::Bytes;
+use quorate_lab::{Fault, GatewayInfo, Region};
+use tonic::{Code, Result};
+
+use crate::build::int;
+use crate::client::{Client, integer, key, pb, write};
+use crate::rig::{Rig, eventually};
+
+const STRONG: ConsistencyType = ConsistencyType::ReadConsistency(ReadConsistency::Strong as i32);
+const EVENTUAL: ConsistencyType = ConsistencyType::ReadConsistency(ReadConsistency::Eventual as i32);
+
+pub fn set(kind: &str, group: i64, count: i64) -> pb::Mutation {
+    write(pb::Entity { key: Some(key(&[(kind, group)])), properties: [("count".into(), int(count))].into() })
+}
+
+fn insert(kind: &str, group: i64) -> pb::Mutation {
+    let entity = pb::Entity { key: Some(key(&[(kind, group)])), ..Default::default() };
+    pb::Mutation { operation: Some(pb::mutation::Operation::Insert(entity)), ..Default::default() }
+}
+
+fn within(transaction: &Bytes) -> ConsistencyType {
+    ConsistencyType::Transaction(transaction.clone())
+}
+
+pub async fn sum(
+    client: &Client,
+    how: ConsistencyType,
+    kind: &str,
+    groups: impl IntoIterator<Item = i64>,
+) -> Result<i64> {
+    let found = client.lookup(how, groups.into_iter().map(|group| key(&[(kind, group)])).collect()).await?;
+    Ok(found.iter().map(|entity| integer(&entity.properties["count"])).sum())
+}
+
+/// How many entities of this kind have this count, by a query without an ancestor.
+async fn having(client: &Client, how: ConsistencyType, kind: &str, count: i64) -> Result<usize> {
+    let filter_type = Some(pb::filter::FilterType::PropertyFilter(pb::PropertyFilter {
+        property: Some(pb::PropertyReference { name: "count".into() }),
+        op: pb::property_filter::Operator::Equal.into(),
+        value: Some(int(count)),
+    }));
+    let (kind, filter) = (vec![pb::KindExpression { name: kind.into() }], Some(pb::Filter { filter_type }));
+    Ok(client.query(Some(how), pb::Query { kind, filter, ..Default::default() }).await?.entity_results.len())
+}
+
+async fn begin_read_only(client: &Client) -> Result<Bytes> {
+    let mode = Some(pb::transaction_options::Mode::ReadOnly(Default::default()));
+    client.begin_with(pb::TransactionOptions { mode }).await
+}
+
+/// A cluster with a client of one node, and one of a gateway in another region.
+async fn start() -> (Rig, [Client; 2]) {
+    let rig = Rig::start_with(|options| options.gateways = true).await;
+    let listing = std::fs::read(rig.demo.dir().join("cluster.json")).unwrap();
+    let gateways = serde_json::from_slice::<serde_json::Value>(&listing).unwrap()["gateways"].take();
+    let gateways: Vec<GatewayInfo> = serde_json::from_value(gateways).unwrap();
+    let clients = [rig.client(Region::UsEast), Client::new(&gateways[Region::UsCentral.index()].endpoint)];
+    (rig, clients)
+}
+
+#[tokio::test]
+async fn transactions_span_groups_at_a_node_and_through_a_gateway() {
+    let (_rig, [direct, gateway]) = &start().await;
+    join_all([(direct, gateway, "A"), (gateway, direct, "B")].map(async |(client, other, name)| {
+        let kinds = [1, 2, 3, 4].map(|number| format!("{name}{number}"));
+        tokio::join!(
+            all_or_nothing(client, other, &kinds[0]),
+            what_was_only_read_is_checked(client, other, &kinds[1]),
+            a_query_keeps_a_value_unique(client, other, &kinds[2]),
+            a_read_only_transaction_keeps_its_kind(client, other, &kinds[3]),
+        )
+    }))
+    .await;
+}
+
+async fn all_or_nothing(client: &Client, other: &Client, kind: &str) {
+    let all = Vec::from_iter((1..=40).map(|group| set(kind, group, group)));
+    let first = client.commit(None, all.clone()).await.unwrap();
+    assert_eq!(sum(other, STRONG, kind, 1..=40).await.unwrap(), 820);
+
+    let transaction = client.begin().await.unwrap();
+    sum(client, within(&transaction), kind, [7]).await.unwrap();
+    let second = client.commit(Some(transaction.clone()), all.clone()).await.unwrap();
+    for result in &second.mutation_results {
+        assert_eq!((result.create_time, result.update_time), (first.commit_time, second.commit_time));
+    }
+    assert_eq!(other.commit(Some(transaction.clone()), all).await.unwrap(), second);
+    assert_eq!(client.rollback(transaction).await.unwrap_err().code(), Code::Unknown);
+
+    let refusal = client.commit(None, vec![set(kind, 41, 1), insert(kind, 1)]).await.unwrap_err();
+    assert_eq!(refusal.code(), Code::AlreadyExists);
+    assert_eq!(sum(other, STRONG, kind, [41]).await.unwrap(), 0);
+}
+
+async fn what_was_only_read_is_checked(client: &Client, other: &Client, kind: &str) {
+    for (changed, expected) in [(3, Ok(())), (1, Err(Code::Aborted)), (2, Err(Code::Aborted))] {
+        let transaction = client.begin().await.unwrap();
+        sum(client, within(&transaction), kind, [1, 2]).await.unwrap();
+        other.commit(None, vec![set(kind, changed, 1)]).await.unwrap();
+        // The insert fails in the later rounds, but the outdated read is what the client must hear of.
+        let commit = client.commit(Some(transaction.clone()), vec![insert(kind, 9)]).await;
+        assert_eq!(commit.map(drop).map_err(|it| it.code()), expected);
+        assert_eq!(client.rollback(transaction).await.is_ok(), expected.is_err());
+    }
+    let transaction = begin_read_only(client).await.unwrap();
+    sum(client, within(&transaction), kind, [1]).await.unwrap();
+    other.commit(None, vec![set(kind, 1, 0), set(kind, 2, 2)]).await.unwrap();
+    assert_eq!(sum(client, within(&transaction), kind, [2]).await.unwrap_err().code(), Code::Aborted);
+}
+
+async fn a_query_keeps_a_value_unique(client: &Client, other: &Client, kind: &str) {
+    let begin = async |client: &Client, value| {
+        let transaction = client.begin().await.unwrap();
+        assert_eq!(having(client, within(&transaction), kind, value).await.unwrap(), 0);
+        Some(transaction)
+    };
+    let (first, rival, unrelated) = tokio::join!(begin(client, 7), begin(other, 7), begin(other, 8));
+    let (first, rival, unrelated) = tokio::join!(
+        client.commit(first, vec![set(kind, 1, 7)]),
+        other.commit(rival, vec![set(kind, 2, 7)]),
+        other.commit(unrelated, vec![set(kind, 3, 8)]),
+    );
+    unrelated.unwrap();
+    assert_eq!(
+        Vec::from_iter([first, rival].into_iter().filter_map(|it| Some(it.err()?.code()))),
+        [Code::Aborted]
+    );
+    assert_eq!(having(client, STRONG, kind, 7).await.unwrap(), 1);
+
+    let transaction = begin(client, 9).await;
+    other.commit(None, vec![set(kind, 3, 9)]).await.unwrap();
+    other.commit(None, vec![set(kind, 3, 8)]).await.unwrap();
+    assert_eq!(client.commit(transaction, vec![set(kind, 4, 9)]).await.unwrap_err().code(), Code::Aborted);
+}
+
+async fn a_read_only_transaction_keeps_its_kind(client: &Client, other: &Client, kind: &str) {
+    other.commit(None, vec![set(kind, 1, 1), set(kind, 2, 2)]).await.unwrap();
+    let transaction = begin_read_only(client).await.unwrap();
+    assert_eq!(having(client, within(&transaction), kind, 2).await.unwrap(), 1);
+    other.commit(None, vec![set(kind, 1, 2), set(kind, 3, 2)]).await.unwrap();
+    assert_eq!(having(client, STRONG, kind, 2).await.unwrap(), 3);
+    for count in [1, 2] {
+        assert_eq!(having(client, within(&transaction), kind, count).await.unwrap(), 1);
+    }
+    client.commit(Some(transaction), Vec::new()).await.unwrap();
+}
+
+const ACCOUNTS: i64 = 24;
+
+/// Moves money between two accounts of the same four. Those always add up to nothing.
+async fn transfer(client: &Client) -> Result<()> {
+    let (base, from, by) =
+        (4 * rand::random_range(0..ACCOUNTS / 4) + 1, rand::random_range(0..4), rand::random_range(1..4));
+    let (from, to, transaction) = (base + from, base + (from + by) % 4, client.begin().await?);
+    let debit = sum(client, within(&transaction), "Account", [from]).await? - by;
+    let credit = sum(client, within(&transaction), "Account", [to]).await? + by;
+    assert_eq!(sum(client, within(&transaction), "Account", base..base + 4).await?, 0);
+    client
+        .commit(Some(transaction), vec![set("Account", to, credit), set("Account", from, debit)])
+        .await
+        .map(drop)
+}
+
+#[tokio::test]
+async fn no_money_is_lost_and_no_group_stays_locked_when_all_nodes_die_at_once() {
+    let (rig, clients) = &start().await;
+    let (commits, is_over) = (Cell::new(0), Cell::new(false));
+    let keep_moving = async |client| {
+        while !is_over.get() {
+            let has_committed = transfer(client).await.is_ok();
+            commits.update(|count| count + usize::from(has_committed));
+        }
+    };
+    let crash = async {
+        eventually("money has moved", async || commits.get() >= 60).await;
+        is_over.set(true);
+        join_all(rig.nodes.iter().map(|node| rig.inject(Fault::Kill { node: node.name.clone() }))).await;
+    };
+    tokio::join!(join_all(clients.iter().cycle().take(8).map(keep_moving)), crash);
+    rig.mend().await;
+    // A snapshot read settles nothing, so the replicas must do that by themselves.
+    let is_whole =
+        async || sum(&clients[0], EVENTUAL, "Account", 1..=ACCOUNTS).await.is_ok_and(|total| total == 0);
+    eventually("the transfers are whole", is_whole).await;
+    for base in (1..=ACCOUNTS).step_by(4) {
+        assert_eq!(sum(&clients[0], STRONG, "Account", base..base + 4).await.unwrap(), 0);
+    }
+}

@@ -1,0 +1,96 @@
+//! What an open transaction has been shown.
+
+use quorate_entity::{Basis, Invalid, ReadSet};
+use quorate_protocol::{Footprint, GroupId, Slot};
+
+use crate::spanning::{Claim, Watch, check_width};
+
+/// The most queries without an ancestor in one transaction. Each batch counts, and every later read checks them all.
+const MAX_WATCHES: usize = 100;
+
+/// All that a transaction has read.
+#[derive(Default)]
+pub struct Reads {
+    /// One for each group, in the order in which they were first read.
+    pub groups: Vec<Seen>,
+    /// One for each batch of a query without an ancestor.
+    pub watches: Vec<Watch>,
+}
+
+/// What a transaction has read of one group.
+pub struct Seen {
+    /// That group.
+    pub group: GroupId,
+    /// The slot after which the group was as it has been read. Provisional reads have none until they have been checked.
+    pub slot: Option<Slot>,
+    /// What the reads have looked at. A check outside the log goes by this.
+    pub footprint: Footprint,
+    /// What they have found, if the transaction may write. The log's check goes by this.
+    pub observed: ReadSet,
+}
+
+impl From<Seen> for Reads {
+    fn from(seen: Seen) -> Reads {
+        Reads { groups: vec![seen], watches: Vec::new() }
+    }
+}
+
+impl Reads {
+    /// Adds later reads. It fails if the transaction has read too much.
+    pub fn merge(&mut self, later: Reads) -> Result<(), Invalid> {
+        let is_new = |new: &&Seen| self.groups.iter().all(|old| old.group != new.group);
+        check_width(self.groups.len() + later.groups.iter().filter(is_new).count())?;
+        if self.watches.len() + later.watches.len() > MAX_WATCHES {
+            return Err(Invalid::Argument(format!(
+                "the transaction has read {MAX_WATCHES} batches of queries without an ancestor, which is the most: split it"
+            )));
+        }
+        self.watches.extend(later.watches);
+        for Seen { group, slot, footprint, observed } in later.groups {
+            let place = self.groups.iter().position(|old| old.group == group).unwrap_or_else(|| {
+                // Nearly every transaction has one group.
+                self.groups.reserve_exact(usize::from(self.groups.is_empty()));
+                self.groups.push(Seen {
+                    group,
+                    slot,
+                    footprint: Footprint::of([]),
+                    observed: ReadSet::default(),
+                });
+                self.groups.len() - 1
+            });
+            let old = &mut self.groups[place];
+            old.observed.merge(observed)?;
+            (old.slot, old.footprint) = (old.slot.min(slot), old.footprint.with(&footprint));
+        }
+        Ok(())
+    }
+
+    /// Takes note that all that has been read of a group was still so after this slot.
+    pub fn renew(&mut self, group: GroupId, slot: Slot) {
+        self.groups
+            .iter_mut()
+            .filter(|it| it.group == group)
+            .for_each(|it| it.slot = it.slot.max(Some(slot)));
+    }
+
+    /// What must hold for the reads to be true still.
+    pub fn claims(&self) -> Vec<Claim> {
+        let of_group = |seen: &Seen| {
+            let basis = seen.slot.map_or_else(|| Basis::provisional(&seen.observed), Basis::Slot);
+            Claim::Group(seen.group, seen.footprint.clone(), basis)
+        };
+        self.groups.iter().map(of_group).chain(self.watches.iter().cloned().map(Claim::Query)).collect()
+    }
+
+    /// Takes out what the log of this group is to check.
+    pub fn take_observed(&mut self, group: GroupId) -> ReadSet {
+        let seen = self.groups.iter_mut().find(|seen| seen.group == group);
+        seen.map(|seen| std::mem::take(&mut seen.observed)).unwrap_or_default()
+    }
+
+    /// The most memory that it holds.
+    pub fn memory(&self) -> usize {
+        let of_groups = self.groups.iter().map(|seen| 2 * size_of::<Seen>() + seen.observed.memory());
+        of_groups.chain(self.watches.iter().map(|watch| size_of_val(&watch.parts[..]))).sum()
+    }
+}

@@ -1,0 +1,223 @@
+//! Two-phase commit.
+//!
+//! At the instant when the last Lock takes effect, every participant is locked, and every read is true: a participant has checked
+//! its own with its Lock, and the others are unchanged from their reads until their checks. The transaction takes its place in the
+//! serial order there.
+//!
+//! Only the primary's outcome is ever reported. So several nodes may run the same commit at once, as they do when a gateway fails over.
+
+use std::collections::BTreeMap;
+
+use futures_util::future::{join_all, try_join};
+use futures_util::stream::{FuturesUnordered, TryStreamExt};
+use quorate_entity::{Commit, Committed, Fingerprint, Heed, Holder, Invalid, Mutation, Outcome};
+use quorate_protocol::rules::SpanRule;
+use quorate_protocol::{GroupId, Tenant, Txn, TxnId};
+
+use super::settle::{cancel, settle};
+use super::{Checked, Claim, Logs, States, check_width};
+use crate::{Fate, Reads};
+
+/// The node that runs a commit.
+pub trait Committer: Logs + States<Error = Error<Self>> {
+    /// A stamp of the present time that a majority has confirmed.
+    async fn stamp(&self) -> Result<u64, Error<Self>>;
+
+    /// Encodes a step for this group. It can have megabytes.
+    async fn pack(&self, group: GroupId, step: Commit) -> Result<Txn, Error<Self>>;
+
+    /// As [`Logs::send`], for a step that must have no effect long after the client's call has ended.
+    async fn send_for_client(&self, group: GroupId, txn: Txn) -> Result<Outcome, Error<Self>>;
+
+    /// Makes sure that whoever settles the transaction is led to this primary. It is false if somebody has come first.
+    async fn lead_to(&self, primary: GroupId) -> Result<bool, Error<Self>>;
+
+    /// Waits until the group no longer has that transaction's intent, and settles it if that takes long.
+    async fn await_release(&self, group: GroupId, holder: Holder) -> Result<(), Error<Self>>;
+}
+
+type Error<C> = <C as Logs>::Error;
+
+/// A commit's mutations, by participant.
+pub struct Plan {
+    /// The group of the first mutation. Every copy of a commit thus has the same.
+    pub primary: GroupId,
+    /// That of all the mutations.
+    pub fingerprint: Fingerprint,
+    parts: BTreeMap<GroupId, Part>,
+}
+
+/// Some mutations, and their places in the request.
+type Part = (Vec<usize>, Vec<Mutation>);
+
+/// Why a commit has no outcome.
+#[derive(Debug)]
+pub struct Failure<E> {
+    /// What has gone wrong.
+    pub error: E,
+    /// Whether this node has sent the decision. Otherwise the transaction commits only if another node runs the commit too.
+    pub may_commit: bool,
+}
+
+/// Why no decision is sent.
+enum Stop<E> {
+    Refused(Outcome),
+    Failed(E),
+}
+
+impl<E> From<E> for Stop<E> {
+    fn from(error: E) -> Stop<E> {
+        Stop::Failed(error)
+    }
+}
+
+impl Plan {
+    /// There must be a mutation.
+    pub fn new(mutations: Vec<Mutation>) -> Plan {
+        let (primary, fingerprint) = (mutations[0].group, Fingerprint::of(&mutations));
+        let mut parts = BTreeMap::<_, Part>::new();
+        for (place, mutation) in mutations.into_iter().enumerate() {
+            parts.entry(mutation.group).or_default().extend([(place, mutation)]);
+        }
+        Plan { primary, fingerprint, parts }
+    }
+
+    /// How the participants know the transaction with this id and this beginning.
+    pub fn holder(&self, txn: TxnId, begun: u64, tenant: Tenant) -> Holder {
+        Holder { txn, begun, primary: self.primary, tenant }
+    }
+
+    /// The participants but for the primary.
+    pub fn others(&self) -> Vec<GroupId> {
+        self.parts.keys().copied().filter(|&group| group != self.primary).collect()
+    }
+
+    /// Fails if it takes a transaction with these reads to too many groups.
+    pub fn check_width(&self, reads: &Reads) -> Result<(), Invalid> {
+        check_width(
+            self.parts.len() + reads.groups.iter().filter(|it| !self.parts.contains_key(&it.group)).count(),
+        )
+    }
+}
+
+/// Has the primary decide a transaction, and returns its outcome. Afterwards, and also if this fails or is dropped, somebody must
+/// [`finish`](super::finish) the transaction.
+pub async fn commit<C: Committer>(
+    home: &C,
+    holder: Holder,
+    plan: Plan,
+    reads: Reads,
+) -> Result<Outcome, Failure<Error<C>>> {
+    let (run, claims) = (Run { home, holder }, reads.claims());
+    let unsent = |error| Failure { error, may_commit: false };
+    match run.prepare(plan, reads, &claims).await {
+        Ok(decision) => home
+            .send_for_client(holder.primary, decision)
+            .await
+            .map_err(|error| Failure { error, may_commit: true }),
+        Err(Stop::Refused(refusal)) => run.refuse(refusal, &claims).await.map_err(unsent),
+        Err(Stop::Failed(error)) => Err(unsent(error)),
+    }
+}
+
+fn conflict() -> Outcome {
+    Outcome::Aborted { why: "another transaction changed something after this one read it".into() }
+}
+
+/// Runs all at once, and ends with the first that fails, whichever that is.
+async fn all<T, E>(steps: impl Iterator<Item = impl Future<Output = Result<T, E>>>) -> Result<Vec<T>, E> {
+    FuturesUnordered::from_iter(steps).try_collect().await
+}
+
+struct Run<'a, C> {
+    home: &'a C,
+    holder: Holder,
+}
+
+impl<C: Committer> Run<'_, C> {
+    /// Returns the decision to commit.
+    async fn prepare(&self, plan: Plan, mut reads: Reads, claims: &[Claim]) -> Result<Txn, Stop<Error<C>>> {
+        let (&Run { home, holder }, others) = (self, plan.others());
+        let is_locked =
+            |claim: &Claim| matches!(claim, Claim::Group(group, ..) if plan.parts.contains_key(group));
+        let mut unlocked = Vec::from_iter(claims.iter().filter(|claim| !is_locked(claim)));
+        unlocked.retain(|_| SpanRule::ReadGroupsAreChecked.holds());
+        if !SpanRule::CheckAfterLocks.holds() {
+            all(unlocked.drain(..).map(|claim| self.check(claim))).await?;
+        }
+        let now = home.stamp().await?;
+        let locks = plan.parts.into_iter().map(|(group, (places, mutations))| {
+            let others = (group == holder.primary).then(|| others.clone());
+            let lock = Commit::lock(holder, others, now, reads.take_observed(group), mutations);
+            async move { Ok((places, self.lock(group, lock).await?)) }
+        });
+        let referrals = async {
+            let is_led =
+                !SpanRule::ReferralsBeforeTheDecision.holds() || home.lead_to(holder.primary).await?;
+            if is_led { Ok(()) } else { Err(Stop::Refused(Outcome::Cancelled)) }
+        };
+        let ((), locked) = try_join(referrals, all(locks)).await?;
+
+        let mut least = all(unlocked.into_iter().map(|claim| self.check(claim))).await?;
+        least.retain(|_| SpanRule::VersionAboveWhatWasRead.holds());
+        least.extend(locked.iter().map(|(_, results)| results.version));
+        // A read at a time that has passed thus finds each participant's intent or its result.
+        let version = least.into_iter().fold(home.stamp().await?, u64::max);
+        let parts = locked.iter().map(|(places, results)| (&places[..], results));
+        let results =
+            Committed::join(version, plan.fingerprint, parts).ok_or(Stop::Refused(Outcome::Cancelled))?;
+        Ok(home.pack(holder.primary, Commit::decide(holder, results)).await?)
+    }
+
+    async fn lock(&self, group: GroupId, lock: Commit) -> Result<Committed, Stop<Error<C>>> {
+        let (txn, mut met) = (self.home.pack(group, lock).await?, None);
+        loop {
+            match self.home.send_for_client(group, txn.clone()).await? {
+                Outcome::Locked(results) => return Ok(results),
+                Outcome::Blocked(rival) => self.meet(group, rival, &mut met).await?,
+                refusal => return Err(Stop::Refused(refusal)),
+            }
+        }
+    }
+
+    /// Returns the least version that comes after what was read.
+    async fn check(&self, claim: &Claim) -> Result<u64, Stop<Error<C>>> {
+        let mut met = None;
+        loop {
+            match self.home.check(claim, Heed::Report(self.holder.txn)).await? {
+                Checked::Holds { version, .. } => return Ok(version.saturating_add(1)),
+                Checked::Blocked(group, rival) => self.meet(group, rival, &mut met).await?,
+                Checked::Changed => return Err(Stop::Refused(conflict())),
+            }
+        }
+    }
+
+    /// A transaction waits only for older ones, so none waits for ever. It settles a younger one, but only when it has `met` that
+    /// twice. Unless the two need each other's groups, the younger has sent its decision by then.
+    async fn meet(&self, group: GroupId, rival: Holder, met: &mut Option<Holder>) -> Result<(), Error<C>> {
+        if (rival.begun, rival.txn) < (self.holder.begun, self.holder.txn) {
+            self.home.await_release(group, rival).await?;
+        } else if met.replace(rival) == Some(rival) {
+            settle(self.home, rival, group).await?;
+        }
+        Ok(())
+    }
+
+    /// Makes a refusal final, unless another node has committed the transaction.
+    async fn refuse(&self, mut refusal: Outcome, claims: &[Claim]) -> Result<Outcome, Error<C>> {
+        // A mutation may have failed only because it follows from an outdated read of another group. Its client must then try again.
+        if Fate::of(&refusal) == Fate::Refused && !matches!(refusal, Outcome::Aborted { .. }) {
+            let checks = claims.iter().map(|claim| self.home.check(claim, Heed::Report(self.holder.txn)));
+            if !join_all(checks).await.iter().all(|it| matches!(it, Ok(Checked::Holds { .. }))) {
+                refusal = conflict();
+            }
+        }
+        if !SpanRule::OnlyThePrimaryRefuses.holds() {
+            return Ok(refusal);
+        }
+        Ok(match cancel(self.home, self.holder).await? {
+            Outcome::Cancelled if Fate::of(&refusal) == Fate::Refused => refusal,
+            outcome => outcome,
+        })
+    }
+}

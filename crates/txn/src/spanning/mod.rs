@@ -1,0 +1,92 @@
+//! Transactions over several groups. docs/protocol.md has the argument for them.
+//!
+//! | File | What it does |
+//! |---|---|
+//! | `read.rs` | Shows a transaction only reads that were all true at one instant |
+//! | `commit.rs` | Locks the groups that it writes, checks those that it has only read, and has the primary decide |
+//! | `settle.rs` | Passes the primary's decision on to the other participants. Anybody may do that at any time |
+//!
+//! These functions are state machines that the compiler writes. They need no runtime, and reach the world only through the
+//! traits below, so the simulator runs the very code that nodes do.
+
+#![allow(async_fn_in_trait, reason = "no future leaves its thread")]
+
+mod commit;
+mod read;
+mod settle;
+
+pub use commit::{Committer, Failure, Plan, commit};
+use quorate_entity::{Basis, Heed, Holder, Invalid, Outcome};
+use quorate_protocol::{Footprint, GroupId, NodeId, Slot, Txn};
+pub use read::read;
+pub use settle::{finish, settle};
+
+/// The most groups that one transaction may read and write.
+pub const MAX_GROUPS: usize = 500;
+
+/// Fails if a transaction may not use so many groups.
+pub fn check_width(groups: usize) -> Result<(), Invalid> {
+    if groups <= MAX_GROUPS {
+        return Ok(());
+    }
+    Err(Invalid::Argument(format!(
+        "the transaction would use {groups} entity groups, and the most is {MAX_GROUPS}. Nothing was written. Split it up."
+    )))
+}
+
+/// The groups' logs.
+pub trait Logs {
+    /// Why something has got no answer.
+    type Error;
+
+    /// Has a group's log take a transaction, and returns its confirmed outcome. After an error it may still take it.
+    async fn send(&self, group: GroupId, txn: Txn) -> Result<Outcome, Self::Error>;
+}
+
+/// The groups' current states.
+pub trait States {
+    /// Why something has got no answer.
+    type Error;
+
+    /// Checks a claim by a current read.
+    async fn check(&self, claim: &Claim, heed: Heed) -> Result<Checked, Self::Error>;
+}
+
+/// Says that something which a transaction has read has not changed since, not even for a while.
+#[derive(Clone, Debug)]
+pub enum Claim {
+    /// These things in this group.
+    Group(GroupId, Footprint, Basis),
+    /// The results of a query without an ancestor.
+    Query(Watch),
+}
+
+/// What nodes keep in order to notice every change that bears on a query without an ancestor.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Watch {
+    /// Each node that has answered for some shards, with the number under which it keeps that.
+    pub parts: Vec<(NodeId, u64)>,
+    /// The query's [scope](quorate_entity::global::GlobalQuery::scope).
+    pub scope: u64,
+}
+
+/// What has come of a [`Claim`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub enum Checked {
+    /// It holds.
+    Holds {
+        /// For a group, the last slot of the state that was checked.
+        slot: Slot,
+        /// No lower than the version of anything that has been read.
+        version: u64,
+    },
+    /// It does not, or nobody can tell any more.
+    Changed,
+    /// That transaction's intent in this group may change it. Only [`Heed::Report`] gives this answer.
+    Blocked(GroupId, Holder),
+}
+
+impl Checked {
+    /// The claim of a query without an ancestor holds.
+    pub const QUERY_HOLDS: Checked = Checked::Holds { slot: Slot(0), version: 0 };
+}
