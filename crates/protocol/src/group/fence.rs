@@ -20,6 +20,8 @@ use crate::{Ballot, GroupMessage, Incarnation, Instant, NodeId, Slot, Void};
 pub(super) const GRACE: Duration = Duration::from_secs(2);
 /// A read waits this long for word of the proposals, if that seems to be on its way, before it asks for a fence.
 const PATIENCE: Duration = Duration::from_millis(500);
+/// After this long it takes the group over.
+const FENCE_WITHIN: Duration = Duration::from_millis(1500);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
 
 impl IdleGroup {
@@ -89,6 +91,14 @@ impl Group {
             // This replaces an absent leader as a write would.
             self.want_filled(cx, self.applied().next());
         }
+    }
+
+    /// Whether a read has waited in vain for a fence. A leader that seems healthy fills slots under the ballot in doubt, which
+    /// fences nothing, and no peer can speak for it while its summaries do not arrive (bug 1701).
+    /// Script: late/a_leader_that_no_peer_can_speak_for_is_fenced
+    pub(super) fn is_fence_overdue(&self, cx: &Cx) -> bool {
+        let since = self.reads.in_doubt_since(self.state.leader);
+        since.is_some_and(|began| cx.now().since(began) > cx.env.patience(FENCE_WITHIN))
     }
 
     /// Does for a read that has just arrived what its doubt would call for, so that this shares the barrier's round trip.

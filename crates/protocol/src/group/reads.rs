@@ -62,6 +62,11 @@ impl Reads {
         !self.in_doubt.is_empty()
     }
 
+    /// When the first read began whose doubt an entry of that ballot would not end.
+    pub fn in_doubt_since(&self, ballot: Ballot) -> Option<Instant> {
+        self.in_doubt.iter().filter(|(doubted, _)| *doubted >= ballot).map(|(_, it)| it.read.began).min()
+    }
+
     /// Whether any read waits for a slot to be applied.
     pub fn are_blocked(&self) -> bool {
         !self.waiting.is_empty()

@@ -38,7 +38,10 @@ impl Group {
         let may_campaign = has_majority && self.proposer.may_campaign(cx.now());
         let campaign = if may_campaign { Route::Campaign } else { Route::Wait };
         let leader = self.state.leader;
-        if may_campaign && self.is_stalled(cx) && nearest(cx, is_fitter).is_none() {
+        if may_campaign
+            && (self.is_stalled(cx) || self.is_fence_overdue(cx))
+            && nearest(cx, is_fitter).is_none()
+        {
             Route::Campaign
         } else if leader.round > 0 && leader.region != cx.region() {
             self.route_to_leader(cx, is_well).unwrap_or(campaign)
