@@ -34,3 +34,5 @@ Whatever they do in the first, they do in the second.
 **The cost.** A node whose move is called off, or whose copy has served, recovers as after a reboot.
 
 **Later.** Since [one rule for copies](../membership/a-copy-counts-as-a-lost-disk.md), unmarked copies of three folders serve nothing. What remains is images of whole volumes, and copies that were made under `c64d4c4`. That entry lists the present tests.
+
+[A volume's name](../membership/a-volumes-name.md) has since narrowed that to volumes which have none.

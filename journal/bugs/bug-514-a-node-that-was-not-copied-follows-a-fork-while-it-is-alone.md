@@ -19,3 +19,5 @@ It also followed one while it was connected to uncopied members of two other reg
 **The cost.** A node that has missed moves in all five regions, and reaches no member that has stayed, waits until its file has one of the new addresses. With one node in each region, no node can miss that many.
 
 **Later.** Since [one rule for copies](../membership/a-copy-counts-as-a-lost-disk.md), copied folders serve only in an epoch of their own, which no original follows. What remains is images of whole volumes. That entry lists the present tests.
+
+[A volume's name](../membership/a-volumes-name.md) has since narrowed that to volumes which have none.

@@ -24,6 +24,7 @@ mod salvage;
 mod standby;
 mod system;
 mod upgrade;
+mod volume;
 
 use std::sync::Arc;
 use std::time::Instant;

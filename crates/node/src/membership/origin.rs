@@ -3,7 +3,7 @@
 //! The original of a copy may have gone on, or may yet, so a copy cannot stand for its region's votes. It recovers from the
 //! other regions as an empty disk does, and a majority of such folders waits for an operator. There are three proofs:
 //!
-//! - The file system says that it is the very folder, on whatever machine and under whatever path.
+//! - The file system says that it is the very folder, on whatever machine and under whatever path, and its volume has no other name.
 //! - It bears the mark of `quorate prepare-move`, which keeps its original from starting.
 //! - The freshness counter shows that it has everything, and will show the original to be old.
 
@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::load_map;
 use super::standby::demote;
+use super::volume::Volume;
 use crate::Config;
 
 const STORED_AS: &str = "origin";
@@ -25,7 +26,7 @@ pub(super) const IS_A_COPY: &str = "This data folder is a copy, so it counts as 
     been sent since they were copied";
 
 /// Which folder a store was last opened in.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub struct Origin {
     /// The [`file_identity`] of the data folder.
     folder: u64,
@@ -33,6 +34,8 @@ pub struct Origin {
     store: u64,
     /// See [`Peers::has_served`](quorate_transport::peers::Peers::has_served).
     has_served: bool,
+    /// It tells an image from its original.
+    volume: Option<Volume>,
 }
 
 impl Origin {
@@ -40,11 +43,12 @@ impl Origin {
     /// chosen the history by starting the node.
     fn here(config: &Config, has_served: bool) -> Result<Origin> {
         if config.cluster.quorum() == Quorum::ONE {
-            return Ok(Origin { folder: 0, store: 0, has_served: true });
+            return Ok(Origin { folder: 0, store: 0, has_served: true, volume: None });
         }
         let [folder, store] =
             [config.data.clone(), quorate_storage::store_folder(&config.data)].map(|it| it.metadata());
-        Ok(Origin { folder: file_identity(&folder?), store: file_identity(&store?), has_served })
+        let (folder, store) = (file_identity(&folder?), store?);
+        Ok(Origin { folder, store: file_identity(&store), has_served, volume: Volume::under(&store) })
     }
 
     /// Reads the record. A store that has none is new, or is of format 11, and is taken to be where it belongs.
@@ -69,19 +73,29 @@ impl Origin {
 
     /// Lets a store that has been built from the damaged ones of its data folder take their place.
     pub fn note_restored(store: &Store, config: &Config) -> Result<()> {
-        if Origin::load(store, config)?.folder == Origin::here(config, true)?.folder {
+        let (stored, here) = (Origin::load(store, config)?, Origin::here(config, true)?);
+        if stored.is_data_folder_of(&here) {
             Origin::settle(store, config, true)?;
         }
         Ok(())
     }
 
-    pub(super) fn is_elsewhere(self, config: &Config) -> Result<bool> {
-        Ok(self != Origin::here(config, self.has_served)?)
+    fn is_data_folder_of(&self, other: &Origin) -> bool {
+        let volumes = self.volume.as_ref().zip(other.volume.as_ref());
+        self.folder == other.folder && !volumes.is_some_and(|(one, other)| one.is_other_than(other))
+    }
+
+    pub(super) fn is_elsewhere(&self, config: &Config) -> Result<bool> {
+        let here = Origin::here(config, self.has_served)?;
+        Ok(!self.is_data_folder_of(&here) || self.store != here.store)
     }
 
     /// Counts the replicas of a copy as lost. Returns whether the folder has served.
     pub fn judge(self, store: &Store, config: &Config, saved: &mut [Saved]) -> Result<bool> {
         if !self.is_elsewhere(config)? {
+            if Origin::here(config, true)?.volume.is_some_and(|here| Some(here) != self.volume) {
+                Origin::settle(store, config, self.has_served)?;
+            }
             return Ok(self.has_served);
         }
         let is_proved = saved.iter().all(Saved::is_fresh);

@@ -127,6 +127,7 @@ impl Machine {
         command
             .args(["node", "--create", "--config"])
             .arg(self.write_config())
+            .env("QUORATE_SYSFS", self.dir.path())
             .envs(variables.iter().copied());
         self.process = Some(command.stdin(Stdio::null()).stderr(log).kill_on_drop(true).spawn().unwrap());
     }
@@ -212,6 +213,12 @@ impl Machine {
         self.power_off().await;
     }
 
+    /// The same, but the node is told that its machine is going down, as the systemd unit does.
+    pub async fn shut_down_with_notice(&mut self) {
+        self.signal(Signal::SIGPWR);
+        self.shut_down().await;
+    }
+
     pub async fn wipe(&mut self) {
         self.power_off().await;
         fs::remove_dir_all(self.data()).unwrap();
@@ -232,11 +239,18 @@ impl Machine {
         let image = self.duplicate();
         let [folder, store] = [image.data(), image.data().join("state")]
             .map(|it| quorate_worker::file_identity(&it.metadata().unwrap()));
+        let opened = image.open_store();
+        let (.., volume): (u64, u64, bool, Option<String>) = opened.local_value("origin").unwrap().unwrap();
+        opened.set_local("origin", &postcard::to_stdvec(&(folder, store, true, volume)).unwrap()).unwrap();
         image
-            .open_store()
-            .set_local("origin", &postcard::to_stdvec(&(folder, store, true)).unwrap())
-            .unwrap();
-        image
+    }
+
+    /// Gives the volume of its data folder a world-wide name. Otherwise it has none.
+    pub fn name_volume(&self, name: &str) {
+        let device = std::os::unix::fs::MetadataExt::dev(&self.dir.path().metadata().unwrap());
+        let (major, minor) = (nix::sys::stat::major(device), nix::sys::stat::minor(device));
+        let folder = self.dir.path().join(format!("dev/block/{major}:{minor}"));
+        fs::create_dir_all(&folder).and_then(|()| fs::write(folder.join("wwid"), name)).unwrap();
     }
 
     /// The store of a node that is stopped.

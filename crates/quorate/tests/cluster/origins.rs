@@ -42,6 +42,31 @@ async fn volumes_that_are_attached_to_other_machines_need_no_operator() {
     no_data_has_crossed(&new).await;
 }
 
+/// Bugs 463 and 514. The volumes move, and then show names of another kind, before their images are started.
+#[tokio::test]
+async fn images_of_named_volumes_serve_nothing_but_the_volumes_may_move() {
+    let mut nodes = cluster().await;
+    for name in ["naa.1", "naa.1", "eui.2"] {
+        power_off(&mut nodes).await;
+        for node in &mut nodes {
+            let old = std::mem::replace(node, Machine::new(&node.name));
+            std::fs::rename(old.data(), node.data()).unwrap();
+            node.name_volume(name);
+        }
+        list_as_founders(&mut nodes);
+        start(&mut nodes);
+        for node in &nodes {
+            assert!(!ends_up_saying(node, LOST).await, "a volume that has moved counts as lost");
+        }
+    }
+    kill(&mut nodes).await;
+    let mut images = Vec::from_iter(nodes.iter().map(Machine::image));
+    images.iter().for_each(|image| image.name_volume("eui.3"));
+    list_as_founders(&mut images);
+    start(&mut images);
+    assert!(ends_up_saying(&images[0], LOST).await, "the images serve");
+}
+
 /// Only three of the disks have the last write. The spare is not copied.
 #[tokio::test]
 async fn a_whole_cluster_that_was_copied_goes_on_with_everything_and_takes_in_no_original() {
