@@ -20,3 +20,5 @@ wrote a model of them, with snapshots and a second machine, and it finds a lost 
 `with_durable_counters_a_reboot_beside_dark_regions_needs_no_operator`. What remains is `known_issue_130_two_power_cuts_beside_a_dark_region_need_no_operator`.
 
 **The cost.** That second stop and its restart each take one more round trip. And there is [bug 460](bug-460-a-restart-waits-for-the-witnesses-of-its-stop.md).
+
+**Later.** A node that is [told of a reboot](../membership/a-reboot-beside-dark-regions.md#an-announced-reboot) leaves a token beside any dark region.

@@ -13,6 +13,8 @@ the node's address and machine, so it proves nothing on a clone. It is not the d
 and a counter that was restored would let an old disk vote.
 
 **The tests.** `with_durable_counters_a_reboot_beside_dark_regions_needs_no_operator`. Without the setting the bug is open:
-`known_issue_261_a_reboot_beside_two_dark_regions_needs_no_operator`.
+`known_issue_261_a_power_cut_beside_two_dark_regions_needs_no_operator`.
 
 **The cost.** With the setting, each batch of votes takes two syncs, one after the other.
+
+**Later.** A node that is [told of a reboot](../membership/a-reboot-beside-dark-regions.md#an-announced-reboot) leaves a token beside any dark region.

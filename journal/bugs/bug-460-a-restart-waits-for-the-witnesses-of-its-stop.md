@@ -18,3 +18,5 @@ So only one of the two histories can be served. We kept the fix for 130, because
 **The tests.** `a_restart_needs_no_witness_of_a_single_stop`, as a script and with processes, and `with_durable_counters_the_second_of_two_stopped_nodes_needs_no_witness`. What remains is `known_issue_460_the_second_of_two_stopped_nodes_needs_no_witness`.
 
 **The cost.** Bug 261 is open for orderly stops too, unless `durable_counter_dir` is set.
+
+**Later.** A node that is [told of a reboot](../membership/a-reboot-beside-dark-regions.md#an-announced-reboot) leaves a token beside any dark region.

@@ -373,8 +373,8 @@ impl Node {
     }
 
     /// Gives up leases, passes requests to other regions for a moment, then refuses new ones, and
-    /// returns once those in progress are answered.
-    pub async fn stop(&self) {
+    /// returns once those in progress are answered. `is_reboot` says whether the machine is going down too.
+    pub async fn stop(&self, is_reboot: impl Fn() -> bool) {
         if self.quorum() != Quorum::ONE {
             self.workers.resign().await;
             sleep(FAREWELL).await;
@@ -382,7 +382,7 @@ impl Node {
         self.drain().await;
         // A counter that outlives a reboot proves the disk by itself, and then a farewell could only delay the return.
         if self.config.durable_counter_dir.is_none() {
-            let _ = timeout(FAREWELL, self.workers.bid_farewell()).await;
+            let _ = timeout(FAREWELL, self.workers.bid_farewell(is_reboot())).await;
         }
         // The log then says what the last entries did, so the next start notices if they do anything else.
         let _ = timeout(FAREWELL, self.workers.advance_counter()).await;

@@ -29,6 +29,7 @@ const STANDBYS: [(Standby, &str); 2] =
 /// cluster: `quorate cluster create` does.
 ///
 /// It stops gracefully on Ctrl-C, and on SIGTERM after `stop_notice_s`. Killing it loses nothing. RUST_LOG=debug logs more.
+/// Before a reboot, send SIGPWR first: the node can then return while other regions are dark.
 #[derive(clap::Args)]
 pub struct Args {
     /// The node's configuration: see docs/node.example.toml, and `quorate cluster init`.
@@ -102,6 +103,8 @@ struct StopSignals {
     must_stop: Arc<AtomicBool>,
     /// Set whenever the node serves no client, and so has nothing to finish.
     end_at_once: Arc<AtomicBool>,
+    /// Set by SIGPWR, which says that the machine is going down.
+    is_reboot: Arc<AtomicBool>,
 }
 
 impl StopSignals {
@@ -110,7 +113,9 @@ impl StopSignals {
     }
 
     fn catch() -> Result<StopSignals> {
-        let signals = StopSignals { must_stop: Arc::default(), end_at_once: Arc::new(true.into()) };
+        let (must_stop, is_reboot) = Default::default();
+        let signals = StopSignals { must_stop, end_at_once: Arc::new(true.into()), is_reboot };
+        signal_hook::flag::register(Signal::SIGPWR as i32, signals.is_reboot.clone())?;
         for signal in [SIGINT, SIGTERM] {
             signal_hook::flag::register(signal, signals.must_stop.clone())?;
             signal_hook::flag::register_conditional_shutdown(signal, 0, signals.end_at_once.clone())?;
@@ -173,7 +178,7 @@ async fn serve(
             tokio::select! { () = node.give_notice() => {}, _ = interrupt.recv() => {}, _ = terminate.recv() => {} }
         }
         tracing::info!("stopping");
-        node.stop().await;
+        node.stop(|| signals.is_reboot.load(SeqCst)).await;
     };
     let ended = async {
         tokio::select! {

@@ -29,8 +29,10 @@ fn the_model_of_creation_catches_each_planted_bug() {
 #[test]
 fn the_model_of_farewells_fails_without_either_rule() {
     for rule in [Rule::FarewellIsTakenBack, Rule::FarewellCountsOnce] {
-        let verdict = Check::Farewells { starts: 2, stops: 1, draws: 2 }.run(Some(rule), 2);
-        assert!(verdict.counterexample.is_some(), "the model passes without {rule:?}");
+        const FIVE: Check = Check::Farewells { starts: 2, stops: 1, draws: 2 };
+        for check in [FIVE, Check::ThreeRegions(&FIVE)] {
+            assert!(check.run(Some(rule), 2).counterexample.is_some(), "{check:?} passes without {rule:?}");
+        }
     }
 }
 

@@ -179,8 +179,8 @@ impl Workers {
 
     /// The last step of a graceful stop: see [`Host::bid_farewell`](quorate_protocol::Host::bid_farewell). It ends
     /// when the peers have heard it.
-    pub async fn bid_farewell(&self) {
-        self.on_all(|driver| driver.act(|host, now| host.bid_farewell(now))).await;
+    pub async fn bid_farewell(&self, is_reboot: bool) {
+        self.on_all(move |driver| driver.act(|host, now| host.bid_farewell(now, is_reboot))).await;
         while self.on_all(|driver| driver.look(|host, _| host.is_farewell_heard())).await.contains(&false) {
             tokio::time::sleep(2 * TICK).await;
         }

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
-use quorate_protocol::{ReplicaStatus, Saved};
+use quorate_protocol::{Cursor, ReplicaStatus, Saved, Shard};
 use quorate_storage::{Error, Store};
 use quorate_transport::identity::Arrival;
 use quorate_worker::Driver;
@@ -17,6 +17,7 @@ use super::{Membership, Origin, Parts};
 use crate::{Config, disk};
 
 const STORED_AS: &str = "home";
+const SHARED_PROOFS: &str = "shared proofs of rollback";
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 const PROBE_EVERY: Duration = Duration::from_secs(1);
 
@@ -195,13 +196,29 @@ impl HomeKeeper {
     /// All partitions share one disk, so one replica's proof of a rollback holds for the others. It reaches them within the
     /// second for which a recovery waits if a peer is not in good standing (bug 1760).
     pub async fn share_proof_of_rollback(self: Arc<Self>) {
-        let workers = &self.node.workers;
+        if let Err(error) = self.share_new_proofs().await {
+            self.node.workers.failure().report(error);
+        }
+    }
+
+    /// A proof lasts while its shard waits for a salvage, but says nothing of the replicas that have recovered meanwhile. So
+    /// each is shared only once, even across reboots (bug 1762).
+    async fn share_new_proofs(&self) -> Result<(), Error> {
+        let Parts { workers, store, .. } = &*self.node;
+        let mut shared: Vec<(Shard, Cursor)> = store.local_value(SHARED_PROOFS)?.unwrap_or_default();
         while self.recovers_on_old_data().await {
-            if workers.on_all(|driver| driver.look(|host, _| host.shows_rollback())).await.contains(&true) {
+            let ends = workers.on_all(|driver| driver.look(|host, _| host.stream_ends())).await.concat();
+            if ends.iter().any(|(end, is_proof)| *is_proof && !shared.contains(end)) {
                 workers.on_all(|driver| driver.act(|host, now| host.count_as_rolled_back(now))).await;
+                workers.advance_counter().await?;
+                shared = ends.into_iter().map(|(end, _)| end).collect();
+                let (store, bytes) =
+                    (store.clone(), postcard::to_stdvec(&shared).expect("numbers serialize"));
+                disk::on_storing_thread(move || store.set_local(SHARED_PROOFS, &bytes)).await?;
             }
             tokio::time::sleep(LOOK_EVERY / 4).await;
         }
+        Ok(())
     }
 
     /// Until this node has recovered, watches the address at which its folder last served. If the node is still

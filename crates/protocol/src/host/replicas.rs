@@ -9,7 +9,7 @@ use crate::link::Link;
 use crate::replica::{PageBudget, Replica};
 use crate::rules::Rule;
 use crate::{
-    Claim, GroupId, Instant, Mandate, NodeId, PerRegion, Quorum, Record, ReplicaRecord, ReplicaState,
+    Claim, Cursor, GroupId, Instant, Mandate, NodeId, PerRegion, Quorum, Record, ReplicaRecord, ReplicaState,
     ReplicaStatus, Shard, Slot, Table,
 };
 
@@ -130,12 +130,12 @@ impl Host {
         is_quiet
     }
 
-    /// The last step of an orderly stop, after [`Host::resign`]. In shards that lack two regions, of which one is dark, the replica votes no more,
-    /// and leaves a token with its peers that lets it come back from a reboot without that region.
-    pub fn bid_farewell(&mut self, now: Instant) {
+    /// The last step of an orderly stop, after [`Host::resign`]. In shards with a dark region, the replica may stop voting, and leave
+    /// a token with its peers that lets it come back from a reboot without that region. `is_reboot` says that one is sure to follow.
+    pub fn bid_farewell(&mut self, now: Instant, is_reboot: bool) {
         self.begin(now);
         for shard in Vec::from_iter(self.replicas.values().map(|replica| replica.shard)) {
-            self.with_replica(shard, Replica::bid_farewell);
+            self.with_replica(shard, |replica, env| replica.bid_farewell(env, is_reboot));
         }
         self.finish();
     }
@@ -162,9 +162,11 @@ impl Host {
         self.replicas.get(shard).is_some_and(|replica| replica.has_been_doubled)
     }
 
-    /// Whether the peers of some replica show that this disk has been rolled back.
-    pub fn shows_rollback(&self) -> bool {
-        self.replicas.values().any(|replica| replica.shows_rollback(self.env.me.region))
+    /// Where the disk ends for each replica that has yet to recover, and whether its peers have seen past that.
+    pub fn stream_ends(&self) -> Vec<((Shard, Cursor), bool)> {
+        let me = self.env.me.region;
+        let end = |it: &Replica| Some(((it.shard, it.stream_end(me)?), it.shows_rollback(me)));
+        self.replicas.values().filter_map(end).collect()
     }
 
     /// Counts the disk as lost in every replica that has yet to recover.

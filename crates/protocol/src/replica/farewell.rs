@@ -1,21 +1,22 @@
-//! Coming back from an orderly reboot while a region is away.
+//! Coming back from an orderly reboot while regions are dark.
 //!
-//! A rebooted replica needs three peers in good standing, because its disk may be an older copy. With one region dark, two
-//! that reboot together have only two each. So the second of them to be stopped casts its last vote, saves a
-//! token, and gives the token to its two peers. They are its *witnesses*. Once it is back, the first has three peers.
+//! A rebooted replica needs a majority of its peers in good standing, because its disk may be an older copy. Beside dark
+//! regions it may have one fewer. So a replica that is stopped casts its last vote, saves a token, and gives the token to
+//! the peers in reach. They are its *witnesses*. So many of them as make a majority with it are a *jury*: two with five
+//! regions, and one with three.
 //!
 //! A disk with that token has every vote, unless the region has voted since. There are three ways to vote again, and each
-//! passes one of any two witnesses:
+//! passes a member of every jury:
 //!
-//! - An ordinary recovery records a new incarnation at three peers.
-//! - A disk that has the token records one at two witnesses, for which that is the first since the farewell.
-//! - A disk that is known to be fresh goes on under its old incarnation, once all witnesses but one have forgotten the token.
+//! - An ordinary recovery records a new incarnation at a majority of the regions, its own not counted.
+//! - A disk that has the token records one at a jury, for which that is the first since the farewell. A dark region is no
+//!   witness, so any two juries meet.
+//! - A disk that is known to be fresh goes on under its old incarnation, once too few witnesses for a jury have the token.
 //!
 //! The last is the price. A node that has only been restarted must now wait for those witnesses, which matters if they go
-//! dark while it is down. That is why there is a farewell only in this one case. Beside two dark regions it would keep the
-//! three from serving that are left when the witnesses are destroyed.
-//! `sim/src/model/farewell.rs` checks these rules exhaustively. The argument is made for five regions, so clusters of other
-//! sizes have no farewells.
+//! dark while it is down (bug 460). So there is a farewell only in two cases. Either the machine is going down, and the node
+//! will have to wait for peers anyway. Or it is the second of five to be stopped beside one dark region, and both may reboot.
+//! `sim/src/model/farewell.rs` checks these rules exhaustively.
 
 use super::Replica;
 use super::quorum::Counted;
@@ -27,20 +28,18 @@ use crate::{
     Farewell, Holder, Lane, Message, NodeId, Quorum, RegionSet, ReplicaStatus, ShardMessage, Witnessed,
 };
 
-/// So many witnesses meet the peers of any ordinary recovery, and any other two of three.
-const WITNESSES: usize = Quorum::FIVE.spare();
-
 impl Replica {
-    /// Script: recovery/two_orderly_reboots_beside_a_dark_region
-    pub fn bid_farewell(&mut self, env: &mut Env) {
+    /// Scripts: recovery/two_orderly_reboots_beside_a_dark_region, recovery/an_announced_reboot_needs_only_a_bare_majority
+    pub fn bid_farewell(&mut self, env: &mut Env, is_reboot: bool) {
         let has_resigned = |node: NodeId| env.links.get(node).is_some_and(|link| link.has_resigned);
         let peers = Vec::from_iter(self.peers().filter(|&peer| !has_resigned(peer)));
         let witnesses: RegionSet = peers.iter().map(|peer| peer.region).collect();
         let is_dark = |region| !self.holder(region).is_some_and(|it| has_resigned(it) || self.knows(it));
         let dark = env.quorum().others(env.me.region).filter(|&region| is_dark(region)).count();
         // Script: recovery/a_restart_needs_no_witness_of_a_single_stop
-        let is_of_use =
-            env.quorum() == Quorum::FIVE && self.is_good() && peers.len() == WITNESSES && dark == 1;
+        let is_second_of_five = env.quorum() == Quorum::FIVE && peers.len() == 2 && dark == 1;
+        let has_jury = peers.len() >= env.quorum().spare() && dark > 0;
+        let is_of_use = self.is_good() && has_jury && (is_reboot || is_second_of_five);
         let Some(holder) = self.table[env.me.region.index()].filter(|_| is_of_use) else { return };
 
         let token = env.random.draw();
@@ -102,15 +101,18 @@ impl Replica {
         let is_usable = |peer: NodeId| self.bears_out(peer, env.me, None);
         let farewell =
             self.open_farewell(env.me).or(self.farewell.filter(|_| Rule::FarewellCountsOnce.is_off()));
-        self.count_witnesses(env, farewell?, WITNESSES, is_usable)
+        self.count_witnesses(env, farewell?, env.quorum().spare(), is_usable)
     }
 
     /// The witnesses that a fresh disk must take its farewell back from, if there are enough.
     /// Script: recovery/a_restart_takes_its_farewell_back
     pub(super) fn choose_to_take_back_from(&self, env: &Env) -> Option<Vec<Counted>> {
         let farewell = self.open_farewell(env.me).filter(|farewell| farewell.is_fresh)?;
-        let needed =
-            if Rule::FarewellIsTakenBack.is_off() { 0 } else { farewell.witnesses.count() + 1 - WITNESSES };
+        let needed = if Rule::FarewellIsTakenBack.is_off() {
+            0
+        } else {
+            farewell.witnesses.count() + 1 - env.quorum().spare()
+        };
         self.count_witnesses(env, farewell, needed, |_| true)
     }
 

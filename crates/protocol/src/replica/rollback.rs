@@ -35,9 +35,14 @@ impl Replica {
         self.has_seen_past(peer.region, claim.cursors[peer.region.index()])
     }
 
+    /// Where this disk's own stream ends, until the replica has recovered.
+    pub fn stream_end(&self, me: RegionId) -> Option<Cursor> {
+        self.streams[me.index()].cursor
+    }
+
     /// Whether the claims show that this disk has been rolled back.
     pub fn shows_rollback(&self, me: RegionId) -> bool {
-        self.has_seen_past(me, self.streams[me.index()].cursor)
+        self.has_seen_past(me, self.stream_end(me))
     }
 
     pub(super) fn look_for_rollback(&mut self, env: &mut Env) {
@@ -48,7 +53,7 @@ impl Replica {
 
     /// Saves that this disk is lost, unless the replica has recovered since. The proof then outlasts the peers that gave it.
     pub fn count_as_rolled_back(&mut self, env: &mut Env) {
-        let has_recovered = self.streams[env.me.region.index()].cursor.is_none();
+        let has_recovered = self.stream_end(env.me.region).is_none();
         if !self.has_lost_writes && !has_recovered {
             (self.has_lost_writes, self.has_been_doubled) = (true, true);
             self.recount_disks();

@@ -636,6 +636,22 @@ async fn orderly_reboots_beside_a_dark_region_need_no_operator_and_let_no_snapsh
     assert!(ends_up_saying(&nodes[1], "2 answer, 2 in good standing").await);
 }
 
+/// Bug 261.
+#[tokio::test]
+async fn an_announced_reboot_beside_two_dark_regions_needs_no_operator_and_lets_no_snapshot_in() {
+    let mut nodes = cluster().await;
+    kill(&mut nodes[3..]).await;
+    nodes[0].shut_down_with_notice().await;
+    let snapshot = nodes[0].duplicate();
+    nodes[0].start();
+    assert!(!ends_up_saying(&nodes[0], "2 answer, 2 in good standing").await, "three regions wait");
+    mark(&nodes[0], 2).await;
+
+    roll_back(&mut nodes[..1], &[snapshot]).await;
+    nodes[0].start();
+    assert!(ends_up_saying(&nodes[0], "2 answer, 2 in good standing").await);
+}
+
 async fn cluster_with_durable_counters() -> Vec<Machine> {
     let mut nodes = founders();
     nodes.iter_mut().for_each(|node| node.settings = "durable_counter_dir = '.'".into());
@@ -663,7 +679,7 @@ async fn known_issue_130_two_power_cuts_beside_a_dark_region_need_no_operator() 
 
 #[tokio::test]
 #[should_panic(expected = "known issue 261:")]
-async fn known_issue_261_a_reboot_beside_two_dark_regions_needs_no_operator() {
+async fn known_issue_261_a_power_cut_beside_two_dark_regions_needs_no_operator() {
     assert!(a_reboot_needs_no_operator(cluster().await, 1, 2).await, "known issue 261: three regions wait");
 }
 
@@ -695,6 +711,33 @@ async fn a_rollback_that_shows_in_one_shard_stops_them_all() {
     assert!(said.contains("Lost: shards 0-3."), "{said}");
     salvage(&nodes[0]).await;
     all_become_ready(&nodes).await;
+}
+
+/// Bug 1762. The first region has two nodes, so only half of the shards lose three disks. The others recover, and then lose one.
+#[tokio::test]
+async fn a_proof_of_a_rollback_does_not_count_against_shards_that_have_recovered_from_it() {
+    let mut nodes = cluster().await;
+    let added = add("us-east-2", &nodes).await;
+    nodes.push(added);
+    signal(&nodes, Signal::SIGSTOP);
+    let snapshots = Vec::from_iter(nodes[3..].iter().map(Machine::duplicate));
+    signal(&nodes, Signal::SIGCONT);
+    for group in 2..26 {
+        nodes[0].client().mark(group, 1).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(125)).await;
+    }
+    roll_back(&mut nodes[3..], &snapshots).await;
+    start(&mut nodes[3..]);
+    // A node names the first shard that waits.
+    let only_half_wait = "shard 2 is recovering: a disk with the data";
+    nodes[3].complains(only_half_wait).await;
+    nodes[4].complains(only_half_wait).await;
+
+    power_off(&mut nodes[2..5]).await;
+    let copy = nodes[2].duplicate();
+    nodes[2].put_back(&copy).await;
+    start(&mut nodes[2..5]);
+    nodes[2].complains(only_half_wait).await;
 }
 
 #[tokio::test]
@@ -745,7 +788,7 @@ async fn known_issue_460_the_second_of_two_stopped_nodes_needs_no_witness() {
 }
 
 /// The first node is off while the next ones move, and while a clone stands in for it. Then it is started again.
-async fn return_after_a_clone_and_moves(moved: usize, are_rebooted: bool) -> Vec<Machine> {
+async fn return_after_a_clone_and_moves(moved: usize, are_rebooted: bool, copy: Copier) -> Vec<Machine> {
     let mut nodes = cluster().await;
     // A node that joins saves the places of its peers before it is ready.
     nodes[0].wipe().await;
@@ -759,7 +802,7 @@ async fn return_after_a_clone_and_moves(moved: usize, are_rebooted: bool) -> Vec
         }
     }
     list_as_founders(&mut nodes);
-    let mut clone = nodes[0].duplicate();
+    let mut clone = copy(&nodes[0]);
     start(&mut nodes[1..]);
     stand_in(&mut clone, &nodes[1..]).await;
     clone.becomes_ready().await;
@@ -780,7 +823,7 @@ async fn return_after_a_clone_and_moves(moved: usize, are_rebooted: bool) -> Vec
 /// Bug 462.
 #[tokio::test]
 async fn a_node_returns_after_its_clone_although_all_the_others_have_new_addresses() {
-    let nodes = return_after_a_clone_and_moves(4, false).await;
+    let nodes = return_after_a_clone_and_moves(4, false, Machine::duplicate).await;
     all_become_ready(&nodes).await;
     assert!(nodes[0].count(1).await >= 2);
 }
@@ -788,7 +831,7 @@ async fn a_node_returns_after_its_clone_although_all_the_others_have_new_address
 /// Bug 462.
 #[tokio::test]
 async fn a_node_returns_after_its_clone_although_three_others_have_new_machines() {
-    let nodes = return_after_a_clone_and_moves(3, true).await;
+    let nodes = return_after_a_clone_and_moves(3, true, Machine::duplicate).await;
     all_become_ready(&nodes).await;
     assert!(nodes[0].count(1).await >= 2);
 }
@@ -815,9 +858,16 @@ async fn a_node_that_stands_by_finds_the_others_once_its_file_has_their_new_addr
 /// Bug 462.
 #[tokio::test]
 async fn a_node_returns_after_its_clone_although_all_the_others_have_new_machines() {
-    let nodes = return_after_a_clone_and_moves(4, true).await;
+    let nodes = return_after_a_clone_and_moves(4, true, Machine::duplicate).await;
     all_become_ready(&nodes).await;
     assert!(nodes[0].count(1).await >= 2);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue 462:")]
+async fn known_issue_462_a_node_returns_after_its_image_although_all_the_others_have_new_machines() {
+    let nodes = return_after_a_clone_and_moves(4, true, Machine::image).await;
+    assert!(!stays_out(&nodes[0]).await, "known issue 462: it is taken for a fork");
 }
 
 /// Makes each of these nodes call all the members, which is the only way in which it learns their places.
@@ -829,7 +879,7 @@ async fn call_everybody(nodes: &[Machine]) {
 }
 
 /// All five nodes move with a reboot, and move back. The first is then started on a disk from before the moves.
-async fn return_on_a_disk_from_before_all_moved() -> Vec<Machine> {
+async fn return_on_a_disk_from_before_all_moved(is_in_place: bool) -> Vec<Machine> {
     let mut nodes = cluster().await;
     // A node that joins saves the places of its peers before it is ready.
     nodes[0].wipe().await;
@@ -848,15 +898,25 @@ async fn return_on_a_disk_from_before_all_moved() -> Vec<Machine> {
             mark(node, 2).await;
         }
     }
-    nodes[0].put_back(&old_disk).await;
+    match is_in_place {
+        true => roll_back(&mut nodes[..1], &[old_disk]).await,
+        false => nodes[0].put_back(&old_disk).await,
+    }
     nodes[0].start();
     nodes
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue 610:")]
+async fn known_issue_610_a_node_recovers_on_a_volume_that_is_rolled_back_to_before_all_moved() {
+    let nodes = return_on_a_disk_from_before_all_moved(true).await;
+    assert!(!stays_out(&nodes[0]).await, "known issue 610: it is taken for a fork");
 }
 
 /// Bug 610.
 #[tokio::test]
 async fn a_node_recovers_on_a_disk_from_before_all_moved() {
-    let nodes = return_on_a_disk_from_before_all_moved().await;
+    let nodes = return_on_a_disk_from_before_all_moved(false).await;
     all_become_ready(&nodes).await;
     assert!(nodes[0].count(1).await >= 2);
 }

@@ -1,18 +1,18 @@
-//! One region's replica, on two machines that may be given a copy of its disk at any time, and its four peers.
+//! One region's replica, on two machines that may be given a copy of its disk at any time, and its peers.
 //!
 //! The replica stops in an orderly way and comes back in any of the three ways of `replica/farewell.rs`. At some moment
 //! it helps to choose one write. The peers keep their disks, but may restart, and a token may not reach them.
 
+use quorate_protocol::MAX_REGIONS;
 use quorate_protocol::rules::Rule;
 use stateright::{Model, Property};
 
-const PEERS: usize = 4;
 /// A set of peers, one bit for each.
 type Peers = u8;
 /// A counter, and a random part.
 type Incarnation = (u8, u8);
 
-pub struct Farewells {
+pub struct Farewells<const PEERS: usize> {
     pub without: Option<Rule>,
     /// How often a machine may be started, how many farewells there may be, and how many incarnations may be drawn.
     pub starts: u8,
@@ -72,7 +72,7 @@ impl Peer {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct State {
     machines: [(Disk, Process); 2],
-    peers: [Peer; PEERS],
+    peers: [Peer; MAX_REGIONS - 1],
     backup: Option<Disk>,
     /// The incarnation that has voted for the write.
     chosen_by: Option<Incarnation>,
@@ -104,23 +104,31 @@ pub enum Action {
     RestartPeer(usize),
 }
 
-fn sets(size: u32) -> impl Iterator<Item = Peers> + Clone {
-    (0..1 << PEERS).filter(move |set: &Peers| set.count_ones() == size)
-}
-
 fn members(set: Peers) -> impl Iterator<Item = usize> {
-    (0..PEERS).filter(move |peer| set & (1 << peer) != 0)
+    (0..MAX_REGIONS).filter(move |peer| set & (1 << peer) != 0)
 }
 
-impl Farewells {
+impl<const PEERS: usize> Farewells<PEERS> {
+    /// So many peers make a majority with the replica.
+    const JURY: u32 = PEERS as u32 / 2;
+
+    fn sets(size: u32) -> impl Iterator<Item = Peers> + Clone {
+        (0..1 << PEERS).filter(move |set: &Peers| set.count_ones() == size)
+    }
+
     fn beginnings(&self, state: &State, machine: usize, actions: &mut Vec<Action>) {
         let disk = state.machines[machine].0;
         let farewell = disk.farewell.filter(|farewell| farewell.holder == disk.newest);
         let witnesses =
-            |size| sets(size).filter(move |set| farewell.is_some_and(|it| set & it.witnesses == *set));
+            |size| Self::sets(size).filter(move |set| farewell.is_some_and(|it| set & it.witnesses == *set));
         for nonce in (0..self.draws).filter(|nonce| state.nonces & (1 << nonce) == 0) {
-            actions.extend(sets(3).map(|peers| Action::Begin { machine, way: Way::Ordinary, peers, nonce }));
-            actions.extend(witnesses(2).map(|peers| Action::Begin {
+            actions.extend(Self::sets(Self::JURY + 1).map(|peers| Action::Begin {
+                machine,
+                way: Way::Ordinary,
+                peers,
+                nonce,
+            }));
+            actions.extend(witnesses(Self::JURY).map(|peers| Action::Begin {
                 machine,
                 way: Way::Witnesses,
                 peers,
@@ -129,7 +137,7 @@ impl Farewells {
         }
         if let Some(farewell) = farewell.filter(|farewell| farewell.is_fresh) {
             let is_off = self.without == Some(Rule::FarewellIsTakenBack);
-            let sets = witnesses(if is_off { 0 } else { farewell.witnesses.count_ones() - 1 });
+            let sets = witnesses(if is_off { 0 } else { farewell.witnesses.count_ones() + 1 - Self::JURY });
             actions.extend(sets.map(|peers| Action::Begin { machine, way: Way::TakeBack, peers, nonce: 0 }));
         }
     }
@@ -153,7 +161,7 @@ impl Farewells {
     }
 }
 
-impl Model for Farewells {
+impl<const PEERS: usize> Model for Farewells<PEERS> {
     type State = State;
     type Action = Action;
 
@@ -167,10 +175,11 @@ impl Model for Farewells {
                 Process::Good => {
                     let count_it =
                         |set: &Peers| members(*set).all(|peer| state.peers[peer].newest <= disk.newest);
-                    let pairs = sets(2).filter(count_it).filter(|_| state.chosen_by.is_none());
+                    let pairs = Self::sets(Self::JURY).filter(count_it).filter(|_| state.chosen_by.is_none());
                     actions.extend(pairs.map(|pair| Action::Choose(machine, pair)));
                     // The peers are alike until the first stop.
-                    let witnesses = sets(2).chain(sets(3)).filter(|_| state.stops < self.stops);
+                    let witnesses =
+                        (Self::JURY..PEERS as u32).flat_map(Self::sets).filter(|_| state.stops < self.stops);
                     let is_needed =
                         |set: &Peers| state.starts > 0 || state.chosen_by.is_some() || set & (set + 1) == 0;
                     actions.extend(witnesses.filter(is_needed).map(|set| Action::Stop(machine, set)));

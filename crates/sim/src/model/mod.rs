@@ -36,7 +36,7 @@ pub enum Check {
     Recovery { mishaps: &'static [(Mishap, usize)], draws: u8 },
     /// Making an incarnation void loses no chosen value, and lets none come back that a read has missed.
     Voiding,
-    /// Agreement, leases or recovery, with three regions in place of five.
+    /// Another check, with three regions in place of five.
     ThreeRegions(&'static Check),
     /// The same with seven.
     SevenRegions(&'static Check),
@@ -73,6 +73,7 @@ impl Check {
                 draws: 3,
             }),
             Check::ThreeRegions(&Check::Recovery { mishaps: &[(Move, 0), (Wipe, 1), (Reboot, 2)], draws: 3 }),
+            Check::ThreeRegions(&Check::Farewells { starts: 3, stops: 2, draws: 2 }),
             Check::ThreeRegions(&Check::Voiding),
             Check::SevenRegions(&Check::Agreement { slots: 1, ballots: 2 }),
             Check::SevenRegions(&Check::Recovery { mishaps: &[(Replace, 0)], draws: 1 }),
@@ -90,6 +91,7 @@ impl Check {
             Check::Creation { founders: 3, attempts: 3, mishaps: 1, bug: None },
             Check::Creation { founders: 5, attempts: 2, mishaps: 1, bug: None },
             Check::Farewells { starts: 2, stops: 1, draws: 2 },
+            Check::SevenRegions(&Check::Farewells { starts: 2, stops: 1, draws: 1 }),
             Check::Leases { is_lease_region: [true, false], faults: 3 },
             Check::Leases { is_lease_region: [true, true], faults: 2 },
             Check::Leases { is_lease_region: [false, true], faults: 2 },
@@ -125,7 +127,7 @@ impl Check {
             }
             Check::Voiding => explore(Voiding::<REGIONS> { without }, threads),
             Check::Farewells { starts, stops, draws } => {
-                explore(Farewells { without, starts, stops, draws }, threads)
+                explore(Farewells::<PEERS> { without, starts, stops, draws }, threads)
             }
             Check::Leases { is_lease_region, faults } => {
                 explore(Leases::<PEERS> { without, is_lease_region, faults }, threads)

@@ -136,16 +136,21 @@ fn stop(random: &mut Rng, quorum: Quorum, node: Node, start: Micros, end: Micros
     let (one, back) = (Nodes::from(node), end + end / 4);
     let mut faults = vec![(start, Resign(one)), (end, Crash(one)), (back, Start(one))];
     if random.percent(70) {
-        faults.extend([((start + end) / 2, BidFarewell(one)), (end, Backup(one))]);
+        let farewell = if random.bool() { BidFarewell(one) } else { AnnounceReboot(one) };
+        faults.extend([((start + end) / 2, farewell), (end, Backup(one))]);
         faults.extend(random.bool().then_some((end, PowerOff(one))));
         if quorum != Quorum::ONE && random.percent(75) {
             let others =
                 quorum.others(node.region()).map(|region| Nodes::of_regions(RegionSet::NONE.with(region)));
             let mut others = Vec::from_iter(others);
             random.shuffle(&mut others);
-            let (away, first) = (others[0], others[1]);
-            faults.extend([(start, Resign(first)), (end, Crash(first)), (back, Start(first))]);
-            faults.extend(random.bool().then_some((end, PowerOff(first))));
+            let (mut away, first) = (others[0], others[1]);
+            if matches!(farewell, AnnounceReboot(_)) && random.bool() {
+                away = others[..quorum.spare()].iter().fold(away, |away, &region| away | region);
+            } else {
+                faults.extend([(start, Resign(first)), (end, Crash(first)), (back, Start(first))]);
+                faults.extend(random.bool().then_some((end, PowerOff(first))));
+            }
             faults.extend([
                 (0, Isolate(away)),
                 (0, Reset(away, !away)),

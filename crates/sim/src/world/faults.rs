@@ -2,7 +2,7 @@
 
 use quorate_protocol::rules::{self, Rule};
 use quorate_protocol::{
-    Entry, GroupMessage, Handover, Host, LinkState, Mandate, Message, NodeId, Shard, Slot, Vigour,
+    Entry, GroupMessage, Handover, LinkState, Mandate, Message, NodeId, Shard, Slot, Vigour,
 };
 
 use super::machine::Machine;
@@ -67,6 +67,8 @@ pub enum Fault {
     Resign(Nodes),
     /// Takes the last step of an orderly stop too.
     BidFarewell(Nodes),
+    /// The same, as a process does that has been told that its machine is going down.
+    AnnounceReboot(Nodes),
     /// Cuts the power, which loses the freshness counters too.
     PowerOff(Nodes),
     Start(Nodes),
@@ -229,9 +231,12 @@ impl World {
             Fault::Expire(nodes) => nodes.iter().for_each(|node| self.machine(node).drive.expire_exports()),
             Fault::Crash(nodes) => (nodes & all).iter().for_each(|node| self.crash(node)),
             Fault::Resign(nodes) => (nodes & self.awake()).iter().for_each(|node| self.resign(node)),
-            Fault::BidFarewell(nodes) => {
+            Fault::BidFarewell(nodes) | Fault::AnnounceReboot(nodes) => {
+                let is_reboot = matches!(fault, Fault::AnnounceReboot(_));
                 self.cause(Fault::Resign(nodes));
-                (nodes & self.awake()).iter().for_each(|node| self.call(node, Host::bid_farewell));
+                (nodes & self.awake())
+                    .iter()
+                    .for_each(|node| self.call(node, |host, now| host.bid_farewell(now, is_reboot)));
             }
             Fault::PowerOff(nodes) => (nodes & all).iter().for_each(|node| self.power_off(node)),
             Fault::Start(nodes) => (nodes & all).iter().for_each(|node| self.start(node)),
