@@ -170,6 +170,7 @@ func (r run) examine(ctx context.Context, clients *clients, weather exam.Weather
 	}
 	err := e.Run(ctx)
 	fmt.Printf("%.0f s, %s; %d scans of all groups\n", time.Since(start).Seconds(), e.Totals, e.Scans.Load())
+	fmt.Println("over several groups:", strings.TrimPrefix(fmt.Sprint(e.Totals.Spanning), "map"))
 	fmt.Println("hostile trials that ran to their end:", clients.hostile)
 	return e, errors.Join(err, report(e.Findings, e.Totals, r.folder))
 }

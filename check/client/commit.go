@@ -14,13 +14,15 @@ type Commit struct {
 	request *pb.CommitRequest
 	// counters are the cells that the request's first mutations increment.
 	counters []string
+	// spans says that it writes several of a bank's branches.
+	spans bool
 }
 
 // NewCommit turns op into mutations of the given transaction, or of a
 // single-use one if that is nil. There, op.Reads are the conditions of an
 // insert or an update.
 func NewCommit(op *history.Op, transaction []byte) *Commit {
-	c := &Commit{request: &pb.CommitRequest{ProjectId: Project(op.Group), Mode: pb.CommitRequest_TRANSACTIONAL}}
+	c := &Commit{request: &pb.CommitRequest{ProjectId: Project(op.Group), Mode: pb.CommitRequest_TRANSACTIONAL}, spans: len(op.Branches()) > 1}
 	for cell, amount := range op.Adds {
 		c.counters = append(c.counters, cell)
 		c.request.Mutations = append(c.request.Mutations, increment(op, cell, amount))
@@ -42,7 +44,7 @@ func NewCommit(op *history.Op, transaction []byte) *Commit {
 	switch {
 	case transaction != nil:
 		c.request.TransactionSelector = &pb.CommitRequest_Transaction{Transaction: transaction}
-	case len(c.request.Mutations) == 1 || op.ID%2 == 1:
+	case len(c.request.Mutations) == 1 || op.ID%2 == 1 && !c.spans:
 		c.NonTransactional()
 	default:
 		c.request.TransactionSelector = &pb.CommitRequest_SingleUseTransaction{SingleUseTransaction: transactionOptions(ReadWrite)}
@@ -68,7 +70,7 @@ func increment(op *history.Op, cell string, amount int64) *pb.Mutation {
 	transforms := []*pb.PropertyTransform{
 		{Property: valueProperty, TransformType: &pb.PropertyTransform_Increment{Increment: integer(amount)}},
 	}
-	if cell == history.Count {
+	if name, _ := history.Split(cell); name == history.Count {
 		id := integer(op.ID)
 		id.ExcludeFromIndexes = true
 		transforms = append(transforms, &pb.PropertyTransform{Property: logProperty,
@@ -89,6 +91,9 @@ func (n *Node) Commit(c *Commit, timeout time.Duration) history.Answer {
 func (n *Node) commit(library Library, c *Commit, timeout time.Duration) history.Answer {
 	var sums history.Cells
 	var results []history.Result
+	if c.spans {
+		n.Host.Spanning.Add(1)
+	}
 	answer := n.callAs(library, timeout, func(ctx context.Context, api pb.DatastoreClient) error {
 		reply, err := api.Commit(ctx, c.request)
 		if err != nil {

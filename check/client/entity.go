@@ -54,12 +54,23 @@ func GroupKey(group string) *pb.Key {
 	}
 }
 
+// rootOf returns the name of the root that a cell lies under.
+func rootOf(group, cell string) string {
+	if _, branch := history.Split(cell); branch != "" {
+		return history.At(group, branch)
+	}
+	return group
+}
+
 func cellKey(group, cell string) *pb.Key {
 	kind := counterKind
 	if strings.HasPrefix(cell, history.ItemPrefix) {
 		kind = itemKind
 	}
-	key := GroupKey(group)
+	if name, branch := history.Split(cell); branch != "" {
+		kind = bankKind(group, name)
+	}
+	key := GroupKey(rootOf(group, cell))
 	key.Path = append(key.Path, &pb.Key_PathElement{Kind: kind, IdType: &pb.Key_PathElement_Name{Name: cell}})
 	return key
 }
@@ -109,7 +120,7 @@ func malformedf(format string, args ...any) error {
 
 func cellOf(group string, key *pb.Key) (string, error) {
 	path := key.GetPath()
-	if len(path) != 2 || path[0].GetName() != group {
+	if len(path) != 2 || path[0].GetName() != rootOf(group, path[1].GetName()) {
 		return "", malformedf("The key %v is not in the group.", key)
 	}
 	return path[1].GetName(), nil
@@ -122,7 +133,7 @@ func decode(group string, entity *pb.Entity) (history.Row, error) {
 	}
 	properties := entity.GetProperties()
 	value := properties[valueProperty].GetIntegerValue()
-	intact := value > 0
+	intact := value > 0 || strings.HasPrefix(cell, history.Balance) && value%2 == 0
 	if intact && strings.HasPrefix(cell, history.ItemPrefix) {
 		intact = properties[colourProperty].GetIntegerValue() == history.Colour(value) &&
 			bytes.Equal(properties[bodyProperty].GetBlobValue(), body(group, value))

@@ -6,12 +6,14 @@ import (
 	"sync/atomic"
 )
 
-// Host is what the faults tell the clients about the machine behind an endpoint. It serves only to
+// Host is what the faults tell the clients about the machine behind an endpoint. It serves mostly to
 // keep to the exceptions that the guarantees state. The zero Host is that of an ordinary node.
 type Host struct {
 	Gateway bool
 	// Shunned keeps all calls away, for as long as a known issue lets the host give wrong answers.
 	Shunned atomic.Bool
+	// Spanning counts the commits over several groups that it has been sent, so that a fault can aim at one.
+	Spanning atomic.Int64
 	// lists counts the commit lists that the gateway has lost.
 	lists atomic.Int64
 	// echoes is shared by the libraries' copies of commits without an id, which rely on the list.

@@ -151,6 +151,12 @@ func (v *View) noteLookup(cells []string, reply *pb.LookupResponse) error {
 		for _, id := range result.GetEntity().GetProperties()[logProperty].GetArrayValue().GetValues() {
 			v.Op.Log = append(v.Op.Log, id.GetIntegerValue())
 		}
+		if name, branch := history.Split(row.Cell); name == history.Count && branch != "" {
+			if v.Op.Logs == nil {
+				v.Op.Logs = map[string][]int64{}
+			}
+			v.Op.Logs[branch], v.Op.Log = v.Op.Log, nil
+		}
 	}
 	unanswered := func(cell string) bool { _, answered := saw[cell]; return !answered }
 	if len(reply.Found)+len(reply.Missing) != len(cells) || slices.ContainsFunc(cells, unanswered) {
@@ -171,7 +177,7 @@ func (v *View) noteLookup(cells []string, reply *pb.LookupResponse) error {
 // Query runs scan through all its batches, and records it with its rows.
 func (v *View) Query(scan history.Scan) history.Answer {
 	v.Op.How += ", query"
-	return v.run(scan, keyFilter(pb.PropertyFilter_HAS_ANCESTOR, v.Op.Group))
+	return v.run(itemKind, scan, keyFilter(pb.PropertyFilter_HAS_ANCESTOR, v.Op.Group))
 }
 
 // QueryGlobally does the same without an ancestor: over the range of the group's keys, or if wide, over the later
@@ -182,21 +188,21 @@ func (v *View) QueryGlobally(scan history.Scan, wide bool) history.Answer {
 	from := keyFilter(pb.PropertyFilter_GREATER_THAN_OR_EQUAL, v.Op.Group)
 	if wide {
 		scan.Limit = 0
-		return v.run(scan, from)
+		return v.run(itemKind, scan, from)
 	}
-	return v.run(scan, from, keyFilter(pb.PropertyFilter_LESS_THAN, v.Op.Group+" "))
+	return v.run(itemKind, scan, from, keyFilter(pb.PropertyFilter_LESS_THAN, v.Op.Group+" "))
 }
 
 func keyFilter(op pb.PropertyFilter_Operator, group string) *pb.Filter {
 	return filter("__key__", op, &pb.Value{ValueType: &pb.Value_KeyValue{KeyValue: GroupKey(group)}})
 }
 
-func (v *View) run(scan history.Scan, keys ...*pb.Filter) history.Answer {
+func (v *View) run(kind string, scan history.Scan, keys ...*pb.Filter) history.Answer {
 	isWide := v.Op.Global && len(keys) == 1
 	request := &pb.RunQueryRequest{
 		ProjectId:   Project(v.Op.Group),
 		PartitionId: &pb.PartitionId{ProjectId: Project(v.Op.Group)},
-		QueryType:   &pb.RunQueryRequest_Query{Query: query(keys, scan)},
+		QueryType:   &pb.RunQueryRequest_Query{Query: query(kind, keys, scan)},
 	}
 	return v.Node.Call(v.Timeout, func(ctx context.Context, api pb.DatastoreClient) error {
 		for rest := request.GetQuery(); rest != nil; {
@@ -243,14 +249,14 @@ func Rest(query *pb.Query, batch *pb.QueryResultBatch) *pb.Query {
 	return rest
 }
 
-func query(filters []*pb.Filter, scan history.Scan) *pb.Query {
+func query(kind string, filters []*pb.Filter, scan history.Scan) *pb.Query {
 	if scan.Colour != 0 {
 		filters = append(filters, filter(colourProperty, pb.PropertyFilter_EQUAL, integer(scan.Colour)))
 	}
-	q := &pb.Query{
-		Kind: []*pb.KindExpression{{Name: itemKind}},
-		Filter: &pb.Filter{FilterType: &pb.Filter_CompositeFilter{
-			CompositeFilter: &pb.CompositeFilter{Op: pb.CompositeFilter_AND, Filters: filters}}},
+	q := &pb.Query{Kind: []*pb.KindExpression{{Name: kind}}}
+	if len(filters) > 0 {
+		q.Filter = &pb.Filter{FilterType: &pb.Filter_CompositeFilter{
+			CompositeFilter: &pb.CompositeFilter{Op: pb.CompositeFilter_AND, Filters: filters}}}
 	}
 	if scan.Order != history.ByKey {
 		direction := pb.PropertyOrder_ASCENDING

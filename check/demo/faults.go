@@ -27,6 +27,7 @@ var faults = []fault{
 	{"stall", 2, func(s *Storms) bool { return s.onNodes(1, s.stall) }},
 	{"stop", 2, func(s *Storms) bool { return s.onNodes(1, s.stopGracefully) }},
 	{"kill", 4, func(s *Storms) bool { return s.onNodes(1, s.crash) }},
+	{"coordinator", 6, (*Storms).killCoordinator},
 	{"kill-all", 1, func(s *Storms) bool { return s.onNodes(len(s.members), s.crash) }},
 	{"reboot", 2, func(s *Storms) bool { return s.onNodes(1, s.reboot) }},
 	{"reboot-all", 1, func(s *Storms) bool { return s.onNodes(len(s.members), s.reboot) }},

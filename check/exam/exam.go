@@ -6,6 +6,7 @@ package exam
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -154,12 +155,14 @@ func (e *Exam) examine(auditor load.Auditor, group *load.Group) {
 	violation := judge.Group(group.Ops(), false)
 	e.report(group, violation)
 	moment := judge.MomentOf(group.Ops(), e.Moment)
+	isLater := slices.ContainsFunc(group.Ops(), func(op *history.Op) bool { return op.Version() > e.Moment })
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.Totals.Add(group.Ops())
 	if violation == nil {
 		final := group.Forget()
-		if final == nil {
+		// Most banks have a write in doubt. The audit has written every branch, so if that came after the Moment, such a write would too.
+		if final == nil && !(history.IsBank(group.Name) && isLater) {
 			moment = nil
 		}
 		e.archive = append(e.archive, archived{group, final, moment})

@@ -24,7 +24,7 @@ func (e *Exam) JudgeRestored(nodes []*client.Node, toMoment bool) int64 {
 		case read.Success() == nil:
 			e.reportStuck(old.group, read)
 		case toMoment:
-			violation = old.moment.Judge(read)
+			violation = old.moment(read)
 		case old.final == nil:
 			violation = judge.Group(append([]*history.Op{read}, old.group.Ops()...), false)
 		default:
@@ -33,6 +33,9 @@ func (e *Exam) JudgeRestored(nodes []*client.Node, toMoment bool) int64 {
 		if judged.Add(1); violation != nil {
 			violation.Promise = judge.Restores
 			e.report(old.group, violation)
+		}
+		if failed := auditor.WriteCopy(old.group, nodes); failed != nil {
+			e.reportStuck(old.group, failed)
 		}
 	})
 	return judged.Load()

@@ -64,7 +64,7 @@ func (s *standIn) list() (names []string, _ error) {
 }
 
 // serve gives a node a server of its own.
-func serve(t *testing.T, region string, r replica) *client.Node {
+func serve(t *testing.T, region string, r pb.DatastoreServer) *client.Node {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -204,12 +204,16 @@ func TestEveryBugPlantedForTheHostileClientsIsCaughtAndNamed(t *testing.T) {
 }
 
 func mustCatch(t *testing.T, b bug, promise judge.Promise, kinds ...string) {
+	mustFind(t, b, promise, func(t *testing.T) *exam.Exam { return examine(t, b, kinds...) })
+}
+
+func mustFind(t *testing.T, b bug, promise judge.Promise, run func(*testing.T) *exam.Exam) {
 	t.Run(string(b), func(t *testing.T) {
 		t.Parallel()
 		// A bug shows only if the load happens to meet it. One that the
 		// check cannot see at all survives every try.
 		for range 40 {
-			findings := examine(t, b, kinds...).Findings
+			findings := run(t).Findings
 			if i := slices.IndexFunc(findings, func(f exam.Finding) bool { return f.Promise == promise }); i >= 0 {
 				t.Log(findings[i].Violation)
 				return

@@ -2,6 +2,7 @@ package exam
 
 import (
 	"fmt"
+	"slices"
 
 	"quorate/check/history"
 )
@@ -19,6 +20,8 @@ type Totals struct {
 	FailedReads                  int
 	// Probes counts the hostile clients' reads that were answered, or refused for good.
 	Probes int
+	// Spanning counts what has been done to several of a bank's groups at once, by its kind and its fate.
+	Spanning map[string]int
 }
 
 // Operations is the number that were held against the model.
@@ -35,6 +38,7 @@ func (t Totals) String() string {
 // Add counts one group's record.
 func (t *Totals) Add(ops []*history.Op) {
 	t.Groups++
+	t.addSpanning(ops)
 	for _, op := range ops {
 		if op.ReadTime != 0 && op.Success() != nil {
 			t.Past++
@@ -53,6 +57,30 @@ func (t *Totals) Add(ops []*history.Op) {
 			t.Reads++
 		default:
 			t.Snapshots++
+		}
+	}
+}
+
+func (t *Totals) addSpanning(ops []*history.Op) {
+	if t.Spanning == nil {
+		t.Spanning = map[string]int{}
+	}
+	for _, op := range ops {
+		isWrite, isWhole := len(op.Branches()) > 1, !op.Loose && (op.Global || len(op.Reads) > 1)
+		switch {
+		case !history.IsBank(op.Group) || !isWrite && !isWhole:
+		case op.InDoubt() && slices.ContainsFunc(ops, func(read *history.Op) bool { return read.Lists(op.ID) }):
+			t.Spanning["in doubt and applied"]++
+		case op.InDoubt() && !op.Disowned():
+			t.Spanning["in doubt and not applied"]++
+		case op.Success() == nil:
+			t.Spanning["failed "+string(op.Kind)]++
+		case op.Kind == history.Write:
+			t.Spanning[op.How]++
+		case op.ReadTime != 0:
+			t.Spanning["read at a read_time"]++
+		default:
+			t.Spanning["read in a transaction"]++
 		}
 	}
 }

@@ -71,6 +71,8 @@ type Op struct {
 	// InCalm says that no replica was absent.
 	Global bool `json:"global,omitempty"`
 	InCalm bool `json:"in_calm,omitempty"`
+	// Loose marks a read of a bank that is in no transaction and has no read_time. Each branch may be of another moment.
+	Loose bool `json:"loose,omitempty"`
 	// ReadTime is the read_time of its requests, and ReplyTime that of its only reply. Like versions, they are in microseconds.
 	ReadTime  int64 `json:"read_time,omitempty"`
 	ReplyTime int64 `json:"reply_time,omitempty"`
@@ -86,6 +88,8 @@ type Op struct {
 	Log    []int64 `json:"log,omitempty"`
 	Writes Cells   `json:"writes,omitempty"`
 	Adds   Cells   `json:"adds,omitempty"`
+	// Logs are those of a bank, by branch.
+	Logs map[string][]int64 `json:"logs,omitempty"`
 	// Answers are in the order of their requests. A commit comes after whatever raced it.
 	Answers []Answer `json:"answers"`
 }

@@ -5,6 +5,7 @@ package judge
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -19,6 +20,9 @@ const (
 	Durable          Promise = "an acknowledged write is never lost"
 	OneOrder         Promise = "every replica applies the same writes in the same order"
 	Serializable     Promise = "transactions are strictly serializable"
+	Atomic           Promise = "a transaction applies in all of its groups or in none"
+	RightTotals      Promise = "no total over several groups is wrong"
+	UniqueValues     Promise = "a value that transactions keep unique across groups is unique"
 	NoLateWrites     Promise = "a write whose call has ended never applies after one that was sent later"
 	CurrentReads     Promise = "a current read reflects every write acknowledged before it"
 	NoGoingBack      Promise = "once a current read has seen a write, every later one does"
@@ -68,7 +72,9 @@ func (v *Violation) String() string {
 func Group(ops []*history.Op, preloaded bool) *Violation {
 	var violation *Violation
 	onCells := withoutProbes(ops)
-	if slices.ContainsFunc(ops, func(op *history.Op) bool { return op.ID != 0 || op.SawLog() }) {
+	if isBank(ops) {
+		violation = judgeBank(onCells)
+	} else if slices.ContainsFunc(ops, func(op *history.Op) bool { return op.ID != 0 || op.SawLog() }) {
 		violation = replay(onCells)
 	} else {
 		violation = search(onCells, preloaded)
@@ -102,7 +108,7 @@ func Failed(op *history.Op) *Violation {
 
 // Unchanged judges a later read of a group to which nothing more can commit.
 func Unchanged(before, after *history.Op) *Violation {
-	if after.Reads.String() != before.Reads.String() || !slices.Equal(after.Log, before.Log) {
+	if after.Reads.String() != before.Reads.String() || !slices.Equal(after.Log, before.Log) || !maps.EqualFunc(after.Logs, before.Logs, slices.Equal) {
 		return broken(Durable, "The group changed while nobody wrote to it.", before, after)
 	}
 	return nil

@@ -24,6 +24,10 @@ func replay(ops []*history.Op) *Violation {
 	if violation != nil {
 		return violation
 	}
+	return run.check(ops)
+}
+
+func (run *serial) check(ops []*history.Op) *Violation {
 	if violation := run.checkRealTime(ops); violation != nil {
 		return violation
 	}

@@ -51,23 +51,27 @@ func (run *serial) statesAt(at, begun int64) (first, last int) {
 	return first, len(run.writes)
 }
 
-// Moment is what a logged group may have been at some time. A write in doubt leaves more than one possibility.
-type Moment []state
+// Moment judges a read of a cluster that has been restored to some time. A write in doubt leaves more than one right answer.
+type Moment func(read *history.Op) *Violation
 
 // MomentOf takes a record that has passed, and to which nothing more can commit. It returns nil unless that has a log.
 func MomentOf(ops []*history.Op, at int64) Moment {
+	if isBank(ops) {
+		if b, violation := openBank(withoutProbes(ops)); violation == nil {
+			return b.moment(at)
+		}
+		return nil
+	}
 	run, violation := serialize(withoutProbes(ops))
 	if violation != nil {
 		return nil
 	}
 	first, last := run.statesAt(at, math.MaxInt64)
-	return slices.Clone(run.states[first : last+1])
-}
-
-// Judge judges a read of a cluster that has been restored to that time.
-func (m Moment) Judge(read *history.Op) *Violation {
-	if slices.ContainsFunc(m, func(s state) bool { return s.shows(read) }) {
-		return nil
+	states := slices.Clone(run.states[first : last+1])
+	return func(read *history.Op) *Violation {
+		if slices.ContainsFunc(states, func(s state) bool { return s.shows(read) }) {
+			return nil
+		}
+		return broken(Restores, fmt.Sprintf("At the time to which it was restored, the group was %s.", states[0].cells), read)
 	}
-	return broken(Restores, fmt.Sprintf("At the time to which it was restored, the group was %s.", m[0].cells), read)
 }

@@ -46,7 +46,7 @@ func TestAReadShowsTheStateOfItsTime(t *testing.T) {
 func TestARestoreShowsTheStateOfItsTime(t *testing.T) {
 	for at, right := range map[int64]int64{99: history.Absent, 100: 1, 199: 1, 200: 2} {
 		for saw := range int64(3) {
-			if violation := MomentOf(twoWrites(100, 200), at).Judge(read(0, 1, cells{"x": saw})); (violation == nil) != (saw == right) {
+			if violation := MomentOf(twoWrites(100, 200), at)(read(0, 1, cells{"x": saw})); (violation == nil) != (saw == right) {
 				t.Errorf("at %d, x=%d: got %v", at, saw, violation)
 			}
 		}

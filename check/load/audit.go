@@ -38,6 +38,9 @@ func (au Auditor) Audit(group *Group) *history.Op {
 	group.unsettled, group.acknowledged = nil, nil
 	writer := pick(a.random, au.Regions)
 	write := au.persist(func() *history.Op {
+		if group.isBank() {
+			return a.auditWrite(au.Load.wayIn(writer, a.random))
+		}
 		op := group.newWrite(a.random, "audit", nil)
 		op.Adds[tally] = 1
 		au.Load.wayIn(writer, a.random).Put(client.Library{}, op, client.NewCommit(op, nil), LongTimeout)
@@ -100,11 +103,36 @@ func (au Auditor) Reread(group *Group) *history.Op {
 func (au Auditor) ReadCopy(group *Group, nodes []*client.Node) *history.Op {
 	a := au.action(group)
 	return au.persist(func() *history.Op {
-		view := a.view(pick(a.random, nodes), client.Strong)
+		view := a.viewOfTheWhole(pick(a.random, nodes))
 		view.Op.How, view.Timeout = "restored", LongTimeout
 		view.Op.Answers = []history.Answer{view.Lookup(group.allCells())}
 		return view.Op
 	})
+}
+
+// WriteCopy demands that no branch of a bank is locked in another cluster. It returns the last try if it fails, and records nothing.
+func (au Auditor) WriteCopy(group *Group, nodes []*client.Node) *history.Op {
+	if !group.isBank() {
+		return nil
+	}
+	a := au.action(group)
+	write := au.persist(func() *history.Op {
+		op := a.payAll("restored")
+		pick(a.random, nodes).Put(client.Library{}, op, client.NewCommit(op, nil), LongTimeout)
+		return op
+	})
+	if write.Success() != nil {
+		return nil
+	}
+	return write
+}
+
+// viewOfTheWhole shows all of the group's cells in one state.
+func (a action) viewOfTheWhole(node *client.Node) *client.View {
+	if a.group.isBank() {
+		return a.view(node, client.ReadOnly)
+	}
+	return a.view(node, client.Strong)
 }
 
 func (au Auditor) action(group *Group) action {
@@ -114,7 +142,7 @@ func (au Auditor) action(group *Group) action {
 // read keeps to one node, so that a stuck one cannot hide behind its neighbours or a gateway.
 func (au Auditor) read(a action, node *client.Node) *history.Op {
 	return au.persist(func() *history.Op {
-		view := a.view(node, client.Strong)
+		view := a.viewOfTheWhole(node)
 		view.Op.How, view.Timeout = "audit", LongTimeout
 		if a.finish(view, view.Lookup(a.group.allCells())) {
 			a.group.lastAudit = view.Op

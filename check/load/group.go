@@ -15,6 +15,8 @@ import (
 // class is a kind of group, and how it is used.
 type class struct {
 	name string
+	// branches is how many entity groups it has, if it is a bank.
+	branches int
 	// share is the class's part of all traffic, and rate one group's actions a second.
 	share, rate float64
 	// writes is the part of its actions that write.
@@ -117,6 +119,8 @@ func (g *Group) move(regions []string, random *rand.Rand) {
 	g.users.Store(&[2]string{home, second})
 }
 
+func (g *Group) isBank() bool { return g.class.branches > 0 }
+
 func (g *Group) spent() bool {
 	return g.writes.Load() >= maxWrites || g.doubts.Load() >= g.class.inDoubt
 }
@@ -141,6 +145,9 @@ func (g *Group) newWrite(random *rand.Rand, how string, cells []string) *history
 
 // allCells are the cells that an audit reads.
 func (g *Group) allCells() []string {
+	if g.isBank() {
+		return slices.Concat(append(g.columns(), each(history.Count, g.branches()))...)
+	}
 	cells := append(slices.Clone(items), tally)
 	if g.class.logged {
 		cells = append(cells, history.Count)
@@ -152,7 +159,7 @@ func (g *Group) allCells() []string {
 func (g *Group) Record(op *history.Op) {
 	if op.InDoubt() {
 		g.doubts.Add(1)
-	} else if len(op.Adds) > 0 && op.Success() != nil {
+	} else if len(op.Adds) > 0 && op.Success() != nil && !g.isBank() {
 		g.lasting()
 	}
 	g.mutex.Lock()
@@ -179,7 +186,7 @@ func (g *Group) Ops() []*history.Op { return g.ops }
 // every later one must equal. If a write in doubt may yet commit, it keeps the
 // writes to judge that by, and returns nil.
 func (g *Group) Forget() *history.Op {
-	pending := func(op *history.Op) bool { return op.InDoubt() && !slices.Contains(g.lastAudit.Log, op.ID) }
+	pending := func(op *history.Op) bool { return op.InDoubt() && !g.lastAudit.Lists(op.ID) }
 	if !slices.ContainsFunc(g.ops, pending) {
 		g.ops = nil
 		return g.lastAudit

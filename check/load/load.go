@@ -23,6 +23,8 @@ const maxInFlight = 20_000
 type Options struct {
 	// Provisional says that read-write transactions through gateways read provisionally.
 	Provisional bool
+	// Banks adds transactions over several groups. OnlyBanks leaves out all else.
+	Banks, OnlyBanks bool
 	// Run starts every group's name. It must be new to the store.
 	Run  string
 	Seed uint64
@@ -32,7 +34,10 @@ type Options struct {
 
 // Load is the clients, and the groups that they are using.
 type Load struct {
-	options  Options
+	options Options
+	classes []class
+	// shares is the sum of the classes' shares.
+	shares   float64
 	regions  []string
 	nodes    atomic.Pointer[[]*client.Node]
 	inFlight atomic.Int64
@@ -55,10 +60,17 @@ func New(options Options, nodes []*client.Node) *Load {
 			l.regions = append(l.regions, node.Region)
 		}
 	}
-	for i := range classes {
-		groups := make([]*Group, int(math.Ceil(options.Rate*classes[i].share/classes[i].rate)))
+	if !options.OnlyBanks {
+		l.classes = classes
+	}
+	if options.Banks {
+		l.classes = slices.Concat(l.classes, banks)
+	}
+	for i, class := range l.classes {
+		l.shares += class.share
+		groups := make([]*Group, int(math.Ceil(options.Rate*class.share/class.rate)))
 		for j := range groups {
-			groups[j] = l.newGroup(&classes[i])
+			groups[j] = l.newGroup(&l.classes[i])
 		}
 		l.live = append(l.live, groups)
 	}
@@ -93,7 +105,7 @@ func (l *Load) Run(ctx context.Context) {
 	last, due := time.Now(), 0.0
 	for ctx.Err() == nil {
 		now := <-ticker.C
-		due += min(now.Sub(last).Seconds(), 0.1) * l.options.Rate
+		due += min(now.Sub(last).Seconds(), 0.1) * l.options.Rate * l.shares
 		for last = now; due >= 1; due-- {
 			l.startAction()
 		}
@@ -119,13 +131,13 @@ func (l *Load) startAction() {
 
 func (l *Load) chooseGroup() *Group {
 	class := 0
-	for draw := l.random.Float64(); class < len(classes)-1 && draw >= classes[class].share; class++ {
-		draw -= classes[class].share
+	for draw := l.random.Float64() * l.shares; class < len(l.classes)-1 && draw >= l.classes[class].share; class++ {
+		draw -= l.classes[class].share
 	}
 	slot := &l.live[class][l.random.IntN(len(l.live[class]))]
 	if (*slot).spent() {
 		l.spent = append(l.spent, *slot)
-		*slot = l.newGroup(&classes[class])
+		*slot = l.newGroup(&l.classes[class])
 	}
 	return *slot
 }

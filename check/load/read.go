@@ -34,9 +34,14 @@ func (a action) run() {
 	if a.chance(class.moves) {
 		a.group.move(a.load.regions, a.random)
 	}
-	if a.chance(class.writes) {
+	switch writes := a.chance(class.writes); {
+	case a.group.isBank() && writes:
+		a.writeBank()
+	case a.group.isBank():
+		a.readBank()
+	case writes:
 		a.write()
-	} else {
+	default:
 		a.read()
 	}
 }
@@ -108,14 +113,18 @@ func (a action) read() {
 	}
 }
 
-// readThePast reads at the version of some write, just before that, or at a moment of the last seconds.
-func (a action) readThePast() {
+// viewOfThePast reads at the version of some write, just before that, or at a moment of the last seconds.
+func (a action) viewOfThePast() *client.View {
 	view := a.view(a.node(0.7), pick(a.random, []client.Mode{client.Strong, client.Strong, client.ReadOnly}))
 	view.Op.Kind, view.Op.ReadTime = history.Snapshot, a.group.someVersion(a.random)-a.random.Int64N(2)
 	if view.Op.ReadTime <= 0 || a.chance(0.3) {
 		view.Op.ReadTime = time.Now().UnixMicro() - a.random.Int64N(pick(a.random, []int64{1e5, 1e7}))
 	}
-	if view.Mode == client.Strong {
+	return view
+}
+
+func (a action) readThePast() {
+	if view := a.viewOfThePast(); view.Mode == client.Strong {
 		a.finish(view, a.readSomething(view, len(items)))
 	} else if a.readInTransaction(view) {
 		a.group.Record(a.rollBack(view.Node, view.Transaction, shortTimeout))

@@ -94,10 +94,15 @@ func (a action) transaction(node *client.Node) *history.Op {
 		cells = someItems(a.random, 3)
 	}
 	op := a.newWrite("transaction", cells)
+	a.commit(view, op)
+	return op
+}
+
+// commit ends the view's transaction with a write that depends on all that it has read.
+func (a action) commit(view *client.View, op *history.Op) {
 	op.Reads, op.Scans = view.Op.Reads, view.Op.Scans
 	op.Call = history.Now()
 	sending{a, op, client.NewCommit(op, view.Transaction), view.Transaction, view.Node}.run()
-	return op
 }
 
 // sending is a transaction's commit on its way, by clients that lose answers,
