@@ -33,7 +33,7 @@ const (
 	limitsDrop         bug = "with a limit, an aggregation drops entities that lack a property"
 	sumsByReplica      bug = "one replica adds doubles in another order"
 	readsAbort         bug = "a transaction commits after a read was told ABORTED"
-	twoGroups          bug = "a transaction reads one group and commits to another"
+	twoGroups          bug = "a commit to one group does not check a read of another"
 	twoCommits         bug = "a transaction commits to two groups"
 	oddByReplica       bug = "one replica orders the results of a projection differently"
 	oddUnchecked       bug = "a query with distinct_on is not checked at the commit"
@@ -223,9 +223,7 @@ func (r replica) Commit(ctx context.Context, request *pb.CommitRequest) (*pb.Com
 	case s.result != nil || s.refusal != nil:
 	case s.ended, s.readOnly && r.bug != readOnlyWrites:
 		s.refusal = errEnded
-	case s.group != "" && s.group != group && r.bug != twoGroups:
-		s.refusal = errTwoGroups
-	case r.conflicts(s, r.library.groups[s.group]):
+	case (s.group == group || r.bug != twoGroups) && r.conflicts(s, r.library.groups[s.group]):
 		s.refusal = errAborted
 	default:
 		s.result, s.refusal = r.write(request.Mutations)

@@ -66,8 +66,10 @@ type misuse struct {
 	request *client.Commit
 
 	mutex sync.Mutex
-	// reads and otherReads were answered, and rivals acknowledged.
-	reads, otherReads, rivals []*history.Op
+	// spoilsOther has a rival change whatever the transaction reads in another group.
+	spoilsOther bool
+	// reads were answered, and the rivals' writes acknowledged.
+	reads, rivals, otherRivals []*history.Op
 	// otherCommits went to another group under the same id, with any outcome.
 	otherCommits []*history.Op
 	// firstCommit is when a commit was first sent.
@@ -77,7 +79,7 @@ type misuse struct {
 func (t *Trial) misuse(id int64, calls []call) {
 	mode := pick(t, client.ReadWrite, client.ReadWrite, client.ReadWrite, client.ReadWrite, client.ReadOnly)
 	home := t.begin(t.anyNode(), mode).excused(history.Irregular)
-	m := &misuse{Trial: t, transaction: home.transaction, key: t.key(noteKind, id)}
+	m := &misuse{Trial: t, transaction: home.transaction, key: t.key(noteKind, id), spoilsOther: t.chance(0.6)}
 	how := string(mode) + " begun at " + home.node.Name + ": " + strings.Join(each(calls, func(c call) string { return string(c) }), ", ")
 	concurrent := t.chance(0.3)
 	if concurrent {
@@ -144,8 +146,15 @@ func (m *misuse) make(what call, node *client.Node) {
 		m.otherCommits = append(m.otherCommits, op)
 		return
 	case readOther:
-		op, _ := m.lookup(c, nil, keyIn(m.Group.Name+"-other", noteKind, 1))
-		m.keep(&m.otherReads, op)
+		key := keyIn(m.Group.Name+"-other", noteKind, 1)
+		op, _ := m.lookup(c, nil, key)
+		if succeeded(op) && m.spoilsOther {
+			m.keep(&m.otherRivals, m.probe(caller{node: node}, "a rival's write to another group", func(ctx context.Context, api pb.DatastoreClient) error {
+				entity := &pb.Entity{Key: key, Properties: map[string]*pb.Value{"at": {ValueType: &pb.Value_IntegerValue{IntegerValue: history.Now()}}}}
+				_, err := api.Commit(ctx, &pb.CommitRequest{ProjectId: m.project(), Mode: pb.CommitRequest_NON_TRANSACTIONAL, Mutations: []*pb.Mutation{upsert(entity)}})
+				return err
+			}))
+		}
 		answer, answer.Read = op.Answers[0], true
 	case read:
 		op, reply := m.lookup(c, nil, m.key)
@@ -176,9 +185,9 @@ func (m *misuse) judge(mode client.Mode) {
 		m.object(judge.Serializable, "A read-only transaction wrote.", m.write)
 	}
 	m.judgeTwoCommits(mode, committed)
-	for _, read := range m.otherReads {
-		if counts(read) {
-			m.object(judge.Serializable, "A transaction read one group and committed to another, so nothing checked its read.", read, m.write)
+	for _, rival := range m.otherRivals {
+		if counts(rival) {
+			m.object(judge.Serializable, "The transaction committed, although a rival had changed what it had read in another group.", rival, m.write)
 		}
 	}
 	for _, read := range m.reads {
