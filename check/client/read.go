@@ -58,9 +58,9 @@ func (v *View) transactionOptions() *pb.TransactionOptions {
 	return options
 }
 
-// noteTime records a reply's read_time, which speaks of that reply alone.
+// noteTime records a reply's read_time, which speaks of that reply alone, and only if that is of one group.
 func (v *View) noteTime(at *timestamppb.Timestamp) {
-	if v.replies++; v.replies == 1 && at != nil && !v.Provisional {
+	if v.replies++; v.replies == 1 && at != nil && !v.Provisional && !v.Op.Global {
 		v.Op.ReplyTime = at.AsTime().UnixMicro()
 	} else {
 		v.Op.ReplyTime = 0

@@ -2,7 +2,9 @@
 
 from pathlib import Path
 
+from google.cloud.datastore_admin_v1 import CreateIndexRequest
 from google.cloud.datastore_v1 import CommitRequest
+from google.longrunning.operations_pb2 import Operation
 from google.protobuf.descriptor import FileDescriptor
 from google.protobuf.descriptor_pb2 import FileDescriptorSet
 
@@ -16,5 +18,6 @@ def add(file: FileDescriptor, files: FileDescriptorSet) -> None:
 
 if __name__ == "__main__":
     descriptors = FileDescriptorSet()
-    add(CommitRequest.pb().DESCRIPTOR.file, descriptors)
+    for message in (CommitRequest.pb(), CreateIndexRequest.pb(), Operation):
+        add(message.DESCRIPTOR.file, descriptors)
     Path(__file__).with_name("datastore.fds").write_bytes(descriptors.SerializeToString())

@@ -85,19 +85,21 @@ impl Read {
     ) -> Result<Vec<(GroupId, Read)>, Invalid> {
         require!(keys.len() <= MAX_KEYS, "a lookup has {} keys, and the most is {MAX_KEYS}", keys.len());
         let (mask, earlier_replies) = (Mask::parse(mask)?, count_earlier_replies(keys)?);
-        let mut groups: SmallVec<[(GroupId, LookupKeys); 1]> = SmallVec::new();
+        let mut groups: SmallVec<[(GroupId, LookupKeys, usize); 1]> = SmallVec::new();
         for key in keys {
             let mut key = Key::parse(key)?;
             scope.check_own(&mut key, true)?;
             let group = key.group()?;
-            let place = groups.binary_search_by_key(&group, |(group, _)| *group).unwrap_or_else(|place| {
-                groups.insert(place, (group, LookupKeys::default()));
+            let place = groups.binary_search_by_key(&group, |(group, ..)| *group).unwrap_or_else(|place| {
+                groups.insert(place, (group, LookupKeys::default(), groups.len()));
                 place
             });
             groups[place].1.push(&key);
         }
+        // No order is promised, but programs that look up several roots rely on getting their own.
+        groups.sort_unstable_by_key(|&(.., turn)| turn);
         let mut reads = Vec::with_capacity(groups.len());
-        for (group, keys) in &mut groups {
+        for (group, keys, _) in &mut groups {
             keys.earlier_replies = earlier_replies;
             reads.push(Read::of(scope, *group, Request::Lookup(std::mem::take(keys), mask.clone())));
         }

@@ -40,9 +40,11 @@ pub enum Error {
 pub struct Form(MessageDescriptor);
 
 impl Form {
-    /// The message of this name in the package `google.datastore.v1`, such as `Entity`.
+    /// The message of this name in Datastore's API or its admin API, such as `Entity`.
     pub fn of(name: &str) -> Option<Form> {
-        DESCRIPTORS.with(|all| all.get_message_by_name(&format!("google.datastore.v1.{name}"))).map(Form)
+        let find =
+            |package| DESCRIPTORS.with(|all| all.get_message_by_name(&format!("google.{package}.{name}")));
+        ["datastore.v1", "datastore.admin.v1", "longrunning"].into_iter().find_map(find).map(Form)
     }
 
     /// Appends the JSON of an encoded message to `out`. It has no line break, and is the same for equal messages.

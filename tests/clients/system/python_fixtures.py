@@ -1,25 +1,17 @@
-# Appended to the conftest.py of the Python package's own system tests. It changes only clean-up.
+# Appended to the conftest.py of the Python package's own system tests.
 
 from fnmatch import fnmatch
 from pathlib import Path
 
-from .utils import clear_datastore, populate_datastore
+from .utils import populate_datastore
 
 
-@pytest.fixture
-def entities_to_delete(datastore_client):
-    """As the original, but outside a transaction, because the entities are of several groups."""
-    entities = []
-    yield entities
-    datastore_client.delete_multi(list({getattr(entity, "key", entity) for entity in entities}))
-
-
-def remove_characters(client):
-    """The original finds what to remove by a query without an ancestor."""
-    client.delete_multi([client.key(*path) for path in populate_datastore.KEY_PATHS])
-
-
-clear_datastore.remove_all_entities = remove_characters
+@pytest.fixture(scope="session", autouse=True)
+def standing_entities():
+    """The suite expects that its own script has been run once in its project."""
+    client = datastore.Client(_helpers.EMULATOR_DATASET, database=_helpers.TEST_DATABASE, _http=requests.Session())
+    populate_datastore.add_uid_keys(client)
+    populate_datastore.add_timestamp_keys(client)
 
 
 def pytest_collection_modifyitems(items):

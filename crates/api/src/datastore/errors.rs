@@ -159,7 +159,8 @@ pub fn failed_harmlessly(error: Error) -> Status {
 pub fn verdict(outcome: Outcome) -> Result<Committed, Status> {
     Err(match outcome {
         Outcome::Committed(committed) => return Ok(committed),
-        Outcome::Aborted { why } => aborted(why),
+        // Programs tell a conflict by this word, which Datastore uses.
+        Outcome::Aborted { why } => aborted(format_args!("contention: {why}")),
         Outcome::Cancelled => aborted("the transaction was cancelled before it could commit"),
         Outcome::AlreadyExists { key } => Status::already_exists(format!(
             "entity already exists: {key}. Nothing was written. To replace it, use upsert."

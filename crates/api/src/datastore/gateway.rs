@@ -153,7 +153,13 @@ impl Datastore {
             (step != Step::Plain).then(|| Arc::new(Errand { step, naming, ticket, fate: Mutex::default() }));
         // The caller notices a suspension of the machine from now on, and the boot clock has counted an earlier one.
         let caller = Caller::new(library, None).on_errand(errand.clone(), stamps);
-        let deadline = WriteLife::received(expires).deadline();
+        let deadline = match method.reads() {
+            true => {
+                std::time::Instant::now()
+                    + expires.since(uptime()).min(crate::server::dispatch::MAX_CALL_TIME)
+            }
+            false => WriteLife::received(expires).deadline(),
+        };
         let result = self.call(method, caller, request, pass, Priority::Normal, deadline).await;
         let fate = match errand {
             Some(errand) => *errand.fate.lock(),

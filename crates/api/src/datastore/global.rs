@@ -9,7 +9,7 @@ use tonic::Status;
 
 use super::prepare::Action;
 use super::read::splice;
-use super::{Call, errors, invalid};
+use super::{Call, errors, invalid, read_time};
 use crate::message::Message;
 
 /// The action for a query that has been checked as one `in_group`. If that is not supported, it may be `global`.
@@ -48,20 +48,22 @@ pub fn failed(error: Error) -> Status {
 impl Call<'_> {
     pub(super) async fn query_globally(
         &self,
-        query: GlobalQuery,
+        mut query: GlobalQuery,
         how: Consistency,
     ) -> Result<Message, Status> {
-        if let Consistency::At(_) = how {
-            return Err(Status::unimplemented(
-                "a query without an ancestor cannot have a read_time: add an ancestor filter.",
-            ));
+        if let Consistency::At(time) = how {
+            self.at(time)?;
+            query = query.at(time);
         }
+        let time = query.time();
         if let Some(plan) = query.plan() {
             return Ok(splice(&plan.body, None));
         }
         let reply = self.router.gather(query, how == Consistency::Snapshot, self.deadline).await;
         let reply = reply.map_err(failed)?;
         reply.check_end().map_err(invalid)?;
-        Ok(splice(&reply.body, None))
+        let mut body = reply.body.to_vec();
+        read_time::put(self.method, time.unwrap_or_else(|| self.node.stamp()), &mut body, 0);
+        Ok(splice(&body, None))
     }
 }

@@ -266,6 +266,9 @@ impl Datastore {
             Some(pass) => pass.confirm(deadline).await?,
             None => {}
         }
+        if let Action::Global(..) = prepared.action {
+            relay::lift_time_limit();
+        }
         let partition = match prepared.handle.map(|handle| handle.issuer) {
             Some(Issuer::Node { partition, .. }) => Some(partition),
             _ => call.caller.errand().and_then(|errand| errand.ticket).map(|ticket| ticket.partition),

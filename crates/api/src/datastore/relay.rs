@@ -22,6 +22,7 @@ use super::request::MUTATIONS_FIELD;
 use super::results::Results;
 use super::{Library, MAX_INLINE_WEIGHT, Method, Naming, errors};
 use crate::message::Message;
+pub use crate::server::time_limit::lift_time_limit;
 
 /// The number of `mutation_results` in the reply to a commit.
 const RESULTS_FIELD: u32 = 3;
@@ -38,6 +39,8 @@ pub struct Examined {
     pub takes_locks: bool,
     /// What it asks for.
     pub intent: Intent,
+    /// It is a query without an ancestor.
+    pub is_global: bool,
 }
 
 /// What a request asks for.
@@ -114,6 +117,7 @@ pub fn examine(
     }
     let is_in_transaction = handle.is_some() || begins.is_some();
     let takes_locks = matches!(&prepared.action, Action::Commit(writes) if writes.transactional && spans_groups(&writes.mutations));
+    let is_global = matches!(prepared.action, Action::Global(..));
     let intent = match prepared.action {
         Action::Begin(options) => {
             begins = Some((is_read_only(&options), super::read_time::of_transaction(&options)?));
@@ -138,7 +142,7 @@ pub fn examine(
         Action::Rollback => Intent::Rollback,
         _ => Intent::Other,
     };
-    Ok(Examined { database: prepared.database, handle, begins, takes_locks, intent })
+    Ok(Examined { database: prepared.database, handle, begins, takes_locks, intent, is_global })
 }
 
 fn spans_groups(mutations: &[Mutation]) -> bool {

@@ -56,7 +56,7 @@ impl Method {
             "DeleteIndex" => Method::DeleteIndex,
             "GetIndex" => Method::GetIndex,
             "ListIndexes" => Method::ListIndexes,
-            "ExportEntities" | "ImportEntities" => {
+            "ExportEntities" | "export" | "ImportEntities" | "import" => {
                 return Err(Status::unimplemented("use `quorate export` and `quorate import` instead."));
             }
             _ => return Err(Status::unimplemented("that is not a method of google.datastore.v1.Datastore.")),

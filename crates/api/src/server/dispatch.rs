@@ -251,7 +251,8 @@ impl<B: Backend> Dispatcher<B> {
         if let Err(status) = self.backend.screen(&head) {
             return (rest::http_status(status.code()), format!("{}\n", status.message())).into_response();
         }
-        let is_foreign = B::ROUTES_FOREIGN_CALLS && rest::parse(&head).is_err();
+        let is_foreign =
+            B::ROUTES_FOREIGN_CALLS && rest::parse(&head).is_err_and(|why| why.code() == Code::Unimplemented);
         let request = Request::from_parts(head, incoming);
         if request.uri().path().starts_with(rest::PREFIX) && !is_foreign {
             let (failure, encoding) =
@@ -294,8 +295,10 @@ impl<B: Backend> Dispatcher<B> {
             &*self.backend,
         )
         .await?;
-        let is_json = rest::Encoding::of(&head.headers) == Some(rest::Encoding::Json);
-        let mut request = match is_json {
+        let is_json = rest::Encoding::of(&head.headers) != Some(rest::Encoding::Protobuf);
+        let request =
+            if rest::names_indexes(&head) { rest::index_request(&head, method, &request)? } else { request };
+        let mut request = match is_json || rest::names_indexes(&head) {
             true => Box::pin(
                 limit.bound(&*self.backend, translate::from_json(&*self.backend, tenant, method, request)),
             )

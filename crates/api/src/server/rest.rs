@@ -1,11 +1,13 @@
 //! Datastore over plain HTTP (`POST /v1/projects/P:commit`), as protobuf, which the Java client speaks, or as JSON.
 
 use axum::body::Body;
+use axum::extract::Query;
 use bytes::Bytes;
 use http::header::CONTENT_TYPE;
 use http::request::Parts;
 use http::{HeaderMap, HeaderValue, Response, StatusCode};
 use prost::Message;
+use serde_json::Map;
 use tonic::{Code, Status};
 
 use crate::datastore::Method;
@@ -60,15 +62,49 @@ impl std::fmt::Display for RpcStatus {
 /// The project and the method that a request's path names.
 pub fn parse(head: &Parts) -> Result<(String, Method), Status> {
     let path = head.uri.path().strip_prefix(PREFIX).unwrap_or_default();
-    let (project, method) = path.rsplit_once(':').unwrap_or_default();
-    let method = Method::named(method)?;
-    if head.method != http::Method::POST || Encoding::of(&head.headers).is_none() {
+    let (project, method) =
+        match (path.split_once("/indexes").filter(|_| names_indexes(head)), head.method.as_str()) {
+            (Some((project, "")), "GET") => (project, Method::ListIndexes),
+            (Some((project, "")), _) => (project, Method::CreateIndex),
+            (Some((project, _)), "GET") => (project, Method::GetIndex),
+            (Some((project, _)), "DELETE") => (project, Method::DeleteIndex),
+            _ => {
+                let (project, method) = path.rsplit_once(':').unwrap_or_default();
+                (project, Method::named(method)?)
+            }
+        };
+    let has_body = !names_indexes(head) || method == Method::CreateIndex;
+    if has_body && (head.method != http::Method::POST || Encoding::of(&head.headers).is_none()) {
         return Err(Status::invalid_argument(format!(
             "a call must be a POST with the Content-Type {JSON} or {PROTOBUF}. Nothing was done."
         )));
     }
     // A colon, in projects named after a domain, is the only character of theirs that is ever escaped.
     Ok((project.replace("%3A", ":"), method))
+}
+
+/// Whether a request is one of the admin API's, which treat indexes as resources.
+pub fn names_indexes(head: &Parts) -> bool {
+    head.uri.path().split('/').nth(4) == Some("indexes")
+}
+
+/// The JSON of the message that such a request stands for. Its path and its query have all but a new index.
+pub fn index_request(head: &Parts, method: Method, body: &[u8]) -> Result<Bytes, Status> {
+    let fields = match method {
+        Method::CreateIndex => {
+            let index = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
+            return Ok([br#"{"index":"#, index, b"}"].concat().into());
+        }
+        Method::ListIndexes => {
+            let Query::<Map<_, _>>(mut fields) =
+                Query::try_from_uri(&head.uri).map_err(|why| method.malformed(why))?;
+            // Google's tools add parameters of their own, such as `alt`.
+            fields.retain(|name, _| name == "filter" || name.starts_with("page"));
+            fields.into()
+        }
+        _ => serde_json::json!({ "indexId": head.uri.path().splitn(6, '/').last() }),
+    };
+    Ok(fields.to_string().into())
 }
 
 /// A request of no known `encoding` is answered in JSON, which a person can read.

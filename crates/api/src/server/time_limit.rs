@@ -2,12 +2,15 @@
 //! the node's start, for the connection's handshake and its turns, for the list of tokens, for admission and for other regions.
 
 use std::cell::Cell;
+use std::pin::{Pin, pin};
+use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
 use futures_util::future::Either;
 use quorate_node::WRITE_LIFE;
-use tokio::time::timeout_at;
+use tokio::task::unconstrained;
+use tokio::time::{Sleep, sleep_until};
 use tonic::Status;
 
 use super::Backend;
@@ -65,10 +68,46 @@ impl TimeLimit {
         step: impl Future<Output = Result<T, Status>>,
     ) -> impl Future<Output = Result<T, Status>> {
         let Some(end) = self.end else { return Either::Left(step) };
-        let too_late = |_| Err(backend.out_of_time());
+        let (timer, too_late) = (sleep_until((end + GRACE).into()), || Err(backend.out_of_time()));
         Either::Right(
-            timeout_at((end + GRACE).into(), step).map(move |answer| answer.unwrap_or_else(too_late)),
+            IS_LIFTED
+                .scope(Cell::new(false), Bounded { step, timer })
+                .map(move |answer| answer.unwrap_or_else(too_late)),
         )
+    }
+}
+
+tokio::task_local! {
+    static IS_LIFTED: Cell<bool>;
+}
+
+/// Gives the call that is being answered all the time until its deadline. A query without an ancestor needs that, because its
+/// work grows with the data. It must end by itself if it finds no majority.
+pub fn lift_time_limit() {
+    _ = IS_LIFTED.try_with(|is_lifted| is_lifted.set(true));
+}
+
+pin_project_lite::pin_project! {
+    /// A step that comes to nothing once its timer has run out, unless it has lifted its limit.
+    struct Bounded<F> {
+        #[pin]
+        step: F,
+        #[pin]
+        timer: Sleep,
+    }
+}
+
+impl<F: Future> Future for Bounded<F> {
+    type Output = Option<F::Output>;
+
+    fn poll(self: Pin<&mut Self>, cx: &mut Context) -> Poll<Self::Output> {
+        let this = self.project();
+        match this.step.poll(cx) {
+            Poll::Pending if !IS_LIFTED.with(Cell::get) => {
+                pin!(unconstrained(this.timer)).poll(cx).map(|()| None)
+            }
+            answer => answer.map(Some),
+        }
     }
 }
 
@@ -105,6 +144,19 @@ mod tests {
             let before = Instant::now();
             let end = TimeLimit::new(Method::Lookup, at_least, at_most).end().unwrap();
             assert!((before + left..=Instant::now() + left).contains(&end), "{at_least:?} to {at_most:?}");
+        }
+    }
+
+    #[tokio::test]
+    async fn only_a_step_that_lifts_its_limit_outlasts_it() {
+        for lifts in [false, true] {
+            let step = async {
+                lifts.then(lift_time_limit);
+                tokio::time::sleep(Duration::from_millis(5)).await;
+                tokio::task::yield_now().await;
+            };
+            let bounded = Bounded { step, timer: sleep_until(Instant::now().into()) };
+            assert_eq!(IS_LIFTED.scope(Cell::new(false), bounded).await.is_some(), lifts);
         }
     }
 

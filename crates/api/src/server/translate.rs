@@ -91,7 +91,12 @@ fn parse_gql(method: Method, bytes: Bytes) -> Result<(Bytes, Vec<u8>), Status> {
 }
 
 fn form(method: Method, side: &str) -> Result<Form, Status> {
-    Form::of(&format!("{method:?}{side}"))
+    let name = match (method, side) {
+        (Method::GetIndex, "Response") => "Index".into(),
+        (Method::CreateIndex | Method::DeleteIndex, "Response") => "Operation".into(),
+        _ => format!("{method:?}{side}"),
+    };
+    Form::of(&name)
         .ok_or_else(|| Status::unimplemented("this method has no JSON form. Call it with protobuf."))
 }
 

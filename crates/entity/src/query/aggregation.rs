@@ -238,9 +238,11 @@ impl Measure {
     fn parse_all(
         aggregations: Vec<pb::aggregation_query::Aggregation>,
     ) -> Result<BTreeMap<String, Measure>, Invalid> {
+        require!(!aggregations.is_empty(), "an aggregation query must have an aggregation");
         require!(
-            (1..=MAX_MEASURES).contains(&aggregations.len()),
-            "an aggregation query must have 1 to {MAX_MEASURES} aggregations"
+            aggregations.len() <= MAX_MEASURES,
+            "The maximum number of aggregations allowed in an aggregation query is {MAX_MEASURES}. Received: {}",
+            aggregations.len()
         );
         let mut measures = BTreeMap::new();
         let mut unnamed = 0;
@@ -253,7 +255,7 @@ impl Measure {
             let measure = Measure::parse(operator)?;
             require!(
                 measure.property() != Some(KEY_PROPERTY),
-                "Aggregations are not supported for the property {KEY_PROPERTY}"
+                "Aggregations are not supported for the property: {KEY_PROPERTY}"
             );
             require!(measures.insert(alias, measure).is_none(), "two aggregations have the same alias");
         }

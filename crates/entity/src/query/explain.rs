@@ -16,6 +16,8 @@ use crate::{Reply, pb};
 
 /// The number of `explain_metrics` in both responses.
 const EXPLAIN_METRICS: u32 = 9;
+/// The number of `entity_result_type` in a batch.
+const RESULT_TYPE: u32 = 1;
 
 /// What a request's `explain_options` ask for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -84,10 +86,22 @@ impl Figures {
         // Datastore counts a read for each result, or for each thousand index entries that it aggregates.
         let (results, reads) =
             if is_aggregation { (1, self.index_entries.div_ceil(1000)) } else { (listed(), listed()) };
+        let is_whole = |field| matches!(field, (RESULT_TYPE, wire::Field::Number(it)) if it == pb::entity_result::ResultType::Full as u64);
+        let has_entities =
+            !is_aggregation && wire::delimited(response, BATCH).flat_map(wire::fields).any(is_whole);
+        let entities = if has_entities { results } else { 0 };
+        let count = |count: u64| Kind::StringValue(count.to_string());
+        let billing_details = object([
+            ("documents_billable", count(entities)),
+            ("index_entries_billable", count(if is_aggregation { self.index_entries } else { 0 })),
+            ("min_query_cost", count((reads == 0).into())),
+            ("small_ops", count(if is_aggregation { 0 } else { results - entities })),
+        ]);
         let debug_stats = object([
-            ("documents_scanned", Kind::StringValue(self.entities.to_string())),
-            ("index_entries_scanned", Kind::StringValue(self.index_entries.to_string())),
-            ("billing_details", Kind::StructValue(Struct::default())),
+            // An entity that is returned has been read, if only from its copy.
+            ("documents_scanned", count(self.entities.max(entities))),
+            ("index_entries_scanned", count(self.index_entries)),
+            ("billing_details", Kind::StructValue(billing_details)),
         ]);
         let (results_returned, read_operations) = (results as i64, reads.max(1) as i64);
         let stats = pb::ExecutionStats {
@@ -120,13 +134,40 @@ impl Figures {
 
 /// An encoded response to either sort of query, with these metrics merged into those that it has.
 pub fn with_metrics(response: &[u8], metrics: &pb::ExplainMetrics) -> Vec<u8> {
-    let mut response = response.to_vec();
-    wire::put_bytes(&mut response, EXPLAIN_METRICS, &[&metrics.encode_to_vec()]);
-    response
+    // Protobuf would merge a second field into the first, but Node's library keeps only the last.
+    let (mut merged, mut out) = (metrics.clone(), Vec::with_capacity(response.len()));
+    for (number, field) in wire::fields(response) {
+        match (number, field) {
+            (EXPLAIN_METRICS, wire::Field::Bytes(earlier)) => _ = merged.merge(earlier),
+            (_, wire::Field::Bytes(content)) => wire::put_bytes(&mut out, number, &[content]),
+            _ => {}
+        }
+    }
+    wire::put_bytes(&mut out, EXPLAIN_METRICS, &[&merged.encode_to_vec()]);
+    out
 }
 
 fn object<const N: usize>(fields: [(&str, Kind); N]) -> Struct {
     Struct {
         fields: fields.into_iter().map(|(name, kind)| (name.into(), Value { kind: Some(kind) })).collect(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 2040.
+    #[test]
+    fn further_metrics_join_the_field_that_a_response_has() {
+        let batch =
+            pb::QueryResultBatch { entity_results: vec![Default::default(); 3], ..Default::default() };
+        let response = pb::RunQueryResponse { batch: Some(batch), ..Default::default() }.encode_to_vec();
+        let stats = pb::ExecutionStats { execution_duration: Some(Default::default()), ..Default::default() };
+        let further = pb::ExplainMetrics { plan_summary: None, execution_stats: Some(stats) };
+        let response = with_metrics(&Figures::default().analysis(&response, false), &further);
+        let last = pb::ExplainMetrics::decode(wire::delimited(&response, EXPLAIN_METRICS).last().unwrap());
+        let stats = last.unwrap().execution_stats.unwrap();
+        assert_eq!((stats.results_returned, stats.execution_duration.is_some()), (3, true));
     }
 }

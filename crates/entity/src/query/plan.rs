@@ -292,7 +292,11 @@ impl Query {
             });
             has_each_once.then_some((held, fixed))
         });
-        usable.max_by_key(|(held, fixed)| (*fixed, Reverse(held.index.columns.len())))
+        // Of equals, explain should name the one that was declared for this query.
+        let is_meant = |sort: &Sort| !sort.descending && detail.names().contains(&sort.property.as_str());
+        usable.max_by_key(|&(held, fixed)| {
+            (fixed, Reverse(held.index.columns.len()), is_meant(&held.index.columns[fixed]))
+        })
     }
 
     /// A scan of the index that [`Query::best_in_any_order`] has chosen.

@@ -56,7 +56,7 @@ impl<'a> Detail<'a> {
         self == Detail::ValuesOfOnly(name)
     }
 
-    fn names(&self) -> &[&'a str] {
+    pub fn names(&self) -> &[&'a str] {
         match self {
             Detail::Values(names) => names,
             Detail::ValuesOfOnly(name) => std::slice::from_ref(name),

@@ -76,8 +76,12 @@ impl Calls {
         let terms = if needs_an_id { Some(self.draw_terms(nodes, false, end).await?) } else { None };
         let mut order =
             Order { is_provisional: self.reads_provisionally, ..Order::plain(method, library, request) };
-        let Examined { database, mut handle, begins, takes_locks, intent } = examine(&order, terms).await?;
+        let Examined { database, mut handle, begins, takes_locks, intent, is_global } =
+            examine(&order, terms).await?;
         order.takes_locks = takes_locks;
+        let (end, patience) =
+            if is_global { (deadline, deadline - Instant::now()) } else { (end, WRITE_LIFE) };
+        is_global.then(relay::lift_time_limit);
         let database = database.each_ref().map(String::as_str);
         if let Some((read_only, read_time)) = begins {
             let terms = Terms { read_time, ..self.draw_terms(nodes, read_only, end).await? };
@@ -88,7 +92,7 @@ impl Calls {
         let begun = begins.and(handle).map(|handle| handle.to_bytes(database));
         let call = Call { coordinator: &self.coordinator, nodes, caller, delivery, database, deadline, end };
         // A client that can ask again hears within five seconds.
-        let soon = call.within(WRITE_LIFE);
+        let soon = call.within(patience);
         let (handle, ask, patience) = match (handle, intent) {
             (_, Intent::Begin) => {
                 return Ok(Message::of(&pb::BeginTransactionResponse {
@@ -106,7 +110,7 @@ impl Calls {
             (Some(handle), Intent::Write { content, parts }) => {
                 return Box::pin(self.write(&call, handle, content, parts)).await;
             }
-            (Some(handle), Intent::Read(group, _)) => (handle, Ask::Read(group), WRITE_LIFE),
+            (Some(handle), Intent::Read(group, _)) => (handle, Ask::Read(group), patience),
             (Some(handle), Intent::Commit(Some(primary))) => (handle, Ask::Commit(primary), WRITE_LIFE),
             (Some(handle), Intent::Commit(None)) => {
                 (handle, Ask::CommitNothing(micros_since_1970()), WRITE_LIFE)

@@ -130,6 +130,10 @@ impl Nodes for Rc<Cluster> {
             let is_hedge_due = hedge_at.take_if(|at| now >= *at).is_some();
             let mut look = hedge_at.map_or(copies.expires, |at| at.min(copies.expires)).since(now);
             if best_running.is_none_or(Grade::is_failing) {
+                // A query without an ancestor has longer, but only while a node works on it.
+                if order.method.reads() && now.since(began) >= WRITE_LIFE {
+                    break;
+                }
                 let next = self
                     .choose(group, &asked)
                     .filter(|it| best_running.is_none_or(|best| it.grade.get() < best));

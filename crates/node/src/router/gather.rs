@@ -8,12 +8,13 @@ use std::time::{Duration, Instant};
 use futures_util::future::{LocalBoxFuture, join_all, try_join_all};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
+use quorate_admission::{Class, Request};
 use quorate_entity::global::{GlobalQuery, Part, Unmerged};
 use quorate_entity::{Heed, Reply};
-use quorate_protocol::{NodeId, Shard};
+use quorate_protocol::{NodeId, RegionSet, Shard};
 use quorate_route::{ROUTE_TIMEOUT, Settler, Vantage};
 use quorate_txn::spanning::{Checked, Watch, settle};
-use quorate_worker::{AttemptError, GatherRequest, Gathering, Shards};
+use quorate_worker::{AttemptError, GatherRequest, Gathering, Permit, Shards};
 use tokio::time::{sleep, timeout_at};
 
 use super::Router;
@@ -24,6 +25,8 @@ use crate::peer_rpc::WorkerRequest;
 const BATCH_BYTES: usize = 8 << 20;
 const WHOLE_BYTES: usize = 32 << 20;
 const MIN_ROOM: usize = 64 << 10;
+/// A part of up to this size is bounded by the number of calls in progress, as an ordinary reply is.
+const UNCOUNTED_BYTES: usize = 16 << 10;
 /// Parts of more than this are merged in the background.
 const MAX_INLINE_BYTES: usize = 128 << 10;
 const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(100);
@@ -42,6 +45,8 @@ struct Gather<'a> {
     deadline: Instant,
     missing: BTreeSet<Shard>,
     parts: Vec<Part>,
+    /// These count the memory of the large parts.
+    permits: Vec<Permit>,
     sessions: Sessions,
     /// The guards that nodes keep, if it is a transaction's.
     guards: Option<Sessions>,
@@ -95,6 +100,7 @@ impl Router {
                 deadline,
                 missing,
                 parts,
+                permits: Vec::new(),
                 sessions,
                 guards: guards.is_some().then(Vec::new),
             }
@@ -214,13 +220,25 @@ impl<'a> Gather<'a> {
     }
 
     /// Takes a node's part, unless another has some of its shards, as the sessions in a forged cursor could.
-    fn take(&mut self, node: NodeId, part: Part, shards: &[Shard], [session, guard]: [Option<u64>; 2]) {
+    async fn take(
+        &mut self,
+        node: NodeId,
+        part: Part,
+        shards: &[Shard],
+        [session, guard]: [Option<u64>; 2],
+    ) -> Result<(), Error> {
         self.guards.iter_mut().for_each(|guards| guards.extend(guard.map(|number| (node, number))));
         if shards.iter().all(|shard| self.missing.contains(shard)) {
             shards.iter().for_each(|shard| _ = self.missing.remove(shard));
-            self.parts.push(part);
             self.sessions.extend(session.map(|number| (node, number)));
+            if part.size() > UNCOUNTED_BYTES {
+                let request = Request::new(Class::Reply, self.query.tenant()).holding(part.size());
+                let permit = self.router.worker().admission().admit(request).await;
+                self.permits.push(permit.map_err(|why| self.router.refusal(why))?);
+            }
+            self.parts.push(part);
         }
+        Ok(())
     }
 
     /// Asks the nodes that have served the last batch.
@@ -230,11 +248,11 @@ impl<'a> Gather<'a> {
         for (&(node, _), answer) in earlier.iter().zip(join_all(asked).await) {
             match answer {
                 Ok(Gathering::Done { part, shards, session, guard }) => {
-                    self.take(node, part, &shards, [session, guard])
+                    result = result.and(self.take(node, part, &shards, [session, guard]).await)
                 }
                 Ok(Gathering::Broken) => result = Err(Error::SnapshotLost),
                 Err(AttemptError::Refused(why)) => result = Err(self.router.refusal_by(node, why, false)),
-                Ok(Gathering::Declined(_) | Gathering::Locked(_)) | Err(_) => {}
+                Ok(Gathering::Declined(_) | Gathering::Locked(_) | Gathering::Forgotten(_)) | Err(_) => {}
             }
         }
         result
@@ -247,6 +265,7 @@ impl<'a> Gather<'a> {
         let (mut unasked, mut running) =
             (Vec::from_iter(self.missing.iter().copied()), FuturesUnordered::new());
         let (mut nodes, mut pause, mut silent) = (1, Duration::ZERO, BTreeSet::new());
+        let mut forgetful = BTreeMap::<Shard, RegionSet>::new();
         loop {
             let mut wave = BTreeMap::<NodeId, Vec<Shard>>::new();
             for shard in unasked.drain(..) {
@@ -268,8 +287,17 @@ impl<'a> Gather<'a> {
             let Some((node, shards, answer)) = running.next().await else { return Ok(()) };
             let declined = match answer {
                 Ok(Gathering::Done { part, shards, session, guard }) => {
-                    self.take(node, part, &shards, [session, guard]);
+                    self.take(node, part, &shards, [session, guard]).await?;
                     continue;
+                }
+                Ok(Gathering::Forgotten(shard)) => {
+                    let regions = forgetful.entry(shard).or_default();
+                    *regions = regions.with(node.region);
+                    if regions.count() == router.replicas().directory.map().quorum().count() {
+                        return Err(Error::NoHistory);
+                    }
+                    // Its history of the other shards is as short.
+                    shards.clone()
                 }
                 Ok(Gathering::Declined(declined)) if !declined.is_empty() => declined,
                 Err(AttemptError::Refused(why)) => return Err(router.refusal_by(node, why, false)),

@@ -17,6 +17,7 @@ use quorate_entity::pb::mutation::Operation;
 use quorate_entity::pb::property_order::Direction;
 use quorate_entity::pb::query_result_batch::MoreResultsType;
 use quorate_entity::pb::read_options::{ConsistencyType, ReadConsistency};
+use quorate_gql::Statement;
 use serde_json::json;
 
 use crate::client::Target;
@@ -63,14 +64,15 @@ pub struct Delete {
     common: Common,
 }
 
-/// List the entities under a key, or all those of a kind.
+/// List the entities under a key or all those of a kind, or run a query in GQL.
 #[derive(clap::Args)]
 #[command(
-    after_help = "Example: quorate query User/ada Message --where folder=inbox --order -time --limit 20"
+    after_help = "Examples:\n  quorate query User/ada Message --where folder=inbox --order -time --limit 20\n  \
+                  quorate query \"SELECT COUNT(*) FROM User WHERE plan = 'trial'\""
 )]
 pub struct Query {
-    /// Such as User/ada, or User for every user
-    #[arg(value_name = "KEY_OR_KIND")]
+    /// Such as User/ada, User for every user, or "SELECT * FROM User"
+    #[arg(value_name = "KEY_KIND_OR_GQL")]
     ancestor: String,
     /// After a key: only entities of this kind
     kind: Option<String>,
@@ -224,8 +226,11 @@ pub fn delete(Delete { keys, recursive, common }: Delete) -> Result<()> {
 }
 
 pub fn query(args: &Query) -> Result<()> {
-    let (common, mut query) = (&args.common, args.build()?);
-    let client = common.target.connect()?;
+    let mut query = match args.statement()? {
+        Statement::Query(query) => query,
+        Statement::Aggregation(query) => return aggregate(args, query),
+    };
+    let (common, client) = (&args.common, args.common.target.connect()?);
     loop {
         let request = pb::RunQueryRequest {
             database_id: common.partition().database_id,
@@ -238,6 +243,7 @@ pub fn query(args: &Query) -> Result<()> {
         let batch = response.batch.unwrap_or_default();
         let unfinished = batch.more_results() == MoreResultsType::NotFinished;
         query.limit = query.limit.map(|limit| limit - batch.entity_results.len() as i32);
+        query.offset -= batch.skipped_results;
         query.start_cursor = batch.end_cursor;
         batch.entity_results.into_iter().try_for_each(|found| common.print(found))?;
         if !unfinished {
@@ -246,7 +252,40 @@ pub fn query(args: &Query) -> Result<()> {
     }
 }
 
+fn aggregate(Query { freshness, common, .. }: &Query, query: pb::AggregationQuery) -> Result<()> {
+    let request = pb::RunAggregationQueryRequest {
+        database_id: common.partition().database_id,
+        partition_id: Some(common.partition()),
+        read_options: freshness.options(),
+        query_type: Some(pb::run_aggregation_query_request::QueryType::AggregationQuery(query)),
+        ..Default::default()
+    };
+    let response: pb::RunAggregationQueryResponse =
+        common.target.connect()?.datastore(&common.project, "runAggregationQuery", &request)?;
+    let results = response.batch.unwrap_or_default().aggregation_results;
+    let properties = results.into_iter().flat_map(|it| it.aggregate_properties).collect();
+    let totals = properties_to_json(&pb::Entity { key: None, properties });
+    if common.json {
+        return say!("{}", json!(totals));
+    }
+    totals.iter().try_for_each(|(name, value)| say!("{}  {value}", show_name(name)))
+}
+
 impl Query {
+    fn statement(&self) -> Result<Statement> {
+        let text = self.ancestor.trim_start_matches('\u{feff}').trim_start();
+        let first = text.split_once(|it: char| it.is_whitespace() || it == '*').unwrap_or_default().0;
+        if !["SELECT", "AGGREGATE"].iter().any(|word| first.eq_ignore_ascii_case(word)) {
+            return self.build().map(Statement::Query);
+        }
+        ensure!(
+            self.kind.is_none() && self.filters.is_empty() && self.order.is_empty() && self.limit.is_none(),
+            "put the kind, --where, --order and --limit into the GQL"
+        );
+        let gql = pb::GqlQuery { query_string: text.into(), allow_literals: true, ..Default::default() };
+        Ok(quorate_gql::parse(&gql, &self.common.partition())?)
+    }
+
     fn build(&self) -> Result<pb::Query> {
         let partition = self.common.partition();
         let (mut filters, mut kind) = (Vec::new(), self.kind.clone());

@@ -24,6 +24,9 @@ async fn what_is_put_can_be_listed_read_and_deleted() {
         running.command("get User/ada/Message/1"),
         "User/ada/Message/1\n  folder  \"inbox\"\n  size    10"
     );
+    let gql = |text: &str| json(&format!("query --json {}", text.replace(' ', "\t")));
+    assert_eq!(gql("select * from Message where folder = 'inbox' order by size offset 1")["key"], allocated);
+    assert_eq!(gql("SELECT SUM(size) AS bytes FROM Message"), json!({"bytes": 60}));
     running.command("delete User/ada/Message/1");
     assert!(!running.try_command("get User/ada/Message/1").status.success());
 }

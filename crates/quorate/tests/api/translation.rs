@@ -4,12 +4,14 @@ use serde_json::{Value, json};
 
 use crate::Running;
 
+fn agent() -> ureq::Agent {
+    ureq::Agent::config_builder().http_status_as_error(false).proxy(None).build().into()
+}
+
 /// The status and the JSON of the answer.
 fn post(endpoint: &str, method: &str, content_type: &str, body: &str) -> (u16, Value) {
-    let agent =
-        ureq::Agent::from(ureq::Agent::config_builder().http_status_as_error(false).proxy(None).build());
     let url = format!("http://{endpoint}/v1/projects/demo:{method}?$alt=json");
-    let mut response = agent.post(url).content_type(content_type).send(body).unwrap();
+    let mut response = agent().post(url).content_type(content_type).send(body).unwrap();
     assert_eq!(response.headers()["content-type"], "application/json");
     (response.status().as_u16(), serde_json::from_reader(response.body_mut().as_reader()).unwrap())
 }
@@ -89,7 +91,44 @@ async fn json_and_gql_work_at_nodes_and_gateways() {
     tokio::task::block_in_place(|| {
         use_everything(&running.nodes[0].endpoint, "ada");
         use_everything(&gateways[0].endpoint, "bob");
+        [&running.nodes[0].endpoint, &gateways[0].endpoint].into_iter().for_each(|it| manage_indexes(it));
         // A form on any web page can send this type.
         assert_eq!(post(&running.nodes[0].endpoint, "beginTransaction", "text/plain", "{}").0, 400);
     });
+}
+
+fn manage_indexes(endpoint: &str) {
+    let send = |method: &str, path: &str, body: Value| {
+        let url = format!("http://{endpoint}/v1/projects/demo/indexes{path}");
+        let request = ureq::http::Request::builder().method(method).uri(url);
+        let request = match body {
+            Value::Null => request.body(String::new()),
+            body => request.header("content-type", "application/json").body(body.to_string()),
+        };
+        let mut response = agent().run(request.unwrap()).unwrap();
+        serde_json::from_reader::<_, Value>(response.body_mut().as_reader()).unwrap()
+    };
+    let columns =
+        json!([{"name": "to", "direction": "ASCENDING"}, {"name": "size", "direction": "DESCENDING"}]);
+    let created = ["A", "B"].map(|kind| {
+        let operation =
+            send("POST", "", json!({"kind": kind, "ancestor": "ALL_ANCESTORS", "properties": columns}));
+        assert_eq!(
+            (&operation["done"], &operation["response"]["kind"]),
+            (&json!(true), &json!(kind)),
+            "{operation}"
+        );
+        format!("/{}", operation["metadata"]["indexId"].as_str().unwrap())
+    });
+    let first = send("GET", "?alt=json&pageSize=1", Value::Null);
+    let second =
+        send("GET", &format!("?pageToken={}", first["nextPageToken"].as_str().unwrap()), Value::Null);
+    assert!(second["indexes"].as_array().unwrap().len() == 1 && second["indexes"] != first["indexes"]);
+    for path in created {
+        assert_eq!(send("GET", &path, Value::Null)["properties"], columns);
+        assert_eq!(send("DELETE", &path, Value::Null)["done"], true);
+        assert_eq!(send("GET", &path, Value::Null)["error"]["status"], "NOT_FOUND");
+    }
+    // Any web page can send this.
+    assert_eq!(send("POST", "", Value::Null)["error"]["status"], "INVALID_ARGUMENT");
 }

@@ -17,27 +17,41 @@ use crate::build::{self, Op, array, delete, embedded, filler, filter, int, text,
 use crate::rig::{Rig, eventually};
 use crate::{generate, naive};
 
+/// A client, and the options of its reads.
 #[derive(Clone)]
-struct Mail(pb::datastore_client::DatastoreClient<Channel>);
+struct Mail(pb::datastore_client::DatastoreClient<Channel>, Option<pb::ReadOptions>);
 
 impl Mail {
     fn at(endpoint: &str) -> Mail {
         let channel = Endpoint::new(format!("http://{endpoint}")).unwrap().connect_lazy();
-        Mail(pb::datastore_client::DatastoreClient::new(channel))
+        Mail(pb::datastore_client::DatastoreClient::new(channel), None)
     }
 
-    async fn write(&self, mutations: impl IntoIterator<Item = pb::Mutation>) {
+    fn as_of(&self, version: i64) -> Mail {
+        let time = pb::read_options::ConsistencyType::ReadTime(quorate_entity::timestamp(version as u64));
+        Mail(self.0.clone(), Some(pb::ReadOptions { consistency_type: Some(time) }))
+    }
+
+    /// Returns the highest version.
+    async fn write(&self, mutations: impl IntoIterator<Item = pb::Mutation>) -> i64 {
+        let mut results = Vec::new();
         for mutations in Vec::from_iter(mutations).chunks(500) {
             let (mode, mutations) = (pb::commit_request::Mode::NonTransactional.into(), mutations.to_vec());
             let request =
                 pb::CommitRequest { project_id: "mail".into(), mode, mutations, ..Default::default() };
-            self.0.clone().commit(request).await.unwrap();
+            results.extend(self.0.clone().commit(request).await.unwrap().into_inner().mutation_results);
         }
+        results.iter().map(|result| result.version).max().unwrap()
     }
 
     async fn ask(&self, query: &pb::Query, request: pb::RunQueryRequest) -> Result<pb::QueryResultBatch> {
         let query_type = Some(pb::run_query_request::QueryType::Query(query.clone()));
-        let request = pb::RunQueryRequest { project_id: "mail".into(), query_type, ..request };
+        let request = pb::RunQueryRequest {
+            project_id: "mail".into(),
+            query_type,
+            read_options: self.1.clone().or(request.read_options),
+            ..request
+        };
         Ok(self.0.clone().run_query(request).await?.into_inner().batch.unwrap())
     }
 
@@ -63,8 +77,12 @@ impl Mail {
 
     async fn aggregate(&self, query: pb::AggregationQuery) -> Vec<pb::Value> {
         let query_type = Some(pb::run_aggregation_query_request::QueryType::AggregationQuery(query));
-        let request =
-            pb::RunAggregationQueryRequest { project_id: "mail".into(), query_type, ..Default::default() };
+        let request = pb::RunAggregationQueryRequest {
+            project_id: "mail".into(),
+            query_type,
+            read_options: self.1.clone(),
+            ..Default::default()
+        };
         let mut batch =
             self.0.clone().run_aggregation_query(request).await.unwrap().into_inner().batch.unwrap();
         batch.aggregation_results.remove(0).aggregate_properties.into_values().collect()
@@ -177,6 +195,7 @@ async fn random_queries_match_the_naive_evaluator_while_entities_change() {
     elsewhere.key.as_mut().unwrap().partition_id.as_mut().unwrap().namespace_id = "other".into();
     nodes[0].write([build::mutation(pb::mutation::Operation::Upsert(elsewhere))]).await;
     let rounds = std::env::var("QUORATE_SEEDS").map_or(8, |seeds| seeds.parse().unwrap());
+    let mut history = Vec::new();
     for round in 0..rounds {
         let (rng, mut writes) = (&mut Rng::with_seed(round), BTreeMap::new());
         for _ in 0..if round == 0 { 500 } else { 40 } {
@@ -190,12 +209,16 @@ async fn random_queries_match_the_naive_evaluator_while_entities_change() {
             writes.insert(name(&entity), pb::mutation::Operation::Upsert(entity.clone()));
             entities.insert(name(&entity), entity);
         }
-        nodes[0].write(writes.into_values().map(build::mutation)).await;
-        let checks = (0..60).map(|turn| {
+        history.push((nodes[0].write(writes.into_values().map(build::mutation)).await, entities.clone()));
+        let checks = (0..80).map(|turn| {
             let mut query =
                 without_ancestor(if turn % 4 == 0 { generate::search(rng) } else { generate::query(rng) });
             query.filter.iter_mut().for_each(|filter| scatter_operands(rng, filter));
-            check(&nodes[turn % nodes.len()], &entities, query, rng.fork())
+            let (node, (version, earlier), rng) =
+                (&nodes[turn % nodes.len()], rng.choice(&history).unwrap(), rng.fork());
+            let (node, entities) =
+                if turn < 60 { (node.clone(), &entities) } else { (node.as_of(*version), earlier) };
+            async move { check(&node, entities, query, rng).await }
         });
         with_results += join_all(checks).await.into_iter().map(u64::from).sum::<u64>();
     }
@@ -250,6 +273,14 @@ async fn the_batches_of_a_query_show_one_state_of_each_group_or_fail() {
     first.write([low(2), high(9005)]).await;
     assert_eq!(second.results(&rest).await.unwrap_err().code(), Code::Aborted);
     assert_eq!(second.results(&pb::Query { limit: Some(5), ..rest }).await.unwrap().len(), 5);
+
+    // At a read_time, nothing that is written meanwhile matters.
+    let (past, mut rest, mut results) =
+        (first.as_of(first.write([low(3)]).await), by_rank.clone(), Vec::new());
+    past.advance(&mut rest, &mut results).await.unwrap();
+    first.write([delete("G/wide/K/low"), delete("G/wide/K/high")]).await;
+    results.extend(past.results(&rest).await.unwrap());
+    assert_eq!((results.len(), ranks(&results)), (2502, vec![int(3), int(9005)]));
 
     // Results that do not fit in one reply come in several.
     for ids in [1..=6, 7..=12] {
@@ -350,7 +381,7 @@ async fn explain_names_the_projects_own_index_and_counts_what_was_read() {
     rig.command(&format!("index apply --wait {file} --project mail"));
     assert!(!rig.command("index list").contains("K(rank desc)"));
     let by_rank = vec![String::from("(rank DESC, __name__ ASC)")];
-    assert_eq!(explain(&in_group, true).await, (by_rank, Some((1, 0))));
+    assert_eq!(explain(&in_group, true).await, (by_rank, Some((1, 1))));
     mail.write([upsert("G/new/K/1", &[("rank", int(500))])]).await;
     let in_new_group = build::query("G/new", "K", Vec::new(), &["-rank"]);
     assert_eq!(explain(&in_new_group, false).await.0, ["(rank DESC, __name__ ASC)"]);

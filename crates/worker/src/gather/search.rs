@@ -46,6 +46,8 @@ pub enum Ending {
     Overrun,
     /// A group has changed on both sides of the cursor.
     Breaking,
+    /// This disk no longer has the group's state at the query's time.
+    Forgotten(GroupId),
     Damaged(GroupId),
     Failed(Error),
 }
@@ -135,23 +137,34 @@ impl Run<'_> {
             return Ok(());
         }
         let is_new = self.searched.insert(group);
-        let mut add = || {
-            let (view, has_changed) = self.view(group)?;
-            if (is_in_doubt || has_changed) && self.search.query.rules_out(&view, group)? {
-                return Ok(());
+        if !is_new && !is_in_doubt {
+            return self.check_time();
+        }
+        let ending = &Ending::of(group);
+        let (view, has_changed) = self.view(group).map_err(ending)?;
+        if is_in_doubt || has_changed {
+            if self.search.query.rules_out(&view, group).map_err(ending)? {
+                return self.check_time();
             }
-            if (is_in_doubt || has_changed) && !self.store.is_confirmed(&view)? {
+            if !self.store.is_confirmed(&view).map_err(ending)? {
                 self.found.unconfirmed.push((group, view.head().applied));
             }
-            if is_new && let Some(wish) = self.collector.add(group, &view, self.meter)? {
+        }
+        if is_new {
+            let view = self.at_its_time(view)?;
+            if let Some(wish) = self.collector.add(group, &view, self.meter).map_err(ending)? {
                 self.store.grant(group, wish);
             }
-            Ok(())
-        };
-        if is_new || is_in_doubt {
-            add().map_err(Ending::of(group))?;
         }
         self.check_time()
+    }
+
+    /// The state that the query shows of a group that is in this one. It is confirmed if this one is.
+    fn at_its_time(&self, view: View) -> Result<View, Ending> {
+        let (Some(time), group) = (self.search.query.time(), view.group()) else { return Ok(view) };
+        let past = self.store.view_at(&view, time, self.is_over).map_err(Ending::of(group))?;
+        self.check_time()?;
+        past.ok_or(Ending::Forgotten(group))
     }
 
     /// Searches every group.
@@ -174,7 +187,8 @@ impl Run<'_> {
             return Ok(false);
         };
         let mut indexes: Vec<Arc<Index>> = Vec::new();
-        for range in &ranges {
+        let changed = self.search.query.changed_since();
+        for range in ranges.iter().chain(&changed) {
             if indexes.iter().all(|index| index.definition != range.index) {
                 let Some((index, receipt)) = shared.gatherer.indexes.current(
                     shared,
@@ -190,6 +204,12 @@ impl Run<'_> {
                 receipt.unindexed.iter().try_for_each(|&group| self.add(group, true))?;
                 self.found.receipts.push(receipt);
                 indexes.push(index);
+            }
+        }
+        if let Some((IndexRange { mut entries, .. }, index)) = changed.zip(indexes.last()) {
+            while let Some(entry) = index.first_in(&entries.start, &entries.end)? {
+                self.add(entry.group(), true)?;
+                entries.start = entry.successor();
             }
         }
         for range in &ranges {
@@ -222,14 +242,14 @@ impl Run<'_> {
             if !self.covers(group) || astride.is_some_and(|astride| astride != group) {
                 continue;
             }
-            let mut compare = || {
-                let shown = match carried.remove(&group) {
-                    Some(shown) => shown,
-                    None => earlier.watch.earlier_state(group, Reach::Disk)?.map(Arc::new),
-                };
-                Ok((query.compare(group, shown.as_deref(), &self.view(group)?.0, self.meter)?, shown))
+            let ending = &Ending::of(group);
+            let shown = match carried.remove(&group) {
+                Some(shown) => shown,
+                None => earlier.watch.earlier_state(group, Reach::Disk).map_err(ending)?.map(Arc::new),
             };
-            let (change, shown) = compare().map_err(Ending::of(group))?;
+            let before = shown.as_deref().map(|view| self.at_its_time(view.clone())).transpose()?;
+            let now = self.at_its_time(self.view(group).map_err(ending)?.0)?;
+            let change = query.compare(group, before.as_ref(), &now, self.meter).map_err(ending)?;
             self.check_time()?;
             match change {
                 Change::Followed => {}

@@ -100,6 +100,7 @@ pub struct Collector<'a> {
     bytes: usize,
     room: usize,
     part: Part,
+    steps: u64,
     /// No index has led to the groups.
     pub is_scanning: bool,
 }
@@ -124,6 +125,7 @@ impl<'a> Collector<'a> {
             bytes: 0,
             room,
             part: Part::default(),
+            steps: 0,
             is_scanning: false,
         }
     }
@@ -149,7 +151,7 @@ impl<'a> Collector<'a> {
 
     /// The step for an index entry, with which the positions that it stands for begin.
     pub fn step(&mut self, entry: &[u8]) -> Step {
-        self.part.figures.index_entries += 1;
+        self.steps += 1;
         if self.is_done() || self.excludes(entry) {
             return Step::Stop;
         }
@@ -228,6 +230,8 @@ impl<'a> Collector<'a> {
     /// The part that the groups so far make.
     pub fn finish(mut self) -> Part {
         if self.global.listing().explain.is_some() {
+            // An entry that names a group, and the row that it leads to there, count as one.
+            self.part.figures.index_entries = self.part.figures.index_entries.max(self.steps);
             match self.index_ranges().filter(|_| !self.is_scanning) {
                 Some(ranges) => {
                     ranges.iter().for_each(|it| self.part.figures.note_index(it.index.order(), false))

@@ -6,7 +6,8 @@ use compact_str::CompactString;
 use quorate_protocol::GroupId;
 
 use super::within::up_to_root;
-use super::{Collector, Namespace, row_prefix};
+use super::{Collector, GlobalQuery, Namespace, row_prefix};
+use crate::head::HeadSummary;
 use crate::index::Sort;
 use crate::indexed::each_indexed;
 use crate::ordered::{self, Edge, KEY};
@@ -28,6 +29,8 @@ pub struct GlobalIndex {
     kind: Option<CompactString>,
     columns: Vec<Sort>,
     roots_descend: bool,
+    /// It has instead one entry for each group that may be of the namespace: a version since which the kind has not changed there.
+    is_by_version: bool,
 }
 
 /// The entries that lead to the results of one clause.
@@ -65,6 +68,10 @@ impl GlobalIndex {
         group: GroupId,
         room: usize,
     ) -> Result<Option<Vec<Vec<u8>>>, R::Error> {
+        if self.is_by_version {
+            let entry = HeadSummary::load(rows)?.version.to_be_bytes().to_vec();
+            return Ok(Some(Vec::from_iter((!self.rules_out(rows, group)?).then_some(entry))));
+        }
         let Some(root) = self.namespace.root_of(rows, group, self.kind.as_deref())? else {
             return Ok(Some(Vec::new()));
         };
@@ -102,6 +109,17 @@ impl GlobalIndex {
         entries.sort_unstable();
         entries.dedup();
         Ok(left.map(|_| entries))
+    }
+}
+
+impl GlobalQuery {
+    /// If it has a time, the entries of all groups whose results may have changed since. The other indexes show the present,
+    /// and so may not lead to those.
+    pub fn changed_since(&self) -> Option<IndexRange> {
+        let (namespace, kind) = (self.namespace.clone(), self.query().kind.clone());
+        let index =
+            GlobalIndex { namespace, kind, columns: Vec::new(), roots_descend: false, is_by_version: true };
+        Some(IndexRange { index, entries: (self.time? + 1).to_be_bytes().to_vec()..vec![0xff; 9], fixed: 0 })
     }
 }
 
@@ -164,6 +182,7 @@ impl Query {
                 kind: self.kind.clone(),
                 columns,
                 roots_descend,
+                is_by_version: false,
             },
             entries: span.range.start.to_vec()..span.range.end.to_vec(),
             fixed: fixed.len(),

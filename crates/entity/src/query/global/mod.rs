@@ -35,6 +35,8 @@ pub struct GlobalQuery {
     asked: Asked,
     /// The results of the earlier batches are gathered again, to be compared with what those have shown.
     rereads: bool,
+    /// Its `read_time`, in microseconds.
+    time: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -94,7 +96,7 @@ impl GlobalQuery {
 
     fn of(scope: Scope, partition: Option<Partition>, asked: Asked) -> Result<GlobalQuery, Invalid> {
         let namespace = Namespace::of(scope, partition)?;
-        Ok(GlobalQuery { namespace, tenant: scope.tenant(), asked, rereads: false })
+        Ok(GlobalQuery { namespace, tenant: scope.tenant(), asked, rereads: false, time: None })
     }
 
     /// Makes it explain itself.
@@ -105,6 +107,17 @@ impl GlobalQuery {
             Asked::Aggregation(aggregation) => aggregation.over.explain = Some(explain),
         }
         self
+    }
+
+    /// Makes it show each group at its last version up to this time.
+    #[must_use]
+    pub fn at(self, time: u64) -> GlobalQuery {
+        GlobalQuery { time: Some(time), ..self }
+    }
+
+    /// The time of [`GlobalQuery::at`].
+    pub fn time(&self) -> Option<u64> {
+        self.time
     }
 
     /// The answer, if it asks only for its plan.
@@ -165,7 +178,7 @@ impl GlobalQuery {
 
     /// What all batches of one query have in common, and those of no other.
     pub fn identity(&self) -> [u8; 16] {
-        codec::with_encoded(&(&self.namespace, self.listing().fingerprint), codec::strong_hash)
+        codec::with_encoded(&(&self.namespace, self.listing().fingerprint, self.time), codec::strong_hash)
     }
 
     /// If it asks for the rest after an unfinished batch, what [`GlobalQuery::answer`] has put in that batch's cursor.
