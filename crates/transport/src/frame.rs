@@ -71,7 +71,7 @@ pub struct Connection {
     pub inbox: Inbox,
     /// The sending half. An [`Outbox`] usually writes to it.
     pub writer: Writer,
-    /// The socket underneath, if this is a link's stream or carries clients' requests.
+    /// The socket underneath, if this is a link's stream.
     pub socket: Option<OwnedFd>,
 }
 

@@ -456,10 +456,7 @@ impl Transport {
 
 impl Opened {
     fn finish(self, purpose: &Purpose) -> Connection {
-        Connection {
-            socket: matches!(purpose, Purpose::Stream(_) | Purpose::Requests(_)).then_some(self.socket),
-            ..self.connection
-        }
+        Connection { socket: matches!(purpose, Purpose::Stream(_)).then_some(self.socket), ..self.connection }
     }
 
     fn plain(stream: MovableSocket, socket: OwnedFd) -> Opened {

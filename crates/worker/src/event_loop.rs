@@ -14,7 +14,7 @@ const TASKS_BETWEEN_POLLS: u32 = 31;
 
 /// Starts so many threads, which do nothing until they get mail, and last as long as the process.
 pub fn start(workers: usize) -> io::Result<Mailboxes> {
-    let (mailboxes, inboxes) = Mailboxes::new(workers)?;
+    let (mailboxes, inboxes) = Mailboxes::new(workers);
     for (index, inbox) in inboxes.into_iter().enumerate() {
         let (mailboxes, (report, started)) = (mailboxes.clone(), channel());
         std::thread::Builder::new().name(format!("quorate-w{index}")).spawn(move || {

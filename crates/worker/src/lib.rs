@@ -51,7 +51,6 @@ mod worker;
 mod workers;
 
 pub use admission::{Admission, Permit, count_refusal, in_own_task};
-pub use batch_window::wake_for;
 pub use counter::{Counter, file_identity};
 pub use cpu::thread_time;
 pub use driver::Driver;

@@ -5,7 +5,6 @@
 
 use std::any::Any;
 use std::cell::{OnceCell, RefCell};
-use std::io;
 use std::marker::PhantomData;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -15,7 +14,6 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::sync::oneshot;
 use tokio::task::{spawn_local, unconstrained, yield_now};
 
-use crate::batch_window::Doorbell;
 use crate::signal::Signal;
 
 type Letter = Box<dyn FnOnce() + Send>;
@@ -25,12 +23,7 @@ pub struct Inbox(UnboundedReceiver<Vec<Letter>>);
 
 /// The sending ends of all the workers' mailboxes.
 #[derive(Clone)]
-pub struct Mailboxes(Arc<[Mailbox]>);
-
-struct Mailbox {
-    letters: UnboundedSender<Vec<Letter>>,
-    doorbell: Arc<Doorbell>,
-}
+pub struct Mailboxes(Arc<[UnboundedSender<Vec<Letter>>]>);
 
 /// What a worker's thread keeps for its mail.
 struct Office {
@@ -58,19 +51,15 @@ impl Office {
 }
 
 impl Mailboxes {
-    pub fn new(workers: usize) -> io::Result<(Mailboxes, Vec<Inbox>)> {
-        let (mut mailboxes, mut inboxes) = (Vec::new(), Vec::new());
-        for (letters, inbox) in (0..workers).map(|_| unbounded_channel()) {
-            mailboxes.push(Mailbox { letters, doorbell: Doorbell::new()? });
-            inboxes.push(Inbox(inbox));
-        }
-        Ok((Mailboxes(mailboxes.into()), inboxes))
+    pub fn new(workers: usize) -> (Mailboxes, Vec<Inbox>) {
+        let (mailboxes, inboxes): (Vec<_>, Vec<_>) = (0..workers).map(|_| unbounded_channel()).unzip();
+        (Mailboxes(mailboxes.into()), inboxes.into_iter().map(Inbox).collect())
     }
 
     fn post(&self, worker: usize, letter: Letter) {
         OFFICE.with(|office| match office.get() {
             Some(office) => office.post(worker, letter),
-            None => _ = self.0[worker].letters.send(vec![letter]),
+            None => _ = self.0[worker].send(vec![letter]),
         });
     }
 
@@ -79,12 +68,9 @@ impl Mailboxes {
         let outgoing = RefCell::new(self.0.iter().map(|_| Vec::new()).collect());
         let office = Office { index, outgoing, has_outgoing: Signal::default(), values: RefCell::default() };
         assert!(OFFICE.with(|cell| cell.set(office)).is_ok(), "a thread is one worker");
-        let doorbell = self.0[index].doorbell.clone();
-        doorbell.clone().install();
         spawn_local(self.send_at_end_of_turn());
         let mut batches = Vec::new();
         while inbox.recv_many(&mut batches, usize::MAX).await > 0 {
-            doorbell.reset();
             batches.drain(..).flatten().for_each(|letter| letter());
             if !inbox.is_empty() {
                 yield_now().await;
@@ -101,10 +87,7 @@ impl Mailboxes {
                 office.has_outgoing.lower();
                 for (letters, mailbox) in office.outgoing.borrow_mut().iter_mut().zip(&*self.0) {
                     if !letters.is_empty() {
-                        _ = mailbox
-                            .letters
-                            .send(std::mem::replace(letters, Vec::with_capacity(letters.len())));
-                        mailbox.doorbell.ring();
+                        _ = mailbox.send(std::mem::replace(letters, Vec::with_capacity(letters.len())));
                     }
                 }
             });

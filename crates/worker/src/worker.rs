@@ -316,8 +316,12 @@ impl Worker {
         let busy = meters.adjusted.1.saturating_sub(used_before).div_duration_f64(now - then);
         let cpu = f64::from(self.shared.cpu_percent.load(Relaxed)) / 100.0;
         let requests = std::mem::take(&mut meters.reads) + std::mem::take(&mut meters.commits);
-        let requests_per_second = (requests * self.workers.workers()) as f64 / (now - then).as_secs_f64();
-        batch_window::adjust(Demand { busy, requests_per_second, cpu }, &self.options().batch_window);
+        let (requests_per_second, workers) =
+            (requests as f64 / (now - then).as_secs_f64(), self.workers.workers());
+        batch_window::adjust(
+            Demand { busy, requests_per_second, workers, cpu },
+            &self.options().batch_window,
+        );
 
         let load = Load {
             turn: meters.turns.take(),

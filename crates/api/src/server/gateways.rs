@@ -72,7 +72,6 @@ struct Conversation<'a> {
 pub async fn attend(accepted: Accepted, preface: Preface, tls: Option<TlsAcceptor>, services: Rc<Services>) {
     let Accepted { socket, head_start, mut registration, .. } = accepted;
     let Ok(socket) = TcpStream::from_std(socket) else { return };
-    quorate_worker::wake_for(&socket);
     // Deadlines come as times of this node's clock, so it does not matter how long a request has waited.
     let dispatcher = Dispatcher::new(services, registration.connection.clone(), Arrivals::default());
     let conversation = async {

@@ -179,7 +179,6 @@ async fn greet<B: Backend>(
         let preface = timeout(HANDSHAKE, read_preface(&mut socket)).await.ok()?.ok()?;
         return Some((socket, preface));
     }
-    quorate_worker::wake_for(&socket);
     let opened = std::time::Instant::now() - dispatcher.arrivals.waited().unwrap_or_default();
     // HTTP/2 opens with "PRI", and no HTTP/1.1 method that we serve begins as that does.
     let is_http2 = opening == *b"PR";

@@ -110,7 +110,7 @@ impl Membership {
     /// Starts its tasks.
     pub(crate) fn start(node: Parts, home: Home) -> Arc<Membership> {
         let (id, node) = (node.id, Arc::new(node));
-        let client = Client::new(id, Purpose::Control, drop, node.transport.clone(), node.directory.clone());
+        let client = Client::new(id, Purpose::Control, node.transport.clone(), node.directory.clone());
         let (copy, changing) = (Arc::new(MapCopy::new(node.clone())), Default::default());
         let readiness = Arc::new(Readiness::new(node.clone()));
         let home = Arc::new(HomeKeeper::new(node.clone(), home));

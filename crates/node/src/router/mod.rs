@@ -59,13 +59,8 @@ impl Router {
         transport: Arc<Transport>,
     ) -> Rc<Router> {
         let me = worker.options().me;
-        let client = Client::new(
-            me,
-            Purpose::Requests(worker.first_partition()),
-            quorate_worker::wake_for,
-            transport,
-            directory.clone(),
-        );
+        let client =
+            Client::new(me, Purpose::Requests(worker.first_partition()), transport, directory.clone());
         let peers = Peers { me, worker, config, directory, reachability, client };
         let router = Rc::new(Router {
             routes: quorate_route::Router::new(peers, floors),

@@ -21,8 +21,7 @@ fn no_room() -> AttemptError {
 
 impl Router {
     /// Takes over a connection from another node's worker.
-    pub(crate) fn accept(self: Rc<Self>, mut connection: Connection) {
-        connection.socket.take().into_iter().for_each(quorate_worker::wake_for);
+    pub(crate) fn accept(self: Rc<Self>, connection: Connection) {
         spawn_local(rpc::serve(connection, move |request, responder| match request {
             WorkerRequest::DropSnapshot(snapshot) => self.worker().drop_snapshot(snapshot),
             WorkerRequest::DropSession(number) => self.worker().drop_session(number),

@@ -8,7 +8,6 @@
 //! own clock, which every answer shows.
 
 use std::io;
-use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -69,7 +68,6 @@ pub enum Failure {
 /// The calling side. Each worker has its own, with its own connections.
 pub struct Client {
     purpose: Purpose,
-    on_connect: fn(OwnedFd),
     me: NodeId,
     transport: Arc<Transport>,
     directory: Arc<Directory>,
@@ -106,16 +104,14 @@ struct Conversation {
 }
 
 impl Client {
-    /// `purpose` tells the peers which of their threads should answer. `on_connect` is given the socket of each
-    /// connection for requests.
+    /// `purpose` tells the peers which of their threads should answer.
     pub fn new(
         me: NodeId,
         purpose: Purpose,
-        on_connect: fn(OwnedFd),
         transport: Arc<Transport>,
         directory: Arc<Directory>,
     ) -> Arc<Client> {
-        Arc::new(Client { purpose, on_connect, me, transport, directory, channels: RwLock::default() })
+        Arc::new(Client { purpose, me, transport, directory, channels: RwLock::default() })
     }
 
     /// Asks a peer a question of about `size` bytes, and waits for its answer. The peer is told the deadline, but the
@@ -220,8 +216,7 @@ impl Client {
     async fn tend(self: Arc<Self>, peer: NodeId, large: bool, channel: Arc<Channel>) {
         let connections = async {
             loop {
-                let Dialed { mut connection, round_trip, .. } = self.connect(peer, &channel).await;
-                connection.socket.take().into_iter().for_each(self.on_connect);
+                let Dialed { connection, round_trip, .. } = self.connect(peer, &channel).await;
                 let conversation = Arc::new(Conversation::new(peer, round_trip));
                 channel.state.send_replace(State::Up(conversation.clone()));
                 let (error, ()) = tokio::join!(conversation.run(connection, &channel), sleep(REDIAL_EVERY));
