@@ -33,6 +33,9 @@ const MAX_LISTED_RESULTS: usize = 131_072;
 /// So many of the entities that a transaction has read are looked at before its commit is sent.
 const MAX_FORESEEN: usize = 8;
 
+/// So many of a query's results are looked at to tell whether its transaction should take a turn.
+const FIRST_RESULTS: usize = 32;
+
 /// The version that is noted for a missing entity.
 const MISSING: u64 = 0;
 /// The version that is noted for an entity that was seen at two versions. No entity has it.
@@ -54,6 +57,9 @@ pub struct ReadSet {
     /// The sizes of all that was merged into it, so that a long transaction is not measured again and again.
     #[serde(skip)]
     merged: Option<usize>,
+    /// See [`ReadSet::first_results`].
+    #[serde(skip)]
+    first_results: Box<[u32]>,
 }
 
 /// The entities that a query found. A changed entity's old value is gone by the time of the check,
@@ -140,17 +146,19 @@ impl ReadSet {
         query: Query,
         applied: Slot,
     ) -> Result<(), R::Error> {
-        let (mut hashes, meter) = (Vec::new(), searcher.meter);
+        let (mut hashes, mut first, meter) = (Vec::new(), Vec::new(), searcher.meter);
         searcher.each(&query, Order::Any, Detail::Places, usize::MAX, &mut |hit| {
             let row = ShortBytes::join(&hit.key);
             meter.note(cost::FIELD * row.len());
             hashes.push(layout::row_hash(&row));
+            first.extend((first.len() < FIRST_RESULTS).then(|| layout::footprint(&row)));
             Ok(if hashes.len() > MAX_LISTED_RESULTS {
                 ControlFlow::Break(())
             } else {
                 ControlFlow::Continue(())
             })
         })?;
+        self.first_results = first.into();
         let results = if hashes.len() > MAX_LISTED_RESULTS {
             Results::TooMany
         } else {
@@ -165,6 +173,11 @@ impl ReadSet {
         self.account(None, Some(xxh3_64(&encoded)));
         self.queries.push(encoded);
         Ok(())
+    }
+
+    /// The first few entities that its query has found. Only the node that has run the query knows them.
+    pub fn first_results(&self) -> Footprint {
+        Footprint::of(self.first_results.iter().copied())
     }
 
     /// Adds a later read of the same transaction. Fails if it has read too much.

@@ -42,7 +42,7 @@ impl Worker {
         };
         if request.read.is_lookup() {
             let driver = self.driver(partition);
-            let place = Place::needed_by(request, driver, deadline);
+            let place = self.place_for(request, deadline);
             let known = driver.ask(None, |host, now, ticket| {
                 host.read(now, ticket, group, Freshness::Provisional, Footprint::of([]), ReadStamp::NONE)
             });

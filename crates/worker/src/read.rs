@@ -107,7 +107,7 @@ impl Worker {
         };
         let driver = self.driver(partition);
         let (deletions, stops) = (driver.deletions(), driver.stops(group));
-        let place = Place::needed_by(request, driver, deadline);
+        let place = self.place_for(request, deadline);
         // Later reads may look at anything in a kept snapshot, so it may skip no write in flight.
         let skips_none =
             *snapshot == SnapshotUse::Keep || matches!(consistency, Consistency::Newest | Consistency::At(_));

@@ -2,10 +2,11 @@
 
 use std::time::Instant;
 
-use quorate_entity::{Outcome, ReadSet};
-use quorate_protocol::{Answer, GroupId, Turn};
+use quorate_entity::{Meter, Outcome, ReadSet, read_metered};
+use quorate_protocol::{Answer, Footprint, GroupId, Turn};
 use quorate_storage::Reach;
 
+use crate::evaluate::ORDINARY;
 use crate::{Consistency, Driver, ReadRequest, SnapshotUse, Worker};
 
 /// A transaction's place in the line, and then its turn. Dropping it lets the next one go, so a read that fails or is
@@ -16,22 +17,7 @@ pub(crate) struct Place<'a> {
     turn: Turn,
 }
 
-impl<'a> Place<'a> {
-    /// The place that a transaction's first read needs, if it does. A query takes none: two that read one kind seldom conflict.
-    pub fn needed_by(request: &ReadRequest, driver: &'a Driver, deadline: Instant) -> Option<Place<'a>> {
-        let ReadRequest { group, consistency, snapshot: SnapshotUse::Keep, .. } = *request else {
-            return None;
-        };
-        let (Consistency::ForUpdate(txn) | Consistency::Provisional(txn)) = consistency else { return None };
-        let entity = driver.look(|host, now| {
-            let may_need = host.has_contention(now, group) && request.read.is_lookup();
-            may_need.then(|| host.contended(now, group, &request.read.footprint()))?
-        })?;
-        let is_provisional = consistency == Consistency::Provisional(txn);
-        let time_left = deadline.saturating_duration_since(Instant::now());
-        Some(Place { driver, group, turn: Turn { txn, entity, is_provisional, time_left } })
-    }
-
+impl Place<'_> {
     /// Waits for the turn while the read waits to be `fresh`. A refusal of either ends both.
     pub async fn wait_beside(&self, fresh: impl Future<Output = Answer>) -> Answer {
         let check = |answer| if answer == Answer::Readable { Ok(()) } else { Err(answer) };
@@ -54,6 +40,33 @@ impl Drop for Place<'_> {
 }
 
 impl Worker {
+    /// The place that a transaction's first read needs, if it does.
+    pub(crate) fn place_for(&self, request: &ReadRequest, deadline: Instant) -> Option<Place<'_>> {
+        let ReadRequest { group, consistency, snapshot: SnapshotUse::Keep, .. } = *request else {
+            return None;
+        };
+        let (Consistency::ForUpdate(txn) | Consistency::Provisional(txn)) = consistency else { return None };
+        let driver = self.driver(self.options().partition_of(group));
+        driver.look(|host, now| host.has_contention(now, group)).then_some(())?;
+        let wanted = self.entities_of(request)?;
+        let entity = driver.look(|host, now| host.contended(now, group, &wanted))?;
+        // A query reads only what has been applied.
+        let is_provisional = consistency == Consistency::Provisional(txn) && request.read.is_lookup();
+        let time_left = deadline.saturating_duration_since(Instant::now());
+        Some(Place { driver, group, turn: Turn { txn, entity, is_provisional, time_left } })
+    }
+
+    /// The entities that a lookup names, or that a query would find now, if that is quick to tell. Its kind would not do,
+    /// since two that query one kind seldom conflict.
+    fn entities_of(&self, ReadRequest { group, read, .. }: &ReadRequest) -> Option<Footprint> {
+        if read.is_lookup() {
+            return Some(read.footprint());
+        }
+        let view = self.shared.store.view(*group, Reach::Memory).ok()?;
+        let trial = read_metered(&view, view.head().applied, read, &Meter::allowing(ORDINARY)).ok()?.ok()?;
+        Some(trial.observed.first_results())
+    }
+
     /// The abort that the log would give to a transaction which has `observed` this, if memory shows that already.
     pub fn foresee_abort(&self, group: GroupId, observed: &ReadSet) -> Option<Outcome> {
         let view = self.shared.store.view(group, Reach::Memory).ok()?;

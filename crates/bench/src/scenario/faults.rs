@@ -12,8 +12,8 @@ use crate::report::PhaseReport;
 use crate::site::Site;
 
 /// The cluster gets this long to adapt to a fault. It is reported apart from the rest.
-const ONSET_SECONDS: u32 = 2;
-const ADAPTED: &str = "from 2 s";
+const ONSET_SECONDS: u32 = 1;
+const ADAPTED: &str = "from 1 s";
 const MENDED: &str = "mended";
 
 /// Run `mail` while each region in turn is cut off from the others
@@ -211,7 +211,7 @@ fn add_the_worst(report: &mut Report) {
     figures.add("slowest_in_that_region_ms", own().map(|total| total.max_ms).fold(f64::NAN, f64::max));
     figures.add("slowest_of_users_with_no_device_there_ms", slowest(&ailing, bystanders));
     figures.add("longest_call_in_other_regions_ms", slowest(&ailing, [Measure::LongestCall; 2]));
-    figures.add("worst_home_write_p99_over_floor_from_2_s_ms", worst_p99(Measure::ModifySettledExcess));
+    figures.add("worst_home_write_p99_over_floor_from_1_s_ms", worst_p99(Measure::ModifySettledExcess));
     figures.add(
         "worst_first_commit_p99_over_two_floors_from_5_s_ms",
         worst_p99(Measure::CommitOrphanFirstExcess),

@@ -11,8 +11,8 @@ use crate::context::Cx;
 use crate::report::Event;
 use crate::writer::AfterSync;
 use crate::{
-    Ballot, Freshness, GroupMessage, Instant, Lane, LeasePolicy, MAX_REGIONS, Message, PerRegion, RegionId,
-    RegionSet,
+    Ballot, Footprint, Freshness, GroupMessage, Instant, Lane, LeasePolicy, MAX_REGIONS, Message, PerRegion,
+    RegionId, RegionSet,
 };
 
 /// A replica reports its reads to the leader once they reach this score. A plain read scores two, and a read
@@ -74,6 +74,18 @@ impl Usage {
 
     pub fn has_just_invited(&self, now: Instant) -> bool {
         now < self.next_invite
+    }
+
+    /// That region has sent a write, or waits to.
+    pub fn note_writer(&mut self, now: Instant, origin: RegionId) {
+        let Usage { habits, halved, has_changed, .. } = self;
+        // Retries come in bursts from one region, so a hot group's last few writes say little.
+        if habits.writes.map(u32::from).iter().sum::<u32>() >= 64 && now.since(*halved) > HOT_WINDOW {
+            *halved = now;
+            habits.writes = habits.writes.map(|writes| writes / 2);
+        }
+        habits.writes[origin.index()] = habits.writes[origin.index()].saturating_add(1);
+        *has_changed = true;
     }
 
     /// Forgets what this replica knew of the group's use when it last led, which is out of date. The lease regions
@@ -190,14 +202,17 @@ fn delays_ms(cx: &Cx, origin: RegionId) -> PerRegion<u16> {
 
 impl Group {
     /// Reports reads to the leader, a few at a time. A region that is no lease region reports its first plain read at once.
-    pub(super) fn note_read(&mut self, cx: &mut Cx, freshness: Freshness) {
+    pub(super) fn note_read(&mut self, cx: &mut Cx, freshness: Freshness, reads: &Footprint) {
         let leader = self.state.leader;
         if cx.env.settings.lease_policy != LeasePolicy::Adaptive || leader.round == 0 {
             return;
         }
         let is_lease_region = self.learner.released.lease_regions.contains(cx.region());
+        // A lease saves little to a read that must wait for a write, and in a hot group the next read will have to as well.
+        // Script: placement/a_hot_group_keeps_no_lease_region_for_reads_that_wait_anyway
+        let must_wait = || self.learner.last_relevant(self.applied(), cx.region(), reads) > self.applied();
+        let is_plain = freshness == Freshness::Current && !(self.state.usage.is_hot(cx.now()) && must_wait());
         let Habits { unreported: (reads, for_update), has_applied, .. } = &mut self.state.usage.habits;
-        let is_plain = freshness == Freshness::Current;
         *(if is_plain { &mut *reads } else { &mut *for_update }) += 1;
         let applies = is_plain && !is_lease_region && !*has_applied && cx.env.applications.try_spend();
         *has_applied = !is_lease_region && (*has_applied || applies);
@@ -243,14 +258,8 @@ impl Group {
     pub(super) fn note_write(&mut self, cx: &Cx, origin: RegionId) {
         let (lease_regions, is_hot) = (self.planned_lease_regions(), self.state.usage.is_hot(cx.now()));
         self.awaited = self.awaited.union(lease_regions).with(origin).with(cx.region());
-        let Usage { habits, halved, has_changed, .. } = &mut self.state.usage;
-        // Retries come in bursts from one region, so a hot group's last few writes say little.
-        if habits.writes.map(u32::from).iter().sum::<u32>() >= 64 && cx.now().since(*halved) > HOT_WINDOW {
-            *halved = cx.now();
-            habits.writes = habits.writes.map(|writes| writes / 2);
-        }
-        habits.writes[origin.index()] = habits.writes[origin.index()].saturating_add(1);
-        *has_changed = true;
+        self.state.usage.note_writer(cx.now(), origin);
+        let habits = &mut self.state.usage.habits;
         if habits.streak.0 != origin {
             habits.streak.1 = 0;
         }

@@ -123,7 +123,7 @@ impl Group {
             cx.env.count(Event::Elsewhere);
             return cx.env.answer(ticket, Answer::Elsewhere);
         }
-        self.note_read(cx, freshness);
+        self.note_read(cx, freshness, &footprint);
         let doubt = if freshness == Freshness::Current { Doubt::Open } else { Doubt::None };
         let read = Read { ticket, footprint, began: cx.now(), doubt };
         if freshness != Freshness::Current {

@@ -9,6 +9,7 @@
 //! a turn may be lost or given twice, and whoever waits for too long goes on without one.
 //! See journal/protocol/taking-turns.md.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -26,6 +27,8 @@ use crate::{
 const PATIENCE: Duration = Duration::from_millis(200);
 /// A longer line could not be served within a request's time.
 const MAX_LINE: usize = 2048;
+/// A line counts as overloaded for this long after a place has run out.
+const OVERLOADED_FOR: Duration = Duration::from_millis(500);
 
 /// Places run out well before their requests do, so that no turn goes to a client that is about to give up.
 fn stay_in_line(time_of_request: Duration) -> Duration {
@@ -55,9 +58,11 @@ struct Waiter {
 struct Line {
     holder: Option<Holder>,
     places: VecDeque<Place>,
-    /// For how long each region has had the turn. The one with the least goes next, so regions get equal time. A distant
-    /// one gets fewer turns for that, and does not slow all the others to its own pace.
-    spent: [Duration; MAX_REGIONS],
+    /// How long each region's turns have taken lately.
+    takes: [Option<Duration>; MAX_REGIONS],
+    /// How many turns have gone to others while each region has been waiting.
+    passed_over: [usize; MAX_REGIONS],
+    overloaded_until: Instant,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -81,7 +86,8 @@ struct Holder {
 impl Line {
     fn end_turn(&mut self, now: Instant) {
         if let Some(Holder { place, given, .. }) = self.holder.take() {
-            self.spent[place.region.index()] += now.since(given);
+            let (takes, took) = (&mut self.takes[place.region.index()], now.since(given));
+            *takes = Some(takes.map_or(took, |usual| (3 * usual + took) / 4));
         }
     }
 
@@ -89,13 +95,21 @@ impl Line {
         self.holder.is_some_and(|holder| txn.belongs_to(holder.place.txn))
     }
 
-    /// Takes the first place of the region that has had the least time. A region saves up no time while it asks for none.
-    fn next(&mut self) -> Option<Place> {
-        let spent = self.spent;
-        let (index, _) = self.places.iter().enumerate().min_by_key(|(_, it)| spent[it.region.index()])?;
-        let place = self.places.remove(index)?;
-        self.spent = spent.map(|each| each.max(spent[place.region.index()]));
-        Some(place)
+    /// Takes a place of the region whose turns are the quickest, so that a distant one does not slow all to its own pace. But
+    /// of *n* regions that wait, each gets one turn in 2*n* - 1, which is over half of an equal share.
+    ///
+    /// That is the region's oldest place, unless the line is overloaded. The oldest is then always about to give up.
+    /// Scripts: turns/a_distant_region_gets_its_share, turns/an_overloaded_line_serves_who_has_most_time
+    fn next(&mut self, now: Instant) -> Option<Place> {
+        let waiting = RegionSet::from_iter(self.places.iter().map(|place| place.region));
+        let overdue =
+            |region: RegionId| (self.passed_over[region.index()] + 2).checked_sub(2 * waiting.count());
+        let region = waiting.iter().min_by_key(|&it| (Reverse(overdue(it)), self.takes[it.index()]))?;
+        waiting.iter().for_each(|other| self.passed_over[other.index()] += 1);
+        self.passed_over[region.index()] = 0;
+        let mut places = self.places.iter().enumerate().filter(|(_, place)| place.region == region);
+        let (index, _) = if now < self.overloaded_until { places.next_back() } else { places.next() }?;
+        self.places.remove(index)
     }
 }
 
@@ -217,6 +231,8 @@ impl Group {
         } else if let Some(known) = line.places.iter_mut().find(|known| known.txn == place.txn) {
             known.askers = known.askers.with(place.region);
         } else if line.places.len() < MAX_LINE {
+            // Those who get turns are mostly near the leader, and so do not show where it had better be.
+            self.state.usage.note_writer(cx.now(), place.region);
             line.places.insert(line.places.partition_point(|other| other.began <= place.began), place);
         } else {
             self.let_read(cx, place, Slot(0));
@@ -279,12 +295,13 @@ impl Group {
         let (now, limit) = (cx.now(), stay_in_line(cx.env.settings.request_timeout));
         while let Some(place) = line.places.pop_front_if(|place| now.since(place.began) >= limit) {
             cx.env.count(Event::TurnMissed);
+            line.overloaded_until = now + OVERLOADED_FOR;
             self.let_read(cx, place, Slot(0));
         }
         // The writes that the last turn has held back go first, so none waits for more than one.
         while line.holder.is_none()
             && !self.queue.is_about_to_write(entity)
-            && let Some(place) = line.next()
+            && let Some(place) = line.next(now)
         {
             if place.askers.iter().any(|region| region == cx.region() || cx.healthy_peer(region).is_some()) {
                 let writes = Footprint::Only(smallvec![entity]);

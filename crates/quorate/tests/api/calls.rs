@@ -129,10 +129,16 @@ impl Client {
         consistency: pb::read_options::ReadConsistency,
         query: pb::Query,
     ) -> Result<pb::QueryResultBatch, Status> {
+        self.run_in(ConsistencyType::ReadConsistency(consistency.into()), query).await
+    }
+
+    pub async fn run_in(
+        &self,
+        state: ConsistencyType,
+        query: pb::Query,
+    ) -> Result<pb::QueryResultBatch, Status> {
         let query_type = Some(pb::run_query_request::QueryType::Query(query));
-        let read_options = Some(pb::ReadOptions {
-            consistency_type: Some(ConsistencyType::ReadConsistency(consistency.into())),
-        });
+        let read_options = Some(pb::ReadOptions { consistency_type: Some(state) });
         let request = pb::RunQueryRequest {
             project_id: self.project.into(),
             query_type,

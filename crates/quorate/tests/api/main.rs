@@ -21,6 +21,7 @@ mod through_gateways;
 mod time_limits;
 mod transactions;
 mod translation;
+mod turns;
 
 use std::process::{Command, Output};
 

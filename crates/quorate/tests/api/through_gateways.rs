@@ -19,7 +19,7 @@ use crate::over_http::{field, post};
 use crate::transactions::*;
 
 /// A demo, and its gateways in the shape of nodes, since they are called alike.
-async fn start() -> (Running, Vec<NodeInfo>) {
+pub async fn start() -> (Running, Vec<NodeInfo>) {
     let running = Running::start(|options| {
         (options.gateways, options.partitions, options.settings) = (true, Some(2), vec!["workers=2".into()]);
     })

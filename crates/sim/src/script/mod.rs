@@ -70,6 +70,9 @@ pub enum Command {
         rounds: u32,
         #[arg(key)]
         every: u64,
+        /// Whether the readers read what the writers write.
+        #[arg(key, optional)]
+        overlap: bool,
     },
     /// Lets milliseconds pass.
     Run(u64),
@@ -262,8 +265,8 @@ impl Stage {
             Command::Snapshot(node, keys) => {
                 return Ok(format!("{node} has {}", self.value(node, self.group, keys, None)));
             }
-            Command::Load { readers, writers, rounds, every } => {
-                return self.load(readers, writers, rounds, every);
+            Command::Load { readers, writers, rounds, every, overlap } => {
+                return self.load((readers, Keys(if overlap { 2 } else { 1 })), writers, rounds, every);
             }
             Command::Run(millis) => self.pass(millis * MILLIS),
             Command::Until(nodes, cue) => {
@@ -322,14 +325,14 @@ impl Stage {
 
     fn load(
         &mut self,
-        readers: Nodes,
+        (readers, keys): (Nodes, Keys),
         writers: Nodes,
         rounds: u32,
         every: u64,
     ) -> Result<String, Box<dyn Error>> {
         for _ in 0..rounds {
             for node in readers.iter() {
-                self.request(node, Ask::Read(Keys(1), Freshness::Current), false)?;
+                self.request(node, Ask::Read(keys, Freshness::Current), false)?;
             }
             for node in writers.iter() {
                 self.next_value += 1;
