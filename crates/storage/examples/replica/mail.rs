@@ -31,7 +31,7 @@ impl Mailbox {
         self.messages.iter().map(|(_, body)| MESSAGE_BYTES + body).sum()
     }
 
-    /// The next write. A delivery to a mailbox of `keep` messages deletes the oldest.
+    /// A delivery, or a change to one of the newest 20 messages. A delivery to a mailbox of `keep` messages deletes the oldest.
     pub fn write(&mut self, user: usize, deliver: bool, body: usize, keep: usize, now: u64) -> Entry {
         self.slot = self.slot.next();
         let number = self.slot.0 as i64;
@@ -44,10 +44,11 @@ impl Mailbox {
             operations
                 .extend((body > 0).then(|| upsert(key(user, &[("Message", number), ("Body", 1)]), [], body)));
         }
-        let newest = self.messages.back().map_or(number, |&(number, _)| number);
+        let age = if deliver { 0 } else { fastrand::usize(..self.messages.len().min(20)) };
+        let (message, _) = self.messages[self.messages.len() - 1 - age];
         let indexed =
-            [("folder", ValueType::StringValue("inbox".into())), ("time", ValueType::IntegerValue(newest))];
-        operations.push(upsert(key(user, &[("Message", newest)]), indexed, MESSAGE_BYTES - 80));
+            [("folder", ValueType::StringValue("inbox".into())), ("time", ValueType::IntegerValue(message))];
+        operations.push(upsert(key(user, &[("Message", message)]), indexed, MESSAGE_BYTES - 80));
         if self.messages.len() > keep
             && let Some((oldest, _)) = self.messages.pop_front()
         {

@@ -37,6 +37,9 @@ struct Args {
     fill: bool,
     #[arg(long, default_value_t = 500_000)]
     users: usize,
+    /// Each user begins with so many messages with bodies, after one without.
+    #[arg(long, default_value_t = 0)]
+    messages: usize,
     /// Writes a second.
     #[arg(long, default_value_t = 8000)]
     rate: usize,
@@ -51,6 +54,9 @@ struct Args {
     /// The share of writes that deliver a message.
     #[arg(long, default_value_t = 0.3)]
     deliveries: f64,
+    /// The share of slots that are confirmed only after their apply.
+    #[arg(long, default_value_t = 0.2)]
+    unconfirmed: f64,
     /// Delete a mailbox's oldest message once it has more than this many.
     #[arg(long, default_value_t = usize::MAX)]
     keep: usize,
@@ -109,13 +115,14 @@ fn main() -> Result<()> {
     Ok(fs::remove_dir_all(&args.dir)?)
 }
 
-/// One short message for each user, the same in every run.
+/// The same in every run.
 fn preload(args: &Args, store: &Store) -> Result<Vec<Mailbox>> {
     fastrand::seed(1);
     let mut mailboxes = vec![Mailbox::default(); args.users];
     for (user, mailbox) in mailboxes.iter_mut().enumerate() {
-        let entry = mailbox.write(user, true, 0, args.keep, 1);
-        store.apply(mail::group(user), &[entry], Head { applied: mailbox.slot, ..Head::default() })?;
+        let bodies = [0].into_iter().chain((0..args.messages).map(|_| mail::body_size()));
+        let entries = Vec::from_iter(bodies.map(|body| mailbox.write(user, true, body, args.keep, 1)));
+        store.apply(mail::group(user), &entries, Head { applied: mailbox.slot, ..Head::default() })?;
     }
     store.sync()?;
     Ok(mailboxes)
@@ -128,7 +135,7 @@ fn round(args: &Args, store: &Store, mailboxes: &mut [Mailbox], began: Instant) 
     let (payload_before, mut read_times) = (payload(mailboxes), Vec::new());
     let mut peak = 0;
     let (making, reading, Replicated { syncs, voting, applying }) = thread::scope(|scope| -> Result<_> {
-        let replica = scope.spawn(move || replicate(store, &votes));
+        let replica = scope.spawn(move || replicate(args, store, &votes));
         let reader =
             scope.spawn(|| args.paced(|| read(args, store, args.reads / per_second(), &mut read_times)));
         let making = args.paced(|| {
@@ -180,7 +187,7 @@ struct Replicated {
 }
 
 /// Loads, votes, forecasts, and later applies and confirms, as a seat does.
-fn replicate(store: &Store, votes: &mpsc::Receiver<Bunch>) -> Result<Replicated> {
+fn replicate(args: &Args, store: &Store, votes: &mpsc::Receiver<Bunch>) -> Result<Replicated> {
     let (mut syncs, mut undecided, mut records) = (Vec::new(), VecDeque::new(), Vec::new());
     let (mut forecasts, mut applying) = (HashMap::<GroupId, Vec<Forecast>>::new(), Duration::ZERO);
     loop {
@@ -219,7 +226,8 @@ fn replicate(store: &Store, votes: &mpsc::Receiver<Bunch>) -> Result<Replicated>
             let (mut own, pledge) =
                 (forecasts.remove(&group).unwrap_or_default(), store.load(group)?.acceptor);
             forecasts.extend((own.len() > 1).then(|| (group, own.split_off(1))));
-            let (head, confirmed) = (Head { applied: vote.slot, ..Head::default() }, Slot(vote.slot.0 - 1));
+            let head = Head { applied: vote.slot, ..Head::default() };
+            let confirmed = Slot(vote.slot.0 - u64::from(fastrand::f64() < args.unconfirmed));
             let advance =
                 Advance { group, entries: vec![vote.entry], head, confirmed, forecasts: own, attested: None };
             let confirmed =
@@ -232,10 +240,13 @@ fn replicate(store: &Store, votes: &mpsc::Receiver<Bunch>) -> Result<Replicated>
 }
 
 fn read(args: &Args, store: &Store, count: usize, times: &mut Vec<Duration>) -> Result<()> {
-    for user in (0..count).map(|_| args.pick()) {
+    // One user in five is at home in this replica's region.
+    for user in (0..count).map(|_| args.pick() / 5 * 5) {
         let (group, read, began) = (mail::group(user), mail::read(user), Instant::now());
-        let view = store.view(group, Reach::Disk)?;
-        quorate_entity::read(&view, view.head().applied, &read)?;
+        if store.cached_listing(group, &read).is_none() {
+            let view = store.view(group, Reach::Disk)?;
+            store.offer_listing(&view, &read, &quorate_entity::read(&view, view.head().applied, &read)?);
+        }
         times.push(began.elapsed());
     }
     Ok(())
