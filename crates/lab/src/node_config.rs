@@ -39,6 +39,7 @@ impl Template {
         set("restore_from", layout.seed().exists().then(|| layout.seed().display().to_string().into()));
         set("readers", options.readers.clone().map(Value::from));
         set("catch_up_mbit", options.catch_up_budget.map(Value::from));
+        set("nodes_on_machine", Some((saved.founders as u32).into()));
         if saved.founders > saved.all_regions().len() {
             // A node's defaults suppose that it has the machine to itself.
             let cores = std::thread::available_parallelism().map_or(1, usize::from);

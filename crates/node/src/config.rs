@@ -56,12 +56,13 @@ pub struct Config {
     pub pipeline: Option<usize>,
     /// The most transactions in one slot.
     pub batch: Option<usize>,
-    /// The size of the store's cache.
-    #[serde(default = "number::<512>")]
-    pub cache_mib: usize,
-    /// How many groups' protocol state stays in memory after use.
-    #[serde(default = "number::<131_072>")]
-    pub cached_groups: usize,
+    /// How many nodes share the machine's memory.
+    #[serde(default = "number::<1>")]
+    pub nodes_on_machine: usize,
+    /// See [`Config::cache_size_mib`].
+    pub cache_mib: Option<usize>,
+    /// How many groups' protocol state stays in memory after use. By default that follows the size of the cache.
+    pub cached_groups: Option<usize>,
     /// The most calls that one project may have in progress at each worker.
     #[serde(default = "number::<8192>")]
     pub max_requests: usize,
@@ -264,6 +265,19 @@ impl Config {
         self.workers.unwrap_or_else(cores).min(self.cluster.partitions.into())
     }
 
+    /// The size of the store's cache: `cache_mib`, or else an eighth of the node's memory. The kernel caches tables in the rest.
+    pub fn cache_size_mib(&self) -> usize {
+        self.cache_mib
+            .unwrap_or_else(|| (crate::memory::available_mib() / self.nodes_on_machine / 8).max(512))
+    }
+
+    /// A worker pauses while a partition's table of groups grows, so by default none gets larger than this.
+    fn cached_group_count(&self) -> usize {
+        const USUAL: usize = 131_072;
+        let most = USUAL * usize::from(self.cluster.partitions);
+        self.cached_groups.unwrap_or_else(|| (256 * self.cache_size_mib()).clamp(USUAL, most))
+    }
+
     pub(crate) fn worker_options(&self, me: NodeId) -> quorate_worker::Options {
         let protocol = self.settings();
         let [shortest, longest] = [self.min_batch_window_us, self.max_batch_window_us]
@@ -352,7 +366,7 @@ impl Config {
             batch: self.batch.unwrap_or(usual.batch),
             shards: self.cluster.shards,
             lease_policy: self.readers,
-            cached_groups: self.cached_groups,
+            cached_groups: self.cached_group_count(),
             catch_up_budget: self
                 .catch_up_mbit
                 .map_or(u64::MAX, |mbit| (mbit as u64).saturating_mul(125_000)),
@@ -372,7 +386,8 @@ impl Config {
             ("min_batch_window_us", self.min_batch_window_us.max(1), 10_000),
             ("pipeline", self.pipeline.unwrap_or(1), 1024),
             ("batch", self.batch.unwrap_or(1), 4096),
-            ("cache_mib", self.cache_mib, 1 << 24),
+            ("nodes_on_machine", self.nodes_on_machine, 1 << 16),
+            ("cache_mib", self.cache_mib.unwrap_or(1), 1 << 24),
             ("max_requests", self.max_requests, 1 << 24),
             ("max_request_mib", self.max_request_mib, 1 << 20),
         ];

@@ -15,6 +15,7 @@ mod config;
 mod disk;
 mod error;
 mod membership;
+mod memory;
 mod node;
 mod notices;
 mod peer_rpc;

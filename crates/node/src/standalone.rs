@@ -40,7 +40,7 @@ impl Config {
             None => Config {
                 data: NOWHERE.into(),
                 workers: Some(WORKERS_IN_MEMORY),
-                cache_mib: CACHE_MIB_IN_MEMORY,
+                cache_mib: Some(CACHE_MIB_IN_MEMORY),
                 scrub_every_s: 0,
                 ..usual
             },

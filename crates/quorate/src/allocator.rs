@@ -1,4 +1,4 @@
-//! The program's allocator: mimalloc, made to reuse large blocks soon.
+//! The program's allocator: mimalloc, made to reuse blocks soon.
 //!
 //! A block that another thread frees stays with the thread that took it. mimalloc has that thread look at such blocks only once
 //! in a hundred of its slower allocations, whatever their size. Entries, rows and replies of megabytes are nearly all freed by
@@ -6,10 +6,15 @@
 
 #![allow(unsafe_code, reason = "an allocator cannot be written without it")]
 
+mod recent;
+
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
+use std::ffi::{c_int, c_long, c_void};
 
 use mimalloc::MiMalloc;
+use nix::libc::{MADV_HUGEPAGE, madvise};
+use recent::Class;
 
 /// A hundred blocks of up to this size matter little.
 const SMALL_BYTES: usize = 16 << 10;
@@ -21,9 +26,25 @@ static ALLOCATOR: Reclaiming = Reclaiming;
 
 struct Reclaiming;
 
-// SAFETY: `MiMalloc` links this function. Any thread may call it at any time, and it never calls the global allocator.
+// SAFETY: `MiMalloc` links these functions. Any thread may call them at any time, and they never call the global allocator.
 unsafe extern "C" {
     safe fn mi_collect(force: bool);
+    safe fn mi_option_set(option: c_int, value: c_long);
+    safe fn mi_arena_area(arena: c_int, bytes: &mut usize) -> *mut c_void;
+}
+
+/// `mi_option_purge_delay`, in milliseconds. Whole segments are kept ten times as long.
+const PURGE_DELAY: c_int = 15;
+
+/// Uses huge pages, and keeps freed memory for some seconds. That takes a few hundred megabytes more.
+pub fn spend_memory_on_speed() {
+    // Each piece that is given back splits a huge page, and has to be faulted in again.
+    mi_option_set(PURGE_DELAY, 1000);
+    // mimalloc asks for huge pages by itself for all but its first gigabyte.
+    let mut bytes = 0;
+    let first = mi_arena_area(1, &mut bytes);
+    // SAFETY: this advice changes no contents.
+    unsafe { madvise(first, bytes, MADV_HUGEPAGE) };
 }
 
 #[inline]
@@ -38,25 +59,51 @@ fn reclaim_if_due(bytes: usize) {
     }
 }
 
-// SAFETY: each call is passed on unchanged to `MiMalloc`, whose contract is the same.
+// SAFETY: a block belongs to the class of its layout for all its life. Calls for other blocks are passed on unchanged to `MiMalloc`,
+// whose contract is the same.
 unsafe impl GlobalAlloc for Reclaiming {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        if let Some(class) = Class::of(layout.size(), layout.align()) {
+            return class.take();
+        }
         reclaim_if_due(layout.size());
         unsafe { MiMalloc.alloc(layout) }
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        reclaim_if_due(layout.size());
-        unsafe { MiMalloc.alloc_zeroed(layout) }
+        let Some(block) = Class::of(layout.size(), layout.align()).map(Class::take) else {
+            reclaim_if_due(layout.size());
+            return unsafe { MiMalloc.alloc_zeroed(layout) };
+        };
+        if !block.is_null() {
+            unsafe { block.write_bytes(0, layout.size()) };
+        }
+        block
     }
 
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, bytes: usize) -> *mut u8 {
-        reclaim_if_due(bytes);
-        unsafe { MiMalloc.realloc(block, layout, bytes) }
+        match [layout.size(), bytes].map(|bytes| Class::of(bytes, layout.align())) {
+            [None, None] => {
+                reclaim_if_due(bytes);
+                unsafe { MiMalloc.realloc(block, layout, bytes) }
+            }
+            [old, new] if old == new => block,
+            _ => unsafe {
+                let moved = self.alloc(Layout::from_size_align_unchecked(bytes, layout.align()));
+                if !moved.is_null() {
+                    moved.copy_from_nonoverlapping(block, bytes.min(layout.size()));
+                    self.dealloc(block, layout);
+                }
+                moved
+            },
+        }
     }
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        unsafe { MiMalloc.dealloc(block, layout) }
+        match Class::of(layout.size(), layout.align()) {
+            Some(class) => unsafe { class.give_back(block) },
+            None => unsafe { MiMalloc.dealloc(block, layout) },
+        }
     }
 }
 

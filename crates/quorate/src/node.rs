@@ -65,6 +65,9 @@ pub fn run_until_stopped(
     announce: impl FnOnce(),
 ) -> Result<()> {
     stop_at_any_panic();
+    if config.cache_size_mib() >= 1024 {
+        crate::allocator::spend_memory_on_speed();
+    }
     // A file that reaches its size limit is a full disk to wait out, not a reason to die.
     signal_hook::flag::register(SIGXFSZ, Arc::default())?;
     let runtime = quorate_node::control_runtime().context("cannot start threads")?;
