@@ -23,7 +23,9 @@ fn main() {
         checksums.file(rocksdb.join("util/crc32c.cc")).flags(["-msse4.2", "-mpclmul"]).warnings(false);
         checksums.link_lib_modifier("+whole-archive").compile("quorate_crc32c");
     }
-    build.files(["tables", "database", "files", "filter", "cache"].map(|name| format!("cpp/{name}.cc")));
+    build.files(
+        ["tables", "database", "files", "filter", "cache", "sieve"].map(|name| format!("cpp/{name}.cc")),
+    );
     build.compile("quorate_bad_blocks");
     println!("cargo::rerun-if-changed=cpp");
 }

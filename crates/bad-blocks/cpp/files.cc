@@ -1,7 +1,9 @@
-// The ordinary file system, with two changes: nothing is deleted from a folder whose state is in doubt, and only
-// a limited number of tables and blob files are open at once.
+// The ordinary file system, with three changes: nothing is deleted from a folder whose state is in doubt, only
+// a limited number of tables and blob files are open at once, and a read can decline to wait (`at_once.h`).
 
 #include <sys/resource.h>
+#include <sys/uio.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
@@ -10,7 +12,11 @@
 #include <mutex>
 #include <set>
 #include <string>
+#include <utility>
+#include <vector>
 
+#include "at_once.h"
+#include "env/io_posix.h"
 #include "rocksdb/env.h"
 #include "rocksdb/file_system.h"
 #include "rocksdb/options.h"
@@ -74,6 +80,12 @@ class OpenFiles {
     return slot.file;
   }
 
+  // A compaction may hold the lock while it waits for a core.
+  File FindAtOnce(Slot& slot) {
+    std::unique_lock lock(mutex_, std::try_to_lock);
+    return lock ? slot.file : nullptr;
+  }
+
   void Keep(Slot& slot, File file) {
     // These files are closed after the lock has been released.
     std::list<File> closed;
@@ -82,6 +94,23 @@ class OpenFiles {
     if (slot.file) return;
     slot = {std::move(file), recent_.insert(recent_.begin(), &slot)};
     for (; recent_.size() > capacity; recent_.pop_back()) closed.push_back(std::move(recent_.back()->file));
+  }
+
+  // Notes a block that a read has declined to wait for. Another thread is about to repeat that read.
+  void Want(const File& file, uint64_t offset, size_t length) {
+    std::unique_lock lock(mutex_, std::try_to_lock);
+    if (lock && wanted_.size() < kMaxWanted) wanted_.push_back({file, offset, length});
+  }
+
+  // Has the disk begin on all those blocks at once, so that one thread does not wait for each in turn.
+  void FetchWanted() {
+    std::unique_lock lock(mutex_);
+    const auto wanted = std::exchange(wanted_, {});
+    lock.unlock();
+    for (const auto& block : wanted) {
+      const File file = wanted.size() > 1 ? block.file.lock() : nullptr;
+      if (file) file->Prefetch(block.offset, block.length, IOOptions(), nullptr).PermitUncheckedError();
+    }
   }
 
   void Close(Slot& slot) {
@@ -101,7 +130,31 @@ class OpenFiles {
 
   std::mutex mutex_;
   std::list<Slot*> recent_;
+
+  static constexpr size_t kMaxWanted = 64;
+  struct Wanted {
+    std::weak_ptr<FSRandomAccessFile> file;
+    uint64_t offset;
+    size_t length;
+  };
+  std::vector<Wanted> wanted_;
 };
+
+// RocksDB shows a file's descriptor only to derived classes.
+struct Descriptor : PosixRandomAccessFile {
+  static int Of(const FSRandomAccessFile& file) {
+    return static_cast<const PosixRandomAccessFile&>(file).*&Descriptor::fd_;
+  }
+};
+
+// Whether the kernel says that it lacks some of these bytes. Newer kernels would begin to read them even for `RWF_NOWAIT`, and
+// that can wait for a busy disk. Those that lack this call, `cachestat`, do not.
+bool IsUncached(int descriptor, uint64_t offset, uint64_t length) {
+  constexpr long kCachestat = 451;
+  static const uint64_t page = sysconf(_SC_PAGESIZE);
+  uint64_t range[] = {offset, length}, pages[5];
+  return syscall(kCachestat, descriptor, range, pages, 0) == 0 && pages[0] <= (offset + length - 1) / page - offset / page;
+}
 
 // RocksDB keeps one of these for every table, and for every blob file that it has ever read. It deletes a file only
 // when no reader can need it any more, so the file can always be opened again by its name.
@@ -124,6 +177,9 @@ class ReopenedFile : public FSRandomAccessFile {
 
   IOStatus Read(uint64_t offset, size_t length, const IOOptions& options, Slice* result, char* scratch,
                 IODebugContext* debug) const override {
+    if (options.timeout == kAtOnce) return ReadAtOnce(offset, length, result, scratch);
+    // A compaction has too low a priority to do anything that clients wait for.
+    if (options.io_activity != Env::IOActivity::kCompaction) open_.FetchWanted();
     OpenFiles::File file;
     IOStatus status = Open(&file);
     // Collecting garbage reads a blob file's values one by one, in order. RocksDB's own reading ahead would fail at a
@@ -142,6 +198,7 @@ class ReopenedFile : public FSRandomAccessFile {
   }
 
   IOStatus Prefetch(uint64_t offset, size_t length, const IOOptions& options, IODebugContext* debug) override {
+    if (options.timeout == kAtOnce) return IOStatus::OK();
     OpenFiles::File file;
     IOStatus status = Open(&file);
     return status.ok() ? file->Prefetch(offset, length, options, debug) : status;
@@ -155,6 +212,21 @@ class ReopenedFile : public FSRandomAccessFile {
   IOStatus GetFileSize(uint64_t* size) override { return system_.GetFileSize(path_, IOOptions(), size, nullptr); }
 
  private:
+  // Any failure is left for a read that may wait to find again.
+  IOStatus ReadAtOnce(uint64_t offset, size_t length, Slice* result, char* scratch) const {
+    constexpr size_t kMaxLength = 64 << 10;
+    const iovec into{scratch, length};
+    if (const auto file = open_.FindAtOnce(slot_); file && length <= kMaxLength) {
+      const int descriptor = Descriptor::Of(*file);
+      if (!IsUncached(descriptor, offset, length) && preadv2(descriptor, &into, 1, offset, RWF_NOWAIT) == ssize_t(length)) {
+        *result = Slice(scratch, length);
+        return IOStatus::OK();
+      }
+      open_.Want(file, offset, length);
+    }
+    return status_to_io_status(Status::Incomplete());
+  }
+
   static constexpr uint64_t kReadAhead = 256 << 10;
 
   // The last piece of that size that has been asked for.

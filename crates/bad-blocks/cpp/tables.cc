@@ -1,7 +1,9 @@
-// RocksDB's ordinary tables, with three changes: a table with a bad index or filter still opens, a large index is
-// not pinned in memory, and a compaction can step over blocks that cannot be read. Every other read fails on them
-// as it always did.
+// RocksDB's ordinary tables, with these changes: a table with a bad index or filter still opens, a large index is
+// not pinned in memory, a new table has a sieve, and a compaction can step over blocks that cannot be read. Every other
+// read fails on them as it always did.
 
+#include <algorithm>
+#include <atomic>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -9,14 +11,17 @@
 #include <string>
 #include <vector>
 
+#include "at_once.h"
 #include "bridge.h"
 #include "file/random_access_file_reader.h"
 #include "filter.h"
 #include "memory/arena.h"
 #include "rocksdb/options.h"
 #include "rocksdb/slice_transform.h"
+#include "sieve.h"
 #include "table/block_based/block_based_table_factory.h"
 #include "table/block_based/block_based_table_reader.h"
+#include "table/get_context.h"
 #include "table/table_builder.h"
 #include "table/table_reader.h"
 
@@ -55,12 +60,13 @@ std::optional<Slice> OnlyPrefix(const ReadOptions& options, const SliceTransform
   return upper->starts_with(prefix) ? std::optional(prefix) : std::nullopt;
 }
 
-// Forwards everything to the ordinary reader of one table, and wraps only the iterators of compactions.
+// Forwards everything to the ordinary reader of one table, unless the sieve rules it out.
 class GuardedTable : public TableReader {
  public:
   GuardedTable(std::unique_ptr<TableReader> table, const std::string& path, const TableReaderOptions& options,
-               std::shared_ptr<const Watcher> watcher)
+               std::shared_ptr<const Watcher> watcher, std::shared_ptr<Cache> cache, Sieve::Count sieves)
       : table_(std::move(table)),
+        sieve_(std::move(cache), std::move(sieves)),
         number_(options.cur_file_num),
         order_(options.internal_comparator),
         watcher_(std::move(watcher)) {
@@ -103,15 +109,18 @@ class GuardedTable : public TableReader {
   size_t ApproximateMemoryUsage() const override { return table_->ApproximateMemoryUsage(); }
   Status Get(const ReadOptions& options, const Slice& key, GetContext* context, const SliceTransform* prefixes,
              bool skip_filters) override {
-    return table_->Get(options, key, context, prefixes, skip_filters);
+    if (!sieve_.MayHold(ExtractUserKey(key))) return Status::OK();
+    if (MustNotBlock(options)) return Find(AtOnce(options), key, context, prefixes, skip_filters);
+    return Find(options, key, context, prefixes, skip_filters);
   }
   Status MultiGetFilter(const ReadOptions& options, const SliceTransform* prefixes,
                         MultiGetContext::Range* keys) override {
-    return table_->MultiGetFilter(options, prefixes, keys);
+    return Sift(*keys) ? table_->MultiGetFilter(options, prefixes, keys) : Status::OK();
   }
   void MultiGet(const ReadOptions& options, const MultiGetContext::Range* keys, const SliceTransform* prefixes,
                 bool skip_filters) override {
-    table_->MultiGet(options, keys, prefixes, skip_filters);
+    MultiGetContext::Range left(*keys, keys->begin(), keys->end());
+    if (Sift(left)) table_->MultiGet(options, &left, prefixes, skip_filters);
   }
   Status Prefetch(const ReadOptions& options, const Slice* begin, const Slice* end) override {
     return table_->Prefetch(options, begin, end);
@@ -127,7 +136,32 @@ class GuardedTable : public TableReader {
  private:
   friend class SkippingIterator;
 
+  // In the last level, and behind a sieve, nearly every lookup finds its key, and the filter is only two more blocks to read. It is
+  // still asked after a failure, so that a bad block fails no lookup of a key that the table lacks.
+  Status Find(const ReadOptions& options, const Slice& key, GetContext* context, const SliceTransform* prefixes,
+              bool skip_filters) {
+    constexpr int kMaxLuck = 8, kCostOfAMiss = 4;
+    const int luck = luck_.load(std::memory_order_relaxed);
+    Status status = table_->Get(options, key, context, prefixes, skip_filters || luck > 0);
+    const bool has_found = context->State() != GetContext::kNotFound;
+    if (!status.ok()) return luck > 0 && !has_found ? table_->Get(options, key, context, prefixes, skip_filters) : status;
+    const int next = std::clamp(has_found ? luck + 1 : luck - kCostOfAMiss, -kMaxLuck, kMaxLuck);
+    if (next != luck) luck_.store(next, std::memory_order_relaxed);
+    return status;
+  }
+
+  // Returns whether any keys are left.
+  bool Sift(MultiGetContext::Range& keys) const {
+    for (auto key = keys.begin(); key != keys.end(); ++key) {
+      if (!sieve_.MayHold(key->ukey_without_ts)) keys.SkipKey(key);
+    }
+    return !keys.empty();
+  }
+
   std::shared_ptr<TableReader> table_;
+  Sieve sieve_;
+  // Positive while most lookups that get past the sieve find their keys.
+  std::atomic<int> luck_ = 0;
   OpenTables::ByPath::iterator listed_;
   uint64_t number_;
   const InternalKeyComparator& order_;
@@ -240,14 +274,25 @@ class SkippingIterator : public InternalIterator {
 InternalIterator* GuardedTable::NewIterator(const ReadOptions& options, const SliceTransform* prefixes,
                                             Arena* arena, bool skip_filters, TableReaderCaller caller,
                                             size_t readahead, bool allow_unprepared_value) {
-  // An ordinary iterator loads the index before it asks the filter.
-  if (const auto prefix = OnlyPrefix(options, prefixes); prefix && !MayHold(*table_, *prefix, options)) {
-    return NewEmptyInternalIterator<Slice>(arena);
+  const auto prefix = OnlyPrefix(options, prefixes);
+  if (prefix && !sieve_.MayHold(*prefix)) return NewEmptyInternalIterator<Slice>(arena);
+  if (MustNotBlock(options)) {
+    // An iterator keeps a reference to its options.
+    auto* at_once = new ReadOptions(AtOnce(options));
+    auto* entries = NewIterator(*at_once, prefixes, arena, skip_filters, caller, readahead, allow_unprepared_value);
+    entries->RegisterCleanup([](void* kept, void*) { delete static_cast<ReadOptions*>(kept); }, at_once, nullptr);
+    return entries;
   }
+  // An ordinary iterator loads the index before it asks the filter.
+  if (prefix && !MayHold(*table_, *prefix, options)) return NewEmptyInternalIterator<Slice>(arena);
   // Reading a new table back to check it must not push out of the cache what clients read.
   static const ReadOptions* const uncached = new ReadOptions(/*verify_checksums=*/true, /*fill_cache=*/false);
   const ReadOptions& used = caller == kFlush || caller == kCompactionRefill ? *uncached : options;
   auto* entries = table_->NewIterator(used, prefixes, arena, skip_filters, caller, readahead, allow_unprepared_value);
+  if (caller == kFlush && arena == nullptr) {
+    const auto properties = table_->GetTableProperties();
+    return sieve_.FillFrom(entries, properties->num_entries - properties->num_range_deletions, prefixes);
+  }
   const bool is_compaction = caller == kCompaction && arena == nullptr && !allow_unprepared_value;
   return is_compaction ? new SkippingIterator(*this, options, entries) : entries;
 }
@@ -274,7 +319,10 @@ class GuardedFactory : public BlockBasedTableFactory {
       *table = std::move(lazy);
       status = Status::OK();
     }
-    if (status.ok()) *table = std::make_unique<GuardedTable>(std::move(*table), path, options, watcher_);
+    if (status.ok()) {
+      const auto& cache = GetOptions<BlockBasedTableOptions>()->block_cache;
+      *table = std::make_unique<GuardedTable>(std::move(*table), path, options, watcher_, cache, sieves_);
+    }
     return status;
   }
 
@@ -306,6 +354,7 @@ class GuardedFactory : public BlockBasedTableFactory {
 
   std::shared_ptr<BlockBasedTableFactory> lazy_;
   std::shared_ptr<const Watcher> watcher_;
+  Sieve::Count sieves_ = std::make_shared<std::atomic<uint64_t>>();
 };
 
 }  // namespace

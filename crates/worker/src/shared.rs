@@ -95,7 +95,7 @@ impl Pools {
     pub fn new(workers: usize) -> Pools {
         Pools {
             reads: Pool::new("quorate-read", (4 * workers).max(16), MAX_QUICK_WAIT),
-            jobs: Pool::new("quorate-job", workers.max(4), 3 * MAX_QUICK_WAIT),
+            jobs: Pool::new("quorate-job", (2 * workers).max(8), 3 * MAX_QUICK_WAIT),
             bulk: Pool::new("quorate-bulk", (2 * workers).min(4), 3 * MAX_QUICK_WAIT),
             // Admission control limits how many of these run at once.
             long_jobs: Pool::new("quorate-long", usize::MAX, Duration::ZERO),

@@ -6,6 +6,7 @@
 #include <stdlib.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 enum { SECTOR = 4096 };
@@ -24,4 +25,13 @@ ssize_t pread(int descriptor, void *buffer, size_t count, off_t offset) {
 
 ssize_t pread64(int descriptor, void *buffer, size_t count, off64_t offset) {
     return pread(descriptor, buffer, count, offset);
+}
+
+// The kernel has none of it in memory meanwhile.
+ssize_t preadv2(int descriptor, const struct iovec *into, int count, off_t offset, int flags) {
+    if (access(getenv("BAD_FILE"), F_OK) == 0) {
+        errno = EAGAIN;
+        return -1;
+    }
+    return syscall(SYS_preadv2, descriptor, into, count, offset, 0L, flags);
 }

@@ -1,10 +1,12 @@
 // Preloaded into a node by `floods.rs`. Reads of the store's tables and blobs hang while the file in HANG_READS exists.
 
 #define _GNU_SOURCE
+#include <errno.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/syscall.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 static int holds_rows(int descriptor) {
@@ -23,4 +25,13 @@ ssize_t pread(int descriptor, void *buffer, size_t count, off_t offset) {
 
 ssize_t pread64(int descriptor, void *buffer, size_t count, off64_t offset) {
     return pread(descriptor, buffer, count, offset);
+}
+
+// The kernel has none of it in memory meanwhile.
+ssize_t preadv2(int descriptor, const struct iovec *into, int count, off_t offset, int flags) {
+    if (access(getenv("HANG_READS"), F_OK) == 0) {
+        errno = EAGAIN;
+        return -1;
+    }
+    return syscall(SYS_preadv2, descriptor, into, count, offset, 0L, flags);
 }

@@ -9,7 +9,9 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, RwLock};
 
 use nix::errno::Errno;
-use nix::libc::{AT_FDCWD, SYS_faccessat, SYS_fsync, SYS_openat, SYS_pread64, SYS_read, syscall};
+use nix::libc::{
+    AT_FDCWD, SYS_faccessat, SYS_fsync, SYS_openat, SYS_pread64, SYS_read, iovec, preadv, syscall,
+};
 
 pub enum Call {
     /// Of these bytes.
@@ -77,6 +79,18 @@ unsafe extern "C" fn pread64(file: c_int, into: *mut c_void, size: usize, at: i6
 unsafe extern "C" fn pread(file: c_int, into: *mut c_void, size: usize, at: i64) -> isize {
     // SAFETY: as above.
     unsafe { pread64(file, into, size, at) }
+}
+
+/// A read that must not wait. The kernel has nothing in memory of a file that is subject to a fault.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn preadv2(file: c_int, into: *const iovec, count: c_int, at: i64, _: c_int) -> isize {
+    let path = std::fs::read_link(format!("/proc/self/fd/{file}")).unwrap_or_default();
+    if RULES.read().unwrap().iter().any(|(dir, _)| path.starts_with(dir)) {
+        Errno::EAGAIN.set();
+        return -1;
+    }
+    // SAFETY: as above. Not every file system knows the flag.
+    unsafe { preadv(file, into, count, at) }
 }
 
 #[unsafe(no_mangle)]
