@@ -18,16 +18,12 @@ mod record;
 mod vote_log;
 
 mod undo {
-    #[derive(Clone, Debug, Default)]
+    #[derive(Clone, Debug, Default, Hash)]
     pub struct RecentSteps(pub bytes::Bytes);
 
     impl RecentSteps {
         pub fn is_empty(&self) -> bool {
             self.0.is_empty()
-        }
-
-        pub fn last_seal(&self) -> Option<&[u8; 8]> {
-            self.0.last_chunk()
         }
     }
 }

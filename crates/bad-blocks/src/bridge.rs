@@ -79,6 +79,7 @@ impl CheckedCache {
 /// index or its filter is bad. Call it after the family's table settings have been set.
 ///
 /// If the family has a filter and prefixes of a fixed length, the filter becomes fit for [`table_may_hold`].
+/// With `paranoid_file_checks`, each flushed table also gets a filter in memory.
 pub fn guard_tables(family: &mut Options, watcher: Arc<dyn Watcher>) {
     // SAFETY: the options are borrowed exclusively, and C++ takes over the watcher.
     unsafe { quorate_guard_tables(family.as_raw_ptr(), hand_over(watcher)) }
@@ -91,7 +92,8 @@ pub fn guard_compactions(database: &mut Options, watcher: Arc<dyn Watcher>) {
 }
 
 /// Keeps a database from deleting any file once a sync of its folder has failed, and from holding more tables and
-/// blob files open than a quarter of the process's limit.
+/// blob files open than a quarter of the process's limit. A read of [guarded tables](guard_tables) that is limited to the cache
+/// relies on this, to take only what the kernel has in memory.
 pub fn guard_files(database: &mut Options) {
     // SAFETY: the options are borrowed exclusively.
     unsafe { quorate_guard_files(database.as_raw_ptr()) }

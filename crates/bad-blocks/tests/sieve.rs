@@ -45,7 +45,8 @@ fn spoil_pairs() -> usize {
 
 #[test]
 fn a_sieve_spares_lookups_of_absent_keys_and_hides_no_key_when_it_loses_bits() {
-    let (dir, mut options) = (tempfile::TempDir::new().unwrap(), Options::default());
+    let dir = tempfile::TempDir::new().unwrap();
+    let mut options = Options::default().get_options_from_string("paranoid_file_checks=true").unwrap();
     options.create_if_missing(true);
     CheckedCache::new(&Cache::new_hyper_clock_cache(4 << 20, 0)).serve(&mut options);
     guard_tables(&mut options, Arc::new(Strict));

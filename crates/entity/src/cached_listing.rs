@@ -6,8 +6,6 @@
 //! After a few of those entities have changed, the query is run over just them and its old results. See
 //! `journal/speed/patching-a-listing.md`.
 
-use std::ops::Bound::{Included, Unbounded};
-
 use bytes::Bytes;
 use prost::encoding::encode_varint;
 use quorate_protocol::Slot;
@@ -17,7 +15,7 @@ use crate::head::{Head, HeadSummary};
 use crate::query::Listing;
 use crate::short_bytes::ShortBytes;
 use crate::stored::Stored;
-use crate::{Changes, MemoryRows, Meter, Read, Reply, Rows, codec, layout};
+use crate::{MemoryRows, Meter, Read, Reply, Rows, codec, layout};
 
 /// Larger answers are not kept. They are rarely asked for twice, and each would push out many small ones.
 const MAX_BYTES: usize = 64 << 10;
@@ -87,10 +85,9 @@ impl CachedListing {
     }
 
     /// Takes note of changes to the group's rows, and returns whether the answer is still of any use.
-    pub fn note_changes(&mut self, changes: &Changes) -> bool {
-        let later = changes.range::<[u8], _>((Included(&self.depends_on[..]), Unbounded));
-        for (key, _) in later.take_while(|(key, _)| key.starts_with(&self.depends_on)) {
-            if self.changed.iter().all(|known| **known != **key) {
+    pub fn note_changes<'a>(&mut self, keys: impl Iterator<Item = &'a [u8]>) -> bool {
+        for key in keys.filter(|key| key.starts_with(&self.depends_on)) {
+            if self.changed.iter().all(|known| **known != *key) {
                 if !self.is_patchable || self.changed.len() == MAX_CHANGED {
                     return false;
                 }

@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 use quorate_entity::{memory_of_change, version_of};
 
 use crate::engine::reader::Tables;
-use crate::group::lock::GroupWrite;
 use crate::group::view::Captured;
+use crate::group::write::GroupWrite;
 use crate::{Reach, Replay, Result, Store, View};
 
 /// Each snapshot keeps one more version of every row that changes, and a longer interval more entries to execute.

@@ -3,12 +3,14 @@
 //! Somebody must finish those, also after a restart or a move. So every change of a group's record keeps the list, and checkpoints
 //! save it. A group whose head is not at hand is listed in any case, until somebody has looked.
 
-use quorate_entity::{Changes, HEAD_ROW, Rows, is_unfinished};
+use quorate_entity::{HEAD_ROW, Rows, is_unfinished};
 use quorate_protocol::{GroupId, Partition};
 
 use crate::group::lock::GroupLock;
 use crate::group::record::GroupRecord;
+use crate::group::write::ChangedKeys;
 use crate::memory::Memory;
+use crate::memory::changed_rows::RowEdits;
 use crate::{Reach, Result, Store, View};
 
 impl Memory {
@@ -17,14 +19,17 @@ impl Memory {
         &mut self,
         group: GroupId,
         record: &GroupRecord,
-        changes: Option<&Changes>,
+        changes: Option<(&ChangedKeys, &RowEdits)>,
     ) {
-        let may_be = match changes.map(|changes| changes.get(HEAD_ROW)) {
-            Some(None) => return,
-            Some(Some(head)) => head.as_deref().is_some_and(is_unfinished),
+        let overflowed = || changes?.1.get(HEAD_ROW).ok()??.open().ok()?;
+        let may_be = match changes {
+            Some((keys, _)) if keys.iter().all(|(key, _)| key != HEAD_ROW) => return,
             // What is beneath the mark may come back.
-            None if record.state.is_damaged => return,
-            None => record.get(HEAD_ROW).map_or(record.may_overflow(HEAD_ROW), |head| is_unfinished(&head)),
+            _ if record.state.is_damaged => return,
+            _ => record
+                .get(HEAD_ROW)
+                .or_else(overflowed)
+                .map_or(record.may_overflow(HEAD_ROW), |head| is_unfinished(&head)),
         };
         match may_be {
             true => self.metadata.unfinished.insert(group),

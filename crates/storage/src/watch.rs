@@ -3,11 +3,11 @@
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use quorate_entity::Changes;
 use quorate_protocol::GroupId;
 use rustc_hash::FxHashMap;
 
 use crate::group::view::Captured;
+use crate::group::write::ChangedKeys;
 use crate::memory::Memory;
 use crate::parts::Parts;
 use crate::{Reach, Result, View};
@@ -79,13 +79,9 @@ impl Watch {
 
 impl Memory {
     /// Tells the watches of changes to a group that are about to be made. With `None`, its rows are replaced.
-    pub(crate) fn note_watched(&mut self, group: GroupId, changes: Option<&Changes>) {
+    pub(crate) fn note_watched(&mut self, group: GroupId, changes: Option<&ChangedKeys>) {
         for (prefix, watches) in &self.watches.0 {
-            let first = |changes: &Changes| {
-                let from = (std::ops::Bound::Included(&prefix[..]), std::ops::Bound::Unbounded);
-                changes.range::<[u8], _>(from).next().is_some_and(|(row, _)| row.starts_with(prefix))
-            };
-            if !changes.is_none_or(first) {
+            if !changes.is_none_or(|keys| keys.iter().any(|(key, _)| key.starts_with(prefix))) {
                 continue;
             }
             for watch in watches.iter().filter_map(Weak::upgrade) {

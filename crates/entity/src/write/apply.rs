@@ -38,22 +38,6 @@ pub struct Applied {
 }
 
 impl Applied {
-    /// Adds what the next entries do, as if one apply had gone through all.
-    pub fn append(&mut self, later: Applied) {
-        self.digested = self.digested.wrapping_add(later.digested);
-        if !later.changes.is_empty() {
-            self.needs_upkeep = later.needs_upkeep;
-        }
-        for (row, value) in later.changes {
-            if let Some(replaced) = self.changes.get(&row).filter(|_| layout::is_entity(&row)) {
-                self.digested = self.digested.wrapping_sub(hash_of(&row, replaced.as_deref()));
-            }
-            self.changes.insert(row, value);
-        }
-        self.effects.extend(later.effects);
-        self.outcomes.extend(later.outcomes);
-    }
-
     /// Whether the changes to `rows` that a read can see are still those that the effects stand for. Whoever stores them asks this
     /// *after* giving them their checksums, so that there is no moment at which neither would show a flipped bit.
     ///

@@ -10,9 +10,10 @@ use std::time::Duration;
 use quorate_protocol::GroupId;
 
 use super::MAX_DAMAGED_GROUPS;
-use crate::group::lock::{GroupLock, GroupWrite};
+use crate::group::lock::GroupLock;
 use crate::group::record::GroupRecord;
 use crate::group::scan;
+use crate::group::write::GroupWrite;
 use crate::memory::usage::Class;
 use crate::parts::Parts;
 use crate::vote_log::record::Logged;

@@ -13,7 +13,8 @@ use std::time::{Duration, Instant};
 use quorate_protocol::GroupId;
 
 use crate::group::apply;
-use crate::group::lock::{GroupLock, GroupWrite};
+use crate::group::lock::GroupLock;
+use crate::group::write::GroupWrite;
 use crate::memory::usage::Class;
 use crate::parts::Parts;
 use crate::vote_log::record::SkipPointers;

@@ -24,7 +24,8 @@ use rocksdb::LiveFile;
 
 use super::{TableGap, WriteOff, groups_between, mark};
 use crate::engine::layout::Family;
-use crate::group::lock::{GroupLock, GroupWrite};
+use crate::group::lock::GroupLock;
+use crate::group::write::GroupWrite;
 use crate::memory::usage::Class;
 use crate::parts::Parts;
 use crate::{Error, Reach, Result, checkpoint};

@@ -7,12 +7,11 @@
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use parking_lot::{Mutex, MutexGuard};
-use quick_cache::unsync::{Cache, DefaultLifecycle};
 use quorate_entity::RowChange;
 use quorate_protocol::GroupId;
-use rustc_hash::FxBuildHasher;
 
 use super::layout::{self, Generation};
+use crate::memory::cache::{self, Cache};
 use crate::memory::row::Row;
 
 const LOCKS: usize = 32;
@@ -53,7 +52,7 @@ impl quick_cache::Weighter<Name, Kept> for BySize {
     }
 }
 
-type Part = Cache<Name, Kept, BySize, FxBuildHasher>;
+type Part = Cache<Name, Kept, BySize>;
 
 pub struct RowCache {
     parts: [Mutex<Part>; LOCKS],
@@ -64,8 +63,7 @@ pub struct RowCache {
 impl RowCache {
     /// It takes no rows until the first checkpoint.
     pub fn new(bytes: usize) -> RowCache {
-        let part =
-            |_| Cache::with((bytes / LOCKS) as u64, BySize, FxBuildHasher, DefaultLifecycle::default());
+        let part = |_| cache::new(bytes / LOCKS, BySize);
         RowCache { parts: std::array::from_fn(|index| Mutex::new(part(index))), newest: CHANGING.into() }
     }
 

@@ -17,9 +17,9 @@ use crate::maintenance::space::Space;
 const MIB: usize = 1 << 20;
 pub const MIN_BLOCK_BYTES: usize = 4 * MIB;
 /// With this many tables in level 0 of any family, checkpoints wait for compaction.
-pub const LEVEL_0_SLOWDOWN: i32 = 32;
-/// Each checkpoint has groups from all over, so compacting even a few tables rewrites the whole next level. So many are awaited.
-const LEVEL_0_TABLES: u64 = 8;
+pub const LEVEL_0_SLOWDOWN: i32 = 48;
+/// Each checkpoint has groups from all over, so compacting even a few tables rewrites the whole next level. Up to so many are awaited.
+const LEVEL_0_TABLES: u64 = 16;
 
 /// How a store is opened.
 #[derive(Clone, Debug)]
@@ -128,7 +128,7 @@ impl Tuning {
         // A stall would hold up checkpoints and then applies, so let flushes and compactions fall well behind first.
         options.set_max_write_buffer_number(4);
         options.set_level_zero_slowdown_writes_trigger(LEVEL_0_SLOWDOWN);
-        options.set_level_zero_stop_writes_trigger(48);
+        options.set_level_zero_stop_writes_trigger(64);
         // RocksDB's own limits on what waits for compaction are 64 and 256 GiB, which one refill of a large disk exceeds.
         options.set_soft_pending_compaction_bytes_limit(1 << 40);
         options.set_hard_pending_compaction_bytes_limit(2 << 40);
@@ -140,13 +140,13 @@ impl Tuning {
             Family::Meta => options.set_write_buffer_size(self.buffer / 2),
             Family::Groups => {
                 options.set_write_buffer_size(self.buffer / 2);
-                options.set_level_zero_file_num_compaction_trigger(LEVEL_0_TABLES as i32);
+                options.set_level_zero_file_num_compaction_trigger(LEVEL_0_TABLES as i32 / 2);
                 // Ids are random and values tiny, so there is little to gain, and scans would pay.
                 options.set_compression_type(DBCompressionType::None);
                 filter(&mut options, &mut table);
             }
             Family::Records => {
-                options.set_level_zero_file_num_compaction_trigger(LEVEL_0_TABLES as i32);
+                options.set_level_zero_file_num_compaction_trigger(LEVEL_0_TABLES as i32 / 2);
                 options.set_write_buffer_size(self.buffer);
                 // The filter can then tell which groups a table with a bad block has.
                 options.set_prefix_extractor(SliceTransform::create_fixed_prefix(GROUP_LEN));
@@ -219,11 +219,16 @@ pub fn is_mostly_garbage(space: &Space, cache_bytes: usize) -> bool {
 pub fn changing(space: &Space, cache_bytes: usize) -> Settings {
     // A deleted body is seen to be garbage only when compaction brings the deletion to its
     // reference. References are small, so upper levels of the usual size would hide gigabytes.
-    // They may grow with the data, though, and are then rewritten less often.
+    // They may hide a quarter of the data, though, and are then rewritten less often.
     let (buffer, live) = (buffer(cache_bytes) as u64, space.sizes.live);
-    let first_level_files =
-        if space.is_churning() { 2 } else { (live / (4 * buffer)).clamp(2, LEVEL_0_TABLES) };
-    let upper = if space.is_churning() { buffer / 6 } else { first_level_files * buffer / 4 };
+    let tables = if space.is_churning() {
+        2
+    } else {
+        (live / 4 / space.replaced_by_a_checkpoint.max(buffer / 8)).clamp(2, LEVEL_0_TABLES)
+    };
+    // Changing a setting costs several syncs, so these move in large steps.
+    let tables = 1 << tables.ilog2();
+    let upper = if space.is_churning() { buffer / 6 } else { tables * buffer / 4 };
     // Each compaction copies what it meets of this share of the blob files, and needs the room for both copies.
     // It does so whether or not they hold garbage, so all but a tiny store do it only when there is some.
     let collected = match space.is_churning() {
@@ -232,11 +237,17 @@ pub fn changing(space: &Space, cache_bytes: usize) -> Settings {
         false if space.sizes.garbage > live / 10 || live < 2 * buffer => 0.25,
         false => 0.0,
     };
-    vec![
-        (Family::Rows, "max_bytes_for_level_base", upper.to_string()),
-        (Family::Rows, "level0_file_num_compaction_trigger", first_level_files.to_string()),
-        (Family::Rows, "blob_garbage_collection_age_cutoff", collected.to_string()),
-    ]
+    let mut settings = vec![(Family::Rows, "blob_garbage_collection_age_cutoff", collected.to_string())];
+    for family in Family::KEYED_BY_GROUP.into_iter().rev() {
+        let (tables, upper) = match family {
+            Family::Rows => (tables, upper),
+            _ if tables > 2 => (LEVEL_0_TABLES, 8 * buffer),
+            _ => (LEVEL_0_TABLES / 2, 4 * buffer),
+        };
+        settings.push((family, "max_bytes_for_level_base", upper.to_string()));
+        settings.push((family, "level0_file_num_compaction_trigger", tables.to_string()));
+    }
+    settings
 }
 
 fn filter(options: &mut rocksdb::Options, table: &mut BlockBasedOptions) {

@@ -9,9 +9,11 @@ use quorate_protocol::{Advance, Advanced, Digest, Effort, Entry, GroupId, Head, 
 use smallvec::SmallVec;
 
 use super::execution::{Execution, later_format};
-use super::lock::{GroupLock, GroupWrite, borrowed};
+use super::lock::GroupLock;
+use super::packed::{Packed, repack};
 use super::reading::{Fetched, Reading};
 use super::undo::{Excess, Undo};
+use super::write::GroupWrite;
 use super::{forecast, load, seal, undo};
 use crate::damage::mark::{self, During};
 use crate::engine::layout::State;
@@ -188,10 +190,11 @@ fn decide<'a>(parts: &'a Parts, advance: &'a Advance, effort: Effort, reach: Rea
         && let Some(foreseen) = forecast::take(forecasts, &view, &catalog)?
     {
         let rows = Reading::new(&view, foreseen.fetched);
-        let Ok(write) = pack(&rows, advance, &foreseen.execution, Effort::Quick)? else {
+        parts.usage.add_replaced(rows.seen_bytes());
+        let Ok(packed) = add_step(&rows, advance, foreseen.packed, Effort::Quick)? else {
             unreachable!("a quick apply has no excess")
         };
-        let decided = Decided::new(lock, advance, before, foreseen.execution, write, Window::default());
+        let decided = Decided::new(lock, advance, before, packed, Window::default());
         return Ok(Attempt::Decided(Decided { work: decided.work + foreseen.work, ..decided }));
     }
     let window = parts.memory_of(group).windows.take(group, before.digest, may_block)?;
@@ -244,44 +247,46 @@ fn execute<'a>(
             true => Execution::passing_over(offered, before),
             false => Execution::of(offered, (&rows, before), catalog, effort, &mut window)?,
         };
-        match pack(&rows, advance, &execution, effort)? {
-            Ok(write) => {
-                return Ok(Attempt::Decided(Decided::new(lock, advance, before, execution, write, window)));
-            }
-            Err(excess) if execution.count() == 1 => return Ok(Attempt::Deferred(lock, excess)),
-            Err(_) => (offered, window) = (&offered[..execution.count() / 2], Window::default()),
+        let count = execution.count();
+        lock.parts.usage.add_replaced(rows.seen_bytes());
+        match add_step(&rows, advance, Packed::of(execution, &rows, view.record())?, effort)? {
+            Ok(packed) => return Ok(Attempt::Decided(Decided::new(lock, advance, before, packed, window))),
+            Err(excess) if count == 1 => return Ok(Attempt::Deferred(lock, excess)),
+            Err(_) => (offered, window) = (&offered[..count / 2], Window::default()),
         }
     }
 }
 
-/// The write of an execution's changes and of its step, with their checksums, unless some earlier values have to be written first.
-fn pack(
+/// Adds the step of an execution on these `rows`, unless it is confirmed, and deletes the steps that are. Some earlier values may
+/// have to be written first.
+fn add_step(
     rows: &Reading,
     advance: &Advance,
-    execution: &Execution,
+    packed: Packed,
     effort: Effort,
-) -> Result<std::result::Result<GroupWrite, Excess>> {
-    let (record, applied) = (rows.view.record(), &execution.applied);
-    if record.state.is_damaged || execution.count() == 0 {
-        return Ok(Ok(GroupWrite::unchanged(record)));
+) -> Result<std::result::Result<Packed, Excess>> {
+    let (record, keys) = (rows.view.record(), packed.write.keys());
+    let (entries, mut excess) = (&advance.entries[..packed.digests_before.len()], None);
+    if record.state.is_damaged || entries.is_empty() {
+        return Ok(Ok(packed));
     }
-    let (entries, mut excess) = (&advance.entries[..execution.count()], None);
-    let confirmed = advance.confirmed_with(execution.after.head.applied, execution.after.digest);
-    let write = seal::twice(|| match undo::record(rows, entries, confirmed, effort, &applied.changes)? {
-        Undo::Kept(own, steps) => {
-            let changes = borrowed(&applied.changes).chain(borrowed(&own));
-            Ok(Some(GroupWrite::packing(record, changes).with_steps(steps)))
-        }
+    let confirmed = advance.confirmed_with(packed.after.head.applied, packed.after.digest);
+    if packed.after.head.applied <= confirmed && !undo::may_have_chunks(record) {
+        return Ok(Ok(packed));
+    }
+    let made = seal::twice(|| match undo::record(rows, entries, confirmed, effort, keys)? {
+        Undo::Kept(own, steps) if own.is_empty() => Ok(Some((None, steps))),
+        Undo::Kept(own, steps) => Ok(Some((Some(repack(record, &[&packed.write], own)?), steps))),
         Undo::Deferred(found) => {
             excess = Some(found);
             Ok(None)
         }
     })?;
-    let Some(write) = write else { return excess.map(Err).ok_or_else(seal::broken) };
-    // The rows have their checksums now, and have not changed since they went into the digest.
-    let is_intact = applied.is_intact(rows)?;
     rows.check()?;
-    if is_intact { Ok(Ok(write)) } else { Err(seal::broken()) }
+    let Some((write, steps)) = made.filter(|_| keys.is_sound()) else {
+        return excess.map(Err).ok_or_else(seal::broken);
+    };
+    Ok(Ok(Packed { write: write.unwrap_or(packed.write).with_steps(steps), ..packed }))
 }
 
 /// Begins the log of a damaged group that is being restored with the entries of the slots that end at its head.
@@ -313,12 +318,10 @@ impl<'a> Decided<'a> {
         lock: GroupLock<'a>,
         advance: &'a Advance,
         before: State,
-        Execution { applied, digests_before, after }: Execution,
-        mut write: GroupWrite,
+        Packed { mut write, outcomes, needs_upkeep, digests_before, after }: Packed,
         window: Window,
     ) -> Decided<'a> {
         write.record.iter_mut().for_each(|record| record.state = after);
-        write.changes = Some(applied.changes);
         Decided {
             work: lock.held_for(),
             lock,
@@ -327,8 +330,8 @@ impl<'a> Decided<'a> {
             before,
             confirmed: advance.confirmed_with(after.head.applied, after.digest),
             write,
-            outcomes: applied.outcomes,
-            needs_upkeep: applied.needs_upkeep,
+            outcomes,
+            needs_upkeep,
             window,
         }
     }

@@ -16,12 +16,13 @@ use crate::vote_log::record::{Logged, Position};
 /// Logs a batch and makes it visible. It never waits for the disk.
 pub fn append(parts: &Parts, partition: Partition, batch: Batch) {
     let forgets = batch.records.iter().any(|record| matches!(record, Record::Forget(_)));
-    let (mut records, mut groups) = (Vec::with_capacity(batch.records.len() + 1), 0);
+    let (mut records, mut bytes) = (Vec::with_capacity(batch.records.len() + 1), 0);
     let (mut memory, mut to_clear) = (parts.memory(partition), Vec::new());
     for record in batch.records {
         records.push(match record {
             Record::AcceptorState(group, state) => {
-                groups += 1;
+                bytes += size_of::<GroupChanges>() as i64
+                    * i64::from(memory.active.find(memory.shard_of(group), group).0.is_none());
                 let may_be_cleared =
                     memory.with_record(group, |it| undo::may_be_cleared(it, state.confirmed));
                 if may_be_cleared.unwrap_or(state.confirmed.slot > Slot(0)) {
@@ -60,14 +61,13 @@ pub fn append(parts: &Parts, partition: Partition, batch: Batch) {
     }
     records.push(Logged::Stamp(partition, batch.stamp));
     parts.log.append(partition, &mut records, |record, at| memory.perform(record, at));
-    parts.usage.add(Class::Ordinary, groups * size_of::<GroupChanges>() as i64, Duration::ZERO);
+    parts.usage.add(Class::Ordinary, bytes, Duration::ZERO);
     if forgets {
         parts.usage.request_checkpoint();
     }
     *parts.partitions[partition.index()].unsynced_stamp.lock() = Some(batch.stamp);
     drop(memory);
     for (group, confirmed) in to_clear {
-        // Most steps are deleted here, before a checkpoint has written them.
         if !matches!(undo::clear(parts, group, confirmed, Reach::Memory), Ok(false)) {
             parts.indexer.want_cleared(parts, group, confirmed);
         }

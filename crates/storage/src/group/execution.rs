@@ -56,13 +56,6 @@ impl Execution {
     pub fn count(&self) -> usize {
         self.digests_before.len()
     }
-
-    /// Adds the execution of the next entries.
-    pub fn append(&mut self, later: Execution) {
-        self.applied.append(later.applied);
-        self.digests_before.extend(later.digests_before);
-        self.after = later.after;
-    }
 }
 
 /// The format of a transaction among these that only a later release can execute.

@@ -1,4 +1,4 @@
-//! Executing entries before they are chosen, and keeping the results for the apply, so that each entry is executed once.
+//! Executing entries before they are chosen, and keeping the results for the apply, which then only has to install them.
 //!
 //! A result is of use only for the rows that it was made from. Every change to those shows in the group's digest, in the slot at which
 //! its copy was installed, or, if only an index has changed, in its head row. So an apply compares these three, and the catalog, and otherwise executes.
@@ -10,14 +10,17 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use quorate_entity::{Catalog, Changes, HEAD_ROW, Rows, Visit, Window, memory_of_change, scan_changed};
+use quorate_entity::{Catalog, HEAD_ROW, Rows, Visit, Window};
 use quorate_protocol::{Digest, Effort, Entry, Forecast, Outlook, Slot};
 use smallvec::SmallVec;
 
 use super::apply::MAX_INLINE_BYTES;
 use super::execution::{Execution, later_format};
+use super::packed::Packed;
 use super::reading::{Fetched, Reading};
-use crate::engine::layout::{self, State};
+use super::record::GroupRecord;
+use super::write::GroupWrite;
+use crate::engine::layout::{self, Generation, State};
 use crate::parts::Parts;
 use crate::{Error, Reach, Result, View};
 
@@ -44,11 +47,13 @@ impl Drop for Kept {
 
 /// An execution that waits for its apply.
 pub struct Foreseen {
-    pub execution: Execution,
+    pub packed: Packed,
     pub fetched: Fetched,
     pub work: Duration,
     base: Base,
-    /// Of the execution, since it waits far longer than it took.
+    /// The write is for a group with this record. It has to be packed anew for one that has the same rows in other places.
+    packed_for: (u64, Generation),
+    /// Of the digests, since they wait far longer than they took. The write and the outcomes have their own.
     checksum: u64,
 }
 
@@ -69,15 +74,15 @@ impl Base {
     }
 }
 
-fn checksum(Execution { applied, digests_before, after }: &Execution) -> u64 {
-    let words = |sum: u64, words: [u64; 2]| layout::chain(sum, words.map(u64::to_le_bytes).as_flattened());
+fn checksum(Packed { digests_before, after, .. }: &Packed) -> u64 {
     let digests = digests_before.iter().copied().chain([(after.digest, after.log_digest)]);
-    let sum = digests.fold(0, |sum, (digest, of_log)| words(sum, [u64::from_le_bytes(digest.0), of_log]));
-    let sum = words(sum, [after.head.applied.0, applied.digested]);
-    applied.changes.iter().fold(sum, |sum, (key, value)| {
-        let sum = layout::chain(sum, key);
-        value.as_ref().map_or(sum, |value| layout::chain(sum, value))
+    digests.fold(after.head.applied.0, |sum, (digest, of_log)| {
+        layout::chain(sum, [digest.0, of_log.to_le_bytes()].as_flattened())
     })
+}
+
+fn packing_of(record: &GroupRecord) -> (u64, Generation) {
+    (record.fingerprint(), record.state.generation)
 }
 
 fn kept(forecast: &Forecast) -> Option<&Mutex<Option<Foreseen>>> {
@@ -100,13 +105,13 @@ pub fn forecast(parts: &Parts, outlook: &Outlook, reach: Reach) -> Result<Vec<Fo
 fn foresee(parts: &Parts, view: &View, outlook: &Outlook, may_block: bool) -> Result<Vec<Forecast>> {
     let (group, mut state) = (outlook.group, view.record().state);
     let guards = SmallVec::<[_; 2]>::from_iter(outlook.earlier.iter().map_while(kept).map(Mutex::lock));
-    let mut earlier = SmallVec::<[&Changes; 2]>::new();
-    for Foreseen { execution, base, .. } in guards.iter().map_while(|it| it.as_ref()) {
+    let mut earlier = SmallVec::<[&GroupWrite; 2]>::new();
+    for Foreseen { packed, base, .. } in guards.iter().map_while(|it| it.as_ref()) {
         if (base.digest, base.installed) != (state.digest, state.installed) {
             break;
         }
-        earlier.push(&execution.applied.changes);
-        state = execution.after;
+        earlier.push(&packed.write);
+        state = packed.after;
     }
     if state.head.applied.0 != outlook.after.0 + outlook.earlier.len() as u64 {
         return Ok(Vec::new());
@@ -125,25 +130,21 @@ fn foresee(parts: &Parts, view: &View, outlook: &Outlook, may_block: bool) -> Re
             break;
         }
         let reading = Reading::new(view, Fetched::default());
-        let changes = earlier.iter().copied().chain(made.iter().map(|it| &it.execution.applied.changes));
-        let rows = Changed { base: &reading, changes: changes.collect() };
-        let base = Base::of(&rows, &state, &catalog)?;
+        let writes = earlier.iter().copied().chain(made.iter().map(|it| &it.packed.write));
+        let rows = Ahead { parts, base: &reading, writes: writes.collect() };
+        let (base, packed_for) = (Base::of(&rows, &state, &catalog)?, packing_of(rows.record()));
         let execution = Execution::of(entry, (&rows, state), &catalog, Effort::Quick, &mut window)?;
-        drop(rows);
-        reading.check()?;
         if execution.count() == 0 {
             break;
         }
-        let (checksum, work) = (checksum(&execution), began.elapsed() - spent);
+        let packed = Packed::of(execution, &rows, rows.record())?;
+        drop(rows);
+        reading.check()?;
+        let (checksum, work) = (checksum(&packed), began.elapsed() - spent);
         #[cfg(test)]
-        execution
-            .applied
-            .changes
-            .values()
-            .flatten()
-            .for_each(|row| crate::flips::before_checksum(b"forecast", row));
-        (state, spent) = (execution.after, spent + work);
-        made.push(Foreseen { execution, fetched: reading.into_fetched(), work, base, checksum });
+        packed.write.revised().rows().for_each(|(_, row)| crate::flips::before_checksum(b"forecast", row));
+        (state, spent) = (packed.after, spent + work);
+        made.push(Foreseen { packed, fetched: reading.into_fetched(), work, base, packed_for, checksum });
         room = room.saturating_sub(made[made.len() - 1].bytes());
     }
     if Window::is_worth_keeping(&window) {
@@ -151,7 +152,7 @@ fn foresee(parts: &Parts, view: &View, outlook: &Outlook, may_block: bool) -> Re
         drop(displaced);
     }
     let wrap = |foreseen: Foreseen| {
-        let (State { head, digest, installed, .. }, bytes) = (foreseen.execution.after, foreseen.bytes());
+        let (State { head, digest, installed, .. }, bytes) = (foreseen.packed.after, foreseen.bytes());
         held.fetch_add(bytes, Relaxed);
         let result = Arc::new(Kept { foreseen: Mutex::new(Some(foreseen)), bytes, held: held.clone() });
         Forecast { slot: head.applied, digest, installed, result }
@@ -163,60 +164,82 @@ fn foresee(parts: &Parts, view: &View, outlook: &Outlook, may_block: bool) -> Re
 pub fn take(forecasts: &[Forecast], view: &View, catalog: &Arc<Catalog>) -> Result<Option<Foreseen>> {
     let Some(first) = forecasts.first().and_then(kept) else { return Ok(None) };
     let state = view.record().state;
-    let is_sound = |it: &Foreseen| it.checksum == checksum(&it.execution);
     let base = Base::of(&Reading::new(view, Fetched::default()), &state, catalog)?;
-    let Some(mut all) = first.lock().take().filter(|it| it.base == base && is_sound(it)) else {
+    let Some(mut all) = first.lock().take().filter(|it| it.base == base && it.is_sound()) else {
         return Ok(None);
     };
+    let (mut later, mut head_row) = (Vec::new(), base.head_row);
     for next in forecasts[1..].iter().map_while(kept) {
+        let Packed { write, after, .. } = later.last().unwrap_or(&all.packed);
+        head_row = write.get(HEAD_ROW)?.or(head_row);
         let continues = |next: &mut Foreseen| {
-            let Execution { applied, after, .. } = &all.execution;
             all.work + next.work < MAX_WORK
                 && (next.base.digest, next.base.installed) == (after.digest, after.installed)
-                && &next.base.head_row == applied.changes.get(HEAD_ROW).unwrap_or(&base.head_row)
-                && next.base.catalog == *catalog
-                && is_sound(next)
+                && (&next.base.head_row, &next.base.catalog) == (&head_row, catalog)
+                && next.is_sound()
         };
         let Some(next) = next.lock().take_if(continues) else { break };
-        all.execution.append(next.execution);
+        later.push(next.packed);
         all.fetched.append(next.fetched);
         all.work += next.work;
     }
+    if !later.is_empty() || all.packed_for != packing_of(view.record()) {
+        all.packed = all.packed.join(later, view.record())?;
+        view.check_record()?;
+    }
     // The rest of the state says where this copy is kept, and that may have changed.
-    let State { head, log_digest, digest, .. } = all.execution.after;
-    all.execution.after = State { head, log_digest, digest, ..state };
+    let State { head, log_digest, digest, .. } = all.packed.after;
+    all.packed.after = State { head, log_digest, digest, ..state };
     Ok(Some(all))
 }
 
 impl Foreseen {
+    fn is_sound(&self) -> bool {
+        self.checksum == checksum(&self.packed) && self.packed.write.is_sound()
+    }
+
     fn bytes(&self) -> u64 {
-        let applied = &self.execution.applied;
-        let changes = applied.changes.iter().map(|(key, row)| memory_of_change(key, row));
-        let outcomes = applied.outcomes.iter().flatten().map(Bytes::len);
-        (size_of::<Kept>() + self.fetched.bytes + changes.chain(outcomes).sum::<usize>()) as u64
+        let Packed { write, outcomes, .. } = &self.packed;
+        let outcomes: usize = outcomes.iter().flatten().map(Bytes::len).sum();
+        let own = size_of::<Kept>() + self.fetched.bytes + outcomes;
+        (own + write.revised().size() + write.keys().bytes()) as u64 + write.edits().bytes()
     }
 }
 
-/// A group's rows after some changes, the oldest first.
-struct Changed<'a> {
+/// A group's rows after some writes, the oldest first.
+struct Ahead<'a> {
+    parts: &'a Parts,
     base: &'a Reading<'a>,
-    changes: SmallVec<[&'a Changes; 2]>,
+    writes: SmallVec<[&'a GroupWrite; 2]>,
 }
 
-impl Rows for Changed<'_> {
+impl Ahead<'_> {
+    fn record(&self) -> &GroupRecord {
+        self.writes.last().map_or(self.base.view.record(), |write| write.revised())
+    }
+}
+
+impl Rows for Ahead<'_> {
     type Error = Error;
 
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
-        let changed = self.changes.iter().rev().find_map(|changes| changes.get(key));
-        changed.map_or_else(|| self.base.get(key), |row| Ok(row.clone()))
+        if self.writes.is_empty() {
+            return self.base.get(key);
+        }
+        if let Some(row) = self.record().get(key) {
+            return Ok(Some(row));
+        }
+        match self.writes.iter().rev().find_map(|write| write.edits().get(key).transpose()) {
+            Some(row) => row?.open(),
+            // It has left the record, and has not overflowed.
+            None if self.base.view.record().get(key).is_some() => Ok(None),
+            None => self.base.get(key),
+        }
     }
 
     fn scan(&self, range: Range<&[u8]>, reverse: bool, visit: &mut Visit<'_>) -> Result<()> {
-        let all = self.changes.iter().flat_map(|it| it.range(range.start.to_vec()..range.end.to_vec()));
-        let mut newest = std::collections::BTreeMap::new();
-        newest.extend(all.map(|(key, row)| (&key[..], row.as_deref())));
-        let mut newest = newest.into_iter();
-        let ordered = std::iter::from_fn(|| if reverse { newest.next_back() } else { newest.next() });
-        scan_changed(ordered, reverse, None, visit, |visit| self.base.scan(range, reverse, visit))
+        let view =
+            self.writes.iter().fold(self.base.view.clone(), |view, write| view.after(self.parts, write));
+        view.scan(range, reverse, visit)
     }
 }

@@ -1,15 +1,12 @@
 //! Changing a group's rows: one writer at a time, and without holding the partition's lock while it works.
 
-use std::hash::{Hash, Hasher};
 use std::time::{Duration, Instant};
 
-use quorate_entity::{Changes, RowChange};
 use quorate_protocol::{GroupId, Partition};
 
 use super::record::GroupRecord;
-use super::seal;
-use super::undo::RecentSteps;
 use super::view::{Captured, View};
+use super::write::{ChangedKeys, GroupWrite};
 use crate::engine::reader::Reach;
 use crate::memory::change_set::GroupChanges;
 use crate::memory::changed_rows::{ChangedRows, RowEdits};
@@ -24,71 +21,9 @@ const MIN_WORK: Duration = Duration::from_micros(100);
 /// this long, its work counts as if it kept all of the restart's threads busy.
 const SERIAL_WORK: Duration = Duration::from_millis(100);
 
-/// A change to one group, which becomes visible all at once.
-#[derive(Default)]
-pub struct GroupWrite {
-    /// The new record. Only a write that stages rows leaves the record as it is.
-    pub record: Option<GroupRecord>,
-    /// For each of the group's two generations.
-    pub rows: [RowEdits; 2],
-    /// The rows that differ afterwards. If this is `None` and there is a new record, any row may.
-    pub changes: Option<Changes>,
-    /// The write brings what is beneath a mark of damage forward, and leaves the mark as it is.
-    pub is_beneath_mark: bool,
-}
-
-/// What is stored has checksums, and they stand for it.
-impl Hash for GroupWrite {
-    fn hash<H: Hasher>(&self, hasher: &mut H) {
-        (&self.record, &self.rows, self.is_beneath_mark).hash(hasher);
-    }
-}
-
-impl GroupWrite {
-    /// The write that makes these changes to the rows of a group that has this record. Both are to be made [twice](seal::twice).
-    pub(super) fn revising(record: &GroupRecord, changes: Changes) -> GroupWrite {
-        let write = GroupWrite::packing(record, borrowed(&changes));
-        GroupWrite { changes: Some(changes), ..write }
-    }
-
-    /// [`GroupWrite::revising`], for a caller that fills in [`GroupWrite::changes`] afterwards.
-    pub(super) fn packing<'a>(
-        record: &'a GroupRecord,
-        changes: impl Iterator<Item = RowChange<'a>>,
-    ) -> GroupWrite {
-        let (revised, overflow) = record.revise(changes);
-        let mut write = GroupWrite { record: Some(revised), ..GroupWrite::default() };
-        write.rows[record.state.generation.index()].extend(&overflow);
-        write
-    }
-
-    /// The same write, after which the record has these steps.
-    pub(super) fn with_steps(mut self, steps: RecentSteps) -> GroupWrite {
-        self.record.as_mut().expect("only a write with a record changes its steps").steps = steps;
-        self
-    }
-
-    /// The write that leaves the rows of this record as they are, with the checksum that they have.
-    pub fn unchanged(record: &GroupRecord) -> GroupWrite {
-        GroupWrite { record: Some(record.clone()), changes: Some(Changes::new()), ..GroupWrite::default() }
-    }
-
-    /// The write for the changes that `change` makes of a view, if it has any to make. It is asked more than once.
-    pub fn derived(
-        view: &View,
-        mut change: impl FnMut() -> Result<Option<Changes>>,
-    ) -> Result<Option<GroupWrite>> {
-        seal::twice(|| Ok(change()?.map(|changes| GroupWrite::revising(view.record(), changes))))
-    }
-}
-
-pub(super) fn borrowed(changes: &Changes) -> impl Iterator<Item = RowChange<'_>> {
-    changes.iter().map(|(key, row)| (&key[..], row.as_deref()))
-}
-
 /// The right to change one group. It is given up when this is committed or dropped.
 pub struct GroupLock<'a> {
-    parts: &'a Parts,
+    pub parts: &'a Parts,
     pub partition: Partition,
     pub group: GroupId,
     /// The group's rows in the active change set, as of that many cuts. Nobody else can add to them.
@@ -180,13 +115,18 @@ impl<'a> GroupLock<'a> {
             )));
         }
         log(&mut memory, record.as_mut());
-        record.iter().for_each(|record| memory.note_unfinished(group, record, changed.as_ref()));
+        let known = changed.as_ref().filter(|keys| keys.is_sound());
+        if let Some(record) = &record {
+            memory.note_unfinished(group, record, known.zip(edits.get(record.state.generation.index())));
+        }
 
-        let mut bytes = edits.iter().map(RowEdits::bytes).sum::<u64>() + size_of::<GroupChanges>() as u64;
+        let mut bytes = edits.iter().map(RowEdits::bytes).sum::<u64>();
         let shard = memory.shard_of(group);
+        bytes +=
+            if memory.active.find(shard, group).0.is_none() { size_of::<GroupChanges>() as u64 } else { 0 };
         if let Some(state) = record.as_ref().map(|record| record.state).filter(|_| !is_beneath_mark) {
-            memory.note_watched(group, changed.as_ref());
-            memory.listings.note_write(group, changed.as_ref());
+            memory.note_watched(group, known);
+            memory.listings.note_write(group, known);
             memory.metadata.drop_votes_through(group, state.head.applied);
             memory.active.touch(shard, group).state = Some(state);
             memory.moved.get_mut(&shard).map(|moved| moved.insert(group));
@@ -208,7 +148,7 @@ impl<'a> GroupLock<'a> {
         bytes += record.as_ref().map_or(0, GroupRecord::size) as u64;
         let changes = memory.active.touch(shard, group);
         let replaced = record.and_then(|record| changes.record.replace(record));
-        let freed = replaced.map_or(0, |it| it.size() + size_of::<GroupChanges>());
+        let freed = replaced.map_or(0, |it| it.size());
         for (old, new) in changes.rows.iter_mut().zip(rows) {
             if let Some(new) = new {
                 *old = new;
@@ -216,7 +156,8 @@ impl<'a> GroupLock<'a> {
         }
         (changes.work, changes.is_in_use) = (changes.work + work, changes.is_in_use || is_in_use);
         let weight = if changes.work > SERIAL_WORK { parts.limits.replay_speedup } else { 1 };
-        let least = if changed.as_ref().is_some_and(Changes::is_empty) { Duration::ZERO } else { MIN_WORK };
+        let least =
+            if changed.as_ref().is_some_and(ChangedKeys::is_empty) { Duration::ZERO } else { MIN_WORK };
         parts.usage.add(class, bytes as i64 - freed as i64, (work * weight).max(least));
         Ok(())
     }

@@ -128,6 +128,11 @@ impl GroupRecord {
         !self.pairs.is_empty() && self.pairs.as_ptr() == other.pairs.as_ptr() && self.state == other.state
     }
 
+    /// Stands for its rows, and for what it knows of the others.
+    pub fn fingerprint(&self) -> u64 {
+        self.checksum
+    }
+
     fn pairs(&self) -> impl Iterator<Item = Row<'_>> {
         pairs(&self.pairs)
     }
@@ -239,7 +244,7 @@ impl Hash for GroupRecord {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         let mut state = [0; 2 * size_of::<State>()];
         hasher.write(postcard::to_slice(&self.state, &mut state).expect("a state is small"));
-        (self.checksum, self.steps.0.len(), self.steps.last_seal()).hash(hasher);
+        (self.checksum, &self.steps).hash(hasher);
     }
 }
 

@@ -28,9 +28,10 @@ use smallvec::SmallVec;
 
 pub use self::recent::RecentSteps;
 use super::execution::Execution;
-use super::lock::{GroupLock, GroupWrite};
+use super::lock::GroupLock;
 use super::reading::Reading;
 use super::record::GroupRecord;
+use super::write::{ChangedKeys, GroupWrite};
 use crate::engine::layout::{self, State};
 use crate::memory::usage::Class;
 use crate::parts::Parts;
@@ -293,50 +294,30 @@ pub fn record(
     entries: &[Entry],
     confirmed: Slot,
     effort: Effort,
-    changes: &Changes,
+    changes: &ChangedKeys,
 ) -> Result<Undo> {
     let (view, mut own) = (rows.view, Changes::new());
     let State { head, log_digest, digest, .. } = view.record().state;
     let (last, row) = (Slot(head.applied.0 + entries.len() as u64), rows.get(UNDO_ROW)?);
     // A row that stays as it is need not be written, unless it has yet to move into the record.
-    let is_settled = row.as_ref().is_some_and(Bytes::is_empty) && view.record().get(UNDO_ROW).is_some();
+    let is_settled = !may_have_chunks(view.record());
     let (mut queue, mut steps) = (Queue::decode(row)?, view.record().steps.after(confirmed)?);
-    if last <= confirmed && queue.is_empty() {
-        return Ok(Undo::Kept(own, steps));
-    }
     // A queue that runs empty begins at zero again, so that a group's chunks replace the deletions of its earlier ones.
     let is_behind = queue.trim(view, confirmed, 0, &mut own)?;
-    let keys = || changes.iter().filter(|(key, _)| quorate_entity::is_replicated(key));
-    let earlier = |key: &[u8], now: &Option<Bytes>| match now {
-        Some(_) if quorate_entity::is_never_replaced(key) => Ok(None),
-        _ => rows.get(key),
-    };
-    let in_record = || {
-        let (mut values, mut bytes) = (SmallVec::<[_; 8]>::new(), 0);
-        for (key, now) in keys() {
-            let value = earlier(key, now)?;
-            bytes += key.len() + value.as_ref().map_or(0, Bytes::len);
-            if queue.ahead > 0 || !steps.has_room_for(bytes) {
-                return Ok(None);
-            }
-            values.push((Plain(key), value.map_or(Earlier::Absent, Earlier::Value)));
-        }
-        // This is how a `Step` is encoded.
-        Result::Ok(
-            steps.with(last, &(head, log_digest, digest, entries, &values[..])).filter(|_| queue.ahead == 0),
-        )
-    };
+    let keys = || replicated(changes);
     if last <= confirmed {
         // The entries need no step.
-    } else if let Some(more) = in_record()? {
+    } else if queue.ahead == 0
+        && let Some(more) = with_step(&steps, rows, view.record().state, entries, changes)?
+    {
         steps = more;
     } else {
         let (mut stored, stored_end) = (queue, queue.end);
         let spilled = queue.take_over(std::mem::take(&mut steps), &mut own)?;
         let (mut values, mut number, mut added) = (Vec::new(), queue.end - queue.ahead, 0);
         let mut inline = Inline::default();
-        for (key, now) in keys() {
-            let value = match earlier(key, now)? {
+        for (key, is_put) in keys() {
+            let value = match earlier_value(rows, key, is_put)? {
                 Some(value) if inline.needs_chunk(key, &value) => {
                     added += queue.keep_value(view, number, (last, &value), &mut own)?;
                     number += 1;
@@ -345,7 +326,7 @@ pub fn record(
                 value => value.map_or(Earlier::Absent, Earlier::Value),
             };
             if added > MAX_PIECE_BYTES && effort == Effort::Long {
-                let keys = Vec::from_iter(keys().map(|(key, _)| key.clone())).into_iter();
+                let keys = Vec::from_iter(keys().map(|(key, _)| key.to_vec())).into_iter();
                 return Ok(Undo::Deferred(Excess { digest, keys, chunks: 0, inline: Inline::default() }));
             }
             values.push((Plain(key), value));
@@ -363,6 +344,36 @@ pub fn record(
         queue.write(&mut own);
     }
     Ok(Undo::Kept(own, steps))
+}
+
+fn replicated(changes: &ChangedKeys) -> impl Iterator<Item = (&[u8], bool)> {
+    changes.iter().filter(|(key, _)| quorate_entity::is_replicated(key))
+}
+
+fn earlier_value(rows: &impl Rows<Error = Error>, key: &[u8], is_put: bool) -> Result<Option<Bytes>> {
+    if is_put && quorate_entity::is_never_replaced(key) { Ok(None) } else { rows.get(key) }
+}
+
+/// The `steps` and that of the entries which make these `changes` to the `rows` of a state, unless that is too much for a record.
+fn with_step(
+    steps: &RecentSteps,
+    rows: &impl Rows<Error = Error>,
+    State { head, log_digest, digest, .. }: State,
+    entries: &[Entry],
+    changes: &ChangedKeys,
+) -> Result<Option<RecentSteps>> {
+    let (mut values, mut bytes) = (SmallVec::<[_; 8]>::new(), 0);
+    for (key, is_put) in replicated(changes) {
+        let value = earlier_value(rows, key, is_put)?;
+        bytes += key.len() + value.as_ref().map_or(0, Bytes::len);
+        if !steps.has_room_for(bytes) {
+            return Ok(None);
+        }
+        values.push((Plain(key), value.map_or(Earlier::Absent, Earlier::Value)));
+    }
+    // This is how a `Step` is encoded.
+    Ok(steps
+        .with(Slot(head.applied.0 + entries.len() as u64), &(head, log_digest, digest, entries, &values[..])))
 }
 
 /// Borrowed bytes, which are encoded as [`Bytes`] are.
@@ -386,7 +397,7 @@ pub fn with_rows(parts: &Parts, view: &View) -> Result<View> {
         queue.write(&mut changes);
         Ok(Some(changes))
     })?;
-    Ok(view.after(parts, write.expect("there are changes").with_steps(RecentSteps::default())))
+    Ok(view.after(parts, &write.expect("there are changes").with_steps(RecentSteps::default())))
 }
 
 fn report(parts: &Parts, view: &View) {
@@ -401,7 +412,7 @@ pub fn may_be_cleared(record: &GroupRecord, confirmed: Confirmed) -> bool {
         && (!record.steps.is_empty() || may_have_chunks(record))
 }
 
-fn may_have_chunks(record: &GroupRecord) -> bool {
+pub(super) fn may_have_chunks(record: &GroupRecord) -> bool {
     record.get(UNDO_ROW).map_or(record.overflow().contains(&UNDO_ROW), |queue| !queue.is_empty())
 }
 

@@ -11,10 +11,10 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::Xxh3Default;
 
-use super::lock::GroupWrite;
 use super::record::{ALL_KEYS, GroupRecord};
 use super::seal;
 use super::undo::earlier;
+use super::write::GroupWrite;
 use crate::engine::layout::{self, Family, ROW_PREFIX_LEN, State};
 use crate::engine::reader::{Reach, Tables};
 use crate::memory::Memory;
@@ -186,11 +186,11 @@ impl View {
     /// The view as a write that takes steps back would leave it.
     pub(crate) fn taken_back(&self, parts: &Parts, write: GroupWrite) -> View {
         let bytes = write.rows.iter().map(|edits| edits.bytes()).sum();
-        View { taken_back: Some(Arc::new(bytes)), ..self.after(parts, write) }
+        View { taken_back: Some(Arc::new(bytes)), ..self.after(parts, &write) }
     }
 
     /// The view as a write would leave it.
-    pub(super) fn after(&self, parts: &Parts, write: GroupWrite) -> View {
+    pub(super) fn after(&self, parts: &Parts, write: &GroupWrite) -> View {
         let mut overflow = self.overflow.clone().unwrap_or_else(|| {
             // The group had no overflow rows, so whatever the tables have by now is from later.
             let mut changed = <[ChangedRows; 2]>::default();
@@ -199,7 +199,7 @@ impl View {
         });
         let edits = &write.rows[self.record.state.generation.index()];
         overflow.changed[0] = overflow.changed[0].after(edits);
-        let record = write.record.expect("the write changes the record");
+        let record = write.revised().clone();
         View { record, overflow: Some(overflow), taken_back: None, ..*self }
     }
 

@@ -19,7 +19,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::engine::layout;
 use crate::engine::reader::Reach;
-use crate::group::lock::{GroupLock, GroupWrite};
+use crate::group::lock::GroupLock;
+use crate::group::write::GroupWrite;
 use crate::group::{scan, undo};
 use crate::memory::usage::Class;
 use crate::parts::Parts;

@@ -245,6 +245,7 @@ impl Maintenance {
         let parts = self.parts.clone();
         if self.rounds.is_multiple_of(1 + self.space.sizes.tables / BYTES_PER_ROUND) {
             self.space.note(parts.engine.sizes());
+            self.space.replaced_by_a_checkpoint = parts.usage.replaced_by_a_checkpoint();
             parts.replayed_bytes.store(self.space.replayed_bytes().min(parts.limits.replayed_bytes), SeqCst);
             let wanted = tuning::changing(&self.space, self.cache_bytes);
             if self.settings != wanted {

@@ -18,6 +18,8 @@ const SAMPLES: usize = 120;
 #[derive(Clone, Default)]
 pub struct Space {
     pub sizes: Sizes,
+    /// As [`Usage::replaced_by_a_checkpoint`](crate::memory::usage::Usage::replaced_by_a_checkpoint).
+    pub replaced_by_a_checkpoint: u64,
     /// Recent estimates of the live data, oldest first.
     estimates: VecDeque<u64>,
 }

@@ -45,6 +45,16 @@ impl RowEdits {
         self.rows.extend(changes.iter().map(|change| Row::new(change.0, packed.split_to(length(change)))));
     }
 
+    /// The change to one row. The changes must have been added in the order of their keys.
+    pub fn get(&self, key: &[u8]) -> Result<Option<&Row>> {
+        row::find(&self.rows, key)
+    }
+
+    /// Checks every key and every value.
+    pub fn is_sound(&self) -> bool {
+        self.rows.iter().all(Row::is_sound)
+    }
+
     /// Whether they change nothing.
     pub fn is_empty(&self) -> bool {
         !self.clear && self.rows.is_empty()

@@ -4,11 +4,11 @@
 //! through [`Listings::note_write`] under the partition's lock, and an answer is kept only if its group has not
 //! changed since it was read. So an answer that is found here is current, or knows which rows to patch it with.
 
-use quick_cache::unsync::{Cache, DefaultLifecycle};
-use quorate_entity::{CachedListing, Changes, HEAD_ROW, Read, Reply};
+use quorate_entity::{CachedListing, HEAD_ROW, Read, Reply};
 use quorate_protocol::{GroupId, Head};
-use rustc_hash::FxBuildHasher;
 
+use super::cache::{self, Cache};
+use crate::group::write::ChangedKeys;
 use crate::parts::Parts;
 use crate::{Reach, View};
 
@@ -28,18 +28,20 @@ impl quick_cache::Weighter<GroupId, Vec<CachedListing>> for BySize {
 }
 
 /// One partition's answers, by group, the oldest first.
-pub struct Listings(Cache<GroupId, Vec<CachedListing>, BySize, FxBuildHasher>);
+pub struct Listings(Cache<GroupId, Vec<CachedListing>, BySize>);
 
 impl Listings {
     /// A cache that takes up to about this much memory.
     pub fn new(bytes: usize) -> Listings {
-        Listings(Cache::with(bytes as u64, BySize, FxBuildHasher, DefaultLifecycle::default()))
+        Listings(cache::new(bytes, BySize))
     }
 
     /// Tells a group's answers of changes, and drops those that cannot be patched. With `None`, its rows have been replaced.
-    pub fn note_write(&mut self, group: GroupId, changes: Option<&Changes>) {
+    pub fn note_write(&mut self, group: GroupId, changes: Option<&ChangedKeys>) {
         if let Some(mut listings) = self.0.peek_mut(&group) {
-            listings.retain_mut(|listing| changes.is_some_and(|changes| listing.note_changes(changes)));
+            listings.retain_mut(|listing| {
+                changes.is_some_and(|keys| listing.note_changes(keys.iter().map(|(key, _)| key)))
+            });
             listings.shrink_to_fit();
         }
     }

@@ -5,6 +5,7 @@
 //! All three are behind one lock, so a reader that looks at them together sees one moment. In front of them is a
 //! cache, which every change keeps current.
 
+pub mod cache;
 pub mod change_set;
 pub mod changed_rows;
 pub mod listings;
@@ -14,14 +15,14 @@ pub mod usage;
 
 use std::sync::Arc;
 
+use cache::Cache;
 use change_set::{ChangeSet, GroupChanges};
 use changed_rows::ChangedRows;
 use listings::Listings;
 use metadata::Metadata;
-use quick_cache::unsync::{Cache, DefaultLifecycle};
 use quorate_entity::Catalog;
 use quorate_protocol::{AcceptorState, Digest, GroupId, Shard};
-use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
+use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use crate::engine::layout::Generation;
@@ -86,7 +87,7 @@ pub struct Memory {
     pub tables: Arc<Tables>,
     /// How many times the active change set has been frozen.
     pub cuts: u64,
-    pub cache: Cache<GroupId, CachedGroup, BySize, FxBuildHasher>,
+    pub cache: Cache<GroupId, CachedGroup, BySize>,
     pub listings: Listings,
     pub(crate) watches: crate::watch::Watches,
     pub metadata: Metadata,
@@ -110,7 +111,7 @@ impl Memory {
     ) -> Memory {
         let record_bytes = cache_bytes / 2;
         let groups = record_bytes / USUAL_BYTES + 1;
-        let mut cache = Cache::with(record_bytes as u64, BySize, FxBuildHasher, DefaultLifecycle::default());
+        let mut cache = cache::new(record_bytes, BySize);
         // Growing would hold up the partition's worker. Memory that is reserved costs nothing until it is used.
         cache.reserve(groups.min(1 << 20));
         Memory {

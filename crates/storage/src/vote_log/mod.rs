@@ -167,8 +167,8 @@ impl VoteLog {
             let rest = &mut bytes[length..];
             length += record.encode(self.salt, at, rest);
             // The copy is checked, and only once it has the record's checksum, so no moment is left uncovered.
-            if matches!(record, Logged::Vote(..))
-                && !matches!(Logged::decode(rest, self.salt, at), Some(Logged::Vote(_, vote)) if is_sealed(&vote.entry))
+            if let Logged::Vote(_, vote) = &*record
+                && !(record.is_encoded_in(rest, self.salt, at) && is_sealed(&vote.entry))
             {
                 self.has_spoiled_vote.store(true, SeqCst);
             }

@@ -106,7 +106,37 @@ impl Logged {
 
     /// The record at the beginning of `bytes`, if one was written for that position.
     pub fn decode(bytes: &[u8], salt: u64, at: Position) -> Option<Logged> {
-        let (prefix, body) = bytes.get(..Logged::claimed_size(bytes)?)?.split_at(PREFIX_BYTES);
-        (prefix[4..] == at.checksum(salt, body).to_le_bytes()).then(|| postcard::from_bytes(body).ok())?
+        postcard::from_bytes(checked_body(bytes, salt, at)?).ok()
+    }
+
+    /// Whether [`Logged::decode`] would give this very record.
+    pub fn is_encoded_in(&self, bytes: &[u8], salt: u64, at: Position) -> bool {
+        checked_body(bytes, salt, at)
+            .is_some_and(|body| postcard::serialize_with_flavor(self, Expected(body)) == Ok(true))
+    }
+}
+
+fn checked_body(bytes: &[u8], salt: u64, at: Position) -> Option<&[u8]> {
+    let (prefix, body) = bytes.get(..Logged::claimed_size(bytes)?)?.split_at(PREFIX_BYTES);
+    (prefix[4..] == at.checksum(salt, body).to_le_bytes()).then_some(body)
+}
+
+/// Compares an encoding with these bytes, instead of writing it.
+struct Expected<'a>(&'a [u8]);
+
+impl postcard::ser_flavors::Flavor for Expected<'_> {
+    type Output = bool;
+
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.try_extend(&[byte])
+    }
+
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        self.0 = self.0.strip_prefix(bytes).ok_or(postcard::Error::SerdeSerCustom)?;
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<bool> {
+        Ok(self.0.is_empty())
     }
 }

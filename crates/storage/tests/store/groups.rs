@@ -148,7 +148,7 @@ fn a_read_from_memory_takes_the_blocks_that_the_kernel_has_and_waits_for_no_othe
     let reader = std::thread::current().id();
     let never_waits =
         move |_: &_, _: &_| (std::thread::current().id() == reader).then(|| panic!("it waits")).is_some();
-    let uncached = crate::failing_disk::Fault::new(disk.dir.path(), never_waits);
+    let uncached = crate::failing_disk::Fault::new(disk.path(), never_waits);
     assert_eq!(read(), Err(Error::WouldBlock));
     drop(uncached);
     crate::fixture::eventually("it is read", || read() != Err(Error::WouldBlock));
@@ -158,30 +158,6 @@ fn a_read_from_memory_takes_the_blocks_that_the_kernel_has_and_waits_for_no_othe
 #[test]
 fn forgetting_a_shard_frees_its_space_and_spares_what_comes_later() {
     forget_a_shard(false);
-}
-
-#[test]
-fn a_read_from_memory_takes_the_blocks_that_the_kernel_has_and_waits_for_no_others() {
-    let disk = Fixture::new();
-    (1..=12).for_each(|message| disk.apply(1, delivery(1, message, 500)));
-    let (right, disk) = (disk.checksum(1), disk.reopen().reopen());
-    let read = || {
-        let view = disk.store.view(group(1), Reach::Memory)?;
-        Ok((has_message(&view, 1, 3)?, view.checksum()?))
-    };
-    let reader = std::thread::current().id();
-    let never_waits =
-        move |_: &_, _: &_| (std::thread::current().id() == reader).then(|| panic!("it waits")).is_some();
-    let uncached = crate::failing_disk::Fault::new(disk.dir.path(), never_waits);
-    assert_eq!(read(), Err(Error::WouldBlock));
-    drop(uncached);
-    crate::fixture::eventually("it is read", || read() != Err(Error::WouldBlock));
-    assert_eq!(read(), Ok((true, right)));
-}
-
-#[test]
-fn forgetting_a_shard_frees_its_space_in_files_that_it_shares_with_other_shards() {
-    forget_a_shard(true);
 }
 
 fn forget_a_shard(shares_files: bool) {

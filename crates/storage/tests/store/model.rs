@@ -32,7 +32,10 @@ impl Mailbox {
 fn scan<R: Rows>(rows: &R, from: &[u8], reverse: bool, most: usize) -> Vec<(Vec<u8>, Vec<u8>)> {
     let mut found = Vec::new();
     let scanned = rows.scan(from..&[0xff], reverse, &mut |key, value| {
-        found.push((key.to_vec(), value.to_vec()));
+        // This row only says that the group has no undo rows.
+        found.extend(
+            ((key, value) != (quorate_entity::UNDO_ROW, &[])).then(|| (key.to_vec(), value.to_vec())),
+        );
         if found.len() < most { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
     });
     assert!(scanned.is_ok());

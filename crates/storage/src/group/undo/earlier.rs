@@ -10,8 +10,8 @@ use quorate_protocol::Slot;
 
 use super::{Before, Chunk, Queue, Step};
 use crate::engine::layout::State;
-use crate::group::lock::GroupWrite;
 use crate::group::seal;
+use crate::group::write::GroupWrite;
 use crate::parts::Parts;
 use crate::{Result, View};
 
@@ -60,7 +60,7 @@ fn take_back(view: &View, confirmed: Slot) -> Result<Option<GroupWrite>> {
         |(key, number): (_, u64)| (key, Some([&[IN_CHUNK][..], &number.to_be_bytes()].concat().into()));
     let mut changes: Changes = before.rows.changes;
     changes.extend(before.in_chunks.into_iter().map(in_chunk).chain(of_indexes));
-    let mut write = GroupWrite::revising(view.record(), changes);
+    let mut write = GroupWrite::revising(view.record(), &changes);
     write.record.iter_mut().for_each(|record| record.state = state);
     Ok(Some(write))
 }

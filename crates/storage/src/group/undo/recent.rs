@@ -4,6 +4,8 @@
 //! a checkpoint meets is saved with the record. They become chunks only for whoever [reads them](super::with_rows),
 //! or when they grow too large.
 
+use std::hash::{Hash, Hasher};
+
 use bytes::Bytes;
 use quorate_protocol::Slot;
 
@@ -74,9 +76,11 @@ impl RecentSteps {
         all.extend_from_slice(&seal);
         Some(RecentSteps(all.into()))
     }
+}
 
-    /// The seal of the newest. The others have been copied with the seals that they had.
-    pub fn last_seal(&self) -> [u8; seal::BYTES] {
-        self.0.last_chunk().copied().unwrap_or_default()
+/// The seal of the newest stands for them. The others have been copied with the seals that they had.
+impl Hash for RecentSteps {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        (self.0.len(), self.0.last_chunk::<{ seal::BYTES }>()).hash(hasher);
     }
 }
