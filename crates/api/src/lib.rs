@@ -24,6 +24,6 @@ pub use datastore::{Answer, Caller, Library, Method, Naming, Order, failed_harml
 pub use message::Message;
 pub use metrics::{Stopwatch, flush as flush_metrics};
 pub use server::{
-    API_PREFIX, Backend, Call, Delivery, Listener, PROTOBUF, RpcStatus, explain_wait, is_grpc, serve,
-    serve_here,
+    API_PREFIX, Accepted, Backend, Call, Delivery, Listener, PROTOBUF, RpcStatus, accept_clients,
+    explain_wait, is_grpc, serve,
 };

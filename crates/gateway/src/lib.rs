@@ -4,7 +4,7 @@
 //! notes each commit in the `list` before it is sent. `cluster` then takes it to the worker that owns its group, at the
 //! nearest node that is healthy.
 //!
-//! All of that runs on one thread, so the calls of all the application's connections share packets, and need no lock.
+//! All of that runs on one thread while that is enough, so the calls of all the application's connections share packets (`threads`).
 
 #![warn(missing_docs)]
 
@@ -15,13 +15,12 @@ mod metrics;
 mod options;
 mod pace;
 mod port;
+mod threads;
 
 use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::Result;
-use quorate_worker::batch_window;
-use tokio::runtime::{Builder, LocalOptions};
 use tokio::task::spawn_local;
 
 use calls::Calls;
@@ -29,6 +28,7 @@ use cluster::{Cluster, Dialer};
 use list::ListFile;
 pub use options::Options;
 use port::Gateway;
+use threads::Threads;
 
 const TICK_CALLS_EVERY: Duration = Duration::from_millis(250);
 
@@ -37,11 +37,7 @@ pub fn run<F: Future<Output = ()> + 'static>(
     options: Options,
     stop: impl FnOnce() -> Result<F>,
 ) -> Result<()> {
-    let runtime = Builder::new_current_thread()
-        .on_thread_park(batch_window::rest)
-        .on_thread_unpark(batch_window::begin_turn)
-        .enable_all()
-        .build_local(LocalOptions::default())?;
+    let runtime = threads::event_loop()?;
     let ended = runtime.block_on(async { spawn_local(serve(options, stop()?)).await? });
     runtime.shutdown_background();
     ended
@@ -51,8 +47,8 @@ async fn serve(options: Options, stop: impl Future<Output = ()>) -> Result<()> {
     let dialer = Dialer::new(&options)?;
     let (listener, address) = options.listen()?;
     let calls = Calls::new(Box::new(ListFile::open(&options.list_for(address))?), options.provisional_reads);
-    spawn_local(quorate_worker::attention::keep_watch());
     let gateway = Rc::new(Gateway::new(calls.into(), Cluster::new(dialer, &options)));
+    let threads = Threads::begin(gateway.clone());
     tracing::info!(%address, "serving");
     let stopped = async {
         stop.await;
@@ -61,12 +57,11 @@ async fn serve(options: Options, stop: impl Future<Output = ()>) -> Result<()> {
     let ticking = async {
         loop {
             tokio::time::sleep(TICK_CALLS_EVERY).await;
-            gateway.pace.adjust(TICK_CALLS_EVERY);
             gateway.calls.tick();
         }
     };
     tokio::select! {
-        has_answered_all = quorate_api::serve_here(gateway.clone(), listener, stopped) => {
+        has_answered_all = quorate_api::accept_clients(listener, stopped, |it| threads.hand_over(it)) => {
             if has_answered_all {
                 gateway.calls.note_orderly_stop();
             }

@@ -7,8 +7,10 @@ use std::time::Duration;
 
 use quorate_worker::batch_window::{self, ramp};
 
-/// The window grows to its full length over these numbers of calls a second. With fewer, it would gather nothing.
-const MANY_CALLS: Range<f64> = 1000.0..2500.0;
+/// The window grows to its full length over these numbers of calls a second, or while the thread becomes this busy. Each
+/// call waits for it twice, so a thread that has time to spare does without.
+const MANY_CALLS: Range<f64> = 6000.0..14000.0;
+const SHORT_OF_TIME: Range<f64> = 0.45..0.65;
 const MAX_WINDOW: Duration = Duration::from_millis(1);
 /// It is at most this part of the mean call's time. So it costs little even to callers that wait for each answer.
 const PART_OF_A_CALL: u32 = 10;
@@ -22,15 +24,17 @@ impl Pace {
         self.0.update(|(calls, time)| (calls + 1, time + took));
     }
 
-    /// Sets this thread's window by the calls of the last `interval`.
-    pub fn adjust(&self, interval: Duration) {
+    /// Sets this thread's window by the calls of the last `interval`, and the share of the time that it is `busy`.
+    pub fn adjust(&self, interval: Duration, busy: f64) {
         let (calls, time) = self.0.take();
-        batch_window::set(window(f64::from(calls) / interval.as_secs_f64(), time / calls.max(1)));
+        batch_window::set(window(f64::from(calls) / interval.as_secs_f64(), busy, time / calls.max(1)));
     }
 }
 
-fn window(calls_per_second: f64, mean: Duration) -> Duration {
-    MAX_WINDOW.mul_f64(ramp(calls_per_second, MANY_CALLS)).min(mean / PART_OF_A_CALL)
+fn window(calls_per_second: f64, busy: f64, mean: Duration) -> Duration {
+    MAX_WINDOW
+        .mul_f64(ramp(calls_per_second, MANY_CALLS).max(ramp(busy, SHORT_OF_TIME)))
+        .min(mean / PART_OF_A_CALL)
 }
 
 #[cfg(test)]
@@ -38,8 +42,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn neither_a_light_load_nor_a_loop_of_quick_reads_is_held_up() {
-        let micros = |rate, mean| window(rate, Duration::from_micros(mean)).as_micros();
-        assert_eq!([micros(900.0, 12_000), micros(5000.0, 200), micros(5000.0, 12_000)], [0, 20, 1000]);
+    fn neither_a_moderate_load_nor_a_loop_of_quick_reads_is_held_up() {
+        let micros = |rate, mean| window(rate, 0.4, Duration::from_micros(mean)).as_micros();
+        assert_eq!([micros(5000.0, 12_000), micros(2e4, 200), micros(2e4, 12_000)], [0, 20, 1000]);
     }
 }

@@ -1,5 +1,6 @@
 //! What stands behind a gateway's port.
 
+use std::cell::Cell;
 use std::net::IpAddr;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -24,12 +25,20 @@ pub struct Gateway {
     pub calls: Arc<Calls>,
     pub cluster: Rc<Cluster>,
     pub pace: Pace,
+    /// The thread is full, and another is not.
+    pub must_shed: Cell<bool>,
     guard: Guard,
 }
 
 impl Gateway {
     pub fn new(calls: Arc<Calls>, cluster: Rc<Cluster>) -> Gateway {
-        Gateway { calls, cluster, pace: Pace::default(), guard: Guard::Open(Arc::default()) }
+        Gateway {
+            calls,
+            cluster,
+            pace: Pace::default(),
+            must_shed: false.into(),
+            guard: Guard::Open(Arc::default()),
+        }
     }
 
     /// Has a node answer a request that may be of a later API. It is sent once, since it may write.
@@ -62,6 +71,10 @@ impl Backend for Gateway {
 
     fn guard(&self) -> &Guard {
         &self.guard
+    }
+
+    fn sheds_a_connection(&self) -> bool {
+        self.must_shed.take()
     }
 
     fn screen(&self, head: &Parts) -> Result<(), Status> {

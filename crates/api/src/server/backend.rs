@@ -46,6 +46,11 @@ pub trait Backend: 'static {
         None
     }
 
+    /// Whether the connection that has just brought a call should be asked to end, so that its client opens another.
+    fn sheds_a_connection(&self) -> bool {
+        false
+    }
+
     /// Waits until the rest of a large request may be read.
     fn admit_upload(&self, _: Tenant, _bytes: usize) -> impl Future<Output = Result<(), Status>> {
         async { Ok(()) }

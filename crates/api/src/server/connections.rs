@@ -285,7 +285,8 @@ impl Open {
 }
 
 impl Connection {
-    fn ask_to_end(&self) {
+    /// It ends when it has sent its last answer.
+    pub fn ask_to_end(&self) {
         self.is_asked_to_end.store(true, Relaxed);
         self.task.wake();
     }

@@ -188,6 +188,11 @@ impl<B: Backend> Dispatcher<B> {
         deadline: Instant,
         waited: Option<Duration>,
     ) -> Result<Message, Status> {
+        if self.backend.sheds_a_connection() {
+            self.connection.ask_to_end();
+            // The connection must hear of that before the answer, which then announces it.
+            tokio::task::yield_now().await;
+        }
         let mut parsed_gql = None;
         if translate::has_gql(method, &request) {
             let tenant = uploader(project_of(method, &request), pass.as_ref());

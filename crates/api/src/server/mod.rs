@@ -41,7 +41,6 @@ use rustix::process::{Resource, getrlimit};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::task::spawn_local;
 use tokio::time::{interval, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
@@ -77,7 +76,7 @@ const MAX_LINGER: Duration = Duration::from_secs(3);
 const MAX_DRAIN: Duration = Duration::from_secs(10);
 
 /// A connection that no thread has begun to serve.
-struct Accepted {
+pub struct Accepted {
     socket: std::net::TcpStream,
     /// It may have waited since then.
     since: Instant,
@@ -87,14 +86,20 @@ struct Accepted {
     registration: Registration,
 }
 
-/// Answers clients on this thread and without TLS. Once `shutdown` has ended, the calls in progress get time to end too.
-/// Returns whether all have had their answers.
-pub async fn serve_here(
-    backend: Rc<impl Backend>,
+impl Accepted {
+    /// Answers it on this thread, without TLS.
+    pub async fn serve(self, backend: Rc<impl Backend>) {
+        attend(self, None, backend).await;
+    }
+}
+
+/// Accepts a gateway's clients. Once `shutdown` has ended, the calls in progress get time to end too. Returns whether all
+/// have had their answers.
+pub async fn accept_clients(
     listener: Listener,
     shutdown: impl Future<Output = ()>,
+    hand_over: impl Fn(Accepted),
 ) -> bool {
-    let hand_over = |accepted| drop(spawn_local(attend(accepted, None, backend.clone())));
     accept_until(listener, 1, (std::future::pending(), shutdown), MAX_DRAIN + MAX_LINGER, hand_over).await
 }
 

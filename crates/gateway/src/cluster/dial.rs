@@ -23,6 +23,7 @@ use crate::Options;
 const TIMEOUT: Duration = Duration::from_secs(4);
 
 /// Holds the TLS settings and the token. Their files are read whenever they are needed, so they may be replaced.
+#[derive(Clone)]
 pub struct Dialer(Options);
 
 /// A connection that a node has welcomed.

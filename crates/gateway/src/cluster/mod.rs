@@ -17,6 +17,7 @@ mod upkeep;
 use std::cell::{Cell, RefCell};
 use std::net::SocketAddr;
 use std::rc::Rc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use quorate_api::wire::Chart;
@@ -45,7 +46,7 @@ pub struct Cluster {
 #[derive(Default)]
 struct Known {
     /// The random number of the cluster that answered first. No node of another is ever used.
-    cluster: Cell<Option<u128>>,
+    cluster: Arc<OnceLock<u128>>,
     chart: RefCell<Option<Rc<Chart>>>,
     chart_asked: Cell<Instant>,
     /// The nodes that are watched, and those that calls have wanted lately.
@@ -78,6 +79,21 @@ impl Cluster {
             lot: rand::random::<u16>().into(),
             known: Known::default(),
         })
+    }
+
+    /// What makes another thread's view of the same cluster. It may ask the nodes that this one has found.
+    pub fn for_another_thread(&self) -> impl FnOnce() -> Rc<Cluster> + Send + use<> {
+        let mut seeds = self.seeds.clone();
+        seeds.extend(
+            self.known.peers.borrow().values().filter_map(|peer| peer.state.borrow().address.clone()),
+        );
+        let (dialer, region_name, cluster) =
+            (self.dialer.clone(), self.region_name.clone(), self.known.cluster.clone());
+        let Cluster { wan_proxy, lot, .. } = *self;
+        move || {
+            let known = Known { cluster, ..Known::default() };
+            Rc::new(Cluster { dialer, seeds, region_name, wan_proxy, lot, known })
+        }
     }
 
     fn chart(&self) -> Option<Rc<Chart>> {

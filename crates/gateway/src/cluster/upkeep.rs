@@ -124,8 +124,7 @@ impl Cluster {
     }
 
     fn check_cluster(&self, welcome: &Welcome) -> Result<(), Status> {
-        self.known.cluster.set(self.known.cluster.get().or(Some(welcome.cluster)));
-        if self.known.cluster.get() != Some(welcome.cluster) {
+        if *self.known.cluster.get_or_init(|| welcome.cluster) != welcome.cluster {
             let why = "it belongs to another cluster than the gateway has used so far. To change clusters, restart the gateway";
             return Err(Status::failed_precondition(why));
         }
