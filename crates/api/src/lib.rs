@@ -11,6 +11,7 @@ mod auth;
 mod console;
 mod datastore;
 mod emulator;
+mod fields;
 mod message;
 mod metrics;
 mod routes;

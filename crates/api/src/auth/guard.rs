@@ -5,16 +5,17 @@ use std::sync::Arc;
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
-use http::header::{AUTHORIZATION, HOST, ORIGIN};
+use http::Uri;
+use http::header::{HOST, ORIGIN};
 use http::request::Parts;
 use http::uri::Authority;
-use http::{HeaderMap, Uri};
 use quorate_node::Node;
 use tonic::Status;
 
 use super::{Access, Hash, Keeper, Pass, unauthenticated};
 use crate::admin::{REVOKE, VOUCH};
 use crate::console;
+use crate::fields::Fields;
 
 /// How a connection's requests are checked.
 #[derive(Clone)]
@@ -52,10 +53,10 @@ impl Guard {
 
     /// The token of a gRPC call. `None` may do anything: there are no tokens. The result does not borrow the headers,
     /// which may be large, and need not be kept while it waits.
-    pub fn for_grpc(
+    pub fn for_grpc<F: Fields>(
         &self,
-        headers: &HeaderMap,
-    ) -> impl Future<Output = Result<Option<Pass>, Status>> + use<'_> {
+        headers: &F,
+    ) -> impl Future<Output = Result<Option<Pass>, Status>> + use<'_, F> {
         let shown = self.shown(headers, false);
         async move {
             let Some((keeper, hash)) = shown? else { return Ok(None) };
@@ -106,7 +107,11 @@ impl Guard {
     }
 
     /// The hash of the token that a request shows, and who judges it. `None` if there are no tokens.
-    fn shown(&self, headers: &HeaderMap, from_browser: bool) -> Result<Option<(&Arc<Keeper>, Hash)>, Status> {
+    fn shown(
+        &self,
+        headers: &impl Fields,
+        from_browser: bool,
+    ) -> Result<Option<(&Arc<Keeper>, Hash)>, Status> {
         let keeper = match self {
             Guard::Tokens(keeper) => keeper,
             Guard::Unencrypted => {
@@ -114,7 +119,7 @@ impl Guard {
             }
             Guard::Open(_) => return Ok(None),
         };
-        let offered = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
+        let offered = headers.text("authorization").and_then(|value| value.split_once(' '));
         let pair;
         let secret = match offered {
             Some((scheme, secret)) if scheme.eq_ignore_ascii_case("bearer") => secret.as_bytes(),

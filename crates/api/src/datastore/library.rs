@@ -8,13 +8,14 @@
 
 use std::time::{Duration, Instant};
 
-use http::HeaderMap;
-use http::header::USER_AGENT;
 use quorate_entity::Habits;
 use serde::{Deserialize, Serialize};
 use tonic::{Code, Status};
 
 use super::{Method, errors};
+use crate::fields::Fields;
+
+const USER_AGENT: &str = "user-agent";
 
 /// Every official client but ndb names itself in this header. With TLS, Python's credentials send it once more, and
 /// do so for ndb too.
@@ -49,20 +50,18 @@ pub enum Library {
 
 impl Library {
     /// The library that a call's headers name.
-    pub fn of(headers: &HeaderMap) -> Library {
-        let has = |header: &str, prefix: &str| {
-            let mut parts =
-                headers.get_all(header).iter().flat_map(|it| it.as_bytes().split(|&byte| byte == b' '));
+    pub fn of(headers: &impl Fields) -> Library {
+        let has = |header, prefix: &str| {
+            let mut parts = headers.all(header).flat_map(|it| it.split(|&byte| byte == b' '));
             parts.any(|part| part.starts_with(prefix.as_bytes()))
         };
         // Without TLS, ndb does not name itself at all. It is then the one that calls Python's gRPC directly.
-        let is_plain_ndb =
-            || has(USER_AGENT.as_str(), "grpc-python/") && headers.contains_key(ROUTING_HEADER);
+        let is_plain_ndb = || has(USER_AGENT, "grpc-python/") && headers.all(ROUTING_HEADER).next().is_some();
         // A generated client gives its program each reply as it is, with every cursor.
         let is_generated = || has(HEADER, "gapic/") && !has(HEADER, "gccl/");
-        match headers.contains_key(HEADER) {
-            _ if has(USER_AGENT.as_str(), "google-cloud-ndb/") => Library::Ndb,
-            false if has(USER_AGENT.as_str(), "quorate-command/") => Library::Command,
+        match headers.all(HEADER).next().is_some() {
+            _ if has(USER_AGENT, "google-cloud-ndb/") => Library::Ndb,
+            false if has(USER_AGENT, "quorate-command/") => Library::Command,
             false if is_plain_ndb() => Library::Ndb,
             false => Library::None,
             true if has(HEADER, "gl-python/") => Library::Python,
@@ -127,6 +126,8 @@ impl Library {
 
 #[cfg(test)]
 mod tests {
+    use http::HeaderMap;
+
     use super::*;
 
     fn library(user_agent: &str, names: &[&str]) -> Library {

@@ -1,8 +1,7 @@
 //! Bodies, charged to their connection from their first byte in until their last byte out.
 
 use std::future::poll_fn;
-use std::pin::pin;
-use std::task::{Context, Poll};
+use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use bytes::{Bytes, BytesMut};
@@ -30,10 +29,11 @@ pub const SILENCE: Duration = Duration::from_secs(10);
 
 /// A request's body, over either version of HTTP.
 pub trait Source: Body<Data = Bytes> + Unpin {
-    /// Packs what has arrived, without letting the client send more, and returns how many bytes that has added. A call must
-    /// do this while it waits with its body unread. h2 would otherwise keep over 200 bytes for each frame, however small,
-    /// in a table that never shrinks.
-    fn set_aside(&mut self, _: &mut Context<'_>) -> usize {
+    /// Whether its pieces are parts of the buffer that they were read into.
+    const SHARES_A_BUFFER: bool = true;
+
+    /// Keeps what has arrived, without letting the client send more, and returns how many bytes that has added.
+    fn set_aside(&mut self) -> usize {
         0
     }
 }
@@ -56,7 +56,7 @@ impl From<Full> for Status {
 /// Sets aside and charges what arrives of a body, for as long as it is polled. It ends only if there is no room.
 pub async fn hold(body: &mut impl Source, charge: &Charge) -> Full {
     let Ok(mut charge) = charge.beside(0) else { return Full };
-    poll_fn(|cx| charge.add(body.set_aside(cx)).err().map_or(Poll::Pending, Poll::Ready)).await
+    poll_fn(|_| charge.add(body.set_aside()).err().map_or(Poll::Pending, Poll::Ready)).await
 }
 
 /// Reads a whole body, into memory of its own. The time that it takes to arrive does not count against the `limit`, but
@@ -96,8 +96,7 @@ pub async fn collect(
             return Err(too_large());
         }
         if expected > LARGE && !std::mem::replace(&mut is_admitted, true) {
-            Box::pin(limit.bound(backend, await_admission(&mut body, tenant, expected, charge, backend)))
-                .await?;
+            Box::pin(limit.bound(backend, await_admission(tenant, expected, charge, backend))).await?;
         }
         if whole.is_empty() && body.is_end_stream() {
             return Ok(piece);
@@ -109,7 +108,6 @@ pub async fn collect(
 /// Waits until the rest of a large request may be read. Flow control holds it back meanwhile, and lets the
 /// connection's other calls by.
 async fn await_admission(
-    body: &mut impl Source,
     tenant: Tenant,
     bytes: usize,
     charge: &Charge,
@@ -120,15 +118,7 @@ async fn await_admission(
         return Ok(());
     }
     let _unread = charge.beside(LARGE)?;
-    let mut admitted = pin!(backend.admit_upload(tenant, bytes));
-    let admitted = poll_fn(|cx| {
-        let admitted = admitted.as_mut().poll(cx);
-        if admitted.is_pending() {
-            body.set_aside(cx);
-        }
-        admitted
-    });
-    admitted.await
+    backend.admit_upload(tenant, bytes).await
 }
 
 fn broken() -> Status {
@@ -136,11 +126,17 @@ fn broken() -> Status {
 }
 
 /// The last piece, which is usually the only one, is copied. It would otherwise keep the whole buffer that it was read into.
-async fn next_piece(body: &mut impl Source) -> Result<Option<Bytes>, Status> {
+async fn next_piece<S: Source>(body: &mut S) -> Result<Option<Bytes>, Status> {
     match body.frame().await {
         Some(frame) => {
             let piece = frame.map_err(|_| broken())?.into_data().ok();
-            Ok(piece.map(|piece| if body.is_end_stream() { Bytes::copy_from_slice(&piece) } else { piece }))
+            Ok(piece.map(|piece| {
+                if S::SHARES_A_BUFFER && body.is_end_stream() {
+                    Bytes::copy_from_slice(&piece)
+                } else {
+                    piece
+                }
+            }))
         }
         None => Ok(None),
     }

@@ -43,8 +43,8 @@ const MAX_NONSENSE: usize = 100;
 /// How many replies may wait for a client that does not read them. A busy connection produces this many in several
 /// rounds.
 const MAX_UNDELIVERED: usize = 4096;
-/// h2's tables never shrink, so a connection keeps about 1 KiB for each stream that it has ever had at once. Each may
-/// keep room for so many, and all together for so many more, which is over twice the calls that a node can hold.
+/// A stream whose refusal waits for its window is not charged, and keeps up to 1 KiB. Each connection may have had so
+/// many streams at once, and all together so many more, which is over twice the calls that a node can hold.
 pub const RESERVED_STREAMS: usize = 128;
 const SHARED_STREAMS: usize = 1 << 19;
 

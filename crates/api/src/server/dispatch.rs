@@ -16,6 +16,7 @@ use http::{HeaderValue, Request, Response, Version};
 use prost::encoding::string;
 use quorate_admission::Priority;
 use quorate_entity::tenant_of;
+use quorate_http2::Head;
 use quorate_node::{Error, WRITE_LIFE};
 use quorate_protocol::Tenant;
 use tokio::sync::Semaphore;
@@ -26,10 +27,11 @@ use super::body::Source;
 use super::connections::{Charge, Connection};
 use super::credit::Credit;
 use super::time_limit::{Greeting, TimeLimit};
-use super::{Backend, Call, Delivery, body, grpc, health, rest, translate};
+use super::{Backend, Call, Delivery, body, grpc, health, http2, rest, translate};
 use crate::admin::VOUCH;
 use crate::auth::{Access, Guard, Pass};
 use crate::datastore::{Caller, Library, Method, failed_harmlessly, project_of};
+use crate::fields::Fields;
 use crate::message::Message;
 
 const GRPC_SERVICES: [&str; 3] =
@@ -74,11 +76,12 @@ impl<B: Backend> Dispatcher<B> {
     /// Answers one gRPC call, with a message that is ready to be sent. Its head may have `waited` so long to be read.
     pub async fn over_grpc(
         &self,
-        request: Request<impl Source>,
+        head: Head,
+        incoming: impl Source,
         waited: Option<Duration>,
     ) -> Result<Bytes, Status> {
-        let failure = failure_of(request.uri().path());
-        self.answer_grpc(request, waited).await.map_err(failure)
+        let failure = failure_of(head.text(":path").unwrap_or_default());
+        self.answer_grpc(head, incoming, waited).await.map_err(failure)
     }
 
     /// The limit of a call to this path, whose head is read now and may have `waited` so long in the socket.
@@ -89,14 +92,15 @@ impl<B: Backend> Dispatcher<B> {
 
     async fn answer_grpc(
         &self,
-        request: Request<impl Source>,
+        head: Head,
+        mut incoming: impl Source,
         waited: Option<Duration>,
     ) -> Result<Bytes, Status> {
-        let (head, mut incoming) = request.into_parts();
-        let mut limit = self.time_limit(head.uri.path(), waited);
-        if let Some(name) = head.uri.path().strip_prefix(health::SERVICE) {
+        let path = head.text(":path").unwrap_or_default();
+        let mut limit = self.time_limit(path, waited);
+        if let Some(name) = path.strip_prefix(health::SERVICE) {
             health::check_method(name)?;
-            // Decoded headers can take over 100 KiB, which nobody is charged for. So no call waits with them.
+            // Decoded headers can take tens of KiB, which nobody is charged for. So no call waits with them.
             drop(head);
             let mut charge = self.connection.clone().admit_anonymous_call()?;
             let request = grpc::unframe(
@@ -115,17 +119,17 @@ impl<B: Backend> Dispatcher<B> {
             return Ok(body::charged(reply.into_framed(), charge));
         }
         let mut charge = self.connection.clone().admit_call()?;
-        let name = GRPC_SERVICES.iter().find_map(|service| head.uri.path().strip_prefix(service));
+        let name = GRPC_SERVICES.iter().find_map(|service| path.strip_prefix(service));
         let method = Method::named(name.unwrap_or_default());
         if B::ROUTES_FOREIGN_CALLS && method.is_err() {
-            let response = Box::pin(self.route(Request::from_parts(head, incoming))).await?;
+            let routing = http2::request_of(head, incoming).map(|request| Box::pin(self.route(request)));
+            let response =
+                routing.ok_or_else(|| Status::invalid_argument("the request's head is malformed."))?.await?;
             return body::whole(response.into_body()).await;
         }
-        let deadline =
-            Instant::now() + grpc::timeout(&head.headers).unwrap_or(MAX_CALL_TIME).min(MAX_CALL_TIME);
-        let project =
-            grpc::project(&head.headers).filter(|it| it.len() <= MAX_PROJECT_BYTES).map(str::to_owned);
-        let (library, pass) = (Library::of(&head.headers), self.guard().for_grpc(&head.headers));
+        let deadline = Instant::now() + grpc::timeout(&head).unwrap_or(MAX_CALL_TIME).min(MAX_CALL_TIME);
+        let project = grpc::project(&head).filter(|it| it.len() <= MAX_PROJECT_BYTES).map(str::to_owned);
+        let (library, pass) = (Library::of(&head), self.guard().for_grpc(&head));
         drop(head);
         let allowed = pass.map(|pass| Ok((pass?, method?)));
         let (pass, method) = self.judge(pin!(allowed), limit, &mut incoming, &charge).await?;

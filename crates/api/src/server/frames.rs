@@ -1,9 +1,8 @@
-//! Follows where the frames of HTTP/2 begin, before h2 sees them.
+//! Follows where the frames of HTTP/2 begin, so that a round need take only so many from its socket.
 //!
-//! h2 handles all that it can read in one go, and almost any frame can make it add a stream to tables that never shrink.
-//! Bytes are no measure of that, since a frame may have nine or 16,000.
+//! Each may leave a refusal that nobody is charged for. Bytes are no measure of that, since a frame may have nine or 16,000.
 
-const PREFACE_BYTES: usize = 24;
+pub const PREFACE_BYTES: usize = 24;
 /// A frame's header begins with three bytes that give the length of the payload behind it.
 const HEADER_BYTES: usize = 9;
 

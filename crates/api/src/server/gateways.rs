@@ -271,7 +271,7 @@ impl<'a> Conversation<'a> {
     }
 
     fn pass(&self) -> impl Future<Output = Result<Option<Pass>, Status>> {
-        self.dispatcher.guard().for_grpc(&self.headers.borrow())
+        self.dispatcher.guard().for_grpc(&*self.headers.borrow())
     }
 
     async fn answer(&self, number: u64, request: Option<Request<'_>>, mut charge: Result<Charge, Status>) {
@@ -394,7 +394,9 @@ impl<'a> Conversation<'a> {
         head.headers_mut().into_iter().for_each(|headers| headers.extend(self.headers.borrow().clone()));
         let (head, body) = match head.body(Full::new(request.body)) {
             Ok(request) if grpc::is_grpc(request.headers()) => {
-                http::Response::new(self.dispatcher.over_grpc(request, None).await?.into())
+                let fields = request.headers().iter().map(|(name, value)| (name.as_str(), value.as_bytes()));
+                let head = fields.chain([(":path", request.uri().path().as_bytes())]).collect();
+                http::Response::new(self.dispatcher.over_grpc(head, request.into_body(), None).await?.into())
             }
             Ok(request) if request.uri().path().starts_with(rest::PREFIX) => {
                 self.dispatcher.over_http(request, None).await

@@ -4,21 +4,24 @@
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
-use h2::server::SendResponse;
-use http::header::CONTENT_TYPE;
-use http::{HeaderMap, HeaderValue, Response};
+use quorate_http2::{Answer, Connection, StreamId, put_field};
 use tonic::Status;
 
+use crate::fields::Fields;
 use crate::message::HEADER;
 
+/// `:status: 200` and `content-type: application/grpc`, in HPACK.
+const HEAD: &[u8] = b"\x88\x0f\x10\x10application/grpc";
+const TRAILERS_OF_SUCCESS: &[u8] = b"\x00\x0bgrpc-status\x010";
+
 /// Whether a request with these headers is a gRPC call.
-pub fn is_grpc(headers: &HeaderMap) -> bool {
-    headers.get(CONTENT_TYPE).is_some_and(|kind| kind.as_bytes().starts_with(b"application/grpc"))
+pub fn is_grpc(headers: &impl Fields) -> bool {
+    headers.all("content-type").next().is_some_and(|kind| kind.starts_with(b"application/grpc"))
 }
 
 /// How long the client says that it will wait.
-pub fn timeout(headers: &HeaderMap) -> Option<Duration> {
-    let text = headers.get("grpc-timeout")?.to_str().ok()?;
+pub fn timeout(headers: &impl Fields) -> Option<Duration> {
+    let text = headers.text("grpc-timeout")?;
     let (digits, unit) = text.split_at_checked(text.len().checked_sub(1)?)?;
     let unit = match unit {
         "H" => Duration::from_secs(3600),
@@ -33,8 +36,8 @@ pub fn timeout(headers: &HeaderMap) -> Option<Duration> {
 }
 
 /// The project that the official clients name in a header, for load balancers to route by.
-pub fn project(headers: &HeaderMap) -> Option<&str> {
-    let parameters = headers.get("x-goog-request-params")?.to_str().ok()?;
+pub fn project(headers: &impl Fields) -> Option<&str> {
+    let parameters = headers.text("x-goog-request-params")?;
     parameters.split('&').find_map(|parameter| parameter.strip_prefix("project_id="))
 }
 
@@ -53,18 +56,16 @@ pub fn unframe(mut body: Bytes) -> Result<Bytes, Status> {
     }
 }
 
-pub fn respond<B: Buf>(answer: Result<B, Status>, mut stream: SendResponse<B>) -> Result<(), h2::Error> {
-    let framed = match answer {
-        Ok(framed) => framed,
-        Err(status) => return stream.send_response(shortened(status).into_http(), true).map(drop),
-    };
-    let mut head = Response::new(());
-    head.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/grpc"));
-    let mut trailers = HeaderMap::with_capacity(1);
-    trailers.insert(Status::GRPC_STATUS, HeaderValue::from_static("0"));
-    let mut stream = stream.send_response(head, false)?;
-    stream.send_data(framed, false)?;
-    stream.send_trailers(trailers)
+pub fn respond(connection: &mut Connection, stream: StreamId, answer: Result<Bytes, Status>) {
+    match answer {
+        Ok(body) => connection.answer(stream, Answer { head: HEAD, body, trailers: TRAILERS_OF_SUCCESS }),
+        Err(status) => {
+            let (mut head, mut fields) = (HEAD.to_vec(), http::HeaderMap::new());
+            shortened(status).add_header(&mut fields).expect("it escapes its message");
+            fields.iter().for_each(|(name, value)| put_field(&mut head, name.as_str(), value.as_bytes()));
+            connection.answer(stream, Answer { head: &head, ..Answer::default() });
+        }
+    }
 }
 
 /// The message travels in a header, and clients drop a reply whose headers pass 8 KiB. Both of its ends
@@ -81,6 +82,8 @@ fn shortened(status: Status) -> Status {
 
 #[cfg(test)]
 mod tests {
+    use http::{HeaderMap, HeaderValue};
+
     use super::*;
     use crate::message::Message;
 

@@ -1,36 +1,37 @@
 //! One connection of HTTP/2. Its calls run in its own task, so a read that needs no disk and no other node
 //! is answered without a hand-over, and the answers to calls that came together leave in one write.
-//! journal/network/client-port.md compares this with hyper and tonic.
+//! journal/network/client-port.md compares this with hyper and tonic. [`quorate_http2`] has the protocol itself.
 
-use std::cell::Cell;
+use std::cell::RefCell;
+use std::convert::Infallible;
 use std::future::poll_fn;
+use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use bytes::{Buf, Bytes, BytesMut};
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
-use h2::server::SendResponse;
-use h2::{Ping, PingPong, Reason, RecvStream};
-use http::header::CONTENT_LENGTH;
-use http::{Request, Response};
+use bytes::Bytes;
+use http::{Request, Uri, Version};
 use http_body::{Body, Frame, SizeHint};
+use quorate_http2::{Answer, Code, Connection as Wire, Event, Head, Limits, StreamId, put_field};
 use quorate_protocol::Instant;
 use quorate_worker::uptime;
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::task::yield_now;
 use tokio::time::timeout;
 
-use super::arrivals::Arrivals;
 use super::backpressure::{Backpressure, Ration};
+use super::body::Source;
 use super::connections::RESERVED_STREAMS;
 use super::dispatch::Dispatcher;
-use super::gather::Gather;
+use super::frames::PREFACE_BYTES;
+use super::tasks::Tasks;
 use super::{Backend, HANDSHAKE, MAX_HEADER_BYTES, body, grpc};
+use crate::fields::Fields;
 
-/// Never the limit that binds: a connection's memory is, and that refusal tells the client why.
-const MAX_STREAMS: u32 = 1 << 16;
+/// That on streams is never the limit that binds: a connection's memory is, and that refusal tells the client why.
+pub const LIMITS: Limits =
+    Limits { streams: 1 << 16, head_bytes: MAX_HEADER_BYTES as u32, window: body::LARGE as u32 };
 /// A full round that brings fewer is reading a large request, and not a backlog. Of a ration that has been cut, one
 /// call is expected for each `SMALL_CALL_BYTES`.
 const MANY_CALLS: usize = 16;
@@ -38,14 +39,7 @@ const SMALL_CALL_BYTES: usize = 512;
 /// A round ends at most so many more calls than it has begun. When a connection breaks, tens of thousands may be
 /// ready to end, which would stop the worker for a tenth of a second.
 const CALLS_ENDED_IN_A_ROUND: usize = 256;
-/// More than a connection may hold, so that large requests which wait unread never use it up.
-const CONNECTION_WINDOW: u32 = 512 << 20;
-/// Streams that we have reset, and whose late frames are ignored. Those of the others are answered with another reset.
-const REMEMBERED_RESETS: usize = 1024;
-/// h2 keeps each frame of a body until its call runs. So many take as much room as a stream does.
-const FRAMES_PER_STREAM: usize = 4;
-/// If a call is cancelled while its reply waits for the connection's window, h2 keeps its stream until the connection
-/// ends. After so many, the connection finishes its calls and takes no more, so that its client opens another.
+/// A connection that has cancelled so many replies which it had left no room for finishes its calls, and takes no more.
 const MAX_ABANDONED: usize = 4096;
 /// Calls that cross a retired connection's `GOAWAY` are still served, since Python's client fails a refused commit.
 /// A client that ignores the `GOAWAY` gets only so many, and only for so long.
@@ -71,240 +65,238 @@ pub async fn converse(
     socket: impl AsyncRead + AsyncWrite + Unpin,
     opened: std::time::Instant,
     dispatcher: &Dispatcher<impl Backend>,
-) -> Result<(), h2::Error> {
-    dispatcher.arrivals.offer_pings();
-    let (ration, abandoned, mut grace) = (Ration::default(), Cell::new(0), None);
-    let socket = Gather::new(Backpressure::counting_frames(socket, &ration));
-    let handshake = h2::server::Builder::new()
-        .max_concurrent_streams(MAX_STREAMS)
-        .max_header_list_size(MAX_HEADER_BYTES as u32)
-        .initial_window_size(body::LARGE as u32)
-        .initial_connection_window_size(CONNECTION_WINDOW)
-        // Honest clients reach h2's own limits on resets, and would then send their commits again. The ration bounds
-        // how many resets can wait, and the connection's credit bounds their time.
-        .max_pending_accept_reset_streams(usize::MAX)
-        .max_local_error_reset_streams(None)
-        .max_concurrent_reset_streams(REMEMBERED_RESETS)
-        .handshake(&socket);
-    let Ok(connection) = timeout(HANDSHAKE, handshake).await else { return Ok(()) };
+) -> io::Result<()> {
+    let Dispatcher { arrivals, connection, credit, .. } = dispatcher;
+    arrivals.offer_pings();
+    let (ration, wire) = (Ration::default(), &RefCell::new(Wire::new(LIMITS)));
+    let (mut socket, mut preface, mut events) =
+        (Backpressure::counting_frames(socket, &ration), [0; PREFACE_BYTES], Vec::new());
+    timeout(HANDSHAKE, socket.read_exact(&mut preface)).await??;
+    wire.borrow_mut().receive(&preface, &mut events).map_err(breach)?;
     dispatcher.greeting.note(opened);
-    let (mut connection, mut calls) = (connection?, FuturesUnordered::new());
-    let mut pings = Pings { line: connection.ping_pong().expect("it is taken once"), sent: None };
-    let (mut calls_of_ration, mut most_waiting) = (0, 0);
+    let (mut calls, mut grace, mut pinged) = (Tasks::new(), None, None);
+    let (mut calls_of_ration, mut most_waiting, mut abandoned, mut malformed) = (0, 0, 0, 0);
     let ended = poll_fn(|cx| {
         if !ration.is_cut_short() {
             calls_of_ration = 0;
         }
-        ration.fit(dispatcher.credit.is_good(), dispatcher.credit.last_round());
-        ration.begin(dispatcher.credit.is_good());
-        ration.limit_frames(!dispatcher.connection.is_proven());
-        // A proxy's connection carries other clients' calls too, so those get their answers first.
-        if dispatcher.connection.is_hopeless() && !dispatcher.connection.is_retired() {
-            dispatcher.connection.retire();
+        ration.fit(credit.is_good(), credit.last_round());
+        ration.begin(credit.is_good());
+        ration.limit_frames(!connection.is_proven());
+        let received = poll_receive(wire, &mut socket, ration.size(), &mut events, cx);
+        if received.is_ready() {
+            _ = poll_send(wire, &mut socket, cx);
+            return received;
         }
-        if dispatcher.connection.take_request_to_end(cx) {
-            connection.graceful_shutdown();
-        }
-        if grace.is_none() && (abandoned.get() > MAX_ABANDONED || dispatcher.connection.is_retired()) {
-            grace = Some(Grace { calls: LATE_CALLS, until: uptime() + LATE_TIME });
-            connection.graceful_shutdown();
-        }
-        let before = calls.len();
-        // This also writes out the answers so far. Each new answer wakes us to do that.
-        while let Poll::Ready(accepted) = connection.poll_accept(cx)? {
-            let Some((request, mut respond)) = accepted else {
-                _ = socket.poll_send(cx);
-                return Poll::Ready(Ok(()));
-            };
-            if grace.as_mut().is_some_and(|it| !it.take_call(uptime())) {
-                respond.send_reset(Reason::REFUSED_STREAM);
-                continue;
+        let waited = if events.is_empty() { None } else { arrivals.waited() };
+        arrivals.note_drained(ration.is_drained());
+        // No call goes on before the cancellations of this round have been seen.
+        for event in &events {
+            match *event {
+                Event::Request(..) => calls_of_ration += 1,
+                Event::Body(id) => calls.wake(id.into()),
+                Event::Reset(id) => calls.cancel(id.into()),
+                Event::Abandoned => abandoned += 1,
+                Event::Malformed => malformed += 1,
+                Event::Pong => pinged.take().into_iter().for_each(|sent| arrivals.note_pong(sent)),
             }
-            calls.push(call(dispatcher, request, respond, &abandoned, dispatcher.arrivals.waited()));
         }
-        let streams = connection.num_wired_streams();
-        dispatcher.connection.note_streams(room_taken(streams, calls.len(), ration.frames()));
-        dispatcher.arrivals.note_drained(ration.is_drained());
-        pings.poll(cx, &dispatcher.arrivals);
-        if let Poll::Ready(Err(_gone)) = socket.poll_send(cx) {
-            return Poll::Ready(Ok(()));
+        calls.poll(cx, CALLS_ENDED_IN_A_ROUND + events.len());
+        for event in events.drain(..) {
+            let Event::Request(id, head) = event else { continue };
+            let Some(body) = Incoming::of(wire, id) else { continue };
+            if grace.as_mut().is_some_and(|it: &mut Grace| !it.take_call(uptime())) {
+                wire.borrow_mut().reset(id, Code::Refused);
+            } else {
+                calls.start(id.into(), || call(dispatcher, head, body, waited));
+            }
         }
-        calls_of_ration += calls.len() - before;
+        events.shrink_to(RESERVED_STREAMS);
+        // A proxy's connection carries other clients' calls too, so those get their answers first.
+        if connection.is_hopeless() && !connection.is_retired() {
+            connection.retire();
+        }
+        if connection.take_request_to_end(cx) {
+            wire.borrow_mut().go_away();
+        }
+        if grace.is_none() && (abandoned > MAX_ABANDONED || connection.is_retired()) {
+            grace = Some(Grace { calls: LATE_CALLS, until: uptime() + LATE_TIME });
+            wire.borrow_mut().go_away();
+        }
+        // Its answer shows the end of the requests that a full socket has held up at their client.
+        if pinged.is_none() && arrivals.needs_ping() {
+            pinged = Some(uptime());
+            wire.borrow_mut().ping();
+        }
+        if poll_send(wire, &mut socket, cx)?.is_ready() && wire.borrow().is_over() {
+            return Pin::new(&mut socket).poll_shutdown(cx);
+        }
         let is_behind =
             ration.is_over() && calls_of_ration >= MANY_CALLS.min(ration.size() / SMALL_CALL_BYTES);
-        let fewest_left = before.saturating_sub(CALLS_ENDED_IN_A_ROUND);
-        while let Poll::Ready(Some(())) = calls.poll_next_unpin(cx) {
-            if calls.len() < fewest_left {
-                cx.waker().wake_by_ref();
-                break;
-            }
-        }
-        if is_behind && calls.is_empty() && dispatcher.connection.has_only_failed() {
-            return Poll::Ready(Ok(()));
-        }
+        let streams = wire.borrow().streams() + malformed;
+        connection.note_streams(streams);
         // Calls that wait are charged, and other streams are not. No commit has begun on a stranger's connection, so
         // none can apply twice if that is closed.
         most_waiting = calls.len().max(most_waiting);
-        if streams > most_waiting + RESERVED_STREAMS && !dispatcher.connection.is_proven() {
-            return Poll::Ready(Ok(()));
-        }
-        if is_behind {
-            cx.waker().wake_by_ref();
-        }
-        Poll::Pending
+        let is_useless = (is_behind && calls.len() == 0 && connection.has_only_failed())
+            || (streams > most_waiting + RESERVED_STREAMS && !connection.is_proven());
+        if is_useless { Poll::Ready(Ok(())) } else { Poll::Pending }
     })
     .await;
-    // This resets every call, so that each ends when it is next polled.
-    drop(connection);
-    drop(socket);
-    wind_up(calls).await;
+    drop((socket, events));
+    while calls.len() > CALLS_ENDED_IN_A_ROUND {
+        calls.cancel_some(CALLS_ENDED_IN_A_ROUND);
+        yield_now().await;
+    }
     ended
 }
 
-/// The most room that h2's tables may have needed in a round that has read so many frames, counted in streams.
-fn room_taken(streams: usize, calls: usize, frames: usize) -> usize {
-    // Once h2 remembers all the resets that it may, a stream can come and go unseen. That takes a frame.
-    streams + if streams >= calls + REMEMBERED_RESETS { frames } else { frames / FRAMES_PER_STREAM }
+pub fn breach(code: Code) -> io::Error {
+    io::Error::other(format!("the client has broken a rule of HTTP/2 ({code:?})"))
 }
 
-/// Finds the end of the requests that a full socket has held up at their client.
-struct Pings {
-    line: PingPong,
-    /// When the ping was sent that has not been answered yet.
-    sent: Option<Instant>,
-}
-
-impl Pings {
-    fn poll(&mut self, cx: &mut Context<'_>, arrivals: &Arrivals) {
-        if let Some(sent) = self.sent.take_if(|_| matches!(self.line.poll_pong(cx), Poll::Ready(Ok(_)))) {
-            arrivals.note_pong(sent);
+/// Reads all that the socket gives in this round, so many bytes at a time. It is ready if the connection has ended.
+fn poll_receive(
+    wire: &RefCell<Wire>,
+    socket: &mut (impl AsyncRead + Unpin),
+    at_a_time: usize,
+    events: &mut Vec<Event>,
+    cx: &mut Context<'_>,
+) -> Poll<io::Result<()>> {
+    thread_local!(static BUFFER: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) });
+    BUFFER.with_borrow_mut(|buffer| {
+        buffer.resize(buffer.len().max(at_a_time), 0);
+        loop {
+            let mut read = ReadBuf::new(&mut buffer[..at_a_time]);
+            ready!(Pin::new(&mut *socket).poll_read(cx, &mut read))?;
+            match read.filled() {
+                [] => return Poll::Ready(Ok(())),
+                bytes => wire.borrow_mut().receive(bytes, events).map_err(breach)?,
+            }
         }
-        if self.sent.is_none() && arrivals.needs_ping() {
-            let now = uptime();
-            self.sent = self.line.send_ping(Ping::opaque()).is_ok().then_some(now);
+    })
+}
+
+/// It is ready once all has been sent that the client's windows allow.
+fn poll_send(
+    wire: &RefCell<Wire>,
+    socket: &mut (impl AsyncWrite + Unpin),
+    cx: &mut Context<'_>,
+) -> Poll<io::Result<()>> {
+    let mut wire = wire.borrow_mut();
+    while let output @ [_, ..] = wire.output() {
+        match ready!(Pin::new(&mut *socket).poll_write(cx, output))? {
+            0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+            sent => wire.note_sent(sent),
         }
     }
+    Pin::new(socket).poll_flush(cx)
 }
 
-/// Ends the calls of a closed connection, a few in each round.
-async fn wind_up(mut calls: FuturesUnordered<impl Future<Output = ()>>) {
-    while calls.len() > CALLS_ENDED_IN_A_ROUND {
-        for _ in 0..CALLS_ENDED_IN_A_ROUND {
-            calls.next().await;
-        }
-        yield_now().await;
-    }
-}
-
-async fn call<'a>(
+async fn call(
     dispatcher: &Dispatcher<impl Backend>,
-    request: Request<RecvStream>,
-    mut respond: SendResponse<Reply<'a>>,
-    abandoned: &'a Cell<usize>,
+    head: Head,
+    mut body: Incoming<'_>,
     waited: Option<Duration>,
 ) {
-    // A call stops when its client cancels it, as it does when the connection ends. If it was read together with its
-    // cancellation, it must not begin. Answering fails only if the client has given up on the call.
-    let cancelled = poll_fn(|cx| respond.poll_reset(cx));
-    if grpc::is_grpc(request.headers()) {
-        let answer = tokio::select! {
-            biased;
-            _ = cancelled => return,
-            answer = dispatcher.over_grpc(request.map(Incoming::new), waited) => answer,
-        };
-        let answer = answer.map(|unsent| Reply { unsent, abandoned });
-        _ = grpc::respond(answer.inspect_err(|_| dispatcher.connection.failed()), respond);
-    } else {
-        let length = request.headers().get(CONTENT_LENGTH).and_then(|it| it.to_str().ok()?.parse().ok());
-        let request = request.map(|stream| Incoming::without_grpc(stream, length));
-        let (head, body) = tokio::select! {
-            biased;
-            _ = cancelled => return,
-            response = Box::pin(dispatcher.over_http(request, waited)) => response.into_parts(),
-        };
-        if !head.status.is_success() {
-            dispatcher.connection.failed();
-        }
-        let Ok(unsent) = body::whole(body).await else { return };
-        let stream = respond.send_response(Response::from_parts(head, ()), false);
-        _ = stream.and_then(|mut stream| stream.send_data(Reply { unsent, abandoned }, true));
+    let (wire, id) = (body.wire, body.id);
+    if grpc::is_grpc(&head) {
+        let answer = dispatcher.over_grpc(head, body, waited).await;
+        return grpc::respond(
+            &mut wire.borrow_mut(),
+            id,
+            answer.inspect_err(|_| dispatcher.connection.failed()),
+        );
+    }
+    body.promised = Some(head.text("content-length").and_then(|it| it.parse().ok()).unwrap_or(0));
+    let answering = async move {
+        let request = request_of(head, body)?;
+        let (parts, body) = dispatcher.over_http(request, waited).await.into_parts();
+        let (mut head, body) = (Vec::new(), body::whole(body).await.ok()?);
+        put_field(&mut head, ":status", parts.status.as_str().as_bytes());
+        parts.headers.iter().for_each(|(name, value)| put_field(&mut head, name.as_str(), value.as_bytes()));
+        wire.borrow_mut().answer(id, Answer { head: &head, body, trailers: &[] });
+        Some(parts.status.is_success())
+    };
+    let has_succeeded = Box::pin(answering).await;
+    if has_succeeded.is_none() {
+        wire.borrow_mut().reset(id, Code::Protocol);
+    }
+    if has_succeeded != Some(true) {
+        dispatcher.connection.failed();
     }
 }
 
-/// A reply that counts itself as abandoned if h2 drops it before all of it is sent.
-struct Reply<'a> {
-    unsent: Bytes,
-    abandoned: &'a Cell<usize>,
+/// A request in the form that HTTP/1.1 gives it, unless its head is malformed.
+pub fn request_of<B>(head: Head, body: B) -> Option<Request<B>> {
+    let mut uri = Uri::builder().path_and_query(head.text(":path")?);
+    if let Some(authority) = head.text(":authority") {
+        uri = uri.scheme(head.text(":scheme")?).authority(authority);
+    }
+    let request =
+        Request::builder().version(Version::HTTP_2).method(head.text(":method")?).uri(uri.build().ok()?);
+    let fields = head.fields().filter(|(name, _)| !name.starts_with(b":"));
+    fields.fold(request, |request, (name, value)| request.header(name, value)).body(body).ok()
 }
 
-impl Buf for Reply<'_> {
-    fn remaining(&self) -> usize {
-        self.unsent.len()
-    }
-
-    fn chunk(&self) -> &[u8] {
-        &self.unsent
-    }
-
-    fn advance(&mut self, sent: usize) {
-        self.unsent.advance(sent);
-    }
-}
-
-impl Drop for Reply<'_> {
-    fn drop(&mut self) {
-        self.abandoned.set(self.abandoned.get() + usize::from(self.has_remaining()));
-    }
-}
-
-struct Incoming {
-    stream: RecvStream,
+/// A request's body. The connection wakes its call when more has come.
+struct Incoming<'a> {
+    wire: &'a RefCell<Wire>,
+    id: StreamId,
     /// What is still to come, by the length that the head or the first piece gave. An oversized message need not be read.
     promised: Option<usize>,
-    /// What has been taken from h2 while the call waited. It still counts against the stream's window.
-    aside: BytesMut,
+    /// What has arrived, and has not been read. It still counts against the stream's window.
+    aside: Vec<u8>,
+    /// How much of that has been reported as set aside.
+    reported: usize,
+    is_whole: bool,
 }
 
-impl Incoming {
-    fn new(stream: RecvStream) -> Incoming {
-        Incoming { stream, promised: None, aside: BytesMut::new() }
-    }
-
-    fn without_grpc(stream: RecvStream, length: Option<usize>) -> Incoming {
-        Incoming { promised: Some(length.unwrap_or(0)), ..Incoming::new(stream) }
+impl<'a> Incoming<'a> {
+    /// It is `None` if the stream has been reset.
+    fn of(wire: &'a RefCell<Wire>, id: StreamId) -> Option<Self> {
+        let (aside, is_whole) = wire.borrow_mut().take_body(id)?;
+        Some(Incoming { wire, id, promised: None, aside, reported: 0, is_whole })
     }
 }
 
-impl body::Source for Incoming {
-    fn set_aside(&mut self, cx: &mut Context<'_>) -> usize {
-        let before = self.aside.len();
-        // h2 tells of an error or of the end again, when the body is read.
-        while let Poll::Ready(Some(Ok(piece))) = self.stream.poll_data(cx) {
-            self.aside.extend_from_slice(&piece);
+impl Source for Incoming<'_> {
+    const SHARES_A_BUFFER: bool = false;
+
+    fn set_aside(&mut self) -> usize {
+        if !self.is_whole
+            && let Some((more, is_whole)) = self.wire.borrow_mut().take_body(self.id)
+        {
+            if self.aside.is_empty() {
+                self.aside = more
+            } else {
+                self.aside.extend(more)
+            }
+            self.is_whole = is_whole;
         }
-        // Nobody needs trailers, and they can take over 100 KiB.
-        _ = self.stream.poll_trailers(cx);
-        self.aside.len() - before
+        self.aside.len() - std::mem::replace(&mut self.reported, self.aside.len())
     }
 }
 
-impl Body for Incoming {
+impl Body for Incoming<'_> {
     type Data = Bytes;
-    type Error = h2::Error;
+    type Error = Infallible;
 
     fn poll_frame(
         mut self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-    ) -> Poll<Option<Result<Frame<Bytes>, h2::Error>>> {
-        let piece = match self.aside.is_empty() {
-            true => ready!(self.stream.poll_data(cx)?),
-            false => Some(std::mem::take(&mut self.aside).freeze()),
-        };
-        let Some(piece) = piece else { return Poll::Ready(None) };
-        self.stream.flow_control().release_capacity(piece.len())?;
+        _: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
+        self.set_aside();
+        if !self.is_whole {
+            self.wire.borrow_mut().ask_for_more(self.id);
+        }
+        if self.aside.is_empty() {
+            return if self.is_whole { Poll::Ready(None) } else { Poll::Pending };
+        }
+        let piece = std::mem::take(&mut self.aside);
         let promised = self.promised.or_else(|| grpc::framed_length(&piece)).unwrap_or(0);
-        self.promised = Some(promised.saturating_sub(piece.len()));
-        Poll::Ready(Some(Ok(Frame::data(piece))))
+        (self.promised, self.reported) = (Some(promised.saturating_sub(piece.len())), 0);
+        Poll::Ready(Some(Ok(Frame::data(piece.into()))))
     }
 
     fn size_hint(&self) -> SizeHint {
@@ -314,69 +306,37 @@ impl Body for Incoming {
     }
 
     fn is_end_stream(&self) -> bool {
-        self.aside.is_empty() && self.stream.is_end_stream()
+        self.aside.is_empty() && self.is_whole
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::pin::pin;
-
-    use futures_util::poll;
+    use futures_util::FutureExt;
     use http_body_util::BodyExt;
 
     use super::*;
     use crate::server::connections::Connections;
 
-    /// Bug 1012. A round of 6,500 tiny frames has been seen to leave 1.3 MiB, and a stream stands for 1 KiB.
+    /// Bug 1011.
     #[test]
-    fn the_frames_of_a_round_count_for_the_room_that_they_may_have_taken() {
-        assert!(room_taken(1, 1, 6500) >= 1331);
-        assert!(room_taken(64, 64, 3 * 64) <= RESERVED_STREAMS, "an ordinary burst stays in its reserve");
-        assert_eq!(room_taken(REMEMBERED_RESETS, 0, 900), REMEMBERED_RESETS + 900);
-    }
-
-    /// Bug 1011. The body is three windows long, and ends with trailers.
-    #[tokio::test]
-    async fn a_body_that_is_held_is_charged_and_gets_no_more_window_and_then_comes_out_whole() {
-        let (ours, theirs) = tokio::io::duplex(1 << 20);
-        let server = h2::server::Builder::new()
-            .initial_window_size(body::LARGE as u32)
-            .initial_connection_window_size(CONNECTION_WINDOW)
-            .handshake::<_, Bytes>(ours);
-        let (mut server, (mut client, driver)) =
-            tokio::try_join!(server, h2::client::handshake(theirs)).unwrap();
-        tokio::spawn(driver);
-        let sent = Bytes::from_iter((0..3 * body::LARGE).map(|n| (n % 251) as u8));
-        let (_answer, mut stream) =
-            client.send_request(Request::post("http://a/").body(()).unwrap(), false).unwrap();
-        stream.send_data(sent.clone(), false).unwrap();
-        stream.send_trailers(Default::default()).unwrap();
-        let (request, _respond) = server.accept().await.unwrap().unwrap();
-        tokio::spawn(async move { while server.accept().await.is_some() {} });
-
-        let (registration, mut incoming) =
-            (Connections::new(8, 1).open(), Incoming::new(request.into_body()));
-        let charge = registration.connection.clone().admit_call().unwrap();
+    fn a_body_that_is_held_is_charged_and_gets_no_more_window_and_then_comes_out_whole() {
+        let wire = &RefCell::new(Wire::new(LIMITS));
+        let receive = |bytes: &[u8]| wire.borrow_mut().receive(bytes, &mut Vec::new()).unwrap();
+        let output = || wire.borrow_mut().output().len();
+        receive(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\x03\x01\x04\0\0\0\x01\x83\x86\x84");
+        let (registration, mut incoming) = (Connections::new(8, 1).open(), Incoming::of(wire, 1).unwrap());
+        let (charge, before) = (registration.connection.clone().admit_call().unwrap(), output());
+        let sent = Vec::from_iter((0..body::LARGE).map(|n| (n % 251) as u8));
         let mut holding = Box::pin(body::hold(&mut incoming, &charge));
-        // All tasks run on this thread, and a few turns are enough for them.
-        for _ in 0..1000 {
-            assert!(poll!(&mut holding).is_pending());
-            yield_now().await;
+        for piece in sent.chunks(256) {
+            receive(&[b"\0\x01\0\0\0\0\0\0\x01", piece].concat());
+            assert!((&mut holding).now_or_never().is_none());
         }
         assert!(!registration.connection.is_light());
         drop(holding);
-        assert_eq!((incoming.aside.len(), registration.connection.is_light()), (body::LARGE, true));
-        assert!(incoming.collect().await.unwrap().to_bytes() == sent);
-    }
-
-    #[tokio::test]
-    async fn the_calls_of_a_closed_connection_end_a_few_in_each_round() {
-        let ended = Cell::new(0);
-        let calls = (0..10 * CALLS_ENDED_IN_A_ROUND).map(|_| async { ended.set(ended.get() + 1) });
-        let mut winding_up = pin!(wind_up(calls.collect()));
-        assert!(poll!(&mut winding_up).is_pending());
-        assert_eq!(ended.get(), CALLS_ENDED_IN_A_ROUND);
-        winding_up.await;
+        assert_eq!((output(), registration.connection.is_light()), (before, true));
+        assert!(incoming.frame().now_or_never().unwrap().unwrap().unwrap().into_data().unwrap() == sent);
+        assert!(output() > before);
     }
 }

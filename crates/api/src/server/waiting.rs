@@ -6,12 +6,12 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use axum::response::IntoResponse;
-use bytes::Bytes;
 use http::{Request, StatusCode};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
-use tokio::io::{AsyncRead, AsyncWrite};
+use quorate_http2::{Connection, Event};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
@@ -20,13 +20,13 @@ use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 
 use super::dispatch::failure_of;
-use super::{HANDSHAKE, Listener, MAX_HEADER_BYTES, gateways, grpc, peek_opening, read_preface, rest};
+use super::{HANDSHAKE, Listener, MAX_HEADER_BYTES, gateways, grpc, http2, peek_opening, read_preface, rest};
 use crate::auth::Security;
+use crate::fields::Fields;
 use crate::{tls, wire};
 
 /// Beyond this many open connections, the oldest is closed, so that idle ones keep nobody out.
 const MAX_CONNECTIONS: usize = 256;
-const MAX_CALLS: u32 = 128;
 /// A node that starts in the usual way leaves its first clients in the backlog, and then serves them. After this time
 /// too little would be left of the 4.5 s that a read may take.
 const MAX_SILENT_START: Duration = Duration::from_millis(3500);
@@ -95,15 +95,26 @@ async fn greet(mut socket: TcpStream, tls: Option<TlsAcceptor>, why: String) -> 
 }
 
 /// Refuses the calls that have arrived, and then asks the client to connect again, since by then the node may serve.
-async fn answer_grpc(socket: impl AsyncRead + AsyncWrite + Unpin, why: &str) -> Result<(), h2::Error> {
-    let mut http2 = h2::server::Builder::new();
-    http2.max_header_list_size(MAX_HEADER_BYTES as u32).max_concurrent_streams(MAX_CALLS);
-    let mut connection = http2.handshake::<_, Bytes>(socket).await?;
-    while let Some((request, stream)) = connection.accept().await.transpose()? {
-        grpc::respond(Err(failure_of(request.uri().path())(Status::unavailable(why))), stream)?;
-        connection.graceful_shutdown();
+async fn answer_grpc(mut socket: impl AsyncRead + AsyncWrite + Unpin, why: &str) -> std::io::Result<()> {
+    let (mut connection, mut events, mut buffer) =
+        (Connection::new(http2::LIMITS), Vec::new(), vec![0; 4096]);
+    while !connection.is_over()
+        && let read @ 1.. = socket.read(&mut buffer).await?
+    {
+        connection.receive(&buffer[..read], &mut events).map_err(http2::breach)?;
+        for event in events.drain(..) {
+            if let Event::Request(stream, head) = event {
+                let failure = failure_of(head.text(":path").unwrap_or_default());
+                grpc::respond(&mut connection, stream, Err(failure(Status::unavailable(why))));
+                connection.go_away();
+            }
+        }
+        let bytes = connection.output().len();
+        socket.write_all(connection.output()).await?;
+        socket.flush().await?;
+        connection.note_sent(bytes);
     }
-    Ok(())
+    socket.shutdown().await
 }
 
 async fn answer_http(socket: impl AsyncRead + AsyncWrite + Unpin, why: &str) {

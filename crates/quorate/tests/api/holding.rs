@@ -150,7 +150,7 @@ async fn check_strangers_fit_in_their_reserves(frames: impl Iterator<Item = u8>)
     assert!(grown <= CONNECTIONS / 4, "{CONNECTIONS} strangers keep {grown} MiB");
 }
 
-/// Bug 877. Each head lacks a path, so that h2 resets its stream and the node never sees a call.
+/// Bug 877. Each head lacks a path, so that its stream is reset and the node never sees a call.
 #[tokio::test(flavor = "multi_thread")]
 async fn streams_that_never_become_calls_fit_in_their_connections_reserve() {
     let heads = (1..4096).step_by(2).flat_map(|stream| frame(HEADERS, 4, stream, b"\x83"));
@@ -207,7 +207,7 @@ async fn the_malformed_streams_of_clients_get_their_connections_retired() {
     println!("{} clients take {} MiB", clients.len(), memory(node, "VmRSS"));
 }
 
-/// Bug 1011. The node has no majority, so a call with an unknown token waits. h2 needs over 200 bytes to keep a frame.
+/// Bug 1011. The node has no majority, so a call with an unknown token waits.
 #[tokio::test(flavor = "multi_thread")]
 async fn bodies_in_tiny_frames_take_little_memory_while_their_tokens_are_judged() {
     let secure = Secure::start_with(|options| options.settings = vec!["workers=1".into()]).await;

@@ -99,9 +99,9 @@ async fn one_connection_of_http2_serves_all_of_a_proxys_clients() {
     assert_eq!(body_of("/admin/tokens", "", "x", &[]), None);
     assert_eq!(body_of("/v1/projects/mail:lookup", quorate_api::PROTOBUF, "x", &lookup("a")), None);
 
-    // That is `12`, or `UNIMPLEMENTED`, in Huffman's code.
+    // That is `UNIMPLEMENTED`.
     let watch = exchange(secure, &request(1, "/grpc.health.v1.Health/Watch", GRPC, "x", &[]));
-    assert!(watch[&HEADERS].windows(3).any(|it| it == b"\x82\x08\xbf"), "{watch:?}");
+    assert!(watch[&HEADERS].windows(14).any(|it| it == b"grpc-status\x0212"), "{watch:?}");
 
     // The good call takes a round trip, and so is in progress while the others are refused.
     secure.running.demo.inject(Fault::Slow { region: secure.running.nodes[0].region, ms: 50 }).await.unwrap();
