@@ -41,7 +41,8 @@ replicas. It keeps only entities. That avoids three traps at once: no old ballot
 The first map names the backup and the last increment of each shard, so all founders read the same, and an interrupted node cannot serve a part.
 
 The counter of ids is dropped, because it may be behind what was handed out. The new cluster begins at a random one of 2^31 blocks, as any new cluster does. The chance of an overlap is the number of
-blocks that both have taken, over 2^31.
+blocks that both have taken, over 2^31: one in ten thousand at the customer's size. That was too much for a promise. So a block is now claimed in its ledger, by a write that was made anyway, and the ledgers are restored.
+Only blocks that were taken after the backup's end are left to chance.
 
 ## Numbers
 

@@ -32,6 +32,8 @@ pub(super) const COUNTED: i64 = 1 << 51;
 pub(super) const BLOCK: i64 = 1 << 20;
 /// How many blocks a salvage passes over. No id comes twice unless a cluster takes half as many, or has 32 salvages.
 const SALVAGE_STEP: i64 = 1 << 26;
+/// The most blocks that are passed over for one that is claimed.
+const MAX_STRIDE: i64 = 1 << 16;
 const COUNTER: GroupId = quorate_node::ID_COUNTER_GROUP;
 /// How long to wait behind a call that is fetching a block.
 const MAX_WAIT_FOR_BLOCK: Duration = Duration::from_secs(1);
@@ -99,21 +101,43 @@ impl Call<'_> {
         fetching.await.expect("nobody ends that task")
     }
 
+    /// Claimed blocks lie in long runs, so the strides grow.
     async fn take_block(&self) -> Result<Range<i64>, Status> {
-        let increment =
-            Mutation::new(Scope::new("quorate", "").map_err(invalid)?, increment(), || 0).map_err(invalid)?;
-        let salvage = self.last_salvage().await?;
-        let committed =
-            self.commit_blind(TxnId(unguessable()), COUNTER, vec![increment.for_group(COUNTER)]).await;
+        let mut stride = 1;
+        loop {
+            let block = self.next_block(stride).await?;
+            if self.claim(&block).await? {
+                return Ok(block);
+            }
+            stride = (4 * stride).min(MAX_STRIDE);
+        }
+    }
+
+    /// Commits a mutation from [`incrementing`], and returns the sums.
+    pub(super) async fn count<const N: usize>(
+        &self,
+        scope: Scope<'_>,
+        group: GroupId,
+        increment: pb::Mutation,
+    ) -> Result<[i64; N], Status> {
+        let increment = Mutation::new(scope, increment, || 0).map_err(invalid)?.for_group(group);
+        let committed = self.commit_blind(TxnId(unguessable()), group, vec![increment]).await;
         let none =
             |status: Status| Status::unavailable(format!("no ids were allocated: {}", status.message()));
-        let counts =
-            committed.map_err(none)?.results().into_iter().flat_map(|result| result.transform_results);
-        let [Some(ValueType::IntegerValue(count)), Some(ValueType::IntegerValue(salted))] =
-            Vec::from_iter(counts.map(|count| count.value_type))[..]
-        else {
-            return Err(Status::internal("the counter of ids is damaged."));
-        };
+        let sums = committed.map_err(none)?.results().into_iter().flat_map(|result| result.transform_results);
+        let sums = Vec::from_iter(sums.filter_map(|sum| match sum.value_type {
+            Some(ValueType::IntegerValue(sum)) => Some(sum),
+            _ => None,
+        }));
+        sums.try_into().map_err(|_| Status::internal("the counter of ids is damaged."))
+    }
+
+    async fn next_block(&self, stride: i64) -> Result<Range<i64>, Status> {
+        let salvage = self.last_salvage().await?;
+        // Format 11 knew only `taken`, and so `salted` lags for ever in a counter that it has begun.
+        let increment = incrementing(key("Blocks", [1]), ["taken", "salted"], stride);
+        let [count, salted] =
+            self.count(Scope::new("quorate", "").map_err(invalid)?, COUNTER, increment).await?;
         if self.last_salvage().await? != salvage {
             return Err(Status::unavailable(
                 "no ids were allocated: their counter has just been salvaged. Try again.",
@@ -122,13 +146,11 @@ impl Call<'_> {
         // A counter that format 11 has begun must keep its origin, or it could come to its own early blocks again.
         let creation = self.node.map().creation.cluster.to_le_bytes();
         let origin = if salted == count { &creation } else { self.node.config().cluster.id.as_bytes() };
-        let block = block(origin, salvage, count).ok_or_else(|| {
+        block(origin, salvage, count).ok_or_else(|| {
             Status::failed_precondition(
                 "this cluster has allocated all of its ids. Use incomplete keys in commits.",
             )
-        })?;
-        self.open_ledger(&block).await.map_err(none)?;
-        Ok(block)
+        })
     }
 
     async fn last_salvage(&self) -> Result<Option<Salvage>, Status> {
@@ -153,12 +175,8 @@ fn block(origin: &[u8], salvage: Option<Salvage>, count: i64) -> Option<Range<i6
     (1..=blocks).contains(&count).then_some(first..first + BLOCK)
 }
 
-/// Counts one more block. Format 11 knew only `taken`, and so `salted` lags for ever in a counter that it has begun.
-fn increment() -> pb::Mutation {
-    transforming(
-        key("Blocks", [1]),
-        ["taken", "salted"].map(|name| (name, TransformType::Increment(integer(1)))),
-    )
+pub(super) fn incrementing<const N: usize>(key: pb::Key, names: [&str; N], by: i64) -> pb::Mutation {
+    transforming(key, names.map(|name| (name, TransformType::Increment(integer(by)))))
 }
 
 /// The key whose path has these ids, all of one kind.
@@ -191,7 +209,33 @@ pub(super) fn transforming<const N: usize>(
 
 #[cfg(test)]
 mod tests {
+    use quorate_node::{Config, Node, Waiting};
+
+    use super::super::Datastore;
     use super::*;
+
+    /// A restored cluster has the old ledgers, and a new counter that may begin anywhere.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_counter_that_comes_to_claimed_blocks_passes_over_them() {
+        let node = Node::start(Config::standalone(None, None), &Waiting::default()).await.unwrap();
+        node.await_welcome().await.unwrap();
+        let taking = Datastore::start_all(&node, None).call(0, async |datastore: std::rc::Rc<Datastore>| {
+            let call =
+                datastore.own_call([""; 2], Default::default(), Instant::now() + Duration::from_secs(60));
+            let mut starts = std::collections::BTreeSet::new();
+            for taken in 0..40 {
+                if taken == 30 {
+                    let back = incrementing(key("Blocks", [1]), ["taken", "salted"], -taken);
+                    let counts = call.count(Scope::new("quorate", "").unwrap(), COUNTER, back).await;
+                    assert_eq!(counts.unwrap(), [0, 0]);
+                }
+                starts.insert(call.take_block().await.unwrap().start);
+            }
+            starts.len()
+        });
+        assert_eq!(taking.await, 40);
+        node.stop(|| false).await;
+    }
 
     #[test]
     fn the_counter_of_ids_ends_instead_of_beginning_again() {

@@ -21,7 +21,7 @@ use super::{Call, invalid};
 use crate::message::Message;
 use crate::transaction::unguessable;
 
-// These three constants are part of the stored format.
+// These constants are part of the stored format.
 
 /// How many ledgers share the blocks of ids, and so the reads of all workers.
 const LEDGERS: i64 = 16;
@@ -29,6 +29,8 @@ const LEDGERS: i64 = 16;
 const PAGE: i64 = 64;
 /// The property in which a page lists the places of those ids.
 const PLACES: &str = "at";
+/// The property that counts a block's claims. It is in the page of the block's number, which has no counted ids.
+const CLAIMS: &str = "claims";
 
 /// The most ids that [`Call::unreserved`] takes. Their pages must fit in one lookup.
 pub const MAX_CHECKED: i64 = 512 * PAGE;
@@ -106,12 +108,11 @@ impl Call<'_> {
         Ok(Message::of(&pb::ReserveIdsResponse {}))
     }
 
-    /// Writes an empty page to the ledger of a new block. Only a group that has been written gets lease regions, in
-    /// which its current reads are local.
-    pub(super) async fn open_ledger(&self, block: &Range<i64>) -> Result<(), Status> {
-        let ledger = ledger_of(block.start);
-        let empty = addition(self.tenant, 1, &[])?.for_group(ledger);
-        self.commit_blind(TxnId(unguessable()), ledger, vec![empty]).await.map(drop)
+    /// Marks a block in its ledger, and returns whether it is the first to. A restore keeps the ledgers, so a cluster
+    /// hands out no block of the one that it came from.
+    pub(super) async fn claim(&self, block: &Range<i64>) -> Result<bool, Status> {
+        let count = ids::incrementing(page_key(block.start / BLOCK), [CLAIMS], 1);
+        Ok(self.count(scope(self.tenant)?, ledger_of(block.start), count).await? == [1])
     }
 
     /// Those of some ids of one block that nobody had reserved when this was called.
