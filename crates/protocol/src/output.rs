@@ -32,6 +32,8 @@ impl Lane {
 pub enum Freshness {
     /// The read reflects every write that was acknowledged, or seen, before it began.
     Current,
+    /// The same as `Current`, for a backup or a query of all groups. Such a read says nothing about where the user is.
+    Survey,
     /// The same as `Current`, for a transaction that means to write. Such a read says less about where the
     /// user is.
     ForUpdate,

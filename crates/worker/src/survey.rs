@@ -132,7 +132,7 @@ impl Worker {
             refusal => Err(self.explain(group, refusal)),
         };
         if is_unsettled {
-            let (current, all) = (Freshness::Current, Footprint::Everything);
+            let (current, all) = (Freshness::Survey, Footprint::Everything);
             let reading = driver
                 .ask(None, |host, now, ticket| host.read(now, ticket, group, current, all, ReadStamp::NONE));
             readable(reading.await)?;

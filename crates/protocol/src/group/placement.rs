@@ -202,9 +202,11 @@ fn delays_ms(cx: &Cx, origin: RegionId) -> PerRegion<u16> {
 
 impl Group {
     /// Reports reads to the leader, a few at a time. A region that is no lease region reports its first plain read at once.
+    /// Script: placement/a_backup_moves_nothing
     pub(super) fn note_read(&mut self, cx: &mut Cx, freshness: Freshness, reads: &Footprint) {
         let leader = self.state.leader;
-        if cx.env.settings.lease_policy != LeasePolicy::Adaptive || leader.round == 0 {
+        let counts = cx.env.settings.lease_policy == LeasePolicy::Adaptive && freshness != Freshness::Survey;
+        if !counts || leader.round == 0 {
             return;
         }
         let is_lease_region = self.learner.released.lease_regions.contains(cx.region());

@@ -124,9 +124,10 @@ impl Group {
             return cx.env.answer(ticket, Answer::Elsewhere);
         }
         self.note_read(cx, freshness, &footprint);
-        let doubt = if freshness == Freshness::Current { Doubt::Open } else { Doubt::None };
+        let is_current = matches!(freshness, Freshness::Current | Freshness::Survey);
+        let doubt = if is_current { Doubt::Open } else { Doubt::None };
         let read = Read { ticket, footprint, began: cx.now(), doubt };
-        if freshness != Freshness::Current {
+        if !is_current {
             self.prepare_ahead(cx);
         } else {
             self.lead_again(cx);

@@ -48,6 +48,8 @@ pub enum Command {
     ReadForUpdate(Node, Keys),
     /// The same, but it does not wait for the answer.
     AskForUpdate(Node, Keys),
+    /// A backup's read, which waits for the answer.
+    Survey(Node, Keys),
     /// A provisional read, which waits for the answer.
     ReadProvisionally(Node, Keys),
     /// A snapshot read, which waits for the answer.
@@ -240,6 +242,7 @@ impl Stage {
                 }
             }
             Command::Read(node, keys) => self.request(node, Ask::Read(keys, Freshness::Current), true)?,
+            Command::Survey(node, keys) => self.request(node, Ask::Read(keys, Freshness::Survey), true)?,
             Command::Glance(node, keys) => self.request(node, Ask::Glance(keys), true)?,
             Command::ReadForUpdate(node, keys) => {
                 self.request(node, Ask::Read(keys, Freshness::ForUpdate), true)?

@@ -165,7 +165,7 @@ impl World {
             Ask::Glance(_) => IfAlone::Tell,
             Ask::Read(keys, freshness) if freshness != Freshness::Provisional => {
                 self.oracle.read(node, group, keys, pending.floor, slot);
-                if freshness == Freshness::Current {
+                if freshness != Freshness::ForUpdate {
                     self.oracle.read_current(group, Missing { node, keys, began: pending.sent });
                 }
                 IfAlone::Wait

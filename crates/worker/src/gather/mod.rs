@@ -332,7 +332,7 @@ impl Worker {
         self.await_all(lagging.into_iter().map(|group| {
             let footprint = footprint.clone();
             let read = move |host: &mut quorate_protocol::Host, now, ticket| {
-                host.read(now, ticket, group, Freshness::Current, footprint, ReadStamp::BARRIER)
+                host.read(now, ticket, group, Freshness::Survey, footprint, ReadStamp::BARRIER)
             };
             (group, driver.ask(None, read))
         }))
