@@ -4,6 +4,7 @@ Usage: python3 scripts/time_transfer.py QUORATE_BINARY ENTITIES
 """
 
 import json
+import os
 import random
 import subprocess
 import sys
@@ -51,8 +52,11 @@ def measure(binary: str, count: int, folder: Path) -> None:
         for command in (["import", str(given)], ["export", "--output", str(exported)]):
             began = time.monotonic()
             flags = ["--project", project, "--dir", str(folder)]
-            subprocess.run([binary, *command, *flags], check=True, stdout=subprocess.DEVNULL)
-            print(f"{project}, {command[0]}: {count / (time.monotonic() - began):.0f} entities/s", flush=True)
+            child = subprocess.Popen([binary, *command, *flags], stdout=subprocess.DEVNULL)
+            _, status, usage = os.wait4(child.pid, 0)
+            assert status == 0
+            rate = count / (time.monotonic() - began)
+            print(f"{project}, {command[0]}: {rate:.0f} entities/s, in {usage.ru_maxrss >> 10} MiB", flush=True)
         assert digest(given) == digest(exported)
 
 

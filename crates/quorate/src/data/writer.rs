@@ -17,7 +17,7 @@ const BATCH_ENTITIES: usize = 1000;
 /// All the batches together stay within what a node takes of one project at a time.
 const BATCH_BYTES: usize = 512 << 10;
 /// Each group is a transaction of its own.
-const BATCH_GROUPS: usize = 128;
+const BATCH_GROUPS: usize = 256;
 
 pub struct Writer<'scope, 'env> {
     client: &'env Client,
