@@ -539,7 +539,13 @@ impl Group {
             self.requeue_lost(cx, route, is_review);
             match route {
                 Route::Propose => self.propose(cx),
-                Route::Campaign => self.campaign(cx),
+                Route::Campaign => {
+                    self.campaign(cx);
+                    // Script: basics/one_region_wins_and_proposes_at_once
+                    if self.is_leading(cx) {
+                        self.propose(cx);
+                    }
+                }
                 Route::Via(peer) => self.forward(cx, peer),
                 Route::Wait => {}
             }
