@@ -22,7 +22,8 @@ const usage = `usage:
   compare measure etcd|cassandra|mongodb|mongodb-one-set FOLDER    FOLDER is what install.sh filled
   compare measure quorate|c64d4c4|5637b1b BINARY                   a build of Quorate
   compare table RESULTS
-  compare plot RESULTS`
+  compare plot RESULTS
+Names of steps, such as write_most, may follow a measure, which then takes only those.`
 
 func main() {
 	log.SetFlags(log.Ltime)
@@ -30,8 +31,8 @@ func main() {
 	defer stop()
 	var err error
 	switch args := os.Args[1:]; {
-	case len(args) == 3 && args[0] == "measure":
-		err = measure(ctx, args[1], args[2])
+	case len(args) >= 3 && args[0] == "measure":
+		err = measure(ctx, args[1], args[2], args[3:])
 	case len(args) == 2 && args[0] == "table":
 		err = report.Print(args[1], report.Results.Table)
 	case len(args) == 2 && args[0] == "plot":
@@ -45,7 +46,7 @@ func main() {
 }
 
 // measure starts a store on fresh data, runs the suite, and prints one line of JSON.
-func measure(ctx context.Context, name, path string) error {
+func measure(ctx context.Context, name, path string, only []string) error {
 	path, err := filepath.Abs(path)
 	if err != nil {
 		return err
@@ -64,6 +65,9 @@ func measure(ctx context.Context, name, path string) error {
 		system, s.open = launch.Etcd(path), backend.OpenEtcd
 	case "cassandra":
 		system, s = launch.Cassandra(path), suite{open: backend.OpenCassandra, parts: onJVM}
+	}
+	if s.parts, err = named(s.parts, only); err != nil {
+		return err
 	}
 	dir, err := os.MkdirTemp("", "compare-"+name+"-")
 	if err != nil {

@@ -56,6 +56,17 @@ var (
 	onJVM = slices.Concat(warmUpJVM, steady, stressed)
 )
 
+// named keeps the warm-up and the steps of these names, or all steps if there is no name.
+func named(steps []step, names []string) ([]step, error) {
+	for _, name := range names {
+		if !slices.ContainsFunc(steps, func(s step) bool { return s.name == name }) {
+			return nil, fmt.Errorf("this store has no step %q. suite.go lists them", name)
+		}
+	}
+	isLeftOut := func(s step) bool { return len(names) > 0 && s.name != "" && !slices.Contains(names, s.name) }
+	return slices.DeleteFunc(slices.Clone(steps), isLeftOut), nil
+}
+
 // suite is one round on one store.
 type suite struct {
 	open  backend.Open
