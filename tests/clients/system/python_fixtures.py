@@ -6,12 +6,10 @@ from pathlib import Path
 from .utils import populate_datastore
 
 
-@pytest.fixture(scope="session", autouse=True)
-def standing_entities():
-    """The suite expects that its own script has been run once in its project."""
-    client = datastore.Client(_helpers.EMULATOR_DATASET, database=_helpers.TEST_DATABASE, _http=requests.Session())
-    populate_datastore.add_uid_keys(client)
-    populate_datastore.add_timestamp_keys(client)
+@pytest.fixture(scope="session")
+def timestamp_keys(query_client):
+    """The suite expects that its own script has made these beforehand."""
+    populate_datastore.add_timestamp_keys(query_client)
 
 
 def pytest_collection_modifyitems(items):
@@ -21,3 +19,6 @@ def pytest_collection_modifyitems(items):
         for item in items:
             if fnmatch(item.originalname, pattern.strip()):
                 item.add_marker(pytest.mark.xfail(reason=reason.strip(), strict=True))
+    for item in items:
+        if item.originalname.endswith("timestamp_keys"):
+            item.fixturenames.append("timestamp_keys")
