@@ -33,7 +33,7 @@ type options struct {
 	// demoFlags are whatever follows "--".
 	demoFlags []string
 
-	provisional, banks bool
+	provisional, banks, onlyBanks bool
 
 	hostile string
 	calm    time.Duration
@@ -58,7 +58,8 @@ func parseFlags() options {
 	flag.BoolVar(&o.direct, "direct", false, "start no gateways, and send every call straight to a node")
 	flag.BoolVar(&o.backup, "backup", true, "back the demo up throughout, and judge two clusters that are restored from that")
 	flag.BoolVar(&o.provisional, "provisional-reads", false, "the gateways read provisionally: start the demo so, or say so of those that --gateways names")
-	flag.BoolVar(&o.banks, "banks", false, "add transactions over several groups, as 15% more actions")
+	flag.BoolVar(&o.banks, "banks", true, "add transactions over several groups, as 15% more actions")
+	flag.BoolVar(&o.onlyBanks, "only-banks", false, "leave out the actions on single groups")
 	flag.IntVar(&o.regions, "regions", 5, "the demo's regions: 3, 5 or 7")
 	flag.IntVar(&o.nodesPerRegion, "nodes-per-region", 1, "the demo's size")
 	flag.IntVar(&o.partitions, "partitions", 4, "the demo's partitions; each start of a node draws between one worker and this many")
