@@ -21,6 +21,7 @@ mod oracle;
 pub mod random;
 mod rows;
 pub mod script;
+pub mod spanning;
 pub mod sweep;
 pub mod transactions;
 mod world;

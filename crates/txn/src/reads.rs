@@ -9,7 +9,7 @@ use crate::spanning::{Claim, Watch, check_width};
 const MAX_WATCHES: usize = 100;
 
 /// All that a transaction has read.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Reads {
     /// One for each group, in the order in which they were first read.
     pub groups: Vec<Seen>,
@@ -18,6 +18,7 @@ pub struct Reads {
 }
 
 /// What a transaction has read of one group.
+#[derive(Clone)]
 pub struct Seen {
     /// That group.
     pub group: GroupId,

@@ -6,7 +6,7 @@
 
 mod clients;
 mod gateways;
-mod nodes;
+pub(crate) mod nodes;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -4,7 +4,7 @@ use prost::Message;
 use quorate_entity::pb::key::{PathElement, path_element::IdType};
 use quorate_entity::pb::value::ValueType;
 use quorate_entity::{Catalog, Commit, MemoryRows, Mutation, Outcome, Read, ReadSet, Scope, Window, pb};
-use quorate_protocol::{Effort, Entry, Footprint, Instant, Partition, Slot, Tenant, TxnId};
+use quorate_protocol::{Effort, Entry, Footprint, GroupId, Instant, Partition, Slot, Tenant, Txn, TxnId};
 use quorate_txn::{Fate, Primary, Seen, Step, Table, Ticket, TxnStatus};
 
 use super::gateways::Call;
@@ -29,8 +29,8 @@ type Reply = Box<dyn FnOnce(&mut World, Answer)>;
 /// What a group's log has made of it so far.
 #[derive(Clone, Default)]
 pub struct Log {
-    rows: MemoryRows,
-    slot: Slot,
+    pub rows: MemoryRows,
+    pub slot: Slot,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -88,6 +88,10 @@ pub fn increment(group: usize, entity: usize) -> Mutation {
     upsert(pb::Entity { key: Some(key(group, entity)), ..Default::default() }, rest)
 }
 
+pub fn lookup(group: usize, entity: usize) -> (GroupId, Read) {
+    Read::lookups(scope(), vec![key(group, entity)], None).unwrap().remove(0)
+}
+
 pub fn primary(group: usize) -> Primary {
     let any = set(group, COUNTER, 0);
     Primary { group: any.group, root: any.root().encode_to_vec().into() }
@@ -95,7 +99,7 @@ pub fn primary(group: usize) -> Primary {
 
 impl Log {
     fn read(&self, group: usize, entity: usize, how: fn(Read) -> Read) -> (i64, ReadSet) {
-        let (_, read) = Read::lookups(scope(), vec![key(group, entity)], None).unwrap().remove(0);
+        let (_, read) = lookup(group, entity);
         let reply = quorate_entity::read(&self.rows, self.slot, &how(read)).unwrap();
         let found = pb::LookupResponse::decode(reply.body).unwrap().found.pop();
         match found.and_then(|found| found.entity?.properties.remove("n")?.value_type) {
@@ -104,9 +108,8 @@ impl Log {
         }
     }
 
-    fn append(&mut self, commit: Commit) -> Outcome {
-        let (entries, catalog) =
-            ([Entry { txns: [commit.into_txn()].into(), ..Entry::default() }], Catalog::default());
+    pub fn append(&mut self, txn: Txn) -> Outcome {
+        let (entries, catalog) = ([Entry { txns: [txn].into(), ..Entry::default() }], Catalog::default());
         self.slot = self.slot.next();
         let applied = quorate_entity::apply(
             &self.rows,
@@ -154,7 +157,9 @@ impl World {
                     // A write that is never chosen. The next that is may well get the same version.
                     if self.random.u8(..4) == 0 {
                         let (slot, lost) = (ahead.slot, vec![set(group, COUNTER, -7)]);
-                        ahead.append(Commit::new(TxnId([0; 16]), now.0, STAMP, ReadSet::default(), lost));
+                        ahead.append(
+                            Commit::new(TxnId([0; 16]), now.0, STAMP, ReadSet::default(), lost).into_txn(),
+                        );
                         ahead.slot = slot;
                     }
                     ahead.read(group, COUNTER, Read::provisional)
@@ -190,7 +195,7 @@ impl World {
                 return reply(world, Answer::of(Fate::Unknown));
             }
             let before = world.value(group, work);
-            let fate = Fate::of(&world.logs[group].append(commit));
+            let fate = Fate::of(&world.logs[group].append(commit.into_txn()));
             if world.value(group, work) > before {
                 world.note_applied(work);
             }

@@ -1,0 +1,178 @@
+//! Transactions over several groups: the real state machines of `quorate_txn::spanning`, over the real `quorate_entity::apply`.
+//!
+//! Paxos is left out, since the rest of the simulator tests it. Each request waits until a script or a seed delivers it, in any
+//! order. It may be lost, lose its answer, or arrive long after its sender has given up.
+//!
+//! | Command | What it does |
+//! |---|---|
+//! | `begin T ra rbc wab` | T reads `a`, then `b` and `c` in one call, and then writes `a` and `b`. With `direct` it has a fence |
+//! | `run T`, `run T but lock b` | Delivers T's requests until there are no more, or only those of that sort, and for that group |
+//! | `lose T` | T's waiting requests fail |
+//! | `crash T` | T's node dies, and they are gone |
+//! | `again T U` | U is a second node that runs T's commit |
+//! | `rollback T`, `cancel T b` | T's client rolls it back; a cancellation of T reaches `b` |
+//! | `settle b` | A replica of `b` finishes what it finds there |
+//! | `forget a` | So much time passes that `a` forgets all outcomes |
+
+mod groups;
+mod oracle;
+mod works;
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::pin::Pin;
+use std::rc::Rc;
+use std::task::{Context, Waker};
+
+use fastrand::Rng;
+use groups::{Delivery, GROUPS, Groups};
+pub use quorate_protocol::rules::SpanRule;
+use works::{Node, Work};
+
+/// What has happened at least once, so that a test can show that it has reached the rare things.
+pub type Reached = BTreeSet<String>;
+
+/// Something that runs at a node, under the name by which commands know it.
+struct Task {
+    name: String,
+    rest: Pin<Box<dyn Future<Output = Result<(), groups::Lost>>>>,
+}
+
+#[derive(Default)]
+struct World {
+    groups: Rc<RefCell<Groups>>,
+    tasks: Vec<Task>,
+    works: Vec<Rc<Work>>,
+}
+
+/// Runs commands that are separated by semicolons, lets all that is left end, and fails with a promise that does not hold.
+pub fn run_script(script: &str) -> Result<Reached, String> {
+    let mut world = World::default();
+    script.split(';').for_each(|command| world.obey(command));
+    world.end()
+}
+
+/// The same for random commands and deliveries.
+pub fn run_seed(seed: u64) -> Result<Reached, String> {
+    let (mut random, mut world) = (Rng::with_seed(seed), World::default());
+    let (trouble, pace) = (random.u8(..12), random.u8(3..20));
+    let some = |random: &mut Rng| {
+        let mut letters = Vec::from_iter(('a'..).take(GROUPS));
+        random.shuffle(&mut letters);
+        String::from_iter(&letters[..random.choice([1, 1, 2, 2, 3]).unwrap()])
+    };
+    for _ in 0..600 {
+        let (new, group) = (world.works.len(), &some(&mut random)[..1]);
+        let old = new.saturating_sub(random.usize(1..5));
+        if new == 0 || random.u8(..100) < pace {
+            let mut program =
+                Vec::from_iter((0..random.usize(..3)).map(|_| format!("r{}", some(&mut random))));
+            program.extend((random.u8(..4) > 0).then(|| format!("w{}", some(&mut random))));
+            program.extend(random.bool().then(|| "direct".into()));
+            world.obey(&format!("begin {new} {}", program.join(" ")));
+        } else if random.u8(..100) < trouble {
+            world.obey(&match random.u8(..16) {
+                0..3 => format!("crash {old}"),
+                3..6 => format!("again {old} {old}"),
+                6..9 => format!("rollback {old} later"),
+                9..11 => format!("cancel {old} {group}"),
+                11..15 => format!("settle {group} later"),
+                _ => format!("forget {group}"),
+            });
+        }
+        let mut groups = world.groups.borrow_mut();
+        groups.wall_clock = (groups.wall_clock + random.u64(..4)).saturating_sub(random.u64(..3));
+        let troubles = [Delivery::Never, Delivery::Unanswered, Delivery::Late, Delivery::Twice];
+        let how = random.choice(troubles).filter(|_| random.u8(..100) < trouble);
+        let waiting = groups.requests.len();
+        random.choice(0..waiting).map(|place| groups.deliver(place, how.unwrap_or(Delivery::Once)));
+        drop(groups);
+        world.poll();
+    }
+    world.end().map_err(|why| format!("seed {seed}: {why}"))
+}
+
+fn group(name: &str) -> usize {
+    usize::from(name.as_bytes()[0] - b'a')
+}
+
+impl World {
+    fn obey(&mut self, command: &str) {
+        let (words, groups) = (Vec::from_iter(command.split_whitespace()), self.groups.clone());
+        let node = |name: &str| Node { name: name.into(), groups: groups.clone() };
+        let work = self.works.iter().find(|work| work.name == words[1]).cloned();
+        match words[..] {
+            ["begin", name, ref program @ ..] => {
+                let work = Rc::new(Work::new(name, self.works.len(), program, &mut groups.borrow_mut()));
+                self.works.push(work.clone());
+                self.start(name, node(name).run(work));
+            }
+            ["again", _, name] => self.start(name, node(name).commit_again(work.unwrap())),
+            ["rollback", ..] => self.start("", node("").roll_back(work.unwrap())),
+            ["cancel", _, name] => {
+                drop(groups.borrow_mut().append(group(name), work.unwrap().cancellation()))
+            }
+            ["settle", name, ..] => self.start("", node("").sweep(group(name))),
+            ["forget", name] => groups.borrow_mut().forget(group(name)),
+            ["run", name, ref but @ ..] => self.deliver(|it| it.sender == name && !it.is(but.get(1..))),
+            ["lose", name] => groups.borrow_mut().requests.retain(|it| it.sender != name),
+            ["crash", name] => {
+                self.tasks.retain(|task| task.name != name);
+                groups.borrow_mut().requests.retain(|it| it.sender != name);
+            }
+            _ => panic!("{command:?} is no command"),
+        }
+        self.poll();
+        if let ["rollback" | "settle", _] = words[..] {
+            self.deliver(|request| request.sender.is_empty());
+        }
+    }
+
+    fn start(&mut self, name: &str, task: impl Future<Output = Result<(), groups::Lost>> + 'static) {
+        self.tasks.push(Task { name: name.into(), rest: Box::pin(task) });
+    }
+
+    fn poll(&mut self) {
+        // A combinator may yield although it could go on.
+        for _ in 0..3 {
+            self.tasks.retain_mut(|task| {
+                task.rest.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending()
+            });
+        }
+    }
+
+    /// Delivers the chosen requests, the oldest first, until all that are left wait for intents.
+    fn deliver(&mut self, is_chosen: impl Fn(&groups::Request) -> bool) {
+        loop {
+            let mut groups = self.groups.borrow_mut();
+            if !(0..groups.requests.len())
+                .any(|it| is_chosen(&groups.requests[it]) && groups.deliver(it, Delivery::Once))
+            {
+                return;
+            }
+            drop(groups);
+            self.poll();
+        }
+    }
+
+    fn end(mut self) -> Result<Reached, String> {
+        for _ in 0..GROUPS * self.works.len() {
+            self.deliver(|_| true);
+            // Only what a node has left is finished, so that transactions which wait for each other are noticed.
+            let is_left = |txn| self.works.iter().any(|work| work.id() == txn && Rc::strong_count(work) == 1);
+            let debts = |group| self.groups.borrow().debts(group);
+            let Some(group) = (0..GROUPS).find(|&it| debts(it).iter().any(|(holder, _)| is_left(holder.txn)))
+            else {
+                break;
+            };
+            self.obey(&format!("settle {}", char::from(b'a' + group as u8)));
+        }
+        if let Some(task) = self.tasks.first() {
+            return Err(format!("{} waits for ever", task.name));
+        }
+        let groups = self.groups.take();
+        oracle::judge(&self.works, &groups.writes)?;
+        let is_finished = (0..GROUPS).all(|group| groups.debts(group).is_empty());
+        is_finished.then_some(groups.reached).ok_or("a group stays unfinished".into())
+    }
+}

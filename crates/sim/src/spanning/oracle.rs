@@ -1,0 +1,49 @@
+//! Compares what clients were told with the states that the groups have had. It knows nothing of locks.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use super::groups::Write;
+use super::works::Work;
+
+pub fn judge(works: &[Rc<Work>], writes: &[Vec<Write>]) -> Result<(), String> {
+    // Each pair says that one work comes before another in the serial order. One that has not committed counts with its reads.
+    let mut order =
+        BTreeSet::from_iter(writes.iter().flat_map(|it| it.windows(2)).map(|it| (it[0].by, it[1].by)));
+    for (number, work) in works.iter().enumerate() {
+        let require =
+            |holds: bool, otherwise| holds.then_some(()).ok_or_else(|| format!("{} {otherwise}", work.name));
+        let versions =
+            Vec::from_iter(writes.iter().flatten().filter(|it| it.by == number).map(|it| it.version));
+        let (version, acknowledged) = (versions.first().copied(), work.acknowledged.get());
+        require([0, work.writes.len()].contains(&versions.len()), "has applied in part, or twice")?;
+        require(version.is_none() || !work.is_denied.get(), "was denied, and has applied")?;
+        require(versions.iter().all(|&it| Some(it) == version), "has several versions")?;
+        require(
+            acknowledged.is_none_or(|(_, told)| Some(told) == version),
+            "has not applied as it was told",
+        )?;
+        for &(group, shown) in work.shown.borrow().iter() {
+            require(
+                version.is_none() || version > shown.map(|it| it.version),
+                "is no newer than what it has read",
+            )?;
+            let next = writes[group].iter().position(|&it| Some(it) == shown).map_or(0, |place| place + 1);
+            order.extend(shown.map(|shown| (shown.by, number)));
+            order.extend(writes[group].get(next).filter(|it| it.by != number).map(|it| (number, it.by)));
+        }
+        let end = acknowledged
+            .map(|(time, _)| time)
+            .or(version.is_none().then(|| work.last_read.get().max(work.begun)));
+        let later = works.iter().enumerate().filter(|(_, other)| end.is_some_and(|end| end < other.begun));
+        order.extend(later.map(|(other, _)| (number, other)));
+    }
+    while !order.is_empty() {
+        let (preceded, before) = (BTreeSet::from_iter(order.iter().map(|&(_, later)| later)), order.len());
+        order.retain(|(earlier, _)| preceded.contains(earlier));
+        if order.len() == before {
+            return Err(format!("no serial order fits {}", works[order.first().unwrap().0].name));
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,245 @@
+//! Transactions, and the nodes that run them as `api/src/datastore/spanning` does.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use futures_util::future::try_join_all;
+use quorate_entity::{Basis, Check, Commit, Heed, Holder, Outcome, Read};
+use quorate_protocol::{Footprint, GroupId, Slot, Tenant, Txn, TxnId};
+use quorate_txn::spanning::{self, Checked, Claim, Committer, Logs, Plan, States};
+use quorate_txn::{Fate, Reads, Seen};
+
+use super::groups::{Answer, Asked, FENCE, Groups, Lost, Write, ask, found, id_of};
+use crate::transactions::nodes::{COUNTER, lookup, set};
+
+/// One transaction, and what its client has been told.
+#[derive(Default)]
+pub struct Work {
+    pub name: String,
+    number: usize,
+    /// The groups of each of its reads.
+    lookups: Vec<Vec<usize>>,
+    pub writes: Vec<usize>,
+    is_direct: bool,
+    /// When it began, and when it was last shown a read.
+    pub begun: u64,
+    pub last_read: Cell<u64>,
+    pub shown: RefCell<Vec<(usize, Option<Write>)>>,
+    /// When it was first told that it had committed, and at which version.
+    pub acknowledged: Cell<Option<(u64, u64)>>,
+    /// It was told that it never commits.
+    pub is_denied: Cell<bool>,
+    /// All that it has read, once it has asked to commit.
+    sealed: RefCell<Option<Reads>>,
+}
+
+impl Work {
+    pub fn new(name: &str, number: usize, program: &[&str], groups: &mut Groups) -> Work {
+        let of = |verb| {
+            let lists = program.iter().filter_map(move |word| word.strip_prefix(verb));
+            lists.map(|letters| Vec::from_iter(letters.bytes().map(|letter| usize::from(letter - b'a'))))
+        };
+        let (lookups, writes, is_direct) =
+            (of('r').collect(), of('w').flatten().collect(), program.contains(&"direct"));
+        Work {
+            name: name.into(),
+            number,
+            lookups,
+            writes,
+            is_direct,
+            begun: groups.tick(),
+            ..Work::default()
+        }
+    }
+
+    pub fn id(&self) -> TxnId {
+        TxnId((self.number as u128).to_be_bytes())
+    }
+
+    pub fn cancellation(&self) -> Txn {
+        Commit::cancel(self.id(), self.begun).into_txn()
+    }
+}
+
+pub struct Node {
+    pub name: String,
+    pub groups: Rc<RefCell<Groups>>,
+}
+
+/// A node while it runs a work's commit.
+struct Home<'a>(&'a Node, &'a Work);
+
+impl Node {
+    pub async fn run(self, work: Rc<Work>) -> Result<(), Lost> {
+        let mut reads = Reads::default();
+        for groups in &work.lookups {
+            let (earlier, renew) = (reads.claims(), |group, slot| reads.renew(group, slot));
+            let Some((shown, seen)) =
+                spanning::read(&self, earlier, renew, async || self.look_up(groups).await).await?
+            else {
+                return Ok(());
+            };
+            reads.merge(seen).unwrap();
+            work.shown.borrow_mut().extend(shown);
+            work.last_read.set(self.groups.borrow_mut().tick());
+        }
+        work.sealed.replace(Some(reads));
+        self.commit(&work).await
+    }
+
+    async fn look_up(&self, groups: &[usize]) -> Result<(Vec<(usize, Option<Write>)>, Reads), Lost> {
+        let look_up = async |&number: &usize| {
+            let (group, read) = lookup(number, COUNTER);
+            let footprint = read.footprint();
+            let Answer::Reply(reply) = self.ask("read", group, Asked::Read(read.observing())).await? else {
+                unreachable!()
+            };
+            Ok((
+                (number, found(&reply)),
+                Seen { group, slot: Some(reply.slot), footprint, observed: reply.observed },
+            ))
+        };
+        let (shown, groups) = try_join_all(groups.iter().map(look_up)).await?.into_iter().unzip();
+        Ok((shown, Reads { groups, watches: Vec::new() }))
+    }
+
+    /// Only a gateway sends a commit to two nodes.
+    pub async fn commit_again(self, work: Rc<Work>) -> Result<(), Lost> {
+        if work.is_direct { Ok(()) } else { self.commit(&work).await }
+    }
+
+    async fn commit(&self, work: &Work) -> Result<(), Lost> {
+        let Some(mut reads) = work.sealed.borrow().clone().filter(|_| !work.writes.is_empty()) else {
+            return Ok(());
+        };
+        let mutations =
+            Vec::from_iter(work.writes.iter().map(|&group| set(group, COUNTER, work.number as i64)));
+        let (home, primary) = (Home(self, work), mutations[0].group);
+        if mutations.len() == 1 && reads.groups.iter().all(|seen| seen.group == primary) {
+            let commit = Commit::new(
+                work.id(),
+                work.begun,
+                home.stamp().await?,
+                reads.take_observed(primary),
+                mutations,
+            );
+            while home.lead_to(primary).await? {
+                match self.append("commit", primary, commit.clone().into_txn()).await? {
+                    Outcome::Blocked(holder) => home.await_release(primary, holder).await?,
+                    outcome => {
+                        self.tell(work, &outcome);
+                        break;
+                    }
+                }
+            }
+            return Ok(());
+        }
+        let plan = Plan::new(mutations);
+        let (holder, others) = (plan.holder(work.id(), work.begun, Tenant::default()), plan.others());
+        let outcome = spanning::commit(&home, holder, plan, reads).await.inspect(|it| self.tell(work, it));
+        spanning::finish(self, holder, &others, outcome.ok().map(|outcome| outcome.version())).await
+    }
+
+    pub async fn roll_back(self, work: Rc<Work>) -> Result<(), Lost> {
+        let Some(&primary) = work.writes.first() else { return Ok(()) };
+        let mut outcome = Outcome::Referred(id_of(if work.is_direct { FENCE } else { primary }));
+        while let Outcome::Referred(group) = outcome {
+            outcome = self.send(group, work.cancellation()).await?;
+        }
+        self.tell(&work, &outcome);
+        Ok(())
+    }
+
+    pub async fn sweep(self, group: usize) -> Result<(), Lost> {
+        let debts = self.groups.borrow().debts(group);
+        for (holder, others) in debts {
+            match others {
+                Some(others) => spanning::finish(&self, holder, &others, None).await?,
+                None => spanning::settle(&self, holder, id_of(group)).await?,
+            }
+        }
+        Ok(())
+    }
+
+    fn tell(&self, work: &Work, outcome: &Outcome) {
+        let now = self.groups.borrow_mut().tick();
+        work.acknowledged.update(|first| first.or(outcome.version().map(|version| (now, version))));
+        work.is_denied.update(|was| was || matches!(Fate::of(outcome), Fate::Refused | Fate::Cancelled));
+    }
+
+    async fn ask(&self, sort: &'static str, group: GroupId, asked: Asked) -> Result<Answer, Lost> {
+        ask(&self.groups, &self.name, sort, group, asked).await
+    }
+
+    async fn append(&self, sort: &'static str, group: GroupId, txn: Txn) -> Result<Outcome, Lost> {
+        let Answer::Outcome(outcome) = self.ask(sort, group, Asked::Append(txn)).await? else {
+            unreachable!()
+        };
+        Ok(outcome)
+    }
+}
+
+impl Logs for Node {
+    type Error = Lost;
+
+    async fn send(&self, group: GroupId, txn: Txn) -> Result<Outcome, Lost> {
+        self.append(["cancel", "lock", "resolve", "clear"][usize::from(txn.id.0[0])], group, txn).await
+    }
+}
+
+impl States for Node {
+    type Error = Lost;
+
+    async fn check(&self, claim: &Claim, heed: Heed) -> Result<Checked, Lost> {
+        let Claim::Group(group, reads, basis) = claim.clone() else { unreachable!("no work has a query") };
+        let read = Read::check(Tenant::default(), group, Check { reads, basis, heed });
+        Ok(match self.ask("check", group, Asked::Read(read)).await? {
+            Answer::Reply(reply) if !reply.is_other_state => {
+                Checked::Holds { slot: reply.slot, version: reply.version }
+            }
+            Answer::Locked(holder) => Checked::Blocked(group, holder),
+            _ => Checked::Changed,
+        })
+    }
+}
+
+impl Logs for Home<'_> {
+    type Error = Lost;
+
+    async fn send(&self, group: GroupId, txn: Txn) -> Result<Outcome, Lost> {
+        self.0.send(group, txn).await
+    }
+}
+
+impl States for Home<'_> {
+    type Error = Lost;
+
+    async fn check(&self, claim: &Claim, heed: Heed) -> Result<Checked, Lost> {
+        self.0.check(claim, heed).await
+    }
+}
+
+impl Committer for Home<'_> {
+    async fn stamp(&self) -> Result<u64, Lost> {
+        Ok((1 << 40) + self.0.groups.borrow().wall_clock)
+    }
+
+    async fn pack(&self, group: GroupId, step: Commit) -> Result<Txn, Lost> {
+        Ok(step.into_checked_txn(group).unwrap())
+    }
+
+    async fn send_for_client(&self, group: GroupId, txn: Txn) -> Result<Outcome, Lost> {
+        self.0.append(if txn.id == self.1.id() { "decide" } else { "lock" }, group, txn).await
+    }
+
+    async fn lead_to(&self, primary: GroupId) -> Result<bool, Lost> {
+        let referral = Commit::refer(self.1.id(), self.1.begun, primary).into_txn();
+        Ok(!self.1.is_direct
+            || self.0.append("refer", id_of(FENCE), referral).await? == Outcome::Referred(primary))
+    }
+
+    async fn await_release(&self, group: GroupId, holder: Holder) -> Result<(), Lost> {
+        let anything = Claim::Group(group, Footprint::Everything, Basis::Slot(Slot(u64::MAX)));
+        self.check(&anything, Heed::WaitFor(holder.txn)).await.map(drop)
+    }
+}

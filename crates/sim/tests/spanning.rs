@@ -1,0 +1,86 @@
+//! Transactions over several groups keep their promises, and each of their rules is needed for that.
+
+use quorate_sim::spanning::{Reached, SpanRule, run_script, run_seed};
+
+/// A script, and the harm that comes of it without the rule. `sim/src/spanning/mod.rs` has the commands.
+fn trap(rule: SpanRule) -> (&'static str, &'static str) {
+    const ORDER: &str = "no serial order";
+    const PART: &str = "applied in part";
+    const DENIED: &str = "was denied, and has applied";
+    match rule {
+        SpanRule::IntentsKeepWritesOut => {
+            ("begin U ra wa; run U but commit; begin T ra wab; run T but decide; run U", ORDER)
+        }
+        SpanRule::CancellationBarsTheLock => ("begin T wab; rollback T", DENIED),
+        SpanRule::OnlyThePrimaryIsCancelled => ("begin T wab; run T but decide; cancel T b", PART),
+        SpanRule::RecordOutlivesTheOutcome => {
+            ("begin T wab; run T but resolve; crash T; forget a; settle b", PART)
+        }
+        SpanRule::ClearAfterAllAreResolved => {
+            ("begin T wab; run T but resolve; lose T; run T; forget a; settle b", PART)
+        }
+        SpanRule::OnlyThePrimaryRefuses => {
+            ("begin T rc wab; run T but decide; begin U wc; run U; again T V; run V but cancel; run T", PART)
+        }
+        SpanRule::ReadGroupsAreChecked => ("begin T ra wb; begin U rb wa; run T but lock; run U", ORDER),
+        SpanRule::CheckAfterLocks => ("begin T ra wb; begin U rb wa; run T but lock; run U but lock", ORDER),
+        SpanRule::ReferralsBeforeTheDecision => ("begin T wab direct; run T but refer; rollback T", DENIED),
+        SpanRule::ChecksMeetIntents => {
+            ("begin T ra wb; begin U rb wa; run U but lock; run T but decide; run U", ORDER)
+        }
+        SpanRule::ReadsWaitForIntents => ("begin T wab; run T but resolve; begin U rb; run U", ORDER),
+        SpanRule::EarlierReadsAreChecked => ("begin U ra rb; run U but read b; begin T wab; run T", ORDER),
+        SpanRule::OwnReadsAreChecked => ("begin U rab; run U but read b; begin T wab; run T", ORDER),
+        SpanRule::VersionAboveWhatWasRead => {
+            ("begin U wa; run U; begin T ra wb", "no newer than what it has read")
+        }
+        SpanRule::VersionIsShared => ("begin U wa; run U; begin T wab", "several versions"),
+    }
+}
+
+/// `QUORATE_SEEDS` asks for a longer run.
+fn seeds() -> std::ops::Range<u64> {
+    0..std::env::var("QUORATE_SEEDS").map_or(400, |count| count.parse().unwrap())
+}
+
+#[test]
+fn each_trap_does_harm_only_without_its_rule() {
+    for &rule in SpanRule::ALL {
+        let (script, harm) = trap(rule);
+        SpanRule::switch_off(None);
+        run_script(script).unwrap();
+        SpanRule::switch_off(Some(rule));
+        let result = run_script(script);
+        assert!(result.as_ref().is_err_and(|why| why.contains(harm)), "without {rule:?}: {result:?}");
+    }
+}
+
+#[test]
+fn transactions_over_several_groups_keep_their_promises() {
+    let reached = Reached::from_iter(seeds().flat_map(|seed| run_seed(seed).unwrap()));
+    println!("{reached:#?}");
+    for rare in [
+        "cancel hears Committed",
+        "cancel hears Forgotten",
+        "check meets an intent",
+        "commit hears Blocked",
+        "decide hears Cancelled",
+        "lock hears Aborted",
+        "lock hears Blocked",
+        "lock hears Cancelled",
+        "lock hears Committed",
+        "read meets an intent",
+    ] {
+        assert!(reached.contains(rare), "no seed has reached this: {rare}");
+    }
+}
+
+#[test]
+fn the_seeds_notice_when_a_rule_is_broken() {
+    for &rule in SpanRule::ALL {
+        SpanRule::switch_off(Some(rule));
+        let failure = (0..5000).find_map(|seed| run_seed(seed).err());
+        println!("without {rule:?}: {failure:?}");
+        assert!(failure.is_some(), "no seed fails without {rule:?}");
+    }
+}
