@@ -31,9 +31,9 @@ impl TallyFile {
 }
 
 impl Tally {
-    /// Whether every shard has a base, so that a cluster can be restored.
+    /// Whether every shard has a base, and has got as far as the last of those, so that a cluster can be restored.
     pub fn is_whole(&self) -> bool {
-        self.earliest.is_some()
+        self.earliest.is_some_and(|earliest| earliest <= self.time)
     }
 
     /// All that two tallies of one backup say.

@@ -146,7 +146,7 @@ impl Chain {
     pub fn draft(&mut self, covered: u64) -> Draft<'_> {
         self.chapter.time = self.chapter.time.max(covered);
         let has_news = self.chapter.sweep.is_some_and(|sweep| sweep.base.first > self.end);
-        Draft { file: self.next_file(), chain: self, has_news, bytes: 0 }
+        Draft { file: self.next_file(), chain: self, has_news, whole_until: u64::MAX, bytes: 0 }
     }
 
     fn next_file(&self) -> Filling {
@@ -189,6 +189,8 @@ pub struct Draft<'a> {
     file: Filling,
     /// The chapter has changed in more than its time.
     has_news: bool,
+    /// Every intent that has been seen commits at a higher version, if at all.
+    whole_until: u64,
     bytes: usize,
 }
 
@@ -209,6 +211,9 @@ impl Draft<'_> {
         let (group, milestone) = (view.group(), view.milestone());
         let (state, tip) = ((milestone.head.applied, milestone.digest), self.chain.tips.get(&group).copied());
         let version = version_of(view)?;
+        if let Some(intent) = quorate_entity::Intent::of(view)? {
+            self.whole_until = self.whole_until.min(intent.version - 1);
+        }
         // The groups of referrals are busy, and never have anything to restore.
         if version.is_none() && tip.is_none() {
             return Ok(true);
@@ -297,9 +302,9 @@ impl Draft<'_> {
     }
 
     /// Writes the last increment, if there is anything to write. If the round is complete, every write that was acknowledged
-    /// before `time` has been saved.
+    /// before `time` has been saved, and so has every group that had an intent then.
     pub fn finish(mut self, time: Option<u64>) -> Result<()> {
-        self.chain.chapter.time = self.chain.chapter.time.max(time.unwrap_or(0));
+        self.chain.chapter.time = self.chain.chapter.time.max(time.unwrap_or(0).min(self.whole_until));
         self.count_file();
         if self.has_news || !self.file.listings.is_empty() { self.put() } else { Ok(()) }
     }

@@ -1,7 +1,4 @@
 //! The stored types, all in postcard. Like every stored type they are never edited: see `docs/formats.md`.
-//!
-//! Transactions over several groups need no new file. Their entries name the slots that they rest on, and an [`Index`]
-//! says how far each group has got, which is what extending a restore point takes. Anything else is a new kind of [`Piece`].
 
 use bytes::Bytes;
 use quorate_entity::{Catalog, ProjectIndexes};
@@ -64,7 +61,8 @@ pub struct Index {
 pub struct Chapter {
     /// A random number that names this increment.
     pub id: u64,
-    /// They have every write that was acknowledged before this time, but for groups that a first sweep has yet to reach.
+    /// They have every write that was acknowledged before this time, but for groups that a first sweep has yet to reach. No intent
+    /// that they leave open can commit at a version up to it, so up to that version they have their part of every transaction.
     pub time: u64,
     /// The bases that are kept, oldest first.
     pub bases: Vec<Base>,

@@ -28,6 +28,8 @@ pub struct Point {
     pub time: Option<u64>,
     /// The last increment that counts, by shard. Other shards cannot be read.
     pub ends: BTreeMap<u16, u64>,
+    /// A group ends before a transaction over several groups that has a later version, since another group may lack that.
+    pub whole_until: u64,
 }
 
 /// All that a founder needs to begin with the contents of a backup.
@@ -93,7 +95,8 @@ impl Point {
             ends.lock().expect("no thread panics").insert(shard.0, end);
             Ok(())
         })?;
-        Ok(Point { time, ends: ends.into_inner().expect("no thread panics") })
+        let whole_until = time.unwrap_or(if only.is_some() { u64::MAX } else { tally.time });
+        Ok(Point { time, ends: ends.into_inner().expect("no thread panics"), whole_until })
     }
 
     /// Reads the indexes of all the files that the point needs, and so finds those that are missing or cut short.
@@ -134,7 +137,7 @@ impl Point {
         in_parallel(wanted.keys().copied(), threads, |shard| {
             let is_wanted = |group: GroupId| wanted[&shard].iter().any(|range| range.contains(&group));
             let stretch = self.stretch(backup, shard, false, &is_wanted)?;
-            stretch.rebuild(backup, self.time.unwrap_or(u64::MAX), &is_wanted, take)?;
+            stretch.rebuild(backup, [self.time.unwrap_or(u64::MAX), self.whole_until], &is_wanted, take)?;
             read(wanted.len());
             Ok(())
         })
@@ -145,7 +148,7 @@ impl Point {
         let all = Mutex::new(Survey::default());
         in_parallel(self.shards(), threads, |shard| {
             let stretch = self.stretch(backup, shard, true, &|_| true)?;
-            stretch.rebuild(backup, u64::MAX, &|_| true, &|_| Ok(()))?;
+            stretch.rebuild(backup, [u64::MAX; 2], &|_| true, &|_| Ok(()))?;
             let (mut all, one) = (all.lock().expect("no thread panics"), stretch.survey);
             (all.files, all.bytes, all.earliest) =
                 (all.files + one.files, all.bytes + one.bytes, all.earliest.max(one.earliest));
@@ -170,8 +173,9 @@ impl Point {
             || backup.bucket.damaged(&last.name, "is the last of its shard, whose first copy has not ended");
         let bases = &last.index.chapter.bases;
         let oldest = bases.first().ok_or_else(incomplete)?;
-        let base = bases.iter().rfind(|base| base.time <= time).ok_or_else(|| {
-            let (url, begin, asked) = (&backup.bucket.url, show_time(oldest.time), show_time(time));
+        let base = bases.iter().rfind(|base| base.time <= self.whole_until).ok_or_else(|| {
+            let (url, begin, asked) =
+                (&backup.bucket.url, show_time(oldest.time), show_time(self.whole_until));
             Error::Refused(format!("the backup at {url} begins at {begin}, which is after {asked}"))
         })?;
         let (first, mut increments) = (if is_all { oldest.first } else { base.first }, Vec::new());
@@ -198,7 +202,7 @@ impl Stretch {
     fn rebuild(
         &self,
         backup: &Backup,
-        time: u64,
+        times: [u64; 2],
         is_wanted: &dyn Fn(GroupId) -> bool,
         take: &dyn Fn(Vec<Restored>) -> Result<()>,
     ) -> Result<()> {
@@ -231,7 +235,7 @@ impl Stretch {
             let later = rest.first().map(|(least, ..)| waiting.split_off(least)).unwrap_or_default();
             let complete = std::mem::replace(&mut waiting, later).into_iter();
             let groups = complete
-                .filter_map(|(group, pieces)| self.rebuild_one(backup, group, pieces, time).transpose());
+                .filter_map(|(group, pieces)| self.rebuild_one(backup, group, pieces, times).transpose());
             take(groups.collect::<Result<_>>()?)?;
         }
         Ok(())
@@ -242,7 +246,7 @@ impl Stretch {
         backup: &Backup,
         group: GroupId,
         mut pieces: Vec<(Place, Piece)>,
-        time: u64,
+        times: [u64; 2],
     ) -> Result<Option<Restored>> {
         let explain = |file: usize, flaw| match flaw {
             Flaw::Wrong(problem) => backup.bucket.damaged(&self.increments[file].name, problem),
@@ -250,7 +254,8 @@ impl Stretch {
         };
         pieces.sort_unstable_by_key(|(place, _)| *place);
         let first = pieces[0].0.0;
-        let mut rebuild = Rebuild::new(group, if group.0.starts_with(OWN_GROUPS) { u64::MAX } else { time });
+        let mut rebuild =
+            Rebuild::new(group, if group.0.starts_with(OWN_GROUPS) { [u64::MAX; 2] } else { times });
         for ((file, ..), piece) in pieces {
             rebuild.add(piece).map_err(|flaw| explain(file, flaw))?;
         }

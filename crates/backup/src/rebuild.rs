@@ -1,7 +1,7 @@
 //! Making one group's state at some time out of its pieces.
 
 use bytes::Bytes;
-use quorate_entity::{MemoryRows, is_entity, version_of};
+use quorate_entity::{MemoryRows, is_entity, shared_version, version_of};
 use quorate_protocol::{GroupId, Slot};
 use quorate_storage::{Milestone, Replay};
 
@@ -30,6 +30,8 @@ pub enum Flaw {
 pub struct Rebuild {
     group: GroupId,
     time: u64,
+    /// As in [`Point`](crate::Point).
+    whole_until: u64,
     /// It is `None` before the group's first image or first slot.
     state: Option<Replay<MemoryRows>>,
     image: Vec<(Vec<u8>, Bytes)>,
@@ -40,8 +42,16 @@ pub struct Rebuild {
 }
 
 impl Rebuild {
-    pub fn new(group: GroupId, time: u64) -> Rebuild {
-        Rebuild { group, time, state: None, image: Vec::new(), is_done: false, lacks_image: false }
+    pub fn new(group: GroupId, [time, whole_until]: [u64; 2]) -> Rebuild {
+        Rebuild {
+            group,
+            time,
+            whole_until,
+            state: None,
+            image: Vec::new(),
+            is_done: false,
+            lacks_image: false,
+        }
     }
 
     pub fn add(&mut self, piece: Piece) -> Result<(), Flaw> {
@@ -80,7 +90,10 @@ impl Rebuild {
                     )));
                 }
                 for entry in &entries {
-                    if state.advance(entry, self.time).map_err(|error| wrong(&error.cause()))?.is_break() {
+                    let late =
+                        entry.txns.iter().filter_map(shared_version).filter(|&it| it > self.whole_until);
+                    let time = late.map(|version| version - 1).fold(self.time, u64::min);
+                    if state.advance(entry, time).map_err(|error| wrong(&error.cause()))?.is_break() {
                         self.is_done = true;
                         return Ok(());
                     }

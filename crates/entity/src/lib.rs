@@ -98,5 +98,5 @@ pub use validate::validate_row;
 pub use value::timestamp;
 pub use write::{
     Applied, Commit, Committed, Fingerprint, Holder, Intent, Mutation, Outcome, Overlay, Record, Window,
-    apply, is_sealed, later_format, proposed_entities, seal, unseal,
+    apply, is_sealed, later_format, proposed_entities, seal, shared_version, unseal,
 };

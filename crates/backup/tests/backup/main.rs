@@ -37,6 +37,26 @@ fn every_moment_is_read_back_exactly_through_sweeps_and_changes_of_writer() {
 }
 
 #[test]
+fn transactions_over_several_groups_are_read_back_whole_wherever_each_shard_ends() {
+    let mut world = World::new(3, None);
+    let first = world.complete();
+    let entities = |world: &World, time| world.read(time).unwrap().values().map(Vec::len).sum::<usize>();
+    for message in 1..=20 {
+        world.write_across(message, |world| {
+            let shard = world.rng.u16(..3);
+            world.round_in(shard..shard + 1, 0);
+            let end = world.backup.tally().unwrap().time;
+            for time in [None, Some(end), Some(world.rng.u64(first..=end))] {
+                assert_eq!(entities(world, time) % 2, 0, "message {message}, time {time:?}");
+            }
+        });
+    }
+    world.complete();
+    assert_eq!(entities(&world, None), 40);
+    world.verify().unwrap();
+}
+
+#[test]
 fn retention_deletes_only_what_no_time_after_the_horizon_needs() {
     let mut world = World::new(7, None);
     let mut times = Vec::new();

@@ -11,7 +11,10 @@ use quorate_entity::pb::key::{PathElement, path_element::IdType};
 use quorate_entity::pb::mutation::Operation;
 use quorate_entity::pb::property_transform::TransformType;
 use quorate_entity::pb::value::ValueType;
-use quorate_entity::{Catalog, Commit, MemoryRows, Mutation, ReadSet, Scope, Window, is_entity, pb};
+use quorate_entity::{
+    Catalog, Commit, Committed, Fingerprint, Holder, MemoryRows, Mutation, ReadSet, Scope, Window, is_entity,
+    pb,
+};
 use quorate_protocol::{Disk, Effort, Entry, GroupId, Shard, Slot, Txn, TxnId};
 use quorate_storage::{NOWHERE, Options, Reach, Store};
 use tempfile::TempDir;
@@ -69,10 +72,46 @@ impl World {
         for _ in 0..entries {
             let user = self.rng.i64(1..=USERS);
             let txns = Vec::from_iter((0..self.rng.usize(1..4)).map(|_| self.transaction(user)));
-            let entry = Entry { txns: txns.iter().map(|(_, txn)| txn.clone()).collect(), ..Entry::default() };
-            let head = self.store.load(txns[0].0).unwrap().head.after(&entry);
-            self.store.apply(txns[0].0, &[entry], head).unwrap();
+            self.apply(txns[0].0, txns.into_iter().map(|(_, txn)| txn));
         }
+    }
+
+    pub fn apply(&self, group: GroupId, txns: impl IntoIterator<Item = Txn>) {
+        let entry = Entry { txns: txns.into_iter().collect(), ..Entry::default() };
+        let head = self.store.load(group).unwrap().head.after(&entry);
+        self.store.apply(group, &[entry], head).unwrap();
+    }
+
+    /// Gives two random users the message with this number in one transaction, and calls `between` before each of its steps.
+    pub fn write_across(&mut self, message: i64, mut between: impl FnMut(&mut World)) {
+        let first = self.rng.i64(1..USERS);
+        let mutations = [first, self.rng.i64(first + 1..=USERS)].map(|user| {
+            let entity = pb::Entity { key: Some(key(user, Some(message))), ..Default::default() };
+            let upsert = pb::Mutation { operation: Some(Operation::Upsert(entity)), ..Default::default() };
+            Mutation::new(Scope::new("p", "").unwrap(), upsert, || 0).unwrap()
+        });
+        let ([primary, other], fingerprint) =
+            (mutations.each_ref().map(|it| it.group), Fingerprint::of(&mutations));
+        let holder = Holder {
+            txn: TxnId(self.rng.u128(..).to_be_bytes()),
+            begun: self.now,
+            primary,
+            tenant: Default::default(),
+        };
+        let mut step = |group, commit: &dyn Fn(u64) -> Commit| {
+            between(self);
+            self.now += 1;
+            self.apply(group, [commit(self.now).into_txn()]);
+            self.now
+        };
+        for (mutation, others) in mutations.into_iter().zip([Some(vec![other]), None]) {
+            step(mutation.group, &|now| {
+                Commit::lock(holder, others.clone(), now, ReadSet::default(), vec![mutation.clone()])
+            });
+        }
+        let version = step(primary, &|now| Commit::decide(holder, Committed::new(now, fingerprint)));
+        step(other, &|_| Commit::resolve(holder, Some(version)));
+        step(primary, &|_| Commit::clear(holder, &[other]));
     }
 
     fn transaction(&mut self, user: i64) -> (GroupId, Txn) {
@@ -173,8 +212,12 @@ impl World {
 
     /// One round in each shard, and then the tallies.
     pub fn round(&mut self, horizon: u64) {
+        self.round_in(0..SHARDS, horizon)
+    }
+
+    pub fn round_in(&mut self, shards: std::ops::Range<u16>, horizon: u64) {
         let ends = self.backup.tally().unwrap().ends;
-        for (shard, end) in (0..SHARDS).map(Shard).zip(ends) {
+        for (shard, end) in (0..SHARDS).map(Shard).zip(ends).filter(|(shard, _)| shards.contains(&shard.0)) {
             let mut chain = self
                 .chains
                 .remove(&shard)
@@ -184,7 +227,7 @@ impl World {
         }
         let earliest = self.chains.values().try_fold(0, |latest, chain| Some(chain.earliest()?.max(latest)));
         let tally = Tally {
-            time: self.now,
+            time: self.chains.values().map(Chain::time).min().unwrap(),
             earliest,
             ends: self.chains.values().map(Chain::end).collect(),
             ..Tally::default()

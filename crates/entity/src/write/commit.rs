@@ -197,6 +197,16 @@ pub fn proposed_entities(txn: &Txn) -> Vec<Vec<u8>> {
     body.changes().iter().map(result).collect()
 }
 
+/// The version at which a transaction over several groups commits, if this is the step that commits it in one of them.
+pub fn shared_version(txn: &Txn) -> Option<u64> {
+    let unpacked = unseal(txn).filter(|_| txn.writes == Footprint::of([])).and_then(unpack)?;
+    match *Body::decode(&unpacked)?.2? {
+        Phase::Decide(results) => Some(results.version),
+        Phase::Resolve { version, .. } => version,
+        Phase::Lock { .. } | Phase::Clear { .. } => None,
+    }
+}
+
 impl<'a> Body<'a> {
     /// Decodes and validates an unpacked body. Returns `None` for garbage, which only a faulty node sends.
     pub fn decode(unpacked: &'a [u8]) -> Option<(Format, Body<'a>, Option<Box<Phase>>)> {

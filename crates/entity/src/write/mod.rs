@@ -19,7 +19,7 @@ mod window;
 
 pub use apply::{Applied, apply};
 pub use budget::{Budget, Interrupt, Work};
-pub use commit::{Commit, Format, proposed_entities};
+pub use commit::{Commit, Format, proposed_entities, shared_version};
 pub use dedup::DedupTable;
 pub use deletions::DeletionPage;
 pub use editor::{Editor, decode_property};

@@ -156,15 +156,19 @@ impl Backups {
         let settings =
             &settings.ok_or("no backup is running. Start one with `quorate backup start --to URL`")?;
         let latest = self.read_tally(settings, TallyFile::Latest).await?;
-        let complete = |(shard, mut known): (u16, Progress)| async move {
+        let complete = |(shard, mut known): (u16, Progress), goal: u64| async move {
             let mut sound = Instant::now();
             loop {
                 known = self.advance(settings, Shard(shard), known).await;
                 match &known.trouble {
-                    None if known.earliest.is_some() => return Ok(known),
-                    None => sound = Instant::now(),
-                    Some(why) if sound.elapsed() > MAX_TROUBLE => return Err(why.clone()),
-                    Some(_) => sleep(RETRY_AFTER).await,
+                    None if known.earliest.is_none() => sound = Instant::now(),
+                    None if known.time >= goal => return Ok(known),
+                    why if sound.elapsed() > MAX_TROUBLE => {
+                        let locked =
+                            format!("a group of shard {shard} stays locked, or its node's clock is behind");
+                        return Err(why.clone().unwrap_or(locked));
+                    }
+                    _ => sleep(RETRY_AFTER).await,
                 }
                 if Settings::find(&self.node.map().sections)
                     .map_err(text)?
@@ -174,8 +178,17 @@ impl Backups {
                 }
             }
         };
-        let rounds = stream::iter((0..).zip(table_of(&latest))).map(complete).buffered(AWAITED_AT_ONCE);
-        let table: Vec<_> = rounds.try_collect().await?;
+        let (mut table, mut goal) = (table_of(&latest), Some(self.node.stamp()));
+        while let Some(time) = goal {
+            let rounds = stream::iter((0..).zip(table)).map(|shard| complete(shard, time));
+            table = rounds.buffered(AWAITED_AT_ONCE).try_collect().await?;
+            // The first time that can be restored is that of the last base.
+            goal = table
+                .iter()
+                .filter_map(|it| it.earliest)
+                .max()
+                .filter(|&last| table.iter().any(|it| it.time < last));
+        }
         let before = self.read_tally(settings, TallyFile::Awaited).await?;
         self.write_tally(settings, TallyFile::Awaited, before, &table).await.map(drop)
     }

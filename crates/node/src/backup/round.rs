@@ -185,6 +185,10 @@ impl Round<'_> {
         let (store, shard, chain) = (self.node.store(), self.ask.shard, self.draft.chain());
         let mut groups = std::mem::take(&mut self.left_out);
         groups.extend(&self.unsettled);
+        // A group that is still locked holds the round's time back. One that leaves this list from now on has moved.
+        let unfinished = store.unfinished_groups(shard.partition(self.node.workers().options().partitions));
+        groups
+            .extend(unfinished.into_iter().filter(|it| it.shard(self.node.config().cluster.shards) == shard));
         match store.take_moved(shard) {
             Some(moved) => groups.extend(moved),
             None => {
