@@ -17,6 +17,7 @@ mod parts;
 mod reads;
 mod rejoin;
 mod sick;
+mod span;
 mod travel;
 
 use anyhow::Result;
@@ -37,6 +38,7 @@ pub enum Benchmark {
     Sick(sick::Options),
     Comeback(comeback::Options),
     Hot(hot::Options),
+    Span(span::Options),
     Large(large::Options),
     Links(links::Options),
     Rejoin(rejoin::Options),
@@ -63,6 +65,7 @@ impl Benchmark {
             Benchmark::Sick(options) => options.run().await,
             Benchmark::Comeback(options) => options.run().await,
             Benchmark::Hot(options) => options.run().await,
+            Benchmark::Span(options) => options.run().await,
             Benchmark::Large(options) => options.run().await,
             Benchmark::Links(options) => options.run().await,
             Benchmark::Rejoin(options) => options.run().await,
