@@ -9,10 +9,12 @@
 
 use std::time::Duration;
 
-use quorate_protocol::{GroupId, Instant, NodeId, Tenant};
+use quorate_protocol::{Footprint, GroupId, Instant, NodeId, Tenant, TxnId};
 use serde::{Deserialize, Serialize};
 
-use crate::{CommitList, Fate, Handle, Issuer, Primary, Rule, Step, Table, Ticket, TxnStatus, list};
+use crate::{
+    CommitList, Fate, Handle, Issuer, Primary, Reads, Rule, Seen, Step, Table, Ticket, TxnStatus, list,
+};
 
 /// For so long the outcome is sought for a caller that cannot ask again: that of a commit without an id, or of `Rollback`.
 pub const PATIENCE: Duration = Duration::from_secs(10);
@@ -206,6 +208,32 @@ impl Coordinator {
     /// Abandons the transactions that are too old or too idle. Their homes do the same by themselves.
     pub fn expire(&mut self, now: Instant) {
         self.table.expire(now);
+    }
+
+    /// Notes that a call of a transaction reads these groups. If that is open and spans groups, it returns all that it has read, since
+    /// the call will check them.
+    pub fn groups_to_check(
+        &mut self,
+        id: TxnId,
+        reads: impl Iterator<Item = GroupId>,
+        now: Instant,
+    ) -> Vec<GroupId> {
+        let Some(open) = self.table.touch(id, now) else { return Vec::new() };
+        let seen = |group| Seen {
+            group,
+            slot: None,
+            footprint: Footprint::Everything,
+            observed: Default::default(),
+        };
+        let groups =
+            Vec::from_iter(reads.filter(|&group| *open.group.get_or_insert(group) != group).map(seen));
+        let mut all = Vec::from_iter(open.reads.groups.iter().chain(&groups).map(|seen| seen.group));
+        if !all.is_empty() {
+            all.extend(open.group);
+            // A group that is left out only costs its check a barrier.
+            _ = self.table.observe(id, Reads { groups, watches: Vec::new() });
+        }
+        all
     }
 
     /// Takes the first step of a call.

@@ -67,7 +67,11 @@ impl Call<'_> {
         let first = self.router.replicas().first_choice(self.node.shard_of(request.group));
         let stamp =
             stamps.iter().find(|(node, _)| *node == first).map_or(ReadStamp::BARRIER, |(_, stamp)| *stamp);
-        request.stamped(first, stamp)
+        // A check must be current as of now, and not as of the call's beginning.
+        request.stamped(
+            first,
+            ReadStamp { elapsed: stamp.elapsed.saturating_add(self.began.elapsed()), ..stamp },
+        )
     }
 
     pub(super) async fn read_group(

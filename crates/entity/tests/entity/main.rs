@@ -11,6 +11,7 @@ mod encodings;
 mod generate;
 mod histories;
 mod indexes;
+mod intents;
 mod limits;
 mod memory;
 mod mutations;

@@ -110,8 +110,16 @@ impl Calls {
             (Some(handle), Intent::Write { content, parts }) => {
                 return Box::pin(self.write(&call, handle, content, parts)).await;
             }
-            (Some(handle), Intent::Read(group, _)) => (handle, Ask::Read(group), patience),
-            (Some(handle), Intent::Commit(Some(primary))) => (handle, Ask::Commit(primary), WRITE_LIFE),
+            (Some(handle), Intent::Read(group, others)) => {
+                let reads = [group].into_iter().chain(others);
+                order.also_reads = self.coordinator.lock().groups_to_check(handle.id, reads, uptime());
+                (handle, Ask::Read(group), patience)
+            }
+            (Some(handle), Intent::Commit(Some(primary))) => {
+                order.also_reads =
+                    self.coordinator.lock().groups_to_check(handle.id, [].into_iter(), uptime());
+                (handle, Ask::Commit(primary), WRITE_LIFE)
+            }
             (Some(handle), Intent::Commit(None)) => {
                 (handle, Ask::CommitNothing(micros_since_1970()), WRITE_LIFE)
             }

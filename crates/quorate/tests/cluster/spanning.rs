@@ -109,8 +109,9 @@ async fn what_was_only_read_is_checked(client: &Client, other: &Client, kind: &s
         assert_eq!(client.rollback(transaction).await.is_ok(), expected.is_err());
     }
     let transaction = begin_read_only(client).await.unwrap();
-    sum(client, within(&transaction), kind, [1]).await.unwrap();
+    assert_eq!(sum(client, within(&transaction), kind, [1, 3]).await.unwrap(), 2);
     other.commit(None, vec![set(kind, 1, 0), set(kind, 2, 2)]).await.unwrap();
+    assert_eq!(sum(client, within(&transaction), kind, [1, 3]).await.unwrap(), 2);
     assert_eq!(sum(client, within(&transaction), kind, [2]).await.unwrap_err().code(), Code::Aborted);
 }
 
@@ -149,6 +150,42 @@ async fn a_read_only_transaction_keeps_its_kind(client: &Client, other: &Client,
         assert_eq!(having(client, within(&transaction), kind, count).await.unwrap(), 1);
     }
     client.commit(Some(transaction), Vec::new()).await.unwrap();
+}
+
+/// The home is slow, so it goes dark before any other region has heard of its Resolves.
+#[tokio::test]
+async fn every_sort_of_read_shows_a_commit_whose_home_has_died_before_it_could_resolve() {
+    let (rig, [home, gateway]) = &start().await;
+    let direct = &rig.client(Region::UsCentral);
+    let all = |count| {
+        Vec::from_iter((1..=7).map(|group| set("Tally", group, count)).chain([set("Other", 1, count)]))
+    };
+    direct.commit(None, all(1)).await.unwrap();
+    sum(gateway, STRONG, "Tally", 1..=7).await.unwrap();
+    rig.inject(Fault::Slow { region: Region::UsEast, ms: 500 }).await;
+    let time = home.commit(None, all(5)).await.unwrap().commit_time.unwrap();
+    rig.inject(Fault::Dark { region: Region::UsEast }).await;
+
+    let listed = async {
+        Ok(integer(
+            &direct.batch(4, Bytes::new()).await?.entity_results[0].entity.as_ref().unwrap().properties["count"],
+        ))
+    };
+    let seen = tokio::try_join!(
+        sum(gateway, STRONG, "Tally", [2]),
+        sum(direct, ConsistencyType::ReadTime(time), "Tally", [3]),
+        listed,
+        async { sum(gateway, within(&gateway.begin().await?), "Tally", [5]).await },
+        direct.mark(6, 1),
+        having(direct, STRONG, "Other", 5),
+        having(direct, ConsistencyType::ReadTime(time), "Other", 5),
+    );
+    assert_eq!(seen.unwrap(), (5, 5, 5, 5, 6, 1, 1));
+    println!("the untouched group has {:?}", sum(direct, EVENTUAL, "Tally", [7]).await);
+    eventually("its replicas have resolved it", async || {
+        sum(direct, EVENTUAL, "Tally", [7]).await.ok() == Some(5)
+    })
+    .await;
 }
 
 const ACCOUNTS: i64 = 24;

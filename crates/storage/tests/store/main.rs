@@ -25,5 +25,6 @@ mod rechecks;
 mod restoring;
 mod small_tables;
 mod transfer;
+mod unfinished;
 mod versions;
 mod workers;

@@ -17,7 +17,7 @@ use super::Call;
 /// What replicas keep for a transaction's reads. Dropping it lets all of that go.
 pub struct Kept {
     router: Rc<Router>,
-    /// A snapshot of each copy of a group that has been read. It is never read again, but it goes if its copy is found to be wrong.
+    /// The snapshots of the first and the last read of each copy of a group, in order. They go if that copy is found to be wrong.
     snapshots: Vec<(GroupId, SnapshotId)>,
     /// The guards of its queries without an ancestor.
     guards: Vec<(NodeId, u64)>,
@@ -30,11 +30,14 @@ impl Kept {
 
     /// Takes over what it needs of what has been kept for a later read.
     fn merge(&mut self, mut later: Kept) {
-        let is_new = |(group, new): &mut (GroupId, SnapshotId)| {
-            !self.snapshots.iter().any(|(other, old)| other == group && old.node == new.node)
-        };
-        let new = Vec::from_iter(later.snapshots.extract_if(.., is_new));
-        self.snapshots.extend(new);
+        for (group, new) in later.snapshots.drain(..) {
+            let mut of_copy = (0..self.snapshots.len())
+                .filter(|&it| (self.snapshots[it].0, self.snapshots[it].1.node) == (group, new.node));
+            if let Some(last) = of_copy.nth(1) {
+                self.router.drop_snapshot(self.snapshots.remove(last).1);
+            }
+            self.snapshots.push((group, new));
+        }
         self.guards.append(&mut later.guards);
     }
 }

@@ -5,23 +5,35 @@ use std::cell::RefCell;
 use bytes::Bytes;
 use quorate_entity::global::GlobalQuery;
 use quorate_entity::{Heed, Read, Reply};
-use quorate_protocol::GroupId;
+use quorate_protocol::{Footprint, GroupId};
 use quorate_txn::spanning::{self, Checked, Claim, States};
 use quorate_txn::{Reads, Seen};
-use quorate_worker::{Consistency, ReadRequest, SnapshotUse, uptime};
+use quorate_worker::{Consistency, ReadRequest, SnapshotId, SnapshotUse, uptime};
 use tonic::Status;
 
 use super::Kept;
 use crate::datastore::read::{join, splice};
 use crate::datastore::{Call, errors, global, read_time};
 use crate::message::{HEADER, Message};
-use crate::transaction::{Handle, TxnStatus};
+use crate::transaction::{Handle, Open, TxnStatus};
 
 /// A reply, what replicas keep for it, and what it shows.
 type Shown = ((Message, Kept), Reads);
 
 fn body_of(message: Message) -> Bytes {
     Bytes::from(message.into_framed()).slice(HEADER..)
+}
+
+/// The snapshot of a transaction's last read of a group, if its checks have covered all that this read looks at.
+fn checked_snapshot(open: &Open, group: GroupId, read: &Read) -> Option<SnapshotId> {
+    let seen = open.reads.groups.iter().find(|seen| seen.group == group)?;
+    // Two footprints that have been checked may have been joined into one of everything, which has not.
+    let (Footprint::Only(wanted), Footprint::Only(checked)) = (read.footprint(), &seen.footprint) else {
+        return None;
+    };
+    let is_covered = wanted.iter().all(|hash| checked.contains(hash));
+    let latest = open.held.kept.iter().flat_map(|kept| &kept.snapshots).rfind(|(other, _)| *other == group);
+    latest.map(|&(_, snapshot)| snapshot).or(open.held.snapshot).filter(|_| is_covered)
 }
 
 /// Checks what a transaction has read, on behalf of its latest read.
@@ -46,22 +58,30 @@ impl Call<'_> {
     ) -> Result<Bytes, Status> {
         spanning::check_width(reads.len()).map_err(errors::invalid)?;
         let how = handle.read_time.map_or(Ok(Consistency::Current), |time| self.at(time))?;
-        let make = async |is_provisional| {
+        let make = async |is_provisional, snapshots: &[(GroupId, SnapshotId)]| {
+            // Neither the past nor what has been checked already needs a check.
+            let is_new = how == Consistency::Current && snapshots.is_empty();
             let (seen, kept) = (RefCell::new(Reads::default()), RefCell::new(Kept::new(self.router)));
             let read_one = async |group, read: Read| {
                 let footprint = read.footprint();
-                let (snapshot, read) = match (handle.read_only, is_provisional) {
-                    (true, _) => (SnapshotUse::None, read),
+                let read = match (handle.read_only, is_provisional) {
+                    (true, _) => read,
                     // The read is a current one all the same. But a group's read set is of one sort throughout.
-                    (_, true) => (SnapshotUse::Keep, read.provisional()),
-                    _ => (SnapshotUse::Keep, read.observing()),
+                    (_, true) => read.provisional(),
+                    _ => read.observing(),
+                };
+                let snapshot = match snapshots.iter().find(|(other, _)| *other == group) {
+                    Some(&(_, snapshot)) => SnapshotUse::Reuse(snapshot),
+                    None if is_new => SnapshotUse::Keep,
+                    None => SnapshotUse::None,
                 };
                 let request = self.stamped(ReadRequest::new(group, how, snapshot, read));
                 let (mut reply, taken) =
                     self.router.read(request, self.deadline).await.map_err(errors::failed_harmlessly)?;
-                kept.borrow_mut().snapshots.extend(taken.map(|snapshot| (group, snapshot)));
-                // The past needs no check.
-                if reply.needs_room.is_none() && how == Consistency::Current {
+                if is_new && reply.needs_room.is_some() {
+                    taken.into_iter().for_each(|snapshot| self.router.drop_snapshot(snapshot));
+                } else if is_new {
+                    kept.borrow_mut().snapshots.extend(taken.map(|snapshot| (group, snapshot)));
                     let (slot, observed) = (Some(reply.slot), std::mem::take(&mut reply.observed));
                     let one = Seen { group, slot, footprint, observed };
                     seen.borrow_mut().merge(one.into()).map_err(errors::invalid)?;
@@ -74,7 +94,18 @@ impl Call<'_> {
             };
             Ok(((message, kept.into_inner()), seen.into_inner()))
         };
-        self.read_and_check(handle, async |_| None, make).await
+        // A transaction that writes nothing may stay at the instant of its last check, if it only reads again what that has covered.
+        let stay = async |_: &[Claim]| {
+            let snapshots =
+                self.transactions.borrow_mut().touch(self.key(handle), uptime()).and_then(|open| {
+                    let each = reads
+                        .iter()
+                        .map(|(group, read)| Some((*group, checked_snapshot(open, *group, read)?)));
+                    handle.read_only.then(|| each.collect::<Option<Vec<_>>>())?
+                });
+            make(false, &snapshots?).await.ok()
+        };
+        self.read_and_check(handle, stay, async |is_provisional| make(is_provisional, &[]).await).await
     }
 
     /// Runs a query without an ancestor in a transaction.

@@ -4,8 +4,9 @@ use quorate_protocol::{Effort, GroupId, Slot};
 
 use super::{Collector, GlobalQuery, Part};
 use crate::head::Head;
+use crate::stored::Stored;
 use crate::write::{Budget, Interrupt};
-use crate::{Changes, Intent, MemoryRows, Meter, Overlay, Rows, codec};
+use crate::{Changes, Intent, MemoryRows, Meter, Overlay, Rows, codec, layout};
 
 /// A change of more than this is taken to bear on any query of its kind.
 const MAX_COMPARED_BYTES: usize = 8 << 20;
@@ -33,9 +34,16 @@ impl GlobalQuery {
             Err(_) => return Ok(true),
         };
         changed.retain(|(_, row)| row.starts_with(&prefix));
-        // An entity may have entered the results in one slot, and left them in the next.
-        let has_states_between = changed.iter().any(|&(written, _)| written > slot.next());
-        Ok(has_states_between || self.differs(group, changed.iter().map(|(_, row)| row), earlier, present)?)
+        // An entity may have entered the results in one slot and left them in the next, unless it has only been inserted.
+        let has_deleted = earlier.get(layout::DELETIONS)? != present.get(layout::DELETIONS)?;
+        for (_, row) in changed.iter().filter(|&&(written, _)| written > slot.next()) {
+            let Some(entity) = present.get(row)?.filter(|_| !has_deleted) else { return Ok(true) };
+            let stored = Stored::parse(&entity)?;
+            if stored.created()? != stored.version {
+                return Ok(true);
+            }
+        }
+        self.differs(group, changed.iter().map(|(_, row)| row), earlier, present)
     }
 
     /// Whether its answer may change if this intent commits.

@@ -1,0 +1,92 @@
+//! One group's part of a transaction over several. The simulator tests the whole.
+
+use prost::Message;
+use quorate_entity::global::GlobalQuery;
+use quorate_entity::{
+    Basis, Check, Commit, Committed, Heed, Holder, Intent, Mutation, Outcome, Read, ReadSet, pb,
+};
+
+use crate::build::{Op, delete, filter, increment, insert, int, key, query, scope, upsert};
+use crate::replica::{Replica, START, id, listing, lookup, txn_at};
+
+const INDEX: &str = "indexes:\n- kind: M\n  ancestor: yes\n  properties:\n  - name: a\n";
+
+#[test]
+fn a_lock_and_its_decision_do_what_one_commit_at_that_version_does() {
+    let (mut rng, mut plain, mut locked) =
+        (fastrand::Rng::with_seed(0), Replica::with(INDEX), Replica::with(INDEX));
+    let visible = |it: &Replica| {
+        Vec::from_iter(it.rows.0.clone().into_iter().filter(|(key, _)| b"cdeil".contains(&key[0])))
+    };
+    for number in 1..500 {
+        let mutation = |_| {
+            let path = &format!("U/1/M/{}", rng.u8(1..6));
+            let all = [
+                upsert(path, &[("a", int(rng.i64(0..3)))]),
+                insert(path, &[]),
+                delete(path),
+                increment(path, "a"),
+            ];
+            let base = (rng.u8(..4) == 0).then_some(pb::mutation::ConflictDetectionStrategy::BaseVersion(0));
+            pb::Mutation { conflict_detection_strategy: base, ..rng.choice(all).unwrap() }
+        };
+        let (given, version) = (Vec::from_iter((0..=number % 3).map(mutation)), START + 100 * number);
+        let expected = plain.apply(&[txn_at(number, version, ReadSet::default(), given.clone())]).remove(0);
+
+        let mutations = Vec::from_iter(given.into_iter().map(|it| Mutation::new(scope(), it, || 0).unwrap()));
+        let (primary, places) = (mutations[0].group, Vec::from_iter(0..mutations.len()));
+        let holder = Holder { txn: id(number), begun: version, primary, tenant: Default::default() };
+        let lock = Commit::lock(holder, Some(Vec::new()), version - 50, ReadSet::default(), mutations);
+        let mut outcome = locked.apply(&[lock.into_checked_txn(primary).unwrap()]).remove(0);
+        if let Outcome::Locked(results) = &outcome {
+            assert_eq!(Intent::of(&locked).unwrap().unwrap().holder, holder);
+            let results = Committed::join(version, results.fingerprint, [(&places[..], results)]).unwrap();
+            outcome = locked.apply(&[Commit::decide(holder, results).into_txn()]).remove(0);
+        }
+        assert_eq!((outcome, visible(&locked)), (expected, visible(&plain)));
+    }
+}
+
+#[test]
+fn a_check_notices_an_entity_that_has_come_and_gone_and_no_other_change() {
+    let mut replica = Replica::default();
+    replica.write([upsert("U/1", &[])]);
+    let checks = [lookup(&["U/1/M/1"]), listing(&query("U/1", "M", Vec::new(), &[]))].map(|read| {
+        let check = Check { reads: read.footprint(), basis: Basis::Slot(replica.applied), heed: Heed::Wait };
+        Read::check(read.tenant(), quorate_entity::group_of(&key("U/1")).unwrap(), check)
+    });
+    let changed = |replica: &Replica| checks.each_ref().map(|check| replica.read(check).is_other_state);
+    replica.write([upsert("U/1", &[])]);
+    assert_eq!(changed(&replica), [false, false]);
+    replica.write([upsert("U/1/M/2", &[])]);
+    assert_eq!(changed(&replica), [false, true]);
+    replica.write([upsert("U/1/M/1", &[])]);
+    replica.write([delete("U/1/M/1")]);
+    assert_eq!(changed(&replica), [true, true]);
+}
+
+#[test]
+fn no_state_in_which_a_global_query_had_another_answer_goes_unnoticed() {
+    let (kind, filter) = (vec![pb::KindExpression { name: "M".into() }], filter("a", Op::Equal, int(0)));
+    let within = query("U/1", "M", vec![filter.clone()], &[]);
+    let asked = pb::Query { kind, filter: Some(filter), ..Default::default() }.encode_to_vec();
+    let global = GlobalQuery::parse_query(scope(), None, &asked, None, Default::default()).unwrap();
+    let group = Read::query(scope(), None, within.clone(), None).unwrap().0;
+    let (mut rng, mut replica, mut spared) = (fastrand::Rng::with_seed(0), Replica::default(), 0);
+    for _ in 0..1000 {
+        let (earlier, mut has_differed) = (replica.clone(), false);
+        for _ in 0..rng.u8(1..4) {
+            let path = &format!("U/1/{}/{}", rng.choice(["M", "M", "N"]).unwrap(), rng.u8(1..3));
+            replica.write([if rng.u8(..3) == 0 {
+                delete(path)
+            } else {
+                upsert(path, &[("a", int(rng.i64(0..2)))])
+            }]);
+            has_differed |= replica.results(&within) != earlier.results(&within);
+        }
+        let is_noticed = global.may_have_changed(group, (&earlier, earlier.applied), &replica).unwrap();
+        assert!(is_noticed || !has_differed);
+        spared += usize::from(!is_noticed);
+    }
+    assert!(spared > 250, "{spared}");
+}
