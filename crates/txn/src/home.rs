@@ -32,10 +32,17 @@ impl<H> Open<H> {
         !self.spans && self.group.is_none_or(|first| first == group)
     }
 
-    /// Takes out what the log must check of a transaction that takes no locks. If that spans groups, it writes nothing, and its
-    /// reads have been checked already.
+    /// Whether a commit without mutations needs no check, because a read beyond its first group has checked all the others.
+    pub fn is_checked(&self) -> bool {
+        self.spans && self.reads.groups.iter().all(|seen| seen.slot.is_some())
+    }
+
+    /// Takes out what the log must check of a transaction that takes no locks.
     pub fn take_observed(&mut self) -> ReadSet {
-        self.group.filter(|_| !self.spans).map(|group| self.reads.take_observed(group)).unwrap_or_default()
+        self.group
+            .filter(|_| !self.is_checked())
+            .map(|group| self.reads.take_observed(group))
+            .unwrap_or_default()
     }
 }
 

@@ -147,6 +147,14 @@ impl Worker {
         Ok(())
     }
 
+    /// Waits for the admission of so many commits, which are then sent as prepaid.
+    pub async fn prepay_commits(&self, tenant: Tenant, commits: usize) -> Result<(), Rejected> {
+        self.admission()
+            .admit(Request::new(Class::Commit, tenant).costing(FIXED_COST * commits as u64))
+            .await
+            .map(drop)
+    }
+
     /// Call it before so many groups of a commit that has many. It waits until the project is out of debt.
     pub async fn pay_for_groups(
         &self,

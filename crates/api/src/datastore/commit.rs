@@ -1,7 +1,7 @@
 //! Commits: of a transaction that was begun earlier, of one in a single call, and of none.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use quorate_admission::{Class, Limit, Priority, Request};
@@ -89,6 +89,13 @@ pub fn check_mode(request: &pb::CommitRequest, handle: Option<Handle>, writes: b
     Ok(true)
 }
 
+/// How many groups some mutations are in, if that is more than `few`.
+pub fn groups_beyond(few: usize, mutations: &[Mutation]) -> Option<usize> {
+    let count =
+        || BTreeSet::from_iter(mutations.chunk_by(|a, b| a.group == b.group).map(|it| it[0].group)).len();
+    (mutations.len() > few).then(count).filter(|&count| count > few)
+}
+
 /// Refuses a commit whose client would reject the reply, and so take it for failed although it had applied.
 pub fn check_reply_size(mutations: &[Mutation]) -> Result<(), Status> {
     if REPLY_TIME_BYTES + mutations.iter().map(Mutation::max_result_bytes).sum::<usize>() > MAX_REPLY_BYTES {
@@ -113,7 +120,13 @@ impl Call<'_> {
             // A gateway's copy must keep most of its short life for the log. The gateway sends another if the wait is longer.
             let left = || self.deadline.saturating_duration_since(Instant::now());
             let until = self.caller.errand().map_or(self.deadline, |_| self.deadline - left() * 2 / 3);
-            let paid = self.router.worker().pay_for_commit(self.tenant, size, until).await;
+            let mut paid = self.router.worker().pay_for_commit(self.tenant, size, until).await;
+            if transactional
+                && paid.is_ok()
+                && let Some(groups) = groups_beyond(FREE_GROUPS, &mutations)
+            {
+                paid = Box::pin(self.router.worker().pay_for_groups(self.tenant, groups, until)).await;
+            }
             if let Some(errand) = self.caller.errand()
                 && paid.is_err_and(|why| why.limit == Limit::Quota || Instant::now() >= until)
             {

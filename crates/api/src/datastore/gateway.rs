@@ -275,8 +275,7 @@ impl Call<'_> {
                     *errand.fate.lock() = Fate::NoHome;
                     return Err(errors::not_open());
                 };
-                if open.spans && written.is_none() {
-                    // Its last read has checked all the others.
+                if open.is_checked() && written.is_none() {
                     *errand.fate.lock() = Fate::Committed;
                     return Ok(Outcome::Committed(Committed::new(self.node.stamp(), Fingerprint::of(&[]))));
                 }

@@ -14,7 +14,7 @@ use quorate_txn::spanning;
 use smallvec::SmallVec;
 use tonic::Status;
 
-use super::commit::{Writes, check_mode, check_reply_size};
+use super::commit::{Writes, check_mode, check_reply_size, groups_beyond};
 use super::envelope::{Part, next_field};
 use super::request::{Method, Request};
 use super::results::Results;
@@ -268,9 +268,8 @@ fn commit(
     match mutations {
         Ok(mutations) => {
             check_reply_size(&mutations)?;
-            if transactional && mutations.len() > spanning::MAX_GROUPS {
-                let groups = std::collections::BTreeSet::from_iter(mutations.iter().map(|it| it.group));
-                spanning::check_width(groups.len()).map_err(invalid)?;
+            if transactional && let Some(groups) = groups_beyond(spanning::MAX_GROUPS, &mutations) {
+                spanning::check_width(groups).map_err(invalid)?;
             }
             Ok(Writes { id, transactional, results: Results::expecting(&mutations), mutations })
         }

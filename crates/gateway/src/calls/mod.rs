@@ -108,7 +108,7 @@ impl Calls {
                 return Ok(relay::splice(&call.send(To::Group(None), &order, soon).await.1?, None));
             }
             (Some(handle), Intent::Write { content, parts }) => {
-                return Box::pin(self.write(&call, handle, content, parts)).await;
+                return Box::pin(self.write(&call, handle, content, parts, takes_locks)).await;
             }
             (Some(handle), Intent::Read(group, others)) => {
                 let reads = [group].into_iter().chain(others);
@@ -147,6 +147,7 @@ impl Calls {
         handle: Handle,
         content: [u8; 16],
         parts: Vec<Part>,
+        takes_locks: bool,
     ) -> Result<Message, Status> {
         let (library, is_one_of_several, replies) =
             (call.caller.library, parts.len() > 1, RefCell::new(Vec::new()));
@@ -163,7 +164,7 @@ impl Calls {
         let unread = Unread::begin(self, content, resends, has_left);
         let commit = async |Part { group, request, places }| {
             let naming = Some(Naming { terms: *handle, places });
-            let mut order = Order { naming, ..Order::plain(Method::Commit, library, request) };
+            let mut order = Order { naming, takes_locks, ..Order::plain(Method::Commit, library, request) };
             let ask = Ask::Part { group, is_one_of_several };
             let (ending, fate, last) = call.exchange(handle, ask, &mut order, PATIENCE).await;
             let reply = relay::conclude_part(

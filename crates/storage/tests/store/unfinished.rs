@@ -24,7 +24,9 @@ fn a_locked_group_is_listed_after_a_restart_and_an_install_until_it_is_resolved(
     };
     let copy = |disk: &Fixture| {
         let (other, mut from) = (Fixture::new(), Some(None));
-        while let Some(page) = from.map(|from| disk.store.export(group(1), from).unwrap().unwrap()) {
+        while let Some(page) = from
+            .map(|from: Option<bytes::Bytes>| disk.store.export(group(1), from.as_ref()).unwrap().unwrap())
+        {
             other.store.install(group(1), &page).unwrap();
             from = page.next.map(Some);
         }

@@ -162,12 +162,9 @@ impl Call<'_> {
         {
             return errors::verdict(abort).map(drop);
         }
-        let groups = plan.others().len() + 1;
-        if groups > FREE_GROUPS {
-            let until = Instant::now() + self.deadline.saturating_duration_since(Instant::now()) / 2;
-            worker.pay_for_groups(self.tenant, groups, until).await.map_err(|why| self.refusal(why))?;
-        }
-        Ok(())
+        // The refusal of one step would waste all the others.
+        let admitted = worker.prepay_commits(self.tenant, FREE_GROUPS.min(plan.others().len() + 1)).await;
+        admitted.map_err(|why| self.refusal(why))
     }
 }
 
@@ -179,11 +176,11 @@ impl Home<'_> {
         errors::failed(error, "Nothing was written. Run the transaction again.")
     }
 
-    fn request(&self, group: GroupId, txn: Txn, is_prepaid: bool) -> CommitRequest {
+    fn request(&self, group: GroupId, txn: Txn) -> CommitRequest {
         CommitRequest {
             group,
             txn: Txn { tenant: self.call.tenant, ..txn },
-            is_prepaid,
+            is_prepaid: true,
             max_result_bytes: self.size,
         }
     }
@@ -193,11 +190,7 @@ impl Logs for Home<'_> {
     type Error = Status;
 
     async fn send(&self, group: GroupId, txn: Txn) -> Result<Outcome, Status> {
-        self.call
-            .router
-            .commit(self.request(group, txn, true), self.end)
-            .await
-            .map_err(|error| self.failed(error))
+        self.call.router.commit(self.request(group, txn), self.end).await.map_err(|error| self.failed(error))
     }
 }
 
@@ -223,14 +216,8 @@ impl Committer for Home<'_> {
 
     async fn send_for_client(&self, group: GroupId, txn: Txn) -> Result<Outcome, Status> {
         let Call { router, caller, .. } = self.call;
-        // The decision writes nothing by itself, and its refusal would waste all the Locks.
-        let is_prepaid = txn.writes == quorate_protocol::Footprint::of([]);
-        let sending = router.commit_for_client(
-            self.request(group, txn, is_prepaid),
-            false,
-            self.end,
-            caller.begin_write(self.end),
-        );
+        let sending =
+            router.commit_for_client(self.request(group, txn), false, self.end, caller.begin_write(self.end));
         sending.await.map_err(|error| self.failed(error))
     }
 
