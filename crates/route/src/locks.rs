@@ -45,18 +45,22 @@ fn held_up(error: Error, deadline: Instant, sent: bool) -> Error {
 }
 
 impl<R: Replicas> Router<R> {
-    /// Waits until a group no longer has this transaction's intent.
+    /// Waits until a group no longer has this transaction's intent. It is false after [`WAIT_FOR_INTENT`].
     pub async fn await_release(
         &self,
         group: GroupId,
         holder: Holder,
         deadline: Instant,
-    ) -> Result<(), Error> {
+    ) -> Result<bool, Error> {
         let (basis, heed) = (Basis::Slot(Slot(u64::MAX)), Heed::WaitFor(holder.txn));
         let read = Read::check(holder.tenant, group, Check { reads: Footprint::Everything, basis, heed });
-        self.read(ReadRequest::new(group, Consistency::Current, SnapshotUse::None, read), deadline)
+        match self
+            .read(ReadRequest::new(group, Consistency::Current, SnapshotUse::None, read), deadline)
             .await
-            .map(drop)
+        {
+            Err(Error::Locked(_)) => Ok(false),
+            answer => answer.map(|_| true),
+        }
     }
 
     /// Goes on with a read that has waited for an intent in vain.
@@ -66,7 +70,7 @@ impl<R: Replicas> Router<R> {
         request: &Arc<ReadRequest>,
         deadline: Instant,
     ) -> Result<ReadResult, Error> {
-        if let Heed::Report(_) = request.read.heed() {
+        if let Heed::Report(_) | Heed::WaitFor(_) = request.read.heed() {
             return Err(Error::Locked(holder));
         }
         let give_up = deadline.min(Instant::now() + ROUTE_TIMEOUT - WAIT_FOR_INTENT);
@@ -94,8 +98,10 @@ impl<R: Replicas> Router<R> {
         let (rest, mut tries) = (WriteLife::received(life.expires()), 0usize);
         let failed = |error| held_up(error, life.deadline(), true);
         loop {
-            if is_large || tries.is_multiple_of(WAIT_EVERY) {
-                self.await_release(request.group, holder, rest.deadline()).await.map_err(failed)?;
+            if (is_large || tries.is_multiple_of(WAIT_EVERY))
+                && !self.await_release(request.group, holder, rest.deadline()).await.map_err(failed)?
+            {
+                settle(&Settler(self, rest.deadline()), holder, request.group).await.map_err(failed)?;
             }
             (holder, tries) = match self.propose(request, is_large, rest).await.map_err(failed)? {
                 Outcome::Blocked(holder) => (holder, tries + 1),

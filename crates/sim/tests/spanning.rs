@@ -12,6 +12,9 @@ fn trap(rule: SpanRule) -> (&'static str, &'static str) {
             ("begin U ra wa; run U but commit; begin T ra wab; run T but decide; run U", ORDER)
         }
         SpanRule::CancellationBarsTheLock => ("begin T wab; rollback T", DENIED),
+        SpanRule::LockIsRecalled => ("begin T wab; again T U; run T but clear; run U", PART),
+        SpanRule::ResolveAfterTheDecision => ("begin T wab; run T but decide; rollback T", PART),
+        SpanRule::ResolveIsNeverTooOld => ("begin T wab; run T but resolve; forget b", PART),
         SpanRule::OnlyThePrimaryIsCancelled => ("begin T wab; run T but decide; cancel T b", PART),
         SpanRule::RecordOutlivesTheOutcome => {
             ("begin T wab; run T but resolve; crash T; forget a; settle b", PART)
@@ -52,6 +55,31 @@ fn each_trap_does_harm_only_without_its_rule() {
         SpanRule::switch_off(Some(rule));
         let result = run_script(script);
         assert!(result.as_ref().is_err_and(|why| why.contains(harm)), "without {rule:?}: {result:?}");
+    }
+}
+
+/// The younger runs out of patience just after the older has cancelled it. Bug 2220.
+#[test]
+fn of_two_rivals_the_older_commits_however_slow_it_is() {
+    for script in [
+        "begin T rb wa; begin U ra wb; run T but lock; run U but lock; run U but check; run T but decide; lose U; run U",
+        "begin T rb wa; begin U ra wb; run U but lock; run T but lock; run T but check; run U; lose U; run U",
+        "begin T wab; begin U wba; run T but lock b; run U; run T but decide; lose U; run U",
+    ] {
+        assert!(run_script(script).unwrap().contains("T commits"), "{script}");
+    }
+}
+
+/// The home dies before each sort of step, and all outcomes may be forgotten before anybody settles.
+#[test]
+fn a_transaction_whose_home_dies_is_whole_and_frees_its_groups() {
+    for step in ["refer", "lock a", "lock b", "check", "decide", "resolve", "resolve c", "clear"] {
+        for wait in ["", "forget a; forget b; forget c;"] {
+            let script = format!(
+                "begin T rd wabc direct; run T but {step}; crash T; {wait} rollback T; begin U wabcd; run U; lose U; run U"
+            );
+            assert!(run_script(&script).unwrap().contains("U commits"), "{script}");
+        }
     }
 }
 

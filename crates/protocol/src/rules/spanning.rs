@@ -7,6 +7,12 @@ rules! {
     IntentsKeepWritesOut,
     /// A Lock has no effect in the primary once that has taken a cancellation.
     CancellationBarsTheLock,
+    /// A Lock has no effect in a participant that has taken a copy of it before.
+    LockIsRecalled,
+    /// No other participant is told to commit before the primary has.
+    ResolveAfterTheDecision,
+    /// A Resolve frees a participant that has forgotten all outcomes of its age.
+    ResolveIsNeverTooOld,
     /// A cancellation drops an intent only in the primary.
     OnlyThePrimaryIsCancelled,
     /// The primary reports a commit for as long as it has the record, even if it has forgotten the outcome.

@@ -170,7 +170,9 @@ impl World {
         if let Some(task) = self.tasks.first() {
             return Err(format!("{} waits for ever", task.name));
         }
-        let groups = self.groups.take();
+        let mut groups = self.groups.take();
+        let acknowledged = self.works.iter().filter(|work| work.acknowledged.get().is_some());
+        groups.reached.extend(acknowledged.map(|work| format!("{} commits", work.name)));
         oracle::judge(&self.works, &groups.writes)?;
         let is_finished = (0..GROUPS).all(|group| groups.debts(group).is_empty());
         is_finished.then_some(groups.reached).ok_or("a group stays unfinished".into())

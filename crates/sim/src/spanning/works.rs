@@ -125,7 +125,7 @@ impl Node {
             );
             while home.lead_to(primary).await? {
                 match self.append("commit", primary, commit.clone().into_txn()).await? {
-                    Outcome::Blocked(holder) => home.await_release(primary, holder).await?,
+                    Outcome::Blocked(holder) => _ = home.await_release(primary, holder).await?,
                     outcome => {
                         self.tell(work, &outcome);
                         break;
@@ -238,8 +238,9 @@ impl Committer for Home<'_> {
             || self.0.append("refer", id_of(FENCE), referral).await? == Outcome::Referred(primary))
     }
 
-    async fn await_release(&self, group: GroupId, holder: Holder) -> Result<(), Lost> {
+    /// A wait that is lost stands for one that has lasted too long.
+    async fn await_release(&self, group: GroupId, holder: Holder) -> Result<bool, Lost> {
         let anything = Claim::Group(group, Footprint::Everything, Basis::Slot(Slot(u64::MAX)));
-        self.check(&anything, Heed::WaitFor(holder.txn)).await.map(drop)
+        Ok(self.check(&anything, Heed::WaitFor(holder.txn)).await.is_ok())
     }
 }

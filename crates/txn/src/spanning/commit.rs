@@ -6,6 +6,7 @@
 //!
 //! Only the primary's outcome is ever reported. So several nodes may run the same commit at once, as they do when a gateway fails over.
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 
 use futures_util::future::{join_all, try_join};
@@ -32,8 +33,8 @@ pub trait Committer: Logs + States<Error = Error<Self>> {
     /// Makes sure that whoever settles the transaction is led to this primary. It is false if somebody has come first.
     async fn lead_to(&self, primary: GroupId) -> Result<bool, Error<Self>>;
 
-    /// Waits until the group no longer has that transaction's intent, and settles it if that takes long.
-    async fn await_release(&self, group: GroupId, holder: Holder) -> Result<(), Error<Self>>;
+    /// Waits until the group no longer has that transaction's intent. It is false if that takes long.
+    async fn await_release(&self, group: GroupId, holder: Holder) -> Result<bool, Error<Self>>;
 }
 
 type Error<C> = <C as Logs>::Error;
@@ -108,7 +109,7 @@ pub async fn commit<C: Committer>(
     plan: Plan,
     reads: Reads,
 ) -> Result<Outcome, Failure<Error<C>>> {
-    let (run, claims) = (Run { home, holder }, reads.claims());
+    let (run, claims) = (Run { home, holder, primarys_lock: OnceCell::new() }, reads.claims());
     let unsent = |error| Failure { error, may_commit: false };
     match run.prepare(plan, reads, &claims).await {
         Ok(decision) => home
@@ -132,12 +133,13 @@ async fn all<T, E>(steps: impl Iterator<Item = impl Future<Output = Result<T, E>
 struct Run<'a, C> {
     home: &'a C,
     holder: Holder,
+    primarys_lock: OnceCell<Txn>,
 }
 
 impl<C: Committer> Run<'_, C> {
     /// Returns the decision to commit.
     async fn prepare(&self, plan: Plan, mut reads: Reads, claims: &[Claim]) -> Result<Txn, Stop<Error<C>>> {
-        let (&Run { home, holder }, others) = (self, plan.others());
+        let (&Run { home, holder, .. }, others) = (self, plan.others());
         let is_locked =
             |claim: &Claim| matches!(claim, Claim::Group(group, ..) if plan.parts.contains_key(group));
         let mut unlocked = Vec::from_iter(claims.iter().filter(|claim| !is_locked(claim)));
@@ -166,15 +168,22 @@ impl<C: Committer> Run<'_, C> {
         let parts = locked.iter().map(|(places, results)| (&places[..], results));
         let results =
             Committed::join(version, plan.fingerprint, parts).ok_or(Stop::Refused(Outcome::Cancelled))?;
+        if !SpanRule::ResolveAfterTheDecision.holds() {
+            super::finish(home, holder, &others, Some(Some(version))).await?;
+        }
         Ok(home.pack(holder.primary, Commit::decide(holder, results)).await?)
     }
 
     async fn lock(&self, group: GroupId, lock: Commit) -> Result<Committed, Stop<Error<C>>> {
         let (txn, mut met) = (self.home.pack(group, lock).await?, None);
+        if group == self.holder.primary {
+            self.primarys_lock.get_or_init(|| txn.clone());
+        }
         loop {
             match self.home.send_for_client(group, txn.clone()).await? {
                 Outcome::Locked(results) => return Ok(results),
-                Outcome::Blocked(rival) => self.meet(group, rival, &mut met).await?,
+                Outcome::Blocked(rival) if self.yields_to(rival) => self.wait_for(group, rival).await?,
+                Outcome::Blocked(rival) => self.displace(group, rival, &mut met).await?,
                 refusal => return Err(Stop::Refused(refusal)),
             }
         }
@@ -186,18 +195,42 @@ impl<C: Committer> Run<'_, C> {
         loop {
             match self.home.check(claim, Heed::Report(self.holder.txn)).await? {
                 Checked::Holds { version, .. } => return Ok(version.saturating_add(1)),
-                Checked::Blocked(group, rival) => self.meet(group, rival, &mut met).await?,
+                // A wait would help only if the rival failed, and meanwhile the rival may need this one's locks.
+                Checked::Blocked(_, rival) if self.yields_to(rival) => return Err(Stop::Refused(conflict())),
+                Checked::Blocked(group, rival) => self.displace(group, rival, &mut met).await?,
                 Checked::Changed => return Err(Stop::Refused(conflict())),
             }
         }
     }
 
-    /// A transaction waits only for older ones, so none waits for ever. It settles a younger one, but only when it has `met` that
-    /// twice. Unless the two need each other's groups, the younger has sent its decision by then.
-    async fn meet(&self, group: GroupId, rival: Holder, met: &mut Option<Holder>) -> Result<(), Error<C>> {
-        if (rival.begun, rival.txn) < (self.holder.begun, self.holder.txn) {
-            self.home.await_release(group, rival).await?;
-        } else if met.replace(rival) == Some(rival) {
+    /// A transaction gives way only to older ones, so none waits for ever, and the oldest of some rivals wins.
+    fn yields_to(&self, rival: Holder) -> bool {
+        (rival.begun, rival.txn) < (self.holder.begun, self.holder.txn)
+    }
+
+    /// Waits for an older rival, and takes its node for dead if that lasts. But a rival that has cancelled this transaction is only slow.
+    async fn wait_for(&self, group: GroupId, rival: Holder) -> Result<(), Stop<Error<C>>> {
+        if self.home.await_release(group, rival).await? {
+            return Ok(());
+        }
+        if let Some(lock) = self.primarys_lock.get() {
+            match self.home.send_for_client(self.holder.primary, lock.clone()).await? {
+                Outcome::Locked(_) | Outcome::Blocked(_) => {}
+                refusal => return Err(Stop::Refused(refusal)),
+            }
+        }
+        Ok(settle(self.home, rival, group).await?)
+    }
+
+    /// Settles a younger rival, but only when it has `met` that twice. Unless the two need each other's groups, the younger has sent
+    /// its decision by then.
+    async fn displace(
+        &self,
+        group: GroupId,
+        rival: Holder,
+        met: &mut Option<Holder>,
+    ) -> Result<(), Error<C>> {
+        if met.replace(rival) == Some(rival) {
             settle(self.home, rival, group).await?;
         }
         Ok(())

@@ -232,7 +232,7 @@ impl Committer for Home<'_> {
         Ok(try_join(self.call.pass_fence(handle, first, open.held.referral), onward).await?.1)
     }
 
-    async fn await_release(&self, group: GroupId, holder: Holder) -> Result<(), Status> {
+    async fn await_release(&self, group: GroupId, holder: Holder) -> Result<bool, Status> {
         self.call.router.await_release(group, holder, self.end).await.map_err(|error| self.failed(error))
     }
 }

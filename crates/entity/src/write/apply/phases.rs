@@ -83,7 +83,8 @@ impl<R: Rows> Group<'_, R> {
         {
             return Ok(outcome);
         }
-        if let Some(outcome) = self.recall(txn.id, holder.begun)?.or_else(|| self.blocked()) {
+        let earlier = self.recall(txn.id, holder.begun)?.filter(|_| SpanRule::LockIsRecalled.holds());
+        if let Some(outcome) = earlier.or_else(|| self.blocked()) {
             return Ok(outcome);
         }
         self.head.dedup.expire(&mut self.rows, holder.begun).map_err(Interrupt::Failed)?;
@@ -150,6 +151,11 @@ impl<R: Rows> Group<'_, R> {
     }
 
     fn resolve(&mut self, holder: Holder, version: Option<u64>) -> Step<Bytes, R> {
+        if !SpanRule::ResolveIsNeverTooOld.holds()
+            && let Some(forgotten) = self.recall(holder.txn.step(2), holder.begun)?
+        {
+            return Ok(forgotten);
+        }
         if let Some(intent) = self.unfinished().intent.take_if(|it| it.holder == holder && !it.is_primary) {
             self.release(&intent, version.map(|it| if SpanRule::VersionIsShared.holds() { it } else { 0 }))?;
         } else if self.recall(holder.lock_id(), holder.begun)?.is_none() {
