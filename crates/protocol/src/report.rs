@@ -163,6 +163,7 @@ events! {
     ReadAwaitedConfirmation "read_waited_for_confirmation",
     Forecast "slot_forecast",
     ForecastLate "forecast_missed_its_vote",
+    ConfirmedAsApplied "apply_confirmed_beforehand",
     VoteUnhurried "vote_sent_unhurried",
     Testified "testimony_given_unasked",
     TestimonyAsked "confirmation_asked",

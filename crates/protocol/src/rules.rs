@@ -167,6 +167,8 @@ rules! {
     CopiesDoNotConfirm,
     /// An apply counts as confirmed on its source's word only if it gives the source's digest.
     AttestedDigestMatches,
+    /// Forecasts confirm a slot as it is applied only if a majority's are the same.
+    OnlyAMajorityAttests,
     /// A forecast counts only for a copy that has the very digest which it foretold.
     ForecastMustMatch,
     /// A forecast says which of the slots before it its sender has only copied.

@@ -110,6 +110,7 @@ fn witness(rule: Rule) -> (&'static str, Option<&'static str>) {
         }
         ConfirmationEndsWithItsCopy => ("confirm/a_confirmation_does_not_outlive_its_copy", WRONG),
         AttestedDigestMatches => ("confirm/catching_up_keeps_what_undoes_a_wrong_execution", WRONG),
+        OnlyAMajorityAttests => ("confirm/a_lone_forecast_keeps_what_undoes_its_slot", WRONG),
         HeadNeverFalls => ("divergence/a_repair_never_lowers_the_head", Some("disk")),
         DamagedCopyDecidesNothing => ("damage/damage_that_an_apply_finds_gives_no_outcome", Some("outcome")),
         VotesMustMatchTheLog => ("damage/votes_that_lost_are_not_applied", Some("agreement")),

@@ -426,10 +426,10 @@ impl Group {
         let may_trim = self.state.provenance.is_some() && self.state.is_choice_saved(cx);
         let confirmed = if may_trim { self.state.acceptor.confirmed.slot } else { Slot(0) };
         let entries = Vec::from_iter(offered.cloned());
-        let (forecasts, attested) = (
-            self.copy.forecasts.forecasts_of(&self.learner, &entries),
-            self.attested(head.applied).filter(|_| may_trim),
-        );
+        let forecasts = self.copy.forecasts.forecasts_of(&self.learner, &entries);
+        let foretold = self.copy.forecasts.attested(cx, forecasts.len(), &self.state.acceptor);
+        foretold.inspect(|_| cx.env.count(Event::ConfirmedAsApplied));
+        let attested = self.attested(head.applied).or(foretold).filter(|_| may_trim);
         let advance = Advance { group: self.id, entries, head, confirmed, forecasts, attested };
         if is_long {
             cx.env.count(Event::LongApply);

@@ -18,8 +18,8 @@ use crate::group::learner::Learner;
 use crate::report::Event;
 use crate::rules::Rule;
 use crate::{
-    Ballot, Digest, Entry, Forecast, GroupMessage, Lane, Message, Outlook, Quorum, RegionId, RegionSet, Slot,
-    Testimony,
+    AcceptorState, Ballot, Confirmed, Digest, Entry, Forecast, GroupMessage, Lane, Message, Outlook, Quorum,
+    RegionId, RegionSet, Slot, Testimony,
 };
 
 /// Peers' forecasts of slots that have yet to be applied here are dropped beyond this.
@@ -77,6 +77,24 @@ impl Forecasts {
             voted.is_some_and(|voted| is_same(voted, entry)) || Rule::ForecastIsOfTheChosenEntry.is_off()
         };
         self.made.iter().zip(entries).take_while(is_of).map(|(it, _)| it.forecast.clone()).collect()
+    }
+
+    /// The state after the next `count` slots, if the forecasts of a majority will confirm that as soon as it is applied. The disk
+    /// then keeps nothing to undo them. Only replicas that have themselves executed every unconfirmed slot count, and none that
+    /// has news of an operator's choice, which has to be saved first.
+    /// Script: confirm/a_lone_forecast_keeps_what_undoes_its_slot
+    pub fn attested(&self, cx: &Cx, count: usize, acceptor: &AcceptorState) -> Option<Confirmed> {
+        let own = &self.made.get(count.checked_sub(1)?)?.testimony;
+        let attests = |it: &Testimony| {
+            (it.slot, it.digest) == (own.slot, own.digest)
+                && it.installed <= acceptor.confirmed.slot
+                && it.assumed <= acceptor.confirmed.slot
+                && it.choice.is_same_as(acceptor.choice)
+        };
+        let peers: RegionSet = self.heard.iter().filter(|it| attests(&it.2)).map(|it| it.0).collect();
+        let is_majority =
+            peers.with(cx.region()).count() >= cx.quorum().majority() || Rule::OnlyAMajorityAttests.is_off();
+        (attests(own) && is_majority).then_some(Confirmed { slot: own.slot, digest: own.digest })
     }
 
     pub fn forget_own(&mut self) {
