@@ -11,7 +11,7 @@ use prost::encoding::encode_varint;
 use quorate_protocol::Slot;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::head::{Head, HeadSummary};
+use crate::head::{Head, HeadVersion};
 use crate::query::Listing;
 use crate::short_bytes::ShortBytes;
 use crate::stored::Stored;
@@ -52,7 +52,7 @@ impl CachedListing {
             return None;
         }
         let version =
-            has_version.then(|| HeadSummary::load(rows).map(|head| head.version)).transpose().ok()?;
+            has_version.then(|| HeadVersion::load(rows).map(|head| head.version)).transpose().ok()?;
         let every_entity = || ShortBytes::join(&[&[layout::ENTITY]]);
         version.is_none_or(|version| reply.body.ends_with(&varint(version))).then_some(())?;
         let listing = CachedListing {
@@ -113,7 +113,7 @@ impl CachedListing {
 
     fn patch_once<R: Rows>(&self, rows: &R, slot: Slot, read: &Read) -> Option<Reply> {
         let head =
-            Head { version: HeadSummary::version_in(&rows.get(layout::HEAD).ok()??)?, ..Head::unwritten() };
+            Head { version: HeadVersion::version_in(&rows.get(layout::HEAD).ok()??)?, ..Head::unwritten() };
         let mut candidates = MemoryRows([(layout::HEAD.to_vec(), head.encode())].into());
         for row in Listing::rows_in(&self.body) {
             let key = layout::entity_row(&Stored::parse(row?).ok()?.key().ok()?);
@@ -133,7 +133,7 @@ impl CachedListing {
     /// The answer to its `read`, given the group's present head row and last slot. It is `None` if the query has to be run after all.
     pub fn reply(&mut self, read: &Read, head: Option<&[u8]>, slot: Slot) -> Option<Reply> {
         (self.is_sound() && !self.needs_a_patch()).then_some(())?;
-        let new = HeadSummary::version_in(head?)?;
+        let new = HeadVersion::version_in(head?)?;
         if let Some(old) = self.version.filter(|&old| old != new) {
             // The version is the last field. One of another length would change the lengths around it.
             let (old_bytes, new_bytes) = (varint(old), varint(new));

@@ -2,9 +2,10 @@
 
 use bytes::Bytes;
 use quorate_protocol::Slot;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::index::GroupIndex;
+use crate::index::{GroupIndex, UnreadIndexes};
 use crate::write::{DedupTable, RecentChanges, Unfinished};
 use crate::{Corrupt, Rows, codec, layout};
 
@@ -38,10 +39,15 @@ pub struct Head {
 }
 
 /// The first fields of a [`Head`], which are all that a read needs.
+pub type HeadSummary = Summary<Vec<GroupIndex>>;
+/// The same for a read that uses no index.
+pub type HeadVersion = Summary<UnreadIndexes>;
+
+/// One of those two.
 #[derive(Debug, Deserialize)]
-pub struct HeadSummary {
+pub struct Summary<I> {
     /// As in [`Head::indexes`].
-    pub indexes: Vec<GroupIndex>,
+    pub indexes: I,
     /// As in [`Head::version`].
     pub version: u64,
     /// Whether there is a [`Head::unfinished`].
@@ -93,26 +99,28 @@ impl Head {
     }
 }
 
-impl HeadSummary {
+impl HeadVersion {
     /// The version in the value of a head's row, unless that cannot be decoded, or a read may have to wait for an intent.
     pub fn version_in(row: &[u8]) -> Option<u64> {
-        HeadSummary::decode(row).ok().filter(|head| !head.is_unfinished).map(|head| head.version)
+        HeadVersion::decode(row).ok().filter(|head| !head.is_unfinished).map(|head| head.version)
     }
+}
 
+impl<I: Default + DeserializeOwned> Summary<I> {
     /// Decodes the start of the value of a head's row.
-    pub fn decode(row: &[u8]) -> Result<HeadSummary, Corrupt> {
+    pub fn decode(row: &[u8]) -> Result<Self, Corrupt> {
         let is_unfinished = is_unfinished(row);
-        Ok(HeadSummary {
+        Ok(Summary {
             is_unfinished,
             ..codec::decode(if is_unfinished { UNFINISHED } else { FORMAT }, row, WHAT)?
         })
     }
 
     /// Reads the start of the group's head, and leaves the rest undecoded.
-    pub fn load<R: Rows>(rows: &R) -> Result<HeadSummary, R::Error> {
+    pub fn load<R: Rows>(rows: &R) -> Result<Self, R::Error> {
         match rows.get(layout::HEAD)? {
-            Some(row) => Ok(HeadSummary::decode(&row)?),
-            None => Ok(HeadSummary { indexes: Vec::new(), version: UNWRITTEN, is_unfinished: false }),
+            Some(row) => Ok(Summary::decode(&row)?),
+            None => Ok(Summary { indexes: I::default(), version: UNWRITTEN, is_unfinished: false }),
         }
     }
 }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::error::require;
-use crate::head::HeadSummary;
+use crate::head::HeadVersion;
 use crate::mask::{Mask, masked};
 use crate::message::{Key, wire};
 use crate::meter::{Meter, cost};
@@ -155,7 +155,7 @@ pub fn lookup<R: Rows>(
         } else {
             let version = match group_version {
                 Some(version) => version,
-                None => *group_version.insert(HeadSummary::load(rows)?.version),
+                None => *group_version.insert(HeadVersion::load(rows)?.version),
             };
             put_missing(&mut response, sought.key, version);
         }

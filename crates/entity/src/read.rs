@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::error::require;
-use crate::head::HeadSummary;
+use crate::head::{HeadSummary, HeadVersion};
 use crate::lookup::{LookupKeys, count_earlier_replies, defer, lookup};
 use crate::mask::Mask;
 use crate::message::{Key, Partition};
@@ -513,7 +513,7 @@ pub(crate) fn answer<R: Rows>(
     let unread = || if read.options.is_provisional { ReadSet::default() } else { ReadSet::at(applied) };
     let mut observed = read.options.observing.then(unread);
     let plain = |body: Vec<u8>| {
-        let HeadSummary { version, is_unfinished, .. } = HeadSummary::load(rows)?;
+        let HeadVersion { version, is_unfinished, .. } = HeadVersion::load(rows)?;
         Ok::<_, R::Error>(Reply { body: body.into(), version, is_unfinished, ..Reply::default() })
     };
     let reply = match &*read.request {

@@ -4,11 +4,11 @@ use bytes::Bytes;
 use quorate_protocol::Slot;
 
 use crate::Rows;
-use crate::head::{Head, HeadSummary, UNWRITTEN};
+use crate::head::{Head, HeadVersion, UNWRITTEN};
 
 /// The version of the group's last commit, which is a time in microseconds, unless nobody has written the group.
 pub fn version_of<R: Rows>(rows: &R) -> Result<Option<u64>, R::Error> {
-    Ok(Some(HeadSummary::load(rows)?.version).filter(|&version| version != UNWRITTEN))
+    Ok(Some(HeadVersion::load(rows)?.version).filter(|&version| version != UNWRITTEN))
 }
 
 /// The head's row of a group that begins, at slot `written`, with entities of up to this version. It has no outcomes,

@@ -9,6 +9,7 @@ mod check;
 pub mod excerpt;
 mod project;
 mod row;
+mod unread;
 mod upkeep;
 
 pub use automatic::{IndexRequest, has_room_for, make_room, wish_for};
@@ -18,6 +19,7 @@ use compact_str::CompactString;
 pub use project::{IndexMessage, IndexedProperty, ProjectIndex, ProjectIndexes};
 pub use row::{Row, follows, revise};
 use serde::{Deserialize, Serialize};
+pub use unread::UnreadIndexes;
 pub use upkeep::{carry_indexes, enlist_kind, upkeep};
 
 /// An order in which the entities of one kind are kept.
