@@ -271,11 +271,8 @@ impl Config {
             .unwrap_or_else(|| (crate::memory::available_mib() / self.nodes_on_machine / 8).max(512))
     }
 
-    /// A worker pauses while a partition's table of groups grows, so by default none gets larger than this.
     fn cached_group_count(&self) -> usize {
-        const USUAL: usize = 131_072;
-        let most = USUAL * usize::from(self.cluster.partitions);
-        self.cached_groups.unwrap_or_else(|| (256 * self.cache_size_mib()).clamp(USUAL, most))
+        self.cached_groups.unwrap_or_else(|| (256 * self.cache_size_mib()).max(131_072))
     }
 
     pub(crate) fn worker_options(&self, me: NodeId) -> quorate_worker::Options {

@@ -8,15 +8,16 @@ use rustc_hash::FxHashMap;
 use crate::GroupId;
 use crate::context::Env;
 use crate::group::{Habits, IdleGroup};
+use crate::split_map::SplitMap;
 
 /// The habits of at least this many evicted groups are kept, however small the cache.
 const LEAST_HABITS: usize = 4096;
 
 /// The cache evicts by second chance: a group is dropped if it has not been used during one sweep of the
 /// queue.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub(crate) struct Cache {
-    groups: FxHashMap<GroupId, Cached>,
+    groups: SplitMap<Cached>,
     queue: VecDeque<GroupId>,
     /// The habits of the evicted groups whose placement may yet change. The older half is dropped when the newer is full.
     habits: [FxHashMap<GroupId, Habits>; 2],
@@ -29,6 +30,12 @@ struct Cached {
 }
 
 impl Cache {
+    /// An empty cache for so many groups.
+    pub fn new(groups: usize) -> Cache {
+        let (queue, habits) = Default::default();
+        Cache { groups: SplitMap::new(groups), queue, habits }
+    }
+
     pub fn len(&self) -> usize {
         self.groups.len()
     }
@@ -93,7 +100,7 @@ impl Cache {
     }
 
     pub fn retain(&mut self, keep: impl Fn(GroupId) -> bool) {
-        self.groups.retain(|&id, _| keep(id));
+        self.groups.retain(&keep);
         self.queue.retain(|&id| keep(id));
     }
 }

@@ -120,6 +120,7 @@ mod replica;
 mod report;
 pub mod rules;
 mod settings;
+mod split_map;
 mod stopped_clock;
 mod stored_options;
 mod trail;

@@ -31,7 +31,7 @@ const HOT_REPORTED: usize = 10;
 /// A group that is being loaded may keep this many bytes of messages, whatever the others keep.
 const LOADING_ALLOWANCE: usize = 2 << 10;
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub(super) struct Groups {
     busy: FxHashMap<GroupId, Busy>,
     /// Groups that have come to rest, whose memory is used again for the next ones that wake.
@@ -121,6 +121,11 @@ impl Busy {
 }
 
 impl Groups {
+    pub fn new(cached_groups: usize) -> Groups {
+        let (busy, spare, loading, loading_bytes, over_limit) = Default::default();
+        Groups { busy, spare, loading, loading_bytes, cache: Cache::new(cached_groups), over_limit }
+    }
+
     pub fn is_busy(&self, id: GroupId) -> bool {
         self.busy.contains_key(&id)
     }

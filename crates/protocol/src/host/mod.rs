@@ -100,9 +100,9 @@ impl Host {
             unapplied_shares: UnappliedShares::default(),
         };
         let mut host = Host {
+            groups: Groups::new(env.settings.cached_groups),
             env,
             replicas: DenseMap::default(),
-            groups: Groups::default(),
             digests: Digests::default(),
             unfinished: BTreeSet::new(),
             at_barrier: BTreeSet::new(),
