@@ -52,13 +52,39 @@ pub fn decode<T: DeserializeOwned>(frame: &[u8]) -> io::Result<T> {
 pub(crate) fn encode(value: &impl Serialize, buffer: &mut Vec<u8>) {
     let start = buffer.len();
     buffer.extend_from_slice(&[0; HEADER]);
-    *buffer = postcard::to_extend(value, std::mem::take(buffer)).expect("our messages serialize");
+    postcard::serialize_with_flavor(value, Append(buffer)).expect("our messages serialize");
     let length = u32::try_from(buffer.len() - start - HEADER).unwrap_or(u32::MAX);
     let (header, body) = buffer[start..].split_at_mut(HEADER);
     header[..4].copy_from_slice(&length.to_le_bytes());
     header[4..8].copy_from_slice(&checksum(body));
     let of_header = checksum(&header[..8]);
     header[8..].copy_from_slice(&of_header);
+}
+
+/// Most of a message is single bytes, for each of which postcard's own adapter would go through an iterator.
+struct Append<'a>(&'a mut Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for Append<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match *bytes {
+            [byte] => self.0.push(byte),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
 }
 
 fn checksum(bytes: &[u8]) -> [u8; 4] {
@@ -159,6 +185,21 @@ impl Inbox {
 
     /// The next frame, if all of it has arrived. After an error the connection must be closed.
     pub fn pop(&mut self) -> io::Result<Option<Bytes>> {
+        let Some(length) = self.checked_length()? else { return Ok(None) };
+        self.buffer.advance(HEADER);
+        Ok(Some(self.buffer.split_to(length).freeze()))
+    }
+
+    /// The value in that frame, decoded where it lies.
+    pub fn pop_decoded<T: DeserializeOwned>(&mut self) -> io::Result<Option<T>> {
+        let Some(length) = self.checked_length()? else { return Ok(None) };
+        let value = decode(&self.buffer[HEADER..HEADER + length]).map(Some);
+        self.buffer.advance(HEADER + length);
+        value
+    }
+
+    /// The length of the next frame's value, once all of it has arrived and has passed its checksums.
+    fn checked_length(&self) -> io::Result<Option<usize>> {
         let Some(length) = self.buffer.first_chunk() else { return Ok(None) };
         let length = u32::from_le_bytes(*length) as usize;
         let header = self.buffer.first_chunk::<HEADER>();
@@ -172,8 +213,7 @@ impl Inbox {
         if self.buffer[4..8] != checksum(body) {
             return Err(self.damaged());
         }
-        self.buffer.advance(HEADER);
-        Ok(Some(self.buffer.split_to(length).freeze()))
+        Ok(Some(length))
     }
 
     /// Garbage from a caller that has not said who it is tells nothing about the network, and is not counted.

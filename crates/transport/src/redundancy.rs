@@ -96,7 +96,10 @@ impl<M> Default for Merge<M> {
 impl<M> Merge<M> {
     /// Takes the next message from the stream itself.
     pub fn add_original(&mut self, message: M) {
-        self.take(self.streamed, [message]);
+        if self.streamed == self.delivered {
+            self.due.push(message);
+            self.delivered += 1;
+        }
         self.streamed += 1;
     }
 

@@ -13,7 +13,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use quorate_protocol::{Message, NodeId};
-use quorate_transport::frame::{Connection, Inbox, Outbox, decode};
+use quorate_transport::frame::{Connection, Inbox, Outbox};
 use quorate_transport::handshake::Purpose;
 use quorate_transport::redundancy::Losses;
 use quorate_transport::session::{BULK_CONNECTIONS, Frame, Session};
@@ -323,8 +323,9 @@ async fn listen(
     };
     let (mut messages, mut copies) = (Vec::new(), Vec::new());
     loop {
-        while let Some(frame) = inbox.pop()? {
-            match decode(&frame)? {
+        while let Some(frame) = inbox.pop_decoded()? {
+            match frame {
+                Frame::Message(message @ Message::Group(..)) => messages.push(message),
                 Frame::Message(message) => messages.push(validate(session.peer, message)),
                 Frame::Bulk(serial, message) => {
                     session.stream.send(&Frame::Arrived(serial));
