@@ -41,8 +41,8 @@ pub struct Routes {
 /// For a while, one region's clients use the other regions' nodes.
 #[derive(Clone, Debug)]
 pub struct Move {
-    region: Region,
-    seconds: std::ops::Range<u32>,
+    pub region: Region,
+    pub seconds: std::ops::Range<u32>,
 }
 
 impl FromStr for Move {

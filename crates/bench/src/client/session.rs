@@ -44,6 +44,8 @@ pub struct Session<'a> {
     client: &'a Client,
     origin: Region,
     user: u32,
+    /// A transaction ends at the gateway at which it began, unless that fails.
+    first_region: Region,
     /// Picks the node, so that a transaction's calls go to the same one.
     position: f64,
     deadline: Instant,
@@ -67,6 +69,7 @@ impl<'a> Session<'a> {
             client,
             origin,
             user,
+            first_region: client.serving(origin, user),
             position: fastrand::f64(),
             deadline,
             resends: true,
@@ -227,7 +230,11 @@ impl<'a> Session<'a> {
     }
 
     async fn call_once(&self, method: Method, request: Bytes) -> Result<Bytes, Status> {
-        let region = self.client.serving(self.origin, self.user);
+        let region = if self.errors.is_empty() {
+            self.first_region
+        } else {
+            self.client.serving(self.origin, self.user)
+        };
         let channel = self.client.channel(region, self.position);
         let channel =
             channel.ok_or_else(|| Status::failed_precondition(format!("no endpoint in {region}")))?;

@@ -137,15 +137,17 @@ impl Record {
         sum
     }
 
+    /// The latencies of what was due in these seconds, over some regions.
+    pub fn during(&self, seconds: Range<u32>, measure: Measure, regions: &[Region]) -> Histogram {
+        let mut sum = Histogram::default();
+        let keys = seconds.flat_map(|second| regions.iter().map(move |&region| (second, measure, region)));
+        keys.filter_map(|key| self.by_second.get(&key)).for_each(|second| sum.merge(second));
+        sum
+    }
+
     /// The highest p99 of one region's reads in any five seconds that begin at one of `starts`, in milliseconds.
     pub fn worst_read_p99_of_5_s(&self, region: Region, starts: Range<u32>) -> f64 {
-        let p99 = |start: u32| {
-            let mut window = Histogram::default();
-            let seconds =
-                (start..start + 5).filter_map(|second| self.by_second.get(&(second, Measure::Read, region)));
-            seconds.for_each(|second| window.merge(second));
-            window.quantile_ms(0.99)
-        };
+        let p99 = |start: u32| self.during(start..start + 5, Measure::Read, &[region]).quantile_ms(0.99);
         starts.map(p99).fold(0.0, f64::max)
     }
 

@@ -137,6 +137,8 @@ pub fn is_preloaded(message: i64) -> bool {
 
 pub struct Data {
     pub users: Users,
+    /// The id of the message that a dark region misses. Each run has its own.
+    pub missed: i64,
     large_bodies: bool,
     /// Keeps runs apart when they share a cluster.
     namespace: String,
@@ -149,7 +151,8 @@ impl Data {
         let mut random = dice(users.seed);
         let letters = half_compressible(1 << 20, || random.alphanumeric()).into_iter().collect();
         let noise = half_compressible(16 << 20, || random.u8(..)).into();
-        Data { users, large_bodies, namespace: format!("{:x}", users.seed), letters, noise }
+        let missed = YEAR_2020 + i64::from(fastrand::u32(..));
+        Data { users, missed, large_bodies, namespace: format!("{:x}", users.seed), letters, noise }
     }
 
     /// The key of an item, for a lookup.
@@ -205,6 +208,13 @@ impl Data {
             ("headers", text(self.letters(user, id, HEADERS_BYTES))),
         ];
         entity(self.child(user, "Message", id), properties)
+    }
+
+    /// It is archived and has been read, so no listing or count shows it. It has a body as often as a write of `mail` has.
+    pub fn missed_message(&self, user: u32) -> impl Iterator<Item = pb::Entity> {
+        let has_body = dice((self.users.seed, user, "missed")).u8(..100) < 30;
+        let message = self.message(user, self.missed, Flags { in_inbox: false, unread: false, ..Flags::NEW });
+        std::iter::once(message).chain(has_body.then(|| self.body(user, self.missed)))
     }
 
     /// These are bytes because slicing a string reads it, and the reader would wait for memory twice.

@@ -18,17 +18,18 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use anyhow::Result;
+use quorate_lab::Region;
 
 pub use archive::Archive;
 pub use mailer::{Mailer, Operation};
 pub use users::{Kind, Mailboxes, Users};
 
-use crate::client::pb;
+use crate::client::{Move, pb};
 use crate::load::{Clock, Generator, Phase, Record, Schedule, progress_bar};
 use crate::options::rate;
 use data::{Data, Item};
 use history::History;
-use preload::Preload;
+use preload::{Contents, Preload};
 
 const USERS_FOR_EACH_WRITE: f64 = 240.0;
 /// With full mailboxes the number of users does not follow the rate, or the data would fit on no disk.
@@ -119,12 +120,31 @@ impl Mail {
 
     /// Returns the bytes that were stored.
     pub async fn preload(&self) -> Result<u64> {
-        let ours = u64::from(self.users().count) * self.generator.origins.len() as u64
+        self.load_in_bulk(self.users().count, Contents::Mailboxes).await
+    }
+
+    /// Gives each of the first `users` a message that the dark region misses. Returns their bytes.
+    pub async fn write_missed(&self, users: u32, dark: Region) -> Result<u64> {
+        self.load_in_bulk(users, Contents::Missed { users, dark }).await
+    }
+
+    /// It holds for the runs that follow.
+    pub fn move_clients(&mut self, away: Move) {
+        self.generator.routes.moves = vec![away];
+    }
+
+    async fn load_in_bulk(&self, users: u32, contents: Contents) -> Result<u64> {
+        let ours = u64::from(users) * self.generator.origins.len() as u64
             / 5
             / u64::from(self.generator.process.count);
         let (data, window) = (self.data.clone(), self.options.preload_window);
-        let preload =
-            Arc::new(Preload { data, window, bar: progress_bar("preloading", ours), bytes: 0.into() });
+        let preload = Arc::new(Preload {
+            data,
+            contents,
+            window,
+            bar: progress_bar("preloading", ours),
+            bytes: 0.into(),
+        });
         let job = preload.clone();
         self.generator
             .run(&Schedule::default(), Clock::starting(None)?, move |worker| job.clone().run(worker))

@@ -1,5 +1,6 @@
-//! Creates each user from their home region, so that the group starts out led there.
+//! Creates each user from their home region, so that the group starts out led there. It also stands in for a long outage.
 
+use std::iter::Peekable;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -40,8 +41,20 @@ impl Window {
     }
 }
 
+/// What is written to the groups.
+#[derive(Clone, Copy)]
+pub enum Contents {
+    Mailboxes,
+    /// One more message for each of the first so many users, from the regions that are not dark.
+    Missed {
+        users: u32,
+        dark: Region,
+    },
+}
+
 pub struct Preload {
     pub data: Arc<Data>,
+    pub contents: Contents,
     /// The most groups that this process creates at a time.
     pub window: u32,
     pub bar: ProgressBar,
@@ -54,15 +67,21 @@ impl Preload {
     }
 
     async fn fill_region(&self, worker: &Worker, home: Region) -> Result<()> {
-        let users =
-            worker.share.slice().users(self.data.users.count).filter(|&user| Users::home(user) == home);
-        let mut mutations = users.flat_map(|user| self.entities(user)).map(upsert).peekable();
+        let (count, origin) = match self.contents {
+            Contents::Mailboxes => (self.data.users.count, home),
+            Contents::Missed { users, dark } if dark != home => (users, home),
+            Contents::Missed { users, .. } => {
+                (users, Region::ALL[(home.index() + 1 + worker.share.thread.index as usize % 4) % 5])
+            }
+        };
+        let users = worker.share.slice().users(count).filter(|&user| Users::home(user) == home);
+        let mut mutations = users.flat_map(|user| self.entities(user)).peekable();
         let most = self.window / GROUPS_A_CALL / worker.share.thread.count / worker.origins.len() as u32;
         let mut window = Window { calls: 1.0, most: most.max(1).into(), quickest: Duration::MAX };
         let mut calls = FuturesUnordered::new();
         loop {
             while calls.len() < window.calls as usize && mutations.peek().is_some() {
-                calls.push(self.put(worker, home, next_batch(&mut mutations)));
+                calls.push(self.put(worker, origin, next_batch(&mut mutations)));
             }
             let Some(took) = calls.next().await else { return Ok(()) };
             window.adapt(took?);
@@ -76,10 +95,17 @@ impl Preload {
         Ok(session.commit_took)
     }
 
-    /// The User comes last, and marks the group's end.
-    fn entities(&self, user: u32) -> impl Iterator<Item = pb::Entity> {
-        let (data, count) = (&*self.data, i64::from(self.data.users.preloaded_messages(user)));
+    fn entities(&self, user: u32) -> impl Iterator<Item = (u32, pb::Entity)> {
         self.bar.inc(1);
+        let entities: Box<dyn Iterator<Item = pb::Entity>> = match self.contents {
+            Contents::Mailboxes => Box::new(self.mailbox(user)),
+            Contents::Missed { .. } => Box::new(self.data.missed_message(user)),
+        };
+        entities.map(move |entity| (user, entity))
+    }
+
+    fn mailbox(&self, user: u32) -> impl Iterator<Item = pb::Entity> {
+        let (data, count) = (&*self.data, i64::from(self.data.users.preloaded_messages(user)));
         let messages =
             (1..=count).map(move |id| data.message(user, id, Flags { unread: id == count, ..Flags::NEW }));
         let bodies =
@@ -88,21 +114,17 @@ impl Preload {
     }
 }
 
-fn next_batch(mutations: &mut impl Iterator<Item = pb::Mutation>) -> Vec<pb::Mutation> {
+fn next_batch(entities: &mut Peekable<impl Iterator<Item = (u32, pb::Entity)>>) -> Vec<pb::Mutation> {
     let (mut batch, mut groups, mut bytes) = (Vec::new(), 0, 0);
     while groups < GROUPS_A_CALL
         && batch.len() < MUTATIONS_A_CALL
         && bytes < BYTES_A_CALL
-        && let Some(mutation) = mutations.next()
+        && let Some((user, entity)) = entities.next()
     {
-        groups += u32::from(writes_a_root(&mutation));
+        let mutation = upsert(entity);
+        groups += u32::from(entities.peek().is_none_or(|&(next, _)| next != user));
         bytes += mutation.encoded_len();
         batch.push(mutation);
     }
     batch
-}
-
-fn writes_a_root(mutation: &pb::Mutation) -> bool {
-    let Some(pb::mutation::Operation::Upsert(entity)) = &mutation.operation else { return false };
-    entity.key.as_ref().is_some_and(|key| key.path.len() == 1)
 }

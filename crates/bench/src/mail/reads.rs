@@ -1,7 +1,9 @@
 //! The three current reads, and the checks that every entity in any answer must pass.
 
+use std::rc::Rc;
 use std::time::Instant;
 
+use quorate_lab::Region;
 use tonic::Status;
 
 use super::data::{Flags, Item, Message, PAGE, Tally, is_preloaded};
@@ -10,7 +12,7 @@ use super::ledger::{Ledger, Verdict};
 use super::mailer::{Mailer, Operation};
 use super::users::Kind;
 use crate::client::{Reading, Row, Session};
-use crate::load::{Count, Due};
+use crate::load::{Count, Due, Measure};
 
 impl Mailer {
     pub(super) async fn read(
@@ -48,6 +50,22 @@ impl Mailer {
             history.add(read, Item::User, sent, Access::Read(tally.total()), None);
         }
         Ok(())
+    }
+
+    /// Reads, in a region that has been dark, the message that it has missed.
+    pub fn launch_read_of_missed(self: &Rc<Self>, due: Due, user: u32, origin: Region) {
+        let mailer = self.clone();
+        self.worker.launch(due, Measure::ReadStale, origin, async move {
+            let key = mailer.data.child_path(user, "Message", mailer.data.missed);
+            let found = mailer.worker.session(origin, user, due).lookup([key], Reading::Current).await.ok();
+            if let Some(found) = &found {
+                let message = found.of_kind("Message").map(Message::read);
+                let message = message.ok_or_else(|| "the message of the outage is missing".to_owned());
+                mailer.judge(user, origin, message.and_then(|it| mailer.check_content(user, 0, it)));
+            }
+            let latency = found.map(|_| due.at.elapsed());
+            mailer.worker.record.borrow_mut().time(due, Measure::ReadStale, origin, latency);
+        });
     }
 
     async fn open(

@@ -79,7 +79,6 @@ impl Span<'_> {
         for (name, measure) in [
             ("home_reads_local_percent", Measure::ReadHome),
             ("home_reads_with_no_write_in_flight_local_percent", Measure::ReadHomeAlone),
-            ("untouched_reads_local_percent", Measure::ReadUntouched),
         ] {
             let reads = record.latencies(self.number, measure, &healthy);
             figures.add_ratio(name, 100.0 * reads.count_under(LOCAL) as f64, reads.count() as f64);

@@ -2,97 +2,128 @@
 
 use std::ops::Range;
 use std::rc::Rc;
+use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use quorate_lab::{Cluster, Fault, Region};
 
+use super::offer_mail;
 use crate::Report;
-use crate::load::{Clock, Count, Due, Histogram, Measure, Outcome, Phase, Schedule, conduct, dice};
-use crate::mail::{Kind, Mail, MailOptions, Mailer, Operation, Users};
+use crate::client::Move;
+use crate::load::{Clock, Due, Measure, Outcome, Phase, Schedule, conduct, dice};
+use crate::mail::{Mail, MailOptions, Mailer};
+use crate::meter::Sample;
 use crate::options::{SiteOptions, rate, seconds};
 use crate::site::Site;
 
-/// The seconds, after a warm-up, that the rest is compared with.
-const CALM: Range<u32> = 4..19;
+/// The seconds, after a warm-up, that the return is compared with.
+const CALM: Range<u32> = 5..20;
+/// A dark region's links have ended after this long.
+const LEAVING_SECONDS: u32 = 7;
 /// The region has this long to learn which groups it missed.
 const SETTLING_SECONDS: u32 = 10;
-/// Phases, by number.
-const BEFORE: usize = 1;
-const DARK: usize = 2;
+/// Beside `mail`, it is asked for so many of the messages that it has missed, each second.
+const PROBES: f64 = 50.0;
 
-/// A region comes back after a long partition, and its users read at once
+/// A region comes back to `mail` after a long outage, with all its clients at once
 ///
-/// While it is dark each write goes to another group, so all of those are stale when it returns.
-/// The full case is `--users 6000000 --dark-seconds 1200 --after-seconds 240`.
+/// While it is dark, each user gets one message, as fast as the cluster takes them.
+/// The full case is `--users 3000000 --writes 4500` on 32 cores, and then the same with `--links 4`.
 #[derive(Debug, clap::Args)]
-#[command(mut_arg("writes", |writes| writes.default_value("2500")))]
-#[command(mut_arg("reads", |reads| reads.default_value("2000").help("Current reads a second on its return")))]
 pub struct Options {
     /// The region that goes dark
     #[arg(long, default_value = "us-west")]
     region: Region,
-    /// How long it is dark
-    #[arg(long, value_name = "SECONDS", default_value_t = 60, value_parser = seconds())]
+    /// How many users get a message while it is dark [default: all]
+    #[arg(long, value_name = "GROUPS", value_parser = clap::value_parser!(u32).range(1..))]
+    stale: Option<u32>,
+    /// For how long `mail` then runs without it, while its clients call the other regions
+    #[arg(long, value_name = "SECONDS", default_value_t = 15, value_parser = seconds())]
     dark_seconds: u32,
-    /// Writes a second while it is dark, to leave many groups stale in less time [default: --writes]
-    #[arg(long, value_name = "RATE", value_parser = rate)]
-    dark_writes: Option<f64>,
-    /// Have every region's users read that much, and not only those of the region that returns
-    #[arg(long)]
-    everyone_reads: bool,
     /// How long the run goes on after it returns
-    #[arg(long, value_name = "SECONDS", default_value_t = 40)]
+    #[arg(long, value_name = "SECONDS", default_value_t = 70)]
     #[arg(value_parser = clap::value_parser!(u32).range(11..=86_400))]
     after_seconds: u32,
     /// The capacity of its link when it returns, in Mbit/s
     #[arg(long, value_name = "MBIT", default_value_t = 1000.0, value_parser = rate)]
     link: f64,
+    /// Instead give every region's link this multiple of what `mail` needs
+    #[arg(long, value_name = "FACTOR", value_parser = rate, conflicts_with = "link")]
+    links: Option<f64>,
+    /// The demo in --dir has the users already, from an earlier run with the same --seed
+    #[arg(long, requires = "seed")]
+    preloaded: bool,
     #[command(flatten)]
     mail: MailOptions,
     #[command(flatten)]
     site: SiteOptions,
 }
 
+/// What was measured before the outage, and around the return.
+struct Runs {
+    calm: Outcome,
+    back: Outcome,
+    /// At the return, and at each second after.
+    gauges: Vec<Gauges>,
+}
+
 impl Options {
     pub async fn run(&self) -> Result<Report> {
-        let (schedule, region, everyone_reads) = (self.schedule(), self.region, self.everyone_reads);
+        let (region, stale) = (self.region, self.stale.unwrap_or(self.mail.user_count()));
+        ensure!(stale <= self.mail.user_count(), "so many stale groups need --users {stale}");
         let site = Site::open(&self.site).await?;
         let mut mail = Mail::new(&self.mail, site.seed, site.generator.clone())?;
-        let needed = 1.25 * schedule.phases.iter().map(|it| it.writes * f64::from(it.seconds)).sum::<f64>();
-        ensure!(f64::from(mail.users().count) >= needed, "writes to so many groups need --users {needed:.0}");
-        let cluster = site.demo()?;
-        mail.preload().await?;
-        let clock = Clock::starting(None)?;
-        let workers = mail.run(&schedule, clock, move |mailer| offer(mailer, region, everyone_reads));
+        let (cluster, mut report, load) = (site.demo()?, site.report(), self.mail.load());
+        report.brief = &[Measure::Write, Measure::Read, Measure::ReadStale];
+        mail.fresh = !self.preloaded;
+        if mail.fresh {
+            mail.preload().await?;
+        }
+        let leaving = Phase { faulty: Some(region), ..load.interlude("going dark", LEAVING_SECONDS) };
+        let phases = vec![
+            load.interlude("warm-up", CALM.start),
+            load.then("before", CALM.len() as u32),
+            // Its clients leave first, so that the fault catches none of their calls.
+            Phase { faults: vec![(2, Fault::Dark { region })], ..leaving },
+        ];
+        mail.move_clients(Move { region, seconds: CALM.end..u32::MAX });
+        let calm = offer_mail(&site, &mut mail, &Schedule { phases }, Clock::starting(None)?).await?;
+        let need_mbit = each_second(&calm, CALM, Sample::wan_bytes) * 8e-6 / Region::ALL.len() as f64;
+
+        let went_dark = Instant::now();
+        let missed_bytes = mail.write_missed(stale, region).await? as f64;
+        mail.move_clients(Move { region, seconds: 0..self.dark_seconds });
+        let (schedule, clock) = (self.schedule(need_mbit), Clock::starting(None)?);
+        let workers = mail.run(&schedule, clock, move |mailer| offer(mailer, region, stale));
         let gauges = self.watch(cluster, clock, schedule.seconds());
-        let (outcome, gauges) = tokio::try_join!(conduct(Some(cluster), &schedule, clock, workers), gauges)?;
+        let (back, gauges) = tokio::try_join!(conduct(Some(cluster), &schedule, clock, workers), gauges)?;
         cluster.inject(Fault::Heal).await?;
-        let mut report = site.report();
-        report.add(&outcome);
-        report.brief = &[Measure::Write, Measure::Read, Measure::ReadStale, Measure::ReadUntouched];
-        self.add_latencies(&mut report, &outcome);
-        self.add_costs(&mut report, &outcome, &gauges);
+
+        report.add(&calm);
+        report.add(&back);
+        report.figures.add("mean_need_of_a_region_mbit", need_mbit);
+        report.figures.add("dark_for_seconds", (clock.at(self.dark_seconds) - went_dark).as_secs_f64());
+        report.figures.add("stale_groups", stale.into());
+        report.figures.add("missed_data_mib", missed_bytes / f64::from(1 << 20));
+        let runs = Runs { calm, back, gauges };
+        self.add_costs(&mut report, &runs, stale.into(), missed_bytes);
+        self.add_service(&mut report, &runs);
         Ok(report)
     }
 
-    fn return_second(&self) -> u32 {
-        CALM.end + self.dark_seconds
-    }
-
-    fn schedule(&self) -> Schedule {
-        let (region, both) = (self.region, self.mail.load());
-        let both = Phase { reads: both.reads * if self.everyone_reads { 5.0 } else { 1.0 }, ..both };
-        let calm = Phase { reads: if self.everyone_reads { both.reads } else { 0.0 }, ..both.clone() };
-        let (writes, dark) = (self.dark_writes.unwrap_or(both.writes), format!("{region} dark"));
-        let dark = Phase { faulty: Some(region), writes, reads: 0.0, ..both.then(dark, self.dark_seconds) };
-        let back = [Fault::Heal, Fault::Bandwidth { region, mbit: self.link }];
+    fn schedule(&self, need_mbit: f64) -> Schedule {
+        let (region, load) = (self.region, self.mail.load());
+        let caps = match self.links {
+            Some(share) => {
+                Region::ALL.map(|region| Fault::Bandwidth { region, mbit: share * need_mbit }).into()
+            }
+            None => vec![Fault::Bandwidth { region, mbit: self.link }],
+        };
         let phases = vec![
-            calm.interlude("warm-up", CALM.start),
-            calm.then("before", CALM.end - CALM.start),
-            dark.starting_with([Fault::Dark { region }]),
-            both.then("back, first second", 1).starting_with(back),
-            both.then("back, until 10 s", SETTLING_SECONDS - 1),
-            both.then("back, from 10 s", self.after_seconds - SETTLING_SECONDS),
+            Phase { faulty: Some(region), ..load.then(format!("{region} dark"), self.dark_seconds) },
+            load.then("back, first second", 1).starting_with([Fault::Heal]).starting_with(caps),
+            load.then("back, until 10 s", SETTLING_SECONDS - 1),
+            load.then("back, from 10 s", self.after_seconds - SETTLING_SECONDS),
         ];
         Schedule { phases }
     }
@@ -100,7 +131,7 @@ impl Options {
     /// What the region's nodes say of themselves, at its return and at each second after.
     async fn watch(&self, cluster: &Cluster, clock: Clock, end: u32) -> Result<Vec<Gauges>> {
         let (nodes, mut seconds) = (cluster.nodes().await?, Vec::new());
-        for second in self.return_second()..=end {
+        for second in self.dark_seconds..=end {
             tokio::time::sleep_until(clock.at(second).into()).await;
             let mut metrics = String::new();
             for node in nodes.iter().filter(|node| node.region == self.region) {
@@ -111,72 +142,83 @@ impl Options {
         Ok(seconds)
     }
 
-    fn add_latencies(&self, report: &mut Report, Outcome { record, schedule, .. }: &Outcome) {
-        let starts = self.return_second() + 1..schedule.seconds() - 4;
-        report
-            .figures
-            .add("worst_read_p99_of_5_s_windows_ms", record.worst_read_p99_of_5_s(self.region, starts));
-        let others = schedule.phases[DARK].healthy_regions();
-        let writes =
-            |phases: Range<usize>| p99(phases.map(|phase| record.latencies(phase, Measure::Write, &others)));
-        let rise = writes(DARK + 1..schedule.phases.len()) / writes(BEFORE..DARK) - 1.0;
-        report.figures.add("rise_of_write_p99_elsewhere_percent", 100.0 * rise);
+    /// The seconds of the second run in which the region was catching up.
+    fn catching_up(&self, runs: &Runs) -> Range<u32> {
+        self.dark_seconds..self.dark_seconds + runs.caught_up().unwrap_or(self.after_seconds).max(1)
     }
 
-    fn add_costs(&self, report: &mut Report, outcome: &Outcome, gauges: &[Gauges]) {
-        let Outcome { record, samples, schedule } = outcome;
-        let (here, back, end) = (self.region.index(), self.return_second(), schedule.seconds());
-        let stale = record.latencies(DARK, Measure::Write, &Region::ALL).succeeded() as f64;
-        let missed = record.total(DARK, Count::DataBytes, &Region::ALL) as f64;
-        let received = |span: Range<u32>| {
-            let until = |second: u32| samples[second as usize].wan_bytes_received[here] as f64;
-            until(span.end) - until(span.start)
+    fn add_service(&self, report: &mut Report, runs @ Runs { calm, back, gauges }: &Runs) {
+        let (returned, end) = (self.dark_seconds, back.schedule.seconds());
+        let others = back.schedule.phases[0].healthy_regions();
+        let rise = |regions: &[Region]| {
+            let p99 =
+                |run: &Outcome, span| run.record.during(span, Measure::Write, regions).quantile_ms(0.99);
+            100.0 * (p99(back, self.catching_up(runs)) / p99(calm, CALM) - 1.0)
         };
-        // Writes go on meanwhile. What they send to the region is taken from before the fault.
-        let extra = |span: Range<u32>| {
-            received(span.clone()) - received(CALM) * span.len() as f64 / CALM.len() as f64
+        let failed = (1..back.schedule.phases.len()).flat_map(|phase| {
+            let all = report.brief.iter().map(move |&it| back.record.latencies(phase, it, &Region::ALL));
+            all.map(|it| it.count() - it.succeeded())
+        });
+        let summaries = settled_after(gauges, |then, now| then.summaries == now.summaries);
+        for (name, value) in [
+            ("had_its_summaries_after_seconds", summaries.map_or(f64::INFINITY, f64::from)),
+            ("failed_since_the_return", failed.sum::<u64>() as f64),
+            (
+                "worst_read_p99_of_5_s_windows_ms",
+                back.record.worst_read_p99_of_5_s(self.region, returned + 1..end - 4),
+            ),
+            ("rise_of_write_p99_elsewhere_percent", rise(&others)),
+            ("worst_such_rise_in_one_region_percent", others.chunks(1).map(rise).fold(f64::MIN, f64::max)),
+            ("caught_up_after_seconds", runs.caught_up().map_or(f64::INFINITY, f64::from)),
+        ] {
+            report.figures.add(name, value);
+        }
+    }
+
+    /// `mail` goes on meanwhile. Its share of each cost is taken from before the outage.
+    fn add_costs(&self, report: &mut Report, runs: &Runs, stale: f64, missed_bytes: f64) {
+        let (Runs { calm, back, gauges }, here, span) = (runs, self.region.index(), self.catching_up(runs));
+        let seconds = span.len() as f64;
+        let extra = |meter: &dyn Fn(&Sample) -> f64| {
+            seconds * (each_second(back, span.clone(), meter) - each_second(calm, CALM, meter))
         };
-        let busiest = (back..end).map(|second| extra(second..second + 1)).fold(0.0, f64::max);
-        let memory = |second: u32| samples[second as usize].resident_bytes[here] as f64;
-        let growth = (back..=end).map(memory).fold(0.0, f64::max) - memory(back);
+        // Until the summaries are in, the region does not know how many are left.
+        let fetched = gauges.last().map_or(0.0, |last| last.fetched) - gauges[0].fetched;
+        let done = if runs.caught_up().is_some() { stale } else { stale.min(fetched) };
+        let received = extra(&|it| it.wan_bytes_received[here] as f64);
+        let own_cpu = extra(&|it| it.cpu_micros_by_region[here] as f64);
+        let memory = |second: u32| back.samples[second as usize].resident_bytes[here] as f64;
+        let growth = (span.start..=span.end).map(memory).fold(0.0, f64::max) - memory(span.start);
         let store_growth =
             gauges.iter().map(|gauges| gauges.store_memory).fold(0.0, f64::max) - gauges[0].store_memory;
-        let caught_up = settled_after(gauges, |then, now| then.stale_groups + now.stale_groups == 0.0);
-        let local = settled_after(gauges, |then, now| then.sent_elsewhere == now.sent_elsewhere);
         let figures = &mut report.figures;
-        figures.add("stale_groups", stale);
-        figures.add("missed_data_mib", missed / f64::from(1 << 20));
-        figures.add("served_its_own_reads_after_seconds", local.map_or(f64::INFINITY, f64::from));
-        figures.add("caught_up_after_seconds", caught_up.map_or(f64::INFINITY, f64::from));
-        figures.add_ratio(
-            "bytes_received_per_missed_byte",
-            extra(back..caught_up.map_or(end, |took| back + took)),
-            missed,
-        );
-        let cpu = |span: Range<u32>| {
-            let until = |second: u32| samples[second as usize].cpu_micros_by_region[here] as f64;
-            until(span.end) - until(span.start)
-        };
-        // Its clients' share is taken from the last seconds.
-        let took = caught_up.unwrap_or(end - back);
-        let own_cpu = cpu(back..back + took) - cpu(end - 5..end) * f64::from(took) / 5.0;
-        figures.add_ratio("its_cpu_per_stale_group_us", own_cpu, stale);
-        figures.add("busiest_second_beyond_live_writes_mbit", busiest * 8e-6);
+        figures.add_ratio("groups_caught_up_per_second", done, seconds);
+        figures.add_ratio("received_beyond_live_writes_mbit", received * 8e-6, seconds);
+        figures.add_ratio("bytes_received_per_missed_byte", received, missed_bytes * done / stale);
+        figures.add_ratio("its_cpu_per_stale_group_us", own_cpu, done);
+        figures.add_ratio("others_cpu_per_stale_group_us", extra(&|it| it.cpu_micros as f64) - own_cpu, done);
         figures.add_ratio("memory_growth_per_stale_group_with_caches_bytes", growth, stale);
         figures.add_ratio("memory_growth_per_stale_group_beyond_caches_bytes", growth - store_growth, stale);
     }
 }
 
-fn p99(parts: impl Iterator<Item = Histogram>) -> f64 {
-    let mut whole = Histogram::default();
-    parts.for_each(|part| whole.merge(&part));
-    whole.quantile_ms(0.99)
+impl Runs {
+    fn caught_up(&self) -> Option<u32> {
+        settled_after(&self.gauges, |then, now| then.stale_groups + now.stale_groups == 0.0)
+    }
+}
+
+/// By how much a meter has risen in each of these seconds, on average.
+fn each_second(run: &Outcome, span: Range<u32>, meter: impl Fn(&Sample) -> f64) -> f64 {
+    (meter(&run.samples[span.end as usize]) - meter(&run.samples[span.start as usize])) / span.len() as f64
 }
 
 struct Gauges {
     stale_groups: f64,
-    /// Requests that the region has passed to others, for want of summaries.
-    sent_elsewhere: f64,
+    /// How many entries and states it has fetched.
+    fetched: f64,
+    /// How many summaries it has pulled.
+    summaries: f64,
     /// The store's cache and write buffers, whose limits are configured whatever is stale.
     store_memory: f64,
 }
@@ -186,7 +228,9 @@ impl Gauges {
         let sum = |name| metric(metrics, name);
         Ok(Gauges {
             stale_groups: sum("quorate_stale_groups")?,
-            sent_elsewhere: sum("quorate_events_total{event=\"sent_elsewhere\"}")?,
+            fetched: sum("quorate_events_total{event=\"entries_fetched\"}")?
+                + sum("quorate_events_total{event=\"state_installed\"}")?,
+            summaries: sum("quorate_events_total{event=\"summary_pulled\"}")?,
             store_memory: sum("quorate_store_memory_bytes")?,
         })
     }
@@ -206,45 +250,15 @@ fn settled_after(gauges: &[Gauges], holds: impl Fn(&Gauges, &Gauges) -> bool) ->
     (held > 0).then(|| (gauges.len() - 1 - held) as u32)
 }
 
-/// Writes walk up through the users, one each. Reads are by the returned region's own users: half
-/// of them written while it was dark, and half from the far end, which the writes never reach.
-async fn offer(mailer: Rc<Mailer>, returning: Region, everyone_reads: bool) -> Result<()> {
-    let (worker, users) = (&mailer.worker, mailer.data.users);
-    let slice = worker.share.slice();
-    let places = slice.place(users.count).saturating_sub(5).max(5);
-    let (mut next, mut missed) = (0, None::<Range<u32>>);
-    // The region's clients leave a second early, so that the fault catches none of their calls.
-    let has_left = |due: Due| due.phase <= DARK && due.since_start.as_secs() as u32 + 1 >= CALM.end;
-    let arrive = |due: Due, random: &mut fastrand::Rng| {
-        let phase = &worker.schedule.phases[due.phase];
-        if random.f64() * (phase.writes + phase.reads) >= phase.writes {
-            let reader = if everyone_reads { Region::ALL[random.usize(..5)] } else { returning };
-            if reader == returning && has_left(due) {
-                return;
-            }
-            let stale = missed.clone().filter(|_| random.bool());
-            let measure = if stale.is_some() { Measure::ReadStale } else { Measure::ReadUntouched };
-            let place = random.u32(stale.unwrap_or(places - places.div_ceil(10)..places));
-            let user = slice.user(place - place % 5 + reader.index() as u32) as u32;
-            return mailer.launch(
-                due,
-                Operation { user, origin: reader, kind: Kind::some_read(random) },
-                (reader == returning).then_some(measure),
-            );
-        }
-        let user = slice.user(next % places) as u32;
-        next += 1;
-        if due.phase == DARK {
-            missed.get_or_insert(next - 1..next).end = next;
-        }
-        let mut origin = Users::home(user);
-        if origin == returning && has_left(due) {
-            origin = Region::ALL[(origin.index() + random.usize(1..5)) % 5];
-        }
-        mailer.launch(due, Operation { user, origin, kind: Kind::some_write(random) }, None);
+/// Offers `mail`, and checks that the region, once it is back, shows the messages that it has missed.
+async fn offer(mailer: Rc<Mailer>, returning: Region, stale: u32) -> Result<()> {
+    let slice = mailer.worker.share.slice();
+    let rate = |phase: &Phase| if phase.faulty.is_some() { 0.0 } else { PROBES / f64::from(slice.count) };
+    let probe = |due: Due, random: &mut fastrand::Rng| {
+        mailer.launch_read_of_missed(due, random.u32(..stale), returning)
     };
-    let rate = |phase: &Phase| (phase.writes + phase.reads) / f64::from(slice.count);
-    worker.offer(dice((users.seed, slice.index)), rate, arrive).await
+    let probes = mailer.worker.offer(dice((mailer.data.users.seed, slice.index, "probes")), rate, probe);
+    tokio::try_join!(mailer.clone().offer(), probes).map(drop)
 }
 
 #[cfg(test)]
@@ -254,7 +268,8 @@ mod tests {
     #[test]
     fn a_lull_before_the_summaries_is_not_the_end() {
         let caught_up = |stale: &[f64]| {
-            let gauge = |&stale_groups| Gauges { stale_groups, sent_elsewhere: 0.0, store_memory: 0.0 };
+            let gauge =
+                |&stale_groups| Gauges { stale_groups, fetched: 0.0, summaries: 0.0, store_memory: 0.0 };
             settled_after(&Vec::from_iter(stale.iter().map(gauge)), |then, now| {
                 then.stale_groups + now.stale_groups == 0.0
             })
