@@ -30,6 +30,7 @@ mod on_call;
 mod operator;
 mod orders;
 mod origins;
+mod outages;
 mod overload;
 mod read_time;
 mod recovery;
