@@ -16,6 +16,8 @@ const OVERLOAD_DELAY: Duration = Duration::from_millis(100);
 const CALM_PINGS: u8 = 8;
 /// A node is slow if it answers later than the best other region, by more than this.
 const MARGIN: Duration = Duration::from_millis(10);
+/// The way to a node is full if its pings take this much longer than they have done.
+const QUEUE: Duration = Duration::from_millis(50);
 /// So much recent trouble is forgiven at once. Moving traffic moves leases and leaders, which costs more than a hiccup.
 const HICCUP: Duration = Duration::from_millis(300);
 /// After more, the node is avoided for twice as long, up to this. One that keeps relapsing thus stays out.
@@ -62,12 +64,15 @@ pub struct Signs {
     pub silence: Duration,
     /// How long the best node of another region takes, unless this node is not among the gateway's nearest.
     pub alternative: Option<Duration>,
+    /// Whether this node is among those, and a queue stands before the nearest other region.
+    pub is_way_abroad_full: bool,
 }
 
 #[derive(Default)]
 pub struct Health {
     /// The round trips of the last pings, newest first.
     samples: [Option<Duration>; 3],
+    shortest: Option<Duration>,
     /// The smoothed round trip, with the time that pings wait at the node.
     delay: Option<Duration>,
     /// How many more calm pings it takes to [have room](Health::has_room).
@@ -86,6 +91,12 @@ impl Health {
         self.delay
     }
 
+    /// The shortest round trip that it has ever had, and whether a queue stands on the way to it now.
+    pub fn way(&self) -> Option<(Duration, bool)> {
+        let own_delay = if self.has_room() { Duration::ZERO } else { OVERLOAD_DELAY };
+        self.shortest.map(|shortest| (shortest, self.delay > Some(shortest + own_delay + QUEUE)))
+    }
+
     /// Whether it is worth giving the node another region's calls. They cost it more than its own, so among overloaded nodes
     /// each keeps its share.
     pub fn has_room(&self) -> bool {
@@ -100,6 +111,7 @@ impl Health {
     /// Takes in the round trip of a ping.
     pub fn measure(&mut self, round_trip: Duration, is_overloaded: bool) {
         self.samples = [Some(round_trip), self.samples[0], self.samples[1]];
+        self.shortest = Some(self.shortest.map_or(round_trip, |it| it.min(round_trip)));
         // A pause has been counted as silence already, and would otherwise outweigh many good samples.
         let round_trip = round_trip.min(self.path().unwrap_or_default() + LAST_PATIENCE);
         let sample = round_trip + if is_overloaded { OVERLOAD_DELAY } else { Duration::ZERO };
@@ -118,6 +130,11 @@ impl Health {
             // An overloaded worker has long turns, and a second copy of each of its calls would overload the next.
             _ if overdue >= PATIENCE && self.has_room() => Grade::Quiet,
             Condition::Unwell => Grade::Unwell,
+            // Answers take several times the bandwidth of votes. Calls that went abroad would keep this node from its peers.
+            Condition::Well if signs.is_way_abroad_full && (!is_slow || self.path() < Some(PATIENCE)) => {
+                (self.trouble, self.probation_ends) = (Duration::ZERO, now);
+                return Grade::Healthy;
+            }
             Condition::Well if is_slow => Grade::Slow,
             Condition::Well => {
                 self.trouble = self.trouble.saturating_sub(elapsed / FORGIVEN_PART);
@@ -179,6 +196,18 @@ mod tests {
             health.judge(Instant(0), Duration::ZERO, signs) == Grade::Silent
         });
         assert_eq!(is_silent, [true, true, true, false]);
+    }
+
+    #[test]
+    fn probation_ends_once_calls_have_filled_the_way_abroad() {
+        let (mut home, mut abroad) = (Health::default(), Health::default());
+        home.judge(Instant(0), millis(5000), Signs { condition: Condition::CutOff, ..Signs::default() });
+        let grades = [30, 200, 30].map(|round_trip| {
+            (0..20).for_each(|_| abroad.measure(millis(round_trip), false));
+            let is_way_abroad_full = abroad.way().unwrap().1;
+            home.judge(Instant(1000), millis(1), Signs { is_way_abroad_full, ..Signs::default() })
+        });
+        assert_eq!(grades, [Grade::OnProbation, Grade::Healthy, Grade::Healthy]);
     }
 
     #[test]

@@ -55,6 +55,8 @@ struct Known {
     home: Cell<Option<RegionId>>,
     /// For each region, the delay of its best node that is not failing.
     delays: RefCell<Vec<Option<Duration>>>,
+    /// Whether a queue stands before the nearest node of another region.
+    is_way_abroad_full: Cell<bool>,
     /// The running time that was last heard, and when it was asked for.
     running_time: Cell<Option<(u64, Instant)>>,
     /// Why the seeds have not answered, until one has.

@@ -159,6 +159,7 @@ impl State {
             condition: self.lines.iter().map(|line| line.condition).max().unwrap_or_default(),
             silence: since.map_or(Duration::ZERO, |since| now.since(since.max(attentive))),
             alternative,
+            is_way_abroad_full: false,
         }
     }
 }

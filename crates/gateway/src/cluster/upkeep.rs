@@ -16,7 +16,7 @@ use tonic::Status;
 
 use super::Cluster;
 use super::dial::{Dialed, is_mistake};
-use super::health::Grade;
+use super::health::{Grade, Signs};
 use super::link::Link;
 use super::peer::{Lane, Peer};
 
@@ -191,6 +191,11 @@ impl Cluster {
                 health.path().map(|path| (path, region)).into_iter().chain(paths[region.index()]).min();
         }
         self.known.delays.replace(delays);
+        let abroad = peers
+            .iter()
+            .filter(|it| self.known.home.get() != Some(it.id.region) && !it.grade.get().is_failing());
+        let nearest = abroad.filter_map(|peer| peer.state.borrow().health.way()).min();
+        self.known.is_way_abroad_full.set(nearest.is_some_and(|(_, is_full)| is_full));
         let to_home = self.known.home.get().and_then(|home| paths[home.index()]);
         let mut paths = Vec::from_iter(paths.into_iter().flatten());
         paths.sort_unstable();
@@ -208,8 +213,10 @@ impl Cluster {
         let others =
             delays.iter().enumerate().filter(|(other, _)| *other != region.index()).filter_map(|it| *it.1);
         let alternative = others.min().filter(|_| self.known.home.get() == Some(region));
+        let is_way_abroad_full = self.known.home.get() == Some(region) && self.known.is_way_abroad_full.get();
         let state = &mut *peer.state.borrow_mut();
-        let signs = state.signs(now, self.known.attentive_since.get(), alternative);
+        let signs =
+            Signs { is_way_abroad_full, ..state.signs(now, self.known.attentive_since.get(), alternative) };
         if signs.silence >= MAX_SILENCE {
             state.lines.iter().for_each(|line| line.link.close());
         }
