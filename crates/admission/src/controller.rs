@@ -315,14 +315,9 @@ impl<W> Controller<W> {
         let holds_calls = self.classes[Class::Call as usize].queue.has_late();
         self.held_rate.adjust(pressure, self.held_rate.value(), holds_calls, elapsed);
         let may_widen = load.is_catching_up && !self.is_overloaded();
-        self.catch_up.adjust(pressure, self.catch_up.value(), may_widen, elapsed);
-        // A whole group takes more of a link than the answer that another region would give.
-        self.demand.adjust(
-            pressure.max(2.0 * CROWDED * self.link_window.fullness()),
-            self.demand.value(),
-            false,
-            elapsed,
-        );
+        self.catch_up.adjust(load.pressure_on_catch_up(), self.catch_up.value(), may_widen, elapsed);
+        // Full links do not count. Another region's answers would take them too, and a stale group takes them only once.
+        self.demand.adjust(pressure, self.demand.value(), false, elapsed);
 
         let commits = &mut self.classes[Class::Commit as usize];
         let is_binding = std::mem::take(&mut commits.has_met_window) || commits.queue.len() > 0;

@@ -54,7 +54,6 @@ const TOLERANCE_DECAY: f64 = 0.1;
 pub struct LinkWindow {
     episode: Option<Episode>,
     stays_busy_for: f64,
-    of_majority: f64,
     paths: [Path; MAX_REGIONS],
 }
 
@@ -101,11 +100,6 @@ impl LinkWindow {
         self.episode.as_ref().map(|episode| episode.bytes as usize)
     }
 
-    /// The queue to the best majority, as a share of that at which the links are full.
-    pub fn fullness(&self) -> f64 {
-        self.of_majority / FULL
-    }
-
     pub fn state(&self) -> LinkState {
         match self.episode {
             Some(_) => LinkState::Full,
@@ -128,7 +122,6 @@ impl LinkWindow {
         }
         queues.sort_by(f64::total_cmp);
         let of_majority = queues.get(load.needed).copied().unwrap_or(0.0);
-        self.of_majority = of_majority;
         self.stays_busy_for = if of_majority > BUSY { BUSY_FOR } else { self.stays_busy_for - seconds };
         if of_majority > FULL && self.episode.is_none() {
             // The queue has already swollen what is in progress.

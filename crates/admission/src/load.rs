@@ -50,6 +50,11 @@ impl Load {
             .fold(of_cores, f64::max)
     }
 
+    /// Catching up comes in small, even pieces, so it may fill the cores further than large requests may.
+    pub fn pressure_on_catch_up(&self) -> f64 {
+        Load { cpu: (3.0 * self.cpu - 2.0).max(0.0), ..*self }.pressure()
+    }
+
     /// The worse of two workers' loads, in each respect.
     #[must_use]
     pub fn worse(self, other: Load) -> Load {

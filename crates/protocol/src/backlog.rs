@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use crate::context::Env;
-use crate::fetch_window::{self, FetchWindow};
+use crate::fetch_window::{self, FetchWindow, Reply};
 use crate::job::REPLY_BYTES;
 use crate::link::Links;
 use crate::{Basis, FetchItem, Fetched, GroupId, Instant, Lane, Message, NodeId, Slot};
@@ -37,7 +37,7 @@ pub(crate) struct Backlog {
     pub is_level: bool,
     /// For how many reviews in a row every peer has been heard, and has said the same.
     pub peers_level_for: u32,
-    /// Until this time, more pages are expected of summaries that reads are waiting for. Catch-up holds back
+    /// Until this time, more pages are expected of summaries that leases are waiting for. Catch-up holds back
     /// for them.
     pub summaries_first_until: Instant,
     /// How many groups this host has taken back from their stand-ins in this second.
@@ -70,7 +70,7 @@ fn is_heavy(item: &FetchItem) -> bool {
     item.page.is_some() || matches!(item.basis, Basis::Outline(_))
 }
 
-pub(crate) fn size_of_all(fetched: &[(GroupId, Fetched)]) -> usize {
+fn size_of_all(fetched: &[(GroupId, Fetched)]) -> usize {
     fetched.iter().map(|(_, fetched)| fetched.size()).sum()
 }
 
@@ -109,11 +109,10 @@ impl Backlog {
         *goal = slot.max(*goal);
     }
 
-    pub fn note_applied(&mut self, group: GroupId, applied: Slot) {
-        if self.admitted.get(&group).is_some_and(|&goal| goal <= applied) {
-            self.admitted.remove(&group);
-            self.demanded.remove(&group);
-        }
+    /// Returns whether the group has just caught up, without any client's having asked for it.
+    pub fn note_applied(&mut self, group: GroupId, applied: Slot) -> bool {
+        let has_arrived = self.admitted.get(&group).is_some_and(|&goal| goal <= applied);
+        has_arrived && self.admitted.remove(&group).is_some() && !self.demanded.remove(&group)
     }
 
     /// Whether a stale group may be fetched at once for a client. If so, the caller must admit it.
@@ -211,15 +210,40 @@ impl Backlog {
     pub fn link_down(&mut self, peer: NodeId) {
         if let Some(source) = self.sources.get_mut(&peer) {
             self.allowance += source.drop_fetches();
+            // The link may come back narrower.
+            source.window = FetchWindow::default();
         }
     }
 }
 
 impl Env {
+    fn do_clients_need_the_links(&self) -> bool {
+        self.links.state.is_full() || self.link_load(self.now).is_bulk_late
+    }
+
+    /// How many bytes of summaries may be under way from the peer. They take what is spare, as fetches do.
+    /// Script: catch_up/summaries_give_way_on_full_links
+    pub fn room_for_summaries(&mut self, peer: NodeId, is_idle: bool) -> usize {
+        let window = &mut self.backlog.sources.entry(peer).or_default().window;
+        self.links.get(peer).map_or(0, |link| window.room(self.now, link.state(), is_idle))
+    }
+
+    /// A reply that a client waits for goes in the stream, unless the votes there are being delayed already.
+    pub fn lane_for_reply(&self, peer: NodeId, fetched: &[(GroupId, Fetched)], background: bool) -> Lane {
+        let is_delayed = self.links.get(peer).is_some_and(|it| it.pressure.delay() > fetch_window::MAX_DELAY);
+        if background || is_delayed { Lane::Bulk } else { self.lane_for(size_of_all(fetched)) }
+    }
+
+    pub fn on_summary_page(&mut self, peer: NodeId, reply: Reply) {
+        let is_room_needed = self.do_clients_need_the_links();
+        if let Some((source, link)) = self.backlog.sources.get_mut(&peer).zip(self.links.get(peer)) {
+            source.window.adjust(self.now, link.state(), reply, is_room_needed);
+        }
+    }
+
     pub fn on_fetch_reply(&mut self, peer: NodeId, fetched: &[(GroupId, Fetched)], background: bool) {
         let bytes = size_of_all(fetched);
-        let is_room_needed =
-            background && (self.links.state.is_full() || self.link_load(self.now).is_bulk_late);
+        let is_room_needed = background && self.do_clients_need_the_links();
         let backlog = &mut self.backlog;
         backlog.fetched_bytes += bytes as u64;
         if let Some(source) =
@@ -252,6 +276,7 @@ impl Env {
                 continue;
             };
             while backlog.allowance > 0
+                && self.now >= backlog.summaries_first_until
                 && !source.items.is_empty()
                 && let Some(max_bytes) = source.window.begin(self.now, link.state())
             {

@@ -5,10 +5,10 @@ use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
 
-use crate::GroupId;
 use crate::context::Env;
 use crate::group::{Habits, IdleGroup};
 use crate::split_map::SplitMap;
+use crate::{GroupId, Seq};
 
 /// The habits of at least this many evicted groups are kept, however small the cache.
 const LEAST_HABITS: usize = 4096;
@@ -19,6 +19,8 @@ const LEAST_HABITS: usize = 4096;
 pub(crate) struct Cache {
     groups: SplitMap<Cached>,
     queue: VecDeque<GroupId>,
+    /// The groups that have only caught up. They are not in the queue, and each leaves once that batch is synced.
+    passing: VecDeque<(Seq, GroupId)>,
     /// The habits of the evicted groups whose placement may yet change. The older half is dropped when the newer is full.
     habits: [FxHashMap<GroupId, Habits>; 2],
 }
@@ -32,8 +34,8 @@ struct Cached {
 impl Cache {
     /// An empty cache for so many groups.
     pub fn new(groups: usize) -> Cache {
-        let (queue, habits) = Default::default();
-        Cache { groups: SplitMap::new(groups), queue, habits }
+        let (queue, passing, habits) = Default::default();
+        Cache { groups: SplitMap::new(groups), queue, passing, habits }
     }
 
     pub fn len(&self) -> usize {
@@ -57,25 +59,42 @@ impl Cache {
         }
     }
 
+    /// Stores a group that has only caught up. Millions of those must not push out the groups that are in use.
+    /// Script: catch_up/groups_that_only_catch_up_push_no_others_out
+    pub fn put_in_passing(&mut self, id: GroupId, &group: &IdleGroup) {
+        if self.groups.get_mut(&id).is_some() {
+            return self.put(id, &group, false);
+        }
+        self.groups.insert(id, Cached { group, used: false });
+        self.passing.push_back((group.written(), id));
+    }
+
     /// Considers the `steps` oldest groups for eviction. A group whose last write is not synced stays,
     /// because a load from the disk could miss that write.
     pub fn sweep(&mut self, steps: usize, env: &Env) {
         for _ in 0..steps {
             let Some(id) = self.queue.pop_front() else { return };
-            let Some(cached) = self.groups.get_mut(&id) else { continue };
-            if std::mem::take(&mut cached.used) || cached.group.written() > env.writer.synced() {
+            if !self.evict_if_unused(id, env) {
                 self.queue.push_back(id);
-                continue;
             }
-            if let Some(habits) = cached.group.habits(env.me.region) {
-                if self.habits[0].len() >= env.settings.cached_groups.max(LEAST_HABITS) {
-                    self.habits.swap(0, 1);
-                    self.habits[0].clear();
-                }
-                self.habits[0].insert(id, habits);
-            }
-            self.groups.remove(&id);
         }
+    }
+
+    /// Returns whether the group has gone.
+    fn evict_if_unused(&mut self, id: GroupId, env: &Env) -> bool {
+        let Some(cached) = self.groups.get_mut(&id) else { return true };
+        if std::mem::take(&mut cached.used) || cached.group.written() > env.writer.synced() {
+            return false;
+        }
+        if let Some(habits) = cached.group.habits(env.me.region) {
+            if self.habits[0].len() >= env.settings.cached_groups.max(LEAST_HABITS) {
+                self.habits.swap(0, 1);
+                self.habits[0].clear();
+            }
+            self.habits[0].insert(id, habits);
+        }
+        self.groups.remove(&id);
+        true
     }
 
     /// What had been learnt of a group that is being loaded again.
@@ -88,10 +107,12 @@ impl Cache {
     /// large for a moment.
     pub fn shrink(&mut self, env: &Env) {
         for _ in 0..16 {
-            if self.len() <= env.settings.cached_groups {
-                return;
+            match self.passing.pop_front_if(|(written, _)| *written <= env.writer.synced()) {
+                Some((_, id)) if self.evict_if_unused(id, env) => {}
+                Some((_, id)) => self.queue.push_back(id),
+                None if self.len() <= env.settings.cached_groups + self.passing.len() => return,
+                None => self.sweep(1, env),
             }
-            self.sweep(1, env);
         }
     }
 
@@ -102,5 +123,6 @@ impl Cache {
     pub fn retain(&mut self, keep: impl Fn(GroupId) -> bool) {
         self.groups.retain(&keep);
         self.queue.retain(|&id| keep(id));
+        self.passing.retain(|&(_, id)| keep(id));
     }
 }

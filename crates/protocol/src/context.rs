@@ -130,6 +130,20 @@ impl Cx<'_> {
         peers.map(|peer| peer.region).collect::<RegionSet>().with(self.region())
     }
 
+    /// The peers to put a read's question to. A replica that awaits its summaries has one for every read, so it first asks
+    /// only the nearest that make a majority.
+    pub fn peers_to_ask(&self, is_first: bool) -> Vec<NodeId> {
+        let mut peers = Vec::from_iter(self.replica.peers());
+        if is_first && self.replica.awaits_summaries(self.env) {
+            let round_trip = |peer| self.env.links.get(peer).and_then(Link::round_trip);
+            peers.sort_by_key(|&peer| {
+                (!self.env.is_reachable(peer), !self.env.is_healthy(peer), round_trip(peer))
+            });
+            peers.truncate(self.quorum().majority() - 1);
+        }
+        peers
+    }
+
     pub fn has_majority(&self) -> bool {
         self.reachable().count() >= self.quorum().majority()
     }

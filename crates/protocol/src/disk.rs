@@ -599,6 +599,14 @@ pub trait Disk {
     /// Says that these groups are about to be loaded, so that a disk can read them together.
     fn prefetch(&self, _groups: &mut dyn Iterator<Item = GroupId>) {}
 
+    /// The same for groups that are only catching up, here or at a peer. Returns those that were not in memory.
+    fn read_ahead(&self, _groups: &mut dyn Iterator<Item = GroupId>) -> Vec<GroupId> {
+        Vec::new()
+    }
+
+    /// Says that catching up is done with these groups. Millions of them must not push out what clients use.
+    fn let_go(&self, _groups: &mut dyn Iterator<Item = GroupId>) {}
+
     /// Visits, in order, every group from `first` to `last` that has an acceptor state or a head.
     fn scan(
         &self,

@@ -22,6 +22,7 @@ pub(crate) fn answer_fetch<D: Disk>(
     max_bytes: usize,
 ) -> Result<Vec<(GroupId, Fetched)>, D::Error> {
     let mut bytes = 0;
+    let cold = disk.read_ahead(&mut items.iter().map(|item| item.group));
     let answer = |item: FetchItem| {
         let is_withheld = withheld.contains(&item.group);
         let has_room = bytes < REPLY_BYTES.min(max_bytes);
@@ -29,7 +30,9 @@ pub(crate) fn answer_fetch<D: Disk>(
         bytes += fetched.size();
         Ok((item.group, fetched))
     };
-    items.into_iter().map(answer).collect()
+    let answers = items.into_iter().map(answer).collect();
+    disk.let_go(&mut cold.into_iter());
+    answers
 }
 
 /// Answers one item of a fetch: with entries if the log still has them, and otherwise with the state. A

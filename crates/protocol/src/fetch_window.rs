@@ -1,4 +1,5 @@
-//! How much may be fetched from one peer at a time, so that catching up takes only what its link has to spare.
+//! How much may be fetched from one peer at a time, in groups and in pages of summaries, so that catching up takes only
+//! what its link has to spare.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -7,15 +8,25 @@ use crate::Instant;
 use crate::job::REPLY_BYTES;
 use crate::pressure::Pressure;
 
-const MIN_BYTES: usize = 64 << 10;
+const MIN_BYTES: usize = 16 << 10;
 pub(crate) const MAX_BYTES: usize = 16 * REPLY_BYTES;
 /// A reply is late after this long, and the three round trips that the largest takes on an idle link.
 const LATE_AFTER: Duration = Duration::from_millis(500);
 /// Fetching may delay the link's votes by this much. It is less than what makes commits give way.
-const MAX_DELAY: Duration = Duration::from_millis(40);
-/// Where nothing is spare, the pause after a reply is this many times as long as the reply took.
+pub(crate) const MAX_DELAY: Duration = Duration::from_millis(25);
+/// Where nothing is spare, the pause after a reply is this many times as long as the reply took, and the votes are delayed.
 const PAUSE_FACTOR: u32 = 3;
 const MAX_PAUSE: Duration = Duration::from_secs(8);
+
+/// A reply that has arrived.
+#[derive(Clone, Copy)]
+pub(crate) struct Reply {
+    /// When it was asked for.
+    pub sent: Instant,
+    pub bytes: usize,
+    /// At most so many bytes were under way, with these.
+    pub among: usize,
+}
 
 #[derive(Clone, Debug)]
 pub(crate) struct FetchWindow {
@@ -27,13 +38,15 @@ pub(crate) struct FetchWindow {
     not_before: Instant,
     /// The part of the link's delay that these fetches have not caused, and when the last reply came.
     other_delay: (Duration, Instant),
+    /// The link's delay at that reply.
+    last_delay: Option<Duration>,
 }
 
 impl Default for FetchWindow {
     fn default() -> FetchWindow {
-        let (sent, cut, not_before, other_delay) = Default::default();
+        let (sent, cut, not_before, other_delay, last_delay) = Default::default();
         // Every partition begins with every peer at once, and nothing is known yet of the link that they share.
-        FetchWindow { bytes: MIN_BYTES, sent, cut, not_before, other_delay }
+        FetchWindow { bytes: MIN_BYTES, sent, cut, not_before, other_delay, last_delay }
     }
 }
 
@@ -47,39 +60,55 @@ impl FetchWindow {
         std::mem::take(&mut self.sent).len()
     }
 
-    /// Counts one more fetch if there is room, and returns the size at which its reply must end.
-    pub fn begin(&mut self, now: Instant, (pressure, round_trip): (&Pressure, Duration)) -> Option<usize> {
-        if now < self.not_before || self.sent.len() >= self.bytes.div_ceil(REPLY_BYTES) {
-            return None;
-        }
-        if self.sent.is_empty() && now.since(self.other_delay.1) > 2 * round_trip {
-            self.other_delay.0 = pressure.delay();
-        }
-        self.sent.push_back(now);
-        Some(self.bytes)
-    }
-
-    /// Counts a reply of so many bytes. `is_room_needed` says that clients are waiting for the links.
-    pub fn end(
+    /// How many bytes may be under way. `is_idle` says that the caller has none.
+    pub fn room(
         &mut self,
         now: Instant,
         (pressure, round_trip): (&Pressure, Duration),
-        bytes: usize,
+        is_idle: bool,
+    ) -> usize {
+        if now < self.not_before {
+            return 0;
+        }
+        if is_idle && self.sent.is_empty() && now.since(self.other_delay.1) > 2 * round_trip {
+            // A longer path stays as it is. A queue of others' bytes does not, and catching up must not add to it.
+            let is_path = self.last_delay.is_none_or(|last| last.abs_diff(pressure.delay()) < MAX_DELAY / 2);
+            self.other_delay = (if is_path { pressure.delay() } else { self.other_delay.0 }, now);
+        }
+        self.bytes
+    }
+
+    /// Counts one more fetch if there is room, and returns the size at which its reply must end.
+    pub fn begin(&mut self, now: Instant, link: (&Pressure, Duration)) -> Option<usize> {
+        let has_room = self.sent.len() < self.room(now, link, true).div_ceil(REPLY_BYTES);
+        self.sent.extend(has_room.then_some(now));
+        has_room.then_some(self.bytes)
+    }
+
+    /// Counts a fetch's reply of so many bytes. `is_room_needed` says that clients are waiting for the links.
+    pub fn end(&mut self, now: Instant, link: (&Pressure, Duration), bytes: usize, is_room_needed: bool) {
+        let Some(sent) = self.sent.pop_front() else { return };
+        self.adjust(now, link, Reply { sent, bytes, among: bytes * (self.sent.len() + 1) }, is_room_needed);
+    }
+
+    pub fn adjust(
+        &mut self,
+        now: Instant,
+        (pressure, round_trip): (&Pressure, Duration),
+        Reply { sent, bytes, among }: Reply,
         is_room_needed: bool,
     ) {
-        let Some(sent) = self.sent.pop_front() else { return };
         let (took, delay) = (now.since(sent), pressure.delay());
-        self.other_delay = (self.other_delay.0.min(delay), now);
+        (self.other_delay, self.last_delay) = ((self.other_delay.0.min(delay), now), Some(delay));
         let is_in_the_way = is_room_needed || delay > self.other_delay.0 + MAX_DELAY;
         let is_late = bytes >= MIN_BYTES && took > LATE_AFTER + 3 * round_trip;
         if !is_in_the_way && !is_late {
             self.bytes = (self.bytes + bytes).min(MAX_BYTES);
         } else if sent >= self.cut {
-            (self.bytes, self.cut) =
-                ((self.bytes.min(bytes * (self.sent.len() + 1)) / 2).max(MIN_BYTES), now);
+            (self.bytes, self.cut) = ((self.bytes.min(among) / 2).max(MIN_BYTES), now);
         }
         if is_room_needed || (is_in_the_way && self.bytes == MIN_BYTES) {
-            self.not_before = now + (took * PAUSE_FACTOR).min(MAX_PAUSE);
+            self.not_before = now + ((took + delay) * PAUSE_FACTOR).min(MAX_PAUSE);
         }
     }
 }

@@ -20,7 +20,7 @@ use crate::{
 /// A reply to a fetch, or a page of a list of groups, ends with the item that takes it past this many bytes.
 pub(crate) const REPLY_BYTES: usize = 1 << 20;
 /// At most this many groups catch up in one write, because a client of any of them waits for all.
-const MAX_IN_BULK: usize = 16;
+const MAX_IN_BULK: usize = 64;
 const SMALL_WRITE: usize = 16 << 10;
 
 /// A piece of work for the disk. Jobs may run on any thread, in any order, and side by side.
@@ -363,7 +363,10 @@ impl Job {
     pub fn run_together<D: Disk>(jobs: Vec<Job>, disk: &D) -> Result<Vec<Done>, D::Error> {
         let (mut advances, mut pages, mut done) = (Vec::new(), Vec::new(), Vec::with_capacity(jobs.len()));
         let loaded = |job: &Job| if let Work::Load { group, .. } = job.0 { Some(group) } else { None };
-        disk.prefetch(&mut jobs.iter().filter_map(loaded));
+        match jobs.iter().all(Job::is_background) {
+            true => drop(disk.read_ahead(&mut jobs.iter().filter_map(loaded))),
+            false => disk.prefetch(&mut jobs.iter().filter_map(loaded)),
+        }
         for job in jobs {
             match job.0 {
                 Work::Apply { advance, .. } => advances.push(advance),
@@ -407,7 +410,8 @@ impl Job {
     #[allow(clippy::result_large_err, reason = "the job is only handed back")]
     pub fn try_run<D: Disk>(mut self, memory: &D) -> Result<Done, Job> {
         let finished = match &mut self.0 {
-            &mut Work::Load { group, .. } => {
+            // Stale groups come by the thousand, and are read together.
+            &mut Work::Load { group, background: false } => {
                 load(memory, group).ok().map(|stored| Finished::Loaded { group, stored })
             }
             Work::Apply { advance, .. } => {
@@ -466,6 +470,7 @@ impl Job {
             }
             Work::ApplyInBulk(advances) => {
                 let each = advances.iter().zip(disk.advance_in_bulk(&advances, false)?);
+                disk.let_go(&mut advances.iter().map(|advance| advance.group));
                 Finished::WrittenInBulk(
                     each.map(|(advance, outcomes)| Written::applied(advance, outcomes)).collect(),
                 )

@@ -255,6 +255,10 @@ pub enum GroupMessage {
     /// Answers `AskProposals`. Nothing that was proposed before `until`, on the listener's clock, and under no higher ballot
     /// than `leader`, will be executed in a slot after `last`.
     Proposals { leader: Ballot, last: Slot, until: Instant },
+    /// Asks what the listener has heard of, because the sender has yet to get its summary.
+    AskHorizon { token: u64 },
+    /// Answers `AskHorizon`. The sender has promised no higher ballot than `leader`, and has no vote after `last` that was chosen.
+    Horizon { token: u64, leader: Ballot, last: Slot },
     /// The sender has proposed in that slot, and its disk is holding the proposal back.
     Unsynced { slot: Slot },
     /// Asks for the entry of a vote that the listener's promise named without it.
@@ -398,7 +402,12 @@ impl GroupMessage {
 
     /// Whether the message asks what the listener has, and its sender may be unable to go on without the answer.
     pub(crate) fn is_question(&self) -> bool {
-        matches!(self, GroupMessage::AskProposals { .. } | GroupMessage::AskEntry { .. })
+        matches!(
+            self,
+            GroupMessage::AskProposals { .. }
+                | GroupMessage::AskHorizon { .. }
+                | GroupMessage::AskEntry { .. }
+        )
     }
 
     /// Whether the message asks the listener to act, and its sender may be unable to go on until it has.

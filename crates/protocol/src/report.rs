@@ -158,6 +158,7 @@ macro_rules! events {
 events! {
     LeaseRead "lease_read",
     BarrierRead "barrier_read",
+    InquiryRead "read_before_summaries",
     ReadSkipped "read_skipped_slot",
     ReadWaited "read_waited_for_slot",
     ReadAwaitedConfirmation "read_waited_for_confirmation",

@@ -72,6 +72,10 @@ rules! {
     NoGap,
     /// A barrier counts only pings sent after the read arrived.
     FreshPing,
+    /// A read that cannot wait for the summaries needs a majority's answers about its group.
+    InquiryNeedsMajority,
+    /// Those count only if they answer a question that was sent after the read arrived.
+    FreshInquiry,
     /// A slot waits for the lease regions that the slots before it set, and not for those that it sets
     /// itself.
     LeaseRegionsOfEarlierSlots,

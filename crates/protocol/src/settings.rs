@@ -107,7 +107,7 @@ impl Default for Settings {
             page: 4096,
             summary_pages: 6,
             catch_up_budget: 75_000_000,
-            catch_up_window: 8192,
+            catch_up_window: 16_384,
             demand_window: 512,
             compared_groups: 16,
             is_intact: |_| true,

@@ -53,6 +53,8 @@ fn witness(rule: Rule) -> (&'static str, Option<&'static str>) {
         }
         NoGap => ("catch_up/a_gap_makes_pongs_useless", STALE),
         FreshPing => ("leases/a_barrier_needs_new_pongs", STALE),
+        InquiryNeedsMajority => ("catch_up/an_inquiry_needs_a_majority", STALE),
+        FreshInquiry => ("catch_up/an_inquiry_needs_answers_of_its_own", STALE),
         LeaseRegionsOfEarlierSlots => ("leases/a_lease_region_is_waited_for_until_it_is_dropped", STALE),
         WaitOut => ("leases/a_dark_lease_region_is_waited_out_once", STALE),
         GrantsAsOfSending => ("traps/11_pong_overtakes_vote", STALE),

@@ -287,6 +287,14 @@ impl Disk for Store {
         load::prefetch(&self.parts, groups, true);
     }
 
+    fn read_ahead(&self, groups: &mut dyn Iterator<Item = GroupId>) -> Vec<GroupId> {
+        load::prefetch_within(&self.parts, groups, true, Reach::Sweep)
+    }
+
+    fn let_go(&self, groups: &mut dyn Iterator<Item = GroupId>) {
+        groups.for_each(|group| drop(self.parts.memory_of(group).cache.remove(&group)));
+    }
+
     fn scan(
         &self,
         first: GroupId,

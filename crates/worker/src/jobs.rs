@@ -33,9 +33,10 @@ impl Worker {
         deferred.due = (!deferred.jobs.is_empty()).then(|| deferred.due.unwrap_or(now + MAX_DELAY));
         let is_due = deferred.due.is_some_and(|due| due <= now) || deferred.jobs.len() >= MAX_TOGETHER;
         let waited = if is_due || !urgent.is_empty() { std::mem::take(deferred).jobs } else { Vec::new() };
-        for mut jobs in [urgent, waited, background].map(Vec::into_iter) {
+        for (jobs, most) in [(urgent, MAX_TOGETHER), (waited, MAX_TOGETHER), (background, 4 * MAX_TOGETHER)] {
+            let mut jobs = jobs.into_iter();
             while jobs.len() > 0 {
-                self.send_to_pool(partition, jobs.by_ref().take(MAX_TOGETHER).collect());
+                self.send_to_pool(partition, jobs.by_ref().take(most).collect());
             }
         }
     }

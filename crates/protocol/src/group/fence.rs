@@ -116,9 +116,9 @@ impl Group {
     pub(super) fn ask_for_proposals(&mut self, cx: &mut Cx) {
         let is_due = self.reads.asked.is_none_or(|at| cx.now().since(at) > cx.env.patience(ASK_AGAIN_AFTER));
         if is_due && self.state.can_learn_of_proposals(cx) {
-            self.reads.asked = Some(cx.now());
+            let is_first = self.reads.asked.replace(cx.now()).is_none();
             let question = GroupMessage::AskProposals { leader: self.state.leader, sent: cx.now() };
-            for peer in cx.replica.peers().collect::<Vec<_>>() {
+            for peer in cx.peers_to_ask(is_first) {
                 cx.tell(peer, self.id, question.clone());
             }
         }

@@ -8,6 +8,7 @@ mod fence;
 mod forwarded;
 mod give_way;
 mod heir;
+mod inquiry;
 mod learner;
 mod missing;
 mod placement;
@@ -390,6 +391,8 @@ impl Group {
                 self.on_ask_proposals(cx, peer, sent);
             }
             GroupMessage::Proposals { leader, last, until } => self.on_proposals(cx, leader, last, until),
+            GroupMessage::AskHorizon { token } => self.on_ask_horizon(cx, peer, token),
+            GroupMessage::Horizon { token, leader, last } => self.on_horizon(cx, peer, token, leader, last),
             GroupMessage::Unsynced { slot } => self.learner.learn_of(slot),
             GroupMessage::AskEntry { slot, ballot } => self.on_ask_entry(cx, peer, slot, ballot),
             GroupMessage::Entry(vote) => self.proposer.on_entry(&vote),

@@ -4,6 +4,7 @@
 use std::collections::VecDeque;
 
 use super::fence::GRACE;
+use super::inquiry::Inquiry;
 use super::{Group, IdleGroup};
 use crate::context::Cx;
 use crate::report::Event;
@@ -14,6 +15,7 @@ use crate::{Answer, Ballot, Footprint, Freshness, Instant, LeasePolicy, ReadStam
 pub(super) struct Reads {
     /// The reads that wait for a barrier, in order, each with the round of pings that it needs.
     at_barrier: VecDeque<(u64, Read)>,
+    pub inquiries: Vec<Inquiry>,
     waiting: Vec<Waiting>,
     /// The reads that could be answered, but for old proposals that this replica may not know of (`fence.rs`). Each has the
     /// highest ballot under which those can have been made. No later one matters, so leaders that take turns end it (bug 790).
@@ -23,10 +25,10 @@ pub(super) struct Reads {
 }
 
 #[derive(Clone, Debug)]
-struct Read {
+pub(super) struct Read {
     ticket: Ticket,
     footprint: Footprint,
-    began: Instant,
+    pub began: Instant,
     doubt: Doubt,
 }
 
@@ -55,7 +57,10 @@ struct Waiting {
 
 impl Reads {
     pub fn is_empty(&self) -> bool {
-        self.at_barrier.is_empty() && self.waiting.is_empty() && self.in_doubt.is_empty()
+        self.at_barrier.is_empty()
+            && self.inquiries.is_empty()
+            && self.waiting.is_empty()
+            && self.in_doubt.is_empty()
     }
 
     pub fn are_in_doubt(&self) -> bool {
@@ -79,6 +84,7 @@ impl Reads {
 
     pub fn send_elsewhere(&mut self, cx: &mut Cx) {
         let at_barrier = self.at_barrier.drain(..).map(|(_, read)| read);
+        let at_barrier = at_barrier.chain(self.inquiries.drain(..).map(|inquiry| inquiry.read));
         let waiting = self.waiting.drain(..).chain(self.in_doubt.drain(..).map(|(_, waiting)| waiting));
         for read in at_barrier.chain(waiting.map(|waiting| waiting.read)) {
             cx.env.count(Event::Elsewhere);
@@ -119,7 +125,7 @@ impl Group {
         let is_alone = freshness == Freshness::Provisional
             && !cx.has_majority()
             && !Rule::ProvisionalNeedsMajority.is_off();
-        if !cx.replica.can_read(cx.env) || !self.may_answer(cx) || is_alone {
+        if !cx.replica.has_peers_for_a_majority() || !self.may_answer(cx) || is_alone {
             cx.env.count(Event::Elsewhere);
             return cx.env.answer(ticket, Answer::Elsewhere);
         }
@@ -141,7 +147,7 @@ impl Group {
         {
             cx.env.count(Event::LeaseRead);
             self.take_horizon(cx, read, true);
-        } else if freshness == Freshness::Provisional {
+        } else if freshness == Freshness::Provisional && cx.replica.can_read(cx.env) {
             self.take_horizon(cx, read, false);
         } else {
             self.begin_barrier(cx, read);
@@ -153,7 +159,10 @@ impl Group {
     }
 
     /// Makes a read wait for a barrier.
-    fn begin_barrier(&mut self, cx: &mut Cx, read: Read) {
+    pub(super) fn begin_barrier(&mut self, cx: &mut Cx, read: Read) {
+        if cx.replica.awaits_summaries(cx.env) {
+            return self.begin_inquiry(cx, read);
+        }
         cx.env.count(Event::BarrierRead);
         let round = cx.env.links.hurry(cx.replica.peers());
         if self.reads.at_barrier.back().is_none_or(|&(last, _)| last != round) {
@@ -162,7 +171,7 @@ impl Group {
         self.reads.at_barrier.push_back((round, read));
     }
 
-    fn take_horizon(&mut self, cx: &mut Cx, mut read: Read, by_lease: bool) {
+    pub(super) fn take_horizon(&mut self, cx: &mut Cx, mut read: Read, by_lease: bool) {
         if read.doubt != Doubt::None {
             let leader = self.state.leader;
             let is_covered = read.is_covered_by(self.state.proposals_known_until(cx, leader));
@@ -212,6 +221,12 @@ impl Group {
         {
             self.take_horizon(cx, read, false);
         }
+        while let Some((_, read)) =
+            self.reads.at_barrier.pop_front_if(|_| cx.replica.awaits_summaries(cx.env))
+        {
+            self.begin_inquiry(cx, read);
+        }
+        self.advance_inquiries(cx);
         self.answer_ready_reads(cx);
         if self.reads.are_in_doubt() {
             self.resolve_doubts(cx);
@@ -248,6 +263,7 @@ impl Group {
             survives
         };
         self.reads.at_barrier.retain(|(_, read)| survives(read));
+        self.reads.inquiries.retain(|inquiry| survives(&inquiry.read));
         self.reads.waiting.retain(|waiting| survives(&waiting.read));
         self.reads.in_doubt.retain(|(_, waiting)| survives(&waiting.read));
     }

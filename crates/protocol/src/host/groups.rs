@@ -290,13 +290,17 @@ impl Host {
         group.advance(cx, is_poll);
         let Cx { env, replica } = cx;
         // A replica that is moving in must not leave a group behind on the strength of an earlier attempt.
-        env.backlog
+        let has_only_caught_up = env
+            .backlog
             .note_applied(id, if replica.has_fenced() { group.decided().applied } else { group.applied() });
         if !replica.barriers.is_empty() {
             self.at_barrier.insert(shard);
         }
         if let Some(idle) = group.rest() {
-            cache.put(id, idle, is_client);
+            match has_only_caught_up {
+                true => cache.put_in_passing(id, idle),
+                false => cache.put(id, idle, is_client),
+            }
             cache.shrink(env);
             let Busy { group, .. } = entry.remove();
             if spare.len() < MAX_SPARE {

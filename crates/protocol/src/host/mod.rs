@@ -16,7 +16,7 @@ pub use barrier::{Lag, ShardBarrier};
 use digests::Digests;
 use groups::Groups;
 
-use crate::backlog::{Backlog, size_of_all};
+use crate::backlog::Backlog;
 use crate::context::{Env, Random, UnappliedShares};
 use crate::dense_map::DenseMap;
 use crate::divergence::{Disputes, Purpose};
@@ -29,9 +29,9 @@ use crate::rules::Rule;
 use crate::writer::{AfterSync, Writer};
 use crate::{
     Answer, Ballot, Batch, ClockName, Done, Fetched, Footprint, Freshness, GroupId, GroupMessage, IfAlone,
-    Instant, LONGEST_LEASE, Lane, LinkReport, Message, Need, NodeId, Notice, Output, Quorum, ReadStamp,
-    RegionId, ReplicaRecord, ReplicaStatus, Report, Saved, Seq, Settings, Shard, ShardMessage, Slot, Stamp,
-    Stop, Ticket, Txn,
+    Instant, LONGEST_LEASE, LinkReport, Message, Need, NodeId, Notice, Output, Quorum, ReadStamp, RegionId,
+    ReplicaRecord, ReplicaStatus, Report, Saved, Seq, Settings, Shard, ShardMessage, Slot, Stamp, Stop,
+    Ticket, Txn,
 };
 
 const POLL_GROUPS_EVERY: Duration = Duration::from_millis(20);
@@ -314,7 +314,7 @@ impl Host {
         let env = &mut self.env;
         let replica = self.replicas.get_mut(group.shard(env.settings.shards));
         let Some(replica) =
-            replica.filter(|replica| replica.is_good() && (!is_read || replica.can_read(env)))
+            replica.filter(|replica| replica.is_good() && (!is_read || replica.has_peers_for_a_majority()))
         else {
             return Some(Event::Elsewhere);
         };
@@ -417,7 +417,7 @@ impl Host {
                         self.enter(*group, Input::Exported);
                     }
                 }
-                let lane = if background { Lane::Bulk } else { self.env.lane_for(size_of_all(&fetched)) };
+                let lane = self.env.lane_for_reply(peer, &fetched, background);
                 self.env.send_on(lane, peer, Message::FetchReply { fetched, background });
             }
             Finished::GroupsListed { peer, shard, life, listing } => {

@@ -182,8 +182,8 @@ impl Host {
         self.replicas.values_mut().map(|replica| usize::from(replica.vouch(&mut self.env))).sum()
     }
 
-    /// Whether a wide window would be of use now. Until a shard has two summaries, other regions must
-    /// serve all its reads, stale or not, so catching up should leave the link and the cores to those.
+    /// Whether a wide window would be of use now. Until a shard has two summaries, each of its reads must
+    /// ask other regions, so catching up should leave the link and the cores to those.
     pub fn is_catching_up(&self) -> bool {
         !self.unfinished.is_empty() && self.env.now >= self.env.backlog.summaries_first_until
     }
@@ -258,6 +258,9 @@ impl Host {
         // A replica that has fenced its predecessor is of use to nobody until it has recovered, so it goes
         // first.
         shards.sort_by_key(|&shard| !self.replicas[shard].has_fenced());
+        if !shards.iter().any(|&shard| self.replicas[shard].awaits_summaries(&self.env)) {
+            self.env.backlog.summaries_first_until = Instant::default();
+        }
         let mut budget = PageBudget::new(&self.env.settings);
         shards.iter().for_each(|&shard| budget.charge(&self.replicas[shard]));
         for &shard in &shards {

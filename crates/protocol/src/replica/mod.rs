@@ -599,7 +599,7 @@ impl Replica {
     }
 
     fn is_confirmed(&self) -> bool {
-        self.is_good() && self.peers().count() + 1 >= self.table.quorum().majority()
+        self.is_good() && self.has_peers_for_a_majority()
     }
 
     pub fn state(&self, env: &Env) -> ReplicaState {

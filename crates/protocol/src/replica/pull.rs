@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::Replica;
 use crate::context::Env;
+use crate::fetch_window::Reply;
 use crate::job::Work;
 use crate::link::Link;
 use crate::report::Event;
@@ -13,13 +14,14 @@ use crate::{GroupId, Instant, Items, ListGroups, Message, NodeId, Scope, Setting
 /// A page is asked for again after this long. A link loses nothing, but a peer ignores a request that crosses
 /// a change of its status.
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(5);
-/// A full page is this many times larger than a first page, which is small so that hundreds of quiet shards
-/// can ask at once.
+/// A full page of an inventory is this many times larger than its first, which is small so that hundreds of quiet shards
+/// can ask at once. That of a summary is as much smaller again, because it does not wait for room on the link.
 const FULL_PAGE: usize = 16;
-/// How much may be under way from one peer, measured in first pages.
-const BUDGET: usize = 16 * FULL_PAGE;
-/// A group takes this many times less room in a summary than in an inventory.
-const SUMMARY_DISCOUNT: usize = 4;
+/// How many full pages of inventories may be under way from one peer.
+const BUDGET: usize = 16;
+/// About how many bytes a group takes in a summary, and in an inventory.
+const SUMMARY_BYTES: usize = 18;
+const INVENTORY_BYTES: usize = 72;
 /// A page with this few groups is not compared with the disk first, because loading them costs less than a
 /// scan.
 const FEW: usize = 8;
@@ -30,8 +32,8 @@ const SPARSE: usize = 32;
 /// the node's other replicas.
 const MUCH_NEWS: usize = 64;
 /// How long catch-up waits for the next page of such a summary. It is short, so that a summary which is stuck
-/// holds up nothing.
-const NEXT_PAGE_WITHIN: Duration = Duration::from_millis(500);
+/// holds up little.
+const NEXT_PAGE_WITHIN: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug)]
 pub(super) struct Pull {
@@ -40,20 +42,23 @@ pub(super) struct Pull {
     scope: Scope,
     /// Where the page begins that is due or under way. `None` for the first.
     from: Option<GroupId>,
+    /// How many groups that page is expected to have, at most.
+    expected: usize,
     stage: Stage,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Stage {
     Due,
-    Asked { token: u64, at: Instant },
+    Asked { token: u64, at: Instant, limit: u32 },
     DroppingKnown { token: u64, next: Option<GroupId> },
     Done,
 }
 
 /// Bounds the pages under way, over all shards, so that they neither fill a link nor memory.
 pub(crate) struct PageBudget {
-    under_way: BTreeMap<NodeId, usize>,
+    /// The bytes from each peer. Those of inventories are counted apart.
+    under_way: BTreeMap<(NodeId, bool), usize>,
     /// How many more full pages of summaries may be asked for in this poll.
     pages_left: usize,
 }
@@ -67,26 +72,38 @@ impl PageBudget {
     pub fn charge(&mut self, replica: &Replica) {
         for pull in replica.pulls() {
             if !matches!(pull.stage, Stage::Due | Stage::Done) || !replica.copies.is_empty() {
-                *self.under_way.entry(pull.peer).or_default() += pull.weight();
+                *self.under_way.entry((pull.peer, pull.scope == Scope::Inventory)).or_default() +=
+                    pull.expected * pull.bytes_per_group();
             }
         }
     }
 
-    fn admit(&mut self, pull: &Pull, most: usize) -> bool {
-        let spent = self.under_way.entry(pull.peer).or_default();
-        let paced = usize::from(pull.from.is_some() && pull.scope != Scope::Inventory);
-        let fits = *spent < most && paced <= self.pages_left;
-        if fits {
-            *spent += pull.weight();
-            self.pages_left -= paced;
-        }
-        fits
+    /// Returns how many groups the pull may ask for now, if any.
+    fn admit(&mut self, env: &mut Env, pull: &mut Pull) -> Option<usize> {
+        let (spent, page) = (
+            self.under_way.entry((pull.peer, pull.scope == Scope::Inventory)).or_default(),
+            env.settings.page,
+        );
+        let limit = match (pull.scope, pull.from) {
+            _ if *spent >= BUDGET * page * INVENTORY_BYTES => return None,
+            (Scope::Inventory, None) => page.div_ceil(FULL_PAGE),
+            (Scope::Inventory, Some(_)) => page,
+            (Scope::Summary { .. }, None) => page.div_ceil(FULL_PAGE * FULL_PAGE),
+            (Scope::Summary { .. }, Some(_)) => {
+                let room = env.room_for_summaries(pull.peer, *spent == 0).saturating_sub(*spent);
+                self.pages_left = self.pages_left.checked_sub(1).filter(|_| room > 0)?;
+                (room / SUMMARY_BYTES).clamp(page.div_ceil(FULL_PAGE), page)
+            }
+        };
+        pull.expected = if pull.from.is_some() { pull.expected.min(limit) } else { limit };
+        *spent += pull.expected * pull.bytes_per_group();
+        Some(limit)
     }
 }
 
 impl Pull {
     pub fn new(peer: NodeId, life: u64, scope: Scope) -> Pull {
-        Pull { peer, life, scope, from: None, stage: Stage::Due }
+        Pull { peer, life, scope, from: None, expected: 0, stage: Stage::Due }
     }
 
     pub fn is_done(&self) -> bool {
@@ -98,26 +115,32 @@ impl Pull {
         if let Stage::Asked { token, .. } = self.stage { Some(token) } else { None }
     }
 
-    /// The length of the next page, measured in first pages.
-    fn length(&self) -> usize {
-        if self.from.is_some() { FULL_PAGE } else { 1 }
+    fn bytes_per_group(&self) -> usize {
+        if self.scope == Scope::Inventory { INVENTORY_BYTES } else { SUMMARY_BYTES }
     }
 
-    fn weight(&self) -> usize {
-        self.length().div_ceil(if self.scope == Scope::Inventory { 1 } else { SUMMARY_DISCOUNT })
+    /// Ids are hashes, so the rest of the shard is about as dense as the page that has arrived.
+    fn expect_rest(&mut self, (first, last): (GroupId, GroupId), groups: usize, next: GroupId, most: usize) {
+        let [from, next, last] =
+            [self.from.unwrap_or(first), next, last].map(|id| u128::from_be_bytes(id.0) as f64);
+        self.expected = ((groups as f64 * (last - next) / (next - from)) as usize).clamp(1, most.max(1));
     }
 
-    fn advance(&mut self, env: &mut Env, shard: Shard, budget: &mut PageBudget, most: usize) {
+    fn advance(&mut self, env: &mut Env, shard: Shard, budget: &mut PageBudget) {
         let is_coming =
             |at| env.links.get(self.peer).is_some_and(|it| it.pressure.may_be_bringing(env.now, at));
-        let token = match self.stage {
-            Stage::Due if budget.admit(self, most) => env.random.draw(),
-            Stage::Asked { token, at } if env.now.since(at) > ASK_AGAIN_AFTER && !is_coming(at) => token,
+        let (token, limit) = match self.stage {
+            Stage::Asked { token, at, limit } if env.now.since(at) > ASK_AGAIN_AFTER && !is_coming(at) => {
+                (token, limit)
+            }
+            Stage::Due => match budget.admit(env, self) {
+                Some(limit) => (env.random.draw(), limit as u32),
+                None => return,
+            },
             _ => return,
         };
-        self.stage = Stage::Asked { token, at: env.now };
+        self.stage = Stage::Asked { token, at: env.now, limit };
         let from = self.from.unwrap_or(shard.bounds(env.settings.shards).0);
-        let limit = (env.settings.page * self.length()).div_ceil(FULL_PAGE) as u32;
         let request = ListGroups { token, life: self.life, scope: self.scope, from, limit };
         env.send(self.peer, Message::Shard(shard, ShardMessage::ListGroups(request)));
     }
@@ -139,7 +162,7 @@ impl Replica {
         self.streams.iter_mut().filter_map(|stream| stream.gap.as_mut()).chain(inventories)
     }
 
-    /// Asks for the summaries of the nearest peers, ahead of all other pulls, because reads need two
+    /// Asks for the summaries of the nearest peers, ahead of all other pulls, because a lease needs two
     /// summaries.
     pub fn advance_urgent_pulls(&mut self, env: &mut Env, budget: &mut PageBudget) {
         let lacking = (env.quorum().spare()).saturating_sub(self.gapless().count());
@@ -148,23 +171,28 @@ impl Replica {
             gaps.sort_by_key(|pull| {
                 env.links.get(pull.peer).and_then(Link::round_trip).unwrap_or(Duration::MAX)
             });
-            gaps.into_iter().take(lacking).for_each(|pull| pull.advance(env, self.shard, budget, BUDGET));
+            gaps.into_iter().take(lacking).for_each(|pull| pull.advance(env, self.shard, budget));
         }
     }
 
     pub(super) fn advance_pulls(&mut self, env: &mut Env, budget: &mut PageBudget) {
-        // No read waits for these summaries, so they leave busy links to those that reads do wait for.
-        let can_wait = self.is_good() && env.links.state != crate::LinkState::Free;
-        let (shard, most) = (self.shard, if can_wait { FULL_PAGE } else { BUDGET });
+        // The summaries beyond a majority's leave the links to those that leases wait for.
+        let (shard, gives_way) = (self.shard, env.now < env.backlog.summaries_first_until && self.is_good());
         if self.copies.is_empty() {
-            self.pulls_mut().for_each(|pull| pull.advance(env, shard, budget, most));
+            let pulls = self.pulls_mut().filter(|pull| !gives_way || pull.from.is_none());
+            pulls.for_each(|pull| pull.advance(env, shard, budget));
         }
     }
 
     pub(super) fn on_listing(&mut self, env: &mut Env, token: u64, mut items: Items, next: Option<GroupId>) {
-        let asked =
-            |pull: &&mut Pull| matches!(pull.stage, Stage::Asked { token: asked, .. } if asked == token);
-        let Some(pull) = self.pulls_mut().find(asked) else { return };
+        let bounds = self.shard.bounds(env.settings.shards);
+        let Some(pull) = self.pulls_mut().find(|pull| pull.awaited() == Some(token)) else { return };
+        if let (Stage::Asked { at, .. }, Scope::Summary { .. }, Some(_)) = (pull.stage, pull.scope, pull.from)
+        {
+            let reply = Reply { sent: at, bytes: items.len() * SUMMARY_BYTES, among: usize::MAX };
+            env.on_summary_page(pull.peer, reply);
+        }
+        next.into_iter().for_each(|next| pull.expect_rest(bounds, items.len(), next, env.settings.page));
         pull.stage = Stage::DroppingKnown { token, next };
         let few = FEW.min(env.settings.page / FULL_PAGE).max(items.len() / SPARSE);
         // Four peers list much the same groups, and the disk need be asked only once.

@@ -132,7 +132,11 @@ impl Replica {
 
     /// Whether the replica has a majority again, and does not know yet what it has missed.
     pub fn awaits_summaries(&self, env: &Env) -> bool {
-        !self.can_read(env) && self.peers().count() + 1 >= env.quorum().majority()
+        !self.can_read(env) && self.has_peers_for_a_majority()
+    }
+
+    pub fn has_peers_for_a_majority(&self) -> bool {
+        self.peers().count() + 1 >= self.table.quorum().majority()
     }
 
     /// Whether this replica knows of every slot that was chosen before that round of pings was sent.

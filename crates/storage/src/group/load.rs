@@ -50,6 +50,16 @@ pub fn load(parts: &Parts, group: GroupId, reach: Reach) -> Result<Stored> {
 
 /// Reads those of the groups that are not in memory together, and caches them. Failures are left for later reads.
 pub fn prefetch(parts: &Parts, groups: impl Iterator<Item = GroupId>, with_acceptor_states: bool) {
+    prefetch_within(parts, groups, with_acceptor_states, Reach::Disk);
+}
+
+/// [`prefetch`], which returns the groups that it has had to read.
+pub fn prefetch_within(
+    parts: &Parts,
+    groups: impl Iterator<Item = GroupId>,
+    with_acceptor_states: bool,
+    reach: Reach,
+) -> Vec<GroupId> {
     let is_cold = |memory: &Memory, group| memory.with_record(group, |_| ()).is_none();
     let (mut cold, mut tables) = (Vec::new(), None);
     for group in groups {
@@ -59,14 +69,14 @@ pub fn prefetch(parts: &Parts, groups: impl Iterator<Item = GroupId>, with_accep
             cold.push(group);
         }
     }
-    let Some(tables) = tables.filter(|_| cold.len() > 1) else { return };
-    let reader = tables.within(Reach::Disk);
+    let Some(tables) = tables.filter(|_| cold.len() > 1) else { return Vec::new() };
+    let reader = tables.within(reach);
     let records = reader.get_many(Family::Records, &Vec::from_iter(cold.iter().map(|group| group.0)));
     let keys =
         Vec::from_iter(cold.iter().filter(|_| with_acceptor_states).map(|&it| layout::acceptor_key(it)));
     let mut states =
         if keys.is_empty() { Vec::new() } else { reader.get_many(Family::Groups, &keys) }.into_iter();
-    for (group, record) in cold.into_iter().zip(records) {
+    for (&group, record) in cold.iter().zip(records) {
         let state = states.next().and_then(Result::ok);
         let state =
             state.and_then(|it| it.map_or(Ok(AcceptorState::default()), |it| postcard::from_bytes(&it)).ok());
@@ -74,6 +84,7 @@ pub fn prefetch(parts: &Parts, groups: impl Iterator<Item = GroupId>, with_accep
             parts.memory_of(group).offer(&tables, group, Some(&record), state);
         }
     }
+    cold
 }
 
 /// A group's state. What has to be read for it is not cached.
