@@ -11,6 +11,9 @@ pub enum Invalid {
     /// Datastore would serve the request, but Quorate does not yet. The message says what to do instead.
     #[error("{0}")]
     Unsupported(String),
+    /// It asks what has happened since a version of which the group cannot tell.
+    #[error("{0}")]
+    OutOfRange(String),
 }
 
 /// Why encoded bytes were not accepted as part of a request.

@@ -6,11 +6,12 @@
 use std::ops::ControlFlow;
 
 use crate::Corrupt;
-use crate::message::field::{ARRAY, ENTITY_VALUE, EXCLUDED, ITEMS};
+use crate::message::field::{ARRAY, ENTITY_VALUE, EXCLUDED, INTEGER, ITEMS};
 use crate::message::wire::{self, Field};
 use crate::message::{Content, Key, Value};
 use crate::meter::{Meter, cost};
-use crate::stored::{DAMAGED, properties};
+use crate::query::VERSION_PROPERTY;
+use crate::stored::{DAMAGED, Stored, properties};
 
 /// No entity that protobuf can decode is nested more deeply.
 const MAX_NESTING: usize = 100;
@@ -34,6 +35,17 @@ pub type Found<'a> = dyn FnMut(Indexed) + 'a;
 pub fn each_indexed(entity: &[u8], names: &[&str], meter: &Meter, found: &mut Found) -> Result<(), Corrupt> {
     let flow = Walk { meter, found }.entity(entity, Names { first: 0, names, matched: 0 }, 0);
     flow.break_value().flatten().map_or(Ok(()), Err)
+}
+
+/// The same for a stored entity, whose version is an indexed value too.
+#[inline]
+pub fn each_value(stored: Stored, names: &[&str], meter: &Meter, found: &mut Found) -> Result<(), Corrupt> {
+    if let Some(place) = names.iter().position(|name| *name == VERSION_PROPERTY) {
+        let mut encoded = Vec::new();
+        wire::put_number(&mut encoded, INTEGER, stored.version);
+        found(Indexed { place, content: Content::Integer(stored.version as i64), encoded: &encoded });
+    }
+    each_indexed(stored.entity, names, meter, found)
 }
 
 /// Counts each value of an encoded `Entity`, indexed or not, once for each level of its nesting. The time that

@@ -7,6 +7,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::message::{Content, Element, Id, Key};
+use crate::pb::key::{PathElement, path_element::IdType};
 use crate::short_bytes::ShortBytes;
 use crate::value::micros;
 
@@ -203,6 +204,48 @@ impl<'a> Reader<'a> {
             }
         }
         Some(())
+    }
+}
+
+/// The integer of which [`value`] has made this encoding, if it is one.
+pub fn as_integer(encoded: &[u8]) -> Option<i64> {
+    take_integer(&mut encoded.strip_prefix(&[INTEGER])?)
+}
+
+/// The elements of which [`path`](crate::layout::path) has made this encoding.
+pub fn as_path(encoded: &[u8]) -> Option<Vec<PathElement>> {
+    let (rest, mut path) = (&mut encoded.strip_prefix(&[KEY])?.strip_suffix(&[END])?, Vec::new());
+    while !rest.is_empty() {
+        let kind = take_text(rest)?;
+        let id = match *rest.split_off_first()? {
+            ID => IdType::Id(take_integer(rest)?),
+            _ => IdType::Name(take_text(rest)?),
+        };
+        path.push(PathElement { kind, id_type: Some(id) });
+    }
+    Some(path)
+}
+
+fn take_integer(rest: &mut &[u8]) -> Option<i64> {
+    let (length, sign) = match *rest.split_off_first()? {
+        first @ 0x80.. => (first - 0x80, 0),
+        first => (0x7f - first, -1),
+    };
+    Some(
+        rest.split_off(..usize::from(length))?
+            .iter()
+            .fold(sign, |number, &digit| number << 8 | i64::from(digit)),
+    )
+}
+
+fn take_text(rest: &mut &[u8]) -> Option<String> {
+    let mut text = Vec::new();
+    loop {
+        match *rest.split_off_first()? {
+            END => return String::from_utf8(text).ok(),
+            ESCAPE => text.push(rest.split_off_first()?.checked_sub(1)?),
+            byte => text.push(byte),
+        }
     }
 }
 

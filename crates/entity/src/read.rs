@@ -20,6 +20,7 @@ use crate::query::{
     Aggregation, Continuation, CursorNote, Explain, Extent, Habits, Listing, Overlap, Query, Searcher, Sequel,
 };
 use crate::scan::ScanGroupsRequest;
+use crate::write::KEPT_DELETIONS;
 use crate::{Check, Heed, Index, IndexRequest, Invalid, ReadSet, Rows, Scope, codec, layout, pb};
 
 const MAX_KEYS: usize = 1000;
@@ -289,8 +290,10 @@ impl Read {
     /// What the read may look at. It need not wait for a write whose footprint does not overlap this.
     pub fn footprint(&self) -> Footprint {
         let of_query = |query: &Query| match &query.kind {
-            Some(kind) => Footprint::of([layout::footprint(&layout::kind_prefix(kind))]),
-            None => Footprint::Everything,
+            Some(kind) if query.history().is_none() => {
+                Footprint::of([layout::footprint(&layout::kind_prefix(kind))])
+            }
+            _ => Footprint::Everything,
         };
         match &*self.request {
             Request::Lookup(keys, _) => {
@@ -321,6 +324,7 @@ impl Read {
             Request::Listing(listing) => listing.explain.is_none().then_some((&listing.query, true)),
             Request::Aggregation(it) => it.over.explain.is_none().then_some((&it.over.query, false)),
         }
+        .filter(|(query, _)| query.history().is_none())
     }
 
     /// About how many bytes it holds.
@@ -383,6 +387,8 @@ pub struct Reply {
     pub overlap: Option<Box<Overlap>>,
     /// If this is set, the body is empty. A result lies beyond the end of a query that the request may or may not continue.
     pub(crate) is_past_unclear_end: bool,
+    /// If this is set, the body is empty. The query asks for the deletions since a version of which the group cannot tell.
+    pub(crate) is_too_far_behind: bool,
     /// The last slot of the state that it shows.
     pub slot: Slot,
     /// The group's version in that state.
@@ -410,7 +416,13 @@ impl Reply {
     }
 
     fn checksum(&self) -> u64 {
-        let verdicts = (self.needs_room, self.is_other_state, self.is_past_unclear_end, &self.overlap);
+        let verdicts = (
+            self.needs_room,
+            self.is_other_state,
+            self.is_past_unclear_end,
+            self.is_too_far_behind,
+            &self.overlap,
+        );
         xxh3_64_with_seed(
             &self.body,
             codec::checksum(&(verdicts, self.unfinished, self.slot, self.version, self.is_unfinished)),
@@ -419,6 +431,12 @@ impl Reply {
 
     /// Fails if the reply to a query has no body, because no answer would surely be right.
     pub fn check_end(&self) -> Result<(), Invalid> {
+        if self.is_too_far_behind {
+            return Err(Invalid::OutOfRange(format!(
+                "the group cannot tell what has been deleted since that version. It is too far behind, since only the last \
+                 {KEPT_DELETIONS} deletions are kept, or it is not one of this group's. Read all the entities again"
+            )));
+        }
         require!(
             !self.is_past_unclear_end,
             "the start cursor is from an unfinished query that had an end cursor, and this request has none, so it is \
@@ -510,6 +528,26 @@ pub(crate) fn answer<R: Rows>(
     read: &Read,
     meter: &Meter,
 ) -> Result<Reply, R::Error> {
+    let listing = match &*read.request {
+        Request::Listing(listing) => Some(&**listing),
+        Request::Aggregation(aggregation) => Some(&aggregation.over),
+        _ => None,
+    };
+    let Some((listing, history)) = listing.and_then(|it| Some((it, it.query.history()?))) else {
+        return answer_from(rows, applied, read, meter);
+    };
+    Ok(match listing.rows_of(history, rows, read.options.may_lag, meter)? {
+        Some(made) => Reply { wish: None, ..answer_from(&made, applied, read, meter)? },
+        None => {
+            let HeadSummary { version, is_unfinished, .. } = HeadSummary::load(rows)?;
+            let (slot, work) = (applied, meter.spent());
+            Reply { is_too_far_behind: true, slot, version, is_unfinished, work, ..Reply::default() }
+                .sealed(read)
+        }
+    })
+}
+
+fn answer_from<R: Rows>(rows: &R, applied: Slot, read: &Read, meter: &Meter) -> Result<Reply, R::Error> {
     let unread = || if read.options.is_provisional { ReadSet::default() } else { ReadSet::at(applied) };
     let mut observed = read.options.observing.then(unread);
     let plain = |body: Vec<u8>| {
@@ -566,7 +604,10 @@ fn search<R: Rows>(
     if let Some(observed) =
         observed.as_mut().filter(|_| meter.stopped().is_none() && listing.explain != Some(Explain::Plan))
     {
-        observed.add_query(&mut searcher, listing.query.read_up_to(stopped), applied)?;
+        match listing.query.history() {
+            Some(_) => observed.add_all_under(&listing.query, applied),
+            None => observed.add_query(&mut searcher, listing.query.read_up_to(stopped), applied)?,
+        }
     }
     Ok(Reply { wish: searcher.wish, version: head.version, is_unfinished: head.is_unfinished, ..reply })
 }

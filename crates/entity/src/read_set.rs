@@ -166,13 +166,22 @@ impl ReadSet {
             hashes.dedup();
             Results::Listed(hashes)
         };
+        self.add_results(query, results, applied);
+        Ok(())
+    }
+
+    /// Notes a query whose results any change under its ancestor may have touched.
+    pub(crate) fn add_all_under(&mut self, query: &Query, applied: Slot) {
+        self.add_results(query.of_every_kind(), Results::TooMany, applied);
+    }
+
+    fn add_results(&mut self, query: Query, results: Results, applied: Slot) {
         let encoded = match self.since {
             Some(_) => codec::with_encoded(&(query, results), Bytes::copy_from_slice),
             None => codec::with_encoded(&(query, results, applied), Bytes::copy_from_slice),
         };
         self.account(None, Some(xxh3_64(&encoded)));
         self.queries.push(encoded);
-        Ok(())
     }
 
     /// The first few entities that its query has found. Only the node that has run the query knows them.
@@ -257,7 +266,7 @@ impl ReadSet {
         });
         let earliest = slots.collect::<Result<Vec<_>, _>>()?.into_iter().chain(since).min();
         match earliest.filter(|&since| head.written > since && !read_set.queries.is_empty()) {
-            Some(since) => read_set.check_queries(since, rows, head, window, budget),
+            Some(since) => read_set.check_queries(since, format, rows, head, window, budget),
             None => Ok(()),
         }
     }
@@ -267,14 +276,18 @@ impl ReadSet {
     fn check_queries<R: Rows>(
         &self,
         since: Slot,
+        format: Format,
         rows: &R,
         head: &Head,
         window: &mut Window,
         budget: &mut Budget,
     ) -> Result<(), Interrupt<R::Error>> {
         let queries = self.queries.iter().map(|encoded| postcard::from_bytes(encoded));
-        let queries: Vec<(Query, Results)> =
+        let mut queries: Vec<(Query, Results)> =
             queries.collect::<Result<_, _>>().map_err(|_| Interrupt::Refused(Refusal::Garbled))?;
+        if format == Format::Four {
+            queries.iter_mut().for_each(|(query, _)| query.ignore_versions());
+        }
         let mut probes = Vec::with_capacity(queries.len());
         for (query, _) in &queries {
             budget.compare(Probe::work_to_make(query))?;

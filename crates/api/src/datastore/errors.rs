@@ -30,6 +30,7 @@ pub fn invalid(invalid: Invalid) -> Status {
     match invalid {
         Invalid::Argument(why) => Status::invalid_argument(why),
         Invalid::Unsupported(why) => Status::unimplemented(why),
+        Invalid::OutOfRange(why) => Status::out_of_range(why),
     }
 }
 

@@ -24,8 +24,8 @@ pub fn action(
             let read = explain.into_iter().fold(read, |read, explain| read.explaining(explain.into()));
             return Ok(Action::Read(vec![(group, read)], options));
         }
-        Err(why @ Invalid::Argument(_)) => return Err(invalid(why)),
         Err(Invalid::Unsupported(_)) => {}
+        Err(why) => return Err(invalid(why)),
     }
     let query = explain
         .into_iter()

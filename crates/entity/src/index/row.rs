@@ -4,8 +4,9 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 
 use super::{GroupIndex, Index, Profile, State, excerpt};
-use crate::indexed::each_indexed;
+use crate::indexed::each_value;
 use crate::message::wire::{put_varint, take_bytes, take_varint, varint_size};
+use crate::query::VERSION_PROPERTY;
 use crate::short_bytes::ShortBytes;
 use crate::stored::Stored;
 use crate::write::{Budget, Interrupt, Work};
@@ -111,6 +112,11 @@ impl GroupIndex {
         self.state == State::Unfit || self.state.ready().is_some_and(|profile| !profile.has_excerpts)
     }
 
+    /// Whether store format 11 has built it with a column of versions. No entity had a value of that, and so none got a row.
+    pub fn lacks_versions(&self) -> bool {
+        self.is_outdated() && self.index.columns.iter().any(|sort| sort.property == VERSION_PROPERTY)
+    }
+
     pub(super) fn follows(&self, row: &[u8]) -> bool {
         self.is_kept_up() && layout::is_of_kind(row, self.index.kind.as_bytes())
     }
@@ -202,7 +208,7 @@ fn keys(held: &GroupIndex, path: &[u8], entity: &[u8]) -> Result<(Several, Profi
     keys[0].append(lineage);
     for (column, sort) in by_values.iter().enumerate() {
         values.clear();
-        each_indexed(stored.entity, &[&sort.property], &meter, &mut |found| {
+        each_value(stored, &[&sort.property], &meter, &mut |found| {
             if let Some(value) = ordered::value(found.content) {
                 values.push(value);
             }

@@ -11,7 +11,7 @@ use super::exact_sum::ExactSum;
 use super::filter::checked_name;
 use super::listing::Shape;
 use super::search::Hit;
-use super::{Detail, Extent, KEY_PROPERTY, Listing, Order, Query, Search};
+use super::{Detail, Extent, KEY_PROPERTY, Listing, Order, Query, Search, VERSION_PROPERTY};
 use crate::error::{refuse, require};
 use crate::indexed::each_indexed;
 use crate::message::{Content, Partition};
@@ -253,10 +253,9 @@ impl Measure {
             }
             check_property_name(alias.as_bytes())?;
             let measure = Measure::parse(operator)?;
-            require!(
-                measure.property() != Some(KEY_PROPERTY),
-                "Aggregations are not supported for the property: {KEY_PROPERTY}"
-            );
+            if let Some(name @ (KEY_PROPERTY | VERSION_PROPERTY)) = measure.property() {
+                refuse!("Aggregations are not supported for the property: {name}");
+            }
             require!(measures.insert(alias, measure).is_none(), "two aggregations have the same alias");
         }
         Ok(measures)

@@ -12,7 +12,7 @@ use super::cursor::{Continuation, HEADER, Past, QueryFingerprint};
 use super::search::Hit;
 use super::sequel::{Digest, Overlap, Paging};
 use super::{Detail, Query, Search};
-use crate::indexed::each_indexed;
+use crate::indexed::each_value;
 use crate::mask::{Mask, masked};
 use crate::message::wire;
 use crate::meter::{Meter, cost};
@@ -71,6 +71,8 @@ pub struct Listing {
     pub(super) may_lose_its_end: bool,
     /// The [trailer](super::cursor::split_trailer) of a global query's cursor.
     pub(super) trailer: Vec<u8>,
+    /// The encoded key of the group's root, if the query reads the group's history, whose keys are made of that.
+    pub(super) root: Vec<u8>,
     /// What it is to say about itself.
     pub explain: Option<super::Explain>,
 }
@@ -111,6 +113,7 @@ impl Listing {
     /// About how many bytes it holds.
     pub fn size(&self) -> usize {
         self.query.size()
+            + self.root.len()
             + self.trailer.len()
             + self.continuation.as_ref().map_or(0, |rest| rest.past.start.at.len() + rest.end.at.len())
             + match &self.shape {
@@ -318,7 +321,7 @@ impl Listing {
         sought.sort_unstable();
         let names: Vec<&str> = sought.iter().map(|(name, _)| *name).collect();
         let mut entity = pb::Entity { key: Some(key), ..Default::default() };
-        each_indexed(stored.entity, &names, meter, &mut |found| {
+        each_value(stored, &names, meter, &mut |found| {
             let (name, encoded) = &sought[found.place];
             if ordered::value(found.content).as_ref() == Some(encoded)
                 && !entity.properties.contains_key(*name)

@@ -6,7 +6,7 @@
 use std::ops::{ControlFlow, Range};
 
 use super::{Column, Condition, KEY_PROPERTY, Query, Test};
-use crate::indexed::each_indexed;
+use crate::indexed::each_value;
 use crate::meter::{Meter, cost};
 use crate::short_bytes::ShortBytes;
 use crate::stored::Stored;
@@ -91,7 +91,7 @@ impl<'q> Matcher<'q> {
     ) -> Result<(), Corrupt> {
         let values = &mut self.values;
         values.iter_mut().for_each(Vec::clear);
-        each_indexed(entity.entity, &self.names, meter, &mut |found| {
+        each_value(entity, &self.names, meter, &mut |found| {
             values[found.place].extend(ordered::value(found.content));
         })?;
         if meter.spend(cost::CONDITION + 4 * values.len()).is_break() {

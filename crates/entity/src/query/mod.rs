@@ -10,6 +10,7 @@ mod exact_sum;
 mod explain;
 mod filter;
 pub mod global;
+mod history;
 mod intersection;
 mod listing;
 mod matcher;
@@ -25,6 +26,7 @@ pub use aggregation::Aggregation;
 use compact_str::CompactString;
 pub use cursor::{Continuation, CursorNote, Habits};
 pub use explain::{Explain, Figures, with_metrics};
+use history::History;
 pub use listing::Listing;
 pub use parse::Extent;
 pub use probe::{Probe, UNITS_PER_WORK, ValueRange};
@@ -38,6 +40,8 @@ use crate::short_bytes::ShortBytes;
 
 /// The name by which a query refers to an entity's key.
 pub const KEY_PROPERTY: &str = "__key__";
+/// The name by which it refers to an entity's version.
+pub const VERSION_PROPERTY: &str = "__version__";
 
 /// Which entities are the results of a query, and in which order.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -123,6 +127,17 @@ impl Query {
         let mut query = Query { distinct: 0, ..self.clone() };
         query.end = stopped.unwrap_or(query.end);
         query
+    }
+
+    /// Gives it the meaning that it has in a transaction of format 4, where no entity has a [`VERSION_PROPERTY`]. The name that
+    /// replaces that is reserved too, and is as long, so it takes the same work.
+    pub fn ignore_versions(&mut self) {
+        let filtered = self.clauses.iter_mut().flatten().map(|condition| &mut condition.property);
+        for name in filtered.chain(self.columns.iter_mut().map(|column| &mut column.sort.property)) {
+            if *name == VERSION_PROPERTY {
+                *name = "__versiom__".into();
+            }
+        }
     }
 
     /// About how many bytes it holds. Planning it, or preparing to match it, takes a few units of work for each.

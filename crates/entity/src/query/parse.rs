@@ -9,12 +9,14 @@ use super::global::Metadata;
 use super::listing::{Listing, Shape};
 use super::request::{Filter, QueryRequest};
 use super::sequel::Paging;
-use super::{Clause, Column, KEY_PROPERTY, Query, conditions_on, cursor, has_inequality};
+use super::{
+    Clause, Column, History, KEY_PROPERTY, Query, VERSION_PROPERTY, conditions_on, cursor, has_inequality,
+};
 use crate::error::{refuse, require};
 use crate::index::Sort;
 use crate::key::{check_name, is_reserved};
 use crate::mask::Mask;
-use crate::message::{Nesting, Partition};
+use crate::message::{Key, Nesting, Partition};
 use crate::ordered::Edge;
 use crate::pb::property_order::Direction;
 use crate::{Invalid, Scope, codec, layout};
@@ -79,9 +81,23 @@ impl Listing {
             end: Edge::LAST,
         };
         require!(
-            query.kind.is_some() || query.properties().all(|property| property == KEY_PROPERTY),
-            "a kind is required to filter, order or project by anything but {KEY_PROPERTY}"
+            query.kind.is_some()
+                || query.properties().all(|property| matches!(property, KEY_PROPERTY | VERSION_PROPERTY)),
+            "a kind is required to filter, order or project by anything but {KEY_PROPERTY} and {VERSION_PROPERTY}"
         );
+        require!(
+            !is_global || query.properties().all(|property| property != VERSION_PROPERTY),
+            "versions order the writes of one group, so a query of {VERSION_PROPERTY} needs an ancestor"
+        );
+        let mut root = Vec::new();
+        if let Some(history) = query.history() {
+            require!(
+                !is_global && (history == History::Deletions || query.depth == 0),
+                "a query of __deleted__ needs an ancestor, and one of __entity_group__ needs the group's root as that"
+            );
+            Key { partition: ancestor.partition, path: ancestor.path.iter().take(1).copied().collect() }
+                .encode(&mut root);
+        }
         let group =
             if is_global { GroupId(codec::strong_hash(&ancestor.root())) } else { ancestor.group()? };
         let mut trailer = &[][..];
@@ -112,6 +128,7 @@ impl Listing {
                 paging,
                 may_lose_its_end,
                 trailer,
+                root,
                 explain: None,
             },
         ))
@@ -124,7 +141,7 @@ fn kind(kinds: &[&str], extent: Extent) -> Result<Option<CompactString>, Invalid
     check_name("a kind", name)?;
     match Metadata::named(name) {
         Some(_) if extent == Extent::Group => Err(filter::not_in_one_group()),
-        None if is_reserved(name.as_bytes()) => Err(Invalid::Unsupported(
+        None if is_reserved(name.as_bytes()) && History::named(name).is_none() => Err(Invalid::Unsupported(
             "statistics are not supported: count with an aggregation, or query __namespace__, __kind__ or __property__".into(),
         )),
         _ => Ok(Some(name.into())),

@@ -145,6 +145,7 @@ impl Query {
     ) -> impl Iterator<Item = (&'a GroupIndex, Profile)> + Clone {
         let serves = |held: &&GroupIndex| {
             (Some(&held.index.kind), held.index.depth) == (self.kind.as_ref(), self.depth)
+                && !held.lacks_versions()
         };
         indexes.iter().filter(serves).filter_map(|held| Some((held, held.state.ready()?)))
     }

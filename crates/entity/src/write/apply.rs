@@ -216,8 +216,13 @@ impl<R: Rows> Group<'_, R> {
         let deleted = draft.revisions.iter().filter(|(_, revision)| revision.after.is_none());
         if deleted.clone().next().is_some() {
             let deleted = deleted.map(|(row, _)| *row);
-            let pages =
-                deletions::pages_after(&self.rows, &self.head, draft.version, deleted, &mut self.budget)?;
+            let pages = deletions::pages_after(
+                &self.rows,
+                &self.head,
+                (draft.version, draft.format),
+                deleted,
+                &mut self.budget,
+            )?;
             pages.values().for_each(|page| self.digest(page.as_deref()));
             self.rows.changes.extend(pages);
             self.head.missing_since = draft.version;

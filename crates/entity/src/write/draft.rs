@@ -33,7 +33,8 @@ pub struct Draft<'a> {
     /// The version that the transaction's writes will have.
     pub version: u64,
     now: u64,
-    format: Format,
+    /// The rules by which it is decided.
+    pub format: Format,
     kept_bytes: usize,
     /// The record of deletions, once a precondition has needed it.
     deletions: Option<Deletions>,

@@ -21,7 +21,7 @@ pub use apply::{Applied, apply};
 pub use budget::{Budget, Interrupt, Work};
 pub use commit::{Commit, Format, proposed_entities, shared_version};
 pub use dedup::DedupTable;
-pub use deletions::DeletionPage;
+pub use deletions::{DeletionPage, KEPT_DELETIONS, deleted_since};
 pub use editor::{Editor, decode_property};
 pub use intent::{Holder, Intent, Record, Unfinished, decode_revision};
 pub use mutation::{Fingerprint, Mutation};

@@ -17,7 +17,7 @@ use quorate_protocol::Slot;
 
 use super::budget::{Budget, Interrupt, Work};
 use super::recent::RecentChanges;
-use crate::indexed::each_indexed;
+use crate::indexed::each_value;
 use crate::query::{UNITS_PER_WORK, ValueRange};
 use crate::stored::Stored;
 use crate::{Corrupt, Meter, Rows, layout, ordered};
@@ -222,7 +222,7 @@ fn find_range<R: Rows>(rows: &R, row: &[u8], name: &str) -> Result<CachedRange, 
     let entity = rows.get(row).map_err(Interrupt::Failed)?;
     let (meter, mut range) = (Meter::allowing(u64::MAX), None);
     if let Some(entity) = &entity {
-        each_indexed(Stored::parse(entity)?.entity, &[name], &meter, &mut |found| {
+        each_value(Stored::parse(entity)?, &[name], &meter, &mut |found| {
             if let Some(value) = ordered::value(found.content) {
                 range = Some(ValueRange::of(&value).with(range));
             }

@@ -4,6 +4,7 @@ mod agreement;
 mod bad_memory;
 mod budgets;
 mod build;
+mod changed_since;
 mod collisions;
 mod cost;
 mod differential;

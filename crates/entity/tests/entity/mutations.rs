@@ -274,7 +274,8 @@ fn the_base_version_of_a_missing_entity_gets_the_true_answer_or_is_refused_for_i
             "a quick and a long attempt each read a page at most once"
         );
         let pages = replica.rows.0.iter().filter(|(row, _)| row.starts_with(b"d"));
-        assert!(pages.map(|(_, page)| page.len()).sum::<usize>() < 36 << 10);
+        // Each of these paths takes twelve bytes.
+        assert!(pages.map(|(_, page)| page.len()).sum::<usize>() < (36 << 10) + 12 * KEPT);
     }
     assert!(answers.iter().all(|&count| count > 100) && deletions.len() > 5 * KEPT, "{answers:?}");
 }

@@ -12,6 +12,7 @@ mod copies;
 mod creation;
 mod decay;
 mod demo;
+mod devices;
 mod disks;
 mod divergence;
 mod exports;
