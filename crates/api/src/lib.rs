@@ -20,8 +20,10 @@ mod tls;
 mod transaction;
 pub mod wire;
 
-pub use auth::{Access, Grant, Guard, Hash, Protection, Security};
-pub use datastore::{Answer, Caller, Library, Method, Naming, Order, failed_harmlessly, project_of, relay};
+pub use auth::{Access, Grant, Guard, Hash, Pass, Protection, Security};
+pub use datastore::{
+    Answer, Caller, Changes, Library, Method, Naming, Order, failed_harmlessly, project_of, relay,
+};
 pub use message::Message;
 pub use metrics::{Stopwatch, flush as flush_metrics};
 pub use server::{

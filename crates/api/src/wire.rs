@@ -10,6 +10,7 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use quorate_entity::watch::WatchResponse;
 use quorate_protocol::{Instant, NodeId, Partition, ReadStamp};
 use serde::{Deserialize, Serialize};
 use tonic::Status;
@@ -94,6 +95,12 @@ pub enum Request<'a> {
     },
     /// A request of the API that the gateway does not understand.
     Foreign(Foreign),
+    /// Opens a watch under a number of the gateway's choice, with an encoded `WatchRequest`, and asks for its first message.
+    Watch(u64, Bytes),
+    /// Asks for the next message of that watch. After a refusal or a `Cancel`, it has ended.
+    MoreChanges(u64),
+    /// Ends that watch, unless a request waits for it.
+    Unwatch(u64),
 }
 
 /// What a node answers.
@@ -113,6 +120,8 @@ pub enum Reply {
     Answer(Answer),
     /// The reply to a `Foreign` request: the HTTP status, the content type and the body.
     Foreign(u16, String, Bytes),
+    /// The reply to a `Watch`, and to `MoreChanges`.
+    Changes(WatchResponse),
 }
 
 impl From<Status> for Reply {

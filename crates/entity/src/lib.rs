@@ -70,6 +70,7 @@ mod short_bytes;
 mod stored;
 mod validate;
 mod value;
+pub mod watch;
 mod write;
 
 pub use cached_listing::CachedListing;

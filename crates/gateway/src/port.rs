@@ -8,12 +8,13 @@ use std::time::Instant;
 
 use axum::body::Body;
 use axum::response::IntoResponse;
+use bytes::Bytes;
 use http::header::{CONTENT_TYPE, HOST, ORIGIN};
 use http::request::Parts;
 use http::uri::Authority;
 use http::{HeaderValue, Method, Request, Response};
 use quorate_api::wire::Foreign;
-use quorate_api::{API_PREFIX, Backend, Call, Guard, Message, PROTOBUF, Stopwatch, is_grpc};
+use quorate_api::{API_PREFIX, Backend, Call, Changes, Guard, Message, PROTOBUF, Pass, Stopwatch, is_grpc};
 use tonic::Status;
 
 use crate::calls::Calls;
@@ -95,6 +96,10 @@ impl Backend for Gateway {
         let answer = self.calls.call(&self.cluster, method, caller, delivery, request, deadline).await;
         self.pace.note_call(began.elapsed());
         watch.stop(answer)
+    }
+
+    fn watch(&self, request: Bytes, _: Option<Pass>) -> Changes {
+        self.cluster.clone().watch(request)
     }
 
     async fn route(&self, request: Request<Body>) -> Result<Response<Body>, Status> {

@@ -1,6 +1,6 @@
-//! The server's side of HTTP/2 (RFC 9113), for calls that have one request and one reply. It does no I/O.
+//! The server's side of HTTP/2 (RFC 9113), for calls that have one request, and one reply or an open-ended answer. It does no I/O.
 //!
-//! A [`Connection`] is given the bytes that arrive, and reports [`Event`]s. It is given whole answers, and returns the bytes
+//! A [`Connection`] is given the bytes that arrive, and reports [`Event`]s. It is given answers, and returns the bytes
 //! to send. It keeps nothing of a stream that has ended, and no buffer while it is idle.
 //! `journal/network/our-own-http2.md` says why this is not a library's.
 
@@ -79,6 +79,8 @@ pub struct Connection {
     must_confirm_table: bool,
     /// It has raised `stream_window`, so any stream may need a turn.
     have_windows_grown: bool,
+    /// The open-ended answers that have had to wait for room, and no longer do.
+    drained: Vec<StreamId>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -105,6 +107,8 @@ struct Stream {
     /// The rest of the answer's body, and its trailers.
     unsent: Option<(Bytes, &'static [u8])>,
     has_turn: bool,
+    /// More of the answer may follow what is `unsent`.
+    is_open_ended: bool,
 }
 
 impl Connection {
@@ -129,6 +133,7 @@ impl Connection {
             turns: VecDeque::new(),
             must_confirm_table: false,
             have_windows_grown: false,
+            drained: Vec::new(),
         };
         connection.put(kind::SETTINGS, 0, 0, &settings.concat());
         connection.put(kind::WINDOW_UPDATE, 0, 0, &(CONNECTION_WINDOW - FIRST_WINDOW).to_be_bytes());

@@ -89,9 +89,10 @@ impl Connection {
             }
             kind::RESET if has_begun => {
                 frame.exactly::<4>()?;
-                events.extend(
-                    self.forget(id).map(|it| it.unsent.map_or(Event::Reset(id), |_| Event::Abandoned)),
-                );
+                events.extend(self.forget(id).map(|it| match it.unsent {
+                    Some(_) if !it.is_open_ended => Event::Abandoned,
+                    _ => Event::Reset(id),
+                }));
             }
             kind::WINDOW_UPDATE if id == 0 || has_begun => {
                 self.widen(id, u32::from_be_bytes(frame.exactly()?) & MAX_NUMBER)?

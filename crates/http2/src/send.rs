@@ -48,6 +48,40 @@ impl Connection {
         self.send_piece(id);
     }
 
+    /// Begins an open-ended answer with these fields, unless its stream has ended.
+    pub fn begin_answer(&mut self, id: StreamId, head: &[u8]) {
+        let Some(stream) = self.streams.get_mut(&id) else { return };
+        stream.is_open_ended = true;
+        self.put_fields(id, 0, head);
+    }
+
+    /// Adds to the body of such an answer, which must be [drained](Connection::is_drained).
+    pub fn continue_answer(&mut self, id: StreamId, piece: Bytes) {
+        let Some(stream) = self.streams.get_mut(&id) else { return };
+        assert!(stream.unsent.replace((piece, &[])).is_none(), "the last piece is still waiting");
+        self.send_piece(id);
+    }
+
+    /// Whether its stream is open, and all of its body so far is in the output.
+    pub fn is_drained(&self, id: StreamId) -> bool {
+        self.streams.get(&id).is_some_and(|stream| stream.unsent.is_none())
+    }
+
+    /// The open-ended answers that [`Connection::output`] has drained since the last call.
+    pub fn take_drained(&mut self) -> impl Iterator<Item = StreamId> {
+        self.drained.drain(..)
+    }
+
+    /// Ends an open-ended answer that is drained.
+    pub fn end_answer(&mut self, id: StreamId, trailers: &[u8]) {
+        match trailers {
+            _ if !self.is_drained(id) => return,
+            [] => self.put(kind::DATA, flag::END_STREAM, id, &[]),
+            _ => self.put_fields(id, flag::END_STREAM, trailers),
+        }
+        self.finish(id);
+    }
+
     /// The bytes that should be sent next.
     pub fn output(&mut self) -> &[u8] {
         if std::mem::take(&mut self.have_windows_grown) {
@@ -79,8 +113,8 @@ impl Connection {
         let (mut body, trailers) = stream.unsent.take().expect("only such a stream has a turn");
         let own_window = stream.credit + self.stream_window;
         // New answers must not keep taking the room that others wait for.
-        let is_next = std::mem::take(&mut stream.has_turn)
-            || (self.turns.is_empty() && self.output.len() < ENOUGH_OUTPUT);
+        let has_waited = std::mem::take(&mut stream.has_turn);
+        let is_next = has_waited || (self.turns.is_empty() && self.output.len() < ENOUGH_OUTPUT);
         let room = if is_next { own_window.min(self.window).max(0) as usize } else { 0 };
         let bytes = body.len().min(MAX_PAYLOAD).min(room);
         stream.credit -= bytes as i64;
@@ -92,6 +126,10 @@ impl Connection {
             body.advance(bytes);
             stream.unsent = Some((body, trailers));
             return self.turns.extend((own_window > bytes as i64 && stream.needs_turn()).then_some(id));
+        }
+        if stream.is_open_ended {
+            self.drained.extend(has_waited.then_some(id));
+            return self.put(kind::DATA, 0, id, &body);
         }
         self.put(kind::DATA, if trailers.is_empty() { flag::END_STREAM } else { 0 }, id, &body);
         if !trailers.is_empty() {

@@ -10,7 +10,8 @@ use quorate_protocol::{NodeId, Shard};
 use quorate_route::WriteLife;
 use quorate_transport::rpc::{Client, Failure};
 use quorate_worker::{
-    AttemptError, CommitRequest, GatherRequest, ReadRequest, SnapshotId, SurveyRequest, count_refusal,
+    AttemptError, CommitRequest, FeedRequest, GatherRequest, ReadRequest, SnapshotId, SurveyRequest,
+    count_refusal,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -38,6 +39,10 @@ pub enum WorkerRequest {
     DropSession(u64),
     /// Has the answer to a transaction's query stayed the same, by the guard with this number?
     CheckGuard(u64, quorate_entity::Heed),
+    /// A question of a watch.
+    Feed(FeedRequest),
+    /// Lets the feed with this number go. It gets no answer.
+    CloseFeed(u64),
 }
 
 /// What one node's control plane asks another's.
@@ -102,7 +107,10 @@ impl WorkerRequest {
             WorkerRequest::Survey { request, .. } => request.read.size(),
             WorkerRequest::Transaction(bytes) => bytes.len(),
             WorkerRequest::Gather(request) => request.query.size(),
+            WorkerRequest::Feed(FeedRequest::Open(.., groups)) => size_of_val(&**groups),
             WorkerRequest::DropSession(_)
+            | WorkerRequest::Feed(FeedRequest::Next(_))
+            | WorkerRequest::CloseFeed(_)
             | WorkerRequest::DropSnapshot(_)
             | WorkerRequest::CheckGuard(..)
             | WorkerRequest::TakeSnapshot(_) => 0,

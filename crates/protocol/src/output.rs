@@ -40,6 +40,9 @@ pub enum Freshness {
     /// The read is as fresh as this replica knows, with no barrier. Only validation at commit makes it
     /// current. A replica that reaches no majority refuses it, since that commit could only fail.
     Provisional,
+    /// The same as `Survey`, for a watch. It neither takes a group's lead back nor fences an old leader, since a write that applies
+    /// late is only one more change.
+    Watching,
 }
 
 /// A transaction's claim to be the next that reads and writes a contended entity.
@@ -110,4 +113,6 @@ pub struct Output {
     pub answers: Vec<(Ticket, Answer)>,
     /// Events to log.
     pub notices: Vec<Notice>,
+    /// The groups whose rows have changed. They are listed only while the caller has put a list here.
+    pub changed: Option<Vec<GroupId>>,
 }

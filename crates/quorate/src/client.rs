@@ -185,15 +185,26 @@ impl Client {
         }
     }
 
+    /// Posts JSON, and returns the answer as it arrives, whatever its status.
+    pub fn stream(&self, path: &str, body: &serde_json::Value) -> Result<impl std::io::Read> {
+        Ok(self
+            .begin(Method::POST, path, "application/json", serde_json::to_vec(body)?)?
+            .into_body()
+            .into_reader())
+    }
+
     fn send(&self, method: Method, path: &str, kind: &str, body: Vec<u8>) -> Result<Response<Vec<u8>>> {
+        let (head, mut body) = self.begin(method, path, kind, body)?.into_parts();
+        Ok(Response::from_parts(head, body.with_config().limit(MAX_REPLY_BYTES).read_to_vec()?))
+    }
+
+    fn begin(&self, method: Method, path: &str, kind: &str, body: Vec<u8>) -> Result<Response<ureq::Body>> {
         let mut request = Request::builder().method(method).uri(format!("{}{path}", self.origin));
         if let Some(token) = &self.token {
             request = request.header(header::AUTHORIZATION, format!("Bearer {token}"));
         }
         let response = self.agent.run(request.header(header::CONTENT_TYPE, kind).body(body)?);
-        let (head, mut body) =
-            response.with_context(|| format!("no answer from {}", self.origin))?.into_parts();
-        Ok(Response::from_parts(head, body.with_config().limit(MAX_REPLY_BYTES).read_to_vec()?))
+        response.with_context(|| format!("no answer from {}", self.origin))
     }
 }
 

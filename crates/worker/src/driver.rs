@@ -20,6 +20,7 @@ use crate::shared::Shared;
 use crate::signal::Signal;
 use crate::snapshots::Snapshots;
 use crate::validate::is_spoiled;
+use crate::watch::Watched;
 use crate::{Admission, Permit, boot_clock};
 
 /// Tells one partition's [`Host`] what has happened and when. The messages and answers that come of it are passed
@@ -34,6 +35,7 @@ pub struct Driver {
     /// Tells the worker that it has something to do at the end of this turn.
     end_of_turn: Rc<Signal>,
     synced: Notify,
+    pub(crate) watched: Watched,
 }
 
 struct State {
@@ -114,6 +116,7 @@ impl Driver {
             snapshots,
             end_of_turn,
             synced: Notify::new(),
+            watched: Watched::default(),
         })
     }
 
@@ -247,6 +250,7 @@ impl Driver {
     pub fn delete_shard(&self, shard: Shard) {
         self.step(|state, now| {
             if state.host.delete_shard(now, shard) {
+                self.watched.send_elsewhere(shard.bounds(self.shared.options.protocol.shards));
                 state.deletions += 1;
                 state.deleted.insert(shard, state.deletions);
                 state
@@ -324,6 +328,9 @@ impl Driver {
                 _ = waiter.send(answer);
             }
         }
+        if let Some(changed) = &mut output.changed {
+            self.watched.note_changes(changed.drain(..));
+        }
         if !output.notices.is_empty() {
             self.take_note(state);
         }
@@ -371,6 +378,10 @@ impl Driver {
                 let stops = &mut state.stops[usize::from(group.0[15])];
                 *stops = stops.wrapping_add(1);
                 stopped.insert(group);
+                self.watched.send_elsewhere((group, group));
+            }
+            if let Notice::ReplicaStatus { shard, .. } = notice {
+                self.watched.send_elsewhere(shard.bounds(self.shared.options.protocol.shards));
             }
             // No caller has seen its answer yet, and so none has sent its write again with the old deadline.
             if let Notice::ClockStood(lost) = notice {

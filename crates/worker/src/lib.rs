@@ -47,6 +47,7 @@ mod turns;
 mod validate;
 mod vigour;
 mod warm;
+mod watch;
 mod worker;
 mod workers;
 
@@ -66,5 +67,6 @@ pub use quorate_route::{
 pub use quorate_transport::{boot_clock, uptime};
 pub use shared::Options;
 pub use survey::{Finding, Survey, SurveyRequest};
+pub use watch::{FeedRequest, HEARTBEAT, WatchQuota, WatchShare};
 pub use worker::Worker;
 pub use workers::Workers;

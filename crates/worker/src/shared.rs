@@ -63,6 +63,7 @@ pub struct Shared {
     pub group_commit: GroupCommit,
     pub failure: Failure,
     pub(crate) gatherer: crate::gather::Gatherer,
+    pub(crate) feeds: crate::watch::Feeds,
     /// The node's replicas take no new work, because it is about to stop.
     pub is_stopping: AtomicBool,
     /// The admission classes that are counted for the whole node.

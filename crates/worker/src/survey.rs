@@ -184,14 +184,20 @@ fn survey(store: &Store, request: &SurveyRequest, unsettled: &BTreeSet<GroupId>)
     Ok(survey)
 }
 
-/// The group's answer, if this disk alone can give it.
-fn examine(store: &Store, group: GroupId, read: &Read, is_unsettled: bool) -> Result<Option<Reply>, Error> {
+/// A view of a group that leaves the caches as they are, and whether it is confirmed and has every slot that was voted in here.
+pub(crate) fn view_on_disk(store: &Store, group: GroupId) -> Result<(View, bool), Error> {
     // In the other order, the confirmation could be that of a copy which has replaced the one in the view.
     let (stored, view) = (store.load_within(group, Reach::Sweep)?, store.view(group, Reach::Sweep)?);
+    let applied = view.head().applied;
+    Ok((view, stored.acceptor.highest <= applied && stored.confirmed().slot == applied))
+}
+
+/// The group's answer, if this disk alone can give it.
+fn examine(store: &Store, group: GroupId, read: &Read, is_unsettled: bool) -> Result<Option<Reply>, Error> {
+    let (view, is_confirmed) = view_on_disk(store, group)?;
     let (read, applied) = (read.clone().for_group(group), view.head().applied);
     if !is_unsettled
-        && stored.acceptor.highest <= applied
-        && stored.confirmed().slot == applied
+        && is_confirmed
         && let Ok(reply) =
             quorate_entity::read_metered(&view, applied, &read, &Meter::allowing(Meter::BATCH_WORK))?
         && reply.answers(&read)

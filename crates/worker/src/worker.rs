@@ -115,6 +115,7 @@ impl Worker {
         spawn_local(worker.clone().run(end_of_turn));
         spawn_local(worker.clone().admit_in_turns());
         spawn_local(crate::attention::keep_watch());
+        worker.drivers().for_each(|driver| drop(spawn_local(worker.clone().keep_vigil(driver.clone()))));
         worker
     }
 

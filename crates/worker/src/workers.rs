@@ -50,6 +50,7 @@ impl Workers {
             loads: (0..workers).map(|_| Default::default()).collect(),
             failure: Failure::default(),
             gatherer: Default::default(),
+            feeds: Default::default(),
             is_stopping: false.into(),
             cpu_percent: 0.into(),
             made_bytes: Arc::default(),

@@ -12,9 +12,9 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// A token that was good when its request's head arrived.
 #[derive(Clone)]
 pub struct Pass {
-    pub keeper: Arc<Keeper>,
-    pub hash: Hash,
-    pub grant: Arc<Grant>,
+    pub(crate) keeper: Arc<Keeper>,
+    pub(crate) hash: Hash,
+    pub(crate) grant: Arc<Grant>,
 }
 
 /// The refusal of a request that shows no good token.

@@ -25,6 +25,7 @@ mod results;
 mod scan;
 mod spanning;
 mod warm;
+mod watch;
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -58,6 +59,7 @@ use prepare::{Action, Prepared, Sender, prepare};
 use read::Wanted;
 pub use request::Method;
 pub(crate) use spanning::Kept;
+pub use watch::{Changes, interrupted};
 
 /// A request that weighs more than this is prepared away from the threads that serve sockets. It is about 0.25 ms.
 pub const MAX_INLINE_WEIGHT: usize = 256 << 10;

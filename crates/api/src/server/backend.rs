@@ -13,7 +13,7 @@ use tonic::Status;
 
 use super::Delivery;
 use crate::auth::{Guard, Pass};
-use crate::datastore::{Caller, Method};
+use crate::datastore::{Caller, Changes, Method};
 use crate::message::Message;
 
 /// A Datastore call that has arrived whole.
@@ -82,6 +82,9 @@ pub trait Backend: 'static {
 
     /// Answers a Datastore call.
     fn call(&self, call: Call<'_>) -> impl Future<Output = Result<Message, Status>>;
+
+    /// Answers an encoded `WatchRequest`.
+    fn watch(&self, request: Bytes, pass: Option<Pass>) -> Changes;
 
     /// Answers any other request.
     fn route(&self, request: Request<Body>) -> impl Future<Output = Result<Response<Body>, Status>>;

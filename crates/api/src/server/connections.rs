@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use quorate_protocol::Tenant;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
+use tokio_util::sync::CancellationToken;
 
 /// Bytes of requests and replies that all connections may hold together, beyond their reserves.
 const SHARED_BYTES: usize = 256 << 20;
@@ -127,6 +128,8 @@ pub struct Connection {
     /// It is retired or the node is stopping, and its task has not been told yet.
     is_asked_to_end: AtomicBool,
     task: AtomicWaker,
+    /// It stays set once the connection has been asked to end.
+    ending: CancellationToken,
     /// The most streams that it has had at once.
     streams: AtomicUsize,
     /// It takes no more calls, so that its tables can be freed.
@@ -189,6 +192,7 @@ impl Connections {
             commits: AtomicUsize::new(0),
             is_asked_to_end: AtomicBool::new(false),
             task: AtomicWaker::new(),
+            ending: CancellationToken::new(),
             streams: AtomicUsize::new(0),
             is_retired: AtomicBool::new(false),
         });
@@ -289,6 +293,12 @@ impl Connection {
     pub fn ask_to_end(&self) {
         self.is_asked_to_end.store(true, Relaxed);
         self.task.wake();
+        self.ending.cancel();
+    }
+
+    /// Ends once it has been [asked to end](Connection::ask_to_end).
+    pub fn asked_to_end(&self) -> impl Future<Output = ()> + use<> {
+        self.ending.clone().cancelled_owned()
     }
 
     /// From now on it takes no more calls, and it is closed once those in progress stop moving.

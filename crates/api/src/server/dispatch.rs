@@ -47,7 +47,7 @@ const ROUTES_AT_ONCE: usize = 6;
 pub struct Dispatcher<B> {
     pub backend: Rc<B>,
     pub connection: Arc<Connection>,
-    pub credit: Credit,
+    pub credit: Rc<Credit>,
     pub arrivals: Arrivals,
     pub is_encrypted: Cell<bool>,
     pub greeting: Greeting,
@@ -60,7 +60,7 @@ impl<B: Backend> Dispatcher<B> {
         Dispatcher {
             backend,
             connection,
-            credit: Credit::default(),
+            credit: Rc::default(),
             arrivals,
             is_encrypted: Cell::new(false),
             greeting: Greeting::default(),
@@ -158,7 +158,7 @@ impl<B: Backend> Dispatcher<B> {
     }
 
     /// Waits for the verdict on a request's head, and charges what arrives of its body meanwhile.
-    async fn judge<T>(
+    pub(super) async fn judge<T>(
         &self,
         mut verdict: Pin<&mut impl Future<Output = Result<T, Status>>>,
         limit: TimeLimit,
@@ -394,7 +394,7 @@ impl<B: Backend> Dispatcher<B> {
 }
 
 /// The memory that a decoded head takes beyond an ordinary one's. It is charged if the head is kept while its request waits.
-fn weight_of(head: &Parts) -> usize {
+pub fn weight_of(head: &Parts) -> usize {
     const FIELD_BYTES: usize = 256;
     let fields: usize =
         head.headers.iter().map(|(name, value)| FIELD_BYTES + name.as_str().len() + value.len()).sum();

@@ -36,7 +36,7 @@ use super::dispatch::{Dispatcher, uploader};
 use super::node::Services;
 use super::{Accepted, Backend, HANDSHAKE, body, grpc, rest, turns};
 use crate::auth::Pass;
-use crate::datastore::{Answer, Order, project_of};
+use crate::datastore::{Answer, Changes, Order, interrupted, project_of};
 use crate::wire::{self, Condition, Foreign, Head, Pong, Preface, Reply, Request, Stamps, Welcome};
 
 /// Datastore's limit on a request, and room for what the gateway adds.
@@ -60,6 +60,8 @@ struct Conversation<'a> {
     headers: RefCell<HeaderMap>,
     arrived: RefCell<Vec<Arrived>>,
     running: RefCell<FxHashMap<u64, AbortHandle>>,
+    /// The watches for whose next message the gateway has yet to ask.
+    watches: RefCell<FxHashMap<u64, Changes>>,
     outbox: Outbox,
     warm_until: Cell<Instant>,
     /// How many bytes have ever been put in the outbox.
@@ -105,8 +107,8 @@ pub async fn refuse(mut connection: Connection, why: Status) -> io::Result<()> {
 
 impl<'a> Conversation<'a> {
     fn new(dispatcher: &'a Dispatcher<Services>) -> Self {
-        let (headers, arrived, running, outbox, warm_until, queued, unsent) = Default::default();
-        Conversation { dispatcher, headers, arrived, running, outbox, warm_until, queued, unsent }
+        let (headers, arrived, running, watches, outbox, warm_until, queued, unsent) = Default::default();
+        Conversation { dispatcher, headers, arrived, running, watches, outbox, warm_until, queued, unsent }
     }
 
     async fn run(&self, mut connection: Connection, preface: Preface) -> io::Result<()> {
@@ -278,6 +280,10 @@ impl<'a> Conversation<'a> {
         let reply = match (request, &mut charge) {
             // A node that has no room must not seem to be silent.
             (Some(Request::Ping), _) => Ok(Reply::Pong(self.pong())),
+            (Some(Request::Unwatch(watch)), _) => {
+                self.watches.borrow_mut().remove(&watch);
+                Err(no_such_watch())
+            }
             (_, Err(why)) => Err(why.clone()),
             (Some(Request::Call { order, expires, stamps }), Ok(charge)) => {
                 self.call(order.into_owned(), expires, stamps, charge).await
@@ -331,8 +337,16 @@ impl<'a> Conversation<'a> {
         if let Request::Hello(_) = request {
             return self.welcome().await;
         }
-        self.pass().await?;
+        let pass = self.pass().await?;
         match request {
+            Request::Watch(number, request) => {
+                let changes = self.dispatcher.backend.watch(request, pass);
+                self.next_changes(number, self.dispatcher.carry(changes, self.charge(0)?)).await
+            }
+            Request::MoreChanges(number) => {
+                let watch = self.watches.borrow_mut().remove(&number).ok_or_else(no_such_watch)?;
+                self.next_changes(number, watch).await
+            }
             Request::Locate(node) => self.dispatcher.backend.atlas.locate(node).await.map(Reply::Address),
             Request::Foreign(request) => self.answer_foreign(request, charge).await,
             _ => {
@@ -342,6 +356,12 @@ impl<'a> Conversation<'a> {
                 Ok(Reply::Chart(chart))
             }
         }
+    }
+
+    async fn next_changes(&self, number: u64, mut watch: Changes) -> Result<Reply, Status> {
+        let message = watch.next().await.ok_or_else(no_such_watch)??;
+        self.watches.borrow_mut().insert(number, watch);
+        Ok(Reply::Changes(message))
     }
 
     async fn welcome(&self) -> Result<Reply, Status> {
@@ -409,6 +429,10 @@ impl<'a> Conversation<'a> {
         let content_type = head.headers.get(CONTENT_TYPE).and_then(|it| it.to_str().ok()).unwrap_or_default();
         Ok(Reply::Foreign(head.status.as_u16(), content_type.into(), body))
     }
+}
+
+fn no_such_watch() -> Status {
+    interrupted("the watch has ended")
 }
 
 /// The health of one partition.

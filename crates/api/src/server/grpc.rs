@@ -11,7 +11,7 @@ use crate::fields::Fields;
 use crate::message::HEADER;
 
 /// `:status: 200` and `content-type: application/grpc`, in HPACK.
-const HEAD: &[u8] = b"\x88\x0f\x10\x10application/grpc";
+pub const HEAD: &[u8] = b"\x88\x0f\x10\x10application/grpc";
 const TRAILERS_OF_SUCCESS: &[u8] = b"\x00\x0bgrpc-status\x010";
 
 /// Whether a request with these headers is a gRPC call.
@@ -59,13 +59,17 @@ pub fn unframe(mut body: Bytes) -> Result<Bytes, Status> {
 pub fn respond(connection: &mut Connection, stream: StreamId, answer: Result<Bytes, Status>) {
     match answer {
         Ok(body) => connection.answer(stream, Answer { head: HEAD, body, trailers: TRAILERS_OF_SUCCESS }),
-        Err(status) => {
-            let (mut head, mut fields) = (HEAD.to_vec(), http::HeaderMap::new());
-            shortened(status).add_header(&mut fields).expect("it escapes its message");
-            fields.iter().for_each(|(name, value)| put_field(&mut head, name.as_str(), value.as_bytes()));
-            connection.answer(stream, Answer { head: &head, ..Answer::default() });
-        }
+        Err(status) => connection
+            .answer(stream, Answer { head: &[HEAD, &fields_of(status)].concat(), ..Answer::default() }),
     }
+}
+
+/// The fields that tell of an error, in HPACK.
+pub fn fields_of(status: Status) -> Vec<u8> {
+    let (mut encoded, mut fields) = (Vec::new(), http::HeaderMap::new());
+    shortened(status).add_header(&mut fields).expect("it escapes its message");
+    fields.iter().for_each(|(name, value)| put_field(&mut encoded, name.as_str(), value.as_bytes()));
+    encoded
 }
 
 /// The message travels in a header, and clients drop a reply whose headers pass 8 KiB. Both of its ends

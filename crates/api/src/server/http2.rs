@@ -11,14 +11,17 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::StreamExt;
 use http::{Request, Uri, Version};
 use http_body::{Body, Frame, SizeHint};
+use http_body_util::Either;
 use quorate_http2::{Answer, Code, Connection as Wire, Event, Head, Limits, StreamId, put_field};
 use quorate_protocol::Instant;
 use quorate_worker::uptime;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::task::yield_now;
 use tokio::time::timeout;
+use tonic::Status;
 
 use super::backpressure::{Backpressure, Ration};
 use super::body::Source;
@@ -26,8 +29,10 @@ use super::connections::RESERVED_STREAMS;
 use super::dispatch::Dispatcher;
 use super::frames::PREFACE_BYTES;
 use super::tasks::Tasks;
-use super::{Backend, HANDSHAKE, MAX_HEADER_BYTES, body, grpc};
+use super::{Backend, HANDSHAKE, MAX_HEADER_BYTES, body, grpc, watch};
+use crate::datastore::Changes;
 use crate::fields::Fields;
+use crate::message::Message;
 
 /// That on streams is never the limit that binds: a connection's memory is, and that refusal tells the client why.
 pub const LIMITS: Limits =
@@ -131,6 +136,7 @@ pub async fn converse(
         if poll_send(wire, &mut socket, cx)?.is_ready() && wire.borrow().is_over() {
             return Pin::new(&mut socket).poll_shutdown(cx);
         }
+        wire.borrow_mut().take_drained().for_each(|id| calls.wake(id.into()));
         let is_behind =
             ration.is_over() && calls_of_ration >= MANY_CALLS.min(ration.size() / SMALL_CALL_BYTES);
         let streams = wire.borrow().streams() + malformed;
@@ -200,7 +206,9 @@ async fn call(
     waited: Option<Duration>,
 ) {
     let (wire, id) = (body.wire, body.id);
-    if grpc::is_grpc(&head) {
+    let is_grpc = grpc::is_grpc(&head);
+    let is_watch = head.all(":path").next().is_some_and(|path| watch::is_at(path, is_grpc));
+    if is_grpc && !is_watch {
         let answer = dispatcher.over_grpc(head, body, waited).await;
         return grpc::respond(
             &mut wire.borrow_mut(),
@@ -208,14 +216,30 @@ async fn call(
             answer.inspect_err(|_| dispatcher.connection.failed()),
         );
     }
-    body.promised = Some(head.text("content-length").and_then(|it| it.parse().ok()).unwrap_or(0));
+    body.promised =
+        (!is_grpc).then(|| head.text("content-length").and_then(|it| it.parse().ok()).unwrap_or(0));
     let answering = async move {
         let request = request_of(head, body)?;
-        let (parts, body) = dispatcher.over_http(request, waited).await.into_parts();
-        let (mut head, body) = (Vec::new(), body::whole(body).await.ok()?);
+        if is_grpc {
+            return Some(watch_over_grpc(wire, id, Box::pin(dispatcher.watch(request)).await).await);
+        }
+        let ((parts, body), mut head) =
+            (dispatcher.over_any_http(request, waited).await.into_parts(), Vec::new());
         put_field(&mut head, ":status", parts.status.as_str().as_bytes());
         parts.headers.iter().for_each(|(name, value)| put_field(&mut head, name.as_str(), value.as_bytes()));
-        wire.borrow_mut().answer(id, Answer { head: &head, body, trailers: &[] });
+        match body {
+            Either::Left(body) => {
+                let body = body::whole(body).await.ok()?;
+                wire.borrow_mut().answer(id, Answer { head: &head, body, trailers: &[] });
+            }
+            Either::Right(mut lines) => {
+                wire.borrow_mut().begin_answer(id, &head);
+                while let Some(Ok(line)) = lines.next().await {
+                    send_piece(wire, id, line.into_data().ok()?).await;
+                }
+                wire.borrow_mut().end_answer(id, &[]);
+            }
+        }
         Some(parts.status.is_success())
     };
     let has_succeeded = Box::pin(answering).await;
@@ -225,6 +249,32 @@ async fn call(
     if has_succeeded != Some(true) {
         dispatcher.connection.failed();
     }
+}
+
+/// Sends the messages of a watch until it ends, and returns whether it was opened.
+async fn watch_over_grpc(wire: &RefCell<Wire>, id: StreamId, opened: Result<Changes, Status>) -> bool {
+    let mut changes = match opened {
+        Ok(changes) => changes,
+        Err(refusal) => {
+            grpc::respond(&mut wire.borrow_mut(), id, Err(refusal));
+            return false;
+        }
+    };
+    wire.borrow_mut().begin_answer(id, grpc::HEAD);
+    let error = loop {
+        match changes.next().await.expect("a watch ends with an error") {
+            Ok(message) => send_piece(wire, id, Message::of(&message).into_framed().into()).await,
+            Err(error) => break error,
+        }
+    };
+    wire.borrow_mut().end_answer(id, &grpc::fields_of(error));
+    true
+}
+
+/// Adds to an open-ended answer, and waits until the client has had room for that. The connection then wakes the call.
+async fn send_piece(wire: &RefCell<Wire>, id: StreamId, piece: Bytes) {
+    wire.borrow_mut().continue_answer(id, piece);
+    poll_fn(|_| if wire.borrow().is_drained(id) { Poll::Ready(()) } else { Poll::Pending }).await
 }
 
 /// A request in the form that HTTP/1.1 gives it, unless its head is malformed.

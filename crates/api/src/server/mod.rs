@@ -22,6 +22,7 @@ pub(crate) mod time_limit;
 mod translate;
 mod turns;
 mod waiting;
+mod watch;
 
 use std::convert::Infallible;
 use std::future::poll_fn;
@@ -233,7 +234,7 @@ async fn converse(
         dispatcher.greeting.note(opened);
         let service = service_fn(|request| {
             dispatcher.delivery.get().inspect(|it| it.note_next_request());
-            dispatcher.over_http(request, dispatcher.arrivals.waited()).map(Ok::<_, Infallible>)
+            dispatcher.over_any_http(request, dispatcher.arrivals.waited()).map(Ok::<_, Infallible>)
         });
         let ration = Ration::default();
         let mut conversation = http1::Builder::new()

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::body::Body;
+use bytes::Bytes;
 use http::{Request, Response};
 use parking_lot::Mutex;
 use quorate_admission::Class;
@@ -22,8 +23,8 @@ use tower_service::Service;
 
 use super::atlas::Atlas;
 use super::{Accepted, Backend, Call, Listener, MAX_LINGER, accept_until, attend, gateways};
-use crate::auth::{Guard, Protection};
-use crate::datastore::{Datastore, failed_harmlessly};
+use crate::auth::{Guard, Pass, Protection};
+use crate::datastore::{Changes, Datastore, failed_harmlessly};
 use crate::message::Message;
 use crate::routes::routes;
 use crate::tls;
@@ -137,6 +138,10 @@ impl Backend for Services {
     async fn call(&self, call: Call<'_>) -> Result<Message, Status> {
         let Call { method, caller, request, pass, priority, deadline, .. } = call;
         self.datastore.call(method, caller, request, pass.as_ref(), priority, deadline).await
+    }
+
+    fn watch(&self, request: Bytes, pass: Option<Pass>) -> Changes {
+        self.datastore.clone().watch(request, pass)
     }
 
     async fn route(&self, request: Request<Body>) -> Result<Response<Body>, Status> {

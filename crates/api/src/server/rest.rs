@@ -79,8 +79,12 @@ pub fn parse(head: &Parts) -> Result<(String, Method), Status> {
             "a call must be a POST with the Content-Type {JSON} or {PROTOBUF}. Nothing was done."
         )));
     }
-    // A colon, in projects named after a domain, is the only character of theirs that is ever escaped.
-    Ok((project.replace("%3A", ":"), method))
+    Ok((unescaped(project), method))
+}
+
+/// The project that a part of a path names. A colon, in projects named after a domain, is the only character that is ever escaped.
+pub fn unescaped(project: &str) -> String {
+    project.replace("%3A", ":")
 }
 
 /// Whether a request is one of the admin API's, which treat indexes as resources.
@@ -112,12 +116,7 @@ pub fn respond(encoding: Option<Encoding>, answer: Result<Bytes, Status>) -> Res
     let is_json = encoding != Some(Encoding::Protobuf);
     let (code, body) = match answer {
         Ok(framed) => (StatusCode::OK, framed.slice(crate::message::HEADER..)),
-        Err(status) if is_json => {
-            let (code, name) = (http_status(status.code()), name_of(status.code()));
-            let error =
-                serde_json::json!({"code": code.as_u16(), "message": status.message(), "status": name});
-            (code, serde_json::json!({ "error": error }).to_string().into())
-        }
+        Err(status) if is_json => (http_status(status.code()), error_in_json(&status).into()),
         Err(status) => {
             let error = RpcStatus { code: status.code().into(), message: status.message().to_owned() };
             (http_status(status.code()), error.encode_to_vec().into())
@@ -129,6 +128,11 @@ pub fn respond(encoding: Option<Encoding>, answer: Result<Bytes, Status>) -> Res
         .headers_mut()
         .insert(CONTENT_TYPE, HeaderValue::from_static(if is_json { JSON } else { PROTOBUF }));
     response
+}
+
+pub fn error_in_json(status: &Status) -> String {
+    let (code, name) = (http_status(status.code()).as_u16(), name_of(status.code()));
+    serde_json::json!({ "error": {"code": code, "message": status.message(), "status": name} }).to_string()
 }
 
 /// The name that `google.rpc.Code` gives it, such as `NOT_FOUND`.

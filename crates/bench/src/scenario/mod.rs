@@ -19,6 +19,7 @@ mod rejoin;
 mod sick;
 mod span;
 mod travel;
+mod watch;
 
 use anyhow::Result;
 
@@ -46,6 +47,7 @@ pub enum Benchmark {
     Refill(copy::Refill),
     Fill(fill::Options),
     Travel(travel::Options),
+    Watch(watch::Options),
     Grow(fleet::Grow),
     Kill(fleet::Kill),
     Idle(fleet::Idle),
@@ -73,6 +75,7 @@ impl Benchmark {
             Benchmark::Refill(options) => options.run().await,
             Benchmark::Fill(options) => options.run().await,
             Benchmark::Travel(options) => options.run().await,
+            Benchmark::Watch(options) => options.run().await,
             Benchmark::Grow(options) => options.run().await,
             Benchmark::Kill(options) => options.run().await,
             Benchmark::Idle(options) => options.run().await,

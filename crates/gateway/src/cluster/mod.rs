@@ -13,6 +13,7 @@ mod search;
 #[cfg(test)]
 mod tests;
 mod upkeep;
+mod watch;
 
 use std::cell::{Cell, RefCell};
 use std::net::SocketAddr;

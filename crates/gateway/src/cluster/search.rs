@@ -31,7 +31,7 @@ use crate::calls::{Answered, Limit, Nodes};
 use crate::metrics::count_further_copy;
 
 /// A call that has nowhere to go looks again after this long, if nothing changes sooner.
-const PAUSE: Duration = Duration::from_millis(50);
+pub(super) const PAUSE: Duration = Duration::from_millis(50);
 /// A transaction begins at a running time that is no older than this.
 const MAX_TIME_AGE: Duration = Duration::from_secs(5);
 
@@ -103,7 +103,7 @@ impl<'a> Copies<'a> {
     }
 }
 
-fn refusal(code: i32, why: String) -> Status {
+pub(super) fn refusal(code: i32, why: String) -> Status {
     match Code::from(code) {
         Code::Unauthenticated => bad_token(true),
         code => Status::new(code, why),
@@ -282,7 +282,7 @@ impl Cluster {
     }
 
     /// The link on which a call can go to this node now. A better one is dialed if that is worth it.
-    fn link_to(
+    pub(super) fn link_to(
         self: &Rc<Self>,
         peer: &Rc<Peer>,
         group: Option<GroupId>,

@@ -39,6 +39,11 @@ fn converse(mut script: &[u8], piece: usize) -> Vec<u8> {
             4 => server.ask_for_more(id),
             5 => server.go_away(),
             6 => continue,
+            7 if server.is_drained(id) => {
+                server.begin_answer(id, b"\x88");
+                server.continue_answer(id, body);
+            }
+            8 => server.end_answer(id, &b"\x00\x01a\x00"[..4 * usize::from(flags % 2)]),
             _ => {}
         }
         assert!(server.streams() <= 8);

@@ -5,6 +5,7 @@ mod peers;
 mod scatter;
 mod server;
 mod unfinished;
+mod watch;
 
 use std::cell::OnceCell;
 use std::ops::Deref;
@@ -30,6 +31,7 @@ use crate::reachability::{NO_MAJORITY, Reachability};
 use crate::{Config, Error};
 use peers::Peers;
 pub use scatter::{Gathered, PageSize};
+pub use watch::{Watch, WatchError};
 
 const KEEP_WARM_EVERY: Duration = Duration::from_secs(2);
 

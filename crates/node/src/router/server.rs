@@ -25,6 +25,7 @@ impl Router {
         spawn_local(rpc::serve(connection, move |request, responder| match request {
             WorkerRequest::DropSnapshot(snapshot) => self.worker().drop_snapshot(snapshot),
             WorkerRequest::DropSession(number) => self.worker().drop_session(number),
+            WorkerRequest::CloseFeed(number) => self.worker().close_feed(number),
             request => drop(spawn_local(self.clone().answer(request, responder))),
         }));
     }
@@ -99,10 +100,17 @@ impl Router {
                     responder.send(answer);
                 }
             }
+            // Feeds have a quota of their own.
+            WorkerRequest::Feed(request) => {
+                if let Some(answer) = responder.unless_abandoned(self.worker().feed(request)).await {
+                    let bytes = answer.as_deref().map_or(0, size_of_val);
+                    Box::pin(responder.send_when_drained(bytes, answer, || Err(no_room()))).await;
+                }
+            }
             WorkerRequest::TakeSnapshot(snapshot) => {
                 responder.send(Ok::<_, AttemptError>(self.worker().take_snapshot(snapshot).await))
             }
-            WorkerRequest::DropSnapshot(_) | WorkerRequest::DropSession(_) => {
+            WorkerRequest::DropSnapshot(_) | WorkerRequest::DropSession(_) | WorkerRequest::CloseFeed(_) => {
                 unreachable!("it is handled as it arrives")
             }
         }

@@ -205,7 +205,8 @@ impl Group {
     /// Script: placement/a_backup_moves_nothing
     pub(super) fn note_read(&mut self, cx: &mut Cx, freshness: Freshness, reads: &Footprint) {
         let leader = self.state.leader;
-        let counts = cx.env.settings.lease_policy == LeasePolicy::Adaptive && freshness != Freshness::Survey;
+        let counts = cx.env.settings.lease_policy == LeasePolicy::Adaptive
+            && !matches!(freshness, Freshness::Survey | Freshness::Watching);
         if !counts || leader.round == 0 {
             return;
         }

@@ -133,9 +133,9 @@ impl Group {
         let is_current = matches!(freshness, Freshness::Current | Freshness::Survey);
         let doubt = if is_current { Doubt::Open } else { Doubt::None };
         let read = Read { ticket, footprint, began: cx.now(), doubt };
-        if !is_current {
+        if matches!(freshness, Freshness::ForUpdate | Freshness::Provisional) {
             self.prepare_ahead(cx);
-        } else {
+        } else if is_current {
             self.lead_again(cx);
             if !self.state.knows_recent_proposals(cx) {
                 self.forestall_doubt(cx);

@@ -363,6 +363,7 @@ impl Host {
             Change::Installed(..) => self.digests.forget_recent(),
             _ => {}
         }
+        self.env.out.changed.iter_mut().for_each(|changed| changed.push(group));
         self.enter(group, Input::Written(change));
     }
 

@@ -9,6 +9,7 @@ mod notation;
 pub mod progress;
 pub mod restore;
 mod tree;
+pub mod watch;
 mod writer;
 
 use anyhow::{Context, Result, ensure};

@@ -119,3 +119,10 @@ async fn the_generators_own_http2_carries_megabytes_over_tls_with_a_token() {
     let large = phases.iter().map(|phase| &phase["latencies"]["large_write"]["total"]);
     assert!(large.into_iter().any(|total| total["count"].as_u64() > total["failed"].as_u64()), "{report}");
 }
+
+#[tokio::test]
+async fn a_watcher_of_many_groups_hears_of_every_write() {
+    let rig = Rig::start().await;
+    let report = passing(&rig, "watch --dir . --groups 250 --per-stream 100 --writes 10 --seconds 1").await;
+    assert_eq!(report["figures"]["writes_heard"], 10.0);
+}

@@ -22,7 +22,7 @@ fn command(dir: &Path, flags: &str) -> Command {
 }
 
 /// Starts a gateway, and returns its address with it.
-async fn start(dir: &Path, flags: &str) -> (Child, String) {
+pub async fn start(dir: &Path, flags: &str) -> (Child, String) {
     let mut child = command(dir, flags).spawn().unwrap();
     let first = BufReader::new(child.stderr.take().unwrap()).lines().next_line().await.unwrap().unwrap();
     (child, first.split_once("address=").expect(&first).1.to_owned())

@@ -47,6 +47,7 @@ mod slips;
 mod spanning;
 mod surroundings;
 mod upgrades;
+mod watches;
 mod workers;
 
 // The entity crate's random queries, and what they mean.

@@ -1,0 +1,146 @@
+//! A watch at a gateway. One node runs it. The gateway keeps the versions that it has passed on, and so can move it to another.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::{StreamExt, stream};
+use prost::Message;
+use quorate_api::wire::{self, Reply, Request};
+use quorate_api::{Changes, failed_harmlessly};
+use quorate_entity::watch::{Change, WatchRequest, WatchResponse};
+use quorate_protocol::{GroupId, Instant, NodeId};
+use quorate_route::WRITE_LIFE;
+use quorate_transport::uptime;
+use tokio::time::sleep;
+use tonic::{Code, Status};
+
+use super::Cluster;
+use super::link::Link;
+use super::peer::Peer;
+use super::search::{PAUSE, refusal};
+
+/// A watch moves to a better node at most this often, since that node must look at all of its groups.
+const REVIEW_EVERY: Duration = Duration::from_secs(15);
+
+struct Watch {
+    cluster: Rc<Cluster>,
+    /// It has the versions that the client has been told of.
+    request: WatchRequest,
+    /// The node that holds this group is preferred.
+    first_group: Option<GroupId>,
+    running: Option<Running>,
+}
+
+/// The watch at one node, where it ends when this is dropped.
+struct Running {
+    peer: Rc<Peer>,
+    link: Rc<Link>,
+    number: u64,
+    since: Instant,
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.link.tell(&Request::Unwatch(self.number));
+    }
+}
+
+impl Cluster {
+    /// Answers an encoded request.
+    pub fn watch(self: Rc<Self>, request: Bytes) -> Changes {
+        let watch =
+            WatchRequest::parse(request).map_err(|why| failed_harmlessly(why.into())).map(|request| Watch {
+                cluster: self,
+                first_group: request.first_group(),
+                request,
+                running: None,
+            });
+        let next = async |watch: Result<Watch, Status>| {
+            let mut watch = watch?;
+            Ok(Some((watch.next().await?, Ok(watch))))
+        };
+        stream::try_unfold(watch, next).boxed_local()
+    }
+}
+
+impl Watch {
+    async fn next(&mut self) -> Result<WatchResponse, Status> {
+        let stays =
+            |it: &&Running| uptime().since(it.since) < REVIEW_EVERY || !self.has_better_than(&it.peer);
+        let message = match self.running.as_ref().filter(stays) {
+            Some(running) => self.ask(running, Request::MoreChanges(running.number)).await.ok(),
+            None => None,
+        };
+        // An error that lasts comes again when the watch is opened.
+        let message = match message {
+            Some(message) => message,
+            None => Box::pin(self.open()).await?,
+        };
+        for &Change { group, version } in &message.changes {
+            self.request.groups.get_mut(group as usize).into_iter().for_each(|it| it.version = version);
+        }
+        Ok(message)
+    }
+
+    /// Whether another node is healthier, or is as healthy and in the gateway's own region.
+    fn has_better_than(&self, peer: &Peer) -> bool {
+        let standing = |node: NodeId| {
+            let (grade, is_abroad, _) = self.cluster.rank(node);
+            (grade, is_abroad)
+        };
+        self.cluster.choose(self.first_group, &[]).is_some_and(|best| standing(best.id) < standing(peer.id))
+    }
+
+    /// Has the best node that can run the watch do so, and returns its first message.
+    async fn open(&mut self) -> Result<WatchResponse, Status> {
+        self.running = None;
+        let (cluster, encoded) = (&self.cluster, Bytes::from(self.request.encode_to_vec()));
+        let (began, mut failed) = (uptime(), Vec::new());
+        loop {
+            let best = || {
+                let untried =
+                    cluster.choose(self.first_group, &failed).filter(|it| !it.grade.get().is_failing());
+                let peer = untried.or_else(|| cluster.choose(self.first_group, &[]))?;
+                let link = cluster.link_to(&peer, self.first_group, encoded.len() > wire::LARGE, uptime())?;
+                Some(Running { peer, link, number: rand::random(), since: uptime() })
+            };
+            let running = cluster.wait_for(WRITE_LIFE, best).await?;
+            match self.ask(&running, Request::Watch(running.number, encoded.clone())).await {
+                Err(why) if why.code() == Code::Unavailable && uptime().since(began) < WRITE_LIFE => {
+                    failed.push(running.peer.id);
+                    sleep(PAUSE * failed.len() as u32).await;
+                }
+                first => {
+                    self.running = Some(running);
+                    return first;
+                }
+            }
+        }
+    }
+
+    /// Waits for a message, unless the node fails. One that is alive answers or refuses in time.
+    async fn ask(
+        &self,
+        Running { peer, link, .. }: &Running,
+        request: Request<'_>,
+    ) -> Result<WatchResponse, Status> {
+        peer.state.borrow_mut().wanted = uptime();
+        link.used.set(uptime());
+        let failing = async {
+            while !(peer.grade.get().is_failing() && self.has_better_than(peer)) {
+                self.cluster.known.changed.notified().await;
+            }
+        };
+        let reply = tokio::select! {
+            biased;
+            reply = link.ask(&self.request.project_id, &request) => reply,
+            () = failing => None,
+        };
+        match reply {
+            Some(Reply::Changes(message)) => Ok(message),
+            Some(Reply::Refusal(code, why)) => Err(refusal(code, why)),
+            _ => Err(failed_harmlessly(self.cluster.unavailable(false))),
+        }
+    }
+}

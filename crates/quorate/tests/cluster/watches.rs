@@ -1,0 +1,342 @@
+//! Watching groups: over both protocols, through nodes and gateways, and while those fail.
+
+use std::process::Stdio;
+use std::sync::{Arc, Mutex};
+
+use futures_util::future::join_all;
+use prost::Message;
+use quorate_api::admin::GroupLog;
+use quorate_entity::watch::{Change, GRPC_PATH, MAX_GROUPS, WatchRequest, WatchResponse, WatchedGroup};
+use quorate_lab::Fault;
+use quorate_lab::Region::{EuEast, EuWest, UsCentral, UsEast, UsWest};
+use tokio::io::{AsyncBufReadExt, BufReader, Lines};
+use tokio::process::{Child, ChildStderr, ChildStdout, Command};
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+use tonic::{Code, Result, Status, Streaming};
+
+use crate::client::{Client, key, upsert};
+use crate::rig::{BINARY, PATIENCE, Rig, eventually};
+
+const UNWRITTEN: u64 = 1;
+
+struct Watch(Streaming<WatchResponse>);
+
+impl Watch {
+    /// Watches the groups `Box/1` and on, from these versions.
+    async fn open(endpoint: &str, versions: &[u64]) -> Result<Watch> {
+        let named =
+            |(id, &version)| WatchedGroup { key: key(&[("Box", id)]).encode_to_vec().into(), version };
+        Watch::of(endpoint, (1..).zip(versions).map(named).collect()).await
+    }
+
+    async fn of(endpoint: &str, groups: Vec<WatchedGroup>) -> Result<Watch> {
+        // Most messages have to wait for this window.
+        let endpoint = tonic::transport::Endpoint::new(format!("http://{endpoint}")).unwrap();
+        let mut grpc = tonic::client::Grpc::new(endpoint.initial_stream_window_size(100).connect_lazy());
+        grpc.ready().await.unwrap();
+        let request =
+            tonic::Request::new(WatchRequest { groups, project_id: "test".into(), ..Default::default() });
+        let opening =
+            grpc.server_streaming(request, GRPC_PATH.try_into().unwrap(), tonic_prost::ProstCodec::default());
+        Ok(Watch(opening.await?.into_inner()))
+    }
+
+    async fn message(&mut self) -> Result<Vec<(u32, u64)>> {
+        let message =
+            timeout(PATIENCE, self.0.message()).await.unwrap()?.expect("a watch ends with an error");
+        Ok(message.changes.into_iter().map(|Change { group, version }| (group, version)).collect())
+    }
+
+    /// The next message that is no heartbeat.
+    async fn changes(&mut self) -> Result<Vec<(u32, u64)>> {
+        let mut next = Ok(Vec::new());
+        let has_news = async || {
+            next = self.message().await;
+            !next.as_ref().is_ok_and(Vec::is_empty)
+        };
+        eventually("the watch has news", has_news).await;
+        next
+    }
+}
+
+async fn write(client: &Client, group: i64) -> Result<u64> {
+    let reply = client.commit(None, vec![upsert(key(&[("Box", group), ("Letter", 1)]))]).await?;
+    Ok(reply.mutation_results[0].version as u64)
+}
+
+async fn watched_at(node: &quorate_lab::NodeInfo) -> Option<usize> {
+    let metrics = quorate_lab::get(&node.endpoint, "/metrics").await.ok()?;
+    metrics.lines().find_map(|line| line.strip_prefix("quorate_watched_groups ")).unwrap_or("0").parse().ok()
+}
+
+fn assert_refused<T>(result: Result<T>, code: Code, advice: &str) {
+    let refusal = result.map(drop).unwrap_err();
+    assert!(refusal.code() == code && refusal.message().contains(advice), "{refusal}");
+}
+
+#[tokio::test]
+async fn a_watch_tells_of_its_own_groups_and_resumes_in_any_region() {
+    let rig = Rig::start_with(|it| (it.gateways, it.nodes_per_region) = (true, Some(2))).await;
+    let (gateways, writer) = (rig.demo.gateways().await.unwrap(), rig.client(UsEast));
+    let mut known = [UNWRITTEN; 8];
+    for endpoint in
+        [&rig.node(EuEast).endpoint, &gateways[UsWest.index()].endpoint, &rig.node(UsEast).endpoint]
+    {
+        let from_nothing = Watch::open(endpoint, &[0; 8]).await.unwrap().message().await.unwrap();
+        assert_eq!(from_nothing, Vec::from_iter((0..).zip(known)));
+
+        let missed = write(&writer, 3).await.unwrap();
+        let mut watch = Watch::open(endpoint, &known).await.unwrap();
+        assert_eq!(watch.message().await.unwrap(), [(2, missed)]);
+        for (place, version) in (0..).zip(&mut known) {
+            write(&writer, 9).await.unwrap();
+            *version = write(&writer, i64::from(place) + 1).await.unwrap();
+            assert_eq!(watch.changes().await.unwrap(), [(place, *version)]);
+        }
+        assert_eq!(watch.message().await.unwrap(), [], "a heartbeat");
+    }
+
+    let mut watch = Watch::open(&rig.node(EuWest).endpoint, &known).await.unwrap();
+    let both = writer.commit(None, [1, 2].map(|id| upsert(key(&[("Box", id)]))).into()).await.unwrap();
+    let version = both.mutation_results[0].version as u64;
+    // One of the groups may not have that version yet.
+    Watch::open(&rig.node(UsEast).endpoint, &[version; 2]).await.unwrap();
+    let mut told = watch.changes().await.unwrap();
+    if told.len() == 1 {
+        told.extend(watch.changes().await.unwrap());
+    }
+    told.sort_unstable();
+    assert_eq!(told, [(0, version), (1, version)]);
+}
+
+#[tokio::test]
+async fn a_bad_position_or_key_and_too_many_groups_are_explained() {
+    let rig = Rig::start_with(|options| options.gateways = true).await;
+    let version = write(&rig.client(UsEast), 2).await.unwrap();
+    for endpoint in [&rig.node(EuWest).endpoint, &rig.demo.gateways().await.unwrap()[0].endpoint] {
+        let ahead = format!("group 1 of the watch has version {version}");
+        assert_refused(Watch::open(endpoint, &[0, version + 1]).await, Code::OutOfRange, &ahead);
+        assert_refused(Watch::open(endpoint, &[u64::MAX]).await, Code::InvalidArgument, "negative");
+        assert_refused(Watch::open(endpoint, &[]).await, Code::InvalidArgument, "must name 1 to 10000");
+        assert_refused(
+            Watch::open(endpoint, &vec![0; MAX_GROUPS + 1]).await,
+            Code::InvalidArgument,
+            "open several",
+        );
+        assert_refused(
+            Watch::of(endpoint, vec![WatchedGroup::default()]).await,
+            Code::InvalidArgument,
+            "group 0",
+        );
+        let mut foreign = key(&[("Box", 2)]);
+        foreign.partition_id.get_or_insert_default().project_id = "other".into();
+        let foreign = WatchedGroup { key: foreign.encode_to_vec().into(), version: 0 };
+        assert_refused(Watch::of(endpoint, vec![foreign]).await, Code::InvalidArgument, "project");
+
+        let mut most = Watch::open(endpoint, &vec![0; MAX_GROUPS]).await.unwrap();
+        assert_eq!(most.message().await.unwrap().len(), MAX_GROUPS);
+        drop(most);
+        for node in &rig.nodes {
+            eventually("the node has let the watch go", async || watched_at(node).await == Some(0)).await;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_watch_moves_no_leader_and_ends_at_a_node_that_is_cut_off() {
+    // What the node misses stays stale until the watch asks for it.
+    let rig = Rig::start_with(|options| options.settings.push("catch_up_window=0".into())).await;
+    let (writer, endpoint) = (rig.client(UsEast), &rig.node(EuEast).endpoint);
+    let placement = || {
+        let log: GroupLog = serde_json::from_str(&rig.command("log Box/1 --project test --json")).unwrap();
+        (log.leader, log.lease_regions.contains(&EuEast.to_string()))
+    };
+    let mut version = write(&writer, 1).await.unwrap();
+    for _ in 0..30 {
+        // Each opens while a write is under way, and so has to wait for that as a read would.
+        let (watch, written) =
+            tokio::join!(Watch::open(endpoint, std::slice::from_ref(&version)), write(&writer, 1));
+        version = written.unwrap();
+        assert_eq!(watch.unwrap().changes().await.unwrap(), [(0, version)]);
+    }
+    assert_eq!(placement(), (Some(UsEast.to_string()), false));
+
+    let mut watch = Watch::open(endpoint, &[version]).await.unwrap();
+    rig.inject(Fault::Dark { region: EuEast }).await;
+    assert_refused(watch.changes().await, Code::Unavailable, "you will miss nothing");
+    let missed = write(&writer, 1).await.unwrap();
+    assert_refused(Watch::open(endpoint, &[version]).await, Code::Unavailable, "you will miss nothing");
+    rig.inject(Fault::Heal).await;
+    let resumes = async || {
+        let Ok(mut watch) = Watch::open(endpoint, &[version]).await else { return false };
+        assert_eq!(watch.message().await.unwrap(), [(0, missed)]);
+        true
+    };
+    eventually("the watch resumes", resumes).await;
+    assert_eq!(placement(), (Some(UsEast.to_string()), false));
+}
+
+/// One watch that must never end, and whose versions must rise.
+struct Audience {
+    heard: Arc<Mutex<Vec<u64>>>,
+    listener: JoinSet<Status>,
+}
+
+impl Audience {
+    const GROUPS: usize = 24;
+
+    async fn of(endpoint: &str) -> Audience {
+        let (heard, mut listener) = (Arc::new(Mutex::new(vec![0; Audience::GROUPS])), JoinSet::new());
+        let (mut watch, noted) =
+            (Watch::open(endpoint, &[0; Audience::GROUPS]).await.unwrap(), heard.clone());
+        listener.spawn(async move {
+            loop {
+                match watch.message().await {
+                    Ok(changes) => changes.into_iter().for_each(|(group, version)| {
+                        assert!(
+                            std::mem::replace(&mut noted.lock().unwrap()[group as usize], version) < version
+                        )
+                    }),
+                    Err(end) => return end,
+                }
+            }
+        });
+        Audience { heard, listener }
+    }
+
+    /// Each group is written a different number of times while the `fault` strikes, so that some group's last write meets each
+    /// moment of it. No later write can then make up for a miss.
+    async fn hears_all(&mut self, writer: &Client, fault: impl Future<Output = ()>) {
+        let writing = (1..=Audience::GROUPS as i64).map(async |group| {
+            let mut last = 0;
+            for _ in 0..group {
+                eventually("a write succeeds", async || {
+                    write(writer, group).await.map(|it| last = it).is_ok()
+                })
+                .await;
+            }
+            last
+        });
+        let (written, ()) = tokio::join!(join_all(writing), fault);
+        let has_heard = async || {
+            assert!(
+                self.listener.try_join_next().inspect(|end| println!("{end:?}")).is_none(),
+                "the watch has ended"
+            );
+            *self.heard.lock().unwrap() == written
+        };
+        eventually("the watcher has heard of every write", has_heard).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_watch_at_a_gateway_misses_nothing_while_its_nodes_fail() {
+    let rig = Rig::start_with(|options| options.gateways = true).await;
+    let mut audience = Audience::of(&rig.demo.gateways().await.unwrap()[UsEast.index()].endpoint).await;
+    let is_home = async || watched_at(rig.node(UsEast)).await == Some(Audience::GROUPS);
+    let (writer, node) = (rig.client(UsWest), || rig.name(UsEast));
+    let next = || rig.name(UsCentral);
+    for outage in [
+        vec![
+            Fault::Dark { region: UsEast },
+            Fault::Kill { node: next() },
+            Fault::Heal,
+            Fault::Start { node: next() },
+        ],
+        vec![Fault::Pause { node: node() }, Fault::Resume { node: node() }],
+        vec![Fault::Wipe { node: node() }, Fault::Start { node: node() }],
+    ] {
+        eventually("the watch is in the gateway's own region", is_home).await;
+        for fault in outage {
+            audience.hears_all(&writer, rig.inject(fault)).await;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_watch_at_a_node_misses_nothing_while_shards_move_and_their_holders_fail() {
+    let rig = Rig::with_two_nodes_a_region(&[]).await;
+    let mut audience = Audience::of(&rig.node(UsEast).endpoint).await;
+    let (writer, node) = (rig.client(UsWest), || "us-east-2".to_owned());
+    audience.hears_all(&writer, async { drop(rig.cluster("drain us-east-1 --no-wait")) }).await;
+    rig.settles().await;
+    let holder = rig.demo.nodes().await.unwrap().into_iter().find(|it| it.name == node()).unwrap();
+    eventually("the watch has followed the shards", async || {
+        watched_at(&holder).await == Some(Audience::GROUPS)
+    })
+    .await;
+    for fault in [
+        Fault::Cut { a: UsWest, b: UsEast, one_way: true },
+        Fault::Heal,
+        Fault::Pause { node: node() },
+        Fault::Resume { node: node() },
+        Fault::Wipe { node: node() },
+        Fault::Start { node: node() },
+    ] {
+        audience.hears_all(&writer, rig.inject(fault)).await;
+    }
+}
+
+/// `quorate watch`, which speaks plain HTTP.
+struct Terminal {
+    child: Child,
+    printed: Lines<BufReader<ChildStdout>>,
+    remarks: Lines<BufReader<ChildStderr>>,
+}
+
+impl Terminal {
+    fn run(rig: &Rig, words: &str) -> Terminal {
+        let mut command = Command::new(BINARY);
+        command.args(["watch", "--dir"]).arg(rig.demo.dir()).args(words.split(' '));
+        let mut child =
+            command.stdout(Stdio::piped()).stderr(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+        let (printed, remarks) = (child.stdout.take().unwrap(), child.stderr.take().unwrap());
+        Terminal { child, printed: BufReader::new(printed).lines(), remarks: BufReader::new(remarks).lines() }
+    }
+
+    async fn line(&mut self) -> Option<String> {
+        timeout(PATIENCE, self.printed.next_line()).await.unwrap().unwrap()
+    }
+
+    async fn remarks(&mut self, words: &str) {
+        let remark = timeout(PATIENCE, self.remarks.next_line()).await.unwrap().unwrap().unwrap();
+        assert!(remark.contains(words), "{remark}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_command_prints_each_change_across_a_restart_until_its_token_is_revoked() {
+    let rig = Rig::start_with(|options| options.secure = true).await;
+    let json = |line: &str| serde_json::from_str::<serde_json::Value>(&rig.command(line)).unwrap();
+    let put = || format!("User/ada {}", json("put User/ada/Message --json --via us-west")["version"]);
+    let created = json("token create phone --access read --project demo --json");
+    let token = created["token"].as_str().unwrap();
+    Terminal::run(&rig, &format!("User/ada --project other --token {token}"))
+        .remarks("PERMISSION_DENIED")
+        .await;
+
+    let flags = format!("--nodes {} --ca certs/ca.pem --token {token}", rig.node(UsWest).endpoint);
+    let (_gateway, gateway) = crate::gateways::start(rig.demo.dir(), &flags).await;
+    let mut terminals = [format!("User/ada --token {token}"), format!("User/ada --endpoint {gateway}")]
+        .map(|it| Terminal::run(&rig, &it));
+    for terminal in &mut terminals {
+        terminal.remarks("watching User/ada from version 1").await;
+    }
+    for restarts in [false, true] {
+        if restarts {
+            rig.inject(Fault::Restart { node: rig.name(UsEast) }).await;
+            terminals[0].remarks("connecting again").await;
+        }
+        let line = Some(put());
+        assert_eq!([terminals[0].line().await, terminals[1].line().await], [line.clone(), line]);
+    }
+    rig.mend().await;
+    rig.command(&format!("token revoke {}", created["id"].as_str().unwrap()));
+    put();
+    for terminal in &mut terminals {
+        assert_eq!(terminal.line().await, None);
+        terminal.remarks("UNAUTHENTICATED").await;
+        assert!(!terminal.child.wait().await.unwrap().success());
+    }
+}
