@@ -125,6 +125,9 @@ impl<N: Nodes> Call<'_, N> {
                 let is_home_lost = matches!((to, &error), (To::Home(_), Error::Unavailable { .. }));
                 let fate = if is_home_lost { Fate::NoHome } else { Fate::Nothing };
                 let (has_strays, is_passing) = (error.may_take_effect(), !matches!(error, Error::Invalid(_)));
+                // A node that is still at work when the client's time is over may be perfectly well.
+                let is_cut_short = has_strays && Instant::now() + Duration::from_millis(1) >= self.deadline;
+                let error = if is_cut_short { Error::Deadline { sent: true } } else { error };
                 (Heard { fate, home: None, has_strays, is_passing }, Err(failed_harmlessly(error)))
             }
         };
