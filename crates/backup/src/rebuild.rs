@@ -1,7 +1,7 @@
 //! Making one group's state at some time out of its pieces.
 
 use bytes::Bytes;
-use quorate_entity::{MemoryRows, is_entity, shared_version, version_of};
+use quorate_entity::{MemoryRows, is_entity, is_of_queue, shared_version, version_of};
 use quorate_protocol::{GroupId, Slot};
 use quorate_storage::{Milestone, Replay};
 
@@ -16,6 +16,8 @@ pub struct Restored {
     pub version: u64,
     /// The key of each entity's row and its encoded `EntityResult`, in the order of the keys.
     pub entities: Vec<(Vec<u8>, Bytes)>,
+    /// The rows of the messages that it has yet to send, and of how far it has received others' messages.
+    pub queues: Vec<(Vec<u8>, Bytes)>,
 }
 
 /// Why a piece cannot be used.
@@ -106,7 +108,7 @@ impl Rebuild {
         Ok(())
     }
 
-    /// The group, unless it had no entities at that time.
+    /// The group, unless it had no entities and no queues at that time.
     pub fn finish(self) -> Result<Option<Restored>, Flaw> {
         let unusable = |what: &str| Flaw::Wrong(format!("has group {}, but {what}", self.group));
         let Some(state) = self.state else {
@@ -116,11 +118,9 @@ impl Rebuild {
         let version = version.map_err(|_| unusable("its head makes no sense"))?;
         let (mut rows, changes) = state.into_parts();
         rows.write(changes);
-        let entities = Vec::from_iter(rows.0.into_iter().filter(|(key, _)| is_entity(key)));
-        Ok(version.filter(|_| !entities.is_empty()).map(|version| Restored {
-            group: self.group,
-            version,
-            entities,
-        }))
+        rows.0.retain(|key, _| is_entity(key) || is_of_queue(key));
+        let version = version.filter(|_| !rows.0.is_empty());
+        let (entities, queues) = rows.0.into_iter().partition(|(key, _)| is_entity(key));
+        Ok(version.map(|version| Restored { group: self.group, version, entities, queues }))
     }
 }

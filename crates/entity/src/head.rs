@@ -33,7 +33,7 @@ pub struct Head {
     pub dedup: DedupTable,
     /// Which entities have changed lately.
     pub recent: RecentChanges,
-    /// What is left of transactions over several groups, if anything is.
+    /// What is left of transactions over several groups and of queues, if anything is.
     #[serde(skip)]
     pub unfinished: Option<Box<Unfinished>>,
 }
@@ -55,7 +55,7 @@ pub struct Summary<I> {
     pub is_unfinished: bool,
 }
 
-/// Whether the group with this value in its head's row has an intent or a record.
+/// Whether the group with this value in its head's row has an intent, a record, or letters to send.
 pub fn is_unfinished(head: &[u8]) -> bool {
     head.first() == Some(&UNFINISHED)
 }

@@ -74,12 +74,16 @@ impl<'a> Scope<'a> {
     /// Checks the key of an entity that the request writes, and fills in its partition.
     pub(crate) fn check_unreserved(self, key: &mut Key<'a>, complete: bool) -> Result<(), Invalid> {
         self.check_own(key, complete)?;
-        let has_reserved = |element: &Element| {
-            is_reserved(element.kind) || matches!(element.id, Some(Id::Name(name)) if is_reserved(name))
+        let is_outbox = |depth, kind: &[u8]| {
+            depth > 0 && depth + 1 == key.path.len() && kind == crate::queue::OUTBOX_KIND
+        };
+        let has_reserved = |(depth, element): (usize, &Element)| {
+            (is_reserved(element.kind) && !is_outbox(depth, element.kind))
+                || matches!(element.id, Some(Id::Name(name)) if is_reserved(name))
         };
         require!(
             !key.partition.unwrap_or_default().parts().into_iter().any(is_reserved)
-                && !key.path.iter().any(has_reserved),
+                && !key.path.iter().enumerate().any(has_reserved),
             "the key {} is reserved: no part of it may begin and end with two underscores",
             key.describe()
         );

@@ -9,23 +9,33 @@
 //! | `i` number \[ancestor\] values path | an [index row](crate::index::Row), local to a replica |
 //! | `i` number 0 path | the one index row of an [outsized](crate::index::Profile::has_outsized) entity |
 //! | `l` number | what the group's [intent](crate::Intent) makes of one entity |
+//! | `m` sender | the position of the last [letter](crate::queue) that has come from that group |
+//! | `n` number | a letter that the intent sends |
 //! | `o` stamp id | an outcome that has no room in the head |
+//! | `q` receiver position | a letter in the outbox |
 //! | `r` number | a page of the [record of recent changes](crate::write::RecentChanges) |
 //! | `u` \[number\] | what the store keeps to undo the slots that are not confirmed, local to a replica |
 //!
 //! Entities are grouped by kind, so that listing messages never steps over their bodies.
 
-use quorate_protocol::TxnId;
+use quorate_protocol::{GroupId, TxnId};
 
 use crate::Corrupt;
 use crate::message::Key;
 use crate::ordered::{self, END, KEY};
+use crate::queue::{OUTBOX_KIND, Position};
 use crate::short_bytes::ShortBytes;
 
 /// The first byte of the key of a primary's record.
 pub const RECORD: u8 = b'c';
 /// The first byte of the key of an intent's row.
 pub const INTENT: u8 = b'l';
+/// The first byte of the key of a sender's mark.
+pub const MARK: u8 = b'm';
+/// The first byte of the key of an intent's letter.
+pub const HELD_LETTER: u8 = b'n';
+/// The first byte of the key of a letter in the outbox.
+pub const OUTBOX: u8 = b'q';
 /// The key of the newest page of deletions, and the beginning of the keys of the others.
 pub const DELETIONS: &[u8] = b"d";
 /// The first byte of the key of an entity's row.
@@ -156,6 +166,37 @@ pub fn record_row(txn: TxnId) -> Vec<u8> {
 /// The key of one of an intent's rows.
 pub fn intent_row(number: u32) -> Vec<u8> {
     [&[INTENT][..], &number.to_be_bytes()].concat()
+}
+
+/// Whether a mutation of the entity with this row sends a letter.
+pub fn is_letter(row: &[u8]) -> bool {
+    row.get(1) == OUTBOX_KIND.first() && is_of_kind(row, OUTBOX_KIND)
+}
+
+/// The key of a receiver's mark for this sender.
+pub fn mark_row(sender: GroupId) -> Vec<u8> {
+    [&[MARK][..], &sender.0].concat()
+}
+
+/// The key of one of an intent's letters.
+pub fn held_letter_row(number: u32) -> Vec<u8> {
+    [&[HELD_LETTER][..], &number.to_be_bytes()].concat()
+}
+
+/// The key of a letter in the outbox.
+pub fn outbox_row(receiver: GroupId, Position { version, place }: Position) -> Vec<u8> {
+    [&[OUTBOX][..], &receiver.0, &version.to_be_bytes(), &place.to_be_bytes()].concat()
+}
+
+/// Undoes [`outbox_row`].
+pub fn split_outbox_row(row: &[u8]) -> Result<(GroupId, Position), Corrupt> {
+    let split = || {
+        let (receiver, rest) = row.strip_prefix(&[OUTBOX])?.split_first_chunk()?;
+        let (version, place) = rest.split_first_chunk()?;
+        let (version, place) = (u64::from_be_bytes(*version), u32::from_be_bytes(place.try_into().ok()?));
+        Some((GroupId(*receiver), Position { version, place }))
+    };
+    split().ok_or(Corrupt("the key of a queued message"))
 }
 
 /// The key of a page of recent changes.

@@ -39,6 +39,7 @@
 //! | How a request is checked without being decoded | `message/mod.rs`, `key.rs` and `value.rs` |
 //! | How a transaction is decided | `write/apply.rs`, and then `read_set.rs` for conflicts |
 //! | What a transaction over several groups does in each | `write/intent.rs`, `write/apply/phases.rs` and `check.rs` |
+//! | How messages get from one group to another | `queue/mod.rs` |
 //! | How a query is answered | `query/mod.rs`, and then `index/mod.rs` |
 //! | What bounds the work of a write, and of a read | `write/budget.rs` and `meter.rs` |
 
@@ -61,6 +62,7 @@ mod meter;
 mod ordered;
 mod packed_list;
 mod query;
+mod queue;
 mod read;
 mod read_set;
 mod restored;
@@ -90,9 +92,10 @@ pub use layout::{
 pub use limits::MAX_ENCODED_ENTITY_BYTES;
 pub use meter::{Meter, Signal, Stopped};
 pub use query::{Continuation, CursorNote, Explain, Habits, Overlap, global, with_metrics};
+pub use queue::{Backlog, OutboxPage, Parcel, Position};
 pub use read::{Read, Reply, Unanswered, read, read_metered};
 pub use read_set::ReadSet;
-pub use restored::{founding_head, version_of};
+pub use restored::{founding_head, is_of_queue, version_of};
 pub use rows::{Changes, MemoryRows, RowChange, Rows, Visit, memory_of_change, scan_changed, within};
 pub use stored::{keys_of, root_of};
 pub use validate::validate_row;

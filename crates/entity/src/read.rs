@@ -62,6 +62,7 @@ enum Request {
     Aggregation(Box<Aggregation>),
     Scan(Box<ScanGroupsRequest>),
     Check(Box<Check>),
+    Outbox(GroupId),
 }
 
 impl Read {
@@ -149,7 +150,7 @@ impl Read {
         match Arc::get_mut(&mut self.request).expect("nobody shares a new read") {
             Request::Listing(listing) => listing.explain = Some(explain),
             Request::Aggregation(aggregation) => aggregation.over.explain = Some(explain),
-            Request::Lookup(..) | Request::Scan(_) | Request::Check(_) => {}
+            Request::Lookup(..) | Request::Scan(_) | Request::Check(_) | Request::Outbox(_) => {}
         }
         self.checksum ^= codec::checksum(&self.request);
         self
@@ -164,6 +165,11 @@ impl Read {
     /// The read that makes a check for this project.
     pub fn check(tenant: Tenant, group: GroupId, check: Check) -> Read {
         Read::of_tenant(tenant, group, Request::Check(Box::new(check))).1
+    }
+
+    /// The cluster's own read of a page of a group's outbox, from this receiver on. See [`OutboxPage`](crate::OutboxPage).
+    pub fn outbox(sender: GroupId, first: GroupId) -> Read {
+        Read::of_tenant(Tenant::default(), sender, Request::Outbox(first)).1.lagging()
     }
 
     /// What it does about an intent, if it is current.
@@ -299,7 +305,7 @@ impl Read {
             Request::Lookup(keys, _) => {
                 Footprint::of(keys.iter().map(|sought| layout::footprint(sought.row)))
             }
-            Request::Scan(_) => Footprint::Everything,
+            Request::Scan(_) | Request::Outbox(_) => Footprint::Everything,
             Request::Check(check) => check.reads.clone(),
             Request::Listing(listing) => of_query(&listing.query),
             Request::Aggregation(aggregation) => of_query(&aggregation.over.query),
@@ -320,7 +326,7 @@ impl Read {
     pub(crate) fn cacheable_query(&self) -> Option<(&Query, bool)> {
         match &*self.request {
             _ if self.options.observing || self.continuation().is_some() => None,
-            Request::Lookup(..) | Request::Scan(_) | Request::Check(_) => None,
+            Request::Lookup(..) | Request::Scan(_) | Request::Check(_) | Request::Outbox(_) => None,
             Request::Listing(listing) => listing.explain.is_none().then_some((&listing.query, true)),
             Request::Aggregation(it) => it.over.explain.is_none().then_some((&it.over.query, false)),
         }
@@ -334,6 +340,7 @@ impl Read {
                 keys.iter().map(|key| key.size()).sum::<usize>() + mask.as_ref().map_or(0, Mask::size)
             }
             Request::Scan(scan) => scan.encoded_len(),
+            Request::Outbox(first) => size_of_val(first),
             Request::Check(check) => postcard::experimental::serialized_size(check).unwrap_or(0),
             Request::Listing(listing) => listing.size(),
             Request::Aggregation(aggregation) => aggregation.size(),
@@ -569,6 +576,7 @@ fn answer_from<R: Rows>(rows: &R, applied: Slot, read: &Read, meter: &Meter) -> 
             }
         }
         Request::Scan(scan) => plain(scan.answer(rows, read.options.group, read.options.room, meter)?)?,
+        Request::Outbox(first) => plain(crate::queue::read_page(rows, *first, meter)?)?,
         Request::Check(check) => check.answer(rows, meter)?,
         Request::Listing(listing) => {
             search(rows, applied, meter, &mut observed, listing, false, |searcher, version| {

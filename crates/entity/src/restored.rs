@@ -3,16 +3,26 @@
 use bytes::Bytes;
 use quorate_protocol::Slot;
 
-use crate::Rows;
 use crate::head::{Head, HeadVersion, UNWRITTEN};
+use crate::write::Unfinished;
+use crate::{Backlog, Rows, layout};
 
 /// The version of the group's last commit, which is a time in microseconds, unless nobody has written the group.
 pub fn version_of<R: Rows>(rows: &R) -> Result<Option<u64>, R::Error> {
     Ok(Some(HeadVersion::load(rows)?.version).filter(|&version| version != UNWRITTEN))
 }
 
-/// The head's row of a group that begins, at slot `written`, with entities of up to this version. It has no outcomes,
+/// Whether the row with this key is a queue's letter or mark. A restored cluster keeps those, and their keys sort after the head's.
+pub fn is_of_queue(row: &[u8]) -> bool {
+    matches!(row.first(), Some(&(layout::MARK | layout::OUTBOX)))
+}
+
+/// The head's row of a group that begins, at slot `written`, with entities of up to this version and these rows of queues. It has no outcomes,
 /// since no transaction of another cluster may count in this one.
-pub fn founding_head(version: u64, written: Slot) -> Bytes {
-    Head { version, missing_since: version, written, ..Head::unwritten() }.encode()
+pub fn founding_head(version: u64, written: Slot, queues: &[(Vec<u8>, Bytes)]) -> Bytes {
+    let letters = queues.iter().filter(|(row, _)| row.first() == Some(&layout::OUTBOX));
+    let outbox = letters.fold(Backlog::default(), |outbox, (_, letter)| outbox.with(letter));
+    let unfinished =
+        (outbox.letters > 0).then(|| Unfinished { outbox: Some(outbox), ..Unfinished::default() }.into());
+    Head { version, missing_since: version, written, unfinished, ..Head::unwritten() }.encode()
 }

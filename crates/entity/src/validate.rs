@@ -29,10 +29,18 @@ pub fn validate_row(key: &[u8], value: &[u8]) -> Result<(), Corrupt> {
             let (row, entity) = crate::write::decode_revision(value)?;
             layout::split_entity_row(row).and_then(|_| entity.map_or(Ok(()), validate_entity_row))
         }
+        [layout::MARK, ..] => crate::Position::of_mark(value).map(drop),
+        [layout::HELD_LETTER, ..] => validate_letter(value),
+        [layout::OUTBOX, ..] => layout::split_outbox_row(key).and_then(|_| validate_letter(value)),
         // Only the store reads these, and it checks them then.
         _ if key.starts_with(layout::UNDO) => Ok(()),
         _ => Err(Corrupt("the key of a row")),
     }
+}
+
+fn validate_letter(letter: &[u8]) -> Result<(), Corrupt> {
+    crate::queue::Letter::open(letter)?;
+    is_valid_entity(letter).then_some(()).ok_or(stored::DAMAGED)
 }
 
 fn validate_entity_row(row: &[u8]) -> Result<(), Corrupt> {

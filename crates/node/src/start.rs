@@ -97,20 +97,28 @@ impl Node {
         let options = config.worker_options(id);
         let workers =
             Workers::start(options, (store.clone(), saved), counter, directory.clone(), transport.clone())?;
-        let routers = workers.each().derive({
-            let parts = (config.clone(), directory.clone(), reachability.clone(), transport.clone());
-            let floors = Arc::<quorate_route::Floors>::default();
-            move |worker, _| {
-                let (config, directory, reachability, transport) = parts.clone();
-                Router::start(worker, config, directory, reachability, floors.clone(), transport)
-            }
-        });
         let clock = Clock::start(
             config.cluster.quorum(),
             config.name.clone(),
             workers.admission().clone(),
             store.clone(),
         )?;
+        let routers = workers.each().derive({
+            let parts = (config.clone(), directory.clone(), reachability.clone(), transport.clone());
+            let (floors, clock) = (Arc::<quorate_route::Floors>::default(), clock.clone());
+            move |worker, _| {
+                let (config, directory, reachability, transport) = parts.clone();
+                Router::start(
+                    worker,
+                    config,
+                    directory,
+                    reachability,
+                    floors.clone(),
+                    transport,
+                    clock.clone(),
+                )
+            }
+        });
         tokio::spawn(notices::keep_logging(workers.clone(), directory.clone()));
         let parts = Parts {
             id,

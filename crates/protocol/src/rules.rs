@@ -15,8 +15,35 @@ macro_rules! rules {
     };
 }
 
+/// For the rules of code that has no `Host` at hand.
+macro_rules! switched_by_thread {
+    ($list:ident) => {
+        #[cfg(feature = "sabotage")]
+        thread_local!(static OFF: std::cell::Cell<Option<$list>> = const { std::cell::Cell::new(None) });
+
+        impl $list {
+            /// Breaks one rule on this thread, or none.
+            #[cfg(feature = "sabotage")]
+            pub fn switch_off(rule: Option<$list>) {
+                OFF.set(rule);
+            }
+
+            /// Whether the rule is kept, as it always is but in a test build.
+            #[inline]
+            pub fn holds(self) -> bool {
+                #[cfg(feature = "sabotage")]
+                return OFF.get() != Some(self);
+                #[cfg(not(feature = "sabotage"))]
+                true
+            }
+        }
+    };
+}
+
+mod queues;
 mod spanning;
 
+pub use queues::QueueRule;
 pub use spanning::SpanRule;
 
 rules! {

@@ -1,4 +1,4 @@
-//! The list of *unfinished* groups, which have an intent or a record of a transaction over several groups.
+//! The list of *unfinished* groups, which have an intent or a record of a transaction over several groups, or messages to send.
 //!
 //! Somebody must finish those, also after a restart or a move. So every change of a group's record keeps the list, and checkpoints
 //! save it. A group whose head is not at hand is listed in any case, until somebody has looked.

@@ -23,6 +23,7 @@ mod handle;
 mod home;
 mod list;
 mod message;
+pub mod queue;
 mod reads;
 mod rules;
 pub mod spanning;

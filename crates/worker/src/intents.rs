@@ -7,7 +7,7 @@ use std::cell::RefCell;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use quorate_entity::{Heed, Holder, Intent, Record};
+use quorate_entity::{Backlog, Heed, Holder, Intent, Record};
 use quorate_protocol::{Footprint, GroupId};
 use quorate_route::WAIT_FOR_INTENT;
 use quorate_storage::{Error, Reach, View};
@@ -45,6 +45,15 @@ pub struct Debt {
     pub holder: Holder,
     /// Its other participants, if the group is its primary and there are any.
     pub others: Option<Vec<GroupId>>,
+}
+
+/// All that some groups are not finished with.
+#[derive(Default)]
+pub struct Debts {
+    /// Transactions over several groups.
+    pub transactions: Vec<Debt>,
+    /// Outboxes that are not empty.
+    pub outboxes: Vec<(GroupId, Backlog)>,
 }
 
 impl Worker {
@@ -101,7 +110,7 @@ impl Worker {
     }
 
     /// What this worker's groups are not finished with. Their copies may be stale or unconfirmed, so this only says what to ask about.
-    pub async fn debts(&self) -> Vec<Debt> {
+    pub async fn debts(&self) -> Debts {
         let store = self.shared.store.clone();
         let mut groups = Vec::new();
         for driver in self.drivers() {
@@ -112,9 +121,9 @@ impl Worker {
             groups.extend(listed.into_iter().take(GROUPS_AT_ONCE));
         }
         if groups.is_empty() {
-            return Vec::new();
+            return Debts::default();
         }
-        let of_group = move |group| -> Option<Vec<Debt>> {
+        let add = move |all: &mut Debts, group| {
             let view = store.view_if_unfinished(group).ok()??;
             let records = Record::all(&view).ok()?.into_iter();
             let mut debts =
@@ -122,8 +131,15 @@ impl Worker {
             let intent =
                 Intent::of(&view).ok()?.filter(|it| debts.iter().all(|debt| debt.holder != it.holder));
             debts.extend(intent.map(|Intent { holder, .. }| Debt { group, holder, others: None }));
-            Some(debts)
+            all.transactions.extend(debts);
+            all.outboxes.extend(Backlog::of(&view).ok()?.map(|backlog| (group, backlog)));
+            Some(())
         };
-        self.shared.pools.bulk.run(move || groups.into_iter().filter_map(of_group).flatten().collect()).await
+        let gather = move || {
+            let mut all = Debts::default();
+            groups.into_iter().for_each(|group| _ = add(&mut all, group));
+            all
+        };
+        self.shared.pools.bulk.run(gather).await
     }
 }

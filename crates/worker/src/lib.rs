@@ -52,13 +52,14 @@ mod worker;
 mod workers;
 
 pub use admission::{Admission, Permit, count_refusal, in_own_task};
+pub use commit::FREE_GROUPS;
 pub use counter::{Counter, file_identity};
 pub use cpu::thread_time;
 pub use driver::Driver;
 pub use evaluate::LARGE_REPLY;
 pub use failure::Failure;
 pub use gather::{GatherRequest, Gathering, Shards};
-pub use intents::Debt;
+pub use intents::{Debt, Debts};
 pub use mailbox::PerWorker;
 pub use pool::Pool;
 pub use quorate_route::{

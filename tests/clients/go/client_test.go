@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"cloud.google.com/go/datastore"
 	"google.golang.org/api/iterator"
@@ -61,6 +62,21 @@ func TestTransaction(t *testing.T) {
 	client, key := connect(t)
 	if got := increment(t, client, key, func() {}); got != [2]int{1, 1} {
 		t.Fatalf("runs and count: %v", got)
+	}
+}
+
+func TestMessageReachesAnotherGroup(t *testing.T) {
+	client, sender := connect(t)
+	receiver := datastore.NameKey("Counter", rand.Text(), nil)
+	sent := &datastore.Entity{Key: receiver, Properties: []datastore.Property{{Name: "N", Value: int64(7)}}}
+	_, err := client.Put(t.Context(), datastore.IncompleteKey("__outbox__", sender), &datastore.PropertyList{{Name: "upsert", Value: sent}})
+	check(t, err)
+	var got counter
+	for end := time.Now().Add(time.Minute); client.Get(t.Context(), receiver, &got) != nil && time.Now().Before(end); {
+		time.Sleep(50 * time.Millisecond)
+	}
+	if got.N != 7 {
+		t.Fatalf("the receiver has %d", got.N)
 	}
 }
 

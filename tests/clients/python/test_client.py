@@ -2,6 +2,7 @@
 
 import json
 import os
+import time
 import uuid
 from pathlib import Path
 
@@ -60,6 +61,19 @@ def test_a_transaction_writes_all_or_nothing(client, user):
         raise KeyError
     assert client.get(user)["unread"] == 1
     assert client.get(message.key)["subject"] == "Hello"
+
+
+def test_a_transaction_sends_messages_to_another_group(client, user):
+    guest = client.key("User", uuid.uuid4().hex)
+    old, new = (client.key("Event", number, parent=guest) for number in (1, 2))
+    client.put(entity(old))
+    with client.transaction():
+        client.put(entity(client.key("__outbox__", parent=user), delete=old))
+        client.put(entity(client.key("__outbox__", parent=user), upsert=entity(new, body="x" * 2000)))
+    give_up = time.monotonic() + 60
+    while client.get(new) is None and time.monotonic() < give_up:
+        time.sleep(0.05)
+    assert (client.get(old), client.get(new)["body"]) == (None, "x" * 2000)
 
 
 def test_a_conflict_aborts_and_the_retry_commits(regions, client, user):

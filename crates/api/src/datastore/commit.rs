@@ -11,7 +11,7 @@ use quorate_node::Error;
 use quorate_protocol::{GroupId, Txn, TxnId};
 use quorate_txn::spanning::Plan;
 use quorate_txn::{Fate, PATIENCE};
-use quorate_worker::{CommitRequest, in_own_task};
+use quorate_worker::{CommitRequest, FREE_GROUPS, in_own_task};
 use tonic::{Code, Status};
 
 use super::fence::Patience;
@@ -24,8 +24,6 @@ use crate::message::Message;
 use crate::transaction::{Handle, Open, TxnStatus, unguessable};
 
 const GROUPS_AT_ONCE: usize = 256;
-/// A commit over more groups than this is charged to its project, at what each costs all replicas together.
-pub(super) const FREE_GROUPS: usize = 16;
 /// A commit is compressed after its token has been checked for the last time, so it must not wait for long.
 const MAX_WAIT_TO_COMPRESS: Duration = Duration::from_secs(3);
 /// The longest reply that all official clients accept.
@@ -176,6 +174,7 @@ impl Call<'_> {
         let (router, tenant, deadline) = (self.router.clone(), self.tenant, self.deadline);
         let (caller, pass) =
             (self.caller.clone(), self.pass.filter(|_| source == Source::SingleCall).cloned());
+        let sends = commit.sends();
         let sending = async move {
             let txn = if bytes > MAX_INLINE_WEIGHT {
                 let request = Request::new(Class::Prepare, tenant).holding(bytes).with(Priority::Prepaid);
@@ -203,7 +202,11 @@ impl Call<'_> {
             }
         };
         let is_large = bytes > self.router.worker().options().protocol.large_entry;
-        if is_large { Box::pin(in_own_task(sending)).await } else { sending.await }
+        let outcome = if is_large { Box::pin(in_own_task(sending)).await } else { sending.await }?;
+        if sends && let Some(version) = outcome.version() {
+            self.router.deliver_later(group, version);
+        }
+        Ok(outcome)
     }
 
     /// A read-only transaction has no effect, and all that it was shown was one state. So its commit succeeds also

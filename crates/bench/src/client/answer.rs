@@ -144,6 +144,11 @@ impl Found {
         all(&self.0, 1).map(Row::from_result)
     }
 
+    /// How many of the entities have not been updated since they were created.
+    pub fn written_once(&self) -> usize {
+        all(&self.0, 1).filter(|result| first(result, 5) == first(result, 6)).count()
+    }
+
     pub fn of_kind(&self, kind: &str) -> Option<Row<'_>> {
         self.rows().find(|row| row.is(kind))
     }

@@ -9,6 +9,7 @@ mod fill;
 mod fleet;
 mod hostile;
 mod hot;
+mod invite;
 mod large;
 mod links;
 mod mail;
@@ -40,6 +41,7 @@ pub enum Benchmark {
     Comeback(comeback::Options),
     Hot(hot::Options),
     Span(span::Options),
+    Invite(invite::Options),
     Large(large::Options),
     Links(links::Options),
     Rejoin(rejoin::Options),
@@ -68,6 +70,7 @@ impl Benchmark {
             Benchmark::Comeback(options) => options.run().await,
             Benchmark::Hot(options) => options.run().await,
             Benchmark::Span(options) => options.run().await,
+            Benchmark::Invite(options) => options.run().await,
             Benchmark::Large(options) => options.run().await,
             Benchmark::Links(options) => options.run().await,
             Benchmark::Rejoin(options) => options.run().await,

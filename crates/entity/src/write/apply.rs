@@ -4,6 +4,7 @@
 //! on which indexes the replica has, or on how many entries it applies at a time.
 
 mod phases;
+mod queues;
 
 use std::ops::ControlFlow;
 
@@ -204,11 +205,15 @@ impl<R: Rows> Group<'_, R> {
         for change in &proposal.changes {
             committed.push(&draft.add(&self.rows, &self.head, change, &mut self.budget)?);
         }
+        draft.check_outbox(&self.head).map_err(Interrupt::Refused)?;
         Ok((draft, committed))
     }
 
     /// The transaction has committed, so nothing in here may refuse it.
-    fn adopt(&mut self, draft: Draft, now: u64) -> Step<(), R> {
+    fn adopt(&mut self, mut draft: Draft, now: u64) -> Step<(), R> {
+        if !draft.letters.is_empty() {
+            self.post(std::mem::take(&mut draft.letters), draft.version)?;
+        }
         let is_new = self.head.version == UNWRITTEN;
         if is_new {
             self.head.missing_since = draft.version;

@@ -1,12 +1,13 @@
 //! A transaction as the log holds it: what it read and what it wants to write, not yet decided.
 
+use quorate_protocol::rules::QueueRule;
 use quorate_protocol::{Footprint, GroupId, Tenant, Txn, TxnId};
 use serde::{Deserialize, Serialize};
 
 use super::intent::{Holder, Phase};
 use super::mutation::{Change, Fingerprint, Mutation};
 use super::packing::{pack, seal, unpack, unseal};
-use crate::{Committed, ReadSet, codec, layout};
+use crate::{Committed, Position, ReadSet, codec, layout};
 
 /// The first byte of a transaction, which names the rules by which it is decided, for ever. Both formats have the same [`Body`].
 ///
@@ -101,9 +102,40 @@ impl Commit {
         read_set: ReadSet,
         mutations: Vec<Mutation>,
     ) -> Commit {
-        let commit = Commit::new(holder.lock_id(), holder.begun, now, read_set, mutations);
-        let phase = Phase::Lock { holder, others };
-        Commit { checksum: commit.checksum ^ codec::checksum(&phase), phase: Some(phase.into()), ..commit }
+        Commit::new(holder.lock_id(), holder.begun, now, read_set, mutations)
+            .in_phase(Phase::Lock { holder, others })
+    }
+
+    /// Gives a receiver the mutations of that sender's letters at these positions, at a version above theirs.
+    pub(crate) fn deliver(
+        sender: GroupId,
+        positions: Vec<Position>,
+        now: u64,
+        mutations: Vec<Mutation>,
+    ) -> Commit {
+        let sent = positions.last().filter(|_| QueueRule::DeliveryIsAboveTheCommit.holds());
+        let now = now.max(sent.map_or(0, |it| it.version.saturating_add(1)));
+        Commit::of_queue(Phase::Deliver { sender, positions }, now, mutations)
+    }
+
+    /// Takes the letters for these receivers and at these positions out of an outbox. `now` must be above the versions of their deliveries.
+    pub fn remove(letters: Vec<(GroupId, Position)>, now: u64) -> Commit {
+        Commit::of_queue(Phase::Remove(letters), now, Vec::new())
+    }
+
+    /// Steps that do the same have the same id, so a leader merges them.
+    fn of_queue(phase: Phase, now: u64, mutations: Vec<Mutation>) -> Commit {
+        let id = TxnId(codec::with_encoded(&phase, codec::strong_hash));
+        Commit::new(id, 0, now, ReadSet::default(), mutations).in_phase(phase)
+    }
+
+    fn in_phase(self, phase: Phase) -> Commit {
+        Commit { checksum: self.checksum ^ codec::checksum(&phase), phase: Some(phase.into()), ..self }
+    }
+
+    /// Whether it puts letters in its group's outbox.
+    pub fn sends(&self) -> bool {
+        self.changes.iter().any(|change| layout::is_letter(&change.row))
     }
 
     /// Commits such a transaction in its primary, unless a cancellation comes first. All participants must be locked.
@@ -197,10 +229,13 @@ pub fn proposed_entities(txn: &Txn) -> Vec<Vec<u8>> {
     body.changes().iter().map(result).collect()
 }
 
-/// The version at which a transaction over several groups commits, if this is the step that commits it in one of them.
+/// The version at which a transaction over several groups commits, if this is the step that commits it in one of them. For a step of
+/// a queue, which also rests on another group's state, it is the least version that the step can have.
 pub fn shared_version(txn: &Txn) -> Option<u64> {
-    let unpacked = unseal(txn).filter(|_| txn.writes == Footprint::of([])).and_then(unpack)?;
-    match *Body::decode(&unpacked)?.2? {
+    let unpacked = unseal(txn).and_then(unpack)?;
+    let (body, phase) = Body::split(Format::Five, &unpacked)?;
+    match *phase? {
+        Phase::Deliver { .. } | Phase::Remove(_) => Some(body.proposal?.now),
         Phase::Decide(results) => Some(results.version),
         Phase::Resolve { version, .. } => version,
         Phase::Lock { .. } | Phase::Clear { .. } => None,

@@ -14,8 +14,9 @@ use super::{Format, Refusal, Subject};
 use crate::head::Head;
 use crate::indexed::levels_of_values;
 use crate::message::Entity;
+use crate::queue::{Backlog, Letter};
 use crate::stored::{self, Stored};
-use crate::{Corrupt, Rows, limits};
+use crate::{Corrupt, Rows, layout, limits};
 
 /// A commit may delete many large entities, so only this much of what they held is kept in memory.
 const MAX_KEPT_BYTES: usize = 1 << 20;
@@ -40,6 +41,8 @@ pub struct Draft<'a> {
     deletions: Option<Deletions>,
     /// The entities that have changed, by the keys of their rows.
     pub revisions: BTreeMap<&'a [u8], Revision>,
+    /// The [letters](crate::queue) that it sends, in order.
+    pub letters: Vec<Bytes>,
 }
 
 impl<'a> Draft<'a> {
@@ -51,6 +54,7 @@ impl<'a> Draft<'a> {
             format,
             kept_bytes: 0,
             deletions: None,
+            letters: Vec::new(),
             revisions: BTreeMap::new(),
         }
     }
@@ -63,6 +67,11 @@ impl<'a> Draft<'a> {
         change: &'a Change<'a>,
         budget: &mut Budget,
     ) -> Result<Effect, Interrupt<R::Error>> {
+        if layout::is_letter(&change.row) && self.format != Format::Four {
+            Letter::open(&change.entity).map_err(|_| Interrupt::Refused(Refusal::Garbled))?;
+            self.letters.push(Bytes::copy_from_slice(&change.entity));
+            return Ok(Effect::default());
+        }
         let refuse = |why: fn(Subject) -> Refusal| Err(Interrupt::Refused(why(Subject::of(&change.entity))));
         let row = match self.revisions.get(&change.row[..]) {
             Some(revision) => revision.after.clone(),
@@ -101,6 +110,17 @@ impl<'a> Draft<'a> {
         effect.ages = after.as_ref().map(|_| (age(created), 0));
         self.revise(&change.row, row, after);
         Ok(effect)
+    }
+
+    /// Fails unless the group's outbox has room for the letters.
+    pub fn check_outbox(&self, head: &Head) -> Result<(), Refusal> {
+        let overfills =
+            |outbox: Backlog| self.letters.iter().fold(outbox, |outbox, it| outbox.with(it)).is_too_long();
+        match head.unfinished.as_ref().and_then(|it| it.outbox) {
+            _ if overfills(Backlog::default()) => Err(Refusal::TooManyLetters),
+            Some(outbox) if overfills(outbox) => Err(Refusal::OutboxFull),
+            _ => Ok(()),
+        }
     }
 
     /// Notes what becomes of an entity's row.

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Committed, Fingerprint};
 use crate::head::Head;
+use crate::queue::{Backlog, Position};
 use crate::stored::Stored;
 use crate::{Changes, Corrupt, Rows, codec, layout};
 
@@ -36,7 +37,7 @@ impl Holder {
     }
 }
 
-/// A step of such a transaction. It follows the [`Body`](super::commit::Body), from format 5 on.
+/// A step of such a transaction, or of a queue. It follows the [`Body`](super::commit::Body), from format 5 on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Phase {
     /// The body's proposal becomes an intent. Only the primary is told the other participants.
@@ -47,14 +48,19 @@ pub enum Phase {
     Resolve { holder: Holder, version: Option<u64> },
     /// The primary deletes its record, if the participants in that have this checksum.
     Clear { txn: TxnId, resolved: u64 },
+    /// The proposal's changes are those of that sender's [letters](crate::queue) at these positions.
+    Deliver { sender: GroupId, positions: Vec<Position> },
+    /// These letters leave the outbox, at a version that follows the proposal's stamp. Each is named by its receiver and its position.
+    Remove(Vec<(GroupId, Position)>),
 }
 
-/// The end of the head of a group that is *unfinished*: it has an intent or a record.
+/// The end of the head of a group that is *unfinished*: it has an intent, a record, or letters to send.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Unfinished {
     pub intent: Option<Intent>,
     /// The transactions that have a [`Record`] here.
     pub records: Vec<TxnId>,
+    pub outbox: Option<Backlog>,
 }
 
 /// A group's lock.
@@ -70,8 +76,10 @@ pub struct Intent {
     pub writes: Footprint,
     /// How many rows it has. Each has the key of an entity's row, and what that becomes.
     pub(super) rows: u32,
-    /// The size of the entities in those.
+    /// The size of the entities in those, and of its letters.
     pub(super) bytes: u64,
+    /// How many letters it sends. Each has a row too.
+    pub(super) letters: u32,
 }
 
 /// What a primary keeps from its Lock until all other participants have been resolved.
@@ -85,15 +93,17 @@ pub struct Record {
     pub commit: Option<(u64, Fingerprint)>,
 }
 
-fn unfinished<R: Rows>(rows: &R) -> Result<Option<Box<Unfinished>>, R::Error> {
-    let head = rows.get(layout::HEAD)?.filter(|head| crate::is_unfinished(head));
-    Ok(head.map(|head| Head::decode(&head)).transpose()?.and_then(|head| head.unfinished))
+impl Unfinished {
+    pub fn of<R: Rows>(rows: &R) -> Result<Option<Box<Unfinished>>, R::Error> {
+        let head = rows.get(layout::HEAD)?.filter(|head| crate::is_unfinished(head));
+        Ok(head.map(|head| Head::decode(&head)).transpose()?.and_then(|head| head.unfinished))
+    }
 }
 
 impl Intent {
     /// The group's intent, if it has one.
     pub fn of<R: Rows>(rows: &R) -> Result<Option<Intent>, R::Error> {
-        Ok(unfinished(rows)?.and_then(|it| it.intent))
+        Ok(Unfinished::of(rows)?.and_then(|it| it.intent))
     }
 
     /// What it does to the group's entities, if it commits at this version.
@@ -124,7 +134,7 @@ pub fn decode_revision(value: &[u8]) -> Result<crate::RowChange<'_>, Corrupt> {
 impl Record {
     /// All the records of a group.
     pub fn all<R: Rows>(rows: &R) -> Result<Vec<Record>, R::Error> {
-        unfinished(rows)?.iter().flat_map(|it| &it.records).map(|&txn| Record::load(rows, txn)).collect()
+        Unfinished::of(rows)?.iter().flat_map(|it| &it.records).map(|&txn| Record::load(rows, txn)).collect()
     }
 
     pub(super) fn load<R: Rows>(rows: &R, txn: TxnId) -> Result<Record, R::Error> {

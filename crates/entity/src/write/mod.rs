@@ -24,7 +24,7 @@ pub use dedup::DedupTable;
 pub use deletions::{DeletionPage, KEPT_DELETIONS, deleted_since};
 pub use editor::{Editor, decode_property};
 pub use intent::{Holder, Intent, Record, Unfinished, decode_revision};
-pub use mutation::{Fingerprint, Mutation};
+pub use mutation::{Change, Fingerprint, Mutation, Verb};
 pub use outcome::{Committed, Outcome};
 pub use overlay::Overlay;
 pub use packing::{is_sealed, later_format, seal, unseal};

@@ -14,6 +14,7 @@ use crate::mask::Mask;
 use crate::message::wire::{self, Field, take_field};
 use crate::message::{Entity, Id, Irregular, Key, Nesting, field};
 use crate::pb::mutation::ConflictResolutionStrategy as Resolution;
+use crate::queue::Letter;
 use crate::validate::is_valid_entity;
 use crate::{Invalid, ParseError, Scope, codec, layout, limits, pb, stored, value};
 
@@ -260,10 +261,14 @@ impl Mutation {
             given.transforms.len() <= MAX_TRANSFORMS,
             "a mutation has more than {MAX_TRANSFORMS} transforms"
         );
-        limits::check(&normal, Format::NEWEST)?
-            .map_err(|excess| Invalid::Argument(excess.describe(&key.describe())))?;
+        let row = layout::entity_row(&key).to_vec();
+        let is_letter = layout::is_letter(&row);
+        if !is_letter {
+            limits::check(&normal, Format::NEWEST)?
+                .map_err(|excess| Invalid::Argument(excess.describe(&key.describe())))?;
+        }
         let change = Change {
-            row: layout::entity_row(&key).to_vec().into(),
+            row: row.into(),
             verb,
             entity: normal.into(),
             mask: Mask::parse(given.mask.filter(|_| verb != Verb::Delete))?,
@@ -274,15 +279,20 @@ impl Mutation {
                 .collect::<Result<_, _>>()?,
             precondition,
         };
+        if is_letter {
+            Letter::check(scope, &change)?;
+        }
         let allocated = is_allocated.then(|| pb::Key::from(&key));
-        let group = key.group()?;
-        Ok(Mutation {
-            group,
-            allocated,
-            tenant: scope.tenant(),
-            checksum: codec::checksum(&(group, &change)),
-            change,
-        })
+        Ok(Mutation { allocated, ..Mutation::of(scope.tenant(), key.group()?, change) })
+    }
+
+    pub(crate) fn of(tenant: Tenant, group: GroupId, change: Change<'static>) -> Mutation {
+        Mutation { group, allocated: None, tenant, checksum: codec::checksum(&(group, &change)), change }
+    }
+
+    /// Whether it puts a letter in its group's outbox.
+    pub fn sends(&self) -> bool {
+        layout::is_letter(&self.change.row)
     }
 
     /// The same mutation for another group, which is one that no key leads to.

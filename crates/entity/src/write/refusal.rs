@@ -7,7 +7,7 @@ use super::deletions::KEPT_DELETIONS;
 use super::{Format, KEPT_CHANGES, Outcome};
 use crate::limits::Excess;
 use crate::message::{Key, field, wire};
-use crate::{Invalid, codec};
+use crate::{Backlog, Invalid, codec};
 
 /// The first byte of an outcome that is stored as a [`Refusal`].
 pub(super) const FORMAT: u8 = 4;
@@ -63,6 +63,10 @@ pub enum Refusal {
     TooManyToEdit,
     /// They would take an entity beyond a limit.
     Excess(Subject, Excess),
+    /// It sends more messages than an outbox holds.
+    TooManyLetters,
+    /// Its group's outbox has no room for its messages at present.
+    OutboxFull,
 }
 
 impl Refusal {
@@ -127,6 +131,15 @@ impl Refusal {
             Refusal::TooManyToEdit => invalid(format!(
                 "the commit's masks and transforms would rewrite more than {MAX_EDITED_LEVELS} values, where a \
                  nested value counts once for each level. Nothing was written. Split the commit."
+            )),
+            Refusal::TooManyLetters => invalid(format!(
+                "the commit sends more than the limit of {} messages from one group. Nothing was written. Split the commit.",
+                Backlog::MAX_LETTERS
+            )),
+            Refusal::OutboxFull => aborted(format!(
+                "the group's outbox would exceed the limit of {} messages or {} MiB that have yet to be delivered",
+                Backlog::MAX_LETTERS,
+                Backlog::MAX_BYTES >> 20
             )),
             Refusal::Excess(key, excess) => invalid(match (excess.describe(&key.describe()), format) {
                 (problem, Format::Four) => problem,

@@ -135,3 +135,17 @@ pub fn aggregation(query: pb::Query, name: &str) -> pb::AggregationQuery {
         query_type: Some(pb::aggregation_query::QueryType::NestedQuery(query)),
     }
 }
+
+/// Has the group with this root send an upsert or a delete as a message.
+pub fn send(mut root: pb::Key, message: pb::Mutation) -> pb::Mutation {
+    let (name, content) = match message.operation {
+        Some(Operation::Upsert(entity)) => ("upsert", ValueType::EntityValue(entity)),
+        Some(Operation::Delete(key)) => ("delete", ValueType::KeyValue(key)),
+        other => panic!("{other:?} cannot be sent"),
+    };
+    root.path.push(pb::key::PathElement { kind: "__outbox__".into(), id_type: None });
+    mutation(Operation::Upsert(pb::Entity {
+        key: Some(root),
+        properties: [(name.into(), value(content))].into(),
+    }))
+}

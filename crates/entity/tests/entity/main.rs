@@ -19,6 +19,7 @@ mod mutations;
 mod naive;
 mod once;
 mod queries;
+mod queues;
 mod read_budgets;
 mod released_log;
 mod replica;

@@ -46,8 +46,9 @@ pub async fn restore_shards(
         let install = |groups: Vec<Restored>| {
             // The counter may be behind the ids that were given out. A new one begins somewhere else.
             let groups = groups.into_iter().filter(|it| it.group != ID_COUNTER_GROUP);
-            Ok(store
-                .found(&Vec::from_iter(groups.map(|it| Founded::new(it.group, it.version, &it.entities))))?)
+            Ok(store.found(&Vec::from_iter(
+                groups.map(|it| Founded::new(it.group, it.version, &it.entities, &it.queues)),
+            ))?)
         };
         let (began, told) = (Instant::now(), Mutex::new((0, Instant::now())));
         let tell = |all| {

@@ -1,5 +1,6 @@
 //! Takes a worker's reads and commits to a replica that can answer them, and serves those of other nodes.
 
+mod courier;
 mod gather;
 mod peers;
 mod scatter;
@@ -26,6 +27,7 @@ use quorate_worker::{AttemptError, CommitRequest, Permit, SnapshotId, Worker, up
 use tokio::task::spawn_local;
 use tokio::time::timeout_at;
 
+use crate::clock::Clock;
 use crate::peer_rpc::WorkerRequest;
 use crate::reachability::{NO_MAJORITY, Reachability};
 use crate::{Config, Error};
@@ -41,6 +43,8 @@ type TransactionHandler = Box<dyn Fn(Bytes, quorate_protocol::Instant) -> LocalB
 pub struct Router {
     routes: quorate_route::Router<Peers>,
     transactions: OnceCell<TransactionHandler>,
+    clock: Arc<Clock>,
+    couriers: courier::Couriers,
 }
 
 impl Deref for Router {
@@ -59,6 +63,7 @@ impl Router {
         reachability: Arc<Reachability>,
         floors: Arc<Floors>,
         transport: Arc<Transport>,
+        clock: Arc<Clock>,
     ) -> Rc<Router> {
         let me = worker.options().me;
         let client =
@@ -67,6 +72,8 @@ impl Router {
         let router = Rc::new(Router {
             routes: quorate_route::Router::new(peers, floors),
             transactions: OnceCell::new(),
+            clock,
+            couriers: Default::default(),
         });
         spawn_local(router.clone().keep_connections_warm());
         spawn_local(router.clone().keep_finishing());

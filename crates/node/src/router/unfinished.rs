@@ -1,4 +1,4 @@
-//! Finishing the transactions over several groups that their homes have left, even if no client waits for their groups.
+//! Finishing the transactions over several groups and the deliveries that their homes have left, even if no client waits for their groups.
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -8,13 +8,13 @@ use std::time::{Duration, Instant};
 use prometheus::{IntGaugeVec, register_int_gauge_vec};
 use quorate_route::{ROUTE_TIMEOUT, Settler};
 use quorate_txn::spanning::{finish, settle};
-use quorate_worker::Debt;
+use quorate_worker::{Debt, Debts};
 use tokio::task::spawn_local;
 
 use super::Router;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
-/// A transaction is left to its home for this long. Each region waits one look longer than the one before, so that one does the work.
+/// A debt is left to its home for this long. Each region waits one look longer than the one before, so that one does the work.
 const PATIENCE: Duration = Duration::from_secs(4);
 
 static OVERDUE: LazyLock<IntGaugeVec> = LazyLock::new(|| {
@@ -22,26 +22,49 @@ static OVERDUE: LazyLock<IntGaugeVec> = LazyLock::new(|| {
     register_int_gauge_vec!("quorate_overdue_locks", help, &["worker"]).expect("the name is used once")
 });
 
+static QUEUED: LazyLock<IntGaugeVec> = LazyLock::new(|| {
+    let help = "The messages in the outboxes of each worker's groups.";
+    register_int_gauge_vec!("quorate_queued_messages", help, &["worker"]).expect("the name is used once")
+});
+
+/// When each debt was first seen, and when it is next due.
+struct Agenda<K> {
+    patience: Duration,
+    known: BTreeMap<K, (Instant, Instant)>,
+}
+
+impl<K: Ord> Agenda<K> {
+    /// Forgets all but these debts, and returns those that are due.
+    fn due<T>(&mut self, mut debts: Vec<T>, key: impl Fn(&T) -> K) -> Vec<T> {
+        let (now, before) = (Instant::now(), std::mem::take(&mut self.known));
+        let later = now + self.patience;
+        debts.retain(|debt| {
+            let (seen, due) = before.get(&key(debt)).copied().unwrap_or((now, later));
+            self.known.insert(key(debt), (seen, if due <= now { later } else { due }));
+            due <= now
+        });
+        debts
+    }
+}
+
 impl Router {
     pub(super) async fn keep_finishing(self: Rc<Self>) {
         let patience = PATIENCE + LOOK_EVERY * self.replicas().me.region.index() as u32;
-        let overdue = OVERDUE.with_label_values(&[self.worker().index().to_string()]);
-        // When each debt was first seen, and when it is next due.
-        let mut known = BTreeMap::new();
+        let [overdue, queued] =
+            [&OVERDUE, &QUEUED].map(|it| it.with_label_values(&[self.worker().index().to_string()]));
+        let mut locks = Agenda { patience, known: BTreeMap::new() };
+        let mut senders = Agenda { patience, known: BTreeMap::new() };
         loop {
             tokio::time::sleep(LOOK_EVERY).await;
-            let (debts, now, before) =
-                (self.worker().debts().await, Instant::now(), std::mem::take(&mut known));
-            for debt in debts {
-                let key = (debt.group, debt.holder.txn);
-                let (seen, mut due) = before.get(&key).copied().unwrap_or((now, now + patience));
-                if due <= now {
-                    due = now + patience;
-                    self.finish_later(debt, None);
-                }
-                known.insert(key, (seen, due));
+            let Debts { transactions, outboxes } = self.worker().debts().await;
+            queued.set(outboxes.iter().map(|(_, backlog)| backlog.letters as i64).sum());
+            for debt in locks.due(transactions, |debt| (debt.group, debt.holder.txn)) {
+                self.finish_later(debt, None);
             }
-            overdue.set(known.values().filter(|(seen, _)| *seen + PATIENCE < now).count() as i64);
+            for (sender, _) in senders.due(outboxes, |(sender, backlog)| (*sender, backlog.stalled_since)) {
+                self.deliver_later(sender, 0);
+            }
+            overdue.set(locks.known.values().filter(|(seen, _)| seen.elapsed() > PATIENCE).count() as i64);
         }
     }
 

@@ -41,22 +41,4 @@ rules! {
     VersionIsShared,
 }
 
-#[cfg(feature = "sabotage")]
-thread_local!(static OFF: std::cell::Cell<Option<SpanRule>> = const { std::cell::Cell::new(None) });
-
-impl SpanRule {
-    /// Breaks one rule on this thread, or none.
-    #[cfg(feature = "sabotage")]
-    pub fn switch_off(rule: Option<SpanRule>) {
-        OFF.set(rule);
-    }
-
-    /// Whether the rule is kept, as it always is but in a test build.
-    #[inline]
-    pub fn holds(self) -> bool {
-        #[cfg(feature = "sabotage")]
-        return OFF.get() != Some(self);
-        #[cfg(not(feature = "sabotage"))]
-        true
-    }
-}
+switched_by_thread!(SpanRule);

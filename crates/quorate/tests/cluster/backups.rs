@@ -15,6 +15,7 @@ use tempfile::TempDir;
 
 use crate::client::Client;
 use crate::load::Load;
+use crate::queues::{await_arrival, invitation};
 use crate::rig::{BINARY, Rig, eventually};
 
 /// `scripts/setup test` installs it.
@@ -206,6 +207,30 @@ async fn a_cluster_is_restored_from_s3() {
     let mut desk = Desk::new();
     let _server = desk.start_s3().await;
     a_destroyed_cluster_comes_back(&desk, "s3://mail/quorate", "--shards 5").await;
+}
+
+/// At the time of its commit an invitation is only in the outbox, and at that of its delivery it is in both places.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_invitation_arrives_once_whichever_moment_is_restored() {
+    let desk = Desk::new();
+    let client_of = |dir: &str| Client::new(&quorate_lab::Served::address(&desk.path().join(dir)).unwrap());
+    let (url, _server, old) = (desk.url(), desk.serve(""), client_of("quorate-data"));
+    desk.run(&format!("quorate backup start --to {url}"));
+    let sent = old.commit(None, invitation("Event")).await.unwrap().mutation_results[0].version;
+    let delivered = await_arrival(&old, "Event", 500).await;
+    desk.run("quorate backup wait");
+    for (time, count) in [(Some(sent - 1), 0), (Some(sent), 500), (Some(delivered), 500), (None, 500)] {
+        let dir = format!("at{}", time.unwrap_or(0));
+        let flag =
+            time.map_or(String::new(), |time| format!("--time {}", quorate_backup::show_time(time as u64)));
+        let (_server, new) =
+            (desk.serve(&format!("--dir {dir} --restore-from {url} {flag}")), client_of(&dir));
+        await_arrival(&new, "Event", count).await;
+        // These come behind whatever else the outbox has.
+        new.commit(None, invitation("Later")).await.unwrap();
+        await_arrival(&new, "Later", 500).await;
+        await_arrival(&new, "Event", count).await;
+    }
 }
 
 #[test]

@@ -33,6 +33,7 @@ mod orders;
 mod origins;
 mod outages;
 mod overload;
+mod queues;
 mod read_time;
 mod recovery;
 mod regions;

@@ -19,7 +19,7 @@ pub fn set(kind: &str, group: i64, count: i64) -> pb::Mutation {
     write(pb::Entity { key: Some(key(&[(kind, group)])), properties: [("count".into(), int(count))].into() })
 }
 
-fn insert(kind: &str, group: i64) -> pb::Mutation {
+pub fn insert(kind: &str, group: i64) -> pb::Mutation {
     let entity = pb::Entity { key: Some(key(&[(kind, group)])), ..Default::default() };
     pb::Mutation { operation: Some(pb::mutation::Operation::Insert(entity)), ..Default::default() }
 }
@@ -55,7 +55,7 @@ async fn begin_read_only(client: &Client) -> Result<Bytes> {
 }
 
 /// A cluster with a client of one node, and one of a gateway in another region.
-async fn start() -> (Rig, [Client; 2]) {
+pub async fn start() -> (Rig, [Client; 2]) {
     let rig = Rig::start_with(|options| options.gateways = true).await;
     let listing = std::fs::read(rig.demo.dir().join("cluster.json")).unwrap();
     let gateways = serde_json::from_slice::<serde_json::Value>(&listing).unwrap()["gateways"].take();

@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use futures_channel::oneshot;
 use prost::Message;
 use quorate_entity::pb::value::ValueType;
-use quorate_entity::{Commit, Heed, Holder, Intent, Outcome, Read, Record, Reply, pb};
+use quorate_entity::{Backlog, Commit, Heed, Holder, Intent, Outcome, Read, Record, Reply, pb, version_of};
 use quorate_protocol::{GroupId, Txn, TxnId};
 
 use super::Reached;
@@ -34,6 +34,8 @@ pub enum Delivery {
 pub enum Asked {
     Append(Txn),
     Read(Read),
+    /// A read that ignores intents.
+    Snapshot(Read),
 }
 
 pub enum Answer {
@@ -76,6 +78,8 @@ pub struct Groups {
     pub requests: Vec<Request>,
     /// All the states that each group's entity has had.
     pub writes: [Vec<Write>; GROUPS + 1],
+    /// The state of each group at each of its versions.
+    pub states: [Vec<Log>; GROUPS + 1],
     /// It counts events, and so orders them in real time.
     pub running_time: u64,
     /// It may stand still or go back.
@@ -128,7 +132,15 @@ impl Groups {
         log.rows.0.iter().for_each(|(key, value)| quorate_entity::validate_row(key, value).unwrap());
         let state = found(&quorate_entity::read(&log.rows, log.slot, &lookup(group, COUNTER).1).unwrap());
         self.writes[group].extend(state.filter(|it| self.writes[group].last() != Some(it)));
+        let states = &mut self.states[group];
+        if states.last().is_none_or(|last| version_of(&last.rows) != version_of(&log.rows)) {
+            states.push(log.clone());
+        }
         outcome
+    }
+
+    pub fn has_letters(&self, group: usize) -> bool {
+        Backlog::of(&self.logs[group].rows).unwrap().is_some()
     }
 
     /// A referral expires outcomes, even in a group that is locked.
@@ -166,7 +178,7 @@ impl Groups {
     fn answer(&mut self, request: &mut Request) -> Option<Answer> {
         let (Log { rows, slot }, sort) = (&self.logs[request.group], request.sort);
         let read = match &request.asked {
-            Asked::Read(read) => read,
+            Asked::Read(read) | Asked::Snapshot(read) => read,
             Asked::Append(txn) => {
                 let outcome = self.append(request.group, txn.clone());
                 let name =
@@ -175,7 +187,9 @@ impl Groups {
                 return Some(Answer::Outcome(outcome));
             }
         };
-        let intent = Intent::of(rows).unwrap().filter(|it| it.holds_up(&read.footprint(), read.heed()));
+        let is_current = matches!(request.asked, Asked::Read(_));
+        let intent =
+            Intent::of(rows).unwrap().filter(|it| is_current && it.holds_up(&read.footprint(), read.heed()));
         let Some(Intent { holder, .. }) =
             intent.filter(|it| *request.awaits.get_or_insert(it.holder) == it.holder)
         else {

@@ -6,6 +6,7 @@
 //! | Command | What it does |
 //! |---|---|
 //! | `begin T ra rbc wab` | T reads `a`, then `b` and `c` in one call, and then writes `a` and `b`. With `direct` it has a fence |
+//! | `begin T wa sbbc`, `deliver D a` | T also sends two messages from `a` to `b`, and one to `c`; D delivers what `a` has sent |
 //! | `run T`, `run T but lock b` | Delivers T's requests until there are no more, or only those of that sort, and for that group |
 //! | `lose T` | T's waiting requests fail |
 //! | `crash T` | T's node dies, and they are gone |
@@ -15,6 +16,7 @@
 //! | `forget a` | So much time passes that `a` forgets all outcomes |
 
 mod groups;
+mod letters;
 mod oracle;
 mod works;
 
@@ -26,7 +28,7 @@ use std::task::{Context, Waker};
 
 use fastrand::Rng;
 use groups::{Delivery, GROUPS, Groups};
-pub use quorate_protocol::rules::SpanRule;
+pub use quorate_protocol::rules::{QueueRule, SpanRule};
 use works::{Node, Work};
 
 /// What has happened at least once, so that a test can show that it has reached the rare things.
@@ -54,6 +56,15 @@ pub fn run_script(script: &str) -> Result<Reached, String> {
 
 /// The same for random commands and deliveries.
 pub fn run_seed(seed: u64) -> Result<Reached, String> {
+    run_at_random(seed, false)
+}
+
+/// The same for works that also send messages.
+pub fn run_seed_with_queues(seed: u64) -> Result<Reached, String> {
+    run_at_random(seed, true)
+}
+
+fn run_at_random(seed: u64, has_queues: bool) -> Result<Reached, String> {
     let (mut random, mut world) = (Rng::with_seed(seed), World::default());
     let (trouble, pace) = (random.u8(..12), random.u8(3..20));
     let some = |random: &mut Rng| {
@@ -69,7 +80,11 @@ pub fn run_seed(seed: u64) -> Result<Reached, String> {
                 Vec::from_iter((0..random.usize(..3)).map(|_| format!("r{}", some(&mut random))));
             program.extend((random.u8(..4) > 0).then(|| format!("w{}", some(&mut random))));
             program.extend(random.bool().then(|| "direct".into()));
+            program
+                .extend((has_queues && random.bool()).then(|| format!("s{}", some(&mut random).repeat(2))));
             world.obey(&format!("begin {new} {}", program.join(" ")));
+        } else if has_queues && random.u8(..100) < pace {
+            world.obey(&format!("deliver somebody {group}"));
         } else if random.u8(..100) < trouble {
             world.obey(&match random.u8(..16) {
                 0..3 => format!("crash {old}"),
@@ -113,6 +128,7 @@ impl World {
                 drop(groups.borrow_mut().append(group(name), work.unwrap().cancellation()))
             }
             ["settle", name, ..] => self.start("", node("").sweep(group(name))),
+            ["deliver", name, sender] => self.start(name, node(name).deliver(group(sender))),
             ["forget", name] => groups.borrow_mut().forget(group(name)),
             ["run", name, ref but @ ..] => self.deliver(|it| it.sender == name && !it.is(but.get(1..))),
             ["lose", name] => groups.borrow_mut().requests.retain(|it| it.sender != name),
@@ -167,6 +183,10 @@ impl World {
             };
             self.obey(&format!("settle {}", char::from(b'a' + group as u8)));
         }
+        for sender in ('a'..).take(GROUPS) {
+            self.obey(&format!("deliver last {sender}"));
+            self.obey("run last");
+        }
         if let Some(task) = self.tasks.first() {
             return Err(format!("{} waits for ever", task.name));
         }
@@ -174,6 +194,7 @@ impl World {
         let acknowledged = self.works.iter().filter(|work| work.acknowledged.get().is_some());
         groups.reached.extend(acknowledged.map(|work| format!("{} commits", work.name)));
         oracle::judge(&self.works, &groups.writes)?;
+        letters::judge(&self.works, &groups)?;
         let is_finished = (0..GROUPS).all(|group| groups.debts(group).is_empty());
         is_finished.then_some(groups.reached).ok_or("a group stays unfinished".into())
     }

@@ -16,10 +16,11 @@ use crate::transactions::nodes::{COUNTER, lookup, set};
 #[derive(Default)]
 pub struct Work {
     pub name: String,
-    number: usize,
+    pub number: usize,
     /// The groups of each of its reads.
     lookups: Vec<Vec<usize>>,
     pub writes: Vec<usize>,
+    pub receivers: Vec<usize>,
     is_direct: bool,
     /// When it began, and when it was last shown a read.
     pub begun: u64,
@@ -47,6 +48,7 @@ impl Work {
             lookups,
             writes,
             is_direct,
+            receivers: of('s').flatten().collect(),
             begun: groups.tick(),
             ..Work::default()
         }
@@ -112,10 +114,10 @@ impl Node {
         let Some(mut reads) = work.sealed.borrow().clone().filter(|_| !work.writes.is_empty()) else {
             return Ok(());
         };
-        let mutations =
-            Vec::from_iter(work.writes.iter().map(|&group| set(group, COUNTER, work.number as i64)));
+        let writes = work.writes.iter().map(|&group| set(group, COUNTER, work.number as i64));
+        let mutations = Vec::from_iter(writes.chain(work.letters()));
         let (home, primary) = (Home(self, work), mutations[0].group);
-        if mutations.len() == 1 && reads.groups.iter().all(|seen| seen.group == primary) {
+        if work.writes.len() == 1 && reads.groups.iter().all(|seen| seen.group == primary) {
             let commit = Commit::new(
                 work.id(),
                 work.begun,
@@ -167,11 +169,15 @@ impl Node {
         work.is_denied.update(|was| was || matches!(Fate::of(outcome), Fate::Refused | Fate::Cancelled));
     }
 
-    async fn ask(&self, sort: &'static str, group: GroupId, asked: Asked) -> Result<Answer, Lost> {
+    pub fn stamp(&self) -> u64 {
+        (1 << 40) + self.groups.borrow().wall_clock
+    }
+
+    pub async fn ask(&self, sort: &'static str, group: GroupId, asked: Asked) -> Result<Answer, Lost> {
         ask(&self.groups, &self.name, sort, group, asked).await
     }
 
-    async fn append(&self, sort: &'static str, group: GroupId, txn: Txn) -> Result<Outcome, Lost> {
+    pub async fn append(&self, sort: &'static str, group: GroupId, txn: Txn) -> Result<Outcome, Lost> {
         let Answer::Outcome(outcome) = self.ask(sort, group, Asked::Append(txn)).await? else {
             unreachable!()
         };
@@ -221,7 +227,7 @@ impl States for Home<'_> {
 
 impl Committer for Home<'_> {
     async fn stamp(&self) -> Result<u64, Lost> {
-        Ok((1 << 40) + self.0.groups.borrow().wall_clock)
+        Ok(self.0.stamp())
     }
 
     async fn pack(&self, group: GroupId, step: Commit) -> Result<Txn, Lost> {

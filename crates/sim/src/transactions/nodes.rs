@@ -70,11 +70,21 @@ fn upsert(entity: pb::Entity, rest: pb::Mutation) -> Mutation {
     .unwrap()
 }
 
+fn holding(group: usize, entity: usize, value: i64) -> pb::Entity {
+    pb::Entity { key: Some(key(group, entity)), properties: [("n".into(), integer(value))].into() }
+}
+
 pub fn set(group: usize, entity: usize, value: i64) -> Mutation {
-    upsert(
-        pb::Entity { key: Some(key(group, entity)), properties: [("n".into(), integer(value))].into() },
-        pb::Mutation::default(),
-    )
+    upsert(holding(group, entity, value), pb::Mutation::default())
+}
+
+/// Has the `sender` do the same by a message.
+pub fn send(sender: usize, group: usize, entity: usize, value: i64) -> Mutation {
+    let mut outbox = key(sender, 0);
+    outbox.path[1].kind = "__outbox__".into();
+    let value_type = Some(ValueType::EntityValue(holding(group, entity, value)));
+    let properties = [("upsert".into(), pb::Value { value_type, ..Default::default() })].into();
+    upsert(pb::Entity { key: Some(outbox), properties }, pb::Mutation::default())
 }
 
 pub fn increment(group: usize, entity: usize) -> Mutation {

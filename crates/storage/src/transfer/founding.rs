@@ -27,11 +27,16 @@ pub struct Founded {
 }
 
 impl Founded {
-    /// The group that has these rows of entities, which are in order and of up to this version.
-    pub fn new(group: GroupId, version: u64, entities: &[(Vec<u8>, Bytes)]) -> Founded {
-        let head_row = founding_head(version, SLOT);
+    /// The group that has these rows of entities, which are in order and of up to this version, and these of queues.
+    pub fn new(
+        group: GroupId,
+        version: u64,
+        entities: &[(Vec<u8>, Bytes)],
+        queues: &[(Vec<u8>, Bytes)],
+    ) -> Founded {
+        let head_row = (HEAD_ROW.to_vec(), founding_head(version, SLOT, queues));
         let rows =
-            entities.iter().map(|(key, value)| (&key[..], &value[..])).chain([(HEAD_ROW, &head_row[..])]);
+            entities.iter().chain([&head_row]).chain(queues).map(|(key, value)| (&key[..], &value[..]));
         let (mut parts, mut bytes, mut hash) = (vec![Vec::new()], 0, 0);
         for (key, value) in rows {
             let size = key.len() + value.len() + 4;

@@ -93,6 +93,12 @@ impl Plan {
         self.parts.keys().copied().filter(|&group| group != self.primary).collect()
     }
 
+    /// The participants that send letters.
+    pub fn senders(&self) -> Vec<GroupId> {
+        let sending = self.parts.iter().filter(|(_, (_, mutations))| mutations.iter().any(Mutation::sends));
+        sending.map(|(&group, _)| group).collect()
+    }
+
     /// Fails if it takes a transaction with these reads to too many groups.
     pub fn check_width(&self, reads: &Reads) -> Result<(), Invalid> {
         check_width(

@@ -11,10 +11,9 @@ use quorate_protocol::{GroupId, Txn, TxnId};
 use quorate_route::WRITE_LIFE;
 use quorate_txn::spanning::{self, Checked, Claim, Committer, Failure, Logs, Plan, States};
 use quorate_txn::{Fate, Reads, Step};
-use quorate_worker::{CommitRequest, Debt, uptime};
+use quorate_worker::{CommitRequest, Debt, FREE_GROUPS, uptime};
 use tonic::Status;
 
-use crate::datastore::commit::FREE_GROUPS;
 use crate::datastore::gateway::misfit;
 use crate::datastore::{Call, errors};
 use crate::transaction::{Handle, Open, TxnStatus};
@@ -123,9 +122,13 @@ impl Call<'_> {
         let mut finisher =
             Finisher { router: self.router.clone(), holder, others: plan.others(), known: None };
         note(Fate::Unknown);
+        let senders = plan.senders();
         match spanning::commit(&home, holder, plan, reads).await {
             Ok(outcome) => {
                 finisher.known = Some(outcome.version());
+                if let Some(version) = outcome.version() {
+                    senders.into_iter().for_each(|sender| self.router.deliver_later(sender, version));
+                }
                 note(Fate::of(&outcome));
                 Ok(outcome)
             }

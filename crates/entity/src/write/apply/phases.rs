@@ -3,7 +3,7 @@
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use bytes::Bytes;
-use quorate_protocol::rules::SpanRule;
+use quorate_protocol::rules::{QueueRule, SpanRule};
 use quorate_protocol::{GroupId, Txn, TxnId};
 
 use super::{Group, Step, hash_of};
@@ -11,7 +11,7 @@ use crate::write::commit::Proposal;
 use crate::write::draft::Draft;
 use crate::write::intent::{Holder, Intent, Phase, Record, Unfinished, encode_revision};
 use crate::write::{Committed, Format, Interrupt, Outcome, Refusal};
-use crate::{Rows, codec, layout};
+use crate::{Corrupt, Rows, codec, layout};
 
 /// An encoded outcome, or `None` for a transaction that is postponed.
 type Answer = Option<Bytes>;
@@ -36,6 +36,17 @@ impl<R: Rows> Group<'_, R> {
             (Some(Phase::Decide(committed)), None) => self.conclude(txn.id, begun, Some(committed))?,
             (Some(Phase::Resolve { holder, version }), None) => Some(self.resolve(holder, version)?),
             (Some(Phase::Clear { txn, resolved }), None) => Some(self.clear(txn, resolved)?),
+            (Some(Phase::Deliver { .. } | Phase::Remove(_)), _)
+                if self.blocked().is_some() && QueueRule::StepsWaitForIntents.holds() =>
+            {
+                self.blocked()
+            }
+            (Some(Phase::Deliver { sender, positions }), Some(parcel))
+                if positions.len() == parcel.changes.len() =>
+            {
+                Some(self.deliver(sender, &positions, parcel)?)
+            }
+            (Some(Phase::Remove(letters)), Some(removal)) => Some(self.remove(&letters, removal)?),
             (Some(_), _) => Some(Refusal::Garbled.encode(Format::Five)),
             (None, None) => self.conclude(txn.id, begun, None)?,
             (None, Some(proposal)) => match self.blocked().filter(|_| proposal.referral.is_none()) {
@@ -43,11 +54,13 @@ impl<R: Rows> Group<'_, R> {
                 None => None,
             },
         };
-        self.head.unfinished.take_if(|it| it.intent.is_none() && it.records.is_empty());
+        self.head
+            .unfinished
+            .take_if(|it| it.intent.is_none() && it.records.is_empty() && it.outbox.is_none());
         Ok(if outcome.is_some() { Break(outcome) } else { Continue(()) })
     }
 
-    fn unfinished(&mut self) -> &mut Unfinished {
+    pub(super) fn unfinished(&mut self) -> &mut Unfinished {
         self.head.unfinished.get_or_insert_default()
     }
 
@@ -63,7 +76,7 @@ impl<R: Rows> Group<'_, R> {
         Ok(outcome)
     }
 
-    fn put(&mut self, row: Vec<u8>, value: Option<Bytes>) -> Step<(), R> {
+    pub(super) fn put(&mut self, row: Vec<u8>, value: Option<Bytes>) -> Step<(), R> {
         self.digest(Some(&hash_of(&row, value.as_deref()).to_le_bytes()));
         self.budget.copy(value.as_ref().map_or(0, Bytes::len))?;
         self.rows.changes.insert(row, value);
@@ -94,12 +107,17 @@ impl<R: Rows> Group<'_, R> {
                 let (draft, committed) = worked_out?;
                 let (version, writes, rows) =
                     (draft.version, txn.writes.clone(), draft.revisions.len() as u32);
-                let bytes = draft.revisions.values().flat_map(|it| &it.after).map(|it| it.len() as u64).sum();
-                let intent = Intent { holder, is_primary: others.is_some(), version, writes, rows, bytes };
+                let held = draft.revisions.values().flat_map(|it| &it.after).chain(&draft.letters);
+                let (bytes, letters) = (held.map(|it| it.len() as u64).sum(), draft.letters.len() as u32);
+                let intent =
+                    Intent { holder, is_primary: others.is_some(), version, writes, rows, bytes, letters };
                 self.digest(Some(&codec::checksum(&intent).to_le_bytes()));
                 self.unfinished().intent = Some(intent);
                 for (number, (row, revision)) in (0..).zip(draft.revisions) {
                     self.put(layout::intent_row(number), Some(encode_revision(row, revision.after)))?;
+                }
+                for (number, letter) in (0..).zip(draft.letters) {
+                    self.put(layout::held_letter_row(number), Some(letter))?;
                 }
                 if let Some(others) = others.filter(|others| !others.is_empty()) {
                     self.unfinished().records.push(holder.txn);
@@ -182,10 +200,15 @@ impl<R: Rows> Group<'_, R> {
                 self.budget.load_again(before.as_ref().map_or(0, Bytes::len))?;
                 draft.revise(row, before, after.clone());
             }
+            for number in 0..intent.letters {
+                let letter = self.rows.get(&layout::held_letter_row(number)).map_err(Interrupt::Failed)?;
+                draft.letters.push(letter.ok_or(Corrupt("a message of an intent"))?);
+            }
             self.adopt(draft, version)?;
         }
         self.digest(Some(&intent.holder.txn.0));
-        (0..intent.rows).try_for_each(|number| self.put(layout::intent_row(number), None))
+        let letters = (0..intent.letters).map(layout::held_letter_row);
+        (0..intent.rows).map(layout::intent_row).chain(letters).try_for_each(|row| self.put(row, None))
     }
 
     fn clear(&mut self, txn: TxnId, resolved: u64) -> Step<Bytes, R> {

@@ -1,0 +1,155 @@
+//! A node's side of queues. [`quorate_txn::queue`] takes every decision, and this connects it to the cluster.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use quorate_admission::{Class, Priority, Request};
+use quorate_entity::{OutboxPage, Outcome, Read, Reply};
+use quorate_protocol::{GroupId, Tenant, Txn};
+use quorate_route::ROUTE_TIMEOUT;
+use quorate_txn::queue::{Courier, deliver};
+use quorate_txn::spanning::Logs;
+use quorate_worker::{CommitRequest, Consistency, FREE_GROUPS, ReadRequest, SnapshotUse};
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::task::spawn_local;
+
+use super::Router;
+use crate::Error;
+
+/// The memory that one worker's deliveries may hold, and how many outboxes it reads while that is taken.
+const MAX_BYTES: usize = 64 << 20;
+const READS_AT_ONCE: usize = 16;
+/// A delivery holds up to this many times the bytes of its page, if all its letters are small.
+const BYTES_HELD_PER_BYTE: usize = 8;
+/// A longer page is packed in the background.
+const MAX_INLINE_BYTES: usize = 8 << 10;
+const WAIT_FOR_APPLY: Duration = Duration::from_millis(10);
+
+/// What one worker's deliveries share.
+pub struct Couriers {
+    /// The senders whose letters it is delivering. Each has a version if it must be looked at again afterwards, as it is from that on.
+    senders: RefCell<BTreeMap<GroupId, Option<u64>>>,
+    reads: Semaphore,
+    bytes: Semaphore,
+}
+
+impl Default for Couriers {
+    fn default() -> Couriers {
+        Couriers {
+            senders: RefCell::default(),
+            reads: Semaphore::new(READS_AT_ONCE),
+            bytes: Semaphore::new(MAX_BYTES),
+        }
+    }
+}
+
+impl Router {
+    /// Delivers the letters that a group has at this version, in the background. If that fails, the group's replicas try again.
+    pub fn deliver_later(self: &Rc<Self>, sender: GroupId, version: u64) {
+        let mut senders = self.couriers.senders.borrow_mut();
+        if let Some(again) = senders.get_mut(&sender) {
+            *again = Some(version).max(*again);
+            return;
+        }
+        senders.insert(sender, Some(version));
+        let router = self.clone();
+        spawn_local(async move {
+            let senders = &router.couriers.senders;
+            let next = || senders.borrow_mut().get_mut(&sender)?.take();
+            while let Some(version) = next() {
+                _ = deliver(&Round { router: &router, held: Cell::new(None) }, sender, version).await;
+            }
+            senders.borrow_mut().remove(&sender);
+        });
+    }
+}
+
+/// The delivery of one sender's letters.
+struct Round<'a> {
+    router: &'a Router,
+    /// The memory of the page that is on its way.
+    held: Cell<Option<SemaphorePermit<'a>>>,
+}
+
+fn soon() -> Instant {
+    Instant::now() + ROUTE_TIMEOUT
+}
+
+impl Round<'_> {
+    /// A snapshot read takes no round trip, and does not make this region look like the home of the sender's user.
+    async fn read(&self, sender: GroupId, first: GroupId, version: u64) -> Result<Reply, Error> {
+        let (Couriers { reads, bytes, .. }, give_up) = (&self.router.couriers, soon());
+        self.held.take();
+        loop {
+            let turn = reads.acquire().await;
+            let request = ReadRequest::new(
+                sender,
+                Consistency::Snapshot,
+                SnapshotUse::None,
+                Read::outbox(sender, first),
+            );
+            let (reply, _) = self.router.read(request, soon()).await?;
+            if reply.version >= version {
+                self.held.set(bytes.acquire_many((BYTES_HELD_PER_BYTE * reply.body.len()) as u32).await.ok());
+                return Ok(reply);
+            }
+            if Instant::now() >= give_up {
+                return Err(self.router.out_of_time());
+            }
+            drop(turn);
+            tokio::time::sleep(WAIT_FOR_APPLY).await;
+        }
+    }
+
+    /// Charges the project as for a commit of the same mutations.
+    async fn pay_for(
+        &self,
+        page: &OutboxPage,
+        bytes: usize,
+        by: Instant,
+    ) -> Result<(), quorate_admission::Rejected> {
+        let Some(tenant) = page.parcels.first().map(|it| it.txn.tenant) else { return Ok(()) };
+        if page.parcels.len() > FREE_GROUPS {
+            self.router.worker().pay_for_groups(tenant, page.parcels.len(), by).await?;
+        }
+        self.router.worker().pay_for_commit(tenant, bytes, by).await
+    }
+}
+
+impl Logs for Round<'_> {
+    type Error = Error;
+
+    async fn send(&self, group: GroupId, txn: Txn) -> Result<Outcome, Error> {
+        self.router.commit(CommitRequest { group, txn, is_prepaid: false, max_result_bytes: 0 }, soon()).await
+    }
+}
+
+impl Courier for Round<'_> {
+    async fn stamp(&self) -> Result<u64, Error> {
+        self.router.clock.confirmed_stamp(soon()).await
+    }
+
+    async fn collect(&self, sender: GroupId, first: GroupId, version: u64) -> Result<OutboxPage, Error> {
+        let reply = self.read(sender, first, version).await?;
+        let (now, bytes, router) = (self.stamp().await?, reply.body.len(), self.router);
+        // A parcel must get its slot within seconds of its stamp, as every write must.
+        let by = soon();
+        let pack = move || OutboxPage::pack(sender, &reply, now);
+        let page = if bytes > MAX_INLINE_BYTES {
+            let request =
+                Request::new(Class::Prepare, Tenant::default()).holding(bytes).with(Priority::Prepaid);
+            router
+                .worker()
+                .run_in_background(request.by(by), move |_| pack())
+                .await
+                .map_err(|why| router.refusal(why))?
+        } else {
+            pack()
+        };
+        let page = page.map_err(|why| Error::Unavailable { why: why.to_string(), sent: false })?;
+        self.pay_for(&page, bytes, by).await.map_err(|why| router.refusal(why))?;
+        Ok(page)
+    }
+}
