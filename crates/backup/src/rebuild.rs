@@ -68,7 +68,7 @@ impl Rebuild {
                 let rows = MemoryRows(self.image.drain(..).collect());
                 let version = version_of(&rows).map_err(|error| wrong(&error))?.unwrap_or(0);
                 // After a salvage, a later image may have an earlier version.
-                self.is_done = gap_after >= self.time && !self.lacks_image;
+                self.is_done = gap_after >= self.whole_until && !self.lacks_image;
                 if !self.is_done && version > self.time {
                     let (before, after) = (show_time(gap_after), show_time(version));
                     return Err(Flaw::Gap(format!(

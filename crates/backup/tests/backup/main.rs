@@ -56,6 +56,18 @@ fn transactions_over_several_groups_are_read_back_whole_wherever_each_shard_ends
     world.verify().unwrap();
 }
 
+/// Bug 2222.
+#[test]
+fn an_image_from_beyond_the_backups_end_brings_no_part_of_a_transaction() {
+    let mut world = World::new(3, None);
+    world.write(30);
+    let end = world.complete();
+    (101..=110).for_each(|message| world.write_across(message, |_| {}));
+    world.move_to_a_replica_without_the_log();
+    world.round_in(0..1, 0);
+    assert!(world.read(None).unwrap() == world.model_at(end));
+}
+
 #[test]
 fn retention_deletes_only_what_no_time_after_the_horizon_needs() {
     let mut world = World::new(7, None);

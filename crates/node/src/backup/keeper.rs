@@ -132,7 +132,7 @@ impl Backups {
                 let answer = reply
                     .map_err(text)
                     .and_then(|it| postcard::from_bytes::<Answer<Progress>>(&it).map_err(text)?);
-                let why = match answer {
+                let why = match answer.map(|it| Progress { gap_end: it.gap_end.max(known.gap_end), ..it }) {
                     Ok(progress @ Progress { trouble: None, .. }) => return progress,
                     Ok(progress) => {
                         have_left_out.push(holder);
@@ -182,10 +182,10 @@ impl Backups {
         while let Some(time) = goal {
             let rounds = stream::iter((0..).zip(table)).map(|shard| complete(shard, time));
             table = rounds.buffered(AWAITED_AT_ONCE).try_collect().await?;
-            // The first time that can be restored is that of the last base.
+            // The first time that can be restored is that of the last base, and none within a gap can be.
             goal = table
                 .iter()
-                .filter_map(|it| it.earliest)
+                .map(|it| it.gap_end.max(it.earliest.unwrap_or(0)))
                 .max()
                 .filter(|&last| table.iter().any(|it| it.time < last));
         }
@@ -211,8 +211,11 @@ impl Backups {
         table: &[Progress],
     ) -> Answer<Option<String>> {
         let trouble = table.iter().find_map(|it| it.trouble.clone());
+        // The backup must not end within a gap, whose image may have one part of a transaction that other groups lack.
+        let time =
+            table.iter().map(|it| it.time).min().filter(|&time| table.iter().all(|it| it.gap_end <= time));
         let tally = Tally {
-            time: table.iter().map(|it| it.time).min().unwrap_or(0),
+            time: time.unwrap_or(before.time),
             earliest: table.iter().try_fold(0, |latest, it| Some(it.earliest?.max(latest))),
             ends: table.iter().map(|it| it.end).collect(),
             catalog: self.node.map().catalog.clone(),

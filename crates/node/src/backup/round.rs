@@ -53,6 +53,7 @@ pub struct Progress {
     pub end: u64,
     pub time: u64,
     pub earliest: Option<u64>,
+    pub gap_end: u64,
     pub is_sweeping: bool,
     /// Why the round has had to leave out some group.
     pub trouble: Option<String>,
@@ -140,10 +141,10 @@ impl Backups {
             Ok((chain, left_out, trouble))
         });
         let (chain, left_out, trouble) = working.await?;
-        let (end, time, earliest, is_sweeping) =
-            (chain.end(), chain.time(), chain.earliest(), chain.sweep().is_some());
+        let (end, time, earliest, gap_end, is_sweeping) =
+            (chain.end(), chain.time(), chain.earliest(), chain.gap_end(), chain.sweep().is_some());
         *followed = Followed { chain: Some((settings, chain, left_out)), asked: Some(Instant::now()) };
-        Ok(Progress { end, time, earliest, is_sweeping, trouble })
+        Ok(Progress { end, time, earliest, gap_end, is_sweeping, trouble })
     }
 }
 
