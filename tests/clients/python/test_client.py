@@ -148,9 +148,9 @@ def test_the_admin_api_manages_the_indexes_of_one_project():
             admin.get_index({**project, "index_id": index.index_id})
 
 
-def test_what_is_missing_says_what_to_do_instead(client, user):
-    with pytest.raises(exceptions.MethodNotImplemented, match="outside the transaction"), client.transaction():
-        list(client.query(kind="User").fetch())
-    with pytest.raises(exceptions.MethodNotImplemented, match="common ancestor"), client.transaction():
-        client.put_multi([entity(user), entity(client.key("User", "another"))])
-    assert client.get(user) is None
+def test_a_transaction_queries_a_kind_and_writes_two_groups(client, user):
+    address = client.key(f"Address{user.name}", "ada")
+    with client.transaction():
+        assert list(client.query(kind=address.kind).fetch()) == []
+        client.put_multi([entity(user), entity(address)])
+    assert len(client.get_multi([user, address])) == 2

@@ -46,6 +46,7 @@ fn transactions_over_several_groups_are_read_back_whole_wherever_each_shard_ends
             let shard = world.rng.u16(..3);
             world.round_in(shard..shard + 1, 0);
             let end = world.backup.tally().unwrap().time;
+            assert!(world.read_one_by_one(end) == world.read(Some(end)).unwrap());
             for time in [None, Some(end), Some(world.rng.u64(first..=end))] {
                 assert_eq!(entities(world, time) % 2, 0, "message {message}, time {time:?}");
             }

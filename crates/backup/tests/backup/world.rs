@@ -248,6 +248,12 @@ impl World {
         read_all(&Backup::open(&self.location)?, time)
     }
 
+    /// Reads each group at a point of its own, as `quorate restore --group` does.
+    pub fn read_one_by_one(&self, time: u64) -> Groups {
+        let groups = (0..SHARDS).flat_map(|shard| self.groups(Shard(shard)));
+        groups.flat_map(|group| read_some(&self.backup, Some(time), Some(group)).unwrap()).collect()
+    }
+
     pub fn verify(&self) -> Result<()> {
         let backup = Backup::open(&self.location)?;
         Point::choose(&backup, None, None)?.verify(&backup, 2, &drop).map(drop)
@@ -255,12 +261,17 @@ impl World {
 }
 
 pub fn read_all(backup: &Backup, time: Option<u64>) -> Result<Groups> {
-    let (groups, all) = (Mutex::new(Groups::new()), [GroupId::default()..=GroupId([u8::MAX; 16])]);
+    read_some(backup, time, None)
+}
+
+fn read_some(backup: &Backup, time: Option<u64>, only: Option<GroupId>) -> Result<Groups> {
+    let (groups, all) =
+        (Mutex::new(Groups::new()), [only.unwrap_or_default()..=only.unwrap_or(GroupId([u8::MAX; 16]))]);
     let take = |some: Vec<Restored>| {
         some.into_iter()
             .for_each(|it| assert!(groups.lock().unwrap().insert(it.group, it.entities).is_none()));
         Ok(())
     };
-    Point::choose(backup, time, None)?.read(backup, &all, 2, &take, &drop)?;
+    Point::choose(backup, time, only)?.read(backup, &all, 2, &take, &drop)?;
     Ok(groups.into_inner().unwrap())
 }
