@@ -106,8 +106,10 @@ fn foresee(parts: &Parts, view: &View, outlook: &Outlook, may_block: bool) -> Re
     let (group, mut state) = (outlook.group, view.record().state);
     let guards = SmallVec::<[_; 2]>::from_iter(outlook.earlier.iter().map_while(kept).map(Mutex::lock));
     let mut earlier = SmallVec::<[&GroupWrite; 2]>::new();
-    for Foreseen { packed, base, .. } in guards.iter().map_while(|it| it.as_ref()) {
-        if (base.digest, base.installed) != (state.digest, state.installed) {
+    for Foreseen { packed, base, packed_for, .. } in guards.iter().map_while(|it| it.as_ref()) {
+        // An apply of several results may have left rows in other places than the next write expects them.
+        let packing = packing_of(earlier.last().map_or(view.record(), |write| write.revised()));
+        if (base.digest, base.installed, *packed_for) != (state.digest, state.installed, packing) {
             break;
         }
         earlier.push(&packed.write);

@@ -105,6 +105,24 @@ fn a_forecast_is_not_used_after_another_entry_than_the_one_that_it_followed() {
     assert_eq!(disk.checksum(1), plain.checksum(1));
 }
 
+/// Rows overflow in the forecasts, but not in the apply, which takes at once the entries that fill the record and empty it. Bug 2223.
+#[test]
+fn a_forecast_finds_rows_that_an_earlier_one_has_put_elsewhere_than_the_apply() {
+    let (disk, plain) = (Fixture::new(), Fixture::new());
+    let entries = (1..=6).map(|id| delivery(1, id, 700)).chain((1..=6).rev().map(|id| deletion(1, id)));
+    let (entries, mut forecasts) = (Vec::from_iter(entries), Vec::new());
+    let right = Vec::from_iter(entries.chunks(1).map(|entry| advance(&plain, entry, &[], Slot(0)).digest));
+    advance(&disk, &entries[..1], &[], Slot(1));
+    while forecasts.len() < 10 {
+        forecasts.extend(forecast(&disk, &forecasts, &entries[1 + forecasts.len()..11]));
+    }
+    let applied = advance(&disk, &entries[1..10], &forecasts, Slot(10)).digests_before.len();
+    let last = forecast(&disk, &forecasts[applied..], &entries[11..]);
+    assert!(last.iter().all(|it| it.digest == right[11]));
+    advance(&disk, &entries[1 + applied..11], &[], Slot(10));
+    assert_eq!(advance(&disk, &entries[11..], &last, Slot(10)).digest, right[11]);
+}
+
 #[test]
 fn results_take_bounded_memory_until_they_are_dropped() {
     let (disk, mut held) = (Fixture::new(), Vec::new());
