@@ -233,6 +233,37 @@ async fn only_members_may_call_and_a_retirement_ends_the_connections_that_are_op
     assert!(tokio::time::timeout(10 * HANDSHAKE_TIMEOUT, reading).await.unwrap().unwrap().is_err());
 }
 
+/// Bug 2260. The caller is the image as it was before it had met the other images.
+#[tokio::test]
+async fn an_old_greeting_moves_a_member_only_if_its_sender_has_joined_no_fork_since() {
+    let map = quorate_cluster::testing::cluster(1, 1);
+    let [a, b] = [0, 1].map(RegionId::new).map(|region| map.region(region)[0].clone());
+    let gone = TcpListener::bind("127.0.0.2:0").await.unwrap().local_addr().unwrap().to_string();
+    let (home, moved) = (Arrival::default(), Arrival::default().at(1, 1));
+    let start = async |who: &Member, own: Arrival, others: Arrival| {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut node = Arc::into_inner(member(&map, &who.name, who.id)).unwrap();
+        node.me.membership.as_mut().unwrap().arrival = own;
+        node.me.addresses = vec![listener.local_addr().unwrap().to_string()];
+        let known = map.members().map(|it| ((it.id, gone.clone()), (it.id, others))).unzip();
+        node.peers = Some(Peers::new(Directory::new(map.clone()), known));
+        let node = Arc::new(node);
+        let serving = node.clone();
+        tokio::spawn(async move { serving.listen(&listener, drop).await });
+        node
+    };
+    for (others_now, verdict) in [(home, None), (moved, Some(Refusal::Forked))] {
+        let (live, image) = (start(&a, home, home).await, start(&b, moved, others_now).await);
+        let earlier = Arc::new(Transport {
+            me: image.me.clone(),
+            ..Arc::into_inner(member(&map, &b.name, b.id)).unwrap()
+        });
+        let dialed = earlier.dial_address(&live.me.addresses[0], None, Purpose::Control).await;
+        assert_eq!(dialed.err().as_ref().and_then(refusal), verdict.as_ref());
+        assert_eq!(&live.address(&b), if verdict.is_none() { &image.me.addresses[0] } else { &gone });
+    }
+}
+
 #[tokio::test]
 async fn a_retired_name_is_refused_for_every_purpose_whatever_its_own_map_says() {
     let stale = quorate_cluster::testing::cluster(1, 1);

@@ -23,20 +23,27 @@ impl Transport {
         self.dial_address(address, region, Purpose::Locate).await
     }
 
-    /// Fails if a process other than `process` answers at `address` as this member of this cluster.
-    pub async fn check_sole(&self, member: &Member, address: &str, process: u64) -> Result<(), Refusal> {
+    /// The process that answers at `address` as this member of this cluster, if one does.
+    async fn probe(&self, member: &Member, address: &str) -> Option<Identity> {
         let probe = async {
             let socket = self.connect(address, Some(member.id.region)).await?;
             self.greet(socket, Some(member), Purpose::Probe).await
         };
-        let is_of_a_fork = |peer: &Identity| {
-            let ours = self.peers.as_ref().zip(self.me.membership).filter(|(_, ours)| ours.id != member.id);
-            ours.is_some_and(|(peers, ours)| peers.is_of_a_fork(peer, ours, Some(address), true))
-        };
-        match tokio::time::timeout(HANDSHAKE_TIMEOUT, probe).await {
-            Ok(Ok(Greeted { peer, verdict: None, .. }))
-                if peer.membership.is_some() && peer.process != process && !is_of_a_fork(&peer) =>
-            {
+        let Greeted { peer, verdict, .. } =
+            tokio::time::timeout(HANDSHAKE_TIMEOUT, probe).await.ok()?.ok()?;
+        (verdict.is_none() && peer.membership.is_some()).then_some(peer)
+    }
+
+    /// Whether the process that a probe has found at `address` has another history than this node.
+    fn is_of_a_fork(&self, member: &Member, found: &Identity, address: &str) -> bool {
+        let ours = self.peers.as_ref().zip(self.me.membership).filter(|(_, ours)| ours.id != member.id);
+        ours.is_some_and(|(peers, ours)| peers.is_of_a_fork(found, ours, Some(address), true))
+    }
+
+    /// Fails if a process other than `process` answers at `address` as this member of this cluster.
+    pub async fn check_sole(&self, member: &Member, address: &str, process: u64) -> Result<(), Refusal> {
+        match self.probe(member, address).await {
+            Some(peer) if peer.process != process && !self.is_of_a_fork(member, &peer, address) => {
                 let is_serving = self.peers.as_ref().is_some_and(|it| it.is_serving(member.id, peer.process));
                 Err(Refusal::Duplicate { name: member.name.clone(), address: address.into(), is_serving })
             }
@@ -144,7 +151,15 @@ impl Transport {
         let probe = tokio::spawn(async move {
             let _probing = probing;
             if !peers.is_bound(member.id, peer.process) {
-                transport.check_sole(&member, &peers.address(&member), peer.process).await?;
+                let known = peers.address(&member);
+                transport.check_sole(&member, &known, peer.process).await?;
+                // The greeting may be seconds old, and its sender may have joined a fork since (bug 2260).
+                if let Some(address) = peer.addresses.first().filter(|&it| *it != known)
+                    && let Some(found) = transport.probe(&member, address).await
+                    && transport.is_of_a_fork(&member, &found, address)
+                {
+                    return Err(Refusal::Forked);
+                }
                 peers.bind(&member, &peer, None);
             }
             Ok(())
