@@ -15,7 +15,7 @@ use std::hash::{Hash, Hasher};
 use std::ops::Range;
 
 use bytes::Bytes;
-use quorate_entity::{RowChange, is_busy, kind_of_row};
+use quorate_entity::{RowChange, UNDO_ROW, is_busy, kind_of_row};
 use smallvec::SmallVec;
 
 use super::undo::RecentSteps;
@@ -167,7 +167,9 @@ impl GroupRecord {
 
     /// Whether an overflow row may have this key.
     pub fn may_overflow(&self, key: &[u8]) -> bool {
-        self.overflow().contains(&key) && self.is_under_ceiling(key)
+        // A record that has ceilings has seen all its rows written, and gives them up if this one overflows.
+        let is_kept = key == UNDO_ROW && self.ceilings().is_some();
+        self.overflow().contains(&key) && self.is_under_ceiling(key) && !is_kept
     }
 
     /// Whether a part of [`GroupRecord::overflow`] may hold any row.
@@ -178,7 +180,11 @@ impl GroupRecord {
     /// The ceilings as they are stored once these rows have been written, unless they are not known.
     fn raised<'a>(&'a self, written: impl Iterator<Item = &'a [u8]>) -> Option<Vec<u8>> {
         let mut ceilings = SmallVec::<[_; 8]>::from_iter(self.ceilings()?.map(|key| (key, &[][..])));
-        for (key, kind) in written.filter_map(|key| Some((key, kind_of_row(key)?))) {
+        for key in written {
+            if key == UNDO_ROW {
+                return None;
+            }
+            let Some(kind) = kind_of_row(key) else { continue };
             match ceilings.iter_mut().find(|(ceiling, _)| ceiling.starts_with(kind)) {
                 Some((ceiling, _)) => *ceiling = key.max(ceiling),
                 None => ceilings.push((key, &[])),
@@ -297,7 +303,7 @@ mod tests {
             (b'a'..=b'm').map(|byte| vec![byte]).chain([vec![b'c', 0], vec![b'k'; 5000]]).collect();
         let entity = |kind, id: &[u8]| [&[b'e', kind, 0, 1], id].concat();
         let entities = (0..12).map(|id| entity(b'A' + id % 3, &[id])).chain([entity(b'A', &[5; 300])]);
-        let keys = Vec::from_iter(keys.into_iter().chain(entities));
+        let keys = Vec::from_iter(keys.into_iter().chain(entities).chain([UNDO_ROW.to_vec()]));
         assert_eq!(keys.iter().filter_map(|key| kind_of_row(key)).count(), 13);
         let mut spared = 0;
         for _ in 0..2000 {

@@ -31,7 +31,8 @@ pub struct GroupChanges {
 pub struct ShardChanges {
     /// The shard has been forgotten, so older change sets and the tables have nothing of it that counts.
     pub is_cleared: bool,
-    pub groups: FxHashMap<GroupId, GroupChanges>,
+    /// They are boxed, because these tables grow anew after each cut.
+    pub groups: FxHashMap<GroupId, Box<GroupChanges>>,
 }
 
 /// One partition's changes.
@@ -45,7 +46,9 @@ pub struct ChangeSet {
 impl ChangeSet {
     /// A group's changes, if it has any, and whether its shard was cleared before them.
     pub fn find(&self, shard: Shard, group: GroupId) -> (Option<&GroupChanges>, bool) {
-        self.shards.get(&shard).map_or((None, false), |shard| (shard.groups.get(&group), shard.is_cleared))
+        self.shards
+            .get(&shard)
+            .map_or((None, false), |shard| (shard.groups.get(&group).map(Box::as_ref), shard.is_cleared))
     }
 
     /// A group's changes, to add to them.
