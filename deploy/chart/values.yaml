@@ -17,6 +17,7 @@ data: { size: 100Gi, storageClass: null }
 # The freshness counter, by which a new pod knows its disk to be the latest. Never restore this volume from a snapshot.
 counter: { size: 1Gi, storageClass: null }
 
+# A node sizes its cache by its limit of memory. It cannot see a request, so without a limit it gets `cache_mib = 1024`.
 resources:
   requests: { cpu: 4, memory: 8Gi }
 nodeSelector: {}

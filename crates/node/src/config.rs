@@ -265,14 +265,18 @@ impl Config {
         self.workers.unwrap_or_else(cores).min(self.cluster.partitions.into())
     }
 
-    /// The size of the store's cache: `cache_mib`, or else an eighth of the node's memory. The kernel caches tables in the rest.
+    /// The size of the store's cache: `cache_mib`, or else an eighth of the node's memory.
     pub fn cache_size_mib(&self) -> usize {
-        self.cache_mib
-            .unwrap_or_else(|| (crate::memory::available_mib() / self.nodes_on_machine / 8).max(512))
+        self.cache_mib.unwrap_or_else(|| crate::memory::cache_mib(self.memory_mib()))
     }
 
     fn cached_group_count(&self) -> usize {
-        self.cached_groups.unwrap_or_else(|| (256 * self.cache_size_mib()).max(131_072))
+        self.cached_groups
+            .unwrap_or_else(|| crate::memory::cached_groups(self.memory_mib(), self.cache_size_mib()))
+    }
+
+    fn memory_mib(&self) -> usize {
+        crate::memory::available_mib() / self.nodes_on_machine
     }
 
     pub(crate) fn worker_options(&self, me: NodeId) -> quorate_worker::Options {

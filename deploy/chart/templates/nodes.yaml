@@ -64,7 +64,11 @@ spec:
               exec quorate node --config /run/quorate/node.toml --log-json
           env:
             - { name: POD, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
-            - { name: SETTINGS, value: {{ quote .Values.settings }} }
+            {{- $settings := .Values.settings }}
+            {{- if not (or (dig "limits" "memory" "" (default dict .Values.resources)) (contains "cache_mib" $settings)) }}
+            {{- $settings = print "cache_mib = 1024\n" $settings }}
+            {{- end }}
+            - { name: SETTINGS, value: {{ quote $settings }} }
           ports:
             - { name: client, containerPort: {{ .Values.ports.client }} }
             - { name: peer, containerPort: {{ .Values.ports.peer }} }
