@@ -230,6 +230,11 @@ impl Engine {
         self.db.property_int_value("rocksdb.num-running-compactions").is_ok_and(|count| count > Some(0))
     }
 
+    /// Whether tables that nobody needs wait for a flush to delete them, as they do if a lookup was the last to use them.
+    pub fn has_leftovers(&self) -> bool {
+        self.db.property_int_value("rocksdb.obsolete-sst-files-size").is_ok_and(|bytes| bytes > Some(0))
+    }
+
     /// RocksDB's own part of the sizes.
     pub fn sizes(&self) -> Sizes {
         let of = |family, name: &str| {

@@ -270,11 +270,11 @@ impl Maintenance {
         parts.moments.lock().expire(parts.log.segments.start());
         let is_pinned = parts.retired.lock().sweep(&parts);
         let is_busy = self.reclaim()? || is_written || is_transferring || is_pinned || is_trimming;
-        Ok(if is_busy || parts.engine.is_compacting() {
-            Rest::exactly(ROUND)
-        } else {
-            Rest::until_woken(ROUND)
-        })
+        let is_compacting = parts.engine.is_compacting();
+        if !is_compacting && parts.engine.has_leftovers() {
+            parts.usage.request_checkpoint();
+        }
+        Ok(if is_busy || is_compacting { Rest::exactly(ROUND) } else { Rest::until_woken(ROUND) })
     }
 
     /// Has the space of forgotten shards freed, by a thread that ends when it is done. Returns whether any wait.

@@ -3,11 +3,15 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Barrier, Once};
+use std::thread;
+use std::time::Duration;
 
 use quorate_protocol::{GroupId, Partition};
 use quorate_storage::{Options, Reach};
 
 use crate::bad_blocks::{LARGE, OFTEN, Pair, SMALL, USERS, flip, length};
+use crate::failing_disk::Fault;
 use crate::fixture::{Fixture, OPTIONS, delivery, eventually, group, tables_of};
 
 /// With this much memory the store takes few checkpoints of its own accord.
@@ -107,4 +111,35 @@ fn a_record_that_a_newer_table_has_is_not_lost_with_its_older_version() {
     pair.own.store.scrub_every(OFTEN);
     eventually("the table has been replaced", || !table.exists());
     assert_eq!(pair.restart().refused(), [0; 0]);
+}
+
+/// Bug 2120.
+#[test]
+fn a_table_is_deleted_although_a_lookup_was_under_way_when_it_was_replaced() {
+    let (disk, victims) = with_small_table(1500, 10);
+    let dir = disk.close();
+    let table = smallest_table(dir.path(), "records");
+    flip(&table, 10);
+    let disk = Fixture::open_with(dir, &ROOMY);
+    let (reader, meeting, once) = (thread::current().id(), Arc::new(Barrier::new(2)), Once::new());
+    let in_read = meeting.clone();
+    let _slow = Fault::new(disk.path(), move |_: &_, _: &_| {
+        if thread::current().id() == reader {
+            once.call_once(|| _ = (in_read.wait(), in_read.wait()));
+        }
+        false
+    });
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            meeting.wait();
+            disk.store.scrub_every(OFTEN);
+            eventually("the block is found", || disk.store.damaged_groups(Partition(0)).len() == 2);
+            // The table is rewritten right afterwards.
+            thread::sleep(Duration::from_secs(1));
+            meeting.wait();
+        });
+        let sound = (1..).find(|user| !victims.contains(user)).unwrap();
+        drop(disk.store.view(group(sound), Reach::Sweep));
+    });
+    eventually("the table has been deleted", || !table.exists());
 }
