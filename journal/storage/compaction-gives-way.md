@@ -12,6 +12,18 @@ RocksDB can lower its threads only to the lowest priority, at which they get a s
 So a listener lowers them by ten steps, for a tenth. Checkpoints and flushes keep their priority, since applies wait for them. A limit on bytes would have to be
 tuned to the machine, and [gained nothing before](storage-engine.md#the-time-of-a-sync). This is reasoning: the burst was not reproduced.
 
+Later we gave each node of one demo a core of its own, about two thirds busy, and a different priority, in three rotations (`mail --mailboxes full --users 3500 --writes 1200 --reads 2400`).
+The first was disturbed by other work. The figures are each node's p99 of home reads with no write in flight, in ms:
+
+| Compaction's priority | First run | Second | Third |
+|---|---|---|---|
+| The workers' own | 39, 62 | 11.0 | 8.3, 8.5 |
+| Ten steps lower | 59, 11 | 10.6, 15.1 | 8.7 |
+| `SCHED_IDLE` | 55 | 11.4, 10.1 | 8.6, 8.1 |
+
+**So it gained nothing that we could see.** Compaction is 3% of so small a store's CPU. We keep it for the bursts of a large one.
+Alternating whole runs on shared cores had shown only noise. Two of those reported wrong answers, because another of our scripts had deleted the preloaded folder.
+
 ## Fewer rewrites
 
 `replica DIR --users 100000 --uniform --deliveries 0.5 --rate 8000 --reads 250 --seconds 70 --cache-mib 256` ends with 1.1 GB. One run each, side by side on four cores, none of which kept up with the rate:
