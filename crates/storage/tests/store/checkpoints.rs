@@ -75,16 +75,17 @@ fn the_log_stays_within_its_limit_and_reuses_its_files() {
     let disk = cramped();
     churn(&disk);
     // The files are held open, so that no new one can get the number of a deleted one.
-    let held =
-        Vec::from_iter(files(disk.path(), "old").into_iter().filter_map(|path| fs::File::open(path).ok()));
+    let mut held = std::collections::BTreeMap::new();
     let mut is_reused = false;
     eventually("an old segment is in use again", || {
+        let old = files(disk.path(), "old").into_iter().filter_map(|path| fs::File::open(path).ok());
+        held.extend(old.map(|file| (file.metadata().unwrap().ino(), file)));
         disk.apply(1, delivery(1, 1, 4000));
         disk.write(1, Vec::new());
         let inodes =
             files(disk.path(), "log").into_iter().filter_map(|path| Some(path.metadata().ok()?.ino()));
         let inodes = Vec::from_iter(inodes);
-        is_reused |= held.iter().any(|file| inodes.contains(&file.metadata().unwrap().ino()));
+        is_reused |= inodes.iter().any(|inode| held.contains_key(inode));
         is_reused
     });
     eventually("the log is short", || disk.store.sizes().log < 1 << 20);
