@@ -4,22 +4,23 @@ use std::cell::{Cell, RefCell};
 use std::io;
 use std::pin::Pin;
 use std::rc::Rc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, Waker};
 
 use quorate_api::wire::{self, Head, Reply, Request};
 use quorate_protocol::Instant;
 use quorate_transport::frame::{self, Connection, Inbox, Outbox};
 use quorate_transport::uptime;
 use rustc_hash::FxHashMap;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::Notify;
 
 /// A link that has this much waiting to be sent takes no more calls.
 const MAX_BACKLOG_BYTES: usize = 32 << 20;
+const NEVER: Instant = Instant(u64::MAX);
 
 #[derive(Default)]
 pub struct Link {
     outbox: Outbox,
-    waiting: RefCell<FxHashMap<u64, oneshot::Sender<Reply>>>,
+    waiting: RefCell<FxHashMap<u64, Waiting>>,
     last_number: Cell<u64>,
     /// When any bytes last came.
     pub heard: Cell<Instant>,
@@ -31,24 +32,39 @@ pub struct Link {
     is_closed: Cell<bool>,
 }
 
+/// A request that its asker has not let go.
+struct Waiting {
+    reply: Option<Reply>,
+    asker: Waker,
+    /// When the asker wants to be roused without a reply. It is `None` once it has been.
+    rouse_at: Option<Instant>,
+}
+
 /// Ends with the reply to a request, or with `None` if the link has broken. Dropping it earlier cancels the request.
 pub struct Asked {
     link: Rc<Link>,
     number: u64,
-    reply: oneshot::Receiver<Reply>,
 }
 
 impl Link {
-    /// Carries requests and replies until the connection breaks or is closed, and returns why.
-    pub async fn carry(&self, Connection { inbox, writer, .. }: Connection) -> String {
+    /// Carries requests and replies until the connection breaks or is closed, and returns why. It rouses all
+    /// askers whenever the cluster has `changed`.
+    pub async fn carry(&self, Connection { inbox, writer, .. }: Connection, changed: &Notify) -> String {
+        let rousing = async {
+            loop {
+                changed.notified().await;
+                self.rouse(NEVER);
+            }
+        };
         let ended = tokio::select! {
             biased;
             ended = self.outbox.pump(writer) => ended,
             ended = self.receive(inbox) => ended,
+            never = rousing => never,
             () = self.must_close.notified() => Ok(()),
         };
         self.is_closed.set(true);
-        self.waiting.take();
+        self.waiting.borrow().values().for_each(|it| it.asker.wake_by_ref());
         ended.map_or_else(|error| error.to_string(), |()| "it does not answer".into())
     }
 
@@ -59,10 +75,18 @@ impl Link {
             self.heard.set(uptime());
             while let Some(frame) = inbox.pop()? {
                 let (number, reply) = frame::decode(&frame)?;
-                if let Some(asker) = self.waiting.borrow_mut().remove(&number) {
-                    _ = asker.send(reply);
+                if let Some(waiting) = self.waiting.borrow_mut().get_mut(&number) {
+                    waiting.reply = Some(reply);
+                    waiting.asker.wake_by_ref();
                 }
             }
+        }
+    }
+
+    /// Wakes the askers that want to look around by then. That spares each call a timer of its own.
+    pub fn rouse(&self, by: Instant) {
+        for waiting in self.waiting.borrow_mut().values_mut() {
+            waiting.rouse_at.take_if(|at| *at <= by).inspect(|_| waiting.asker.wake_by_ref());
         }
     }
 
@@ -81,13 +105,14 @@ impl Link {
 
     /// Sends a request. The `project` is needed only if it is large.
     pub fn ask(self: &Rc<Self>, project: &str, request: &Request) -> Asked {
-        let (number, (sender, reply)) = (self.last_number.get() + 1, oneshot::channel());
+        let number = self.last_number.get() + 1;
         self.last_number.set(number);
         if !self.is_closed.get() {
-            self.waiting.borrow_mut().insert(number, sender);
+            let waiting = Waiting { reply: None, asker: Waker::noop().clone(), rouse_at: Some(NEVER) };
+            self.waiting.borrow_mut().insert(number, waiting);
             self.outbox.send(&(Head { number, project: project.into() }, request));
         }
-        Asked { link: self.clone(), number, reply }
+        Asked { link: self.clone(), number }
     }
 
     /// Sends a small request that wants no reply.
@@ -96,17 +121,35 @@ impl Link {
     }
 }
 
+impl Asked {
+    /// Whether its asker has been roused since it last called this. If not, it will be at that time.
+    pub fn is_roused(&self, at: Instant) -> bool {
+        self.link
+            .waiting
+            .borrow_mut()
+            .get_mut(&self.number)
+            .is_none_or(|it| it.rouse_at.replace(at).is_none())
+    }
+}
+
 impl Future for Asked {
     type Output = Option<Reply>;
 
-    fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Reply>> {
-        Pin::new(&mut self.reply).poll(cx).map(Result::ok)
+    fn poll(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Reply>> {
+        let mut all = self.link.waiting.borrow_mut();
+        match all.get_mut(&self.number) {
+            Some(waiting) if waiting.reply.is_none() && !self.link.is_closed.get() => {
+                waiting.asker.clone_from(cx.waker());
+                Poll::Pending
+            }
+            _ => Poll::Ready(all.remove(&self.number).and_then(|it| it.reply)),
+        }
     }
 }
 
 impl Drop for Asked {
     fn drop(&mut self) {
-        if self.link.waiting.borrow_mut().remove(&self.number).is_some() {
+        if self.link.waiting.borrow_mut().remove(&self.number).is_some_and(|it| it.reply.is_none()) {
             self.link.outbox.send(&(Head::of(self.number), Request::Cancel));
         }
     }

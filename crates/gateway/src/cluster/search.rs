@@ -19,7 +19,7 @@ use quorate_protocol::{GroupId, Instant, NodeId};
 use quorate_route::{Error, WRITE_LIFE};
 use quorate_transport::uptime;
 use smallvec::SmallVec;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use tonic::{Code, Status};
 
 use super::Cluster;
@@ -71,20 +71,29 @@ impl<'a> Copies<'a> {
 
     /// Waits until a copy ends, the cluster changes, or it is time to `look` again. Returns the copy's node and its
     /// answer, which is `None` if its link has broken.
-    async fn wait(&mut self, look: Duration) -> Option<(Rc<Peer>, Option<Answer>)> {
+    async fn wait(&mut self, now: Instant, look: Duration) -> Option<(Rc<Peer>, Option<Answer>)> {
+        // A link rouses its calls a little before their time.
+        let needs_a_timer = look <= PAUSE || self.running.is_empty();
         let ended = poll_fn(|cx| {
             let poll = |(place, (_, asked)): (usize, &mut (_, Asked))| match Pin::new(asked).poll(cx) {
                 Poll::Ready(reply) => Some((place, reply)),
                 Poll::Pending => None,
             };
-            self.running.iter_mut().enumerate().find_map(poll).map_or(Poll::Pending, Poll::Ready)
+            let ended = self.running.iter_mut().enumerate().find_map(poll);
+            let is_over =
+                ended.is_some() || self.running.iter().any(|(_, asked)| asked.is_roused(now + look));
+            if is_over { Poll::Ready(ended) } else { Poll::Pending }
         });
-        let (place, reply) = tokio::select! {
-            biased;
-            ended = ended => ended,
-            () = self.cluster.known.changed.notified() => return None,
-            () = sleep(look) => return None,
-        };
+        let (place, reply) = match needs_a_timer {
+            false => ended.await,
+            true => {
+                let changed = self.cluster.known.changed.notified();
+                let either = async {
+                    tokio::select! { biased; ended = ended => ended, () = changed => None }
+                };
+                Box::pin(timeout(look, either)).await.ok()?
+            }
+        }?;
         let answer = match reply {
             Some(Reply::Answer(answer)) => Some(answer),
             Some(Reply::Refusal(code, why)) => Some(Answer::refusal(refusal(code, why))),
@@ -160,7 +169,7 @@ impl Nodes for Rc<Cluster> {
                 asked.push(next.id);
                 count_further_copy("hedge");
             }
-            let ended = copies.wait(look).await;
+            let ended = copies.wait(now, look).await;
             now = uptime();
             match ended {
                 Some((peer, Some(answer))) if !answer.may_differ_elsewhere() => {
@@ -221,7 +230,7 @@ impl Nodes for Rc<Cluster> {
             }
             let is_sent = !copies.running.is_empty() || copies.send(&home, now);
             let left = copies.expires.since(now);
-            let ended = copies.wait(if is_sent { left } else { left.min(PAUSE) }).await;
+            let ended = copies.wait(now, if is_sent { left } else { left.min(PAUSE) }).await;
             now = uptime();
             if let Some((_, Some(answer))) = ended {
                 if answer.result.is_ok() && order.method.writes() {

@@ -173,6 +173,7 @@ impl Cluster {
         self.measure_regions(&peers);
         for peer in &peers {
             self.ping_if_due(peer, now);
+            peer.state.borrow().lines.iter().for_each(|line| line.link.rouse(now + 2 * TICK));
             if peer.state.borrow().any_link().is_none() {
                 self.dial(peer, Lane::Worker(self.lot as u16), now);
             }
@@ -320,7 +321,7 @@ impl Cluster {
                 peer.state.borrow_mut().add(lane, link.clone(), &welcome, asked, uptime());
                 self.learn(&peer, &link, &welcome.pong, asked);
                 self.known.changed.notify_waiters();
-                Status::unavailable(link.carry(connection).await)
+                Status::unavailable(link.carry(connection, &self.known.changed).await)
             }
             Err(why) => why,
         };
