@@ -39,7 +39,7 @@ pub struct SiteOptions {
     #[arg(long, help_heading = "The load generator", value_name = "N")]
     #[arg(value_parser = clap::value_parser!(u32).range(1..=1024))]
     pub threads: Option<u32>,
-    /// What falls due within this many microseconds leaves together, in fewer packets. The wait counts as latency
+    /// What falls due within this many microseconds leaves together, in fewer packets. A busy thread waits for up to 1 ms. The wait counts as latency
     #[arg(long, help_heading = "The load generator", value_name = "TIME", default_value_t = 150)]
     pub gather_us: u16,
 }

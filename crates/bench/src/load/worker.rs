@@ -9,9 +9,10 @@ use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
 use quorate_lab::Region;
 use rustix::time::{ClockId, clock_gettime};
-use tokio::task::{LocalSet, spawn_local};
+use tokio::runtime::Builder;
+use tokio::task::spawn_local;
 
-use super::pacer::Pacer;
+use super::pacer::{Pacer, rest};
 use super::{Clock, Count, Due, Measure, Phase, Record, Schedule, Share, Slice};
 use crate::client::{Client, Routes, Session};
 
@@ -94,8 +95,9 @@ impl Worker {
     }
 
     fn work(self: Rc<Self>, job: impl Future<Output = Result<()>>) -> Result<Record> {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        LocalSet::new().block_on(&runtime, async {
+        let runtime =
+            Builder::new_current_thread().on_thread_park(rest).enable_all().build_local(Default::default())?;
+        runtime.block_on(async {
             try_join_all(self.origins.iter().map(|&region| self.client.warm(region))).await?;
             job.await
         })?;
@@ -113,6 +115,8 @@ impl Worker {
         let mut pacer = Pacer::new(self.gather)?;
         for (phase, first, details) in self.schedule.spans() {
             let (rate, end) = (rate(details), f64::from(first + details.seconds));
+            // It draws the arrivals of all regions, and drops those that it does not play.
+            pacer.expect(rate * self.origins.len() as f64 / Region::ALL.len() as f64);
             let mut now = f64::from(first);
             loop {
                 now += (1.0 - random.f64()).ln().abs() / rate;
