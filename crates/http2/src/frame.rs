@@ -12,6 +12,7 @@ pub const MAX_NUMBER: u32 = u32::MAX >> 1;
 pub mod kind {
     pub const DATA: u8 = 0;
     pub const HEADERS: u8 = 1;
+    pub const PRIORITY: u8 = 2;
     pub const RESET: u8 = 3;
     pub const SETTINGS: u8 = 4;
     pub const PING: u8 = 6;
@@ -30,8 +31,10 @@ pub mod flag {
 
 pub mod setting {
     pub const TABLE_SIZE: u16 = 1;
+    pub const PUSH: u16 = 2;
     pub const MAX_STREAMS: u16 = 3;
     pub const WINDOW: u16 = 4;
+    pub const MAX_FRAME: u16 = 5;
     pub const MAX_HEAD: u16 = 6;
 }
 

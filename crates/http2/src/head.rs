@@ -23,6 +23,8 @@ impl Field {
         let is_letter = |byte: &u8| byte.is_ascii_graphic() && !byte.is_ascii_uppercase() && *byte != b':';
         let is_valid = (PSEUDO_NAMES.contains(&name) || name.iter().all(is_letter))
             && !matches!(name, b"" | b"connection" | b"transfer-encoding" | b"upgrade")
+            && (name != b"te" || value == b"trailers")
+            && (name, value) != (b":path", b"")
             && !value.iter().any(|byte| matches!(byte, 0 | b'\r' | b'\n'));
         Field::Own { text: text.into(), name_bytes: name_bytes as u32, is_valid }
     }
@@ -64,7 +66,8 @@ impl Head {
         let (mut counts, mut is_in_order) = ([0; PSEUDO_NAMES.len()], true);
         for (place, (name, _)) in self.fields().enumerate().filter(|(_, (name, _))| name.starts_with(b":")) {
             is_in_order &= place == counts.iter().sum();
-            PSEUDO_NAMES.iter().position(|it| *it == name).into_iter().for_each(|it| counts[it] += 1);
+            let Some(which) = PSEUDO_NAMES.iter().position(|it| *it == name) else { return false };
+            counts[which] += 1;
         }
         is_in_order
             && matches!(counts, [1, 1, 1, 0 | 1])

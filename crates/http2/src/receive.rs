@@ -106,8 +106,9 @@ impl Connection {
                 _ => {}
             },
             kind::GO_AWAY if id == 0 => self.close(),
-            kind::DATA | kind::HEADERS | kind::RESET..=kind::CONTINUATION => return Err(Code::Protocol),
-            // Priorities, and extensions.
+            kind::PRIORITY if id != 0 => _ = frame.exactly::<5>()?,
+            kind::DATA..=kind::CONTINUATION => return Err(Code::Protocol),
+            // Extensions.
             _ => {}
         }
         Ok(())
@@ -208,6 +209,9 @@ impl Connection {
                 (setting::TABLE_SIZE, _) => self.must_confirm_table = true,
                 (setting::WINDOW, window @ ..=MAX_NUMBER) => self.stream_window = window.into(),
                 (setting::WINDOW, _) => return Err(Code::FlowControl),
+                (setting::PUSH, 2..) | (setting::MAX_FRAME, ..0x4000 | 0x100_0000..) => {
+                    return Err(Code::Protocol);
+                }
                 _ => {}
             }
         }

@@ -26,7 +26,11 @@ async fn echo(mut socket: DuplexStream, mut random: Rng, mut calls: usize) {
         assert!(read > 0, "the client has hung up");
         server.receive(&piece[..read], &mut events).unwrap();
         for event in events.drain(..) {
-            let (Event::Request(id, _) | Event::Body(id)) = event else { panic!("nothing else happens") };
+            let id = match event {
+                Event::Request(id, _) | Event::Body(id) => id,
+                Event::Reset(_) | Event::Abandoned => continue,
+                _ => panic!("nothing else happens"),
+            };
             let (head, body) = requests.entry(id).or_insert((vec![0x88], Vec::new()));
             if let Event::Request(_, fields) = event {
                 let plain = fields.fields().filter(|(name, _)| !name.starts_with(b":"));
@@ -34,7 +38,7 @@ async fn echo(mut socket: DuplexStream, mut random: Rng, mut calls: usize) {
                 calls -= 1;
                 (calls == 0).then(|| server.go_away());
             }
-            let (more, is_whole) = server.take_body(id).unwrap();
+            let Some((more, is_whole)) = server.take_body(id) else { continue };
             body.extend(more);
             server.ask_for_more(id);
             if is_whole {
@@ -56,28 +60,39 @@ async fn call(client: h2::client::SendRequest<Bytes>, mut random: Rng) {
     let (fields, body) =
         (request.headers().clone(), Bytes::from_iter((0..random.usize(..most)).map(|n| (n % 251) as u8)));
     let (answer, mut stream) = client.ready().await.unwrap().send_request(request, false).unwrap();
-    let has_trailers = random.bool();
+    let (has_trailers, gives_up) = (random.bool(), random.u8(..8) == 0);
     stream.send_data(body.clone(), !has_trailers).unwrap();
+    if has_trailers && gives_up {
+        return tokio::task::yield_now().await;
+    }
     has_trailers.then(|| stream.send_trailers(Default::default()).unwrap());
     let ((head, mut answer), mut echoed) = (answer.await.unwrap().into_parts(), Vec::new());
     while let Some(piece) = answer.data().await.transpose().unwrap() {
         answer.flow_control().release_capacity(piece.len()).unwrap();
         echoed.extend(piece);
+        if gives_up {
+            return;
+        }
     }
     assert!(head.headers == fields && echoed == body);
     assert_eq!(answer.trailers().await.unwrap().unwrap()["last"], "!");
 }
 
 #[tokio::test]
-async fn heads_and_bodies_of_any_size_come_back_whole_through_any_windows() {
-    for seed in 0..20 {
+async fn heads_and_bodies_of_any_size_come_back_whole_through_any_windows_while_other_calls_are_cancelled() {
+    for seed in 0..std::env::var("QUORATE_SEEDS").map_or(20, |it| it.parse().unwrap()) {
         let (mut random, (ours, theirs)) = (Rng::with_seed(seed), tokio::io::duplex(1 << 24));
         let mut tasks = tokio::task::JoinSet::new();
         tasks.spawn(echo(ours, random.fork(), 30));
         let mut client = h2::client::Builder::new();
         client.initial_window_size(1 << random.u32(10..22)).header_table_size(random.u32(..8192));
-        let (client, driver) = client.handshake(theirs).await.unwrap();
-        tokio::spawn(driver);
+        let (client, mut driver) = client.handshake(theirs).await.unwrap();
+        let (mut rounds, window) = (random.i32(2..10), 1 << random.u32(21..23));
+        tokio::spawn(std::future::poll_fn(move |cx| {
+            rounds -= 1;
+            (rounds == 0).then(|| driver.set_initial_window_size(window));
+            std::pin::Pin::new(&mut driver).poll(cx)
+        }));
         (0..30).for_each(|_| _ = tasks.spawn(call(client.clone(), random.fork())));
         tasks.join_all().await;
     }
@@ -109,11 +124,17 @@ fn no_request_that_is_cut_short_or_malformed_counts_as_whole() {
         [head(b""), beyond_the_window],
         [head(b"\x84"), data(b"")],
         [head(b"\x00\x01A\x00"), data(b"")],
+        [head(b"\x88"), data(b"")],
+        [head(b"\x00\x02te\x01a"), data(b"")],
+        [frame(1, 4, 1, b"\x83\x86\x04\x00"), data(b"")],
         [bomb, data(b"")],
     ] {
         assert_eq!(body_after(&frames), Ok(None));
     }
     assert_eq!(body_after(&[head(b"\xbe")]), Err(Code::Compression));
+    assert_eq!(body_after(&[head(b"\x20")]), Err(Code::Compression));
+    assert_eq!(body_after(&[frame(4, 0, 0, b"\0\x05\0\0\0\x01")]), Err(Code::Protocol));
+    assert_eq!(body_after(&[frame(2, 0, 1, b"")]), Err(Code::FrameSize));
     assert_eq!(body_after(&[head(b"\x00\x01a\x81\x00")]), Err(Code::Compression));
     assert_eq!(body_after(&[head(b""), frame(0, 9, 1, b"\x02a")]), Err(Code::Protocol));
     assert_eq!(

@@ -95,7 +95,9 @@ impl Default for Decoder {
 impl Decoder {
     /// Gives each field of a block to `take`. After `None`, no later block can be decoded.
     pub fn decode(&mut self, mut block: &[u8], mut take: impl FnMut(Field)) -> Option<()> {
+        let mut has_fields = false;
         while let Some(first) = block.first() {
+            has_fields |= first >> 5 != 1;
             match first {
                 0x80.. => take(self.entry(integer(&mut block, 7)?)?),
                 0x40.. => {
@@ -104,7 +106,9 @@ impl Decoder {
                     self.table.push_front(field.clone());
                     take(field);
                 }
-                0x20.. => self.most = integer(&mut block, 5).filter(|&most| most <= TABLE_BYTES)?,
+                0x20.. => {
+                    self.most = integer(&mut block, 5).filter(|&most| most <= TABLE_BYTES && !has_fields)?
+                }
                 _ => take(self.literal(&mut block, 4)?),
             }
             while self.size > self.most {
