@@ -92,6 +92,7 @@ impl Site {
             threads,
             gather,
             goes_first: false,
+            by_home: false,
         };
         Ok(Site { seed, generator, has_gateways, nodes, cluster, server_demo, _demo: demo, _folder: folder })
     }

@@ -31,6 +31,8 @@ pub struct Generator {
     pub threads: u32,
     /// Whether its threads get the CPU before the nodes do, where that is permitted.
     pub goes_first: bool,
+    /// Whether each thread plays the users of one home, so that most of its calls share packets. That takes a multiple of five threads.
+    pub by_home: bool,
     /// What falls due within this time leaves together.
     pub gather: Duration,
 }
@@ -69,6 +71,8 @@ pub struct Worker {
     pub client: Client,
     pub origins: Vec<Region>,
     pub share: Share,
+    /// If it has one, it plays only those users of its share who live there. Four other threads play the rest.
+    pub home: Option<Region>,
     pub schedule: Schedule,
     pub clock: Clock,
     pub record: RefCell<Record>,
@@ -78,20 +82,28 @@ pub struct Worker {
 
 impl Worker {
     fn new(generator: Generator, thread: u32, schedule: Schedule, clock: Clock) -> Worker {
-        let share =
-            Share { process: generator.process, thread: Slice { index: thread, count: generator.threads } };
+        let (home, sharers) =
+            if generator.by_home { (Some(Region::ALL[thread as usize % 5]), 5) } else { (None, 1) };
+        let thread = Slice { index: thread / sharers, count: generator.threads / sharers };
+        let share = Share { process: generator.process, thread };
         let client = Client::new(&generator.routes, share, clock);
         let (record, in_flight) = Default::default();
         Worker {
             client,
             origins: generator.origins,
             share,
+            home,
             schedule,
             clock,
             record,
             in_flight,
             gather: generator.gather,
         }
+    }
+
+    /// How many threads have its share, itself included.
+    pub fn sharers(&self) -> u32 {
+        self.home.map_or(1, |_| 5)
     }
 
     fn work(self: Rc<Self>, job: impl Future<Output = Result<()>>) -> Result<Record> {

@@ -52,7 +52,8 @@ impl Mailer {
         // From another region each call takes a round trip, so more must be in flight.
         let callers = if region == home { CALLS_AT_ONCE } else { 4 * CALLS_AT_ONCE };
         try_join_all((0..callers).map(|_| caller())).await?;
-        try_join_all(users().take(RECOUNTS).map(|user| self.recount(region, user))).await.map(drop)
+        let recounts = RECOUNTS * self.worker.sharers() as usize;
+        try_join_all(users().take(recounts).map(|user| self.recount(region, user))).await.map(drop)
     }
 
     fn written(&self, user: u32) -> Vec<Written> {

@@ -91,13 +91,15 @@ impl Mailer {
         let by_rate = |phase: &Phase| Popularity::new(users.count, phase.writes.max(phase.reads / 8.0));
         let popularity: Vec<_> = worker.schedule.phases.iter().map(by_rate).collect();
         let run = (!self.fresh).then_some(worker.clock.unix_start);
-        let random = dice((users.seed, slice.index, &worker.origins, run));
-        let rate = |phase: &Phase| phase.mail_rate() / f64::from(slice.count);
+        let thread = slice.index + slice.count * worker.home.map_or(0, |it| it.index() as u32);
+        let random = dice((users.seed, thread, &worker.origins, run));
+        let threads = slice.count * worker.sharers();
+        let rate = |phase: &Phase| phase.mail_rate() / f64::from(threads);
         let arrive = |due: Due, random: &mut fastrand::Rng| {
             let phase = &worker.schedule.phases[due.phase];
             let draw = random.f64() * phase.mail_rate();
             let kind = if draw < phase.writes { Kind::some_write(random) } else { Kind::some_read(random) };
-            let Some(user) = popularity[due.phase].pick(slice, random) else { return };
+            let Some(user) = popularity[due.phase].pick(slice, worker.home, random) else { return };
             let origin = users.origin(user, kind, random);
             match worker.origins.contains(&origin) {
                 true if draw >= phase.writes + phase.reads => self.launch_large(due, user, origin),
@@ -120,10 +122,7 @@ impl Mailer {
             readers.spawn_local(async move {
                 let has_reads = |due: &Due| mailer.worker.schedule.phases[due.phase].reads > 0.0;
                 while let Some(due) = mailer.worker.due_now().filter(has_reads) {
-                    let picked = popularity.pick(slice, &mut random);
-                    if let Some(user) =
-                        picked.map(|user| Users::neighbour(user, home)).filter(|&user| user < count)
-                    {
+                    if let Some(user) = popularity.pick(slice, Some(home), &mut random) {
                         let kind = Kind::some_read(&mut random);
                         mailer.perform(due, Operation { user, origin: home, kind }).await;
                     }

@@ -146,7 +146,7 @@ impl Mail {
             bytes: 0.into(),
         });
         let job = preload.clone();
-        self.generator
+        Generator { by_home: false, ..self.generator.clone() }
             .run(&Schedule::default(), Clock::starting(None)?, move |worker| job.clone().run(worker))
             .await?;
         Ok(preload.bytes.load(Ordering::Relaxed))

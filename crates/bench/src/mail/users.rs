@@ -67,7 +67,7 @@ impl Users {
     }
 
     /// The user who lives in `home`, is about as busy as `user`, and is in the same slice.
-    pub fn neighbour(user: u32, home: Region) -> u32 {
+    fn neighbour(user: u32, home: Region) -> u32 {
         user / 5 * 5 + home.index() as u32
     }
 
@@ -149,13 +149,14 @@ impl Popularity {
         Popularity { users, head: high, area: area(high) }
     }
 
-    /// Draws from all users, then takes the slice's nearest one.
-    pub fn pick(&self, slice: Slice, random: &mut fastrand::Rng) -> Option<u32> {
+    /// Draws from all users, then takes the slice's nearest one, among those of the `home` if there is one.
+    pub fn pick(&self, slice: Slice, home: Option<Region>, random: &mut fastrand::Rng) -> Option<u32> {
         let mut rank = random.f64() * self.area;
         if rank > self.head {
             rank = self.head * (1.0 + (rank / self.head - 1.0) * (1.0 - SKEW)).powf(1.0 / (1.0 - SKEW));
         }
-        let user = slice.user(slice.place(rank as u32));
+        let drawn = home.map_or(rank as u32, |home| Users::neighbour(rank as u32, home));
+        let user = slice.user(slice.place(drawn));
         (user < self.users as u64).then_some(user as u32)
     }
 }
@@ -169,7 +170,7 @@ mod tests {
         let (popularity, mut random) = (Popularity::new(480_000, 2000.0), dice(1));
         let mut hits = vec![0.0; 480_000];
         for _ in 0..2000 * 1000 {
-            hits[popularity.pick(Slice::WHOLE, &mut random).unwrap() as usize] += 0.001;
+            hits[popularity.pick(Slice::WHOLE, None, &mut random).unwrap() as usize] += 0.001;
         }
         let mean =
             |users: std::ops::Range<usize>| hits[users.clone()].iter().sum::<f64>() / users.len() as f64;

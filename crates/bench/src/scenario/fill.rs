@@ -67,7 +67,8 @@ impl Node {
         routes.endpoints.iter_mut().for_each(|endpoints| endpoints.push(endpoint.clone()));
         let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(4) as u32);
         let (origins, process, gather) = (Region::ALL.into(), Slice::WHOLE, Duration::ZERO);
-        let generator = Generator { routes, origins, process, threads, goes_first: false, gather };
+        let generator =
+            Generator { routes, origins, process, threads, goes_first: false, by_home: false, gather };
         Ok(Node { pid: child.id().context("the node has ended")?, child, generator })
     }
 

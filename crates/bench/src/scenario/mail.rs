@@ -126,6 +126,13 @@ impl Options {
             site.generator.threads *= 3;
             site.generator.goes_first = true;
         }
+        // A direct caller needs several connections to a node, or else one worker would take all its calls.
+        if site.has_gateways && self.many.from.is_empty() {
+            let threads = self.site.threads.unwrap_or(site.generator.threads / 5 * 5);
+            if threads > 0 && threads.is_multiple_of(5) {
+                (site.generator.threads, site.generator.by_home) = (threads, true);
+            }
+        }
         let mut report = match limit {
             None => self.measure(&site, None).await?,
             Some(_) => tokio::select! {
