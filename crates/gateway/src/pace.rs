@@ -9,7 +9,7 @@ use quorate_worker::batch_window::{self, ramp};
 
 /// The window grows to its full length over these numbers of calls a second, or while the thread becomes this busy. Each
 /// call waits for it twice, so a thread that has time to spare does without.
-const MANY_CALLS: Range<f64> = 6000.0..14000.0;
+const MANY_CALLS: Range<f64> = 5000.0..9000.0;
 const SHORT_OF_TIME: Range<f64> = 0.45..0.65;
 const MAX_WINDOW: Duration = Duration::from_millis(1);
 /// It is at most this part of the mean call's time. So it costs little even to callers that wait for each answer.
