@@ -153,7 +153,9 @@ impl<B: Backend> Dispatcher<B> {
             charge.bill(tenant);
         }
         self.credit.note_call(tenant);
-        let call = self.call(method, self.caller(method, library, limit), request, pass, deadline, waited);
+        // It has kilobytes, which each wrapper would otherwise copy.
+        let call =
+            pin!(self.call(method, self.caller(method, library, limit), request, pass, deadline, waited));
         deliver(method, limit.bound(&*self.backend, call).await?, charge)
     }
 
