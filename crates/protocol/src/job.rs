@@ -313,6 +313,15 @@ impl Job {
         }
     }
 
+    /// The group of a load, a forecast or a quick apply, and the first forecast that the apply takes over.
+    pub fn touches(&self) -> Option<(GroupId, Option<&Forecast>)> {
+        match &self.0 {
+            Work::Load { group, .. } | Work::Forecast(Outlook { group, .. }) => Some((*group, None)),
+            Work::Apply { advance, .. } => Some((advance.group, advance.forecasts.first())),
+            _ => None,
+        }
+    }
+
     /// The group of a long apply.
     pub fn long_apply_to(&self) -> Option<GroupId> {
         if let Work::ApplyAtLength { advance, .. } = &self.0 { Some(advance.group) } else { None }

@@ -4,8 +4,8 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use quorate_protocol::{
-    AcceptorState, Advance, Advanced, Digest, Disk, Effort, Entry, Forecast, GroupId, Head, History, Outlook,
-    Page, Slot, Stored,
+    AcceptorState, Advance, Advanced, Digest, Disk, Effort, Entry, Forecast, GroupId, Head, History, Job,
+    Outlook, Page, Slot, Stored, prefetch,
 };
 
 use crate::group::{apply, forecast, load};
@@ -14,6 +14,18 @@ use crate::{Error, Reach, Result};
 
 /// A [`Disk`] whose calls fail with [`Error::WouldBlock`], and change nothing, unless memory alone can serve them.
 pub struct Cached<'a>(pub(crate) &'a Parts);
+
+impl Cached<'_> {
+    /// [Prefetches](prefetch) what some jobs of one partition will need. Each pass follows the pointers that the one before has asked for.
+    pub fn prefetch_for(&self, jobs: &[Job]) {
+        let touched = jobs.iter().filter_map(Job::touches);
+        let Some((first, _)) = touched.clone().next() else { return };
+        let forecasts = touched.clone().filter_map(|(_, forecast)| forecast);
+        forecasts.clone().for_each(|forecast| prefetch(&*forecast.result));
+        self.0.memory_of(first).prefetch(touched.map(|(group, _)| group));
+        forecasts.for_each(forecast::prefetch);
+    }
+}
 
 impl Disk for Cached<'_> {
     type Error = Error;

@@ -207,9 +207,10 @@ impl Driver {
     }
 
     /// Messages of a session that has ended are dropped.
-    pub(crate) fn receive(&self, session: &Arc<Session>, messages: impl Iterator<Item = Message>) {
+    pub(crate) fn receive(&self, session: &Arc<Session>, messages: std::vec::Drain<Message>) {
         self.step(|state, now| {
             if state.sessions.get(&session.peer).is_some_and(|live| Arc::ptr_eq(live, session)) {
+                state.host.prefetch_for(first_few(messages.as_slice()));
                 messages.for_each(|message| state.host.receive(now, session.peer, message));
             }
         });
@@ -399,6 +400,7 @@ impl Driver {
     fn run_cached_jobs(&self, state: &mut State) {
         while !state.host.output().jobs.is_empty() {
             let jobs = std::mem::take(&mut state.host.output().jobs);
+            self.shared.store.cached().prefetch_for(first_few(&jobs));
             for job in jobs.into_iter().filter(|_| !self.shared.failure.has_happened()) {
                 // A project needs this node's votes even if none of its clients is in this region.
                 self.admission.note_project(job.tenant());
@@ -415,4 +417,9 @@ impl Driver {
             }
         }
     }
+}
+
+/// As much of a batch as the processor's cache can keep the groups of.
+fn first_few<T>(batch: &[T]) -> &[T] {
+    &batch[..batch.len().min(32)]
 }

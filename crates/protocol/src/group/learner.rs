@@ -98,6 +98,10 @@ impl Learner {
         next.is_some_and(|next| next.tallies.iter().any(|tally| tally.waiting_since.is_some()))
     }
 
+    pub fn prefetch(&self) {
+        self.slots.0.front().into_iter().for_each(crate::prefetch);
+    }
+
     fn hear(&mut self, slot: Slot) {
         (self.heard, self.heard_in_campaign) = (self.heard.max(slot), self.heard_in_campaign.max(slot));
     }

@@ -276,6 +276,12 @@ impl Group {
         !self.learner.is_writing && self.state.written <= synced
     }
 
+    /// Prefetches what a vote on the next slot touches outside the group itself.
+    pub fn prefetch_votes(&self) {
+        self.learner.prefetch();
+        self.copy.forecasts.prefetch();
+    }
+
     pub fn heard(&self) -> Slot {
         self.learner.heard
     }

@@ -14,8 +14,8 @@ use crate::job::{Change, Work, Written};
 use crate::report::Event;
 use crate::writer::OwnVote;
 use crate::{
-    Answer, Ballot, GroupId, GroupMessage, Instant, NodeId, RegionSet, ReplicaStatus, Report, Shard, Slot,
-    Stored, Testimony,
+    Answer, Ballot, GroupId, GroupMessage, Instant, Message, NodeId, RegionSet, ReplicaStatus, Report, Shard,
+    Slot, Stored, Testimony, prefetch,
 };
 
 /// An idle group leaves the cache after one or two sweeps of this many seconds, even if there is room.
@@ -228,6 +228,20 @@ impl Host {
     pub fn is_alone(&mut self, id: GroupId) -> bool {
         let replica = self.replicas.get_mut(id.shard(self.env.settings.shards));
         replica.is_some_and(|replica| Cx { env: &mut self.env, replica }.is_alone())
+    }
+
+    /// [Prefetches](prefetch) the groups of messages that are about to be received. It changes nothing.
+    pub fn prefetch_for(&mut self, messages: &[Message]) {
+        let Groups { busy, cache, .. } = &mut self.groups;
+        let ids =
+            messages.iter().filter_map(|it| if let Message::Group(id, _) = it { Some(id) } else { None });
+        for id in ids.clone() {
+            match busy.get(id) {
+                Some(busy) => prefetch(&*busy.group),
+                None => cache.get_mut(*id, false).into_iter().for_each(|idle| prefetch(idle)),
+            }
+        }
+        ids.filter_map(|id| busy.get(id)).for_each(|busy| busy.group.prefetch_votes());
     }
 
     /// Hands an input to a group, which is first woken or loaded if need be. If the group is marked as stale,

@@ -89,6 +89,14 @@ fn kept(forecast: &Forecast) -> Option<&Mutex<Option<Foreseen>>> {
     forecast.result.downcast_ref::<Kept>().map(|kept| &kept.foreseen)
 }
 
+/// Prefetches the rows of a result, which its apply checks.
+pub fn prefetch(forecast: &Forecast) {
+    if let Some(Some(Foreseen { packed, .. })) = kept(forecast).and_then(Mutex::try_lock).as_deref() {
+        packed.write.revised().prefetch();
+        packed.write.edits().prefetch();
+    }
+}
+
 /// [`Disk::forecast`](quorate_protocol::Disk::forecast). It takes no lock of the group's, since it changes nothing.
 pub fn forecast(parts: &Parts, outlook: &Outlook, reach: Reach) -> Result<Vec<Forecast>> {
     let may_block = reach != Reach::Memory;

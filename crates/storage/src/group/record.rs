@@ -64,6 +64,11 @@ impl GroupRecord {
         self.checksum == checksum(&self.pairs)
     }
 
+    /// Prefetches its rows, all of which their check reads.
+    pub fn prefetch(&self) {
+        quorate_protocol::prefetch(&self.pairs[..]);
+    }
+
     /// The record of a group that has no rows.
     pub fn empty(state: State) -> GroupRecord {
         GroupRecord::new(state, Bytes::new())

@@ -61,6 +61,7 @@ impl Memory {
     pub(crate) fn capture(&self, group: GroupId, use_cache: bool) -> Captured {
         // A cached record that has failed its check may still be sound in the tables.
         let cached = use_cache.then(|| self.cache.get(&group)).flatten().map(|cached| &cached.record);
+        cached.into_iter().for_each(GroupRecord::prefetch);
         let record =
             cached.filter(|record| record.is_sound()).cloned().or_else(|| self.changed_record(group));
         self.capture_with(group, record)

@@ -55,6 +55,15 @@ impl RowEdits {
         self.rows.iter().all(Row::is_sound)
     }
 
+    /// Prefetches the first few values.
+    pub fn prefetch(&self) {
+        self.rows
+            .iter()
+            .take(SHORT_RUN)
+            .filter_map(|row| row.as_change().1)
+            .for_each(quorate_protocol::prefetch);
+    }
+
     /// Whether they change nothing.
     pub fn is_empty(&self) -> bool {
         !self.clear && self.rows.is_empty()

@@ -21,7 +21,7 @@ use changed_rows::ChangedRows;
 use listings::Listings;
 use metadata::Metadata;
 use quorate_entity::Catalog;
-use quorate_protocol::{AcceptorState, Digest, GroupId, Shard};
+use quorate_protocol::{AcceptorState, Digest, GroupId, Shard, prefetch};
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
@@ -179,6 +179,14 @@ impl Memory {
         let cached = self.cache.get(&group).map(|cached| take(&cached.record));
         let known = cached.or_else(|| self.stand_in(group).as_ref().map(&take));
         known.or_else(|| self.changed(group, |changes| changes.record.as_ref().map(&take)))
+    }
+
+    /// [Prefetches](prefetch) the records of these groups, and the places of their changes.
+    pub fn prefetch(&self, groups: impl Iterator<Item = GroupId> + Clone) {
+        let cached = groups.clone().filter_map(|group| self.cache.peek(&group));
+        cached.clone().for_each(prefetch);
+        groups.filter_map(|group| self.active.find(self.shard_of(group), group).0).for_each(prefetch);
+        cached.for_each(|cached| cached.record.prefetch());
     }
 
     /// A group's acceptor state, unless that has to be read from the tables.

@@ -61,6 +61,11 @@ impl Forecasts {
         *self = Forecasts { made, heard, ..Forecasts::default() };
     }
 
+    pub fn prefetch(&self) {
+        self.made.front().into_iter().for_each(crate::prefetch);
+        crate::prefetch(&self.heard[..]);
+    }
+
     pub fn note_vote(&mut self, slot: Slot, ballot: Ballot) {
         if ballot != self.ballot {
             (self.ballot, self.cast, self.sent) = (ballot, slot, Slot(0));
