@@ -1,5 +1,6 @@
 //! An entry that has been executed ahead of its apply does just what it would have done otherwise.
 
+use fastrand::Rng;
 use quorate_entity::Catalog;
 use quorate_protocol::{Advance, Advanced, Disk, Effort, Entry, Forecast, Head, Outlook, Slot};
 
@@ -27,21 +28,17 @@ fn advance(disk: &Fixture, entries: &[Entry], forecasts: &[Forecast], confirmed:
         .unwrap()
 }
 
-#[test]
-fn forecasts_change_no_result_through_checkpoints_copies_and_changes_of_indexes() {
-    let mut rng = fastrand::Rng::with_seed(56);
+/// Takes a new group through rounds in which `propose` adds entries, and some are forecast and applied. Everything is compared
+/// with a store that executes one entry at a time. Returns how many entries were forecast.
+fn compare_with_plain_applies(
+    rng: &mut Rng,
+    rounds: usize,
+    propose: impl Fn(&mut Rng, &mut Vec<Entry>),
+) -> usize {
     let (mut disk, plain) = (Fixture::new(), Fixture::new());
     let (mut ahead, mut forecasts, mut foreseen) = (Vec::new(), Vec::new(), 0);
-    for round in 0..600 {
-        for _ in 0..rng.u8(..4) {
-            ahead.push(match rng.u8(..8) {
-                0 => Entry::default(),
-                1 | 2 => deletion(1, rng.i64(1..9)),
-                // A copy of a transaction gets the outcome of the first.
-                3 if !ahead.is_empty() => Entry::clone(&ahead[0]),
-                _ => delivery(1, rng.i64(1..9), rng.choice([10, 900, 2000, 40_000]).unwrap()),
-            });
-        }
+    for round in 0..rounds {
+        propose(rng, &mut ahead);
         if rng.u8(..4) > 0 {
             forecasts.extend(forecast(&disk, &forecasts, &ahead[forecasts.len()..]));
         }
@@ -77,7 +74,36 @@ fn forecasts_change_no_result_through_checkpoints_copies_and_changes_of_indexes(
         assert_eq!(quorate_entity::wrong_indexes(&disk.view(1)).unwrap(), [0u32; 0], "round {round}");
         assert!(agrees(&disk), "round {round}");
     }
+    foreseen
+}
+
+#[test]
+fn forecasts_change_no_result_through_checkpoints_copies_and_changes_of_indexes() {
+    let foreseen = compare_with_plain_applies(&mut Rng::with_seed(56), 600, |rng, ahead| {
+        for _ in 0..rng.u8(..4) {
+            ahead.push(match rng.u8(..8) {
+                0 => Entry::default(),
+                1 | 2 => deletion(1, rng.i64(1..9)),
+                // A copy of a transaction gets the outcome of the first.
+                3 if !ahead.is_empty() => Entry::clone(&ahead[0]),
+                _ => delivery(1, rng.i64(1..9), rng.choice([10, 900, 2000, 40_000]).unwrap()),
+            });
+        }
+    });
     assert!(foreseen > 500, "only {foreseen} entries were forecast");
+}
+
+/// A record overflows only once, so it takes many groups to meet that moment in every way.
+#[test]
+fn forecasts_change_no_result_in_groups_whose_records_are_nearly_full() {
+    let mut rng = Rng::with_seed(56);
+    let fill_and_empty = |rng: &mut Rng, ahead: &mut Vec<Entry>| {
+        let ids = rng.i64(1..4)..rng.i64(4..8);
+        ahead.extend(ids.clone().map(|id| delivery(1, id, rng.usize(300..800))));
+        ahead.extend(ids.filter(|_| rng.u8(..4) > 0).map(|id| deletion(1, id)));
+    };
+    let foreseen: usize = (0..100).map(|_| compare_with_plain_applies(&mut rng, 5, fill_and_empty)).sum();
+    assert!(foreseen > 100, "only {foreseen} entries were forecast");
 }
 
 /// A second execution would find that the transaction fails its checksum, and give it no outcome.
