@@ -356,7 +356,8 @@ impl<W> Controller<W> {
     /// Whether clients' calls are waiting for longer than a turn, or commits are being held back.
     pub fn is_overloaded(&self) -> bool {
         let [calls, commits] = [Class::Call, Class::Commit].map(|class| &self.classes[class as usize]);
-        calls.queue.has_late()
+        // A flood delays only itself, and must not cost the other clients their leases (bug 2140).
+        calls.queue.has_late_beside_bulk()
             || commits.accounts.as_ref().is_some_and(|accounts| accounts.rate().is_finite())
     }
 

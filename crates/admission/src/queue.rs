@@ -68,6 +68,11 @@ impl<W> Queue<W> {
         self.flows.iter().any(|flow| !flow.late.is_empty())
     }
 
+    /// The same, leaving out those that are late only behind their own connections' backlog.
+    pub fn has_late_beside_bulk(&self) -> bool {
+        self.flows.iter().any(|flow| flow.key.1 != Priority::Bulk && !flow.late.is_empty())
+    }
+
     /// Whether a new request would have to queue behind an earlier one of its own flow.
     pub fn has_ahead_of(&self, request: &Request) -> bool {
         self.flows

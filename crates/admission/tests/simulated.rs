@@ -131,6 +131,17 @@ fn a_flood_neither_pushes_out_nor_overtakes_another_project_or_a_light_connectio
     }
 }
 
+/// Bug 2140.
+#[test]
+fn the_backlog_of_a_flooding_connection_is_no_overload_of_its_worker() {
+    for (priority, is_overloaded) in [(Priority::Bulk, false), (Priority::Normal, true)] {
+        let mut rig = Rig::new(Settings::default());
+        (0..1000).for_each(|_| _ = rig.admit(Request::new(Class::Call, GREEDY).costing(1).with(priority)));
+        rig.controller.tick(rig.now + millis(400));
+        assert_eq!(rig.controller.is_overloaded(), is_overloaded, "{priority:?}");
+    }
+}
+
 /// Keeps a connection of each of these projects busy, and returns the most rounds for which each has waited,
 /// which is zero if it has had none.
 fn longest_waits_of_connections(projects: &[Tenant]) -> Vec<usize> {
