@@ -163,6 +163,15 @@ impl Inbox {
         }
     }
 
+    /// Makes room for all of the frame that has begun, so that it is not copied as it grows. Its sender must be trusted
+    /// with that much memory.
+    pub fn expect_whole_frame(&mut self) {
+        let missing = self.next_frame().map_or(0, |(length, part)| length - part.len());
+        if (READ_SIZE..=self.largest).contains(&missing) {
+            self.buffer.reserve(missing + READ_SIZE);
+        }
+    }
+
     /// [`Inbox::fill`], for a reader that shares its thread. While the socket keeps delivering, it lets the
     /// thread's other tasks run between reads.
     pub async fn fill_in_turns(&mut self) -> io::Result<()> {

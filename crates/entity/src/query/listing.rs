@@ -215,6 +215,8 @@ impl Listing {
                             is_full = true;
                             return Ok(ControlFlow::Break(()));
                         }
+                        // Otherwise the few bytes that follow a large result would have it copied again.
+                        batch.reserve(result.len() + cursors);
                         put_result(&mut batch, &result, &cursor_header, hit.identity);
                     } else if seen + 1 == self.offset {
                         wire::put_bytes(&mut batch, SKIPPED_CURSOR, &[&cursor_header, hit.identity]);

@@ -8,7 +8,7 @@ use std::task::{Context, Poll, Waker};
 
 use quorate_api::wire::{self, Head, Reply, Request};
 use quorate_protocol::Instant;
-use quorate_transport::frame::{self, Connection, Inbox, Outbox};
+use quorate_transport::frame::{Connection, Inbox, Outbox};
 use quorate_transport::uptime;
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
@@ -71,10 +71,10 @@ impl Link {
     async fn receive(&self, mut inbox: Inbox) -> io::Result<()> {
         inbox.trust();
         loop {
+            inbox.expect_whole_frame();
             inbox.fill_in_turns().await?;
             self.heard.set(uptime());
-            while let Some(frame) = inbox.pop()? {
-                let (number, reply) = frame::decode(&frame)?;
+            while let Some((number, reply)) = inbox.pop_decoded()? {
                 if let Some(waiting) = self.waiting.borrow_mut().get_mut(&number) {
                     waiting.reply = Some(reply);
                     waiting.asker.wake_by_ref();
