@@ -105,7 +105,9 @@ def measure(endpoint: str) -> dict[str, float]:
     call, small, large = over_grpc(endpoint), noise(20_000, 100), noise(16, 1_000_000)
     of_small, of_large = next(GROUPS), next(GROUPS)
     time_commits(call, 3, 1, 100)
-    times = {"20000 rows": time_together(call, [commit(of_small, small[n : n + 500], n + 1) for n in range(0, 20_000, 500)])}
+    times = {
+        "20000 rows": time_together(call, [commit(of_small, small[n : n + 500], n + 1) for n in range(0, 20_000, 500)])
+    }
     times["16x1MB"] = time_together(call, [commit(of_large, [blob], n) for n, blob in enumerate(large, 1)])
     for way, connect in [("grpc", over_grpc), ("http", over_http)]:
         call = connect(endpoint)

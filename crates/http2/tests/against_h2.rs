@@ -15,15 +15,15 @@ async fn echo(mut socket: DuplexStream, mut random: Rng, mut calls: usize) {
     let mut requests = std::collections::BTreeMap::new();
     loop {
         while let output @ [_, ..] = server.output() {
-            let sent = socket.write(output).await.unwrap();
+            // A client that has been told to go away hangs up as soon as it has cancelled its last call.
+            let Ok(sent) = socket.write(output).await else { return };
             server.note_sent(sent);
         }
         if server.is_over() {
             return;
         }
         let mut piece = vec![0; 1 << random.usize(..16)];
-        let read = socket.read(&mut piece).await.unwrap();
-        assert!(read > 0, "the client has hung up");
+        let Ok(read @ 1..) = socket.read(&mut piece).await else { return };
         server.receive(&piece[..read], &mut events).unwrap();
         for event in events.drain(..) {
             let id = match event {
@@ -88,10 +88,12 @@ async fn heads_and_bodies_of_any_size_come_back_whole_through_any_windows_while_
         client.initial_window_size(1 << random.u32(10..22)).header_table_size(random.u32(..8192));
         let (client, mut driver) = client.handshake(theirs).await.unwrap();
         let (mut rounds, window) = (random.i32(2..10), 1 << random.u32(21..23));
-        tokio::spawn(std::future::poll_fn(move |cx| {
+        tasks.spawn(std::future::poll_fn(move |cx| {
             rounds -= 1;
             (rounds == 0).then(|| driver.set_initial_window_size(window));
-            std::pin::Pin::new(&mut driver).poll(cx)
+            std::pin::Pin::new(&mut driver)
+                .poll(cx)
+                .map(|end| assert!(end.as_ref().err().is_none_or(h2::Error::is_io), "{seed}: {end:?}"))
         }));
         (0..30).for_each(|_| _ = tasks.spawn(call(client.clone(), random.fork())));
         tasks.join_all().await;
