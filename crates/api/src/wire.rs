@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use quorate_entity::watch::WatchResponse;
-use quorate_protocol::{Instant, NodeId, Partition, ReadStamp};
+use quorate_protocol::{Instant, NodeId, Partition, ReadStamp, RegionId};
 use serde::{Deserialize, Serialize};
 use tonic::Status;
 
@@ -92,6 +92,8 @@ pub enum Request<'a> {
         expires: Instant,
         /// For a read, what the gateway knows of the clocks of the nodes that should serve it.
         stamps: Stamps,
+        /// The gateway's own region. A write counts for that, whichever region serves it.
+        origin: Option<RegionId>,
     },
     /// A request of the API that the gateway does not understand.
     Foreign(Foreign),

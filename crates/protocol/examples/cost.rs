@@ -175,7 +175,14 @@ impl Cluster {
     fn write(&mut self, user: u64, region: usize) {
         self.requests += 1;
         let (now, txn) = (self.now(), transaction(self.requests));
-        self.machines[region].host.commit(now, Ticket(self.requests), group_of(user), txn, Instant(u64::MAX));
+        self.machines[region].host.commit(
+            now,
+            Ticket(self.requests),
+            group_of(user),
+            txn,
+            RegionId::new(region),
+            Instant(u64::MAX),
+        );
     }
 
     fn read(&mut self, user: u64) {

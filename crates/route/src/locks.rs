@@ -27,7 +27,7 @@ impl<R: Replicas> Logs for Settler<'_, R> {
     type Error = Error;
 
     async fn send(&self, group: GroupId, txn: Txn) -> Result<Outcome, Error> {
-        let request = CommitRequest { group, txn, is_prepaid: true, max_result_bytes: 0 };
+        let request = CommitRequest { origin: None, group, txn, is_prepaid: true, max_result_bytes: 0 };
         self.0.propose(&request, false, WriteLife::begin(|| self.1)).await
     }
 }

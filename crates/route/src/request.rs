@@ -2,7 +2,7 @@
 
 use quorate_admission::Rejected;
 use quorate_entity::{Holder, Read, Reply, checksum};
-use quorate_protocol::{GroupId, NodeId, Partition, ReadStamp, RegionSet, Txn, TxnId};
+use quorate_protocol::{GroupId, NodeId, Partition, ReadStamp, RegionId, RegionSet, Txn, TxnId};
 use serde::{Deserialize, Serialize};
 
 /// How fresh a read must be.
@@ -125,6 +125,8 @@ pub struct CommitRequest {
     pub is_prepaid: bool,
     /// The outcome may lack those of its mutations' results that take more bytes than this.
     pub max_result_bytes: usize,
+    /// The client's region, if it is known. It only guides the placement of the group, and need not be of this cluster.
+    pub origin: Option<RegionId>,
 }
 
 /// Why one node gave no answer. Another may.

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use quorate_admission::{Class, Limit, Priority, Rejected, Request};
 use quorate_entity::Outcome;
-use quorate_protocol::{Answer, GroupId, Tenant};
+use quorate_protocol::{Answer, GroupId, RegionId, Tenant};
 use quorate_route::WriteLife;
 use quorate_transport::deadline_by_boot_clock;
 use tokio::time::sleep;
@@ -57,7 +57,9 @@ impl Worker {
         request: CommitRequest,
         life: WriteLife,
     ) -> Result<Bytes, AttemptError> {
-        let CommitRequest { group, txn, is_prepaid, max_result_bytes } = request;
+        let CommitRequest { group, txn, is_prepaid, max_result_bytes, origin } = request;
+        let is_of_cluster = |region: &RegionId| region.index() < self.options().protocol.quorum.count();
+        let origin = origin.filter(is_of_cluster).unwrap_or(self.options().me.region);
         // It has changed in some node's memory, or is of a later release. Each replica that took it would have to restart.
         if quorate_entity::unseal(&txn).is_none() || quorate_entity::later_format(&txn).is_some() {
             return Err(AttemptError::Elsewhere);
@@ -85,7 +87,7 @@ impl Worker {
         let (driver, writes) = (self.driver(self.options().partition_of(group)), txn.writes.clone());
         match driver
             .ask(Some(permit), |host, now, ticket| {
-                host.commit(now, ticket, group, txn, deadline_by_boot_clock(life.expires()))
+                host.commit(now, ticket, group, txn, origin, deadline_by_boot_clock(life.expires()))
             })
             .await
         {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
+use quorate_protocol::RegionId;
 use quorate_route::{WRITE_LIFE, WriteLife};
 use quorate_worker::attention::{Awake, caught_up};
 
@@ -25,12 +26,22 @@ pub struct Caller {
     errand: Option<Arc<Errand>>,
     /// Only a gateway's call has these.
     pub(super) stamps: Option<Stamps>,
+    /// The region that its gateway is nearest to.
+    pub(super) origin: Option<RegionId>,
 }
 
 impl Caller {
     /// For a call that begins now.
     pub fn new(library: Library, arrivals: Option<Arrivals>) -> Caller {
-        Caller { library, arrivals, awake: Awake::from_now(), time_limit: None, errand: None, stamps: None }
+        Caller {
+            library,
+            arrivals,
+            awake: Awake::from_now(),
+            time_limit: None,
+            errand: None,
+            stamps: None,
+            origin: None,
+        }
     }
 
     /// The same, for a call that is stopped at this time, however long its client would wait.
@@ -38,8 +49,13 @@ impl Caller {
         Caller { time_limit, ..self }
     }
 
-    pub(super) fn on_errand(self, errand: Option<Arc<Errand>>, stamps: Stamps) -> Caller {
-        Caller { errand, stamps: Some(stamps), ..self }
+    pub(super) fn on_errand(
+        self,
+        errand: Option<Arc<Errand>>,
+        stamps: Stamps,
+        origin: Option<RegionId>,
+    ) -> Caller {
+        Caller { errand, stamps: Some(stamps), origin, ..self }
     }
 
     pub(super) fn errand(&self) -> Option<&Errand> {

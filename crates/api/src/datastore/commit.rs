@@ -175,6 +175,7 @@ impl Call<'_> {
         let (caller, pass) =
             (self.caller.clone(), self.pass.filter(|_| source == Source::SingleCall).cloned());
         let sends = commit.sends();
+        let origin = self.origin();
         let sending = async move {
             let txn = if bytes > MAX_INLINE_WEIGHT {
                 let request = Request::new(Class::Prepare, tenant).holding(bytes).with(Priority::Prepaid);
@@ -188,7 +189,7 @@ impl Call<'_> {
             let txn =
                 txn.ok_or_else(|| Error::Unavailable { why: errors::BAD_MEMORY.into(), sent: false })?;
             let (txn, is_prepaid) = (Txn { tenant, ..txn }, source == Source::AdmittedTransaction);
-            let request = CommitRequest { group, txn, is_prepaid, max_result_bytes: bytes };
+            let request = CommitRequest { group, txn, is_prepaid, max_result_bytes: bytes, origin };
             let (router, caller) = (&router, &caller);
             let send = |request, deadline| {
                 router.commit_for_client(request, true, deadline, caller.begin_write(deadline))

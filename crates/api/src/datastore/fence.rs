@@ -72,7 +72,13 @@ impl Call<'_> {
     /// `is_prepaid` if the transaction has been admitted at its group already, so that a refusal would waste that.
     pub(super) fn refer(&self, handle: Handle, group: GroupId, is_prepaid: bool) -> Referral {
         let txn = Txn { tenant: self.tenant, ..Commit::refer(handle.id, handle.begun, group).into_txn() };
-        let request = CommitRequest { group: self.own_fence(handle), txn, is_prepaid, max_result_bytes: 0 };
+        let request = CommitRequest {
+            group: self.own_fence(handle),
+            txn,
+            is_prepaid,
+            max_result_bytes: 0,
+            origin: None,
+        };
         let (router, deadline) = (self.router.clone(), Instant::now() + REFERRAL_TIMEOUT);
         AbortOnDropHandle::new(tokio::task::spawn_local(
             async move { router.commit(request, deadline).await },
@@ -158,7 +164,8 @@ impl Call<'_> {
             return Err(unknown(Error::Unavailable { why: errors::NOT_BEGUN.into(), sent: true }));
         }
         let txn = Txn { tenant: self.tenant, ..Commit::cancel(handle.id, handle.begun).into_txn() };
-        let mut request = CommitRequest { group, txn, is_prepaid: false, max_result_bytes: results };
+        let mut request =
+            CommitRequest { group, txn, is_prepaid: false, max_result_bytes: results, origin: None };
         let give_up = match patience {
             Patience::Brief => self.deadline.min(Instant::now() + MAX_WAIT_FOR_ROOM),
             Patience::ToTheDeadline => self.deadline,

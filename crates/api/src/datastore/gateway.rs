@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use prost::Message as _;
 use quorate_admission::Priority;
 use quorate_entity::{Committed, Fingerprint, Mutation, Outcome, ReadSet, Scope, group_of, pb};
-use quorate_protocol::{GroupId, Instant};
+use quorate_protocol::{GroupId, Instant, RegionId};
 use quorate_route::{Error, WriteLife};
 use quorate_txn::{Fate, Issuer, Report, Step, Terms, Ticket};
 use quorate_worker::uptime;
@@ -138,6 +138,7 @@ impl Datastore {
         pass: Option<&Pass>,
         expires: Instant,
         stamps: Stamps,
+        origin: Option<RegionId>,
     ) -> Answer {
         let Order { method, library, request, step, naming, is_provisional, .. } = order;
         let opens_a_home = step == Step::Read(None);
@@ -152,7 +153,7 @@ impl Datastore {
         let errand =
             (step != Step::Plain).then(|| Arc::new(Errand { step, naming, ticket, fate: Mutex::default() }));
         // The caller notices a suspension of the machine from now on, and the boot clock has counted an earlier one.
-        let caller = Caller::new(library, None).on_errand(errand.clone(), stamps);
+        let caller = Caller::new(library, None).on_errand(errand.clone(), stamps, origin);
         let deadline = match method.reads() {
             true => {
                 std::time::Instant::now()
@@ -181,6 +182,11 @@ pub(super) fn misfit() -> Status {
 }
 
 impl Call<'_> {
+    /// The client's region: its gateway's, or else this node's.
+    pub(super) fn origin(&self) -> Option<RegionId> {
+        self.caller.origin.or(Some(self.node.id().region))
+    }
+
     pub(super) async fn run_errand(
         &self,
         errand: &Errand,

@@ -180,7 +180,7 @@ impl<'a> Conversation<'a> {
                 let (request, admitted) =
                     (frame::decode(rest).ok(), std::mem::replace(&mut admitted, Ok(())));
                 let is_answered = match (&request, &pass) {
-                    (Some(Request::Call { order, expires, stamps }), Some(pass))
+                    (Some(Request::Call { order, expires, stamps, .. }), Some(pass))
                         if uptime() < self.warm_until.get().min(*expires) =>
                     {
                         self.answer_warm(head.number, order, pass.as_ref(), stamps).is_some()
@@ -285,8 +285,8 @@ impl<'a> Conversation<'a> {
                 Err(no_such_watch())
             }
             (_, Err(why)) => Err(why.clone()),
-            (Some(Request::Call { order, expires, stamps }), Ok(charge)) => {
-                self.call(order.into_owned(), expires, stamps, charge).await
+            (Some(Request::Call { order, expires, stamps, origin }), Ok(charge)) => {
+                self.call(order.into_owned(), expires, stamps, origin, charge).await
             }
             (None, _) => Err(Status::unimplemented(
                 "this node does not understand the gateway. Nothing was done. Upgrade the nodes.",
@@ -315,6 +315,7 @@ impl<'a> Conversation<'a> {
         order: Order,
         expires: Instant,
         stamps: Stamps,
+        origin: Option<quorate_protocol::RegionId>,
         charge: &mut Charge,
     ) -> Result<Reply, Status> {
         let (Dispatcher { backend, connection, credit, .. }, method) = (self.dispatcher, order.method);
@@ -323,7 +324,7 @@ impl<'a> Conversation<'a> {
         charge.bill(tenant);
         credit.note_call(tenant);
         let _committing = method.writes().then(|| connection.begin_commit());
-        let answer = backend.datastore.serve_gateway(order, pass.as_ref(), expires, stamps).await;
+        let answer = backend.datastore.serve_gateway(order, pass.as_ref(), expires, stamps, origin).await;
         self.dispatcher.note_outcome(answer.result.as_ref().map_or_else(|why| why.0.into(), |_| Code::Ok));
         if let Ok(reply) = &answer.result {
             // A refusal says that nothing was done, so only the reply of a read may be dropped.

@@ -285,6 +285,7 @@ impl Cluster {
             .collect();
         Request::Call {
             order: Cow::Borrowed(order),
+            origin: self.known.home.get(),
             expires: peer.state.borrow().readings.translate(expires),
             stamps,
         }

@@ -89,8 +89,13 @@ impl Membership {
             let txn =
                 Commit::new(id, self.node.clock.wall.running_time(), now, observed, vec![upsert(&after)?])
                     .into_txn();
-            let request =
-                CommitRequest { group: SYSTEM_GROUP, txn, is_prepaid: true, max_result_bytes: usize::MAX };
+            let request = CommitRequest {
+                origin: None,
+                group: SYSTEM_GROUP,
+                txn,
+                is_prepaid: true,
+                max_result_bytes: usize::MAX,
+            };
             let commit = move |router: Rc<Router>| async move {
                 insist(deadline, || router.commit(request.clone(), deadline)).await
             };

@@ -122,7 +122,12 @@ impl Logs for Round<'_> {
     type Error = Error;
 
     async fn send(&self, group: GroupId, txn: Txn) -> Result<Outcome, Error> {
-        self.router.commit(CommitRequest { group, txn, is_prepaid: false, max_result_bytes: 0 }, soon()).await
+        self.router
+            .commit(
+                CommitRequest { origin: None, group, txn, is_prepaid: false, max_result_bytes: 0 },
+                soon(),
+            )
+            .await
     }
 }
 

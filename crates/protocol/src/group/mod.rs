@@ -44,8 +44,8 @@ use crate::report::Event;
 use crate::rules::Rule;
 use crate::{
     AcceptorState, Answer, Ballot, Entry, Fetched, Footprint, Freshness, Grants, GroupId, GroupMessage, Head,
-    HotGroup, IfAlone, Instant, NodeId, Provenance, ReadStamp, Recheck, RegionSet, ReplicaStatus, Seq, Slot,
-    Stored, Ticket, Turn, Txn, Vote,
+    HotGroup, IfAlone, Instant, NodeId, Provenance, ReadStamp, Recheck, RegionId, RegionSet, ReplicaStatus,
+    Seq, Slot, Stored, Ticket, Turn, Txn, Vote,
 };
 
 /// How often everything that waits in a group is checked for having waited too long.
@@ -66,8 +66,8 @@ pub(crate) enum Input {
     Examined(Slot, Option<Provenance>),
     /// The disk has executed the unconfirmed slots of an installed state, unless it could not.
     Rechecked(Option<Recheck>),
-    /// A transaction, and its deadline.
-    Commit(Ticket, Txn, Instant),
+    /// A transaction, its client's region, and its deadline.
+    Commit(Ticket, Txn, RegionId, Instant),
     /// A client is about to read a contended entity for update.
     TakeTurn(Ticket, Turn),
     /// That client will send no commit.
@@ -357,7 +357,9 @@ impl Group {
             Input::Read(ticket, freshness, footprint, stamp) => {
                 self.on_read(cx, ticket, freshness, footprint, stamp)
             }
-            Input::Commit(ticket, txn, deadline) => self.on_txn(cx, Requester::Client(ticket), txn, deadline),
+            Input::Commit(ticket, txn, origin, deadline) => {
+                self.on_txn(cx, Requester::Client(ticket), txn, origin, deadline)
+            }
             Input::Confirm(ticket, slot, if_alone) => self.own_copy().on_confirm(cx, ticket, slot, if_alone),
             Input::Chosen => self.own_copy().on_chosen(cx),
             Input::Exported if is_good => self.own_copy().seek_confirmation(cx),
@@ -436,7 +438,7 @@ impl Group {
                     // See `return_forwards`.
                     return cx.tell(peer, self.id, GroupMessage::Refuse { promise: self.state.leader });
                 }
-                self.on_txn(cx, Requester::Peer(peer, serial), txn, deadline);
+                self.on_txn(cx, Requester::Peer(peer, serial), txn, peer.region, deadline);
             }
             GroupMessage::Outcome { id, outcome } => self.on_outcome(cx, id, outcome),
             GroupMessage::Shed { id, serial } => self.on_shed(cx, peer, id, serial),

@@ -58,6 +58,8 @@ struct Pending {
     serial: u32,
     /// Who has brought this very copy.
     source: Requester,
+    /// The region that it counts for, in the placement of the group.
+    origin: RegionId,
     /// From then on it must get no slot.
     deadline: Instant,
     /// When it is given up. A client's transaction stays beyond a short deadline, so that a group which gets nowhere
@@ -147,10 +149,6 @@ impl Pending {
     fn may_go(&self, cx: &Cx) -> bool {
         !self.is_too_late(cx.now()) && (cx.env.settings.is_intact)(&self.txn)
     }
-
-    fn origin(&self, here: RegionId) -> RegionId {
-        if let Requester::Peer(peer, _) = self.requesters[0] { peer.region } else { here }
-    }
 }
 
 impl Requester {
@@ -182,7 +180,14 @@ impl Requester {
 }
 
 impl Group {
-    pub(super) fn on_txn(&mut self, cx: &mut Cx, requester: Requester, txn: Txn, deadline: Instant) {
+    pub(super) fn on_txn(
+        &mut self,
+        cx: &mut Cx,
+        requester: Requester,
+        txn: Txn,
+        origin: RegionId,
+        deadline: Instant,
+    ) {
         if let Requester::Client(ticket) = requester
             && !self.may_answer(cx)
         {
@@ -231,6 +236,7 @@ impl Group {
                     requesters,
                     serial,
                     source: requester,
+                    origin,
                     deadline,
                     expires,
                     copies: 0,
@@ -402,7 +408,7 @@ impl Group {
                 too_late.push(pending.txn.id);
                 continue;
             }
-            let origin = pending.origin(cx.region());
+            let origin = pending.origin;
             first.get_or_insert(origin);
             bytes += pending.txn.body.len();
             txns.push(pending.txn.clone());

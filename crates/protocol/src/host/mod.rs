@@ -291,9 +291,20 @@ impl Host {
     ///
     /// This copy of the transaction is never executed after a write that was made later than `deadline`, or later
     /// than [`Settings::request_timeout`] from now.
-    pub fn commit(&mut self, now: Instant, ticket: Ticket, group: GroupId, txn: Txn, deadline: Instant) {
+    ///
+    /// `origin` is the region that the client has called. A replica that only stands in for it does not draw the group to itself.
+    /// Script: placement/a_stand_in_creates_a_group_for_its_client
+    pub fn commit(
+        &mut self,
+        now: Instant,
+        ticket: Ticket,
+        group: GroupId,
+        txn: Txn,
+        origin: RegionId,
+        deadline: Instant,
+    ) {
         let deadline = deadline.min(now + self.env.settings.request_timeout);
-        self.request(now, ticket, group, Input::Commit(ticket, txn, deadline));
+        self.request(now, ticket, group, Input::Commit(ticket, txn, origin, deadline));
     }
 
     fn request(&mut self, now: Instant, ticket: Ticket, group: GroupId, input: Input) {

@@ -103,12 +103,13 @@ impl World {
             self.answered(node, ticket, if has_data { Answer::Readable } else { Answer::Elsewhere });
             return self.confirm_reads(node);
         }
+        let origin = self.process(node).commits_for.id().region;
         self.call(node, |host, now| match ask {
             Ask::Glance(_) => unreachable!("it needs no fresh state"),
             Ask::Read(keys, freshness) => host.read(now, ticket, group, freshness, keys.footprint(), stamp),
             Ask::Turn(write) => host.take_turn(now, ticket, group, turn_for(write)),
             Ask::Commit(write, padding) => {
-                host.commit(now, ticket, group, write.into_txn(ticket.0, padding), now + patience)
+                host.commit(now, ticket, group, write.into_txn(ticket.0, padding), origin, now + patience)
             }
         });
         if let (true, Ask::Commit(write, _)) = (self.setup.conflicts, ask) {

@@ -21,6 +21,8 @@ pub enum Fault {
     Clog(Nodes, Nodes),
     /// The same, but the senders see that their messages are moving, as they do on a narrow link.
     Crawl(Nodes, Nodes),
+    /// These processes take their commits to be what that node has passed on.
+    StandIn(Nodes, Node),
     /// These processes are told that their links are busy.
     BusyLinks(Nodes),
     /// These processes are told that their links are full.
@@ -187,6 +189,9 @@ impl World {
             Fault::Overload(nodes, is_failing) => {
                 let vigour = if is_failing { Vigour::Failing } else { Vigour::HasRoom };
                 (nodes & self.awake()).iter().for_each(|node| self.process(node).host.set_vigour(vigour));
+            }
+            Fault::StandIn(nodes, origin) => {
+                (nodes & self.awake()).iter().for_each(|node| self.process(node).commits_for = origin);
             }
             Fault::BusyLinks(nodes) => self.set_link_state(nodes, LinkState::Busy),
             Fault::FullLinks(nodes) => self.set_link_state(nodes, LinkState::Full),

@@ -55,6 +55,8 @@ pub struct Process {
     /// The clock that each peer has named in its last ping.
     pub peer_clocks: std::collections::BTreeMap<Node, quorate_protocol::ClockName>,
     pub resigned: bool,
+    /// The node whose clients' commits it gets.
+    pub commits_for: Node,
     /// What waits for the process to be resumed, or for its disk.
     pub deferred: Vec<Local>,
     pub writing: bool,
@@ -162,6 +164,7 @@ impl World {
             stopped: saved.stopped.iter().filter(is_open).map(|&(group, _)| group).collect(),
             host: Host::new(settings, node.id(), saved, seed, machine.clock.read(now)),
             paused: false,
+            commits_for: node,
             standstill: None,
             peer_clocks: Default::default(),
             resigned: false,

@@ -181,6 +181,7 @@ impl Home<'_> {
 
     fn request(&self, group: GroupId, txn: Txn) -> CommitRequest {
         CommitRequest {
+            origin: self.call.origin(),
             group,
             txn: Txn { tenant: self.call.tenant, ..txn },
             is_prepaid: true,
