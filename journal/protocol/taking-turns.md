@@ -1,6 +1,6 @@
 # Taking turns
 
-*Conflicting transactions wait in a line at the leader, and regions get equal time.*
+*Conflicting transactions wait in a line at the leader, and no region starves.*
 
 *2027-01-08. This replaces [turns for distant regions](turns-for-distant-regions.md).*
 
@@ -57,3 +57,26 @@ Writes of different entities are untouched: 80 inserts a second from five region
 
 **Clients with a short deadline.** The comparison with other stores gives each try 3 s, and one counter then took only 6 updates a second: turns went to clients that were about to give up.
 A client with less time than a request's now counts as having waited already, which gave 10.4 and 10.6. So it also goes before those that have more time.
+
+## The quickest region first
+
+Equal time still gave only 11.3 a second beside the other stores, so `426777ff` replaced it, and the rule that only lookups wait. It has five changes, whose figures one by one were lost.
+
+| Change | Why |
+|---|---|
+| The region with the quickest turns goes next, but each of *n* that wait gets one turn in 2*n* − 1 | A ninth for each of four, and the rest at home, allows 16.3 a second by the times above, where equal time allows 14.6 |
+| For half a second after a place has run out, a region's newest place goes first | The oldest is then about to give up, and wastes its turn |
+| A request for a turn counts as a write in placing the leader | Those who get turns are mostly near the leader already |
+| In a hot group, a read that must wait for a write earns no lease | The lease saved it little, and made every turn wait for its region |
+| A query takes the turn of a contended entity among its first 32 results | It raced all the others. It is evaluated once more for that, only in a contended group |
+
+One run each of `quorate bench hot` at `63eb606e`, on a quiet machine of 32 cores, with three of these at once:
+
+| | Result |
+|---|---|
+| Of 80 a second, done | 14.9: 6.9 from us-central, 3.0 from us-east, and 1.7 (11%) from each other region |
+| 6 a second | none failed; p50 197 ms, p99 565 |
+| 20 at once | none failed; p50 989 ms, p99 2,335 |
+| 80 inserts a second | p50 70 ms, p99 126 |
+
+The comparison with other stores, whose clients give up after 3 s, was not run again. Calm groups run none of this but one test of whether they are hot.
