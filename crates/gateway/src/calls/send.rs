@@ -20,6 +20,8 @@ use super::{Answered, Limit, Nodes};
 const MAX_HEDGED_BYTES: usize = 64 << 10;
 /// A node's deadline is a little earlier than the gateway's, since their clocks may run apart.
 const DEADLINE_SLACK: Duration = Duration::from_millis(300);
+/// A client is told this long before its deadline that it has passed, so that it still hears what the call has done.
+const TIME_TO_ANSWER: Duration = Duration::from_millis(5);
 /// A node takes large requests in at a limited rate. One that waited there would use up its life, and end in doubt. So each
 /// project has only so many bytes of large commits on their way, and the others wait here.
 const UPLOAD_BYTES: usize = 12 << 20;
@@ -132,9 +134,13 @@ impl<N: Nodes> Call<'_, N> {
             }
         };
         // Only the client's own deadline makes a call fail with that code, after which most libraries do not try again.
-        let is_early = |why: &Status| {
-            why.code() == Code::DeadlineExceeded && Instant::now() + DEADLINE_SLACK < self.deadline
-        };
-        (heard, result.map_err(|why| if is_early(&why) { Status::unavailable(why.message()) } else { why }))
+        if let Some(why) = result.as_ref().err().filter(|why| why.code() == Code::DeadlineExceeded) {
+            let left = self.deadline.saturating_duration_since(Instant::now());
+            if left > DEADLINE_SLACK {
+                return (heard, Err(Status::unavailable(why.message())));
+            }
+            Box::pin(tokio::time::sleep(left.saturating_sub(TIME_TO_ANSWER))).await;
+        }
+        (heard, result)
     }
 }
