@@ -26,7 +26,7 @@ pub struct Report {
     wrong_answers: u64,
     wrong_examples: Vec<String>,
     /// Entities read back after the run.
-    audited: u64,
+    pub(crate) audited: u64,
     audit_failure: Option<String>,
     failed_calls: BTreeMap<String, FailedCalls>,
     pub(crate) figures: Figures,

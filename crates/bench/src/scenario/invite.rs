@@ -58,6 +58,7 @@ impl Options {
         generator.run(&schedule, clock, job).await?;
         let mut report = site.report();
         for (name, took) in times.lock().drain(..) {
+            report.audited += count as u64;
             report.figures.add(format!("everywhere_{name}_ms"), took.as_secs_f64() * 1e3);
         }
         Ok(report)
