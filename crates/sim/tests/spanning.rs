@@ -70,6 +70,14 @@ fn of_two_rivals_the_older_commits_however_slow_it_is() {
     }
 }
 
+#[test]
+fn a_transaction_gives_up_only_if_a_rival_has_kept_it_out() {
+    let commits =
+        |script| run_script(script).map(|it| ["T commits", "U commits"].map(|told| it.contains(told)));
+    assert_eq!(commits("begin T wab; run T but decide; begin U wcb; run U; tire U"), Ok([true, false]));
+    assert_eq!(commits("begin T wab; run T but decide; begin U wcd; tire U"), Ok([true, true]));
+}
+
 /// The home dies before each sort of step, and all outcomes may be forgotten before anybody settles.
 #[test]
 fn a_transaction_whose_home_dies_is_whole_and_frees_its_groups() {

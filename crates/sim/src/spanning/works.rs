@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::task::Poll;
 
 use futures_util::future::try_join_all;
 use quorate_entity::{Basis, Check, Commit, Heed, Holder, Outcome, Read};
@@ -30,6 +31,8 @@ pub struct Work {
     pub acknowledged: Cell<Option<(u64, u64)>>,
     /// It was told that it never commits.
     pub is_denied: Cell<bool>,
+    /// It waits for locks no longer.
+    pub is_tired: Cell<bool>,
     /// All that it has read, once it has asked to commit.
     sealed: RefCell<Option<Reads>>,
 }
@@ -242,6 +245,10 @@ impl Committer for Home<'_> {
         let referral = Commit::refer(self.1.id(), self.1.begun, primary).into_txn();
         Ok(!self.1.is_direct
             || self.0.append("refer", id_of(FENCE), referral).await? == Outcome::Referred(primary))
+    }
+
+    async fn end_of_patience(&self) {
+        std::future::poll_fn(|_| if self.1.is_tired.get() { Poll::Ready(()) } else { Poll::Pending }).await
     }
 
     /// A wait that is lost stands for one that has lasted too long.
