@@ -1,0 +1,8 @@
+# Bug 2221: a gateway misreports a deadline
+
+**How it showed.** The independent check failed in calm spells once it had transactions over several groups. It excuses a failure only if that names the deadline, within 10 ms of it.
+
+**The causes.** A commit with a deadline of 97 ms was told that its home "does not answer", although that was well, and in another region. And a read that waited for locks was told 24 ms early
+that its 1.5 s had passed, since a node's deadline allows for clocks that run 5% apart. Before there were locks, no read in a calm spell took that long.
+
+**The fix.** A gateway that still has a copy under way at the client's deadline names the deadline. It holds a node's `DEADLINE_EXCEEDED` back until 5 ms before the client's. The check is unchanged, and is the test.
