@@ -418,6 +418,7 @@ impl Job {
     /// fails there, or that is of a kind which needs the real disk, is handed back to be [run](Job::run).
     #[allow(clippy::result_large_err, reason = "the job is only handed back")]
     pub fn try_run<D: Disk>(mut self, memory: &D) -> Result<Done, Job> {
+        const FEW_DIGESTS: usize = 32;
         let finished = match &mut self.0 {
             // Stale groups come by the thousand, and are read together.
             &mut Work::Load { group, background: false } => {
@@ -428,7 +429,8 @@ impl Job {
                 advanced.map(|advanced| Finished::Written(Written::applied(advance, advanced)))
             }
             Work::Forecast(outlook) => Written::foreseen(memory, outlook).ok().map(Finished::Written),
-            Work::Compare(digests) => {
+            // A replica that has been away is sent hundreds of full messages at once.
+            Work::Compare(digests) if digests.len() <= FEW_DIGESTS => {
                 // The real disk is left with the digests that differ, and those that memory does not have.
                 digests.retain(|&(group, slot, theirs)| {
                     !memory.digest(group, slot).is_ok_and(|ours| ours.is_none_or(|ours| ours == theirs))
