@@ -1,7 +1,9 @@
 //! A limit on the work in progress, of which no project can take all.
 
+use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use std::ops::{AddAssign, SubAssign};
+use std::time::Instant;
 
 use quorate_protocol::Tenant;
 use rustc_hash::FxHashMap;
@@ -44,12 +46,15 @@ pub struct Budget {
     pub held: Amount,
     /// While the links are full, nothing more starts once this many bytes are held.
     pub window: Option<usize>,
+    /// Until when a part of the window is kept for each transaction that has begun, and has not sent its commit yet.
+    pub promised: VecDeque<Instant>,
     by_tenant: FxHashMap<Tenant, Amount>,
 }
 
 impl Budget {
     pub fn new(max: Amount) -> Budget {
-        Budget { max, held: Amount::default(), window: None, by_tenant: FxHashMap::default() }
+        let (held, window, promised, by_tenant) = Default::default();
+        Budget { max, held, window, promised, by_tenant }
     }
 
     /// What a request of so many bytes counts as. One that is larger than a project's part has that part to itself.

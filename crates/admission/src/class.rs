@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::adaptive::Adaptive;
 use crate::budget::{Amount, HELD_PER_FREE};
-use crate::load::{OVERLOADED, STRAINED};
+use crate::load::{CROWDED, OVERLOADED, STRAINED};
+use crate::queue::Part;
 use crate::quota::Quota;
 
 const KIB: usize = 1 << 10;
@@ -96,6 +97,8 @@ classes! {
     Forwarded: "forwarded", "calls from other nodes";
     /// A commit of ordinary size, at the replica that puts it in the log. Costs are bytes.
     Commit: "commit", "commits";
+    /// A call that has just been refused and has come back, before it counts as a call. Each costs 1.
+    Retry: "retry", "calls that are sent again";
     /// A call that has waited long for other regions. The limit keeps room for calls that need no majority.
     Stalled: "stalled", "calls that wait for a majority";
     /// A large request that has not been read from its socket yet. Costs are bytes.
@@ -149,6 +152,8 @@ pub struct Rules {
     pub(crate) max_wait: Duration,
     /// A request that has waited this long gives way to newer ones, so that what is served is served quickly.
     pub(crate) late_after: Option<Duration>,
+    /// Which of the late requests goes first.
+    pub(crate) of_the_late: Part,
     /// Refusals bring clients back, and cost nearly as much as answers. So while many are due, only a few are
     /// sent, and the other requests are held for up to this long in case there is time to spare.
     pub(crate) max_hold: Option<Duration>,
@@ -187,6 +192,7 @@ impl Class {
             max_waiting: UNLIMITED,
             max_wait: FOR_EVER,
             late_after: None,
+            of_the_late: Part::LeastHopeless,
             max_hold: None,
         };
         let for_each_worker = |total: usize| (total / settings.workers).max(total.min(32 * MIB));
@@ -263,6 +269,18 @@ impl Class {
                 // These hold their calls' places, and must leave some for new calls.
                 max_waiting: requests(places.div_ceil(3)),
                 ..call
+            },
+            Class::Retry => Rules {
+                quota: Some(Quota::adaptive(
+                    Adaptive { min: 200.0, calm: 2000.0, max: 1e5, gives_way_at: CROWDED, cut: 3.0 },
+                    millis(50),
+                )),
+                max_waiting: requests(settings.max_requests.saturating_mul(8)),
+                max_wait: Duration::from_secs(10),
+                // All of them are slow already. In this order a short overload fails none.
+                of_the_late: Part::MostUrgent,
+                late_after: Some(Duration::ZERO),
+                ..open
             },
             Class::Stalled => at_once(requests(Amount::with_room_for_others(places.div_ceil(4)))),
             Class::Upload => Rules {

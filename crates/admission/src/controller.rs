@@ -10,6 +10,7 @@ use crate::links::LinkWindow;
 use crate::load::{CROWDED, OVERLOADED, STRAINED};
 use crate::queue::{Part, Queue, Waiter};
 use crate::quota::{Accounts, Neighbours, project_mark};
+use crate::retries::Refusals;
 use crate::{Class, Decision, Grant, Limit, Load, Priority, Rejected, Request, Rules, Settings, TASK_BYTES};
 
 /// While connections wait to be read, only this part of the usual number of calls starts in a turn. Otherwise an
@@ -47,6 +48,12 @@ const SURCHARGE_STEP: Duration = Duration::from_millis(25);
 const MAX_SURCHARGE: f64 = 8.0;
 /// A project's share of the disk is a quarter of the time, so at this rate its long applies keep one thread busy.
 const CLEARANCE: f64 = 0.25;
+/// A worker is overloaded for this long after a request has become late. What it still holds after that delays no new call.
+const OVERLOADED_FOR: Duration = Duration::from_millis(250);
+/// A transaction that begins under a window is promised so much of it, until its commit comes or this time has passed.
+/// Otherwise each commit that ends would let all waiting transactions begin, only to have their commits refused.
+const PROMISED_BYTES: usize = 3 << 10;
+const PROMISED_FOR: Duration = Duration::from_millis(200);
 
 /// Admission control for one worker, or for the classes that the whole node shares.
 ///
@@ -60,6 +67,7 @@ pub struct Controller<W> {
     demand: Level,
     held_rate: Level,
     link_window: LinkWindow,
+    refusals: Refusals,
     /// The pressure at the last adjustment.
     pressure: f64,
     ticked: Instant,
@@ -92,6 +100,8 @@ struct ClassState<W> {
     held_starts_left: f64,
     /// Whether a request has found the window used up since the last adjustment.
     has_met_window: bool,
+    /// What the window is for: the links, or the cores.
+    window_is_for: Limit,
 }
 
 impl<W> Controller<W> {
@@ -105,10 +115,12 @@ impl<W> Controller<W> {
             classes: Class::ALL.iter().map(|&class| ClassState::new(class, class.rules(settings))).collect(),
             neighbours: Neighbours::default(),
             decided: Vec::new(),
-            catch_up: window(256, 256, settings.catch_up_window, STRAINED),
+            // A replica that fetched groups more slowly than they are written would never catch up.
+            catch_up: window(512, 512, settings.catch_up_window, STRAINED),
             demand: window(16, usize::MAX, settings.demand_window, CROWDED),
             held_rate: Level::new(HELD_RATE),
             link_window: LinkWindow::default(),
+            refusals: Refusals::new(now),
             pressure: 0.0,
             ticked: now,
             adjusted: now,
@@ -136,6 +148,18 @@ impl<W> Controller<W> {
             self.decided.push((excess.token, Err(Rejected::new(request.class, Limit::Queue))));
         }
         Decision::Queued
+    }
+
+    /// Takes note that a call with this hash has failed in a way that brings it back, if work is being shed.
+    pub fn note_refused(&mut self, now: Instant, hash: impl FnOnce() -> u64) {
+        if [Class::Call, Class::Commit, Class::Retry].iter().any(|&class| self.waiting(class) > 0) {
+            self.refusals.note(now, hash());
+        }
+    }
+
+    /// Whether a call with this hash is such a one's return. It must then wait in [`Class::Retry`] first.
+    pub fn is_retry(&mut self, hash: impl FnOnce() -> u64) -> bool {
+        self.refusals.take(hash)
     }
 
     /// Ends some work, which makes room for the next.
@@ -246,8 +270,8 @@ impl<W> Controller<W> {
     /// Whether that class needs the worker to look at its sockets, and then to call [`Controller::next_turn`].
     pub fn wants_turn(&self, class: Class) -> bool {
         let state = &self.classes[class as usize];
-        // What waits for a quota is served by `tick`. Asking for turns meanwhile would keep the worker spinning.
-        let has_waiters = state.queue.len() > 0 && state.accounts.is_none();
+        // What is held, or waits for a quota, is served by `tick`. Asking for turns meanwhile would keep the worker spinning.
+        let has_waiters = state.queue.has_timely() && state.accounts.is_none();
         state.rules.per_turn.is_some_and(|full| state.left_in_turn < full as i64 / 2 || has_waiters)
     }
 
@@ -289,6 +313,9 @@ impl<W> Controller<W> {
     /// Starts and refuses what is due. While any request waits, it should be called every few milliseconds.
     pub fn tick(&mut self, now: Instant) {
         let elapsed = now.saturating_duration_since(std::mem::replace(&mut self.ticked, now));
+        self.refusals.age(now);
+        let promised = &mut self.classes[Class::Commit as usize].budget.promised;
+        while promised.pop_front_if(|until| *until <= now).is_some() {}
         for state in self.classes.iter_mut().filter(|state| state.queue.len() > 0) {
             state.refusals_left += REFUSALS_PER_SECOND * elapsed.as_secs_f64();
             state.held_starts_left = self.held_rate.value() * elapsed.min(MAX_TICK).as_secs_f64();
@@ -309,7 +336,10 @@ impl<W> Controller<W> {
         let elapsed = now.saturating_duration_since(std::mem::replace(&mut self.adjusted, now));
         let (elapsed, pressure) = (elapsed.max(Duration::from_millis(1)), load.pressure());
         (self.neighbours.cpu, self.pressure) = (load.cpu, pressure);
-        for ClassState { accounts, queue, .. } in &mut self.classes {
+        for ClassState { class, accounts, queue, .. } in &mut self.classes {
+            // Retries get only the time that is spare, so they give way as soon as pings begin to wait.
+            let of_pings = if *class == Class::Retry { 2.0 * self.link_window.fullness() } else { 0.0 };
+            let pressure = pressure.max(of_pings);
             accounts.iter_mut().for_each(|accounts| accounts.adjust(now, pressure, queue.len() > 0, elapsed));
         }
         let holds_calls = self.classes[Class::Call as usize].queue.has_late();
@@ -323,6 +353,7 @@ impl<W> Controller<W> {
         let is_binding = std::mem::take(&mut commits.has_met_window) || commits.queue.len() > 0;
         self.link_window.adjust(&load.links, commits.budget.held.bytes, is_binding, elapsed);
         commits.budget.window = self.link_window.bytes();
+        commits.window_is_for = if self.link_window.is_for_cores() { Limit::Turn } else { Limit::Links };
         // One large commit would keep hundreds of ordinary ones off the links.
         let must_give_way = load.links.is_bulk_late || load.commits_wait_for_links;
         self.classes[Class::LargeCommit as usize].budget.window = must_give_way.then_some(0);
@@ -335,29 +366,32 @@ impl<W> Controller<W> {
 
     /// Whether ordinary commits are waiting for room on the links.
     pub fn do_commits_wait_for_links(&self) -> bool {
-        self.link_state() == LinkState::Full && self.waiting(Class::Commit) > 0
+        self.link_window.bytes().is_some() && self.waiting(Class::Commit) > 0
     }
 
     /// Whether the links limit commits, small or large.
     pub fn are_links_full(&self) -> bool {
-        [Class::Commit, Class::LargeCommit]
-            .iter()
-            .any(|&it| self.classes[it as usize].budget.window.is_some())
+        self.link_state() == LinkState::Full
+            || self.classes[Class::LargeCommit as usize].budget.window.is_some()
     }
 
     /// As the node's queues begin to stand, work gives way in this order: catching up in the background, then
     /// fetching for clients, whom other regions can serve, and only then the clients' commits.
     pub fn catch_up_windows(&self) -> CatchUpWindows {
         let [catch_up, demand] = [&self.catch_up, &self.demand].map(|level| level.value() as usize);
-        let is_crowded = self.demand.is_cut();
-        CatchUpWindows { catch_up: if is_crowded { catch_up.min(demand) } else { catch_up }, demand }
+        CatchUpWindows { catch_up, demand }
     }
 
-    /// Whether clients' calls are waiting for longer than a turn, or commits are being held back.
+    /// Whether new calls are waiting for longer than a turn, or commits are being held back.
     pub fn is_overloaded(&self) -> bool {
         let [calls, commits] = [Class::Call, Class::Commit].map(|class| &self.classes[class as usize]);
         // A flood delays only itself, and must not cost the other clients their leases (bug 2140).
-        calls.queue.has_late_beside_bulk()
+        let is_behind = |queue: &Queue<W>| {
+            queue.has_late_beside_bulk()
+                && queue.fell_behind.is_some_and(|at| self.ticked < at + OVERLOADED_FOR)
+        };
+        is_behind(&calls.queue)
+            || (commits.window_is_for == Limit::Turn && is_behind(&commits.queue))
             || commits.accounts.as_ref().is_some_and(|accounts| accounts.rate().is_finite())
     }
 
@@ -390,6 +424,7 @@ impl<W> ClassState<W> {
             refusals_left: 0.0,
             held_starts_left: 0.0,
             has_met_window: false,
+            window_is_for: Limit::Links,
             rules,
         }
     }
@@ -406,6 +441,11 @@ impl<W> ClassState<W> {
     fn start(&mut self, now: Instant, request: &Request, neighbours: &Neighbours) -> Grant {
         let amount = self.budget.amount_of(request.bytes);
         self.budget.take(request.tenant, amount);
+        if request.priority == Priority::Prepaid {
+            self.budget.promised.pop_front();
+        } else if request.bytes == 0 && self.budget.window.is_some() {
+            self.budget.promised.push_back(now + PROMISED_FOR);
+        }
         self.charge(now, request.tenant, request.cost, neighbours);
         self.refusals_left = (self.refusals_left + 1.0 / ADMITTED_PER_REFUSAL).min(REFUSALS_PER_SECOND);
         Grant { class: self.class, tenant: request.tenant, amount }
@@ -424,7 +464,12 @@ impl<W> ClassState<W> {
 
     fn refusal(&self, now: Instant, request: &Request, limit: Limit, neighbours: &Neighbours) -> Rejected {
         // A queue that full links have caused must not send its requests over those links to other regions.
-        let limit = if limit == Limit::Queue && self.budget.window.is_some() { Limit::Links } else { limit };
+        let is_of_window = matches!(limit, Limit::Queue | Limit::Links) && self.budget.window.is_some();
+        let limit = match self.class {
+            Class::Retry => Limit::Turn,
+            _ if is_of_window => self.window_is_for,
+            _ => limit,
+        };
         let usual = Rejected::new(self.class, limit);
         let debt = self.accounts.as_ref().and_then(|accounts| accounts.debt(now, request.tenant, neighbours));
         Rejected { retry_after: debt.unwrap_or_default().max(usual.retry_after), ..usual }
@@ -437,10 +482,10 @@ impl<W> ClassState<W> {
         neighbours: &Neighbours,
         decided: &mut Vec<(W, Result<Grant, Rejected>)>,
     ) {
-        for part in [Part::Timely, Part::Late] {
+        for part in [Part::Timely, self.rules.of_the_late] {
             while self.queue.len() > 0 {
                 let ClassState { budget, accounts, left_in_turn, held_starts_left, rules, .. } = self;
-                let held_after = rules.max_hold.filter(|_| part == Part::Late).map(|_| rules.max_wait);
+                let held_after = rules.max_hold.filter(|_| part != Part::Timely).map(|_| rules.max_wait);
                 let is_held = |since: Instant| held_after.is_some_and(|wait| now >= since + wait);
                 let may_go = |waiter: &Waiter<W>| match check(
                     budget,
@@ -506,7 +551,10 @@ fn check(
         }
     }
     // Transactions that have begun go first, or the links would carry the beginnings of many that never end.
-    let room = |window| if request.priority == Priority::Prepaid { window + window / 4 } else { window };
+    let room = |window: usize| match request.priority {
+        Priority::Prepaid => 2 * window,
+        _ => window.saturating_sub(budget.promised.len() * PROMISED_BYTES),
+    };
     if request.tenant != Tenant::default() && budget.window.is_some_and(|it| budget.held.bytes >= room(it)) {
         return Err(Limit::Links);
     }

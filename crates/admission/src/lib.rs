@@ -7,7 +7,7 @@
 //! - by what is **in progress**, in requests and in bytes, of which no project may take all (`budget`);
 //! - by what starts in one **turn** of a worker's event loop, so that votes and pings never wait for long;
 //! - by a **quota** for each project in each second (`quota`), which for some classes follows the load (`adaptive`);
-//! - by a **window** of the commits that full `links` to other regions can carry.
+//! - by a **window** of the commits that full `links` or full cores can carry.
 //!
 //! What cannot start waits in the class's `queue`, or gets a [`Rejected`] that names the limit.
 //!
@@ -40,6 +40,7 @@ mod load;
 mod queue;
 mod quota;
 mod request;
+mod retries;
 
 pub use class::{Class, Rules, Scope, Settings, TASK_BYTES};
 pub use controller::{CatchUpWindows, Controller};

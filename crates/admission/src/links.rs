@@ -1,11 +1,14 @@
-//! The window of commits that full links can carry.
+//! The window of commits that full links, or full cores, can carry.
 //!
 //! The limit is on the bytes in progress, and not on a rate. Commits end at the pace of the links, so a window bounds
 //! the queue before them even while the news of that queue is still on its way.
 //!
 //! All that can be measured is how far the round trip is above its shortest. A longer path, or one that loses packets, shows
 //! in the same way, and shedding would not help. So a delay is *tolerated* if it came in a step and then stood still,
-//! or if it stayed the same while the window was cut. `journal/network/a-full-wan.md` has the trials.
+//! or if it stayed the same while the window was cut. `journal/network/full-links.md` has the trials.
+//!
+//! A ping waits behind a saturated worker's backlog just as it does behind a link's, and most of that backlog is commits too. So
+//! the same window serves, with a shorter target: every read waits in that queue. See `journal/speed/commits-give-way-first.md`.
 
 use std::time::Duration;
 
@@ -19,6 +22,11 @@ const FULL: f64 = 0.06;
 /// The longest queue is then held at this. Most of what a region sends and receives is for other regions' commits, so it cannot
 /// empty its queues alone.
 const TARGET: f64 = 0.1;
+/// While the workers are saturated, and for some seconds afterwards, this takes the place of both.
+const TARGET_OF_CORES: f64 = 0.03;
+const SATURATED_FOR: f64 = 1.0;
+/// A worker that other programs starve gains nothing from a smaller window than this.
+const MIN_BYTES_OF_CORES: f64 = 48e3;
 /// Below this, a link has room.
 const CALM: f64 = 0.02;
 /// Once a majority has had room for so many seconds, the other regions' links are narrow, and no longer count.
@@ -54,6 +62,8 @@ const TOLERANCE_DECAY: f64 = 0.1;
 pub struct LinkWindow {
     episode: Option<Episode>,
     stays_busy_for: f64,
+    stays_saturated_for: f64,
+    of_majority: f64,
     paths: [Path; MAX_REGIONS],
 }
 
@@ -100,11 +110,22 @@ impl LinkWindow {
         self.episode.as_ref().map(|episode| episode.bytes as usize)
     }
 
+    /// The queue to the best majority, as a share of that at which the links are full.
+    pub fn fullness(&self) -> f64 {
+        self.of_majority / FULL
+    }
+
+    /// Whether it is the cores that are full, and not the links.
+    pub fn is_for_cores(&self) -> bool {
+        self.episode.is_some() && self.stays_saturated_for > 0.0
+    }
+
     pub fn state(&self) -> LinkState {
         match self.episode {
-            Some(_) => LinkState::Full,
-            None if self.stays_busy_for > 0.0 => LinkState::Busy,
-            None => LinkState::Free,
+            // What spares the links would cost the cores more: it keeps replicas stale, and their reads away from other regions.
+            Some(_) if !self.is_for_cores() || self.of_majority > TARGET => LinkState::Full,
+            _ if self.stays_busy_for > 0.0 => LinkState::Busy,
+            _ => LinkState::Free,
         }
     }
 
@@ -112,32 +133,49 @@ impl LinkWindow {
     pub fn adjust(&mut self, load: &LinkLoad, held: usize, is_binding: bool, elapsed: Duration) {
         let (seconds, mut queues) = (elapsed.as_secs_f64().min(0.25), vec![0.0]);
         let window = self.episode.as_ref().map(|episode| episode.bytes);
-        for (path, delay) in self.paths.iter_mut().zip(load.delays) {
+        let mut of_saturated = 0.0;
+        for ((path, delay), is_saturated) in self.paths.iter_mut().zip(load.delays).zip(load.are_saturated) {
             let Some(delay) = delay else { continue };
-            path.follow(delay.as_secs_f64(), self.episode.is_none(), is_binding, seconds);
+            path.follow(delay.as_secs_f64(), self.episode.is_none() && !is_saturated, is_binding, seconds);
             if let Some((episode, before)) = self.episode.as_mut().zip(path.test(window, seconds)) {
                 episode.bytes = episode.bytes.max(before);
             }
             queues.push(path.queue());
+            if is_saturated && load.is_saturated {
+                of_saturated = path.queue().max(of_saturated);
+            }
         }
         queues.sort_by(f64::total_cmp);
-        let of_majority = queues.get(load.needed).copied().unwrap_or(0.0);
+        // The slowest of several saturated nodes cannot stand aside. If the others did without it, their commits would leave it
+        // no time for its own clients.
+        let of_majority = queues.get(load.needed).map_or(0.0, |queue| queue.max(of_saturated / 2.0));
+        let is_saturated =
+            load.is_saturated || load.are_saturated.iter().filter(|&&it| it).count() > load.needed;
+        self.of_majority = of_majority;
         self.stays_busy_for = if of_majority > BUSY { BUSY_FOR } else { self.stays_busy_for - seconds };
-        if of_majority > FULL && self.episode.is_none() {
+        self.stays_saturated_for =
+            if is_saturated { SATURATED_FOR } else { self.stays_saturated_for - seconds };
+        let (full, target, min_bytes) = match self.stays_saturated_for > 0.0 {
+            true => (TARGET_OF_CORES, TARGET_OF_CORES, MIN_BYTES_OF_CORES),
+            false => (FULL, TARGET, MIN_BYTES),
+        };
+        if of_majority > full && self.episode.is_none() {
             // The queue has already swollen what is in progress.
-            let bytes = held as f64 * (USUAL_COMMIT + FULL) / (USUAL_COMMIT + of_majority);
+            let bytes = held as f64 * (USUAL_COMMIT + full) / (USUAL_COMMIT + of_majority);
             self.episode = Some(Episode { bytes, full_for: 0.0, calm_for: 0.0, unused_for: 0.0 });
         }
         let Some(Episode { bytes, full_for, calm_for, unused_for }) = &mut self.episode else { return };
-        *full_for += if of_majority > FULL { seconds } else { 0.0 };
-        *calm_for = if of_majority < CALM { *calm_for + seconds } else { 0.0 };
+        *full_for += if of_majority > full { seconds } else { 0.0 };
+        *calm_for = if of_majority < CALM * full / FULL { *calm_for + seconds } else { 0.0 };
         let is_over = *calm_for > full_for.min(NARROW_AFTER);
         let worst = queues.into_iter().rfind(|&queue| queue < HOPELESS && !is_over).unwrap_or(0.0);
+        // A node that is far behind the others is catching up or sick, and they should not wait for it.
+        let worst = if self.stays_saturated_for > 0.0 { 0.0 } else { worst };
         let queue = worst.max(of_majority);
-        let factor = (GAIN * seconds * (TARGET - queue) / (queue + USUAL_COMMIT)).exp();
-        let may_grow = is_binding && queue < TARGET;
-        *bytes = MIN_BYTES.max(if may_grow {
-            *bytes * factor + GROWTH * seconds
+        let factor = (GAIN * seconds * (target - queue) / (queue + USUAL_COMMIT)).exp();
+        let may_grow = is_binding && queue < target;
+        *bytes = min_bytes.max(if may_grow {
+            *bytes * factor.powf(TARGET / target) + GROWTH * seconds
         } else {
             *bytes * factor.min(1.0)
         });
@@ -146,7 +184,7 @@ impl LinkWindow {
             let harmless = self.paths.iter_mut().filter(|path| path.queue() < TARGET);
             harmless.for_each(|path| path.tolerated = path.tolerated.max(path.delay - CALM));
             self.episode = None;
-        } else if is_over && (*full_for < HICCUP || !is_binding) {
+        } else if is_over && ((*full_for < HICCUP && !is_saturated) || !is_binding) {
             // After more than a hiccup, the commits that have piled up must not start all at once.
             self.episode = None;
         }

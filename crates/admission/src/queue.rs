@@ -40,11 +40,14 @@ struct Flow<W> {
     amount: Amount,
 }
 
-/// One of a flow's two parts.
-#[derive(Clone, Copy, PartialEq)]
+/// Where in a flow a request is taken from.
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Part {
     Timely,
-    Late,
+    /// The late one with the most time left.
+    LeastHopeless,
+    /// The late one with the least.
+    MostUrgent,
 }
 
 pub struct Queue<W> {
@@ -52,11 +55,13 @@ pub struct Queue<W> {
     flows: VecDeque<Flow<W>>,
     amount: Amount,
     last_number: u64,
+    /// When a request that is no part of a flood last became late.
+    pub fell_behind: Option<Instant>,
 }
 
 impl<W> Queue<W> {
     pub fn new() -> Queue<W> {
-        Queue { flows: VecDeque::new(), amount: Amount::default(), last_number: 0 }
+        Queue { flows: VecDeque::new(), amount: Amount::default(), last_number: 0, fell_behind: None }
     }
 
     pub fn len(&self) -> usize {
@@ -71,6 +76,11 @@ impl<W> Queue<W> {
     /// The same, leaving out those that are late only behind their own connections' backlog.
     pub fn has_late_beside_bulk(&self) -> bool {
         self.flows.iter().any(|flow| flow.key.1 != Priority::Bulk && !flow.late.is_empty())
+    }
+
+    /// Whether any request waits that is not late.
+    pub fn has_timely(&self) -> bool {
+        self.flows.iter().any(|flow| !flow.timely.is_empty())
     }
 
     /// Whether a new request would have to queue behind an earlier one of its own flow.
@@ -123,12 +133,14 @@ impl<W> Queue<W> {
     pub fn pop(&mut self, part: Part, mut may_go: impl FnMut(&Waiter<W>) -> bool) -> Option<Waiter<W>> {
         let place = self.flows.iter().position(|flow| match part {
             Part::Timely => flow.timely.front().is_some_and(&mut may_go),
-            Part::Late => flow.late.last_key_value().is_some_and(|(_, waiter)| may_go(waiter)),
+            Part::LeastHopeless => flow.late.values().next_back().is_some_and(&mut may_go),
+            Part::MostUrgent => flow.late.values().next().is_some_and(&mut may_go),
         })?;
         let mut flow = self.flows.remove(place)?;
         let waiter = match part {
             Part::Timely => flow.timely.pop_front(),
-            Part::Late => flow.late.pop_last().map(|(_, waiter)| waiter),
+            Part::LeastHopeless => flow.late.pop_last().map(|(_, waiter)| waiter),
+            Part::MostUrgent => flow.late.pop_first().map(|(_, waiter)| waiter),
         };
         self.flows.push_back(flow);
         Some(self.removed(self.flows.len() - 1, waiter?))
@@ -167,6 +179,8 @@ impl<W> Queue<W> {
             for waiter in std::mem::take(&mut flow.timely) {
                 if is_late(&waiter) {
                     self.last_number += 1;
+                    self.fell_behind =
+                        Some(now).filter(|_| flow.key.1 != Priority::Bulk).or(self.fell_behind);
                     flow.late.insert((waiter.until, self.last_number), waiter);
                 } else {
                     flow.timely.push_back(waiter);

@@ -20,6 +20,8 @@ struct Wan {
     passed: VecDeque<(usize, usize, Grant)>,
     /// The wait of the commit that last left the queue, for each of the last steps.
     waits: VecDeque<Duration>,
+    /// Whether the queue is one for the nodes' cores.
+    is_of_cores: bool,
 }
 
 #[derive(Debug, Default)]
@@ -36,7 +38,7 @@ impl Wan {
         let regions = (0..5).map(|_| Controller::new(&Settings::default(), now)).collect();
         let (queued, passed, waits) =
             (VecDeque::new(), VecDeque::new(), [Duration::ZERO; 2 * ROUND_TRIP].into());
-        let mut wan = Wan { regions, now, steps: 0, queued, passed, waits };
+        let mut wan = Wan { regions, now, steps: 0, queued, passed, waits, is_of_cores: false };
         wan.run(1000, 100.0, |_, _| 0);
         wan
     }
@@ -48,7 +50,13 @@ impl Wan {
             (self.now, self.steps) = (self.now + STEP, self.steps + 1);
             let (now, seen) = (self.now, self.waits.pop_front().unwrap());
             let delay = |peer| (peer < 4).then(|| seen + Duration::from_millis(extra(peer, time)));
-            let links = LinkLoad { delays: std::array::from_fn(delay), needed: 2, is_bulk_late: false };
+            let links = LinkLoad {
+                delays: std::array::from_fn(delay),
+                needed: 2,
+                is_bulk_late: false,
+                is_saturated: self.is_of_cores,
+                are_saturated: [self.is_of_cores; _],
+            };
             for (region, controller) in self.regions.iter_mut().enumerate() {
                 match controller.admit(now, Request::new(Class::Commit, Tenant(1)).holding(3000), || ()) {
                     Decision::Admitted(grant) => self.queued.push_back((region, grant)),
@@ -61,6 +69,7 @@ impl Wan {
                 for (_, answer) in controller.take_decided() {
                     match answer {
                         Ok(grant) => self.queued.push_back((region, grant)),
+                        Err(refusal) if self.is_of_cores => assert_eq!(refusal.limit, Limit::Turn),
                         Err(refusal) => assert!(refusal.limit == Limit::Links && !refusal.is_local()),
                     }
                 }
@@ -132,4 +141,43 @@ fn large_commits_wait_while_earlier_ones_are_late_or_ordinary_ones_wait() {
         controller.tick(now);
         assert!(matches!(controller.take_decided()[..], [((), Ok(_))]));
     }
+}
+
+#[test]
+fn full_cores_are_kept_busy_behind_a_shorter_queue_and_are_not_called_full_links() {
+    for share in [0.95, 0.5] {
+        let mut wan = Wan { is_of_cores: true, ..Wan::new() };
+        wan.run(5000, share, |_, _| 0);
+        let tally = wan.run(60_000, share, |_, _| 0);
+        assert!(tally.done as f64 > 0.95 * share * 60_000.0, "{share}: {tally:?}");
+        assert!(tally.longest_queue < Duration::from_millis(100), "{share}: {tally:?}");
+        wan.run(5000, 2.0, |_, _| 0);
+        assert!(!wan.regions.iter().any(|it| it.are_links_full() || it.is_overloaded()), "{share}");
+    }
+}
+
+#[test]
+fn one_slow_peer_holds_commits_back_only_among_saturated_nodes() {
+    for is_of_cores in [false, true] {
+        let mut wan = Wan { is_of_cores, ..Wan::new() };
+        assert_eq!(wan.run(2000, 100.0, |peer, _| if peer == 3 { 90 } else { 0 }).held > 0, is_of_cores);
+    }
+}
+
+/// A transaction asks when it first reads, and holds nothing until it commits.
+#[test]
+fn a_window_lets_only_as_many_transactions_begin_as_can_commit() {
+    let mut wan = Wan::new();
+    wan.run(5000, 0.5, |_, _| 0);
+    let (controller, now) = (&mut wan.regions[0], wan.now + Duration::from_secs(1));
+    controller.tick(now);
+    let under_way = wan.queued.into_iter().chain(wan.passed.into_iter().map(|(_, region, it)| (region, it)));
+    under_way.filter(|&(region, _)| region == 0).for_each(|(_, grant)| controller.release(now, grant));
+    let mut count_admitted = |tries, request| {
+        (0..tries).filter(|_| matches!(controller.admit(now, request, || ()), Decision::Admitted(_))).count()
+    };
+    let first_read = Request::new(Class::Commit, Tenant(1));
+    let begun = count_admitted(200, first_read);
+    assert!(begun > 0);
+    assert_eq!(count_admitted(begun, first_read.holding(3000).with(Priority::Prepaid)), begun);
 }

@@ -417,7 +417,7 @@ fn catching_up_gives_way_first_and_neither_window_closes() {
         (catch_up, demand, rig.controller.is_overloaded())
     };
     let expected =
-        [(16_384, 512, false), (256, 512, false), (16, 16, false), (16, 16, true), (16_384, 512, false)];
+        [(16_384, 512, false), (512, 512, false), (512, 16, false), (512, 16, true), (16_384, 512, false)];
     assert_eq!([0, 8, 20, 100, 0].map(&mut after), expected);
 }
 

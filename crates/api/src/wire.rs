@@ -171,6 +171,8 @@ pub struct Pong {
     pub condition: Condition,
     /// Whether it is keeping calls waiting.
     pub is_overloaded: bool,
+    /// Whether it has little time to spare for other regions' calls.
+    pub is_stretched: bool,
     /// Whether its links to other regions are full. Sending calls there would then only add to that.
     pub are_links_full: bool,
 }

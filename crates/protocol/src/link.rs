@@ -128,6 +128,8 @@ pub(crate) struct Links {
     pub are_healthy: bool,
     pub state: crate::LinkState,
     pub vigour: Vigour,
+    /// As in [`Health::is_saturated`].
+    pub is_saturated: bool,
     pub silences: Silences,
     /// Until then, large entries go to all peers.
     pub next_sparing: Instant,
@@ -414,6 +416,7 @@ impl Env {
             well: self.is_well(),
             has_room: self.links.vigour == Vigour::HasRoom,
             are_links_full: self.links.state.is_full(),
+            is_saturated: self.links.is_saturated,
             is_behind: !self.backlog.is_level,
             trusted: self
                 .links
@@ -439,8 +442,12 @@ impl Env {
     /// Losing its lease slows every read at the peer. So if only this link is bad and few slots wait, the
     /// grants go on, and the peer's region is dropped from those groups' lease regions instead.
     pub fn suspend_grants(&mut self, peer: NodeId) {
-        let is_draining = self.links.get(peer).is_some_and(|it| it.is_draining(self.links.state.is_full()));
-        if is_draining && self.is_healthy(peer) {
+        // Reads without a lease cost several times as much, so they would overload a peer that has no room.
+        // Script: leases/a_peer_without_room_keeps_its_lease
+        let is_strained = |it: &Link| {
+            it.is_draining(self.links.state.is_full()) || it.health().is_some_and(|health| !health.has_room)
+        };
+        if self.links.get(peer).is_some_and(is_strained) && self.is_healthy(peer) {
             return;
         }
         let can_drop = self.settings.lease_policy == LeasePolicy::Adaptive && self.is_cut_from(peer);
@@ -502,6 +509,7 @@ mod tests {
                         well: false,
                         has_room: false,
                         are_links_full: false,
+                        is_saturated: false,
                         is_behind: false,
                         trusted: Vec::new(),
                         suspended: Vec::new(),

@@ -82,6 +82,8 @@ pub struct Health {
     pub has_room: bool,
     /// Whether it is holding commits back for its links.
     pub are_links_full: bool,
+    /// Whether its thread is hardly ever idle, so that pings wait for it.
+    pub is_saturated: bool,
     /// Whether it may lack entries that its peers have applied, so that they should keep their logs.
     pub is_behind: bool,
     /// The peers that it finds healthy.

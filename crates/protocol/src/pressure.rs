@@ -86,6 +86,10 @@ pub struct LinkLoad {
     pub needed: usize,
     /// Whether large entries or transactions are late on so many links that the others are no majority.
     pub is_bulk_late: bool,
+    /// Whether this host's thread is saturated. The delays are then waits for processor time.
+    pub is_saturated: bool,
+    /// The same for each region that has a healthy peer which is not catching up.
+    pub are_saturated: [bool; MAX_REGIONS],
 }
 
 impl LinkLoad {
@@ -96,6 +100,10 @@ impl LinkLoad {
             delays: std::array::from_fn(|region| self.delays[region].max(other.delays[region])),
             needed: self.needed.max(other.needed),
             is_bulk_late: self.is_bulk_late || other.is_bulk_late,
+            is_saturated: self.is_saturated || other.is_saturated,
+            are_saturated: std::array::from_fn(|region| {
+                self.are_saturated[region] || other.are_saturated[region]
+            }),
         }
     }
 }
@@ -103,13 +111,23 @@ impl LinkLoad {
 impl Env {
     pub fn link_load(&self, now: Instant) -> LinkLoad {
         let (mut delays, mut is_late) = ([None; MAX_REGIONS], [None; MAX_REGIONS]);
+        let mut are_saturated = [false; MAX_REGIONS];
         for (peer, link) in self.links.all.iter().filter(|(_, link)| link.is_reachable(now)) {
+            are_saturated[peer.region.index()] |=
+                link.health().is_some_and(|it| it.is_saturated && !it.is_behind) && self.is_healthy(peer);
             keep_least(&mut delays[peer.region.index()], link.pressure.delay());
             keep_least(&mut is_late[peer.region.index()], now < link.pressure.lags_until);
         }
         let [prompt, late] = [false, true].map(|late| is_late.iter().filter(|&&it| it == Some(late)).count());
         let needed = self.quorum().majority() - 1;
-        LinkLoad { delays, needed, is_bulk_late: prompt < needed && prompt + late >= needed }
+        let is_saturated = self.links.is_saturated;
+        LinkLoad {
+            delays,
+            needed,
+            is_bulk_late: prompt < needed && prompt + late >= needed,
+            is_saturated,
+            are_saturated,
+        }
     }
 
     /// How long to wait before asking again, if that is `usual` while the links have room.

@@ -46,6 +46,9 @@ pub trait Vantage {
     /// Whether the sender has so much work that hedges would only add to it.
     fn is_overloaded(&self) -> bool;
 
+    /// Whether a majority of the regions could take on more work.
+    fn do_others_have_room(&self) -> bool;
+
     /// Whether the sender has measured that the links to other regions are full. A router also learns that from refusals.
     fn are_links_full(&self) -> bool {
         false

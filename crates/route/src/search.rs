@@ -14,7 +14,7 @@ use futures_util::future::LocalBoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use prometheus::{IntCounter, register_int_counter};
-use quorate_admission::{Limit, Rejected};
+use quorate_admission::{Class, Limit, Rejected};
 use quorate_protocol::{NodeId, Quorum, RegionId, RegionSet, Shard, Tenant};
 use tokio::time::{sleep_until, timeout_at};
 
@@ -191,8 +191,9 @@ impl<R: Vantage> Router<R> {
         rejected: Rejected,
         attempt: impl Fn(NodeId, bool, Instant) -> F,
     ) -> Result<T, Error> {
-        let may_overflow =
-            self.overflow_refused.get().is_none_or(|refused| refused.elapsed() >= NO_OVERFLOW_FOR);
+        // Every replica pays for a commit, wherever it is admitted.
+        let may_overflow = (rejected.class != Class::Commit || self.replicas.do_others_have_room())
+            && self.overflow_refused.get().is_none_or(|refused| refused.elapsed() >= NO_OVERFLOW_FOR);
         let nearest = || self.candidates(shard).into_iter().rfind(|node| node.region != first.region);
         let Some(neighbour) = may_overflow.then(nearest).flatten() else {
             return Err(self.refusal_by(first, rejected, false));

@@ -16,6 +16,12 @@ pub fn thread_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
+/// The time for which this thread has been ready to run, and has waited for a core.
+pub fn thread_wait() -> Duration {
+    let figures = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
+    Duration::from_nanos(figures.split(' ').nth(1).and_then(|nanos| nanos.parse().ok()).unwrap_or(0))
+}
+
 /// Measures the pressure on the cores that this process may use.
 pub struct CpuMeter {
     cores: usize,

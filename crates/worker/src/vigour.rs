@@ -12,6 +12,10 @@ const PAUSE: Duration = Duration::from_millis(1200);
 const CONVALESCENCE: Duration = Duration::from_secs(6);
 /// A worker that is busy for more than this part of its time has no room for another region's work.
 const ROOM_BELOW: f64 = 0.7;
+/// One that works or waits for a core for more than this part is saturated.
+const SATURATED_ABOVE: f64 = 0.8;
+/// That part is a mean over about so long.
+const OCCUPIED_OVER: Duration = Duration::from_millis(200);
 
 /// Judges one worker by its recent past.
 #[derive(Default)]
@@ -19,9 +23,20 @@ pub(crate) struct Stamina {
     overloaded_for: Duration,
     failing_until: Option<Instant>,
     busy: f64,
+    occupied: f64,
+    /// The thread's wait for cores so far.
+    waited: Duration,
 }
 
 impl Stamina {
+    /// Takes in the last span, and for how long the thread has `waited` for cores in all. Returns whether it is saturated.
+    pub fn saturation(&mut self, span: Duration, busy: f64, waited: Duration) -> bool {
+        let waiting =
+            waited.saturating_sub(std::mem::replace(&mut self.waited, waited)).div_duration_f64(span);
+        self.occupied += (busy + waiting - self.occupied) * span.div_duration_f64(OCCUPIED_OVER).min(1.0);
+        self.occupied > SATURATED_ABOVE
+    }
+
     /// Takes in the last span of the worker's time, of which it was `busy` for that part.
     pub fn judge(&mut self, now: Instant, span: Duration, busy: f64, is_overloaded: bool) -> Vigour {
         self.busy += (busy - self.busy) * span.as_secs_f64().min(1.0);
@@ -34,7 +49,10 @@ impl Stamina {
         }
         if self.failing_until.is_some_and(|until| now < until) {
             Vigour::Failing
-        } else if self.busy > ROOM_BELOW || self.overloaded_for > OVERLOAD_TOLERATED / 4 {
+        } else if self.busy > ROOM_BELOW
+            || self.occupied > SATURATED_ABOVE
+            || self.overloaded_for > OVERLOAD_TOLERATED / 4
+        {
             Vigour::Stretched
         } else {
             Vigour::HasRoom

@@ -16,7 +16,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::admission::ControllerCell;
 use crate::batch_window::Demand;
-use crate::cpu::thread_time;
+use crate::cpu::{thread_time, thread_wait};
 use crate::driver::{Deferred, Pending};
 use crate::links::Links;
 use crate::shared::Shared;
@@ -61,6 +61,7 @@ pub(crate) struct Meters {
     link_state: LinkState,
     stamina: Stamina,
     vigour: Vigour,
+    is_saturated: bool,
 }
 
 impl Worker {
@@ -107,6 +108,7 @@ impl Worker {
             link_state: LinkState::Free,
             stamina: Stamina::default(),
             vigour: Vigour::HasRoom,
+            is_saturated: false,
         };
         let (meters, lines) = (RefCell::new(meters), Default::default());
         let worker =
@@ -137,6 +139,16 @@ impl Worker {
     /// This worker's admission control.
     pub fn admission(&self) -> &Admission {
         &self.admission
+    }
+
+    /// Whether this worker could take on more.
+    pub fn has_room(&self) -> bool {
+        self.meters.borrow().vigour == Vigour::HasRoom
+    }
+
+    /// Whether a majority of the regions could take on this worker's work.
+    pub fn do_others_have_room(&self) -> bool {
+        self.drivers().any(|driver| driver.look(|host, _| host.do_others_have_room()))
     }
 
     /// The drivers of the partitions that this worker owns.
@@ -324,6 +336,10 @@ impl Worker {
             &self.options().batch_window,
         );
 
+        let is_saturated = meters.stamina.saturation(now - then, busy, thread_wait());
+        if std::mem::replace(&mut meters.is_saturated, is_saturated) != is_saturated {
+            self.drivers().for_each(|driver| driver.act(|host, _| host.set_saturated(is_saturated)));
+        }
         let load = Load {
             turn: meters.turns.take(),
             jobs: meters.jobs.take(),
@@ -348,7 +364,10 @@ impl Worker {
             self.drivers().for_each(|driver| driver.act(|host, _| host.set_link_state(state)));
         }
         let is_overloaded = self.admission.is_overloaded();
-        let vigour = meters.stamina.judge(now, now - then, busy, is_overloaded);
+        // When all are overloaded none is failing. Otherwise the last to convalesce would stand aside once it is over.
+        let lags = is_overloaded && self.do_others_have_room();
+        let vigour = meters.stamina.judge(now, now - then, busy, lags);
+        let vigour = if is_overloaded && vigour == Vigour::HasRoom { Vigour::Stretched } else { vigour };
         if std::mem::replace(&mut meters.vigour, vigour) != vigour {
             self.drivers().for_each(|driver| driver.act(|host, _| host.set_vigour(vigour)));
         }

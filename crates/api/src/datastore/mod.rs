@@ -43,7 +43,7 @@ use quorate_protocol::Tenant;
 use quorate_txn::Issuer;
 use quorate_worker::{PerWorker, Permit, in_own_task, uptime};
 use tokio::sync::{Semaphore, SemaphorePermit};
-use tonic::Status;
+use tonic::{Code, Status};
 
 use crate::auth::{Access, Keeper, Pass};
 use crate::message::Message;
@@ -181,12 +181,13 @@ impl Datastore {
         priority: Priority,
         deadline: Instant,
     ) -> Result<Message, Status> {
-        let watch = Stopwatch::start(method.into());
+        let (watch, admission) = (Stopwatch::start(method.into()), self.router.worker().admission());
+        let mut may_return = None;
         let answer = async {
             let Envelope { project, ends_a_transaction } = Envelope::of(method, &bytes)?;
             // Nobody may use the share of a project that is not theirs.
             pass.map_or(Ok(()), |pass| pass.grant.check(Access::Read, Some(project)))?;
-            let (tenant, admission) = (tenant_of(project.as_bytes()), self.router.worker().admission());
+            let tenant = tenant_of(project.as_bytes());
             admission.note_project(tenant);
             // Under overload many calls only wait and are refused, so none is decoded before it is admitted.
             let holds = TASK_BYTES + bytes.len().min(LARGE_CALL_BYTES);
@@ -199,6 +200,14 @@ impl Datastore {
                 (caller.library, method.writes() && !ends_a_transaction && caller.errand().is_none());
             let end = if has_no_id { library.end_without_id(end) } else { end };
             let deadline = if method.reads() { deadline } else { end };
+            // A plain read is cheap, and its bytes do not tell its retry from another client's new read.
+            let leads_to_a_commit = !ends_a_transaction && (method.writes() || caller.errand().is_some());
+            if leads_to_a_commit && bytes.len() <= LARGE_CALL_BYTES {
+                may_return = Some((tenant, bytes.clone()));
+                if admission.is_retry(tenant, &bytes) {
+                    Box::pin(self.admit_retry(tenant, end)).await?;
+                }
+            }
             let reserved = is_rollback.then(|| self.places_for_rollbacks.try_acquire().ok()).flatten();
             let (_reserved, permit) = match reserved {
                 Some(_) => (reserved, None),
@@ -224,7 +233,27 @@ impl Datastore {
                 () = self.node.end_of_drain() => Err(errors::stopped_in_doubt(library)),
             }
         };
-        watch.stop(answer.await)
+        let answer = answer.await;
+        if let Some((tenant, bytes)) = may_return
+            && answer.as_ref().is_err_and(|why| why.code() == Code::Unavailable)
+        {
+            admission.note_refused(tenant, &bytes);
+        }
+        watch.stop(answer)
+    }
+
+    /// Holds a call that has been refused before until the worker has time to spare.
+    async fn admit_retry(&self, tenant: Tenant, end: Instant) -> Result<(), Status> {
+        /// With less time than this, a call would begin only to end in doubt.
+        const TIME_TO_FINISH: Duration = Duration::from_millis(500);
+        let request = Request::new(Class::Retry, tenant).costing(1).by(end - TIME_TO_FINISH);
+        self.router
+            .worker()
+            .admission()
+            .admit(request)
+            .await
+            .map(drop)
+            .map_err(|why| refusal(&self.router, why))
     }
 
     /// What waits here is small, and is charged to its connection.

@@ -45,11 +45,13 @@ const MAX_FRAME_BYTES: usize = body::MAX_BYTES + (1 << 20);
 const MAX_UNSENT_BYTES: usize = 64 << 10;
 /// Nobody is charged for a connection's buffers, so one that has grown past this is given back.
 const KEPT_BUFFER: usize = 16 << 10;
-/// A round begins at most so many requests, and then lets the worker do other things.
-const REQUESTS_IN_A_ROUND: usize = 256;
-/// After this long, a round's reads wait for admission as other calls do. An overload then shows in a queue, where calls can
-/// be refused, and not in the socket.
-const WARM_TIME_IN_A_ROUND: Duration = Duration::from_millis(2);
+/// A round answers warm reads for as long as the worker has done other things since the last, within these limits. For as long
+/// again, it has its requests wait for admission. An overload then shows in a queue, where calls can be refused. In the socket it
+/// would delay the pongs too, and reads with such old stamps can use no lease.
+const MIN_WARM_TIME: Duration = Duration::from_millis(2);
+const MAX_WARM_TIME: Duration = Duration::from_millis(10);
+/// Calls are begun only once the round has read them, so its time does not limit their number.
+const CALLS_IN_A_ROUND: usize = 1024;
 
 /// A frame's number, its request unless that is of a later release, and its charge or the reason why it has none.
 type Arrived = (u64, Option<Request<'static>>, Result<Charge, Status>);
@@ -64,6 +66,7 @@ struct Conversation<'a> {
     watches: RefCell<FxHashMap<u64, Changes>>,
     outbox: Outbox,
     warm_until: Cell<Instant>,
+    reads_until: Cell<Instant>,
     /// How many bytes have ever been put in the outbox.
     queued: Cell<usize>,
     /// The charges of the replies that are still there, each with the value of `queued` at its end.
@@ -107,8 +110,20 @@ pub async fn refuse(mut connection: Connection, why: Status) -> io::Result<()> {
 
 impl<'a> Conversation<'a> {
     fn new(dispatcher: &'a Dispatcher<Services>) -> Self {
-        let (headers, arrived, running, watches, outbox, warm_until, queued, unsent) = Default::default();
-        Conversation { dispatcher, headers, arrived, running, watches, outbox, warm_until, queued, unsent }
+        let (headers, arrived, running, watches, outbox, warm_until, reads_until, queued, unsent) =
+            Default::default();
+        Conversation {
+            dispatcher,
+            headers,
+            arrived,
+            running,
+            watches,
+            outbox,
+            warm_until,
+            reads_until,
+            queued,
+            unsent,
+        }
     }
 
     async fn run(&self, mut connection: Connection, preface: Preface) -> io::Result<()> {
@@ -131,12 +146,19 @@ impl<'a> Conversation<'a> {
             pin!(self.read(connection.inbox)),
             pin!(self.outbox.pump_keeping(connection.writer, KEPT_BUFFER)),
         );
-        let (mut calls, mut must_end) = (FuturesUnordered::new(), false);
+        let (mut calls, mut must_end, mut last_ended) = (FuturesUnordered::new(), false, uptime());
         poll_fn(|cx| {
             must_end |= self.dispatcher.connection.take_request_to_end(cx);
-            let was_clogged = self.is_clogged();
-            self.warm_until.set(uptime() + WARM_TIME_IN_A_ROUND);
+            let began = uptime();
+            let warm_time = began.since(last_ended).clamp(MIN_WARM_TIME, MAX_WARM_TIME);
+            self.warm_until.set(began + warm_time);
+            self.reads_until.set(began + 2 * warm_time);
             _ = reading.as_mut().poll(cx)?;
+            while self.is_clogged() && writing.as_mut().poll(cx)?.is_pending() && !self.is_clogged() {
+                self.release_what_has_left();
+                _ = reading.as_mut().poll(cx)?;
+            }
+            let was_clogged = self.is_clogged();
             for (number, request, charge) in self.arrived.borrow_mut().drain(..) {
                 if let Some(Request::Cancel) = request {
                     self.running.borrow_mut().remove(&number).inspect(|call| call.abort());
@@ -152,6 +174,7 @@ impl<'a> Conversation<'a> {
             if was_clogged && !self.is_clogged() {
                 cx.waker().wake_by_ref();
             }
+            last_ended = uptime();
             let is_done = must_end && calls.is_empty() && self.outbox.backlog() == 0;
             if is_done || self.dispatcher.connection.is_hopeless() {
                 Poll::Ready(Ok(()))
@@ -164,12 +187,14 @@ impl<'a> Conversation<'a> {
 
     /// Answers warm reads, and puts the other requests in `arrived`. It ends only with an error.
     async fn read(&self, mut inbox: Inbox) -> io::Result<()> {
-        let mut in_round = 0;
         loop {
             // The round that gets rid of the backlog asks for another.
             poll_fn(|_| if self.is_clogged() { Poll::Pending } else { Poll::Ready(()) }).await;
             inbox.shrink_to(4 * KEPT_BUFFER);
-            inbox.fill_in_turns().await?;
+            if uptime() >= self.reads_until.get() {
+                yield_now().await;
+            }
+            inbox.fill().await?;
             let mut admitted = Ok(());
             if inbox.next_frame().is_some_and(|(length, _)| length > body::LARGE / 4) {
                 admitted = Box::pin(self.read_long_frame(&mut inbox)).await?;
@@ -196,9 +221,7 @@ impl<'a> Conversation<'a> {
                     let charge = admitted.and_then(|()| self.charge(frame.len()));
                     self.arrived.borrow_mut().push((head.number, request, charge));
                 }
-                in_round += 1;
-                if in_round == REQUESTS_IN_A_ROUND {
-                    in_round = 0;
+                if self.arrived.borrow().len() >= CALLS_IN_A_ROUND {
                     yield_now().await;
                 }
             }
@@ -403,6 +426,7 @@ impl<'a> Conversation<'a> {
             chart: node.map().version,
             condition: if is_confirmed { condition } else { condition.max(Condition::Unwell) },
             is_overloaded: worker.admission().is_overloaded(),
+            is_stretched: !worker.has_room(),
             are_links_full: worker.admission().are_links_full(),
         }
     }
@@ -444,7 +468,7 @@ fn condition_of(host: &Host) -> Condition {
         false if is_recovering() => Condition::Unwell,
         // It has no shards, and so no peers to hear.
         false => Condition::Well,
-        true if host.is_well() => Condition::Well,
+        true if host.is_well() && !host.is_largely_recovering() => Condition::Well,
         true if host.hears_majority() => Condition::Unwell,
         true => Condition::CutOff,
     }

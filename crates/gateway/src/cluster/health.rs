@@ -24,6 +24,12 @@ const HICCUP: Duration = Duration::from_millis(300);
 const MAX_PROBATION: Duration = Duration::from_secs(4);
 /// Each second of health makes up for this part of a second of trouble.
 const FORGIVEN_PART: u32 = 5;
+/// The [share](Health::crowding) of a stretched node abroad: its part of a region's calls, if four divide them.
+const FAIR_SHARE: f64 = 0.25;
+/// A share grows by this much in a second. A group's first calls at a node cost several times the usual, for its lease and its rows.
+const SHARE_GROWTH: f64 = 0.2;
+/// It falls by this exponent in a second.
+const SHARE_CUT: f64 = 3.0;
 
 /// How fit a node is for calls. The best comes first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -66,6 +72,12 @@ pub struct Signs {
     pub alternative: Option<Duration>,
     /// Whether this node is among those, and a queue stands before the nearest other region.
     pub is_way_abroad_full: bool,
+    /// Whether it is in the gateway's own region.
+    pub is_home: bool,
+    /// Whether it is, and no other region has a healthy node.
+    pub lacks_a_stand_in: bool,
+    /// Whether one of its workers has little time to spare.
+    pub is_stretched: bool,
 }
 
 #[derive(Default)]
@@ -79,6 +91,10 @@ pub struct Health {
     calm_in: u8,
     trouble: Duration,
     probation_ends: Instant,
+    /// The part of the groups that lies beyond its share.
+    spared: f64,
+    /// As in the last [`Signs`].
+    is_stretched: bool,
 }
 
 impl Health {
@@ -93,14 +109,25 @@ impl Health {
 
     /// The shortest round trip that it has ever had, and whether a queue stands on the way to it now.
     pub fn way(&self) -> Option<(Duration, bool)> {
-        let own_delay = if self.has_room() { Duration::ZERO } else { OVERLOAD_DELAY };
+        let own_delay = if self.has_room() && !self.is_stretched { Duration::ZERO } else { OVERLOAD_DELAY };
         self.shortest.map(|shortest| (shortest, self.delay > Some(shortest + own_delay + QUEUE)))
+    }
+
+    /// What another region's calls should expect here, unless it has no room for them. They would overload a stretched node.
+    pub fn delay_for_visitors(&self) -> Option<Duration> {
+        Some(self.delay.filter(|_| self.has_room())? + OVERLOAD_DELAY * u32::from(self.is_stretched))
     }
 
     /// Whether it is worth giving the node another region's calls. They cost it more than its own, so among overloaded nodes
     /// each keeps its share.
     pub fn has_room(&self) -> bool {
         self.calm_in == 0
+    }
+
+    /// How far a group lies beyond the *share* of all groups that the node should get from this gateway, or 0 if within it.
+    /// The group's `lot` is random, and always the same at this node, so that it keeps the lease that it earns there.
+    pub fn crowding(&self, lot: u8) -> u8 {
+        lot.saturating_sub((256.0 * (1.0 - self.spared)) as u8)
     }
 
     /// Takes in whether a pong says that the node is holding anything back, for its links or for itself.
@@ -120,6 +147,24 @@ impl Health {
 
     /// Grades the node. These signs have held for the last `elapsed`.
     pub fn judge(&mut self, now: Instant, elapsed: Duration, signs: Signs) -> Grade {
+        self.is_stretched = signs.is_stretched;
+        let grade = self.grade(now, elapsed, signs);
+        let (share, seconds) = (1.0 - self.spared, elapsed.as_secs_f64());
+        let is_needed = signs.lacks_a_stand_in || (signs.is_way_abroad_full && grade == Grade::Healthy);
+        let goal = match grade {
+            _ if grade >= Grade::Unwell && now < self.probation_ends => 0.0,
+            _ if grade != Grade::Healthy => share,
+            _ if signs.is_home => 1.0,
+            _ if !self.has_room() => 0.0,
+            _ if signs.is_stretched => FAIR_SHARE,
+            _ => 1.0,
+        };
+        let (least, most) = (share * (-SHARE_CUT * seconds).exp(), share + SHARE_GROWTH * seconds);
+        self.spared = if is_needed { 0.0 } else { 1.0 - goal.clamp(least, most) };
+        grade
+    }
+
+    fn grade(&mut self, now: Instant, elapsed: Duration, signs: Signs) -> Grade {
         let overdue = signs.silence.saturating_sub(self.path().unwrap_or(LAST_PATIENCE));
         let is_slow = self.delay.zip(signs.alternative).is_some_and(|(own, other)| own > other + MARGIN);
         let grade = match signs.condition {
@@ -167,6 +212,37 @@ mod tests {
     fn a_hiccup_diverts_calls_only_while_it_lasts() {
         let grades = grades(400, |now| if now < 300 { now } else { 0 });
         assert_eq!([grades[99], grades[100], grades[300]], [Grade::Healthy, Grade::Quiet, Grade::Healthy]);
+    }
+
+    /// The percentage of the groups within the node's share, after each of these spans.
+    fn shares<const N: usize>(spans: [(u64, Signs); N], is_overloaded: bool) -> [usize; N] {
+        let (mut health, mut now) = (Health::default(), Instant(0));
+        health.note_load(is_overloaded);
+        spans.map(|(length, signs)| {
+            for _ in 0..length {
+                now = now + millis(1);
+                health.judge(now, millis(1), signs);
+            }
+            (0..=u8::MAX).filter(|&lot| health.crowding(lot) == 0).count() * 100 / 256
+        })
+    }
+
+    #[test]
+    fn a_node_abroad_gets_fewer_groups_quickly_and_more_slowly() {
+        let (calm, stretched) = (Signs::default(), Signs { is_stretched: true, ..Signs::default() });
+        assert_eq!(
+            shares([(10, calm), (500, stretched), (1000, calm), (3000, calm)], false),
+            [100, 25, 45, 100]
+        );
+        assert_eq!(shares([(2000, calm)], true), [0]);
+    }
+
+    #[test]
+    fn a_home_gets_its_groups_back_gradually_unless_nobody_has_stood_in() {
+        let home = Signs { is_home: true, is_stretched: true, ..Signs::default() };
+        let down = Signs { is_down: true, ..home };
+        assert_eq!(shares([(2000, home), (3000, down), (6500, home), (2500, home)], true), [100, 0, 50, 100]);
+        assert_eq!(shares([(3000, Signs { lacks_a_stand_in: true, ..down }), (1, home)], true), [100, 100]);
     }
 
     #[test]

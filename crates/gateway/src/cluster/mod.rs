@@ -58,6 +58,7 @@ struct Known {
     delays: RefCell<Vec<Option<Duration>>>,
     /// Whether a queue stands before the nearest node of another region.
     is_way_abroad_full: Cell<bool>,
+    is_any_healthy_abroad: Cell<bool>,
     /// The running time that was last heard, and when it was asked for.
     running_time: Cell<Option<(u64, Instant)>>,
     /// Why the seeds have not answered, until one has.
@@ -124,24 +125,25 @@ impl Cluster {
         Some(self.known.peers.borrow_mut().entry(id).or_insert(Rc::new(Peer::new(id, name))).clone())
     }
 
-    /// Of two nodes, the one with the lower rank is asked first.
-    fn rank(&self, id: NodeId) -> (Grade, bool, Duration) {
+    /// Of two nodes, the one with the lower rank is asked first. One region cannot bear all of another's calls, so the nearest
+    /// gets only its share of the groups, and the next gets its share of the rest.
+    fn rank(&self, id: NodeId, group: Option<GroupId>) -> (Grade, bool, u8, Duration) {
         let of_region = self.known.delays.borrow().get(id.region.index()).copied().flatten();
-        let (grade, delay, has_room) = match self.known.peers.borrow().get(&id) {
+        // The first bytes of an id decide its shard.
+        let lot = group.and_then(|group| group.0.into_iter().nth_back(id.region.index())).unwrap_or(0);
+        let (grade, delay, crowding) = match self.known.peers.borrow().get(&id) {
             Some(peer) => {
                 let health = &peer.state.borrow().health;
-                (peer.grade.get(), health.delay(), health.has_room())
+                (peer.grade.get(), health.delay(), health.crowding(lot))
             }
-            None => (Grade::Healthy, None, true),
+            None => (Grade::Healthy, None, 0),
         };
+        let delay = delay.or(of_region).unwrap_or(Duration::MAX);
         match self.known.home.get() == Some(id.region) {
+            _ if crowding > 0 => (grade.max(Grade::Slow), true, crowding, delay),
             // A call that any node can answer keeps to one, which then has a stock of ids, and the states of long reads.
-            true => (grade, false, Duration::from_nanos((usize::from(id.number) ^ self.lot) as u64)),
-            false => (
-                if has_room { grade } else { grade.max(Grade::Slow) },
-                true,
-                delay.or(of_region).unwrap_or(Duration::MAX),
-            ),
+            true => (grade, false, 0, Duration::from_nanos((usize::from(id.number) ^ self.lot) as u64)),
+            false => (grade, true, 0, delay),
         }
     }
 
@@ -150,7 +152,7 @@ impl Cluster {
     fn choose(&self, group: Option<GroupId>, excluded: &[NodeId]) -> Option<Rc<Peer>> {
         let (chart, mut best) = (self.chart()?, None);
         let consider = |best: &mut Option<_>, id: NodeId| {
-            let rank = self.rank(id);
+            let rank = self.rank(id, group);
             if !excluded.contains(&id) && best.is_none_or(|(best, _)| rank < best) {
                 *best = Some((rank, id));
             }
@@ -159,7 +161,7 @@ impl Cluster {
             let regions = chart.regions.iter().filter_map(|region| Some(region.nodes.first()?.0.region));
             for region in self.known.home.get().into_iter().chain(regions) {
                 consider(&mut best, self.holder(group, region)?);
-                if let Some(((Grade::Healthy, false, _), id)) = best {
+                if let Some(((Grade::Healthy, false, ..), id)) = best {
                     return self.peer(id);
                 }
             }

@@ -64,6 +64,7 @@ pub struct Line {
     pub pinged: Instant,
     pub awaits_pong: bool,
     condition: Condition,
+    is_stretched: bool,
 }
 
 impl Drop for Line {
@@ -131,6 +132,7 @@ impl State {
             pinged: asked,
             awaits_pong: true,
             condition: Condition::Well,
+            is_stretched: false,
         });
         self.hear(&link, &welcome.pong, now);
     }
@@ -140,9 +142,13 @@ impl State {
         let Some(line) = self.lines.iter_mut().find(|line| Rc::ptr_eq(&line.link, link)) else { return };
         line.awaits_pong = false;
         if line.lane != Lane::Bulk {
-            line.condition = pong.condition;
+            (line.condition, line.is_stretched) = (pong.condition, pong.is_stretched);
         }
         self.readings.add(Reading { theirs: pong.clock, asked: line.pinged, arrived: now });
+    }
+
+    pub fn is_stretched(&self) -> bool {
+        self.lines.iter().any(|line| line.is_stretched)
     }
 
     /// A silence counts only from when the gateway itself has been `attentive`.
@@ -159,7 +165,8 @@ impl State {
             condition: self.lines.iter().map(|line| line.condition).max().unwrap_or_default(),
             silence: since.map_or(Duration::ZERO, |since| now.since(since.max(attentive))),
             alternative,
-            is_way_abroad_full: false,
+            is_stretched: self.is_stretched(),
+            ..Signs::default()
         }
     }
 }

@@ -163,6 +163,7 @@ impl Nodes for Rc<Cluster> {
                 }
             } else if is_hedge_due
                 && let Some(next) = self.choose(group, &asked).filter(|it| it.grade.get() < Grade::Slow)
+                && next.state.borrow().health.has_room()
                 && hedging.spend()
                 && copies.send(&next, now)
             {

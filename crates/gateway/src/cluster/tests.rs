@@ -54,6 +54,7 @@ async fn converse(
             chart: 0,
             condition,
             is_overloaded: false,
+            is_stretched: false,
             are_links_full: false,
         };
         let answer = |result, fate| Reply::Answer(Answer { result, report: Report { fate, ticket: None } });

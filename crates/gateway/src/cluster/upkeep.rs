@@ -186,7 +186,7 @@ impl Cluster {
         let (mut delays, mut paths) = (vec![None; regions], vec![None; regions]);
         for peer in peers {
             let (health, region) = (&peer.state.borrow().health, peer.id.region);
-            let delay = health.delay().filter(|_| peer.grade.get() < Grade::Unwell && health.has_room());
+            let delay = health.delay_for_visitors().filter(|_| peer.grade.get() < Grade::Unwell);
             delays[region.index()] = delay.into_iter().chain(delays[region.index()]).min();
             paths[region.index()] =
                 health.path().map(|path| (path, region)).into_iter().chain(paths[region.index()]).min();
@@ -195,6 +195,7 @@ impl Cluster {
         let abroad = peers
             .iter()
             .filter(|it| self.known.home.get() != Some(it.id.region) && !it.grade.get().is_failing());
+        self.known.is_any_healthy_abroad.set(abroad.clone().any(|it| it.grade.get() == Grade::Healthy));
         let nearest = abroad.filter_map(|peer| peer.state.borrow().health.way()).min();
         self.known.is_way_abroad_full.set(nearest.is_some_and(|(_, is_full)| is_full));
         let to_home = self.known.home.get().and_then(|home| paths[home.index()]);
@@ -213,11 +214,14 @@ impl Cluster {
         let (region, delays) = (peer.id.region, self.known.delays.borrow());
         let others =
             delays.iter().enumerate().filter(|(other, _)| *other != region.index()).filter_map(|it| *it.1);
-        let alternative = others.min().filter(|_| self.known.home.get() == Some(region));
-        let is_way_abroad_full = self.known.home.get() == Some(region) && self.known.is_way_abroad_full.get();
+        let is_home = self.known.home.get() == Some(region);
         let state = &mut *peer.state.borrow_mut();
-        let signs =
-            Signs { is_way_abroad_full, ..state.signs(now, self.known.attentive_since.get(), alternative) };
+        let signs = Signs {
+            is_home,
+            is_way_abroad_full: is_home && self.known.is_way_abroad_full.get(),
+            lacks_a_stand_in: is_home && !self.known.is_any_healthy_abroad.get(),
+            ..state.signs(now, self.known.attentive_since.get(), others.min().filter(|_| is_home))
+        };
         if signs.silence >= MAX_SILENCE {
             state.lines.iter().for_each(|line| line.link.close());
         }
@@ -265,7 +269,7 @@ impl Cluster {
     /// Takes in what a pong says of the node's speed, and of the cluster.
     fn learn(self: &Rc<Self>, peer: &Peer, link: &Rc<Link>, pong: &Pong, asked: Instant) {
         let (known, now) = (&self.known, uptime());
-        peer.state.borrow_mut().health.note_load(pong.is_overloaded);
+        peer.state.borrow_mut().health.note_load(pong.is_overloaded || pong.are_links_full);
         // A gateway that was held up meanwhile has not measured the node.
         if asked >= known.attentive_since.get() && now.since(known.ticked.get()) < HELD_UP {
             peer.state
@@ -367,7 +371,7 @@ impl Cluster {
             let peers = self.known.peers.borrow();
             let connected =
                 peers.values().filter_map(|peer| Some((peer.id, peer.state.borrow().any_link()?)));
-            Some(connected.min_by_key(|&(id, _)| self.rank(id))?.1)
+            Some(connected.min_by_key(|&(id, _)| self.rank(id, None))?.1)
         };
         let link = self.wait_for(LAST_REDIAL, link).await.ok()?;
         match timeout(QUESTION_TIMEOUT, link.ask("", &Request::Locate(wanted.id))).await {

@@ -74,6 +74,10 @@ impl Vantage for Peers {
         self.worker.admission().is_overloaded()
     }
 
+    fn do_others_have_room(&self) -> bool {
+        self.worker.do_others_have_room()
+    }
+
     fn are_links_full(&self) -> bool {
         self.worker.admission().are_links_full()
     }

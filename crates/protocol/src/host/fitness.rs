@@ -57,12 +57,14 @@ impl Env {
     /// that would only add to their work.
     /// Script: health/a_node_that_cannot_keep_up_stands_aside
     pub fn stands_aside(&self) -> bool {
+        self.links.vigour == Vigour::Failing && self.do_others_have_room()
+    }
+
+    fn do_others_have_room(&self) -> bool {
         let with_room = self.links.all.iter().filter(|&(peer, link)| {
             self.is_healthy(peer) && link.health().is_some_and(|health| health.has_room)
         });
-        self.links.vigour == Vigour::Failing
-            && with_room.map(|(peer, _)| peer.region).collect::<RegionSet>().count()
-                >= self.quorum().majority()
+        with_room.map(|(peer, _)| peer.region).collect::<RegionSet>().count() >= self.quorum().majority()
     }
 }
 
@@ -71,6 +73,16 @@ impl Host {
     /// since a pong from before a resignation could later give it a lease that no writer waits for.
     pub fn set_vigour(&mut self, vigour: Vigour) {
         self.env.links.vigour = vigour;
+    }
+
+    /// Says whether the host's thread is hardly ever idle.
+    pub fn set_saturated(&mut self, is_saturated: bool) {
+        self.env.links.is_saturated = is_saturated;
+    }
+
+    /// Whether a majority of the regions could take on this host's work.
+    pub fn do_others_have_room(&self) -> bool {
+        self.env.do_others_have_room()
     }
 
     /// The silent regions, if neither this host nor any peer that it hears is in touch with a majority.

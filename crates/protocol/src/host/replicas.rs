@@ -93,6 +93,12 @@ impl Host {
         self.replicas.values().flat_map(Replica::good_claimants).collect()
     }
 
+    /// Whether a restart has left more than a quarter of the replicas still recovering.
+    pub fn is_largely_recovering(&self) -> bool {
+        let count = |status| self.replicas.values().filter(|replica| replica.status == status).count();
+        3 * count(ReplicaStatus::Recovering { blank: false }) > count(ReplicaStatus::Good)
+    }
+
     /// Whether some replica has this status.
     pub fn has_replica(&self, status: ReplicaStatus) -> bool {
         self.replicas.values().any(|replica| replica.status == status)
