@@ -86,5 +86,6 @@ async fn a_device_that_roams_keeps_a_true_copy_while_regions_fail_and_are_rebuil
         eventually("the region knows of every deletion", is_whole).await;
     }
     assert!(device.deletions > 0);
-    eventually("verify passes", async || rig.try_command("verify").status.success()).await;
+    rig.mark_tallies(1).await;
+    eventually("verify passes", async || rig.verifies()).await;
 }

@@ -14,7 +14,7 @@ use crate::client::pb::read_options::{ConsistencyType, ReadConsistency};
 use crate::client::{Client, key, pb, put_noise, upsert, write};
 use crate::rig::{Rig, eventually, metric};
 
-const TALLY: i64 = 7;
+pub const TALLY: i64 = 7;
 
 fn group() -> GroupId {
     let partition_id = Some(pb::PartitionId { project_id: "test".into(), ..Default::default() });
@@ -22,7 +22,7 @@ fn group() -> GroupId {
 }
 
 /// A cluster in which all five replicas have counted one mark.
-async fn with_one_mark() -> Rig {
+pub async fn with_one_mark() -> Rig {
     mark_once(Rig::with_few_shards().await).await
 }
 
@@ -47,7 +47,7 @@ async fn kill_and_open(rig: &Rig, region: Region) -> Store {
 }
 
 /// Changes the count on one node's disk and nothing else, so that its next increment is executed wrongly.
-async fn plant(rig: &Rig, region: Region, count: u8) {
+pub async fn plant(rig: &Rig, region: Region, count: u8) {
     set_count(&kill_and_open(rig, region).await, count);
     rig.mend().await;
 }

@@ -16,6 +16,8 @@ use tokio::time::timeout;
 use tonic::{Code, Result, Status, Streaming};
 
 use crate::client::{Client, key, upsert};
+use crate::divergence::{TALLY, plant, with_one_mark};
+use crate::recovery::to_nodes;
 use crate::rig::{BINARY, PATIENCE, Rig, eventually};
 
 const UNWRITTEN: u64 = 1;
@@ -175,6 +177,47 @@ async fn a_watch_moves_no_leader_and_ends_at_a_node_that_is_cut_off() {
     };
     eventually("the watch resumes", resumes).await;
     assert_eq!(placement(), (Some(UsEast.to_string()), false));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_version_that_no_majority_confirms_is_not_reported_until_an_operator_chooses_it() {
+    let rig = with_one_mark().await;
+    for (region, count) in [(UsWest, 11), (EuWest, 21), (EuEast, 31)] {
+        plant(&rig, region, count).await;
+    }
+    let from = async |version| {
+        let group = WatchedGroup { key: key(&[("Tally", TALLY)]).encode_to_vec().into(), version };
+        Watch::of(&rig.node(UsEast).endpoint, vec![group]).await
+    };
+    let mut watch = from(0).await.unwrap();
+    let [(_, known)] = watch.message().await.unwrap()[..] else { panic!("one group is watched") };
+    rig.client(UsEast).mark(TALLY, 2).await.unwrap_err();
+    assert_refused(watch.changes().await, Code::Unavailable, "Watch again");
+    assert_refused(from(known).await, Code::Unavailable, "Watch again");
+    rig.command(&format!("diverged keep Tally/{TALLY} --project test --region us-east"));
+    let resumes = async || {
+        let Ok(mut watch) = from(known).await else { return false };
+        assert!(matches!(watch.message().await.unwrap()[..], [(0, version)] if version > known));
+        true
+    };
+    eventually("the watch resumes", resumes).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_version_that_a_salvage_has_lost_is_out_of_range() {
+    let rig = Rig::with_few_shards().await;
+    let (writer, europe) = (rig.client(UsEast), [EuWest, EuEast]);
+    let kept = write(&writer, 1).await.unwrap();
+    rig.mark_tallies(1).await;
+    eventually("verify passes", async || rig.verifies()).await;
+    to_nodes(&rig, &europe, |node| Fault::Kill { node }).await;
+    let lost = write(&writer, 1).await.unwrap();
+    to_nodes(&rig, &[UsEast, UsCentral, UsWest], |node| Fault::Kill { node }).await;
+    to_nodes(&rig, &europe, |node| Fault::Start { node }).await;
+    rig.lose_disks(&[UsEast, UsCentral, UsWest], crate::operator::SHARDS).await;
+    rig.salvage().await;
+    let endpoint = &rig.node(EuEast).endpoint;
+    assert_refused(Watch::open(endpoint, &[lost]).await, Code::OutOfRange, &format!("has version {kept}"));
 }
 
 /// One watch that must never end, and whose versions must rise.
