@@ -46,6 +46,9 @@ pub struct Options {
     /// Groups that are written once, and then watched
     #[arg(long, default_value_t = 1_000_000, value_parser = clap::value_parser!(u32).range(2..=2_000_000))]
     groups: u32,
+    /// Do not write them first. The watches then cannot hide in memory that those writes have freed
+    #[arg(long)]
+    unwritten: bool,
     /// Groups that share a stream
     #[arg(long, default_value_t = MAX_GROUPS as u32, value_parser = clap::value_parser!(u32).range(1..=MAX_GROUPS as i64))]
     per_stream: u32,
@@ -82,7 +85,8 @@ impl Options {
         let (demo, mut report) = (site.demo()?, site.report());
         let channels = [connect(&site, HOME).await?, connect(&site, ABROAD).await?];
         let run = &Run { seed: site.seed, channels, heard: Heard::default() };
-        let preloading = stream::iter(0..self.groups).map(|group| run.write(group));
+        let preloading = stream::iter(0..self.groups)
+            .map(async |group| if self.unwritten { Ok(1) } else { run.write(group).await });
         let versions: Vec<u64> = preloading.buffered(PRELOADS_AT_ONCE).try_collect().await?;
         let without = self.idle(demo).await?;
 
