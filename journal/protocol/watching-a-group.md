@@ -27,3 +27,20 @@ HTTP/2 has gained open-ended answers, with one piece unsent at a time. A piece t
 - A hot group with a hundred thousand watchers would take all of its worker's time. Each thousand now put the group's next look off by 10 ms.
 - A client can know a version that a group does not have yet: that of a transaction over several groups which has yet to unlock it. So a position is not judged while the group is unfinished.
 - A later sighting can be below an earlier one, if a look was under way while the feed opened. Only a feed's first answer is surely current, so a lower version opens a new feed, and that decides.
+
+## Measured
+
+`quorate bench watch --unwritten`: a million groups on 100 streams, through a gateway, at one node. All five regions shared four cores of a busy machine, so the runs are not alternated on a quiet one.
+The idle CPU is the rise at the watching node, less that at another region's node, in percent of one core. An idle node takes 2 to 3 by itself.
+
+| | Idle CPU | Resident bytes a watch | Heard after the region confirmed: p99, ms | The slowest of 1,000 writes |
+|---|---|---|---|---|
+| Each heartbeat with a timer of its own | 0.70, 0.55, 0.80 | 110, 110, 108 | 1.8, 0.6, 0.9 | 4.7, 5.0, 3.9 |
+| Up to 256 heartbeats share a moment | 0.20, 0.20, 0.30 | 108, 112, 109 | 0.8, 1.9, 3.6 | 4.3, 8.4, 6.4 |
+
+About 260,000 groups are opened a second. The median notice arrives before the writer's own acknowledgment, also if the writer is on another continent. What remains of the CPU is mostly the barrier of each second: one stream of 10,000 groups took 0.15.
+
+- **A wrong guess:** that the idle CPU was the gateway's pings, which come every 40 ms on a link with a request that waits. That did cost about half a point with small requests (0.85 through a gateway, 0.30 without), so a watch's question
+  no longer counts as waiting. But large requests use a link that is not pinged, and the million took 0.95 before, and the first row after. A profile then showed little but wake-ups, which led to the second.
+- **A flattering figure:** if the million groups are written first, the node grows by only 42 to 50 bytes a watch, because the watches reuse what the writes have freed. So the benchmark has `--unwritten`.
+  With the writes, one run opened 155,000 groups a second, had 0.10 of idle CPU, and a slowest notice of 0.8 ms. An earlier one, before either change, had 15.9 ms.

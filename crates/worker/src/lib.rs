@@ -68,6 +68,6 @@ pub use quorate_route::{
 pub use quorate_transport::{boot_clock, uptime};
 pub use shared::Options;
 pub use survey::{Finding, Survey, SurveyRequest};
-pub use watch::{FeedRequest, HEARTBEAT, WatchQuota, WatchShare};
+pub use watch::{FeedRequest, WatchQuota, WatchShare, next_heartbeat};
 pub use worker::Worker;
 pub use workers::Workers;

@@ -38,6 +38,7 @@ struct Waiting {
     asker: Waker,
     /// When the asker wants to be roused without a reply. It is `None` once it has been.
     rouse_at: Option<Instant>,
+    is_patient: bool,
 }
 
 /// Ends with the reply to a request, or with `None` if the link has broken. Dropping it earlier cancels the request.
@@ -98,9 +99,9 @@ impl Link {
         self.outbox.backlog() < MAX_BACKLOG_BYTES
     }
 
-    /// Whether any request waits for its reply.
+    /// Whether any request waits for a reply that should come soon.
     pub fn is_awaited(&self) -> bool {
-        !self.waiting.borrow().is_empty()
+        self.waiting.borrow().values().any(|it| !it.is_patient)
     }
 
     /// Sends a request. The `project` is needed only if it is large.
@@ -108,7 +109,12 @@ impl Link {
         let number = self.last_number.get() + 1;
         self.last_number.set(number);
         if !self.is_closed.get() {
-            let waiting = Waiting { reply: None, asker: Waker::noop().clone(), rouse_at: Some(NEVER) };
+            let waiting = Waiting {
+                reply: None,
+                asker: Waker::noop().clone(),
+                rouse_at: Some(NEVER),
+                is_patient: false,
+            };
             self.waiting.borrow_mut().insert(number, waiting);
             self.outbox.send(&(Head { number, project: project.into() }, request));
         }
@@ -122,6 +128,12 @@ impl Link {
 }
 
 impl Asked {
+    /// For a request that waits for news. It is no reason to ping the node more often than an idle one.
+    pub fn patiently(self) -> Asked {
+        self.link.waiting.borrow_mut().entry(self.number).and_modify(|it| it.is_patient = true);
+        self
+    }
+
     /// Whether its asker has been roused since it last called this. If not, it will be at that time.
     pub fn is_roused(&self, at: Instant) -> bool {
         self.link

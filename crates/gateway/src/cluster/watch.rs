@@ -134,7 +134,7 @@ impl Watch {
         };
         let reply = tokio::select! {
             biased;
-            reply = link.ask(&self.request.project_id, &request) => reply,
+            reply = link.ask(&self.request.project_id, &request).patiently() => reply,
             () = failing => None,
         };
         match reply {

@@ -14,7 +14,7 @@ use futures_util::{FutureExt, StreamExt};
 use quorate_entity::watch::{Change, Sighting, WatchResponse};
 use quorate_protocol::{GroupId, Instant, NodeId, Tenant};
 use quorate_route::Vantage;
-use quorate_worker::{AttemptError, FeedRequest, HEARTBEAT, WatchQuota, WatchShare, uptime};
+use quorate_worker::{AttemptError, FeedRequest, WatchQuota, WatchShare, next_heartbeat, uptime};
 use rustc_hash::FxHashMap;
 use tokio::time::{timeout, timeout_at};
 
@@ -133,7 +133,7 @@ impl Watch {
 
     /// Waits for changes, or until a heartbeat is due. The first message has every group that the client is behind on.
     pub async fn next(&mut self) -> Result<WatchResponse, WatchError> {
-        let (is_first, mut heartbeat) = (self.unsighted > 0, tokio::time::Instant::now() + HEARTBEAT);
+        let (is_first, mut heartbeat) = (self.unsighted > 0, next_heartbeat());
         loop {
             let mut answered = timeout_at(heartbeat, self.questions.next()).await.ok().flatten();
             let (is_due, mut left) = (answered.is_none(), self.questions.len());
@@ -155,7 +155,9 @@ impl Watch {
                     changes: changes.map(|(group, version)| Change { group, version }).collect(),
                 });
             }
-            heartbeat += HEARTBEAT * u32::from(is_due);
+            if is_due {
+                heartbeat = next_heartbeat();
+            }
         }
     }
 

@@ -8,6 +8,7 @@
 mod quota;
 mod vigil;
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
@@ -23,20 +24,31 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
-use tokio::time::timeout;
+use tokio::time::{timeout, timeout_at};
 
 use crate::survey::view_on_disk;
 use crate::{AttemptError, Worker, uptime};
 pub use quota::{WatchQuota, WatchShare};
 pub(crate) use vigil::Watched;
 
-/// A feed that has nothing new says so after this long.
-pub const HEARTBEAT: Duration = Duration::from_secs(4);
+/// A feed or a watch that has nothing new says so within this long.
+const HEARTBEAT: Duration = Duration::from_secs(4);
 /// A feed fails if it may lack a write that was acknowledged longer ago.
 const MAX_LAG: Duration = Duration::from_secs(8);
 const ABANDONED_AFTER: Duration = Duration::from_secs(30);
 /// Looking at more groups than this is a long read.
 const FEW_GROUPS: usize = 64;
+
+/// When a heartbeat is next due. Waking a thread costs more than a heartbeat does, so a few hundred share each moment.
+pub fn next_heartbeat() -> tokio::time::Instant {
+    const SHARED_BY: u32 = 256;
+    thread_local!(static LATEST: Cell<Option<(tokio::time::Instant, u32)>> = const { Cell::new(None) });
+    let now = tokio::time::Instant::now();
+    let shared = LATEST.get().filter(|&(moment, count)| moment > now + HEARTBEAT / 2 && count < SHARED_BY);
+    let (moment, count) = shared.unwrap_or((now + HEARTBEAT, 0));
+    LATEST.set(Some((moment, count + 1)));
+    moment
+}
 
 /// What a watch asks of a node. It chooses its feeds' numbers at random.
 #[derive(Clone, Serialize, Deserialize)]
@@ -117,7 +129,7 @@ impl Worker {
     async fn await_news(&self, number: u64) -> Result<Vec<Sighting>, AttemptError> {
         let feeds = &self.shared.feeds;
         let feed = feeds.open.lock().get(&number).cloned().ok_or(AttemptError::Elsewhere)?;
-        _ = timeout(HEARTBEAT, feed.has_news.notified()).await;
+        _ = timeout_at(next_heartbeat(), feed.has_news.notified()).await;
         let now = uptime();
         let is_recent = |time: &Instant| now.since(*time) < MAX_LAG;
         let is_vouched_for = |partition| feeds.vouched.lock().get(partition).is_some_and(is_recent);
