@@ -47,7 +47,7 @@ That simulator has no Paxos, workers or deletions, so some traps of the design a
 
 ## The independent check
 
-All runs had four shared cores. But for the first, they were `quorate-check --only-banks --hostile "" --rate 800 --seed 880150245`, with every kind of fault. None found a wrong total or a group that stayed locked.
+All runs had four shared cores. But for the first and the last, they were `quorate-check --only-banks --hostile "" --rate 800 --seed 880150245`, with every kind of fault. None found a wrong total or a group that stayed locked.
 
 | Run | Operations, faults | What failed |
 |---|---|---|
@@ -55,6 +55,8 @@ All runs had four shared cores. But for the first, they were `quorate-check --on
 | One round | 6,885, 9 | 6 such refusals |
 | Eight minutes | 83,809, 118 | 23, with that bug's second half. And a replica diverged: [bug 2223](../bugs/bug-2223-a-forecast-misses-rows-that-an-apply-has-left-in-the-record.md) |
 | Eight minutes | 88,151, 128 | 3, of commits that starved |
+| Eight minutes, after all fixes | 85,253, 116 | Nothing, also in the clusters restored to the end and to the middle |
+| Four minutes with another seed, two nodes a region, and `--faults coordinator,dark,moves` | 46,609, 71, of which 29 struck a coordinator | Nothing, also after both restores |
 
 **Starving.** The busy bank gets ten writes a second for three groups, which is twice what they take. Age does not help a distant home there: each of its Locks meets another rival, which is gone before it can be cancelled.
 Such a commit kept its other locks for 4.3 s, and then got `UNAVAILABLE`. It is now aborted after 3 s, which is what a conflict should get. That does not make it fair.
