@@ -22,5 +22,22 @@ for reading and one for writing. A connection's calls run in places that are reu
 So the whole gained 13% at the higher load and 9% at the lower. **Only half of that is in the gateways themselves.** The nodes speak no HTTP/2 in these runs, and we did not find out why they gained.
 They share cores and caches with the gateways here, so on machines of their own expect 6%.
 
+**Whether it meets the other terms.**
+
+| Check | Result |
+|---|---|
+| It replaces `h2` | No server uses that crate. Tests use it as a client |
+| The fuzz target `http2`, with coverage | No failure in 11 million inputs, in 6 million more once answers could be streamed, or in 100,000 seeds of `any_frames` |
+| `h2`'s client, with random windows that grow meanwhile, heads that need `CONTINUATION`, trailers, cancellations and `GOAWAY` | 3,000 seeds of 30 calls |
+| `tests/clients/run`, directly and through gateways | Every suite has passed |
+| `h2spec -P /livez` | 127 of 145 at first, and 136 now |
+| `bench hostile --direct --writes 200`, beside `c64d4c4` | In 13 of 16 attacks, others' reads had a p99 of at most 24 ms, against 13. The other three showed [bug 2140](../bugs/bug-2140-a-flood-makes-its-node-stand-aside.md), which lay elsewhere |
+
+`h2spec` found that we took a `:status` or an empty `:path` in a request, settings out of range, and a late change of HPACK's table. Its remaining nine are by choice.
+Five send frames on closed streams, of which we keep nothing, and so drop them. Two concern priorities, which we ignore. A wrong preface is taken for HTTP/1.1, and a stream's window that overflows ends the connection.
+A gateway failed a tenth in one run, in which it had answered before the offending frame came.
+
+Under "bodies that never end", which is HTTP/1.1, a node peaked at 502 MiB, and at 283 with `c64d4c4`. We suspect that this is freed memory, which nodes now keep for some seconds.
+
 **What stayed.** Every defence that goes by time or by bytes lies outside the protocol, and is unchanged. A client that abandons thousands of replies, or sends malformed requests, is still retired, although neither keeps memory now.
 One test looked for a status in Huffman's code, and now looks for it in plain text.

@@ -35,7 +35,21 @@ The gateways, which did not change, took 62, 50 and 58, and then 53, 52 and 57. 
 
 At 400 reads a second on those cores, a gateway added 0.27, 0.21 and 0.19 ms to the median.
 
-**What is left.**
+**The most reads on eight cores.** Five nodes of two workers and their gateways had eight cores of a shared machine, and the generator eight others.
+This is one run of `bench mail --dir DIR --threads 5 --users 500 --writes 0 --reads 100000`, with phases of 3 s, after [our own HTTP/2](../network/our-own-http2.md).
+
+| Offered a second | Done | p50 / p99, ms | Node's µs | Gateway's µs | Failed calls |
+|---|---|---|---|---|---|
+| 200,000 | 199,000 | 4.4 / 14 | 12.9 | 12.8 | 0 |
+| 300,000 | 299,000 | 7.1 / 25 | 9.7 | 10.2 | 0 |
+| 350,000 | 333,000 | 17 / 289 | 9.4 | 10.2 | 1 |
+| 400,000 | 213,000 | 1,384 / 4,432 | | | 382,732 |
+
+An earlier run, with one worker a node, used under six of its cores, and fell behind at 300,000. So under load a warm read is near its roofline of 8 µs. Beyond the limit, refusals and retries take a third of the capacity.
+
+**A faster checksum was not worth it.** XXH3 was the largest line of such a node's profile, with 8%, and our build has only SSE2. But that hashes 8 KB in 270 ns, and `twox-hash` with AVX2 in 180. It could gain 3% of a read at most.
+
+**What was left after the first version.**
 
 - A gateway's profile is flat: HTTP/2 24%, the kernel 19%, Tokio and futures 14%, clocks 8% and parsing 7%. Gateways are about a fifth of all the CPU, so an HTTP/2 of our own could not gain the tenth that it must, and was not built.
   It may have to be for another reason: one gateway's thread would be full at about 11,000 writes a second of this benchmark.

@@ -15,5 +15,14 @@ A deletion from a full page therefore still costs a whole query. So do offsets, 
 
 The patch is made by the next read and not by the write, since four of five replicas will never be asked.
 
-**Not measured by itself.** It was in the runs of [the warm read](a-warm-read-is-a-plain-function.md), whose mailboxes were small and in memory, and which showed no gain. Its purpose is to save cold reads, and that has not been timed.
+**By itself it gains little.** One binary had a switch that dropped listings as before. Each cell has three runs of `bench mail`.
+
+| | Patched | Dropped |
+|---|---|---|
+| `--users 20000 --writes 4500`, on a quiet machine of 32 cores: the nodes' µs an operation | 130, 139, 142 | 133, 146, 131 |
+| `--mailboxes full --users 1000 --writes 500 --evict`, with a cache of 64 MiB, side by side on a busy machine | 480, 533, 459 | 495, 480, 540 |
+| The same users at 150 writes, with 16 MiB and equal seeds: one node's warm reads, of about 5,500 | 4,266, 4,124, 3,986 | 4,208, 4,072, 3,956 |
+
+So one read in a hundred more is warm, and the CPU does not show it. It has not been timed where a disk is the limit. If it gains nothing there either, it should go.
+
 `a_kept_listing_is_never_stale_whatever_changes_the_group` compares every patched answer with a whole query, byte for byte.

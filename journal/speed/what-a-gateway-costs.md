@@ -42,4 +42,10 @@ An application that spreads its calls over many connections, and sends each at o
 - [Warmer memory](what-a-gateway-costs-memory.patch). The allocator and page faults were 7% of a profile, but that was from an overloaded machine, where thousands of calls are in progress. That patch also runs a gateway's calls at a node
   as those of HTTP/2 are run, which had no switch.
 
+**The build for releases** takes a fifth off. With one node a region and the earlier window, on 16 cores of a busy machine, a call took 34, 36 and 34 µs with `--release`, and 29, 27 and 25 with `make fast`.
+Those were neighbouring commits. By that ratio three nodes a region would meet the target, but that has not been run.
+
+**When idle,** a gateway added 0.21, 0.26 and 0.28 ms to a read's median on that busy machine (`--writes 0 --reads 500 --partitions 1`, beside `--direct`).
+With three nodes a region it added 0.02, 0.03 and 0.04, since it saves most calls a hop.
+
 **What is left.** The kernel has a third, and no line of our own has over 4%. By the two windows above, one of 2 ms would give about 32 µs, and cost reads another millisecond.

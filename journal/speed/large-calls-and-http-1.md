@@ -1,0 +1,28 @@
+# Large commits, long queries and HTTP/1.1, beside c64d4c4
+
+**The question.** The paths of ordinary calls were rebuilt, and a gateway stores and forwards every message. Had the other calls become slower?
+
+**Measured** with `scripts/time_large_calls.py QUORATE direct|gateway --partitions 2`. The three ran side by side, on five cores each of a busy machine, three times. Times are in ms.
+Commits have no transaction, and their floor is a round trip or two of about 65 ms.
+
+| | `c64d4c4` | Now, directly | Through a gateway |
+|---|---|---|---|
+| 20,000 small rows, from 8 threads | 636, 506, 525 | 599, 594, 563 | 632, 499, 545 |
+| 16 entities of 1 MB, from 8 threads | 1143, 1108, 1104 | 1110, 1107, 1094 | 1235, 1158, 1189 |
+| gRPC: a commit of 500 times 1 kB | 168, 156, 150 | 146, 153, 150 | 157, 155, 155 |
+| A commit of 4 MB | 335, 240, 262 | 245, 227, 246 | 288, 241, 235 |
+| A query for the 20,000 rows | 118, 89, 59 | 67, 78, 70 | 66, 66, 45 |
+| A query for the 16 MB | 109, 65, 64 | 58, 66, 52 | 99, 76, 66 |
+| HTTP/1.1: a commit of 500 times 1 kB | 160, 161, 165 | 152, 152, 150 | 157, 157, 154 |
+| A commit of 4 MB | 705, 225, 234 | 264, 236, 232 | 228, 794, 231 |
+| A query for the 20,000 rows | 53, 45, 49 | 45, 36, 38 | 66, 31, 47 |
+| A query for the 16 MB | 48, 43, 36 | 48, 34, 34 | 53, 43, 54 |
+| A small lookup | 1.2, 0.35, 0.35 | 0.89, 0.61, 0.72 | 0.36, 0.43, 0.35 |
+| The same with one worker, so that no call crosses to another | 0.27, 0.22, 0.17 | 0.43, 0.21, 0.17 | |
+
+So direct calls are no slower, as far as this noise can tell. Through a gateway, megabytes take about 7% longer to store, and up to a quarter longer to fetch.
+
+**The worst gap** was that query for 16 MB over HTTP/1.1, with 78 ms through a gateway against 50, in one earlier run. A quarter of the node's time was copying.
+A batch grew to fit a large result exactly, and the cursor after it then doubled the batch. A gateway's inbox doubled several times for each long frame. Both now make room once. They were not timed apart.
+
+**What is left.** A gateway checks a frame's checksum before it sends any of it, and copies a reply twice. Blake3 for each result takes a fifth of a query for many small rows.
