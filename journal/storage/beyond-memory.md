@@ -43,6 +43,38 @@ Only two gains are clear. Batches and threads are meant to shorten waits at a sl
 | Blocks of 4 KB for rows, so that a cold get unpacks and hashes less | +1.2 ± 1.9 | Tables are 17% larger |
 | Pools that wait four times as long before they call another thread | −0.6 ± 2.2 | |
 
+## Against `c64d4c4`
+
+The target was twice its load. `559abe4e` through gateways alternated with it, called directly, on a quiet machine of 32 cores. Each was preloaded once, and restarted for each of three runs:
+
+    quorate bench mail --dir DIR --partitions 4 --secure --seed 4711 --mailboxes full --users 22000 --set cache_mib=112 --writes 4000 --memory-mib 8000 --stage preload
+    # Then in place of the last two options:
+        --memory-mib 680 --stage later-run --warm-up 8 --audit-every 50 --phases 2000:9:0.5,3000:3:0.75,4000:7:1,...
+
+A node began with 2.6 to 3.3 GiB of tables and bodies, or 3.9 to 4.9 times its memory, and its log came on top. Steps lasted 3 to 9 s, so compaction ran but was not steady.
+The generator was changed to go on when a node ends. The host delayed the old version more: its cores waited for 41, 113 and 40 s, and ours for 5 to 7.
+
+| | Writes a second | Write p50, ms | Write p99 | Home read p50 | Home read p99 | µs an operation |
+|---|---|---|---|---|---|---|
+| `c64d4c4` | 1,500 | 171, 180, 178 | 365, 452, 460 | 1.6, 2.5, 2.3 | 45, 56, 48 | 1067, 1114, 1144 |
+| | 2,000 | 182, 195, 184 | 468, 478, 470 | 2.6, 3.5, 3.0 | 60, 62, 58 | 899, 909, 937 |
+| | 2,500 | 200, 234, 213 | 503, 580, 539 | 4.1, 6.7, 5.2 | 69, 87, 75 | 814, 818, 858 |
+| | 3,000 | 242, 273, 253 | 596, 682, 624 | 7.2, 10, 8.3 | 90, 120, 101 | 733, 745, 760 |
+| | 3,500 | 311, 344, 291 | 894, 956, 727 | 14, 18, 12 | 298, 229, 159 | 677, 700, 706 |
+| | 4,000 | 443, 472, 339 | 1477, 2294, 907 | 31, 32, 17 | 392, 298, 218 | 634, 642, 639 |
+| `559abe4e`, first run | 2,000 | 75 | 228 | 1.1 | 26 | 515 |
+| | 3,000 | 80 | 260 | 2.1 | 36 | 441 |
+| | 4,000 | 88 | 270 | 3.3 | 47 | 375 |
+| | 5,000 | 92 | 275 | 4.2 | 51 | 335 |
+| | 6,000 | 138 | 478 | 13 | 146 | 352 |
+| | 8,000 | 858 | 4825 | 323 | 3678 | 300 |
+
+In these four runs nothing failed, and no answer was wrong. Within the limits of `--saturate` we carried 5,000, and the old version 1,500 at most. A write put 17 to 41 KB on the five disks, against 69 to 117.
+
+**Our second and third runs left no figures, because all five nodes were killed.** We take it that their cgroups did that during the step of 8,000: those runs used as much CPU as the whole first one, in which a node had reached 526 of its 680 MiB.
+We kept neither the kernel's log nor the time. Such a node is far smaller than [its limits](../../docs/operations.md#sizing) allow, since only the caches follow the memory, and what requests may hold does not.
+The old version stayed under 430 MiB, but was offered only half as much. So the target is met in one run, and not shown in three. It was our mistake to put the overload in the same run as the measurement.
+
 ## Where the rest goes
 
 These are single runs of `63eb606e` with 4,000 users. At 1,500 writes and 12,000 reads a second, workers took 71% of the CPU, pools 13%, the log's writer 6%, checkpoints and flushes 3%, and compaction 3%. Another 2% was in short-lived threads, probably the pools'.
