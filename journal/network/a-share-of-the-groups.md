@@ -45,6 +45,26 @@ These ran on four to eight cores of a very busy machine, whose speed changed by 
 | With 3 and 4 | 0 | 66,031, every 10 s at a higher load |
 | With 5 | | 0, every 10 s |
 
+## Results
+
+One run each, with all six changes. No answer was wrong.
+
+| Operations failed | A quiet machine of 32 cores, `comeback --writes 6300 --users 150000 --seconds 8 --reboot-every 12 --rest 11` | A busy one, with each node on one core, at 2,700 of its 3,900 writes a second |
+|---|---|---|
+| While a region is slow / as it recovers | 0 / 0 | 3 / 0 |
+| A stalled disk | 0 | 0 |
+| A rolling reboot | 0 | **25,045**, and 3,105 at 2,300 |
+| From 10 s after the nodes are ready from a power cut | **265**; before the changes, 0 at 6,000 | **675**, and 0 at 2,300 |
+
+So a node whose recovery must share one core with its worker still fails its users. After a power cut, the clients' backlog meets cold nodes, and the last failures come in the first seconds that count.
+
+On the quiet machine, `sick --nodes-per-region 3 --writes 3500 --users 150000 --seconds 7 --rest 5` failed nothing, but its tails were longer than [before](a-sick-node-and-an-overloaded-cluster.md), at 3,000.
+Write and read p99 from 1 s on were 281 and 78 ms when throttled, **395 and 170** when stalled, and **438 and 170** when paused. With eu-east dark, nothing failed, and its users' slowest operation took 1,176 ms.
+That is probably the price of shares. A worker can be over 70% busy at half of its saturation, since its batches are small then, and much of its visitors' traffic then goes on to Europe: 170 ms is that trip and a barrier.
+In a small run, a third of the sick node's calls passed the nearest region. Cutting a share only once pings wait has not been tried.
+
+[The patch](a-share-of-the-groups-trials.patch) has the slowed workers (`K_SLOW`), the traces (`K_TRACE`) and a switch for most of the changes, which brings the old rule back.
+
 ## What failed
 
 Shares beside the old rule, that an overloaded node ranks as slow: that rule still moved the herd. And weights in proportion to the shares, since among shares near zero one that is a little larger gets nearly everything.

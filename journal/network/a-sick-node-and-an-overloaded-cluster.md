@@ -19,6 +19,9 @@ Two round trips would remain however those overlapped, which is too many for 150
 
 Nothing failed. Nor did anything when a region went dark, and its users' slowest operation took 1.04 s. From 1 s after it was cut off, a node refused 280 calls within 10 ms each.
 
+That was repeated on a quiet machine of 32 cores, before [shares](a-share-of-the-groups.md), with `--nodes-per-region 3 --writes 3000 --users 150000`. That cluster saturates at 7,000 (write p99 345, and 714 at 8,000).
+Nothing failed. Write p99 was 297, 258 and 259 ms, and read p99 103, 100 and 101. With us-east and then eu-east dark, their users' slowest operation took 1,187 ms.
+
 Refusing at once was too eager at first: a commit in doubt was given up after four seconds, where it had waited for ten. Now only what has done nothing is refused early.
 
 ## All nodes overloaded

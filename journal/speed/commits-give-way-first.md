@@ -30,6 +30,23 @@ then 7,200 for 15 s, then 1,500. The best step did 3,760 writes and 32,900 reads
 | 1 and 2 | 2,458 | 49,157 | 23,157 | 339 / 5,308 | 7.3 / 1,888 |
 | 1, 2 and 3 | 2,761 | 53,337 | 3,984 | 117 / 655 | 3.0 / 393 |
 
+The final form alternated with `63eb606e` on twelve cores of a busy machine, at a raised priority, again with one core for each node. Both saturate at 3,900 writes and 31,200 reads a second, where write p99 reaches 400 ms.
+They were offered twice that for 15 s, and then 1,500: `mail --writes 1500 --users 60000 --phases a:3:1,b:3:1.8,c:3:2.2,d:3:2.6,o:15:5.2,r:5:1,z:6:1`.
+
+| Three runs each | `63eb606e` | Now |
+|---|---|---|
+| Write p99 at 3,900 | 373, 391, 389 | 381, 951, 391 |
+| Writes done a second in the overload | 3,668, 4,082, 4,195 | 5,554, 5,183, 5,142 |
+| Reads done a second | 41,915, 44,229, 45,081 | 57,954, 58,111, 58,505 |
+| Write p50 | 5,628, 5,169, 5,128 | 521, 595, 571 |
+| Read p50 | 2,462, 2,183, 2,130 | 17, 23, 25 |
+| Write p50, 5 to 11 s afterwards | 1,679, 1,223, 1,264 | 117, 91, 97 |
+| Write p99 then | 7,922, 6,521, 5,980 | 563, 321, 409 |
+| Read p99 then | 7,496, 4,891, 4,997 | 225, 71, 80 |
+
+Goodput in the overload is above that at saturation, since batches grow. No step lay between the two, so the very best goodput may be higher still.
+**Latency is not quite normal five seconds afterwards:** before the overload, writes took 79 / 236 and read p99 was 70. The nodes are then still serving 1,300 retries a second, which would otherwise fail.
+
 ## What failed
 
 - **Retries that start only while nothing else waits,** newest first. A shortage of three seconds then failed the oldest of them, and once nothing waited they filled the window again. They now have a rate, and the most urgent goes first.
