@@ -8,6 +8,11 @@ An image that stands in for lost entries cannot be cut back like that. So it cou
 **The fix.** Such an image is skipped if its gap begins at the backup's end or later. And the end does not advance into a gap: the keeper and `backup wait` go on until every shard has passed the image's version.
 Refusing such a restore would have been simpler, but would fail exactly when the backup is needed.
 
-**The test** is `an_image_from_beyond_the_backups_end_brings_no_part_of_a_transaction`. The keeper's half has none of its own.
+**The test** is `an_image_from_beyond_the_backups_end_brings_no_part_of_a_transaction`. The keeper's is `the_end_waits_until_every_shard_has_passed_a_gap`.
 
-**What remains.** The end of a gap is kept only in memory, by the replica that wrote it and by the keeper. If both are replaced within one round of 10 s, and the cluster is then destroyed within the next, the end can still fall into the gap.
+**The first fix was not enough.** It kept the end of a gap only in memory, at the writer and the keeper. Replacing both lost it, and so did any error between writing the image and answering, since that drops the chain.
+Now every increment's index has it, so it is stored in the same request as the image, and whoever reports a later time has read it. The keeper remembers nothing. The test is `the_next_writer_finds_the_end_of_a_gap_in_the_files`.
+
+The images alone say enough too, but only their blocks do: each new writer would have read all blocks since the base. The format was not released, so it got a field, and its fixtures were made again. Their expected states did not change.
+
+**The price.** An image whose version is ahead of the clocks holds the backup's end back until they have passed it, now also across restarts.

@@ -33,7 +33,6 @@ pub struct Chain {
     end: u64,
     chapter: Chapter,
     tips: FxHashMap<GroupId, (Slot, Digest)>,
-    gap_end: u64,
 }
 
 impl Chain {
@@ -44,8 +43,7 @@ impl Chain {
         // A folder that has lost its mount is empty too, and must not be filled.
         backup.check_id(backup.label().id)?;
         let end = sizes.last_key_value().map_or(0, |(&number, _)| number).max(least_end);
-        let mut chain =
-            Chain { backup, shard, end, chapter: Chapter::default(), tips: FxHashMap::default(), gap_end: 0 };
+        let mut chain = Chain { backup, shard, end, chapter: Chapter::default(), tips: FxHashMap::default() };
         let mut read = || {
             chain.chapter = block_on(Increment::read(&chain.backup, shard, end, &sizes))?.index.chapter;
             let Chapter { bases, sweep, .. } = &chain.chapter;
@@ -99,9 +97,9 @@ impl Chain {
             .map(|it| it.time)
     }
 
-    /// The highest version of an image that has stood in for entries since the chain was loaded.
+    /// The highest version of an image that stands in for entries.
     pub fn gap_end(&self) -> u64 {
-        self.gap_end
+        self.chapter.gap_end
     }
 
     /// Where the sweep goes on, if one is under way.
@@ -237,7 +235,7 @@ impl Draft<'_> {
             if !how.may_leave_gap {
                 return Ok(false);
             }
-            self.chain.gap_end = self.chain.gap_end.max(version.unwrap_or(0));
+            self.chain.chapter.gap_end = self.chain.chapter.gap_end.max(version.unwrap_or(0));
         }
         if let Some(sweep) = self.chain.chapter.sweep.as_mut().filter(|_| how.is_swept) {
             sweep.base.time = sweep.base.time.max(version.unwrap_or(0));

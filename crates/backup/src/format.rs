@@ -69,6 +69,8 @@ pub struct Chapter {
     pub sweep: Option<Sweep>,
     /// The bytes of the increments since the last base.
     pub later_bytes: u64,
+    /// The highest version of an image that stands in for entries. The backup's end passes it in one step, or not at all.
+    pub gap_end: u64,
 }
 
 /// A finished sweep.

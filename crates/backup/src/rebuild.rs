@@ -67,8 +67,11 @@ impl Rebuild {
             Piece::ImageEnd { milestone, gap_after } => {
                 let rows = MemoryRows(self.image.drain(..).collect());
                 let version = version_of(&rows).map_err(|error| wrong(&error))?.unwrap_or(0);
+                // The backup's end never moves into a gap. One that is there was reached before the image was written, although
+                // its writer had not heard so.
+                let is_past_the_end = self.time == u64::MAX && gap_after > 0 && version > self.whole_until;
                 // After a salvage, a later image may have an earlier version.
-                self.is_done = gap_after >= self.whole_until && !self.lacks_image;
+                self.is_done = (is_past_the_end || gap_after >= self.whole_until) && !self.lacks_image;
                 if !self.is_done && version > self.time {
                     let (before, after) = (show_time(gap_after), show_time(version));
                     return Err(Flaw::Gap(format!(

@@ -69,6 +69,45 @@ fn an_image_from_beyond_the_backups_end_brings_no_part_of_a_transaction() {
     assert!(world.read(None).unwrap() == world.model_at(end));
 }
 
+/// Bug 2222.
+#[test]
+fn the_next_writer_finds_the_end_of_a_gap_in_the_files() {
+    let mut world = World::new(3, None);
+    let gap_end = |world: &World| {
+        (0..2).map(|shard| Chain::load(world.backup.clone(), Shard(shard), 0).unwrap().gap_end()).max()
+    };
+    world.write(30);
+    let before = world.complete();
+    assert_eq!(gap_end(&world), Some(0));
+    world.write(30);
+    world.move_to_a_replica_without_the_log();
+    world.complete();
+    let end = gap_end(&world).unwrap();
+    assert!(end > before && world.read(Some(end)).unwrap() == world.model_at(end));
+    assert!(world.read(Some(end - 1)).unwrap_err().to_string().contains("lacks the history of group"));
+    world.forget_chains();
+    world.write(30);
+    world.complete();
+    assert_eq!(gap_end(&world), Some(end));
+}
+
+/// Bug 2300. A round without news writes no file, so the next writer takes the gap to begin before the backup's end.
+#[test]
+fn an_image_whose_writer_has_not_heard_of_the_backups_end_brings_no_part_of_a_transaction() {
+    let mut world = World::new(3, None);
+    world.write(30);
+    world.complete();
+    world.pass_time();
+    let end = world.complete();
+    (101..=110).for_each(|message| world.write_across(message, |_| {}));
+    world.move_to_a_replica_without_the_log();
+    let mut chain = Chain::load(world.backup.clone(), Shard(0), 0).unwrap();
+    assert!(chain.time() < end);
+    world.round_of(&mut chain, Shard(0), 0).unwrap();
+    assert!(chain.gap_end() > end);
+    assert!(world.read(None).unwrap() == world.model_at(end));
+}
+
 #[test]
 fn retention_deletes_only_what_no_time_after_the_horizon_needs() {
     let mut world = World::new(7, None);

@@ -187,6 +187,10 @@ impl World {
         self.store = other;
     }
 
+    pub fn pass_time(&mut self) {
+        self.now += 10;
+    }
+
     pub fn forget_chains(&mut self) {
         self.chains.clear();
     }

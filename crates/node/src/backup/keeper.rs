@@ -132,7 +132,7 @@ impl Backups {
                 let answer = reply
                     .map_err(text)
                     .and_then(|it| postcard::from_bytes::<Answer<Progress>>(&it).map_err(text)?);
-                let why = match answer.map(|it| Progress { gap_end: it.gap_end.max(known.gap_end), ..it }) {
+                let why = match answer {
                     Ok(progress @ Progress { trouble: None, .. }) => return progress,
                     Ok(progress) => {
                         have_left_out.push(holder);
@@ -182,12 +182,7 @@ impl Backups {
         while let Some(time) = goal {
             let rounds = stream::iter((0..).zip(table)).map(|shard| complete(shard, time));
             table = rounds.buffered(AWAITED_AT_ONCE).try_collect().await?;
-            // The first time that can be restored is that of the last base, and none within a gap can be.
-            goal = table
-                .iter()
-                .map(|it| it.gap_end.max(it.earliest.unwrap_or(0)))
-                .max()
-                .filter(|&last| table.iter().any(|it| it.time < last));
+            goal = next_goal(&table);
         }
         let before = self.read_tally(settings, TallyFile::Awaited).await?;
         self.write_tally(settings, TallyFile::Awaited, before, &table).await.map(drop)
@@ -211,11 +206,8 @@ impl Backups {
         table: &[Progress],
     ) -> Answer<Option<String>> {
         let trouble = table.iter().find_map(|it| it.trouble.clone());
-        // The backup must not end within a gap, whose image may have one part of a transaction that other groups lack.
-        let time =
-            table.iter().map(|it| it.time).min().filter(|&time| table.iter().all(|it| it.gap_end <= time));
         let tally = Tally {
-            time: time.unwrap_or(before.time),
+            time: end_of(table).unwrap_or(before.time),
             earliest: table.iter().try_fold(0, |latest, it| Some(it.earliest?.max(latest))),
             ends: table.iter().map(|it| it.end).collect(),
             catalog: self.node.map().catalog.clone(),
@@ -233,8 +225,40 @@ impl Backups {
     }
 }
 
+/// The time that all shards have reached, unless that is within a gap. The image after it may have one part of a transaction that
+/// other groups lack.
+fn end_of(table: &[Progress]) -> Option<u64> {
+    table.iter().map(|it| it.time).min().filter(|&time| table.iter().all(|it| it.gap_end <= time))
+}
+
+/// The time that some shard must yet reach for the end to be restorable: that of the last base, or of the last gap's end.
+fn next_goal(table: &[Progress]) -> Option<u64> {
+    let last = table.iter().map(|it| it.gap_end.max(it.earliest.unwrap_or(0))).max();
+    last.filter(|&last| table.iter().any(|it| it.time < last))
+}
+
 /// What a tally says of each shard.
 fn table_of(tally: &Tally) -> Vec<Progress> {
     let of_shard = |&end| Progress { end, time: tally.time, earliest: tally.earliest, ..Progress::default() };
     tally.ends.iter().map(of_shard).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 2222.
+    #[test]
+    fn the_end_waits_until_every_shard_has_passed_a_gap() {
+        let shard = |time, gap_end| Progress { time, gap_end, earliest: Some(10), ..Progress::default() };
+        for (table, end, goal) in [
+            ([shard(60, 0), shard(49, 0)], Some(49), None),
+            ([shard(60, 50), shard(49, 0)], None, Some(50)),
+            ([shard(49, 50), shard(60, 0)], None, Some(50)),
+            ([shard(60, 50), shard(50, 0)], Some(50), None),
+            ([shard(60, 50), shard(70, 65)], None, Some(65)),
+        ] {
+            assert_eq!((end_of(&table), next_goal(&table)), (end, goal));
+        }
+    }
 }
