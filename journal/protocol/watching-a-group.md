@@ -16,7 +16,7 @@ The aim was a million idle watches at one node in 200 bytes each and no measurab
 | A lagging group | `Freshness::Watching` | `Current` counts towards leases. `Survey` still campaigns to take a group back, and fences old leaders. `ForUpdate` prepares to lead |
 | The table | A B-tree by group and feed, at 32 bytes an entry. A shard's watches are a range of it | A hash table stops its worker when it doubles, does not shrink, and cannot list its shards |
 | Between processes | Questions that wait for news, on the connections that exist. Only the client's own answer is a stream | Pushed frames need flow control and a bound of their own. Here a slow reader asks later, and its news has merged |
-| A group that fails | Its whole feed fails, and is opened at the next replica, with the first answer as the catch-up | Moving single groups needs a second kind of feed. The price: one stopped group ends a shared watch |
+| A group that fails | Its whole feed fails, and is opened at the next replica, with the first answer as the catch-up | Moving single groups needs a second kind of feed. The price: one stopped group ends a shared watch. The error names it, so that the client can go on without it |
 | A gateway | It keeps the request with the versions passed on, and has one node run the watch | Feeds straight from a gateway save a hop of 0.1 ms, but a node would have to check keys for each, and the logic would be in two places |
 
 HTTP/2 has gained open-ended answers, with one piece unsent at a time. A piece that waits for the client's window holds its watch back.

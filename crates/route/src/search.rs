@@ -253,7 +253,7 @@ impl<R: Vantage> Router<R> {
                     return Err(Error::NoHistory);
                 }
             }
-            AttemptError::Stopped => {
+            AttemptError::Stopped | AttemptError::OneStopped(_) => {
                 search.stopped = search.stopped.with(node.region);
                 if search.stopped.count() >= self.quorum().majority() {
                     let why = "this group is stopped, because its replicas differ and no majority of them agrees: \

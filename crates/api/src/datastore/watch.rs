@@ -33,7 +33,7 @@ fn ended(why: WatchError) -> Status {
         WatchError::Ahead { .. } => Status::out_of_range(format!(
             "{why}. That is not a version of this group, or the group was restored. Read it anew, and watch from version 0."
         )),
-        WatchError::Unavailable(_) => interrupted(why),
+        WatchError::Stopped { .. } | WatchError::Unavailable(_) => interrupted(why),
     }
 }
 

@@ -46,6 +46,16 @@ pub enum WatchError {
         /// The client's version.
         known: u64,
     },
+    /// No replica can follow a group, and some replica has said that it is stopped.
+    #[error(
+        "group {place} of the watch is stopped, because its replicas differ: an operator must look for {group} in `quorate status`. The other groups can be watched without it"
+    )]
+    Stopped {
+        /// Its place in the client's request.
+        place: u32,
+        /// Its id.
+        group: GroupId,
+    },
     /// No replica can follow some group, for this reason.
     #[error("{0}")]
     Unavailable(&'static str),
@@ -66,6 +76,8 @@ pub struct Watch {
     heard: FxHashMap<u64, Instant>,
     /// Until when each node gets no feed, and for how long that was.
     shunned: FxHashMap<NodeId, (Instant, Duration)>,
+    /// The stopped group that each node has named since it was last shunned anew.
+    stopped: FxHashMap<NodeId, GroupId>,
     _share: WatchShare,
 }
 
@@ -124,9 +136,9 @@ impl Watch {
         members.sort_unstable_by_key(|member| member.group);
         let mut groups = Vec::from_iter(members.iter().map(|member| member.group));
         groups.dedup();
-        let (unsighted, (changed, questions, heard, shunned)) = (members.len(), Default::default());
+        let (unsighted, (changed, questions, heard, shunned, stopped)) = (members.len(), Default::default());
         let mut watch =
-            Watch { router, tenant, members, unsighted, changed, questions, heard, shunned, _share };
+            Watch { router, tenant, members, unsighted, changed, questions, heard, shunned, stopped, _share };
         watch.open_feeds(&groups, uptime())?;
         Ok(watch)
     }
@@ -165,6 +177,9 @@ impl Watch {
         let heard = self.heard.remove(&feed.number).expect("every feed has a time");
         let Ok(sightings) = answer else {
             self.shun(feed.node);
+            if let Err(AttemptError::OneStopped(group)) = answer {
+                self.stopped.insert(feed.node, group);
+            }
             return self.open_feeds(&feed.groups, heard);
         };
         let mut is_to_be_replaced = feed.instead_of.iter().any(|&node| !self.is_shunned(node));
@@ -210,9 +225,7 @@ impl Watch {
             let node = Some(first)
                 .filter(is_welcome)
                 .or_else(|| router.candidates(shard).into_iter().rfind(is_welcome));
-            let node = node.ok_or(WatchError::Unavailable(
-                "no replica can follow all of the watch's groups: `quorate status` shows any that are stopped",
-            ))?;
+            let node = node.ok_or_else(|| self.lack_of_replicas())?;
             let (all, instead_of) = feeds.entry(node).or_default();
             all.extend_from_slice(groups);
             instead_of.extend((node != first && !instead_of.contains(&first)).then_some(first));
@@ -225,6 +238,15 @@ impl Watch {
         Ok(())
     }
 
+    /// Why all replicas of some shard are shunned. The group at fault may be in another shard.
+    fn lack_of_replicas(&self) -> WatchError {
+        let mut stopped = self.stopped.iter().filter(|(node, _)| self.is_shunned(**node));
+        match stopped.find_map(|(_, &group)| self.members.iter().find(|member| member.group == group)) {
+            Some(&Member { place, group, .. }) => WatchError::Stopped { place, group },
+            None => WatchError::Unavailable("no replica can follow all of the watch's groups"),
+        }
+    }
+
     fn is_shunned(&self, node: NodeId) -> bool {
         self.shunned.get(&node).is_some_and(|&(until, _)| uptime() < until)
     }
@@ -234,6 +256,7 @@ impl Watch {
             let last = self.shunned.get(&node).filter(|(until, _)| uptime().since(*until) < LONGEST_SHUN);
             let time = last.map_or(FIRST_SHUN, |&(_, time)| LONGEST_SHUN.min(2 * time));
             self.shunned.insert(node, (uptime() + time, time));
+            self.stopped.remove(&node);
         }
     }
 }

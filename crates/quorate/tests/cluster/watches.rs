@@ -179,12 +179,34 @@ async fn a_watch_moves_no_leader_and_ends_at_a_node_that_is_cut_off() {
     assert_eq!(placement(), (Some(UsEast.to_string()), false));
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_version_that_no_majority_confirms_is_not_reported_until_an_operator_chooses_it() {
+/// A cluster in which the next mark stops the tally's group.
+async fn about_to_differ() -> Rig {
     let rig = with_one_mark().await;
     for (region, count) in [(UsWest, 11), (EuWest, 21), (EuEast, 31)] {
         plant(&rig, region, count).await;
     }
+    rig
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_watch_that_a_stopped_group_ends_names_that_group() {
+    let rig = about_to_differ().await;
+    let of = async |region, roots: &[(&str, i64)]| {
+        let watched = |&root| WatchedGroup { key: key(&[root]).encode_to_vec().into(), version: 0 };
+        Watch::of(&rig.node(region).endpoint, roots.iter().map(watched).collect()).await
+    };
+    let roots = [("Box", 1), ("Box", 2), ("Tally", TALLY), ("Box", 3)];
+    let mut watch = of(UsEast, &roots).await.unwrap();
+    assert_eq!(watch.message().await.unwrap().len(), 4);
+    rig.client(UsEast).mark(TALLY, 2).await.unwrap_err();
+    assert_refused(watch.changes().await, Code::Unavailable, "group 2 of the watch is stopped");
+    assert_refused(of(EuWest, &roots[1..]).await, Code::Unavailable, "group 1 of the watch is stopped");
+    assert_eq!(of(UsEast, &roots[..2]).await.unwrap().message().await.unwrap().len(), 2);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_version_that_no_majority_confirms_is_not_reported_until_an_operator_chooses_it() {
+    let rig = about_to_differ().await;
     let from = async |version| {
         let group = WatchedGroup { key: key(&[("Tally", TALLY)]).encode_to_vec().into(), version };
         Watch::of(&rig.node(UsEast).endpoint, vec![group]).await

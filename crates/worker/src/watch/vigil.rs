@@ -240,7 +240,7 @@ impl Worker {
         });
         match reading.await {
             Answer::Readable => Ok(()),
-            refusal => Err(self.explain(group, refusal)),
+            refusal => Err(self.explain(group, refusal).naming(group)),
         }
     }
 
@@ -255,7 +255,8 @@ impl Worker {
 
     /// A sighting of the group's applied state, once that is confirmed.
     async fn sight(&self, group: GroupId) -> Result<Sighting, AttemptError> {
-        let view = self.confirmed_view(group, false, Instant::now() + PATIENCE).await?;
+        let view = self.confirmed_view(group, false, Instant::now() + PATIENCE).await;
+        let view = view.map_err(|error| error.naming(group))?;
         self.or_fail(match Sighting::of(group, &view.reaching(Reach::Memory)) {
             Err(Error::WouldBlock) => {
                 self.shared.pools.reads.run(move || Sighting::of(group, &view.reaching(Reach::Disk))).await
