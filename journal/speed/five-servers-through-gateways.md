@@ -28,3 +28,8 @@ At 10,000 the workers took 46% in all, the pools that load cold groups 22%, and 
 - A node used 1.6 of its machine's 32 GiB, because its caches had fixed sizes. So the cost of an operation did not fall with the load.
 - Each node wrote 12 KB to its disk for a write of 1.4 KB.
 - Beyond saturation the writes that were done fell by half, and peers' health changed every second.
+
+## At `a76d22cc`
+
+Since then the caches follow the memory, most applies keep no undo rows, and commits give way first under overload. One machine cannot say whether that is enough for 10,000 writes a second over ten minutes,
+with compaction running on real disks, nor whether overload still halves what is done. The same five servers can.
