@@ -75,7 +75,7 @@ impl Cluster {
                     writes: Footprint::Everything,
                     body: vec![0; b.into()].into(),
                 };
-                self.hosts[place].0.commit(now, ticket, group, txn, Instant(u64::MAX));
+                self.hosts[place].0.commit(now, ticket, group, txn, RegionId::new(place), Instant(u64::MAX));
             }
             3 => self.hosts[place].0.read(
                 now,

@@ -32,7 +32,7 @@ def user(client):
 @pytest.fixture
 def changes_since():
     names = {"PropertyFilter": PropertyFilter}
-    exec(re.search(r"```python\n(.*?)```", PAGE.read_text(), re.DOTALL)[1], names)
+    exec(re.search(r"```python\n(.*?)```", PAGE.read_text(), re.DOTALL)[1], names)  # noqa: S102 (our own manual)
     return names["changes_since"]
 
 
