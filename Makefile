@@ -3,8 +3,8 @@
 # Everything uses the release profile, so that RocksDB is compiled once. The simulator is kept
 # apart from the rest: it turns on the protocol's planted bugs, which no binary of ours may have.
 
-.PHONY: build fast demo dist quick test soak journal checker check setup-lint setup-test compile-tests install-clients
-.PHONY: lint lint-rust lint-scripts test-go test-rust test-crashes test-floods test-sim test-check test-planted-bugs test-console test-clients test-chart
+.PHONY: build fast demo mail mail-server dist quick test soak journal checker check setup-lint setup-test compile-tests install-clients
+.PHONY: lint lint-rust lint-scripts test-go test-rust test-crashes test-floods test-sim test-check test-planted-bugs test-console test-clients test-mail test-chart
 
 export PATH := $(CURDIR)/target/tools/bin:$(PATH)
 PRODUCT := --release --locked --workspace --exclude quorate-sim
@@ -27,6 +27,13 @@ fast: ## target/fast/quorate, optimized as a release is; use it for benchmarks
 demo: build ## five regions on this machine; pass flags as DEMO="--port 9000"
 	exec target/release/quorate demo --gateways $(DEMO)
 
+mail: build mail-server ## the demo, with a mail server in each region; also takes PORTS="-smtp 2525 -imap 1143"
+	exec target/release/quorate-mail demo -quorate target/release/quorate $(PORTS) -- $(DEMO)
+
+mail-server: ## target/release/quorate-mail
+	scripts/setup mail
+	cd examples/mail && go build -buildvcs=false -o ../../target/release/quorate-mail .
+
 dist: ## a wheel, an archive and a Debian package in dist/
 	scripts/setup dist
 	scripts/dist
@@ -37,8 +44,8 @@ quick: setup-lint ## lints, unit tests and the simulator's scripts
 	cargo test $(SIM) --test scripts --test teeth
 
 test: setup-test ## all that CI runs
-	$(TOGETHER) lint compile-tests install-clients test-go
-	$(IN_TURN) --keep-going test-rust test-crashes test-sim test-check test-console test-clients
+	$(TOGETHER) lint compile-tests install-clients test-go mail-server
+	$(IN_TURN) --keep-going test-rust test-crashes test-sim test-check test-console test-clients test-mail
 
 soak: setup-test ## long runs, which take about an hour
 	cargo run $(SIM) -- seeds 500000 --first $$(date +%s)000 --threads $$(nproc)
@@ -82,6 +89,7 @@ lint-scripts: setup-lint
 test-go:
 	cd check && test -z "$$(gofmt -l .)" && go vet ./... && go test ./...
 	cd compare && test -z "$$(gofmt -l *.go */*.go)" && go vet ./... && go test ./...
+	cd examples/mail && test -z "$$(gofmt -l .)" && go vet ./...
 
 # A test keeps its data in memory, if there is room, unless it is about disks.
 ABOUT_DISKS := not package(quorate) | test(/^(bad_blocks|copies|decay|disks|identity|restoring|slips)::/)
@@ -141,6 +149,9 @@ test-chart: build ## the Helm chart's commands, in namespaces; needs helm and Py
 
 test-clients: build
 	tests/clients/run
+
+test-mail: build mail-server
+	cd examples/mail && $(IN_MEMORY) go test -count=1 -parallel=16 -timeout=5m .
 
 # No sanitizer: the code under test has no `unsafe`.
 FUZZ_SECONDS ?= 1200

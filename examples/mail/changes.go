@@ -1,0 +1,117 @@
+// Asking what has changed, and being told when to ask (docs/watching.md).
+
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"log"
+	"net/http"
+	"time"
+
+	"cloud.google.com/go/datastore"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// changes are all that happened in a folder up to a version of its group, and perhaps some later
+// things, which the next call repeats.
+type changes struct {
+	version  int64
+	written  []*message
+	deleted  []*datastore.Key
+	complete bool // Every message that is not in written has been deleted.
+}
+
+func (a account) changesSince(folderKey *datastore.Key, since int64) (c changes, err error) {
+	version, err := a.version()
+	if err != nil || version == since {
+		return changes{version: since}, err
+	}
+	if err := a.numberArrivals(folderKey); err != nil {
+		return c, err
+	}
+	err = a.read(func(tx *txn) (err error) {
+		c = changes{version: version, complete: since == 0}
+		written := datastore.NewQuery("Message").Ancestor(folderKey)
+		if !c.complete {
+			written = written.FilterField("__version__", ">", since)
+			deleted := datastore.NewQuery("__deleted__").Ancestor(folderKey).FilterField("__version__", ">", since)
+			if c.deleted, err = tx.query(deleted.KeysOnly(), nil); err != nil {
+				return err
+			}
+		}
+		_, err = tx.query(written, &c.written)
+		return err
+	})
+	if since != 0 && status.Code(err) == codes.OutOfRange { // The group has forgotten some deletions.
+		return a.changesSince(folderKey, 0)
+	}
+	return c, err
+}
+
+// version rises with every commit in the user's group.
+func (a account) version() (version int64, err error) {
+	err = a.read(func(tx *txn) error {
+		var groups []struct {
+			Version int64 `datastore:"__version__"`
+		}
+		_, err := tx.query(datastore.NewQuery("__entity_group__").Ancestor(a.root), &groups)
+		if err == nil {
+			version = groups[0].Version
+		}
+		return err
+	})
+	return version, err
+}
+
+// watch signals at once, and then whenever the user's group has changed, until ctx ends.
+func (a account) watch(ctx context.Context) <-chan struct{} {
+	changed := make(chan struct{}, 1)
+	go retry(ctx, func(error) bool { return true }, func() error {
+		err := a.followWatch(ctx, changed)
+		if ctx.Err() == nil {
+			log.Printf("watching %s again after: %v", a.root.Name, err)
+		}
+		return err
+	})
+	return changed
+}
+
+// followWatch uses plain HTTP, because Google's client has no such call.
+func (a account) followWatch(ctx context.Context, changed chan<- struct{}) error {
+	const longestSilence = 20 * time.Second
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	silence := time.AfterFunc(longestSilence, cancel)
+	defer silence.Stop()
+
+	name, _ := json.Marshal(a.root.Name)
+	groups := fmt.Appendf(nil, `{"groups": [{"key": {"path": [{"kind": "User", "name": %s}]}}]}`, name)
+	url := fmt.Sprintf("http://%s/v1/projects/%s:watch", a.gateway, a.project)
+	request, err := http.NewRequestWithContext(ctx, "POST", url, bytes.NewReader(groups))
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Content-Type", "application/json")
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	for lines := json.NewDecoder(response.Body); ; silence.Reset(longestSilence) {
+		var line struct {
+			Changes []json.RawMessage
+			Error   json.RawMessage
+		}
+		if err := lines.Decode(&line); err != nil {
+			return err
+		} else if line.Error != nil {
+			return fmt.Errorf("%s", line.Error)
+		} else if len(line.Changes) > 0 && len(changed) == 0 {
+			changed <- struct{}{}
+		}
+	}
+}

@@ -1,0 +1,232 @@
+// Folders, and IMAP's commands on them. Only the user's entity has their names, so renaming one moves no mail.
+
+package main
+
+import (
+	"crypto/rand"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"cloud.google.com/go/datastore"
+	"github.com/emersion/go-imap/v2"
+	"github.com/emersion/go-imap/v2/imapserver"
+)
+
+const inbox = "INBOX"
+
+type folderName struct {
+	Name   string
+	Folder *datastore.Key
+}
+
+type folder struct {
+	Key      *datastore.Key `datastore:"__key__"`
+	Validity int64          // Tells this folder from any other that has had its name.
+	NextUID  int64
+}
+
+var (
+	errNoFolder     = refusal(imap.ResponseCodeNonExistent, "No such folder")
+	errNoTarget     = refusal(imap.ResponseCodeTryCreate, "No such folder")
+	errFolderExists = refusal(imap.ResponseCodeAlreadyExists, "That folder exists")
+	errBadName      = refusal(imap.ResponseCodeCannot, "A folder cannot have that name")
+)
+
+func (a account) inbox() *datastore.Key { return datastore.NameKey("Folder", inbox, a.root) }
+
+// editFolder must make its transaction's first read. Rivals then take turns, and do not abort each other.
+func editFolder(tx *txn, key *datastore.Key, edit func(*folder) error) error {
+	var f folder
+	if err := tx.Get(key, &f); err == datastore.ErrNoSuchEntity {
+		return errNoTarget
+	} else if err != nil {
+		return err
+	}
+	before := f
+	err := edit(&f)
+	if f != before {
+		tx.put(key, &f)
+	}
+	return err
+}
+
+// add is the only source of UIDs. The counter commits with the message, so they rise and never repeat.
+func (f *folder) add(tx *txn, m *message) imap.UID {
+	tx.put(datastore.IDKey("Message", f.NextUID, f.Key), m)
+	f.NextUID++
+	return imap.UID(f.NextUID - 1)
+}
+
+func (u *user) find(name string) int {
+	return slices.IndexFunc(u.Folders, func(f folderName) bool { return f.Name == name })
+}
+
+func (u *user) checkNewName(name string) error {
+	if slices.Contains(strings.Split(name, "/"), "") || strings.ContainsAny(name, "*%") || len(name) > 1000 {
+		return errBadName
+	} else if u.find(name) >= 0 {
+		return errFolderExists
+	}
+	return nil
+}
+
+func (u *user) addFolder(tx *txn, name string, key *datastore.Key) error {
+	if err := u.checkNewName(name); err != nil {
+		return err
+	}
+	u.Folders = append(u.Folders, folderName{name, key})
+	u.LastValidity = max(u.LastValidity+1, time.Now().Unix())
+	tx.put(key, &folder{Validity: u.LastValidity, NextUID: 1})
+	return nil
+}
+
+func (a account) folderKey(name string, ifMissing error) (*datastore.Key, error) {
+	u, err := a.user()
+	if err != nil {
+		return nil, err
+	} else if n := u.find(name); n >= 0 {
+		return u.Folders[n].Folder, nil
+	}
+	return nil, ifMissing
+}
+
+func (a account) messageKeys(folderKey *datastore.Key) (keys []*datastore.Key, err error) {
+	all, err := a.changesSince(folderKey, 0)
+	for _, m := range all.written {
+		keys = append(keys, m.Key)
+	}
+	return keys, err
+}
+
+func (a account) create(name string) (*datastore.Key, error) {
+	key := datastore.NameKey("Folder", rand.Text(), a.root)
+	return key, a.editUser(func(tx *txn, u *user) error { return u.addFolder(tx, name, key) })
+}
+
+func (a account) Create(name string, _ *imap.CreateOptions) error {
+	_, err := a.create(strings.TrimSuffix(name, "/"))
+	return err
+}
+
+func (a account) Delete(name string) error {
+	if name == inbox {
+		return refusal(imap.ResponseCodeCannot, "The inbox cannot be deleted")
+	}
+	var key *datastore.Key
+	err := a.editUser(func(tx *txn, u *user) error {
+		n := u.find(name)
+		if n < 0 {
+			return errNoFolder
+		}
+		key = u.Folders[n].Folder
+		u.Folders = slices.Delete(u.Folders, n, n+1)
+		tx.delete(key) // Without its counter, the folder takes no more messages.
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	keys, err := a.messageKeys(key)
+	if err != nil {
+		return err
+	}
+	return a.remove(keys, func(*message) bool { return false })
+}
+
+// Rename takes a folder's children along. The inbox stays, and gives up its messages (RFC 3501, 6.3.5).
+func (a account) Rename(from, to string, _ *imap.RenameOptions) error {
+	if from == inbox {
+		return a.emptyInboxInto(to)
+	}
+	return a.editUser(func(_ *txn, u *user) error {
+		renamed, outcome := slices.Clone(u.Folders), errNoFolder
+		for n, f := range u.Folders {
+			if strings.HasPrefix(f.Name+"/", from+"/") {
+				renamed[n].Name = to + f.Name[len(from):]
+				if outcome = u.checkNewName(renamed[n].Name); outcome != nil {
+					break
+				}
+			}
+		}
+		u.Folders = renamed
+		return outcome
+	})
+}
+
+func (a account) emptyInboxInto(name string) error {
+	keys, err := a.messageKeys(a.inbox())
+	if err != nil {
+		return err
+	}
+	target, err := a.create(name)
+	if err == nil {
+		_, err = a.move(keys, target)
+	}
+	return err
+}
+
+func (a account) Subscribe(name string) error {
+	return a.editUser(func(_ *txn, u *user) error {
+		if u.find(name) < 0 {
+			return errNoFolder
+		} else if !slices.Contains(u.Subscribed, name) {
+			u.Subscribed = append(u.Subscribed, name)
+		}
+		return nil
+	})
+}
+
+func (a account) Unsubscribe(name string) error {
+	return a.editUser(func(_ *txn, u *user) error {
+		u.Subscribed = slices.DeleteFunc(u.Subscribed, func(other string) bool { return other == name })
+		return nil
+	})
+}
+
+// List serves LIST and LSUB. A name that is only the parent of others is listed as \Noselect.
+func (a account) List(w *imapserver.ListWriter, reference string, patterns []string, options *imap.ListOptions) error {
+	if len(patterns) == 0 {
+		return w.WriteList(&imap.ListData{Delim: '/', Attrs: []imap.MailboxAttr{imap.MailboxAttrNoSelect}})
+	}
+	matches := func(name string) bool {
+		return slices.ContainsFunc(patterns, func(p string) bool { return imapserver.MatchList(name, '/', reference, p) })
+	}
+	u, err := a.user()
+	if err != nil {
+		return err
+	}
+	names := u.Subscribed
+	if !options.SelectSubscribed {
+		names = nil
+		for _, f := range u.Folders {
+			names = append(names, f.Name)
+		}
+	}
+	selectable := map[string]bool{}
+	for _, name := range names {
+		for end, letter := range name {
+			if letter == '/' && !selectable[name[:end]] && !(options.SelectSubscribed && matches(name)) {
+				selectable[name[:end]] = false
+			}
+		}
+		selectable[name] = u.find(name) >= 0
+	}
+	for _, name := range slices.Sorted(maps.Keys(selectable)) {
+		if !matches(name) {
+			continue
+		}
+		attributes := []imap.MailboxAttr{imap.MailboxAttrHasNoChildren}
+		if slices.ContainsFunc(u.Folders, func(f folderName) bool { return strings.HasPrefix(f.Name, name+"/") }) {
+			attributes[0] = imap.MailboxAttrHasChildren
+		}
+		if !selectable[name] {
+			attributes = append(attributes, imap.MailboxAttrNoSelect)
+		}
+		if err := w.WriteList(&imap.ListData{Mailbox: name, Delim: '/', Attrs: attributes}); err != nil {
+			return err
+		}
+	}
+	return nil
+}

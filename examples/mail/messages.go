@@ -1,0 +1,156 @@
+// The transactions that add, copy, move, flag and remove messages.
+
+package main
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"cloud.google.com/go/datastore"
+	"github.com/emersion/go-imap/v2"
+)
+
+// A message is a child of its folder, and the id in its key is its UID.
+type message struct {
+	Key   *datastore.Key `datastore:"__key__"`
+	Body  *datastore.Key
+	Size  int
+	Flags []imap.Flag
+	Date  time.Time
+	Zone  int // Seconds east of UTC, which a stored time does not keep.
+}
+
+func newMessage(date time.Time) *message {
+	_, zone := date.Zone()
+	return &message{Date: date, Zone: zone}
+}
+
+func (m *message) uid() imap.UID   { return imap.UID(m.Key.ID) }
+func (m *message) date() time.Time { return m.Date.In(time.FixedZone("", m.Zone)) }
+
+func sameAs(flag imap.Flag) func(imap.Flag) bool {
+	return func(other imap.Flag) bool { return strings.EqualFold(string(flag), string(other)) }
+}
+
+func (m *message) has(flag imap.Flag) bool { return slices.ContainsFunc(m.Flags, sameAs(flag)) }
+
+func (m *message) changeFlags(change *imap.StoreFlags) (changed bool) {
+	before := slices.Clone(m.Flags)
+	if change.Op == imap.StoreFlagsSet {
+		m.Flags = nil
+	}
+	for _, flag := range change.Flags {
+		if change.Op == imap.StoreFlagsDel {
+			m.Flags = slices.DeleteFunc(m.Flags, sameAs(flag))
+		} else if !m.has(flag) && !sameAs(`\Recent`)(flag) {
+			m.Flags = append(m.Flags, flag)
+		}
+	}
+	return !slices.Equal(before, m.Flags)
+}
+
+func adding(flags ...imap.Flag) *imap.StoreFlags {
+	return &imap.StoreFlags{Op: imap.StoreFlagsAdd, Flags: flags}
+}
+
+// existing leaves out the messages that another session has removed.
+func existing(tx *txn, keys []*datastore.Key) ([]*message, error) {
+	messages, err := lookup[message](tx, keys)
+	return slices.DeleteFunc(messages, func(m *message) bool { return m == nil }), err
+}
+
+// batchSize is how many messages one transaction changes, if the command need not be atomic.
+const batchSize = 2000
+
+func (a account) append(folderKey *datastore.Key, m *message, raw []byte) (data *imap.AppendData, err error) {
+	err = a.write(m, raw, func(tx *txn) error {
+		return editFolder(tx, folderKey, func(f *folder) error {
+			data = &imap.AppendData{UIDValidity: uint32(f.Validity), UID: f.add(tx, m)}
+			return nil
+		})
+	})
+	return data, err
+}
+
+// transfer adds messages to a folder, and has finish deal with the originals in the same transaction.
+func (a account) transfer(keys []*datastore.Key, to *datastore.Key, finish func(*txn, []*message) error) (data imap.CopyData, err error) {
+	err = a.transact(func(tx *txn) error {
+		return editFolder(tx, to, func(f *folder) error {
+			messages, err := existing(tx, keys)
+			if err != nil {
+				return err
+			}
+			data = imap.CopyData{UIDValidity: uint32(f.Validity)}
+			for _, m := range messages {
+				data.SourceUIDs.AddNum(m.uid())
+				data.DestUIDs.AddNum(f.add(tx, m))
+			}
+			return finish(tx, messages)
+		})
+	})
+	return data, err
+}
+
+// copy is one transaction, because a COPY that fails must leave nothing behind.
+func (a account) copy(keys []*datastore.Key, to *datastore.Key) (imap.CopyData, error) {
+	return a.transfer(keys, to, func(tx *txn, originals []*message) error { return addCopies(tx, originals, +1) })
+}
+
+func (a account) move(keys []*datastore.Key, to *datastore.Key) (all imap.CopyData, err error) {
+	for keys := range slices.Chunk(keys, batchSize) {
+		data, err := a.transfer(keys, to, func(tx *txn, originals []*message) error {
+			deleteMessages(tx, originals)
+			return nil
+		})
+		if err != nil {
+			return all, err
+		}
+		all.UIDValidity = data.UIDValidity
+		all.SourceUIDs.AddSet(data.SourceUIDs)
+		all.DestUIDs.AddSet(data.DestUIDs)
+	}
+	return all, nil
+}
+
+func deleteMessages(tx *txn, messages []*message) {
+	for _, m := range messages {
+		tx.delete(m.Key)
+	}
+}
+
+func (a account) editMessages(keys []*datastore.Key, edit func(*txn, []*message) error) error {
+	for keys := range slices.Chunk(keys, batchSize) {
+		err := a.transact(func(tx *txn) error {
+			messages, err := existing(tx, keys)
+			if err != nil {
+				return err
+			}
+			return edit(tx, messages)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a account) flag(keys []*datastore.Key, change *imap.StoreFlags) error {
+	return a.editMessages(keys, func(tx *txn, messages []*message) error {
+		for _, m := range messages {
+			if m.changeFlags(change) {
+				tx.put(m.Key, m)
+			}
+		}
+		return nil
+	})
+}
+
+// remove deletes messages for good, except those that are spared as the transaction finds them.
+func (a account) remove(keys []*datastore.Key, spared func(*message) bool) error {
+	return a.editMessages(keys, func(tx *txn, messages []*message) error {
+		messages = slices.DeleteFunc(messages, spared)
+		deleteMessages(tx, messages)
+		return addCopies(tx, messages, -1)
+	})
+}
