@@ -81,17 +81,11 @@ func (c *channel) post(ctx context.Context, method string, request, reply proto.
 		return err
 	}
 	project := request.(interface{ GetProjectId() string }).GetProjectId()
-	url := c.node.access.scheme + "://" + c.node.Endpoint + "/v1/projects/" + project + ":" + strings.ToLower(method[:1]) + method[1:]
-	post, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
-	if err != nil {
-		return err
+	header := http.Header{"Content-Type": {"application/x-protobuf"}}
+	if c.library.header != "" {
+		header.Set(libraryHeader, c.library.header)
 	}
-	for name, value := range map[string]string{"Content-Type": "application/x-protobuf", "Authorization": c.node.access.authorization, libraryHeader: c.library.header} {
-		if value != "" {
-			post.Header.Set(name, value)
-		}
-	}
-	answer, err := c.node.access.web.RoundTrip(post)
+	answer, err := c.node.post(ctx, project, strings.ToLower(method[:1])+method[1:], bytes.NewReader(body), header)
 	if err == nil {
 		defer answer.Body.Close()
 		body, err = io.ReadAll(answer.Body)
@@ -111,4 +105,15 @@ func (c *channel) post(ctx context.Context, method string, request, reply proto.
 		return malformedf("The answer %s has the body %.200q.", answer.Status, body)
 	}
 	return status.ErrorProto(refusal)
+}
+
+func (n *Node) post(ctx context.Context, project, method string, body io.Reader, header http.Header) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, n.access.scheme+"://"+n.Endpoint+"/v1/projects/"+project+":"+method, body)
+	if err != nil {
+		return nil, err
+	}
+	if request.Header = header; n.access.authorization != "" {
+		header.Set("Authorization", n.access.authorization)
+	}
+	return n.access.web.RoundTrip(request)
 }

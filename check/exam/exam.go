@@ -78,6 +78,7 @@ type Exam struct {
 	Findings   []Finding
 	archive    []archived
 	calmSpells []history.Span
+	unjudged   []*hostile.Trial
 	// stuck cuts an audit short: waiting for every other group would tell no more.
 	stuck atomic.Bool
 }
@@ -115,7 +116,10 @@ func (e *Exam) Run(ctx context.Context) error {
 		}
 		auditor := load.Auditor{Load: e.Load, Regions: healthy, Patience: e.Patience}
 		e.reread(auditor, last)
-		forEach(e.retire(last), &e.stuck, func(group *load.Group) { e.examine(auditor, group) })
+		retired := e.retire(last)
+		forEach(e.unjudged, &e.stuck, func(trial *hostile.Trial) { e.report(trial.Group, trial.Verdict(auditor)) })
+		e.unjudged = nil
+		forEach(retired, &e.stuck, func(group *load.Group) { e.examine(auditor, group) })
 		e.Totals.Rounds++
 		e.Progress(e.Totals)
 		if e.stuck.Load() || e.hasFindings() && !e.KeepGoing {
@@ -141,6 +145,9 @@ func (e *Exam) retire(all bool) []*load.Group {
 	for _, trial := range e.Hostile.Retire() {
 		for _, violation := range trial.Violations {
 			e.report(trial.Group, violation)
+		}
+		if trial.Verdict != nil {
+			e.unjudged = append(e.unjudged, trial)
 		}
 		groups = append(groups, trial.Group)
 	}

@@ -44,6 +44,8 @@ var kinds = []kind{
 	{"versions", versions, 1},
 	{"places", places, 1},
 	{"stored-cursors", storedCursors, 1},
+	{"mirrors", mirrors, 6},
+	{"queues", queues, 6},
 	{"unfinished-cursors", unfinishedCursors, 0},
 	{"dear-queries", dearQueries, 0},
 	{"dear-transactions", dearTransaction, 0},

@@ -26,6 +26,8 @@ type Trial struct {
 	Group *load.Group
 	// Violations are the answers that contradicted the client's model.
 	Violations []*judge.Violation
+	// Verdict, if set, judges a record of the trial's own. It is called when the auditor's regions must be healthy.
+	Verdict func(load.Auditor) *judge.Violation
 
 	clients *Clients
 	ctx     context.Context
@@ -36,6 +38,11 @@ type Trial struct {
 	revisions int64
 	// mutex guards Violations.
 	mutex sync.Mutex
+}
+
+// beside returns another client of the trial's group, for a goroutine of its own. It only records.
+func (t *Trial) beside(ctx context.Context) *Trial {
+	return &Trial{Group: t.Group, clients: t.clients, ctx: ctx, random: rand.New(rand.NewPCG(t.random.Uint64(), 0))}
 }
 
 // object records a violation. The trial goes on.

@@ -43,6 +43,9 @@ const (
 	WholeScans       Promise = "a scan lists each group that had an entity when it began"
 	ReadTimes        Promise = "a read_time names the group's last version up to then"
 	Restores         Promise = "a restore gives each group as it was"
+	Watches          Promise = "a watch misses nothing, and reports only confirmed versions, which rise"
+	Changes          Promise = "queries by version give every change and deletion since"
+	Queues           Promise = "a message is delivered exactly if its commit applies, once and in order"
 	// Undecided is no promise of the store's. A record that cannot be judged fails too.
 	Undecided Promise = "the record can be judged"
 )

@@ -96,7 +96,12 @@ func (au Auditor) settler(a action, left leftover) *client.Node {
 // Reread reads a group that was audited before, in one region, and returns the last try.
 func (au Auditor) Reread(group *Group) *history.Op {
 	a := au.action(group)
-	return au.read(a, au.Load.nodeIn(pick(a.random, au.Regions), a.random))
+	return au.read(a, au.Node(a.random))
+}
+
+// Node returns one of those that must answer.
+func (au Auditor) Node(random *rand.Rand) *client.Node {
+	return au.Load.nodeIn(pick(random, au.Regions), random)
 }
 
 // ReadCopy reads the whole group in another cluster, and returns the last try. It records nothing.
