@@ -15,6 +15,7 @@ pub mod kind {
     pub const PRIORITY: u8 = 2;
     pub const RESET: u8 = 3;
     pub const SETTINGS: u8 = 4;
+    pub const PUSH_PROMISE: u8 = 5;
     pub const PING: u8 = 6;
     pub const GO_AWAY: u8 = 7;
     pub const WINDOW_UPDATE: u8 = 8;
@@ -59,6 +60,7 @@ pub enum Code {
     TooMuch = 11,
 }
 
+#[derive(Clone, Copy)]
 pub struct Frame<'a> {
     pub kind: u8,
     pub flags: u8,
@@ -68,10 +70,10 @@ pub struct Frame<'a> {
 
 impl<'a> Frame<'a> {
     /// The length of the frame that begins so, as far as these bytes tell.
-    pub fn length(beginning: &[u8]) -> Result<usize, Code> {
+    pub fn length(beginning: &[u8], max_payload: usize) -> Result<usize, Code> {
         let &[high, middle, low, ..] = beginning else { return Ok(HEADER_BYTES) };
         let payload = u32::from_be_bytes([0, high, middle, low]) as usize;
-        if payload <= MAX_PAYLOAD { Ok(HEADER_BYTES + payload) } else { Err(Code::FrameSize) }
+        if payload <= max_payload { Ok(HEADER_BYTES + payload) } else { Err(Code::FrameSize) }
     }
 
     /// Reads exactly one whole frame.

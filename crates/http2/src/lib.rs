@@ -6,7 +6,8 @@
 
 #![warn(missing_docs)]
 
-mod frame;
+#[expect(missing_docs, reason = "the names are those of RFC 9113")]
+pub mod frame;
 mod head;
 mod hpack;
 mod receive;

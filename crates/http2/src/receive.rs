@@ -1,6 +1,6 @@
 //! What each frame from the client does.
 
-use crate::frame::{Frame, MAX_NUMBER, PREFACE, flag, kind, setting};
+use crate::frame::{Frame, MAX_NUMBER, MAX_PAYLOAD, PREFACE, flag, kind, setting};
 use crate::hpack::Decoder;
 use crate::{
     CONNECTION_WINDOW, Code, Connection, Event, FAREWELL_PING, Head, PLAIN_PING, Phase, Stream, StreamId,
@@ -36,7 +36,7 @@ impl Connection {
         }
         self.input.greeted += greeting.len();
         while !self.input.partial.is_empty() {
-            match Frame::length(&self.input.partial)? - self.input.partial.len() {
+            match Frame::length(&self.input.partial, MAX_PAYLOAD)? - self.input.partial.len() {
                 0 => {
                     let whole = std::mem::take(&mut self.input.partial);
                     self.handle(Frame::of(&whole), events)?;
@@ -47,7 +47,7 @@ impl Connection {
                 },
             }
         }
-        while let Some(whole) = bytes.split_off(..Frame::length(bytes)?) {
+        while let Some(whole) = bytes.split_off(..Frame::length(bytes, MAX_PAYLOAD)?) {
             self.handle(Frame::of(whole), events)?;
         }
         self.input.partial.extend_from_slice(bytes);

@@ -107,9 +107,9 @@ impl Streams {
             takes_calls: true,
         };
         let settings = [
-            (setting::ENABLE_PUSH, 0),
-            (setting::INITIAL_WINDOW_SIZE, RECEIVE_WINDOW),
-            (setting::MAX_FRAME_SIZE, frame::MAX_PAYLOAD as u32),
+            (setting::PUSH, 0),
+            (setting::WINDOW, RECEIVE_WINDOW),
+            (setting::MAX_FRAME, frame::MAX_PAYLOAD as u32),
         ];
         let settings = settings.map(|(id, value)| [&id.to_be_bytes()[..], &value.to_be_bytes()].concat());
         streams.send_control(kind::SETTINGS, 0, 0, &settings.concat());
@@ -171,7 +171,7 @@ impl Streams {
     pub fn cancel(&mut self, id: u32) {
         if let Some(Stream { state: State::Open, .. }) = self.streams.remove(&id) {
             self.open_count -= 1;
-            self.send_control(kind::RST_STREAM, 0, id, &frame::CANCEL.to_be_bytes());
+            self.send_control(kind::RESET, 0, id, &frame::CANCEL.to_be_bytes());
         }
     }
 
@@ -212,8 +212,7 @@ impl Streams {
             let Request { method, deadline, project, .. } = &stream.request;
             let left = deadline.saturating_duration_since(now);
             let payload = self.encoder.request(&self.origin, *method, left, project.as_deref());
-            Frame { kind: kind::HEADERS, flags: flag::END_HEADERS, stream: id, payload }
-                .write(&mut self.output);
+            frame::put(&mut self.output, kind::HEADERS, flag::END_HEADERS, id, payload);
             stream.state = State::Open;
             self.open_count += 1;
             self.send_data(id);
@@ -235,7 +234,7 @@ impl Streams {
         let is_last = length == body.len();
         if length > 0 || is_last {
             let flags = if is_last { flag::END_STREAM } else { 0 };
-            Frame { kind: kind::DATA, flags, stream: id, payload: &body[..length] }.write(&mut self.output);
+            frame::put(&mut self.output, kind::DATA, flags, id, &body[..length]);
         }
         body.advance(length);
         stream.window_change -= length as i64;
@@ -249,7 +248,7 @@ impl Streams {
     /// Handles the whole frames at the start of `input`, and returns their size. An error ends the connection.
     pub fn receive(&mut self, input: &[u8]) -> Result<usize> {
         let mut rest = input;
-        while let Some(frame) = Frame::take(&mut rest)? {
+        while let Some(frame) = frame::take(&mut rest)? {
             let continues = frame.kind == kind::CONTINUATION;
             ensure!(
                 continues == self.partial_headers.is_some(),
@@ -259,13 +258,16 @@ impl Streams {
                 kind::DATA => self.on_data(frame)?,
                 kind::HEADERS => self.on_headers(frame)?,
                 kind::CONTINUATION => self.on_continuation(frame)?,
-                kind::RST_STREAM => self.on_reset(frame)?,
+                kind::RESET => self.on_reset(frame)?,
                 kind::SETTINGS if !frame.has(flag::ACK) => self.on_settings(frame)?,
                 kind::PING if frame.has(flag::ACK) => self.awaits_pong = false,
                 kind::PING => self.send_control(kind::PING, flag::ACK, 0, frame.payload),
-                kind::GOAWAY => {
-                    let why = format!("the node is closing the connection, with error {}", frame.number(4)?);
-                    self.fail_after(frame.number(0)? & frame::MAX_ID, &why);
+                kind::GO_AWAY => {
+                    let why = format!(
+                        "the node is closing the connection, with error {}",
+                        frame::number(frame, 4)?
+                    );
+                    self.fail_after(frame::number(frame, 0)? & frame::MAX_ID, &why);
                 }
                 kind::WINDOW_UPDATE => self.on_window_update(frame)?,
                 kind::PUSH_PROMISE => bail!("the node pushed a stream, which it was asked not to do"),
@@ -281,7 +283,7 @@ impl Streams {
             let increment = std::mem::take(&mut self.received_since_renewal);
             self.send_control(kind::WINDOW_UPDATE, 0, 0, &increment.to_be_bytes());
         }
-        let contents = frame.contents()?;
+        let contents = frame::contents(frame)?;
         if let Some(Stream { state: State::Open, received, .. }) = self.streams.get_mut(&frame.stream) {
             if received.is_empty() {
                 let announced = announced_length(contents).unwrap_or(0);
@@ -297,9 +299,9 @@ impl Streams {
 
     fn on_headers(&mut self, frame: Frame) -> Result<()> {
         if frame.has(flag::END_HEADERS) {
-            return self.on_header_block(frame.stream, frame.flags, frame.contents()?);
+            return self.on_header_block(frame.stream, frame.flags, frame::contents(frame)?);
         }
-        self.partial_headers = Some((frame.flags, frame.contents()?.into()));
+        self.partial_headers = Some((frame.flags, frame::contents(frame)?.into()));
         Ok(())
     }
 
@@ -326,13 +328,14 @@ impl Streams {
         let outcome = status.unwrap_or_else(|| Err(Status::unknown("not a gRPC answer")));
         if self.end(id, outcome).is_some_and(|stream| !stream.request.body.is_empty()) {
             // The stream would otherwise stay open, waiting for the rest of a request that was refused.
-            self.send_control(kind::RST_STREAM, 0, id, &frame::CANCEL.to_be_bytes());
+            self.send_control(kind::RESET, 0, id, &frame::CANCEL.to_be_bytes());
         }
     }
 
     fn on_reset(&mut self, frame: Frame) -> Result<()> {
-        let status =
-            self.origin.unavailable(format_args!("the node reset the call, with error {}", frame.number(0)?));
+        let status = self
+            .origin
+            .unavailable(format_args!("the node reset the call, with error {}", frame::number(frame, 0)?));
         self.end(frame.stream, Err(status));
         Ok(())
     }
@@ -343,9 +346,9 @@ impl Streams {
         for &[high, low, value @ ..] in settings {
             let value = u32::from_be_bytes(value);
             match u16::from_be_bytes([high, low]) {
-                setting::HEADER_TABLE_SIZE => self.encoder.limit_table(value as usize),
-                setting::MAX_CONCURRENT_STREAMS => self.max_open = value,
-                setting::INITIAL_WINDOW_SIZE => self.initial_stream_window = value.into(),
+                setting::TABLE_SIZE => self.encoder.limit_table(value as usize),
+                setting::MAX_STREAMS => self.max_open = value,
+                setting::WINDOW => self.initial_stream_window = value.into(),
                 _ => {}
             }
         }
@@ -358,7 +361,7 @@ impl Streams {
     }
 
     fn on_window_update(&mut self, frame: Frame) -> Result<()> {
-        let increment = i64::from(frame.number(0)? & frame::MAX_ID);
+        let increment = i64::from(frame::number(frame, 0)? & frame::MAX_ID);
         if frame.stream == 0 {
             self.send_window += increment;
         } else if let Some(stream) = self.streams.get_mut(&frame.stream) {
@@ -393,7 +396,7 @@ impl Streams {
     }
 
     fn send_control(&mut self, kind: u8, flags: u8, stream: u32, payload: &[u8]) {
-        Frame { kind, flags, stream, payload }.write(&mut self.control);
+        frame::put(&mut self.control, kind, flags, stream, payload);
         self.wake_driver();
     }
 

@@ -10,7 +10,7 @@ use tokio::io::{AsyncWriteExt, DuplexStream, duplex};
 use tokio::task::{LocalSet, spawn_local};
 use tonic::Code;
 
-use super::frame::{Frame, flag, kind};
+use super::frame::{self, flag, kind};
 use super::*;
 
 type Server = h2::server::Connection<DuplexStream, Bytes>;
@@ -243,7 +243,7 @@ async fn connect_to_script(silence: Duration) -> (Connection, DuplexStream) {
 
 fn bytes_of(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
     let mut bytes = Vec::new();
-    Frame { kind, flags, stream, payload }.write(&mut bytes);
+    frame::put(&mut bytes, kind, flags, stream, payload);
     bytes
 }
 
@@ -258,7 +258,7 @@ async fn calls_fail_when_the_server_is_silent_closes_the_socket_or_sends_garbage
             bytes_of(kind::HEADERS, flag::END_HEADERS, 1, &[0xfe]),
             bytes_of(kind::CONTINUATION, flag::END_HEADERS, 1, &[]),
             bytes_of(kind::WINDOW_UPDATE, 0, 0, &[1]),
-            bytes_of(kind::GOAWAY, 0, 0, &[0; 8]),
+            bytes_of(kind::GO_AWAY, 0, 0, &[0; 8]),
             Vec::new(),
         ];
         for ending in endings {
