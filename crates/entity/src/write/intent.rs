@@ -54,13 +54,50 @@ pub enum Phase {
     Remove(Vec<(GroupId, Position)>),
 }
 
-/// The end of the head of a group that is *unfinished*: it has an intent, a record, or letters to send.
+/// The end of the head of a group that is *unfinished*: it has an intent, a record, letters to send, or a waiter.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Unfinished {
     pub intent: Option<Intent>,
     /// The transactions that have a [`Record`] here.
     pub records: Vec<TxnId>,
     pub outbox: Option<Backlog>,
+    pub waiter: Option<Waiter>,
+}
+
+/// The oldest write that the last intent has kept out. Locks give way to it, or those from nearer regions would always come first.
+///
+/// Its sender may be gone. Every copy of a Lock has the same stamp, so the wait is measured in refusals, each of which takes a round trip.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Waiter {
+    pub txn: TxnId,
+    /// The stamp of its commit.
+    pub since: u64,
+    behind: Holder,
+    /// The transaction of each Lock that has been refused for it.
+    refused: Vec<TxnId>,
+}
+
+impl Waiter {
+    const REFUSALS_OF_ONE: usize = 4;
+    const REFUSALS: usize = 32;
+    /// No copy of a write is sent this long after its stamp, in microseconds.
+    const LIFE: u64 = 10_000_000;
+
+    pub fn new(txn: TxnId, since: u64, behind: Holder) -> Waiter {
+        Waiter { txn, since, behind, refused: Vec::new() }
+    }
+
+    /// Whether a write with this id and stamp, which no intent keeps out, ends the wait.
+    pub fn ends_with(&self, txn: TxnId, now: u64) -> bool {
+        self.txn == txn || now.abs_diff(self.since) > Self::LIFE
+    }
+
+    /// Refuses this transaction's Lock as if the intent were still there, unless the waiter has had its time.
+    pub fn refuse(&mut self, txn: TxnId) -> Option<Holder> {
+        self.refused.push(txn);
+        let of_this = self.refused.iter().filter(|&&other| other == txn).count();
+        (of_this <= Self::REFUSALS_OF_ONE && self.refused.len() <= Self::REFUSALS).then_some(self.behind)
+    }
 }
 
 /// A group's lock.

@@ -9,7 +9,7 @@ use quorate_protocol::{GroupId, Txn, TxnId};
 use super::{Group, Step, hash_of};
 use crate::write::commit::Proposal;
 use crate::write::draft::Draft;
-use crate::write::intent::{Holder, Intent, Phase, Record, Unfinished, encode_revision};
+use crate::write::intent::{Holder, Intent, Phase, Record, Unfinished, Waiter, encode_revision};
 use crate::write::{Committed, Format, Interrupt, Outcome, Refusal};
 use crate::{Corrupt, Rows, codec, layout};
 
@@ -48,15 +48,16 @@ impl<R: Rows> Group<'_, R> {
             }
             (Some(Phase::Remove(letters)), Some(removal)) => Some(self.remove(&letters, removal)?),
             (Some(_), _) => Some(Refusal::Garbled.encode(Format::Five)),
-            (None, None) => self.conclude(txn.id, begun, None)?,
-            (None, Some(proposal)) => match self.blocked().filter(|_| proposal.referral.is_none()) {
-                Some(blocked) => Some(self.recall(txn.id, begun)?.unwrap_or(blocked)),
-                None => None,
-            },
+            (None, None) => {
+                self.unfinished().waiter.take_if(|it| it.txn == txn.id);
+                self.conclude(txn.id, begun, None)?
+            }
+            (None, Some(proposal)) if proposal.referral.is_some() => None,
+            (None, Some(proposal)) => self.keep_out(txn.id, begun, proposal.now)?,
         };
-        self.head
-            .unfinished
-            .take_if(|it| it.intent.is_none() && it.records.is_empty() && it.outbox.is_none());
+        self.head.unfinished.take_if(|it| {
+            it.intent.is_none() && it.records.is_empty() && it.outbox.is_none() && it.waiter.is_none()
+        });
         Ok(if outcome.is_some() { Break(outcome) } else { Continue(()) })
     }
 
@@ -68,6 +69,19 @@ impl<R: Rows> Group<'_, R> {
     fn blocked(&self) -> Option<Bytes> {
         let intent = self.head.unfinished.as_ref()?.intent.as_ref()?;
         SpanRule::IntentsKeepWritesOut.holds().then(|| Outcome::Blocked(intent.holder).encode())
+    }
+
+    /// Answers an ordinary write if the group has an intent, and keeps the next turn for the oldest such write.
+    fn keep_out(&mut self, id: TxnId, begun: u64, now: u64) -> Step<Option<Bytes>, R> {
+        let Some(holder) = self.unfinished().intent.as_ref().map(|it| it.holder) else {
+            self.unfinished().waiter.take_if(|it| it.ends_with(id, now));
+            return Ok(None);
+        };
+        let (earlier, waiter) = (self.recall(id, begun)?, &mut self.unfinished().waiter);
+        if earlier.is_none() && waiter.as_ref().is_none_or(|it| now < it.since) {
+            *waiter = Some(Waiter::new(id, now, holder));
+        }
+        Ok(earlier.or_else(|| self.blocked()))
     }
 
     fn recall(&mut self, id: TxnId, begun: u64) -> Step<Option<Bytes>, R> {
@@ -99,6 +113,12 @@ impl<R: Rows> Group<'_, R> {
         let earlier = self.recall(txn.id, holder.begun)?.filter(|_| SpanRule::LockIsRecalled.holds());
         if let Some(outcome) = earlier.or_else(|| self.blocked()) {
             return Ok(outcome);
+        }
+        if let Some(mut waiter) = self.unfinished().waiter.take()
+            && let Some(behind) = waiter.refuse(holder.txn)
+        {
+            self.unfinished().waiter = Some(waiter);
+            return Ok(Outcome::Blocked(behind).encode());
         }
         self.head.dedup.expire(&mut self.rows, holder.begun).map_err(Interrupt::Failed)?;
         let outcome = match self.work_out(proposal, Format::Five) {
