@@ -160,6 +160,11 @@ fn forgetting_a_shard_frees_its_space_and_spares_what_comes_later() {
     forget_a_shard(false);
 }
 
+#[test]
+fn forgetting_a_shard_frees_its_space_in_files_that_it_shares_with_other_shards() {
+    forget_a_shard(true);
+}
+
 fn forget_a_shard(shares_files: bool) {
     let disk = Fixture::new();
     let shard = group(1).shard(OPTIONS.shards);
