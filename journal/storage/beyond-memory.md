@@ -72,7 +72,7 @@ The generator was changed to go on when a node ends. The host delayed the old ve
 In these four runs nothing failed, and no answer was wrong. Within the limits of `--saturate` we carried 5,000, and the old version 1,500 at most. A write put 17 to 41 KB on the five disks, against 69 to 117.
 
 **Our second and third runs left no figures, because all five nodes were killed.** We take it that their cgroups did that during the step of 8,000: those runs used as much CPU as the whole first one, in which a node had reached 526 of its 680 MiB.
-We kept neither the kernel's log nor the time. Such a node is far smaller than [its limits](../../docs/operations.md#sizing) allow, since only the caches follow the memory, and what requests may hold does not.
+We kept neither the kernel's log nor the time. Such a node is far smaller than [its limits](../../docs/operations.md#sizing) allow, since only the caches followed the memory. [Some limits now do too](limits-follow-the-memory.md).
 The old version stayed under 430 MiB, but was offered only half as much. So the target is met in one run, and not shown in three. It was our mistake to put the overload in the same run as the measurement.
 
 ## Where the rest goes

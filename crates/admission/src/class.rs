@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::adaptive::Adaptive;
 use crate::budget::{Amount, HELD_PER_FREE};
 use crate::load::{CROWDED, OVERLOADED, STRAINED};
+use crate::memory::Memory;
 use crate::queue::Part;
 use crate::quota::Quota;
 
@@ -31,6 +32,8 @@ pub struct Settings {
     /// The bytes that large calls may hold at the whole node. The workers divide as many again among them, for
     /// ordinary calls.
     pub max_request_bytes: usize,
+    /// The node's memory.
+    pub memory: Memory,
     /// The number of the node's workers.
     pub workers: usize,
     /// The most stale groups that the node catches up at a time in the background.
@@ -45,6 +48,7 @@ impl Default for Settings {
         Settings {
             max_requests: 8192,
             max_request_bytes: 256 * MIB,
+            memory: Memory::AMPLE,
             workers: 1,
             catch_up_window,
             demand_window,

@@ -59,13 +59,14 @@ pub struct Config {
     /// How many nodes share the machine's memory.
     #[serde(default = "number::<1>")]
     pub nodes_on_machine: usize,
+    /// See [`Config::memory`].
+    pub memory_mib: Option<usize>,
     /// See [`Config::cache_size_mib`].
     pub cache_mib: Option<usize>,
     /// How many groups' protocol state stays in memory after use. By default that follows the size of the cache.
     pub cached_groups: Option<usize>,
-    /// The most calls that one project may have in progress at each worker.
-    #[serde(default = "number::<8192>")]
-    pub max_requests: usize,
+    /// The most calls that one project may have in progress at each worker. By default that follows the memory.
+    pub max_requests: Option<usize>,
     /// The memory that ordinary calls may hold, and as much again for large ones.
     #[serde(default = "number::<256>")]
     pub max_request_mib: usize,
@@ -267,27 +268,31 @@ impl Config {
 
     /// The size of the store's cache: `cache_mib`, or else an eighth of the node's memory.
     pub fn cache_size_mib(&self) -> usize {
-        self.cache_mib.unwrap_or_else(|| crate::memory::cache_mib(self.memory_mib()))
+        self.cache_mib.unwrap_or_else(|| crate::memory::cache_mib(self.memory().mib))
     }
 
     fn cached_group_count(&self) -> usize {
         self.cached_groups
-            .unwrap_or_else(|| crate::memory::cached_groups(self.memory_mib(), self.cache_size_mib()))
+            .unwrap_or_else(|| crate::memory::cached_groups(self.memory().mib, self.cache_size_mib()))
     }
 
-    fn memory_mib(&self) -> usize {
-        crate::memory::available_mib() / self.nodes_on_machine
+    /// The node's memory: `memory_mib`, or else its part of the machine's or the cgroup's.
+    pub fn memory(&self) -> quorate_admission::Memory {
+        let mib = self.memory_mib.unwrap_or_else(|| crate::memory::available_mib() / self.nodes_on_machine);
+        quorate_admission::Memory { mib }
     }
 
     pub(crate) fn worker_options(&self, me: NodeId) -> quorate_worker::Options {
         let protocol = self.settings();
         let [shortest, longest] = [self.min_batch_window_us, self.max_batch_window_us]
             .map(|micros| Duration::from_micros(micros as u64));
+        let (memory, usual) = (self.memory(), quorate_admission::Settings::default());
         quorate_worker::Options {
             me,
             partitions: self.cluster.partitions,
             admission: quorate_admission::Settings {
-                max_requests: self.max_requests,
+                memory,
+                max_requests: self.max_requests.unwrap_or(memory.part_of(usual.max_requests)),
                 max_request_bytes: self.max_request_mib << 20,
                 workers: self.worker_count(),
                 catch_up_window: protocol.catch_up_window,
@@ -389,7 +394,8 @@ impl Config {
             ("batch", self.batch.unwrap_or(1), 4096),
             ("nodes_on_machine", self.nodes_on_machine, 1 << 16),
             ("cache_mib", self.cache_mib.unwrap_or(1), 1 << 24),
-            ("max_requests", self.max_requests, 1 << 24),
+            ("memory_mib", self.memory_mib.unwrap_or(1), 1 << 27),
+            ("max_requests", self.max_requests.unwrap_or(1), 1 << 24),
             ("max_request_mib", self.max_request_mib, 1 << 20),
         ];
         if let Some((field, _, most)) = sizes.iter().find(|(_, size, most)| !(1..=*most).contains(size)) {

@@ -221,8 +221,12 @@ mod tests {
     #[test]
     fn the_views_that_the_store_has_made_and_the_snapshots_take_192_mib_together() {
         let (dir, of_node) = (TempDir::new().unwrap(), Arc::<AtomicU64>::default());
-        let mut workers =
-            [(); 8].map(|()| (EarlierViews::new(of_node.clone()), Snapshots::new(8, of_node.clone())));
+        let mut workers = [(); 8].map(|()| {
+            (
+                EarlierViews::new(of_node.clone()),
+                Snapshots::new(8, quorate_admission::Memory::AMPLE, of_node.clone()),
+            )
+        });
         let store = open(&dir);
         let groups = [1, 2, 3, 4].map(|user| [(); 2].map(|()| write(&store, user, 2500))[1].clone());
         let newest = &groups[0];

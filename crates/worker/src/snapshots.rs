@@ -5,6 +5,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use quorate_admission::Memory;
 use quorate_protocol::{GroupId, Tenant, Turn};
 use quorate_storage::View;
 use rustc_hash::FxHashMap;
@@ -19,6 +20,7 @@ pub const SNAPSHOT_BYTES: usize = 4 << 10;
 pub struct Snapshots {
     kept: FxHashMap<u64, Snapshot>,
     parts: usize,
+    memory: Memory,
     /// What the views take that the store has made, in the whole node.
     made_bytes: Arc<AtomicU64>,
 }
@@ -59,12 +61,13 @@ struct Snapshot {
 
 impl Snapshots {
     /// For one of so many workers.
-    pub fn new(workers: usize, made_bytes: Arc<AtomicU64>) -> Snapshots {
-        Snapshots { kept: FxHashMap::default(), parts: workers.min(8), made_bytes }
+    pub fn new(workers: usize, memory: Memory, made_bytes: Arc<AtomicU64>) -> Snapshots {
+        Snapshots { kept: FxHashMap::default(), parts: workers.min(8), memory, made_bytes }
     }
 
     fn most(&self) -> usize {
-        BYTES_OF_NODE.saturating_sub(self.made_bytes.load(Relaxed) as usize) / SNAPSHOT_BYTES / self.parts
+        let left = BYTES_OF_NODE.saturating_sub(self.made_bytes.load(Relaxed) as usize);
+        self.memory.part_of(left) / SNAPSHOT_BYTES / self.parts
     }
 
     /// Drops snapshots until the rest fit in this worker's part, with so many more.
@@ -149,7 +152,10 @@ mod tests {
     #[test]
     fn the_snapshots_of_eight_workers_take_192_mib() {
         let each = 3000 + 2 * size_of::<(u64, Snapshot)>();
-        assert!(8 * Snapshots::new(8, Arc::default()).most() * each <= 192 << 20, "each takes {each} bytes");
+        assert!(
+            8 * Snapshots::new(8, Memory::AMPLE, Arc::default()).most() * each <= 192 << 20,
+            "each takes {each} bytes"
+        );
     }
 
     #[test]

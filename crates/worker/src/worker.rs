@@ -77,6 +77,7 @@ impl Worker {
             Admission { own: ControllerCell::new(&shared.options.admission), node: shared.admission.clone() };
         let snapshots = Rc::new(RefCell::new(Snapshots::new(
             shared.options.admission.workers,
+            shared.options.admission.memory,
             shared.made_bytes.clone(),
         )));
         let mut partitions = vec![None; shared.options.partitions.into()];

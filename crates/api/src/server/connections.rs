@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::task::AtomicWaker;
 use parking_lot::Mutex;
+use quorate_admission::Memory;
 use quorate_protocol::Tenant;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
@@ -16,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 
 /// Bytes of requests and replies that all connections may hold together, beyond their reserves.
 const SHARED_BYTES: usize = 256 << 20;
-/// Clients' small calls may take this many. After an overload, those that are not held come back again and again.
+/// Clients' small calls may take this many, with ample memory. After an overload, those that are not held come back again and again.
 const SMALL_CALLS_BYTES: usize = 1 << 30;
 const SMALL_CALL_BYTES: usize = 64 << 10;
 /// Bytes that a connection may hold whatever the others do. They do not count as shared, so no
@@ -52,6 +53,8 @@ const SHARED_STREAMS: usize = 1 << 19;
 /// All of a node's client connections, and the memory that they hold together.
 pub struct Connections {
     most: usize,
+    /// This node's part of [`SMALL_CALLS_BYTES`].
+    small_calls_bytes: usize,
     open: Mutex<Open>,
     /// What all connections hold beyond their reserves. It is signed because two threads that
     /// change one connection's holding may report here in the other order.
@@ -106,7 +109,7 @@ impl Drop for Registration {
         let mut open = self.connection.all.open.lock();
         open.by_age.remove(&self.age);
         open.counts[self.worker] -= 1;
-        self.connection.all.most_held.store(left_by_reserves(open.by_age.len()), Relaxed);
+        self.connection.all.most_held.store(self.connection.all.left_by_reserves(open.by_age.len()), Relaxed);
     }
 }
 
@@ -162,12 +165,14 @@ pub struct Charge {
 pub struct Full;
 
 impl Connections {
-    pub fn new(most: usize, workers: usize) -> Arc<Connections> {
+    pub fn new(most: usize, workers: usize, memory: Memory) -> Arc<Connections> {
+        let small_calls_bytes = memory.part_of(SMALL_CALLS_BYTES);
         Arc::new(Connections {
             most,
+            small_calls_bytes,
             open: Mutex::new(Open { next: 0, by_age: FxHashMap::default(), counts: vec![0; workers] }),
             held: AtomicIsize::new(0),
-            most_held: AtomicUsize::new(SMALL_CALLS_BYTES),
+            most_held: AtomicUsize::new(small_calls_bytes),
             large: AtomicUsize::new(0),
             strangers: AtomicUsize::new(0),
             accounts: (0..ACCOUNTS).map(|_| AtomicUsize::new(0)).collect(),
@@ -206,15 +211,25 @@ impl Connections {
         open.next += 1;
         open.counts[worker] += 1;
         open.by_age.insert(age, (connection.clone(), close));
-        self.most_held.store(left_by_reserves(open.by_age.len()), Relaxed);
+        self.most_held.store(self.left_by_reserves(open.by_age.len()), Relaxed);
         Registration { connection, worker, age, closed }
+    }
+
+    /// [`SHARED_BYTES`], or all that a small node has.
+    fn shared_bytes(&self) -> usize {
+        SHARED_BYTES.min(self.small_calls_bytes)
+    }
+
+    /// What so many connections may hold together, beyond their reserves.
+    fn left_by_reserves(&self, connections: usize) -> usize {
+        self.small_calls_bytes.min(ALL_BYTES - connections * RESERVED_BYTES)
     }
 
     /// Whether so many connections can have their reserves. Those take only from what is free, and leave an eighth of
     /// the shared part, since a project that has its whole share could otherwise take the rest with idle connections.
     fn has_room_for_reserves(&self, connections: usize) -> bool {
-        let left = left_by_reserves(connections);
-        left == SMALL_CALLS_BYTES || self.held.load(Relaxed) <= (left - left / 8) as isize
+        let left = self.left_by_reserves(connections);
+        left == self.small_calls_bytes || self.held.load(Relaxed) <= (left - left / 8) as isize
     }
 
     /// Closes the connections that sit on memory. Call it every second.
@@ -224,7 +239,7 @@ impl Connections {
 
     fn sweep_at(&self, now: u64) {
         self.now.store(now, Relaxed);
-        let short = self.held.load(Relaxed) > SHARED_BYTES as isize / 4;
+        let short = self.held.load(Relaxed) > self.shared_bytes() as isize / 4;
         let mut open = self.open.lock();
         open.retire_largest();
         open.by_age.retain(|_, (connection, _)| {
@@ -423,7 +438,7 @@ impl Charge {
             && (all <= most_held && (self.tenant.is_none() || fits_in(all, most_held)))
             && (!(is_large || is_a_strangers) || fits_in(large, SHARED_BYTES))
             // They leave half for the clients' large commits.
-            && (!is_a_strangers || fits_in(strangers, SHARED_BYTES / 2));
+            && (!is_a_strangers || fits_in(strangers, self.connection.all.shared_bytes() / 2));
         if fits { Ok(()) } else { Err(Full) }
     }
 
@@ -486,11 +501,6 @@ impl Drop for Charge {
     }
 }
 
-/// What so many connections may hold together, beyond their reserves.
-fn left_by_reserves(connections: usize) -> usize {
-    SMALL_CALLS_BYTES.min(ALL_BYTES - connections * RESERVED_BYTES)
-}
-
 /// How many of the last `bytes`, of the `own` that a connection holds, lie beyond its reserve.
 fn beyond_reserve(own: usize, bytes: usize) -> isize {
     let counted = |held: usize| held.saturating_sub(RESERVED_BYTES).next_multiple_of(STEP_BYTES);
@@ -511,7 +521,7 @@ mod tests {
 
     #[test]
     fn a_flood_of_idle_connections_displaces_only_itself() {
-        let all = Connections::new(4, 1);
+        let all = Connections::new(4, 1, Memory::AMPLE);
         let useful = connect(&all);
         useful.clone().admit_call().unwrap().succeeded();
         let flood: Vec<_> = (0..100).map(|_| connect(&all)).collect();
@@ -523,7 +533,7 @@ mod tests {
     /// Bug 870.
     #[test]
     fn a_first_commit_keeps_its_connection_open_until_it_is_answered() {
-        let all = Connections::new(4, 1);
+        let all = Connections::new(4, 1, Memory::AMPLE);
         let newcomer = connect(&all);
         let (_call, commit) = (newcomer.clone().admit_call().unwrap(), newcomer.begin_commit());
         let _flood: Vec<_> = (0..100).map(|_| connect(&all)).collect();
@@ -538,7 +548,7 @@ mod tests {
     /// Bug 870.
     #[test]
     fn a_burst_of_commits_that_may_have_applied_is_not_taken_for_a_flood_of_failures() {
-        let all = Connections::new(4, 1);
+        let all = Connections::new(4, 1, Memory::AMPLE);
         let [writer, stranger] = [connect(&all), connect(&all)];
         drop(writer.begin_commit());
         (0..=MAX_NONSENSE).for_each(|_| [&writer, &stranger].into_iter().for_each(|it| it.failed()));
@@ -547,7 +557,7 @@ mod tests {
 
     #[test]
     fn strangers_leave_a_client_room_for_large_commits() {
-        let all = Connections::new(8, 1);
+        let all = Connections::new(8, 1, Memory::AMPLE);
         let [mut hoard, mut stranger, mut client] = [(); 3].map(|()| connect(&all).admit_call().unwrap());
         client.succeeded();
         assert!(hoard.add(SHARED_BYTES / 2 - (1 << 20)).is_ok());
@@ -557,7 +567,7 @@ mod tests {
     /// A charge is only a count, so this needs no memory. No one connection may hold enough to reach the limit.
     #[test]
     fn small_calls_go_on_when_large_ones_are_refused_but_only_up_to_a_gibibyte() {
-        let all = Connections::new(32, 1);
+        let all = Connections::new(32, 1, Memory::AMPLE);
         let client = || {
             let client = connect(&all);
             client.clone().admit_call().unwrap().succeeded();
@@ -576,7 +586,7 @@ mod tests {
     /// Bug 548. The shared part is taken first, and then all reserves.
     #[test]
     fn the_reserves_and_the_shared_part_stay_within_one_limit() {
-        let all = Connections::new(8192, 1);
+        let all = Connections::new(8192, 1, Memory::AMPLE);
         let fill = |_| {
             let client = connect(&all);
             client.clone().admit_call().unwrap().succeeded();
@@ -592,7 +602,7 @@ mod tests {
     /// Bug 731. A project takes its whole share in small parts, and then idle connections' reserves take what it has left.
     #[test]
     fn idle_connections_neither_take_the_room_that_a_project_must_leave_nor_close_a_busy_client() {
-        let all = Connections::new(8192, 1);
+        let all = Connections::new(8192, 1, Memory::AMPLE);
         let call = |connection: &Arc<Connection>, project, bytes| {
             let mut charge = connection.clone().admit_call().ok()?;
             charge.bill(Tenant(project));
@@ -608,10 +618,27 @@ mod tests {
         assert_eq!((is_open(&all, &client), has_room), (true, true));
     }
 
+    /// Bug 2301.
+    #[test]
+    fn calls_hold_an_eighth_of_a_small_node_and_leave_room_for_the_largest() {
+        let all = Connections::new(64, 1, Memory { mib: 512 });
+        let clients = [(); 16].map(|()| connect(&all));
+        clients.iter().for_each(|client| client.proven.store(true, Relaxed));
+        let call = |client: &Arc<Connection>, bytes| {
+            let mut charge = client.clone().admit_call().ok()?;
+            charge.bill(Tenant(0));
+            charge.add(bytes).is_ok().then_some(charge)
+        };
+        assert!(call(&clients[0], 2 * crate::server::body::MAX_BYTES).is_some());
+        let waiting = Vec::from_iter(clients.iter().cycle().map_while(|client| call(client, 1 << 10)));
+        let mib = (waiting.len() * (CALL_BYTES + (1 << 10))) >> 20;
+        assert!((32..=64).contains(&mib), "they hold {mib} MiB");
+    }
+
     #[test]
     fn one_projects_unread_replies_leave_another_project_room_for_a_large_call() {
         for (reply, is_proven) in [(1 << 20, true), (50 << 10, true), (1 << 20, false)] {
-            let all = Connections::new(64, 1);
+            let all = Connections::new(64, 1, Memory::AMPLE);
             let call = |connection: &Arc<Connection>, project, bytes| {
                 let mut charge = connection.clone().admit_call().ok()?;
                 charge.bill(Tenant(project));
@@ -629,7 +656,7 @@ mod tests {
 
     #[test]
     fn hoarders_leave_others_their_reserve_and_are_closed() {
-        let all = Connections::new(8, 1);
+        let all = Connections::new(8, 1, Memory::AMPLE);
         let hoarders = [connect(&all), connect(&all)];
         let hoard = hoarders.clone().map(|hoarder| {
             let mut charge = hoarder.admit_call().unwrap();
@@ -649,7 +676,7 @@ mod tests {
 
     #[test]
     fn no_number_of_unfinished_small_calls_denies_a_large_one() {
-        let all = Connections::new(8192, 1);
+        let all = Connections::new(8192, 1, Memory::AMPLE);
         let fill = |_| {
             let stranger = connect(&all);
             let anonymous: Vec<_> =
@@ -666,7 +693,7 @@ mod tests {
     /// Bug 876.
     #[test]
     fn the_connections_with_the_largest_tables_are_retired_and_then_closed() {
-        let all = Connections::new(100, 1);
+        let all = Connections::new(100, 1, Memory::AMPLE);
         let open = |streams| {
             let registration = all.open();
             registration.connection.note_streams(streams);
@@ -692,7 +719,7 @@ mod tests {
     /// Bug 878.
     #[test]
     fn strangers_cannot_get_a_clients_connection_retired() {
-        let all = Connections::new(2000, 1);
+        let all = Connections::new(2000, 1, Memory::AMPLE);
         let strangers = Vec::from_iter((0..1500).map(|_| connect(&all)));
         strangers.iter().for_each(|it| it.note_streams(550));
         let client = connect(&all);

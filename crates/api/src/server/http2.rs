@@ -375,7 +375,8 @@ mod tests {
         let receive = |bytes: &[u8]| wire.borrow_mut().receive(bytes, &mut Vec::new()).unwrap();
         let output = || wire.borrow_mut().output().len();
         receive(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\x03\x01\x04\0\0\0\x01\x83\x86\x84");
-        let (registration, mut incoming) = (Connections::new(8, 1).open(), Incoming::of(wire, 1).unwrap());
+        let (registration, mut incoming) =
+            (Connections::new(8, 1, quorate_admission::Memory::AMPLE).open(), Incoming::of(wire, 1).unwrap());
         let (charge, before) = (registration.connection.clone().admit_call().unwrap(), output());
         let sent = Vec::from_iter((0..body::LARGE).map(|n| (n % 251) as u8));
         let mut holding = Box::pin(body::hold(&mut incoming, &charge));

@@ -101,21 +101,28 @@ pub async fn accept_clients(
     shutdown: impl Future<Output = ()>,
     hand_over: impl Fn(Accepted),
 ) -> bool {
-    accept_until(listener, 1, (std::future::pending(), shutdown), MAX_DRAIN + MAX_LINGER, hand_over).await
+    accept_until(
+        listener,
+        (1, quorate_admission::Memory::AMPLE),
+        (std::future::pending(), shutdown),
+        MAX_DRAIN + MAX_LINGER,
+        hand_over,
+    )
+    .await
 }
 
 /// Hands each connection over to the one of so many `threads` that its registration names. Once `shutdown` has ended,
 /// it asks them all to end, and returns whether they have done so within `max_wait`. At the `dismissal` it only asks.
 async fn accept_until(
     mut listener: Listener,
-    threads: usize,
+    (threads, memory): (usize, quorate_admission::Memory),
     (dismissal, shutdown): (impl Future<Output = ()>, impl Future<Output = ()>),
     max_wait: Duration,
     hand_over: impl Fn(Accepted),
 ) -> bool {
     // Half of the process's files are left for storage and peers.
     let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    let connections = Connections::new(MAX_CONNECTIONS.min(files / 2) as usize, threads);
+    let connections = Connections::new(MAX_CONNECTIONS.min(files / 2) as usize, threads, memory);
     let (mut shutdown, unstarted) = (pin!(shutdown), Arc::new(Semaphore::new(MAX_UNSTARTED)));
     let mut dismissal = pin!(dismissal.fuse());
     let serving_since = quorate_worker::uptime();

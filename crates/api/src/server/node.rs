@@ -65,8 +65,9 @@ pub async fn serve(
         services
             .post(accepted.registration.worker, |services| drop(spawn_local(services.attend(accepted, tls))));
     };
+    let size = (services.workers(), node.config().memory());
     tokio::select! {
-        _ = accept_until(listener, services.workers(), (node.dismissal(), shutdown), MAX_LINGER, hand_over) => {}
+        _ = accept_until(listener, size, (node.dismissal(), shutdown), MAX_LINGER, hand_over) => {}
         () = keep_certificate(&node, &tls) => {}
     }
     Ok(())

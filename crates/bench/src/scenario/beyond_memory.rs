@@ -46,6 +46,10 @@ pub async fn open(
     let Some(bytes) = budget.filter(|_| is_ours) else { return Ok((Site::open(options).await?, None)) };
     let mut options = options.clone();
     options.demo.settings.insert(0, format!("cache_mib={}", (bytes >> 20) / 4));
+    // The nodes start before their cgroups exist. Another version may not know this setting.
+    if options.server.is_none() {
+        options.demo.settings.insert(0, format!("memory_mib={}", bytes >> 20));
+    }
     let site = Site::open(&options).await?;
     let limit = MemoryLimit::impose(memory, bytes, &site.demo()?.nodes().await?)?;
     Ok((site, Some(limit)))
