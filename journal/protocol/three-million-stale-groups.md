@@ -1,0 +1,73 @@
+# Three million stale groups
+
+*Reads no longer wait for the summaries. The whole case was run once, and missed every target.*
+
+## The problem
+
+A region returns to `mail` with three million stale groups. Nothing should fail, its read p99 should stay under 200 ms, the others' write p99 should rise by at most 15%, and it should catch up within 60 s.
+That had never been run, and a smaller case had failed 672 operations on links of four times the need.
+Until a shard had two summaries, all its reads went abroad. By estimate, their answers alone take four times the bandwidth of a region's votes.
+
+The groups missed 4,157 MiB, which takes 35 s at 1 Gbit/s. A minute needs 50,000 groups a second, or 2.8 cores of the returning node at the measured 56 µs each.
+
+## What was built
+
+The gain of each change by itself was not measured.
+
+- **An inquiry is a barrier for one group.** Before the summaries, a read asks a majority for the last slot and the highest ballot of its group. Provisional reads do so too, since a copy may be a whole outage old.
+  None of 30,000 seeds failed, in three, five and seven regions, and 331 of a sample of 500 made inquiries. Without `InquiryNeedsMajority`, 20 of 2,248 gave a stale read, and without `FreshInquiry`, 2 of 5,000.
+- **Summaries share the window of fetches,** and those that leases wait for go first.
+- **A delay counts as the path's only if a pause leaves it unchanged,** or each window would take the others' queue for the path. The first version paused on every long path, which a script caught. A window now trusts its first reading.
+- **Stale groups are read together, off the workers,** and leave the caches at once.
+- **A gateway ends its home's probation once the way abroad is full.**
+
+## The whole case
+
+`quorate bench rejoin --users 3000000 --writes 4500 --after-seconds 75 --audit-every 20`, at `535304f5`, once, on a quiet machine of 32 cores.
+Each node had two workers. The returning one had a disk, and the others' data was in memory. Bulk writes played the outage in 212 s. No answer was wrong.
+
+| | Write p99, ms | Read p99, ms | Failed writes and reads |
+|---|---|---|---|
+| Before the outage | 531 | 287 | 0 |
+| Dark, in the other regions | 335 | 114 | 0 |
+| The first second | 4,448 | 4,018 | 10 |
+| Until 10 s | 7,578 | 5,939 | 398 |
+| The next 65 s | 3,502 | 2,298 | 53 |
+
+With the probes, 465 operations failed. The region's worst read p99 in 5 s was 9,961 ms, and the others' write p99 rose by 314%.
+The summaries took 19 s. It caught up on 9,800 groups a second, so it would have taken five minutes.
+
+**This load is not half of saturation for three million cold users.** That guess came from runs with far fewer. The cluster was beyond the limits of `--saturate` before any fault, just after its preload.
+After the return, 22 to 28 cores were busy. The returning node's two workers were nearly full, one partition had no lease for 40 s, and compaction took 28% of that node's time.
+The link carried a tenth of its capacity, and syncs took 1 ms. So processor time was the limit, and the window of catch-up seems to have stayed near its floor.
+The profile is flat: looking up marks, at most a tenth of the workers' time, is its largest part that belongs to catching up.
+
+With 300,000 users and 1,500 writes a second, on 16 cores of a busy machine, nothing failed, the worst read p99 was 123 ms, and the others' write p99 fell by 6% (one region's rose by 20%).
+Catch-up reached 33,000 groups a second, and then fell to 5,000, with the machine's cores full of other work. That run had the first half of the patch below.
+
+`d5d2e49c` has since doubled the window's floor and stopped tying it to the window for clients, and `89782234` has moved a long comparison off the returning worker. The case has not been run with them.
+
+## Links of four times the need
+
+The full size ran out of memory ten seconds after the return, and gave no result. Small runs, with 600 writes a second and 30,000 or 40,000 users on four cores of a very busy machine, still fail:
+
+| Failed operations | With large bodies | Without |
+|---|---|---|
+| As landed | 255, 349 | 0, 1,384 |
+| A node that is only behind a queue says that it is well | 254 | 26 |
+| The same, three runs at once on those four cores | 15,963 | 15,243, 50,875 |
+
+The links then have about 25 Mbit/s. The gateway sends calls abroad until all partitions have linked, the queue reaches 0.7 to 1.9 s, the node calls itself cut off, and the calls go abroad again.
+We also guessed that inquiries began again before their answers came. A script showed that they do not.
+
+[The patch](three-million-stale-groups-calls-stay-home.patch) has the second row's change, which showed no clear gain. Its other half has never been compiled, and its script is unfinished: the gateway believes its home's word that the links are full.
+
+## A day's outage
+
+`a_days_outage_is_served_from_the_log` dates the peers' logs back by a day, and writes five times what they would otherwise keep. No group is copied whole. After eight days some are.
+In the large run, the peers held 4.1 GiB of missed writes, and the region had installed 81 states by the end, beside some 700,000 fetched entries. A real day's 150 GB was not run.
+
+## Known issues 892 and 483
+
+[Another patch](three-million-stale-groups-bug-892.patch) gives an unproven link less time before it counts as lagging, keeps fetches over it small, and lets the replica behind it abstain from confirming.
+Its script passes, but the test of bug 892 still failed in its one run, and abstaining weakens confirmation. So it was left out. Nothing new was tried for bug 483.
