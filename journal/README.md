@@ -13,6 +13,7 @@ and [the queue that nobody saw](speed/the-queue-that-nobody-saw.md).
 
 - [A large group that is behind](protocol/a-large-group-that-is-behind.md). Promises that blocked links, and a bound on what a lagging replica holds.
 - [A penalty that never ended](protocol/a-penalty-that-never-ended.md). A healthy reader that never got its lease back.
+- [A stand-in keeps nothing](protocol/a-stand-in-keeps-nothing.md). A write counts for its client's region, whichever region serves it.
 - [Catching up without hurting clients](protocol/coming-back.md). Catching up millions of groups without hurting clients.
 - [A vote forecasts its digest](protocol/forecasts.md). How the votes that choose a slot came to confirm it too, with each entry executed once.
 - [What keeps a hot group from collapsing](protocol/hot-groups.md). What one proposer, batches and many slots in flight are each worth.
@@ -25,9 +26,11 @@ and [the queue that nobody saw](speed/the-queue-that-nobody-saw.md).
 - [Seals and hidden slots: tried, measured and left out](protocol/seals-and-hidden-slots.md). Two more ways to shorten a transaction, and why neither was built.
 - [Summaries come from a scan, marks live in memory, and recovery ignores cursors](protocol/summaries-without-an-index.md). How a seat learns which groups it has missed.
 - [A takeover in one round trip](protocol/takeover-in-one-round-trip.md). Skipping Prepare breaks the model, and one for a whole shard does not pay.
-- [Taking turns](protocol/taking-turns.md). Conflicting transactions wait in a line at the leader, and regions get equal time.
+- [Taking turns](protocol/taking-turns.md). Conflicting transactions wait in a line at the leader, and no region starves.
+- [Three million stale groups](protocol/three-million-stale-groups.md). Reads no longer wait for the summaries. The whole case was run once, and missed every target.
 - [Transactions are decided in the log](protocol/transactions-are-decided-in-the-log.md). The leader only orders; every replica validates.
 - [Turns for distant regions](protocol/turns-for-distant-regions.md). Far regions lost every conflict, and now get a turn.
+- [Watching a group](protocol/watching-a-group.md)
 - [What a deleted group leaves behind](protocol/what-a-deleted-group-leaves.md). Why its small record is never reclaimed.
 - [What coming back costs](protocol/what-coming-back-costs.md). Where a returning or an empty node spends its time, and which of that was taken away.
 
@@ -36,7 +39,8 @@ and [the queue that nobody saw](speed/the-queue-that-nobody-saw.md).
 - [A copy counts as a lost disk](membership/a-copy-counts-as-a-lost-disk.md). One rule for bugs 262, 462, 463, 514, 610, 856 and 1016.
 - [A disk that is proved old counts as lost](membership/a-disk-that-is-proved-old.md). Three disks that had lost synced writes recovered without a warning.
 - [A move is not a lost disk, and the map must not wait for itself](membership/a-move-is-not-a-lost-disk.md). Two ways in which a move stopped shards for good.
-- [A reboot beside dark regions](membership/a-reboot-beside-dark-regions.md). No default can spare the operator here without giving up a promise, so known issues 130 and 261 stay.
+- [A reboot beside dark regions](membership/a-reboot-beside-dark-regions.md). A planned reboot needs no operator. After a power cut, no default can spare one without giving up a promise.
+- [A volume's name](membership/a-volumes-name.md). An image counts as a lost disk if it is on a volume of another world-wide name.
 - [An address is not an identity](membership/an-address-is-not-an-identity.md). Nodes that move, copies of nodes, and retired nodes.
 - [Only an operator creates a cluster](membership/creating-a-cluster.md). Why only an operator creates a cluster, and why a wiped founder cannot vote.
 - [Following a replica back to its votes](membership/following-a-replica-back-to-its-votes.md). A rebuild that went back and forth forgot where the votes were.
@@ -47,13 +51,17 @@ and [the queue that nobody saw](speed/the-queue-that-nobody-saw.md).
 ## Transactions and queries
 
 - [A gateway decides how a transaction ends](transactions/a-gateway-decides-how-a-transaction-ends.md)
+- [A mail server on top](transactions/a-mail-server.md). Deliveries take no UID, so they never conflict. Reads of what never changes are snapshot reads, because current ones wait in a busy group.
 - [A transaction takes effect at most once, whatever the clocks say](transactions/at-most-once-without-clocks.md). How long outcomes are kept, without trusting a clock.
+- [What has changed since a version](transactions/changed-since.md)
 - [Crates for routing and transactions](transactions/crates-for-routing-and-transactions.md)
 - [Provisional reads](transactions/provisional-reads.md). A transaction may read what has only been proposed, and the log checks the bytes that it saw.
+- [Queues](transactions/queues.md). A message waits in its sender's outbox, anybody may deliver it, and the receiver's mark makes that happen once.
 - [Reads at an earlier time](transactions/read-time.md). A `read_time` executes logged entries over a kept checkpoint, so that a write stores nothing for it.
 - [A group's rows, and indexes that hold the entity](transactions/rows-and-covering-indexes.md). A group's rows, and a listing in one scan.
 - [A transaction is compressed once, where it is made](transactions/transactions-are-compressed.md). What a write costs the WAN.
 - [A transaction lives at one node, and the log has the last word](transactions/transactions-at-home.md). Answers that are safe for clients which resend and retry.
+- [Transactions over several groups](transactions/transactions-over-several-groups.md). Two-phase commit over the groups' own logs. A Lock stores its results, the primary's log decides, and anybody may settle.
 - [A transaction is checked by asking its questions again](transactions/validation-by-value.md). The first check of conflicts and phantoms, which ran each query again.
 - [A transaction's verdict depends on the log alone](transactions/verdicts-from-the-log-alone.md). Why that split the replicas, the record of changes that replaced it, and budgets.
 
@@ -64,10 +72,12 @@ and [the queue that nobody saw](speed/the-queue-that-nobody-saw.md).
 - [A stall every five seconds](storage/a-stall-every-five-seconds.md). Where a commit's p99 came from.
 - [A vote log and checkpoints](storage/a-vote-log-and-checkpoints.md). One log for votes, restarts and catch-up, and rows that wait in memory.
 - [Backups: images and entries, in a chain that any replica may continue](storage/backups.md). A backup holds images of groups and the entries after them. Each shard's files are created only if absent, so nobody is elected.
+- [Data beyond memory](storage/beyond-memory.md). What a store costs when its mailboxes do not fit, and what each remedy gained.
 - [Compaction gives way](storage/compaction-gives-way.md). A lower priority, fewer rewrites, and the limits that only terabytes reach.
 - [Staying under twice the live data](storage/disk-space.md). Staying under twice the live data.
 - [Fewer keys](storage/fewer-keys.md). Cost goes by the key, so a small group is one value.
 - [Indexes that carry search and quotas (bugs 1351, 1352, 1353 and 1355)](storage/indexes-for-search-and-quotas.md)
+- [Limits follow the memory](storage/limits-follow-the-memory.md). What grows in a small node under overload, and what it costs to bound that.
 - [Packages](storage/packages.md). One binary in a wheel, an archive and a Debian package, with hardware checksums in any build.
 - [Queries without an ancestor](storage/queries-without-an-ancestor.md). Indexes in memory that only name groups, and batches that compare instead of keeping a state.
 - [The storage engine, and what its settings are worth](storage/storage-engine.md). Why RocksDB, and how little its settings are worth.
@@ -77,6 +87,7 @@ and [the queue that nobody saw](speed/the-queue-that-nobody-saw.md).
 ## The network and the client port
 
 - [A paused task holds nothing that is shared](network/a-paused-task-holds-nothing-shared.md). Slowing a hostile connection also slowed whoever waited for what it held.
+- [A share of the groups](network/a-share-of-the-groups.md). Why a rolling reboot failed users at 70% of saturation, although it had passed at 600 writes a second.
 - [A sick node, and an overloaded cluster](network/a-sick-node-and-an-overloaded-cluster.md). Work leaves a node that cannot keep up, but only for nodes that have room.
 - [A stamp needs a majority of the clocks](network/a-stamp-needs-a-majority.md). One fast clock closed a group for a year.
 - [A storm of handshakes](network/a-storm-of-handshakes.md). Why a slow node among a thousand never caught up.
@@ -88,6 +99,7 @@ and [the queue that nobody saw](speed/the-queue-that-nobody-saw.md).
 - [Links and calls between nodes](network/links.md). Noticing a dead node, and reconnecting.
 - [Lossy links: copies instead of waiting](network/lossy-links.md). Sending copies instead of waiting for TCP.
 - [Metrics and the console](network/metrics-and-console.md). What is measured, and what a request pays for it.
+- [Our own HTTP/2](network/our-own-http2.md)
 - [How a gateway routes by health](network/routing-by-health.md)
 - [The wire between a gateway and a node](network/the-gateways-wire.md)
 - [A list of tokens is trusted only while a majority confirms it](network/tokens-need-a-lease.md). Three ways in which a revoked token lived on, and the one rule that ends them.
@@ -99,8 +111,13 @@ and [the queue that nobody saw](speed/the-queue-that-nobody-saw.md).
 - [A slow node that never recovered](speed/a-slow-node-that-never-recovered.md). A collapse that only real machines showed.
 - [A warm read is a plain function](speed/a-warm-read-is-a-plain-function.md)
 - [The baseline](speed/baseline.md). The first full run, which later figures are compared with.
+- [Commits give way first](speed/commits-give-way-first.md). What a cluster does with twice the load that its cores carry, and with the backlog afterwards.
+- [Every millisecond of a transaction](speed/every-millisecond-of-a-transaction.md). Nothing waits for a window at a node that has time.
 - [Every read has a budget, and every project a share](speed/expensive-reads.md). Budgets for reads, and what one project may take of a node.
+- [Five servers through gateways](speed/five-servers-through-gateways.md). What limits five real machines, now that one machine carries 7,000 writes a second?
+- [Large commits, long queries and HTTP/1.1, beside c64d4c4](speed/large-calls-and-http-1.md)
 - [Large requests give way, before they are read](speed/large-requests-give-way.md). A flood of megabytes took small writes down with it.
+- [Many partitions](speed/many-partitions.md). Why three nodes a region with eight partitions cost twice as much, and two designs that did not help.
 - [One admission control](speed/one-admission-control.md). One table in place of eleven limiters, and a backlog that prolonged an overload.
 - [One thread until it is busy, and a beat while CPU is short](speed/one-thread-until-it-is-busy.md). Waking fewer threads.
 - [Overload](speed/overload.md). The first design of admission, partly replaced.
@@ -114,6 +131,8 @@ and [the queue that nobody saw](speed/the-queue-that-nobody-saw.md).
 - [The protocol's share of a write](speed/the-protocols-share-of-a-write.md). Fewer packets and bytes, and why its CPU was left nearly as it is.
 - [The queue that nobody saw](speed/the-queue-that-nobody-saw.md). Why overload outlasted its cause.
 - [The slowest of sixty](speed/the-slowest-of-sixty.md). One bad machine set the rate of the whole cluster.
+- [The write path near its limit](speed/the-write-path-near-its-limit.md). What is left of a write's CPU, and why no redesign of it would give much.
+- [Warm memory](speed/warm-memory.md). Caches that follow the machine, what that put at risk, and two changes to the allocator whose gain we could not show.
 - [What a gateway costs](speed/what-a-gateway-costs.md)
 - [Two packets for each answer, a thread for each cold read, and what is left](speed/what-is-left-of-the-cpu.md). Fewer packets, cheaper cold reads, and why there is no vote log.
 - [What virtual machines charge for](speed/what-virtual-machines-charge-for.md). Why the same load costs more on them.

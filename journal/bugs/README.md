@@ -394,11 +394,22 @@ Those that are open are the [known issues](../../docs/known-issues.md). `make jo
 - [Bug 1560: a mended copy ignores its rechecks for ever](bug-1560-a-mended-copy-ignores-its-rechecks.md)
 - [Bug 1600: an old greeting lets an image in](bug-1600-an-old-greeting-lets-an-image-in.md)
 - [Bug 1700: a blank replica loads a copy that is being deleted](bug-1700-a-blank-replica-loads-a-copy-that-is-being-deleted.md)
-- [Bug 1701: a leader whose bulk lane is clogged is never fenced (open)](bug-1701-a-clogged-leader-is-never-fenced.md)
+- [Bug 1701: a leader whose bulk lane is clogged is never fenced](bug-1701-a-clogged-leader-is-never-fenced.md)
 - [Bug 1760: a rollback is noticed in only one shard](bug-1760-a-rollback-is-noticed-in-only-one-shard.md)
 - [Bug 1761: a no-break space joins a name in GQL](bug-1761-a-no-break-space-joins-a-name-in-gql.md)
-- [Bug 1762: an old proof of a rollback counts again (open)](bug-1762-an-old-proof-of-a-rollback-counts-again.md)
+- [Bug 1762: an old proof of a rollback counts again](bug-1762-an-old-proof-of-a-rollback-counts-again.md)
 - [Bug 1840: a reply has a time in the future](bug-1840-a-reply-has-a-time-in-the-future.md)
 - [Bug 1841: a past time is refused as being in the future](bug-1841-a-past-time-is-refused-as-future.md)
 - [Bug 1842: commits are refused after a crash of all nodes](bug-1842-commits-are-refused-after-a-crash-of-all-nodes.md)
 - [Bug 1843: Java gives up as the answer comes](bug-1843-java-gives-up-as-the-answer-comes.md)
+- [Bug 2040: Node lost the figures of explain](bug-2040-node-lost-the-figures-of-explain.md)
+- [Bug 2120: an idle store keeps a table that it has replaced](bug-2120-an-idle-store-keeps-a-replaced-table.md)
+- [Bug 2140: a flood of valid calls makes its node stand aside](bug-2140-a-flood-makes-its-node-stand-aside.md)
+- [Bug 2220: two rivals abort each other](bug-2220-two-rivals-abort-each-other.md)
+- [Bug 2221: a gateway misreports a deadline](bug-2221-a-gateway-misreports-a-deadline.md)
+- [Bug 2222: a backup ends within a gap](bug-2222-a-backup-ends-within-a-gap.md)
+- [Bug 2223: a forecast misses rows that an apply has left in the record](bug-2223-a-forecast-misses-rows-that-an-apply-has-left-in-the-record.md)
+- [Bug 2260: an old greeting moves a member to its image](bug-2260-an-old-greeting-moves-a-member-to-its-image.md)
+- [Bug 2280: locks starve an ordinary write](bug-2280-locks-starve-an-ordinary-write.md)
+- [Bug 2300: a gap seems to begin before the backup's end](bug-2300-a-gap-seems-to-begin-before-the-backups-end.md)
+- [Bug 2301: a small node holds more calls than fit](bug-2301-a-small-node-holds-more-calls-than-fit.md)

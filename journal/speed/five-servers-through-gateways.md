@@ -33,3 +33,27 @@ At 10,000 the workers took 46% in all, the pools that load cold groups 22%, and 
 
 Since then the caches follow the memory, most applies keep no undo rows, and commits give way first under overload. One machine cannot say whether that is enough for 10,000 writes a second over ten minutes,
 with compaction running on real disks, nor whether overload still halves what is done. The same five servers can.
+
+This was one run, built with `make fast` on the profile of `b71e1591`. It had six partitions and 2.4 million users, and began 50 s after their preload:
+
+    scripts/fleet run long T -- --writes 10000 --gather-us 1000 --audit-every 20 \
+        --phases ramp:20:0.5,m1:60,m2-4:180,m5-7:180,m8-10:180,x13:30:1.3,x16:30:1.6,x20:30:2,after:30
+
+| | Writes done a second | Failed operations | Write p50 / p99, ms | Home read p50 / p99 | Nodes, µs an operation | Most cores stolen from one | Largest disk, GiB |
+|---|---|---|---|---|---|---|---|
+| 10,000, minute 1 | 9,973 | 0 | 118 / 309 | 10 / 61 | 194 | 0.6 | 5.5 |
+| Minutes 2 to 4 | 10,000 | 0 | 117 / 314 | 8 / 97 | 198 | 0.5 | 8.9 |
+| Minutes 5 to 7 | 9,992 | 0 | 119 / 349 | 9 / 102 | 211 | 0.7 | 11.8 |
+| Minutes 8 to 10 | 9,842 | **44,036** | 168 / failed | 16 / 3,744 | 243 | 1.4 | 15.2 |
+| 13,000 | 10,042 | 281,196 | 962 / failed | | 244 | 3.4 | |
+| 16,000 | 10,553 | 426,251 | 2,798 / failed | | 211 | 2.9 | |
+| 20,000 | 10,216 | 1,237,638 | 8,962 / failed | | 209 | 2.9 | |
+| 10,000 again, for 30 s | 8,671 | 139,071 | 2,134 / failed | | 273 | 3.0 | 17.4 |
+
+**So they carried 10,000 for seven minutes, and not for ten.** No answer was wrong, and 399,081 entities were read back. Overload no longer halves what is done. A gateway took 25 µs an operation.
+
+Two things ended it, and this run cannot tell them apart. In the last minutes other tenants took two or three cores from three of the servers. But us-west lost almost none, and its node still went from 4.7 cores to 6.1.
+It had the slowest machine, and needed half as much again as us-east for the same work. Part of its rise is the retries and other regions' calls. The rest began earlier, and follows the growth of the store, which was written 10 to 11 KB for each write.
+
+We kept no profile, which was a mistake. Every benchmark on one machine lasts under a minute, so none has seen this rise. The next step is a profile of minute 1 beside one of minute 10. Fifteen servers would teach nothing before that.
+At 200 µs, or 260 with the rest of the machine, the design peak would keep 590 cores busy, if nothing grew with the cluster. [It does](many-partitions.md).

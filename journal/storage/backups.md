@@ -69,7 +69,7 @@ On a quiet machine of 32 cores, `scripts/backup_costs.py bare usual restore -- -
 | With a backup | 7.04, 7.02, 6.80 | 258, 257, 261 | 47, 47, 48 | 11.7, 11.9, 11.4 |
 
 So history costs nothing that so short a run shows, and is on by default. A backup adds 5% to the CPU. **It adds 7% to the writes' p99, where the aim was 5%.** The cause is not known. One suspect is the shared disk. Another
-is that a group with a write in flight gets a current read, which counts as use by the uploader's region. Restoring those 130 MB of small mailboxes took 1.7 s with the check and the start, or 76 MB/s.
+is that a group with a write in flight gets a current read, which counted as use by the uploader's region. Such reads no longer count (script `placement/a_backup_moves_nothing`). Restoring those 130 MB of small mailboxes took 1.7 s with the check and the start, or 76 MB/s.
 
 A review found two faults after the first version. Indexes of single projects were left out, and a node whose folder had lost its mount began a fresh copy beneath it, and reported success.
 
@@ -77,4 +77,3 @@ A review found two faults after the first version. Indexes of single projects we
 
 - Reading one group reads the index of every increment since a base, which is up to a day's 8,192. A merged index would bound that.
 - A group is rebuilt in memory.
-- A transaction over several groups will need the point to be extended to the slots that it names. The indexes have each group's last slot for that.
