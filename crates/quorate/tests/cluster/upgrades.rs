@@ -80,6 +80,7 @@ async fn count(client: Client, tally: i64, ended: watch::Receiver<()>) -> (i64, 
 async fn a_cluster_is_upgraded_rolled_back_upgraded_and_finalised_and_no_call_fails() {
     let releases = Releases::start(true).await;
     let (Releases { rig, old, .. }, (end, ended)) = (&releases, watch::channel(()));
+    rig.mark_tallies(1).await;
     let gateways = (1..).zip(rig.demo.gateways().await.unwrap());
     let load = JoinSet::from_iter(
         gateways.map(|(tally, it)| count(Client::new(&it.endpoint), tally, ended.clone())),
