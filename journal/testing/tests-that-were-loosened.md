@@ -281,3 +281,27 @@ The fix of [bug 1015](../bugs/bug-1015-a-flipped-bit-in-a-vote-loses-a-write.md)
 | The two tests of bug 810 no longer expect an entry with a flipped bit from a replica that has voted for it | As strict. No store can have such a vote, which `a_vote_for_an_entry_with_a_flipped_bit_is_never_saved` shows. The cases with a sound vote are unchanged |
 | The expected failure of known issue 502 about a vote became that test | Stricter. The vote must not even be saved |
 | Two tests of bug 670 became `a_replica_can_recheck_a_flipped_bit_only_if_it_has_executed_that_itself` | Justified for the cases with spoiled votes, but **a little weaker.** It had lost the case of a replica that copies one slot and executes the next itself, and of a copy of that state. The review put both back |
+
+## From `1b74fad2` to `960ccf74`
+
+An independent review read every change to an existing test, script and oracle. Those not listed only add cases or follow an interface.
+
+| The change | The verdict |
+|---|---|
+| `1af976a3` deleted `forgetting_a_shard_frees_its_space_in_files_that_it_shares_with_other_shards`, together with a duplicate of its neighbour | **Lost.** It is restored, and passes |
+| `turns/regions_get_equal_time` became `turns/a_distant_region_gets_its_share` | As strict, about a policy that promises distant regions less. It fixes the order of eight turns, where the old one fixed four |
+| `catch_up/a_gap_makes_pongs_useless` expects the new value, and not "elsewhere" | As strict. It is still the script that must give a stale read without `NoGap` |
+| `catching_up_gives_way_first_and_neither_window_closes` expects 16,384 for 8,192, and a floor of 512 for 16 | As exact, about a new design. It no longer sees a window between the two ends |
+| `the_base_version_of_a_missing_entity…` allows twelve more bytes for each deletion | Justified. That is the size of the key that is now kept |
+| `the_log_stays_within_its_limit_and_reuses_its_files` also holds segments that become old later | As strict. Each is still held open, so only a real reuse passes |
+| `against_h2` lets its client hang up early | Justified, since calls are now cancelled. Every other call must still come back whole, and an error of the protocol now fails the test |
+| The store's model leaves an empty undo row out of its scans | Justified. One with any content still counts |
+| The two tests of bug 1843 became `javas_equal_commit_applies_if_and_only_if_the_last_answer_was_read` and `javas_copy_cannot_overtake_its_hang_up` | Stricter. The case of a slow answer went with the guess that it tested |
+| Three tests and the check's `call-orders` no longer expect a transaction to be refused for using several groups | Justified by the feature. The check now changes what was read in the other group, and catches the planted bug |
+| The check ignores the `read_time` of a reply to a query without an ancestor | Justified, since it names no one group's version. Reads *at* a time are judged for such queries |
+| `explain_names_the_projects_own_index…` counts one entity read for none, and a proxy's test expects a status without Huffman's code | As exact |
+| The model of farewells takes the number of regions | The same for five, and new for three and seven |
+| Half of the simulator's random farewells are announced reboots | Wider, but two stops beside a dark region are drawn a quarter less often |
+| Google's suites have fewer exceptions, and run their own clean-up | Stricter |
+| `mypy` allows calls of untyped functions | **A little weaker,** for all scripts. It is a lint |
+| The review itself left `mirrors` and `queues` out of `TestACorrectStorePasses` | That runs the same clients as before. The stand-in has neither feature |

@@ -252,7 +252,10 @@ impl Host {
         let state = |env: &Env| (env.disputes.stop(group), env.disputes.sources(group));
         let before = state(&self.env);
         act(&mut self.env, replica);
-        if state(&self.env) != before {
+        // A replica that is superseded drops its groups from memory, and may then be given the shard again (bug 2282).
+        let is_repair_dropped =
+            before.1 != RegionSet::NONE && replica.is_good() && !self.groups.is_busy(group);
+        if state(&self.env) != before || is_repair_dropped {
             replica.review_damage(&mut self.env);
             self.enter(group, Input::Poll);
         }
