@@ -50,3 +50,9 @@ Between waking and hearing a peer, a node sees exactly what it would have seen w
 
 Each of the five rules has a script in `sim/tests/scripts/clocks` that breaks a promise without it. One random run in nine freezes machines, with the allowances above (`sim/world/standstill.rs`). None of 66,000 seeds failed, and 5,716 noticed a standstill.
 `commits_from_before_a_standstill_of_all_clocks_do_not_undo_a_later_write` preloads a library that takes a pause out of a real node's clocks. We have not tried a real hypervisor.
+
+## Through a neighbour
+
+[The check](../testing/checking-watches-queues-and-banks.md) got one stale current read at `960ccf74`, from a node that had not been paused. That had just joined, and its region's other node had woken 0.30 s before, and noticed its standstill 0.06 s later.
+A node puts no stamp on a direct caller's read that it passes on, so keeping callers away from the paused node is not enough. A gateway's read takes a barrier when it is passed on.
+Nodes could stamp reads as gateways do, which has not been built. The check does not excuse this case, and so can fail on it again.
