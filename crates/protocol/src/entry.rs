@@ -49,6 +49,13 @@ pub struct Txn {
     pub body: Bytes,
 }
 
+impl Txn {
+    /// The project whose entities it writes. One that writes none, such as a cancellation, may be charged to any.
+    pub(crate) fn owner(&self) -> Option<Tenant> {
+        (self.tenant != Tenant::default() && self.writes != Footprint::of([])).then_some(self.tenant)
+    }
+}
+
 /// The value of a slot. The default is a no-op.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Entry {
@@ -137,5 +144,19 @@ impl Footprint {
             (Footprint::Only(ours), Footprint::Only(theirs)) => ours.iter().any(|hash| theirs.contains(hash)),
             _ => true,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_projects_write_shows_whose_group_it_is() {
+        let owner = |tenant, writes| {
+            Txn { id: TxnId([0; 16]), tenant: Tenant(tenant), writes, body: Bytes::new() }.owner()
+        };
+        assert_eq!([owner(7, Footprint::of([1])), owner(7, Footprint::Everything)], [Some(Tenant(7)); 2]);
+        assert_eq!([owner(7, Footprint::of([])), owner(0, Footprint::Everything)], [None; 2]);
     }
 }

@@ -36,7 +36,7 @@ pub(super) struct Learner {
     /// The head as it will be once all that is released has been applied.
     pub released: Head,
     /// The entries that lead from the applied state to `released`.
-    ready: VecDeque<Entry>,
+    pub ready: VecDeque<Entry>,
     /// The size of those entries.
     pub ready_bytes: usize,
     /// Whether a quick apply has declined the first of the ready entries, which has not been applied since.

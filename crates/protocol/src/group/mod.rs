@@ -301,6 +301,11 @@ impl Group {
         if self.learner.is_applying() { self.learner.ready_bytes } else { 0 }
     }
 
+    /// The project that the group belongs to, if a released write that waits for the disk shows that.
+    pub fn owner(&self) -> Option<crate::Tenant> {
+        self.learner.ready.iter().flat_map(|entry| entry.txns.iter()).find_map(|txn| txn.owner())
+    }
+
     pub fn awaits_long_apply(&self) -> bool {
         self.learner.needs_long_apply
     }

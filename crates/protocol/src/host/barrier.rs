@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use super::Host;
-use crate::{Footprint, GroupId, Instant, Shard, Slot};
+use crate::{Footprint, GroupId, Instant, Shard, Slot, Tenant};
 
 /// A barrier that [`Host::begin_barrier`] has begun.
 #[derive(Clone, Copy, Debug)]
@@ -84,6 +84,11 @@ impl Host {
         let Some(now) = self.lag_in_memory(id, footprint) else { return false };
         *lag = now.min(*lag);
         !matches!(*lag, Lag::Until(slot) if self.groups.has_applied(id, slot))
+    }
+
+    /// Whether a write that waits to be applied shows that the group belongs to another project.
+    pub fn is_foreign(&self, id: GroupId, tenant: Tenant) -> bool {
+        self.groups.busy(id).and_then(|group| group.owner()).is_some_and(|owner| owner != tenant)
     }
 
     /// Begins a barrier, unless this node has no replica of the shard.

@@ -317,6 +317,8 @@ impl Worker {
                 sleep(LOOK_EVERY).await;
                 driver.look(|host, _| lagging.retain(|&group, lag| host.still_lags(group, &footprint, lag)));
             }
+            // A new group has no rows that could rule it out, and its first apply may wait for its project's share (bug 2281).
+            driver.look(|host, _| lagging.retain(|&group, _| !host.is_foreign(group, query.tenant())));
             Vec::from_iter(lagging.into_keys())
         };
         if lagging.len() > GROUPS_AT_ONCE {
