@@ -411,5 +411,9 @@ Those that are open are the [known issues](../../docs/known-issues.md). `make jo
 - [Bug 2223: a forecast misses rows that an apply has left in the record](bug-2223-a-forecast-misses-rows-that-an-apply-has-left-in-the-record.md)
 - [Bug 2260: an old greeting moves a member to its image](bug-2260-an-old-greeting-moves-a-member-to-its-image.md)
 - [Bug 2280: locks starve an ordinary write](bug-2280-locks-starve-an-ordinary-write.md)
+- [Bug 2281: a query waits for another project's new group](bug-2281-a-query-waits-for-another-projects-new-group.md)
+- [Bug 2282: a repair is forgotten when its shard moves away and back](bug-2282-a-repair-is-forgotten-when-its-shard-moves-away-and-back.md)
+- [Bug 2283: contended groups fail a transaction without a fault](bug-2283-contended-groups-fail-a-transaction-without-a-fault.md)
+- [Bug 2284: a small query counts as a long scan](bug-2284-a-small-query-counts-as-a-long-scan.md)
 - [Bug 2300: a gap seems to begin before the backup's end](bug-2300-a-gap-seems-to-begin-before-the-backups-end.md)
 - [Bug 2301: a small node holds more calls than fit](bug-2301-a-small-node-holds-more-calls-than-fit.md)
