@@ -148,7 +148,7 @@ and [the queue that nobody saw](speed/the-queue-that-nobody-saw.md).
 - [Bugs that the simulator found](testing/bugs-the-simulator-found.md). And one that it missed.
 - [Checking the rebuilt node and its new store](testing/checking-the-rebuilt-node.md). The check with workers that vary, two faults that it and a review of the tests found, and a wrong guess.
 - [Checking version 12](testing/checking-version-12.md). An independent review of gateways, forecasts, the fence for a shard, queries without an ancestor, `read_time` and backups. It found four bugs, and one is open.
-- [Checking watches, queues and banks](testing/checking-watches-queues-and-banks.md). An independent review of `1b74fad2` to `960ccf74`: 33 runs of the check, of which 14 failed, one with a stale read.
+- [Checking watches, queues and banks](testing/checking-watches-queues-and-banks.md). An independent review of `1b74fad2` to `e377e48b`: 36 runs of the check, of which 14 failed, one with a stale read.
 - [Crashing the real store](testing/crashing-the-real-store.md). Images of a power cut before every sync, forty planted bugs, and four real ones.
 - [Do the tests of real processes bite?](testing/do-the-process-tests-bite.md). Planted bugs against the tests of real processes.
 - [Faults that the check lacked: how we missed thirty](testing/faults-that-the-check-lacked.md). How our checks missed thirty faults of disks, identity, clocks and tokens.

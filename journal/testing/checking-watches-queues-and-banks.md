@@ -1,6 +1,6 @@
 # Checking watches, queues and banks
 
-*An independent review of `1b74fad2` to `960ccf74`: 33 runs of the check, of which 14 failed, one with a stale read.*
+*An independent review of `1b74fad2` to `e377e48b`: 36 runs of the check, of which 14 failed, one with a stale read.*
 
 ## What the check has gained
 
@@ -39,6 +39,9 @@ Storms lasted 15 s, at 600 actions a second, beside compilers and other tests. "
 | | `--direct` | 686479462 | 178,732 | Passed |
 | | `--regions 3 --secure --provisional-reads` | 642541353 | 171,142 | Passed |
 | | `--secure --direct` | 195765160 | 178,043 | **One stale current read:** [issue 1400, through a neighbour](../bugs/bug-1400-a-stopped-clock.md#through-a-neighbour) |
+| `e377e48b`, after the last fix, 8, 100 s | | 455080976 | 139,393 | Passed |
+| | `--secure` | 449341531 | 129,028 | Passed |
+| | `--direct --regions 3` | 113394550 | 118,300 | Passed |
 
 Eleven more runs had little but the calm spell. At `c9c536d1` and a rate of 400, one of two failed with the new clients (bug 2281), and one of two without (bug 2284).
 Seven at `960ccf74` had only a few kinds of hostile client. None showed bug 2281, and one showed bug 2283. A run that fails judges no restore.
@@ -46,7 +49,7 @@ Seven at `960ccf74` had only a few kinds of hostile client. None showed bug 2281
 **A wrong guess** was that bug 2281 only showed four cores to be too few. It came on eight too, while writes took their usual time. Its calls failed after about 4 s, which is twice the wait for a lagging group.
 
 At `960ccf74` the simulator ran 24,000 fresh seeds with five regions, 12,000 with three, 6,000 with seven, and 12,000 shaken scripts. One failed: [bug 2282](../bugs/bug-2282-a-repair-is-forgotten-when-its-shard-moves-away-and-back.md).
-The two random tests of forecasts passed 52 times with fresh seeds.
+At `e377e48b` another 20,000, 20,000, 4,000 and 8,000 all passed. The two random tests of forecasts passed 52 times with fresh seeds.
 
 ## What was only read
 

@@ -305,3 +305,4 @@ An independent review read every change to an existing test, script and oracle. 
 | Google's suites have fewer exceptions, and run their own clean-up | Stricter |
 | `mypy` allows calls of untyped functions | **A little weaker,** for all scripts. It is a lint |
 | The review itself left `mirrors` and `queues` out of `TestACorrectStorePasses` | That runs the same clients as before. The stand-in has neither feature |
+| Later, `2b81d583` has the test of upgrades write more groups before it begins | Justified. Its helper asks for ten groups, of which chance had to supply five. No assertion has changed |
