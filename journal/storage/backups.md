@@ -71,6 +71,21 @@ On a quiet machine of 32 cores, `scripts/backup_costs.py bare usual restore -- -
 So history costs nothing that so short a run shows, and is on by default. A backup adds 5% to the CPU. **It adds 7% to the writes' p99, where the aim was 5%.** The cause is not known. One suspect is the shared disk. Another
 is that a group with a write in flight gets a current read, which counted as use by the uploader's region. Such reads no longer count (script `placement/a_backup_moves_nothing`). Restoring those 130 MB of small mailboxes took 1.7 s with the check and the start, or 76 MB/s.
 
+At `e377e48b`, on an idle machine of 32 cores and with `--seconds 14 --warm-up 3 --audit-every 50`, three alternating runs no longer show that rise, though they are noisy. The nodes have become cheaper and the backup has not, so its share has grown.
+
+| | Nodes' cores | Write p99, ms | Lag at most, s |
+|---|---|---|---|
+| The default | 4.91, 4.99, 4.47 | 234, 257, 231 | |
+| With a backup | 5.42, 5.25, 4.97 | 248, 234, 238 | 11.9, 12.1, 11.9 |
+
+`scripts/time_transfer.py` ran once at each size. A group of one entity costs a whole commit, which is why those import slowly.
+
+| Entities a second, and MiB of memory | 200,000, on 16 cores: import | Export | 800,000, on a busy machine: import | Export |
+|---|---|---|---|---|
+| Mailboxes | 28,600; 154 | 24,100; 129 | 12,800; 207 | 33,000; 149 |
+| One group | 21,200; 161 | 40,800; 34 | 15,800; 195 | 41,500; 34 |
+| Groups of one | 9,400; 104 | 24,600; 167 | 11,700; 136 | 51,600; 225 |
+
 A review found two faults after the first version. Indexes of single projects were left out, and a node whose folder had lost its mount began a fresh copy beneath it, and reported success.
 
 ## What is left
