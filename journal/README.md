@@ -123,6 +123,7 @@ and [the queue that nobody saw](speed/the-queue-that-nobody-saw.md).
 - [Overload](speed/overload.md). The first design of admission, partly replaced.
 - [Patching a listing](speed/patching-a-listing.md)
 - [Requests and entities are checked without being decoded](speed/requests-are-not-decoded.md). Checking and editing protobuf in its encoded form, with a quarter of the allocations.
+- [Results at 00a692ba, beside c64d4c4, etcd and MongoDB](speed/results-at-00a692ba.md)
 - [Results up to `c64d4c4`](speed/results-up-to-c64d4c4.md). Every benchmark run from the baseline to that commit, with its misses.
 - [Results with gateways, beside c64d4c4](speed/results-with-gateways.md)
 - [The build for releases](speed/the-build-for-releases.md)
