@@ -54,5 +54,18 @@ Each of the five rules has a script in `sim/tests/scripts/clocks` that breaks a 
 ## Through a neighbour
 
 [The check](../testing/checking-watches-queues-and-banks.md) got one stale current read at `960ccf74`, from a node that had not been paused. That had just joined, and its region's other node had woken 0.30 s before, and noticed its standstill 0.06 s later.
-A node puts no stamp on a direct caller's read that it passes on, so keeping callers away from the paused node is not enough. A gateway's read takes a barrier when it is passed on.
-Nodes could stamp reads as gateways do, which has not been built. The check does not excuse this case, and so can fail on it again.
+A node put no stamp on a direct caller's read that it passed on, so keeping callers away from the paused node was not enough.
+
+**Now every call between nodes has a stamp** in its header, made by the gateway's code (`transport/readings.rs`). The callee gives it to a read that has none, and to the reads of a call that is passed to its transaction's home.
+Queries without an ancestor, their guards, watches and the surveys of exports need none. Each passes a barrier first, so a lease that it uses afterwards can only add to what it knows.
+
+| Option | Verdict |
+|---|---|
+| Every read that is passed on takes a barrier | With *n* nodes in a region, all but one in *n* direct reads would take a round trip between regions |
+| Take the readings from the answers to calls | A slow answer or a rare call gives an old reading, whose allowance for drift outlasts the lease |
+| **Each connection reads its peer's clock once a second** | It replaces the timed calls and the pings that kept connections warm. A call has about 15 bytes more |
+
+A connection's reads take barriers for its first half second, and so does a read that is passed on twice.
+The test is `a_node_whose_clocks_stood_still_gives_no_stale_read_through_its_neighbour`.
+
+We looked again for a rule for those who call the paused node itself, and found none. A Datastore request carries no time, and the node's kernel stamps arriving packets with the clock that stood still.

@@ -59,7 +59,7 @@ pub struct ReadRequest {
     pub snapshot: SnapshotUse,
     /// What to read.
     pub read: Read,
-    /// A gateway's stamp, and the node whose clock it has read.
+    /// The stamp of the first gateway or node that has passed it on, and the node whose clock that has read.
     stamp: Option<(NodeId, ReadStamp)>,
     /// Of the consistency and the snapshot. The read has its own, which covers its group.
     checksum: u64,
@@ -78,11 +78,11 @@ impl ReadRequest {
         }
     }
 
-    /// The same request from a gateway that has read the [`uptime`](crate::uptime) of `node`. It is then current even if
-    /// a node's clock has stood still.
+    /// The same request from a caller that has read the [`uptime`](crate::uptime) of `node`. It is then current even if
+    /// a node's clock has stood still. An earlier stamp stays, since that caller's own clock may have done so too.
     #[must_use]
     pub fn stamped(self, node: NodeId, stamp: ReadStamp) -> ReadRequest {
-        ReadRequest { stamp: Some((node, stamp)), ..self }
+        ReadRequest { stamp: self.stamp.or(Some((node, stamp))), ..self }
     }
 
     /// The stamp that holds at that node. A reading of another node's clock says nothing about its leases.

@@ -110,8 +110,8 @@ impl Clocks {
     }
 
     /// Makes up for any time that this reading of a peer's shows to be lost here. `asked` is a reading of this node's
-    /// [`boot_clock`] from before it was taken, if one is known.
-    pub fn compare(self, peer: NodeId, asked: Option<Instant>) {
+    /// clocks from before it was taken, if one is known.
+    pub fn compare(self, peer: NodeId, asked: Option<Clocks>) {
         let mut yardsticks = YARDSTICKS.lock();
         let (yardstick, now) = (yardsticks.entry(peer).or_default(), boot_clock());
         yardstick.follow(self.name);
@@ -119,7 +119,7 @@ impl Clocks {
             yardstick.allow_for(news);
             make_up_for(lost);
         }
-        asked.into_iter().for_each(|asked| yardstick.mark(self.boot, asked));
+        asked.into_iter().for_each(|asked| yardstick.mark(self.boot, asked.boot));
     }
 }
 

@@ -24,7 +24,7 @@ pub struct Caller {
     time_limit: Option<Instant>,
     /// The step that a gateway has sent with the call.
     errand: Option<Arc<Errand>>,
-    /// Only a gateway's call has these.
+    /// Only a call that a gateway or another node has passed on has these.
     pub(super) stamps: Option<Stamps>,
     /// The region that its gateway is nearest to.
     pub(super) origin: Option<RegionId>,

@@ -8,7 +8,7 @@ use futures_util::FutureExt;
 use quorate_admission::Priority;
 use quorate_entity::tenant_of;
 use quorate_node::WRITE_LIFE;
-use quorate_protocol::NodeId;
+use quorate_protocol::{NodeId, ReadStamp};
 use quorate_txn::Issuer;
 use quorate_worker::{in_own_task, uptime};
 use serde::{Deserialize, Serialize};
@@ -39,17 +39,23 @@ impl Datastore {
     /// From now on, answers the calls that other nodes pass to this worker.
     pub fn answer_other_nodes(self: &Rc<Self>) {
         let datastore = self.clone();
-        self.router.answer_about_transactions(move |question, expires| {
+        self.router.answer_about_transactions(move |question, expires, stamp| {
             let datastore = datastore.clone();
             // An empty answer says that this node could not take the call, and so the asker does without it.
-            async move { datastore.answer(question, expires).await.unwrap_or_default() }.boxed_local()
+            async move { datastore.answer(question, expires, stamp).await.unwrap_or_default() }.boxed_local()
         });
     }
 
-    async fn answer(self: &Rc<Self>, question: Bytes, expires: quorate_protocol::Instant) -> Option<Bytes> {
+    async fn answer(
+        self: &Rc<Self>,
+        question: Bytes,
+        expires: quorate_protocol::Instant,
+        stamp: ReadStamp,
+    ) -> Option<Bytes> {
         let Question::V1(method, library, request, token) = postcard::from_bytes(&question).ok()?;
         // The caller notices a suspension of the machine from now on, and the boot clock has counted an earlier one (bug 1081).
-        let caller = Caller::new(library, None);
+        let mut caller = Caller::new(library, None);
+        caller.stamps = Some([(self.node.id(), stamp)].into());
         let deadline = Instant::now() + expires.since(uptime());
         let answer = match self.pass_of(token).await {
             Ok(pass) => {

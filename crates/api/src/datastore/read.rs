@@ -61,7 +61,7 @@ impl Call<'_> {
         Box::pin(self.read_groups(reads, how)).await
     }
 
-    /// Gives a read the stamp of its gateway, if it has come through one, for the node that is asked first.
+    /// Gives a read the stamp of whoever has passed its call on, if anybody has, for the node that is asked first.
     pub(super) fn stamped(&self, request: ReadRequest) -> ReadRequest {
         let Some(stamps) = &self.caller.stamps else { return request };
         let first = self.router.replicas().first_choice(self.node.shard_of(request.group));

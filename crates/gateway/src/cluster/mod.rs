@@ -8,7 +8,6 @@ mod health;
 mod hedging;
 mod link;
 mod peer;
-mod readings;
 mod search;
 #[cfg(test)]
 mod tests;

@@ -7,11 +7,11 @@ use std::time::Duration;
 use prometheus::IntCounter;
 use quorate_api::wire::{Condition, Pong, Welcome};
 use quorate_protocol::{Instant, NodeId, Partition};
+use quorate_transport::{Reading, Readings};
 use tonic::Status;
 
 use super::health::{Grade, Health, Signs};
 use super::link::Link;
-use super::readings::{Reading, Readings};
 
 /// A worker gets a link of its own once so many calls for it in one second have had to go through another. A large
 /// cluster has many gateways, and most of them seldom call any one node.

@@ -19,7 +19,7 @@ use futures_util::future::LocalBoxFuture;
 use quorate_admission::{Class, Rejected, Request};
 use quorate_cluster::Directory;
 use quorate_entity::Outcome;
-use quorate_protocol::NodeId;
+use quorate_protocol::{NodeId, ReadStamp};
 use quorate_route::{Floors, ROUTE_TIMEOUT, WriteLife};
 use quorate_transport::handshake::{Purpose, Transport};
 use quorate_transport::rpc::Client;
@@ -37,7 +37,8 @@ pub use watch::{Watch, WatchError};
 
 const KEEP_WARM_EVERY: Duration = Duration::from_secs(2);
 
-type TransactionHandler = Box<dyn Fn(Bytes, quorate_protocol::Instant) -> LocalBoxFuture<'static, Bytes>>;
+type TransactionHandler =
+    Box<dyn Fn(Bytes, quorate_protocol::Instant, ReadStamp) -> LocalBoxFuture<'static, Bytes>>;
 
 /// One worker's way to every group, wherever its replicas are.
 pub struct Router {
@@ -171,10 +172,10 @@ impl Router {
         answer.ok()
     }
 
-    /// Registers what answers [`Router::ask_about_transaction`]. The handler is told when the question expires on this node's boot clock.
+    /// Registers what answers [`Router::ask_about_transaction`]. The handler is told when the question expires on this node's boot clock, and its stamp.
     pub fn answer_about_transactions(
         &self,
-        handler: impl Fn(Bytes, quorate_protocol::Instant) -> LocalBoxFuture<'static, Bytes> + 'static,
+        handler: impl Fn(Bytes, quorate_protocol::Instant, ReadStamp) -> LocalBoxFuture<'static, Bytes> + 'static,
     ) {
         assert!(self.transactions.set(Box::new(handler)).is_ok(), "a worker has one table of transactions");
     }

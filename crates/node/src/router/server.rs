@@ -1,6 +1,7 @@
 //! Serving the requests that other nodes pass on.
 
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -31,7 +32,7 @@ impl Router {
     }
 
     async fn answer(self: Rc<Self>, request: WorkerRequest, mut responder: Responder) {
-        let (deadline, expires, size) = (responder.deadline, responder.expires, responder.size);
+        let Responder { deadline, expires, size, stamp, .. } = responder;
         if Instant::now() >= deadline {
             return responder.send(failure(AttemptError::Elsewhere));
         }
@@ -41,6 +42,7 @@ impl Router {
             |tenant| Request::new(Class::Forwarded, tenant).holding(holds).costing(1).by(deadline);
         match request {
             WorkerRequest::Read { request, is_overflow } => {
+                let request = Arc::new(Arc::unwrap_or_clone(request).stamped(self.replicas().me, stamp));
                 let mut _permit = None;
                 let reading = async {
                     _permit = Some(self.admit(forwarded(request.read.tenant()), is_overflow).await?);
@@ -86,7 +88,7 @@ impl Router {
             WorkerRequest::Transaction(question) => {
                 let answering = async {
                     let handler = self.transactions.get().ok_or(AttemptError::Elsewhere)?;
-                    Ok::<_, AttemptError>(handler(question, expires).await)
+                    Ok::<_, AttemptError>(handler(question, expires, stamp).await)
                 };
                 if let Some(answer) = responder.unless_abandoned(answering).await {
                     // The call may have taken effect. An asker that gets no answer has the logs settle it.

@@ -205,7 +205,11 @@ async fn a_gateway_passes_on_what_it_does_not_know_but_nothing_of_web_pages_or_o
 }
 
 /// Reads these tallies in one lookup, until each of these nodes has answered its part under a lease.
-async fn read_until_leased(client: &Client, tallies: std::ops::Range<i64>, nodes: &[&quorate_lab::NodeInfo]) {
+pub async fn read_until_leased(
+    client: &Client,
+    tallies: std::ops::Range<i64>,
+    nodes: &[&quorate_lab::NodeInfo],
+) {
     for node in nodes {
         let lease_reads =
             async || crate::rig::metric(node, r#"quorate_events_total{event="lease_read"}"#).await;

@@ -396,6 +396,14 @@ async fn a_large_commit_that_was_cancelled_while_it_waited_for_room_does_not_und
 
 /// A cluster in which the monotonic clock of us-east leaves out long pauses, and the folder of the library that does that.
 pub async fn start_with_pausing_clocks(stops_boot_clock: bool) -> (Rig, tempfile::TempDir) {
+    start_regions_with_pausing_clocks(stops_boot_clock, 1).await
+}
+
+/// Each region has so many nodes. The first of us-east leaves its pauses out of its clocks.
+pub async fn start_regions_with_pausing_clocks(
+    stops_boot_clock: bool,
+    nodes: u16,
+) -> (Rig, tempfile::TempDir) {
     let flag = format!("-DSTOPS_BOOT_CLOCK={}", u8::from(stops_boot_clock));
     let scratch = tempfile::tempdir().unwrap();
     let (source, library) = (scratch.path().join("suspend.c"), scratch.path().join("suspend.so"));
@@ -404,7 +412,11 @@ pub async fn start_with_pausing_clocks(stops_boot_clock: bool) -> (Rig, tempfile
         Command::new("cc").args([&flag, "-shared", "-fPIC", "-o"]).args([&library, &source]).status();
     assert!(compiled.unwrap().success());
     let preload = (format!("{UsEast}-1"), "LD_PRELOAD".into(), library.into());
-    let rig = Rig::start_with(|options| options.environment.push(preload)).await;
+    let rig = Rig::start_with(|options| {
+        options.environment.push(preload);
+        options.nodes_per_region = Some(nodes);
+    })
+    .await;
     (rig, scratch)
 }
 

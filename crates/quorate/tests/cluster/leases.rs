@@ -4,6 +4,7 @@ use std::io::{Read, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use futures_util::future::{join_all, try_join_all};
 use quorate_lab::Region::{UsEast, UsWest};
 use quorate_lab::{DemoOptions, Fault, Region};
 use tempfile::TempDir;
@@ -98,6 +99,36 @@ async fn a_holders_wall_clock_moves_by_hours() {
         assert_ne!(hour_at(&rig, HOLDER), hour_at(&rig, UsEast), "the clock was not moved");
     })
     .await;
+}
+
+/// Bug 1400. The node wakes with what looks like a good lease, and hears only its neighbour. That passes on a plain read, and
+/// a read of a transaction that the node has begun.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_whose_clocks_stood_still_gives_no_stale_read_through_its_neighbour() {
+    const TALLIES: std::ops::Range<i64> = 1..20;
+    let (rig, _scratch) = crate::late_writes::start_regions_with_pausing_clocks(true, 2).await;
+    let (home, neighbour) = (rig.client(UsEast), crate::client::Client::new(&rig.nodes[5].endpoint));
+    try_join_all(TALLIES.map(|tally| home.mark(tally, 1))).await.unwrap();
+    crate::gateways::read_until_leased(&neighbour, TALLIES, &[rig.node(UsEast)]).await;
+    let transactions = try_join_all(TALLIES.map(|_| home.begin())).await.unwrap();
+
+    rig.inject(Fault::Pause { node: rig.name(UsEast) }).await;
+    rig.inject(Fault::Dark { region: UsEast }).await;
+    let elsewhere = rig.client(UsWest);
+    let (written, ()) = tokio::join!(
+        try_join_all(TALLIES.map(|tally| elsewhere.mark(tally, 2))),
+        tokio::time::sleep(Duration::from_millis(4200))
+    );
+    written.unwrap();
+    rig.inject(Fault::Resume { node: rig.name(UsEast) }).await;
+    let reads = TALLIES.zip(transactions).flat_map(|(tally, transaction)| {
+        [ConsistencyType::ReadConsistency(1), ConsistencyType::Transaction(transaction)]
+            .map(|how| crate::spanning::sum(&neighbour, how, "Tally", [tally]))
+    });
+    let counts = Vec::from_iter(join_all(reads).await.into_iter().map(Result::ok));
+    assert!(!counts.contains(&Some(1)), "{counts:?}");
+    rig.mend().await;
+    eventually("the region serves again", async || neighbour.count(1).await.ok() == Some(2)).await;
 }
 
 /// A stamp from hours ago would give a new entity a wrong time.

@@ -5,7 +5,7 @@
 //! From then on calls fail at once, until a new connection has been made in the background.
 //!
 //! A question can wait in a link or a socket for any time. So the deadline of one that writes is given by the callee's
-//! own clock, which every answer shows.
+//! own clock, which every answer shows. That clock may have stood still, so every question also has a stamp, as a gateway's has.
 
 use std::io;
 use std::sync::Arc;
@@ -23,18 +23,19 @@ use tokio::sync::{Notify, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use super::server::{AnswerHeader, Header, PING};
+use super::server::{AnswerHeader, Header, PING, TIMED_PING};
 use crate::attempts::Attempts;
 use crate::frame::{Connection, Inbox, Outbox, decode};
 use crate::handshake::{Dialed, Purpose, Transport};
-use crate::uptime::{Clocks, boot_clock, uptime};
+use crate::readings::{Reading, Readings};
+use crate::uptime::{Clocks, uptime};
 use quorate_cluster::Directory;
 
 /// How often a silent peer is pinged while calls wait for it.
 const PING_EVERY: Duration = Duration::from_millis(100);
 /// Comparing clocks takes a lock that all workers share. So it is done only this often, and for a reading that is further
 /// on than expected by more than `UNSURPRISING`.
-const TIME_A_CALL_EVERY: Duration = Duration::from_millis(500);
+const READ_CLOCK_EVERY: Duration = Duration::from_secs(1);
 const UNSURPRISING: Duration = Duration::from_millis(100);
 /// A peer that is silent for this long, and for two round trips more, counts as unreachable.
 const TOLERATED_SILENCE: Duration = Duration::from_millis(400);
@@ -46,8 +47,6 @@ const REDIAL_EVERY: Duration = Duration::from_millis(200);
 const FIRST_DIAL_ABROAD: Duration = Duration::from_millis(1200);
 /// A peer that nobody has called for this long is forgotten.
 const IDLE: Duration = Duration::from_secs(30);
-/// A connection that is kept warm asks for the peer's clock when its last reading is this old.
-const READ_CLOCK_AFTER: Duration = Duration::from_secs(1);
 /// Calls that are larger than this share a second connection, and delay only each other.
 const LARGE_CALL: usize = 64 << 10;
 /// Bytes that may wait to be sent, before calls are refused.
@@ -99,8 +98,10 @@ struct Conversation {
     clock: Mutex<Option<PeerClock>>,
     clock_heard: Notify,
     peer: NodeId,
-    /// One recent call, and when it began by the [`boot_clock`]. Its answer says the most that the peer's clock can show.
-    timed_call: Mutex<Option<(u64, quorate_protocol::Instant)>>,
+    /// When the [`TIMED_PING`] was sent that has not been answered yet.
+    timed_ping: Mutex<Option<Clocks>>,
+    /// Of the peer's [`uptime`], from the answers to those.
+    readings: Mutex<Readings>,
 }
 
 impl Client {
@@ -164,10 +165,7 @@ impl Client {
 
     /// Connects to the peer, and stays connected for half a minute, so that a failover need not wait for a handshake.
     pub fn keep_warm(self: &Arc<Self>, peer: NodeId) {
-        let conversation = self.channel(peer, false).state.borrow().conversation();
-        if let Some(conversation) = conversation.filter(|it| it.clock_within(READ_CLOCK_AFTER).is_none()) {
-            conversation.outbox.send(&Header::bare(PING));
-        }
+        self.channel(peer, false);
     }
 
     /// `None` unless the peer is connected.
@@ -318,7 +316,8 @@ impl Conversation {
             clock: Mutex::new(None),
             clock_heard: Notify::new(),
             peer,
-            timed_call: Mutex::new(None),
+            timed_ping: Mutex::new(None),
+            readings: Mutex::default(),
         }
     }
 
@@ -329,7 +328,8 @@ impl Conversation {
         expires: Option<quorate_protocol::Instant>,
     ) -> Result<A, Failure> {
         let (call, answer) = self.begin().ok_or(Failure::Unreachable { sent: false })?;
-        self.outbox.send(&(Header { id: call.id, time_left, expires }, question));
+        let stamp = Some(self.readings.lock().stamp(uptime()));
+        self.outbox.send(&(Header { id: call.id, time_left, expires, stamp }, question));
         let lost = Failure::Unreachable { sent: true };
         decode(&answer.await.map_err(|_| lost)?).map_err(|_| lost)
     }
@@ -369,7 +369,6 @@ impl Conversation {
     fn begin(&self) -> Option<(Call<'_>, oneshot::Receiver<Bytes>)> {
         let (sender, receiver) = oneshot::channel();
         let id = self.next_id();
-        self.time_call(id);
         self.waiting.lock().as_mut()?.insert(id, sender);
         self.busy.notify_one();
         Some((Call { conversation: self, id }, receiver))
@@ -389,15 +388,20 @@ impl Conversation {
         tasks.spawn(async move { conversation.outbox.pump(connection.writer).await });
         tasks.spawn(self.clone().listen(connection.inbox));
         tasks.spawn(self.clone().watch());
+        tasks.spawn(self.clone().keep_reading_clock());
         let end = tasks.join_next().await;
         channel.hang_up();
         end?.ok()?.err()
     }
 
-    fn time_call(&self, id: u64) {
-        let (mut timed, now) = (self.timed_call.lock(), boot_clock());
-        if timed.is_none_or(|(_, began)| now.since(began) >= TIME_A_CALL_EVERY) {
-            *timed = Some((id, now));
+    async fn keep_reading_clock(self: Arc<Self>) -> io::Result<()> {
+        loop {
+            self.timed_ping.lock().get_or_insert_with(|| {
+                let asked = Clocks::read();
+                self.outbox.send(&Header::bare(TIMED_PING));
+                asked
+            });
+            sleep(READ_CLOCK_EVERY).await;
         }
     }
 
@@ -405,7 +409,10 @@ impl Conversation {
     /// node's clock has stood still. That is put right first, or the reading would give old writes new deadlines.
     fn hear_clock(&self, id: u64, theirs: Clocks) {
         let (mut clock, reading, mut now) = (self.clock.lock(), theirs.uptime(), uptime());
-        let asked = self.timed_call.lock().and_then(|(timed, began)| (timed == id).then_some(began));
+        let asked = if id == TIMED_PING { self.timed_ping.lock().take() } else { None };
+        if let Some(asked) = asked {
+            self.readings.lock().add(Reading { theirs: reading, asked: asked.uptime(), arrived: now });
+        }
         if asked.is_some() || clock.is_none_or(|known| reading.since(known.at_least(now)) > UNSURPRISING) {
             theirs.compare(self.peer, asked);
             now = uptime();

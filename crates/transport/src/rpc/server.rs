@@ -5,6 +5,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use quorate_protocol::ReadStamp;
 use rustc_hash::FxHashMap;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -16,6 +17,8 @@ use crate::uptime::{Clocks, uptime};
 
 /// The id of no call. It is echoed at once.
 pub const PING: u64 = 0;
+/// The same, but it is never sent unasked. So its echo has a reading of the clock from after it was sent.
+pub const TIMED_PING: u64 = u64::MAX;
 const MAX_TIME_LEFT: Duration = Duration::from_secs(3600);
 
 /// A larger answer waits until the connection's backlog is short, so that small ones never wait behind many.
@@ -37,12 +40,14 @@ pub struct Header {
     pub time_left: Duration,
     /// For a question that must not be acted on late: its deadline on the callee's boot clock.
     pub expires: Option<quorate_protocol::Instant>,
+    /// For the current reads that the question calls for.
+    pub stamp: Option<ReadStamp>,
 }
 
 impl Header {
     /// The header of a ping, a cancellation, or a question that needs no answer.
     pub fn bare(id: u64) -> Header {
-        Header { id, time_left: Duration::ZERO, expires: None }
+        Header { id, time_left: Duration::ZERO, expires: None, stamp: None }
     }
 }
 
@@ -74,6 +79,8 @@ pub struct Responder {
     pub expires: quorate_protocol::Instant,
     /// The bytes of the question.
     pub size: usize,
+    /// With this, a read for the caller is current even if this node's clock has stood still.
+    pub stamp: ReadStamp,
 }
 
 impl Responder {
@@ -143,10 +150,10 @@ async fn listen<Q: DeserializeOwned>(
         let (now, booted_for, mut whole) = (Instant::now(), uptime(), false);
         while let Some(frame) = inbox.pop()? {
             whole = true;
-            let (Header { id, time_left, expires }, question) =
+            let (Header { id, time_left, expires, stamp }, question) =
                 postcard::take_from_bytes(&frame).map_err(io::Error::other)?;
-            if id == PING {
-                outbox.send(&AnswerHeader::now(PING));
+            if id == PING || id == TIMED_PING {
+                outbox.send(&AnswerHeader::now(id));
                 continue;
             }
             if question.is_empty() {
@@ -156,12 +163,13 @@ async fn listen<Q: DeserializeOwned>(
             let time_left =
                 time_left.min(expires.map_or(MAX_TIME_LEFT, |at| at.since(booted_for).min(MAX_TIME_LEFT)));
             let (deadline, expires, size) = (now + time_left, booted_for + time_left, frame.len());
+            let stamp = stamp.unwrap_or(ReadStamp::BARRIER);
             let (waiting, abandoned) = oneshot::channel();
             open.lock().insert(id, waiting);
             let (outbox, open, refused) = (outbox.clone(), Arc::downgrade(&open), Arc::clone(&refused));
             answer(
                 decode(question)?,
-                Responder { outbox, open, refused, abandoned, id, deadline, expires, size },
+                Responder { outbox, open, refused, abandoned, id, deadline, expires, size, stamp },
             );
         }
         // The caller's pings are stuck behind the large question that is still arriving.
@@ -192,7 +200,7 @@ mod tests {
                 stopped.send(question)
             });
         }));
-        let header = |id| Header { id, time_left: MAX_TIME_LEFT, expires: None };
+        let header = |id| Header { time_left: MAX_TIME_LEFT, ..Header::bare(id) };
         caller.send(&(header(1), 11u8)).await.unwrap();
         caller.send(&(header(2), 22u8)).await.unwrap();
         caller.send(&header(2)).await.unwrap();
@@ -218,7 +226,7 @@ mod tests {
             });
         }));
         for id in 1..=10 {
-            caller.send(&(Header { id, time_left: MAX_TIME_LEFT, expires: None }, 0u8)).await.unwrap();
+            caller.send(&(Header { time_left: MAX_TIME_LEFT, ..Header::bare(id) }, 0u8)).await.unwrap();
         }
         for _ in 1..=10 {
             tokio::time::timeout(10 * MAX_WAIT, has_ended.recv()).await.expect("an answer still waits");

@@ -8,11 +8,14 @@ use quorate_protocol::{Instant, PeerClock, ReadStamp};
 /// A read is stamped with a reading of at least this age, since only a lease that was asked for after it counts.
 const STAMP_AGE: Duration = Duration::from_millis(500);
 
-/// The node's clock showed `theirs` at some moment between `asked` and `arrived` by the gateway's.
+/// A reading that a gateway or another node has asked for.
 #[derive(Clone, Copy)]
 pub struct Reading {
+    /// What the node's clock showed.
     pub theirs: Instant,
+    /// The caller's clock before that.
     pub asked: Instant,
+    /// The caller's clock afterwards.
     pub arrived: Instant,
 }
 
@@ -21,6 +24,7 @@ pub struct Reading {
 pub struct Readings(VecDeque<Reading>);
 
 impl Readings {
+    /// Takes in a reading, and drops those that no stamp will use.
     pub fn add(&mut self, reading: Reading) {
         while self.0.get(1).is_some_and(|second| reading.arrived.since(second.arrived) >= STAMP_AGE) {
             self.0.pop_front();
