@@ -57,3 +57,7 @@ It had the slowest machine, and needed half as much again as us-east for the sam
 
 We kept no profile, which was a mistake. Every benchmark on one machine lasts under a minute, so none has seen this rise. The next step is a profile of minute 1 beside one of minute 10. Fifteen servers would teach nothing before that.
 At 200 µs, or 260 with the rest of the machine, the design peak would keep 590 cores busy, if nothing grew with the cluster. [It does](many-partitions.md).
+
+## At `5d7bdb52`
+
+What grows between minute 1 and minute 10? Five stores of that size do not fit on the disk of our one machine, and its five nodes would share one disk and one page cache. So we ran the same five servers again, with profiles.
