@@ -139,7 +139,7 @@ func (r run) examineDemo(ctx context.Context) error {
 	}
 	storms.NodesChanged = clients.use
 	if r.backup {
-		if err := cluster.StartBackup(); err != nil {
+		if err := cluster.StartBackup(r.backupTo); err != nil {
 			return err
 		}
 	}

@@ -46,8 +46,9 @@ def export(folder: str, file: str) -> str:
     return hashlib.sha256(lines).hexdigest()
 
 
-def measure(setup: str, flags: list[str], has_faults: bool, home: str) -> None:
-    demo, url, key = f"{home}/demo", f"file://{home}/backup", ["--key-file", f"{home}/key"]
+def measure(setup: str, flags: list[str], has_faults: bool, home: str, to: str | None) -> None:
+    demo, key = f"{home}/demo", ["--key-file", f"{home}/key"]
+    url = f"{to}/{Path(home).name}" if to else f"file://{home}/backup"
     Path(key[1]).write_text(os.urandom(32).hex())
     is_backed_up, history = setup in ("backup", "restore"), 0 if setup == "bare" else 3600
     at = ["--dir", demo, "--via", "eu-east"]
@@ -78,9 +79,10 @@ def measure(setup: str, flags: list[str], has_faults: bool, home: str) -> None:
         quorate("backup", "wait", *at)
         for node in json.loads(Path(f"{demo}/cluster.json").read_text())["nodes"]:
             os.kill(node["pid"], signal.SIGKILL)
-    began, size = time.monotonic(), sum(file.stat().st_size for file in Path(home, "backup").rglob("*"))
+    print(" ", quorate("backup", "verify", "--from", url, *key).strip())
+    began = time.monotonic()
     with running("serve", "--dir", f"{home}/new", "--listen", "127.0.0.1:0", "--restore-from", url, *key):
-        print(f"  restore: {size / 1e6:.0f} MB in {time.monotonic() - began:.1f} s")
+        print(f"  restore: {time.monotonic() - began:.1f} s")
         if export(f"{home}/new", f"{home}/after") != before:
             raise SystemExit("the restored cluster differs")
         print("  the restored cluster has the same entities")
@@ -89,12 +91,13 @@ def measure(setup: str, flags: list[str], has_faults: bool, home: str) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--faults", action="store_true")
+    parser.add_argument("--to", metavar="URL", help="back up beneath this, such as s3://BUCKET, and not to a folder")
     parser.add_argument("words", nargs="+", metavar="SETUP... -- FLAG")
     arguments = parser.parse_args()
     setups = [word for word in arguments.words if word in ("bare", "usual", "backup", "restore")]
     for setup in setups:
         with tempfile.TemporaryDirectory() as home:
-            measure(setup, arguments.words[len(setups) :], arguments.faults, home)
+            measure(setup, arguments.words[len(setups) :], arguments.faults, home, arguments.to)
 
 
 if __name__ == "__main__":

@@ -47,7 +47,8 @@ type Demo struct {
 	machines   *machines
 	noMachines error
 	// token is what commands show, if not the demo's root token.
-	token string
+	token     string
+	backupURL string
 }
 
 // Start runs a demo in dir with extra flags, and waits until it is ready.

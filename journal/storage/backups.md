@@ -86,6 +86,12 @@ At `e377e48b`, on an idle machine of 32 cores and with `--seconds 14 --warm-up 3
 | One group | 21,200; 161 | 40,800; 34 | 15,800; 195 | 41,500; 34 |
 | Groups of one | 9,400; 104 | 24,600; 167 | 11,700; 136 | 51,600; 225 |
 
+At `5d7bdb52`, both drills ran once against SeaweedFS's S3 server, on a busy machine. `scripts/backup_costs.py --faults --to s3://mail restore -- --writes 500 --users 20000 --seconds 50` lagged by 19.5 s at most,
+and restored all 108,851 entities alike. `quorate-check --length 70s --storm 15s --rate 400 --calm 0 --backup-to s3://mail/check` had 34 faults and transactions over several groups, and both its restores passed.
+
+A backup of 200,000 small mailboxes (243 MB) was restored in 1.9, 2.0 and 2.5 s on sixteen busy cores, with the check and the start. One thread's flush of the tables took 1.05 s of that,
+so only tables written side by side would reach 200 MB/s. Real mailboxes are a thousand times larger, so we left it.
+
 A review found two faults after the first version. Indexes of single projects were left out, and a node whose folder had lost its mount began a fresh copy beneath it, and reported success.
 
 ## What is left
