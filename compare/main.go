@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"runtime/debug"
 	"syscall"
 
 	"compare/backend"
@@ -27,6 +28,9 @@ Names of steps, such as write_most, may follow a measure, which then takes only 
 
 func main() {
 	log.SetFlags(log.Ltime)
+	// The clients keep little, so the default would collect their garbage dozens of times a second.
+	debug.SetGCPercent(1000)
+	debug.SetMemoryLimit(8 << 30)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	var err error

@@ -48,6 +48,7 @@ var (
 	capacity = []step{
 		{"read_most", (*probe.Probe).MostReads, 2000, 3},
 		{"write_most", (*probe.Probe).MostWrites, 400, 3},
+		{"read_absent_most", (*probe.Probe).MostAbsentReads, 2000, 3},
 	}
 
 	everything   = slices.Concat(warmUp, steady, stressed, capacity)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"strconv"
+	"syscall"
 	"time"
 )
 
@@ -26,4 +27,11 @@ func (c Cluster) CPUTime() (total time.Duration, _ error) {
 		}
 	}
 	return total, nil
+}
+
+// OwnCPUTime is the same for this process, which has the clients and the relay.
+func OwnCPUTime() time.Duration {
+	var usage syscall.Rusage
+	syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only for bad arguments
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

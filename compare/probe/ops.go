@@ -11,16 +11,35 @@ import (
 	"compare/wan"
 )
 
+const users, absentUsers = 500, 20_000
+
 func (p *Probe) newGroup(home int) *group {
 	g := newGroup(fmt.Sprintf("%d-%s-%d", home, p.runID, len(p.groups)), home)
 	p.groups = append(p.groups, g)
 	return g
 }
 
-// onUsers is a load that gives each operation the region's longest-idle user.
-// If all are busy it adds one, so users never contend and the loop stays open.
-func (p *Probe) onUsers(ctx context.Context, rate float64, d time.Duration, op func(*group) operation) []sample {
-	return p.load(ctx, rate, d, func(region int) (operation, func()) {
+// onAnyUser gives each operation one of the region's seeded users. It is for reads, which never contend.
+func (p *Probe) onAnyUser(op func(*group) operation) starter {
+	return func(region int) (operation, func()) { return op(anyOf(p.groups[:users], region)), nil }
+}
+
+// onAbsentUsers is the same for users that are never written.
+func (p *Probe) onAbsentUsers(op func(*group) operation) starter {
+	absent := make([]*group, absentUsers)
+	for i := range absent {
+		absent[i] = newGroup(fmt.Sprintf("%d-%s-absent-%d", i%wan.N, p.runID, i), i%wan.N)
+	}
+	return func(region int) (operation, func()) { return op(anyOf(absent, region)), nil }
+}
+
+// anyOf picks among groups whose homes are the regions in turn.
+func anyOf(groups []*group, home int) *group { return groups[rand.N(len(groups)/wan.N)*wan.N+home] }
+
+// onIdleUsers gives each operation the region's longest-idle user. If all are
+// busy it adds one, so writers never contend and the loop stays open.
+func (p *Probe) onIdleUsers(op func(*group) operation) starter {
+	return func(region int) (operation, func()) {
 		p.idleMu.Lock()
 		defer p.idleMu.Unlock()
 		var g *group
@@ -34,13 +53,12 @@ func (p *Probe) onUsers(ctx context.Context, rate float64, d time.Duration, op f
 			defer p.idleMu.Unlock()
 			p.idle[region] = append(p.idle[region], g)
 		}
-	})
+	}
 }
 
 // seedUsers makes the users and writes once to each from its home, so that no
 // measured operation is the first in its group.
 func (p *Probe) seedUsers(ctx context.Context) error {
-	const users = 500
 	rate := min(p.Rate, 500)
 	for i := range users {
 		p.idle[i%wan.N] = append(p.idle[i%wan.N], p.newGroup(i%wan.N))
@@ -55,7 +73,7 @@ func (p *Probe) seedUsers(ctx context.Context) error {
 		if fresh == 0 {
 			return nil
 		}
-		p.onUsers(ctx, rate, time.Duration((float64(fresh)/rate+0.3)*1e9), p.readModifyWrite)
+		p.load(ctx, rate, time.Duration((float64(fresh)/rate+0.3)*1e9), p.onIdleUsers(p.readModifyWrite))
 	}
 	return errors.New("could not write to every user")
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"log"
 	"slices"
 	"sync"
 	"time"
@@ -51,36 +52,44 @@ func Run(ctx context.Context, workload Workload, cfg Config) (Result, *Checks, e
 }
 
 // Write reads a user's counter at home, then writes it and a message if it is unchanged.
-func (p *Probe) Write(ctx context.Context) (Result, error) { return p.steady(ctx, p.readModifyWrite) }
+func (p *Probe) Write(ctx context.Context) (Result, error) {
+	return p.steady(ctx, p.onIdleUsers(p.readModifyWrite))
+}
 
 // Read is a linearizable read of a user's counter at home.
-func (p *Probe) Read(ctx context.Context) (Result, error) { return p.steady(ctx, p.read) }
+func (p *Probe) Read(ctx context.Context) (Result, error) { return p.steady(ctx, p.onAnyUser(p.read)) }
 
 // WriteAway is Write from the other regions.
 func (p *Probe) WriteAway(ctx context.Context) (Result, error) {
-	return p.steady(ctx, away(p.readModifyWrite))
+	return p.steady(ctx, p.onIdleUsers(away(p.readModifyWrite)))
 }
 
 // ReadAway is Read from the other regions.
-func (p *Probe) ReadAway(ctx context.Context) (Result, error) { return p.steady(ctx, away(p.read)) }
+func (p *Probe) ReadAway(ctx context.Context) (Result, error) {
+	return p.steady(ctx, p.onAnyUser(away(p.read)))
+}
 
-// steady also divides all the CPU time that the servers use meanwhile,
-// background work included, by the operations that succeeded.
-func (p *Probe) steady(ctx context.Context, op func(*group) operation) (Result, error) {
+func (p *Probe) steady(ctx context.Context, start starter) (Result, error) {
 	if err := p.seedUsers(ctx); err != nil {
 		return nil, err
 	}
-	return p.measure(ctx, p.Rate, op)
+	return p.measure(ctx, p.Rate, start)
 }
 
-func (p *Probe) measure(ctx context.Context, rate float64, op func(*group) operation) (Result, error) {
+// measure also divides all the CPU time that the servers use meanwhile,
+// background work included, by the operations that succeeded.
+func (p *Probe) measure(ctx context.Context, rate float64, start starter) (Result, error) {
 	before, err := p.CPUTime()
 	if err != nil {
 		return nil, err
 	}
-	samples := p.onUsers(ctx, rate, p.Duration, op)
+	ownBefore := launch.OwnCPUTime()
+	samples := p.load(ctx, rate, p.Duration, start)
+	own := launch.OwnCPUTime() - ownBefore
 	after, err := p.CPUTime()
 	result := latencies(samples)
+	result["generator_cpu"] = own.Seconds() * 1e6 / float64(len(samples))
+	result["generator_late"] = percentile(samples, 99, func(s sample) time.Duration { return s.began - s.due })
 	succeeded := len(filter(samples, func(s sample) bool { return s.ok }))
 	result["cpu"] = (after - before).Seconds() * 1e6 / float64(max(succeeded, 1))
 	return result, err
@@ -88,25 +97,34 @@ func (p *Probe) measure(ctx context.Context, rate float64, op func(*group) opera
 
 // MostWrites finds the highest rate of Write that the store carries.
 func (p *Probe) MostWrites(ctx context.Context) (Result, error) {
-	return p.most(ctx, p.readModifyWrite)
+	return p.most(ctx, p.onIdleUsers(p.readModifyWrite))
 }
 
 // MostReads finds the highest rate of Read that the store carries.
-func (p *Probe) MostReads(ctx context.Context) (Result, error) { return p.most(ctx, p.read) }
+func (p *Probe) MostReads(ctx context.Context) (Result, error) {
+	return p.most(ctx, p.onAnyUser(p.read))
+}
+
+// MostAbsentReads is MostReads for users that nobody has written, and that so have no home.
+func (p *Probe) MostAbsentReads(ctx context.Context) (Result, error) {
+	return p.most(ctx, p.onAbsentUsers(p.read))
+}
 
 // most raises the rate in steps, until the p99 has twice in a row been over a second.
 // Its figures are those of the last step before that.
-func (p *Probe) most(ctx context.Context, op func(*group) operation) (Result, error) {
+func (p *Probe) most(ctx context.Context, start starter) (Result, error) {
 	const factor, limitMillis = 1.25, 1000
 	if err := p.seedUsers(ctx); err != nil {
 		return nil, err
 	}
 	best := Result{"rate": 0}
 	for rate, misses := p.Rate, 0; misses < 2 && ctx.Err() == nil; {
-		result, err := p.measure(ctx, rate, op)
+		result, err := p.measure(ctx, rate, start)
 		if err != nil {
 			return nil, err
 		}
+		log.Printf("%.0f/s: %.0f / %.0f ms, %.0f µs; generator %.0f µs, %.0f ms late", rate,
+			result["p50"], result["p99"], result["cpu"], result["generator_cpu"], result["generator_late"])
 		if misses++; result["p99"] <= limitMillis {
 			result["rate"] = rate
 			best, rate, misses = result, rate*factor, 0
@@ -155,7 +173,7 @@ func (p *Probe) underFault(ctx context.Context, f wan.Fault) (Result, error) {
 	}
 	fault := time.AfterFunc(onset, func() { p.Relay.SetFault(wan.Central, f) })
 	end := onset + p.Duration
-	samples := p.onUsers(ctx, p.Rate, end, p.readModifyWrite)
+	samples := p.load(ctx, p.Rate, end, p.onIdleUsers(p.readModifyWrite))
 	fault.Stop()
 	p.Relay.SetFault(wan.Central, wan.Fault{})
 
