@@ -61,3 +61,16 @@ At 200 µs, or 260 with the rest of the machine, the design peak would keep 590 
 ## At `5d7bdb52`
 
 What grows between minute 1 and minute 10? Five stores of that size do not fit on the disk of our one machine, and its five nodes would share one disk and one page cache. So we ran the same five servers again, with profiles.
+
+This was the desk's build, so it was offered 9,000 writes a second. No operation failed in ten minutes, but write p99 rose from 352 ms to 733, and an operation from 233 µs to 257. Profiles of 10 s give these cores for the mean server:
+
+| | Minute 1 | Minute 10 |
+|---|---|---|
+| Workers | 2.72 | 3.25 |
+| Compaction, in bursts of two | 0.86 | 1.27 |
+| Checkpoints and flushes | 0.25 | 0.33 |
+| The kernel's own threads | 0.26 | 0.38 |
+| The tunnel | 0.54 | 0.54 |
+
+So the store is what grows. A quarter of compaction was LZ4, and in minute 10 RocksDB's gets took a quarter of one node's workers. Clearing fresh pages for the kernel's cache was compaction's second largest part.
+Twice that load for 40 s failed 442,004 operations, and write p99 was still 5.7 s from 5 to 45 s afterwards.
