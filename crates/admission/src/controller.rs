@@ -400,6 +400,13 @@ impl<W> Controller<W> {
         self.classes[class as usize].budget.held.requests
     }
 
+    /// How much is in progress in that class, as a part of the most that one project may have.
+    pub fn fullness(&self, class: Class) -> f64 {
+        let Budget { held, max, .. } = &self.classes[class as usize].budget;
+        let of_all = (held.requests as f64 / max.requests as f64).max(held.bytes as f64 / max.bytes as f64);
+        of_all * (1.0 + 1.0 / HELD_PER_FREE as f64)
+    }
+
     /// How many requests of that class are waiting.
     pub fn waiting(&self, class: Class) -> usize {
         self.classes[class as usize].queue.len()

@@ -152,7 +152,7 @@ pub struct Welcome {
     pub node: NodeId,
     /// A random number of its process. Readings of its clock mean nothing to another.
     pub process: u64,
-    /// How many workers it has. They own the partitions in turn.
+    /// How many workers it has.
     pub workers: usize,
     /// How it is.
     pub pong: Pong,
@@ -167,6 +167,8 @@ pub struct Pong {
     pub running_time: Option<u64>,
     /// The version of its [`Chart`].
     pub chart: u64,
+    /// How many of the node's workers are active. They own the partitions in turn.
+    pub active_workers: u16,
     /// Whether it can serve.
     pub condition: Condition,
     /// Whether it is keeping calls waiting.

@@ -84,6 +84,9 @@ pub struct Config {
     /// The number of workers. See [`Config::worker_count`].
     #[serde(alias = "threads")]
     pub workers: Option<usize>,
+    /// A light load is folded onto no fewer workers than this.
+    #[serde(default = "number::<1>")]
+    pub min_workers: usize,
     /// The longest that a busy worker gathers work before it looks at its sockets again.
     #[serde(default = "number::<2000>", alias = "longest_beat_us")]
     pub max_batch_window_us: usize,
@@ -299,6 +302,7 @@ impl Config {
                 demand_window: protocol.demand_window,
             },
             protocol,
+            min_workers: self.min_workers,
             copies: self.stream_copies,
             batch_window: shortest..=longest,
         }
@@ -388,6 +392,7 @@ impl Config {
         self.cluster.region_id(&self.region)?;
         let sizes = [
             ("workers", self.workers.unwrap_or(1), 1024),
+            ("min_workers", self.min_workers, 1024),
             ("max_batch_window_us", self.max_batch_window_us.max(1), 10_000),
             ("min_batch_window_us", self.min_batch_window_us.max(1), 10_000),
             ("pipeline", self.pipeline.unwrap_or(1), 1024),

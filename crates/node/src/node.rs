@@ -222,7 +222,7 @@ impl Node {
                 self.workers.accept_link(partition, peer, Some(session), accepted.connection)
             }
             (&Purpose::Requests(partition), Some(_)) => {
-                let worker = self.workers.options().owner_of(partition);
+                let worker = self.workers.options().worker_named(partition);
                 self.routers.post(worker, |router| router.accept(accepted.connection))
             }
             (Purpose::Control, Some(peer)) => {

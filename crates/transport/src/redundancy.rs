@@ -35,8 +35,11 @@ pub struct Excerpt<M = Message> {
 
 impl Excerpt {
     /// The same excerpt, with each of its messages changed.
-    pub fn map(self, change: impl FnMut(Message) -> Message) -> Excerpt {
-        Excerpt { first: self.first, messages: self.messages.into_iter().map(change).collect() }
+    pub fn try_map<E>(self, change: impl FnMut(Message) -> Result<Message, E>) -> Result<Excerpt, E> {
+        Ok(Excerpt {
+            first: self.first,
+            messages: self.messages.into_iter().map(change).collect::<Result<_, E>>()?,
+        })
     }
 }
 
@@ -54,6 +57,11 @@ impl<M> Default for Recent<M> {
 }
 
 impl<M: Clone> Recent<M> {
+    /// How many messages the stream has sent.
+    pub fn sent(&self) -> u64 {
+        self.sent
+    }
+
     /// Takes note of a message that the stream sends.
     pub fn note(&mut self, message: &M) {
         self.sent += 1;
@@ -80,8 +88,6 @@ impl<M: Clone> Recent<M> {
 
 /// The receiver's side. What comes out is a prefix of what was sent, whatever order it came in.
 pub struct Merge<M = Message> {
-    /// Messages that the stream itself has brought.
-    streamed: u64,
     delivered: u64,
     early: BTreeMap<u64, Vec<M>>,
     due: Vec<M>,
@@ -89,18 +95,23 @@ pub struct Merge<M = Message> {
 
 impl<M> Default for Merge<M> {
     fn default() -> Self {
-        Merge { streamed: 0, delivered: 0, early: BTreeMap::new(), due: Vec::new() }
+        Merge { delivered: 0, early: BTreeMap::new(), due: Vec::new() }
     }
 }
 
 impl<M> Merge<M> {
-    /// Takes the next message from the stream itself.
-    pub fn add_original(&mut self, message: M) {
-        if self.streamed == self.delivered {
-            self.due.push(message);
-            self.delivered += 1;
+    /// Takes the message that had so many before it. It can be early if the stream has changed its connection.
+    pub fn add_original(&mut self, number: u64, message: M) {
+        if number <= self.delivered {
+            self.take(number, [message]);
+        } else {
+            self.early.insert(number, vec![message]);
         }
-        self.streamed += 1;
+    }
+
+    /// The number of the message that later ones are waiting for, if any are.
+    pub fn gap(&self) -> Option<u64> {
+        (!self.early.is_empty()).then_some(self.delivered)
     }
 
     /// Takes messages that have come over a bulk connection. They may be dropped, because their originals are still
@@ -183,32 +194,40 @@ mod tests {
         let _stalled = send(&mut recent, 3..5);
         merge.add_copy(send(&mut recent, 5..6).unwrap());
         assert_eq!(merge.drain().len(), 0);
-        merge.add_original(0);
+        merge.add_original(0, 0);
         assert!(merge.drain().eq(0..6));
-        (1..7).for_each(|message| merge.add_original(message));
+        (1..7).for_each(|message| merge.add_original(message, message));
         assert!(merge.drain().eq([6]));
     }
 
     #[test]
     fn each_message_comes_out_once_and_in_order() {
-        for seed in 0..200 {
+        for seed in 0..400 {
             let mut random = StdRng::seed_from_u64(seed);
             let (mut recent, mut merge) = (Recent::default(), Merge::default());
-            let (mut copies, mut delivered) = (Vec::new(), Vec::new());
+            let (mut originals, mut copies, mut delivered) = (Vec::new(), Vec::new(), Vec::new());
+            let overtaking = if seed % 2 == 0 { 1 } else { 20 };
             for _ in 0..2000 {
                 match random.random_range(0..20) {
-                    0..7 => recent.note(&{ recent.sent }),
+                    0..7 => {
+                        originals.push(recent.sent);
+                        recent.note(&{ recent.sent });
+                    }
                     7..11 => copies.extend(recent.copy()),
                     11..14 if !copies.is_empty() => {
                         merge.add_copy(copies.swap_remove(random.random_range(0..copies.len())));
                     }
-                    14..17 if merge.streamed < recent.sent => merge.add_original(merge.streamed),
+                    14..17 if !originals.is_empty() => {
+                        let message =
+                            originals.remove(random.random_range(0..originals.len().min(overtaking)));
+                        merge.add_original(message, message);
+                    }
                     17 => recent.forget(),
                     _ => delivered.extend(merge.drain()),
                 }
-                assert!(merge.early.len() <= MAX_EARLY);
+                assert!(merge.early.len() <= MAX_EARLY || overtaking > 1);
             }
-            (merge.streamed..recent.sent).for_each(|message| merge.add_original(message));
+            originals.into_iter().for_each(|message| merge.add_original(message, message));
             delivered.extend(merge.drain());
             assert!(delivered.into_iter().eq(0..recent.sent), "seed {seed}");
         }

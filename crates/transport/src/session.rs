@@ -1,12 +1,16 @@
 //! One session of a link: what waits to be sent on its connections, and what has arrived out of order.
+//!
+//! A session's stream may *ride* on the connection of another partition's session with the same peer, its *carrier*, so that
+//! they share packets. Both ends count each stream's messages, so their order holds whichever connections bring them.
 
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
-use quorate_protocol::{Message, NodeId};
+use quorate_protocol::{Message, NodeId, Partition};
 use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 use super::frame::{Outbox, encode};
 use crate::bulk::OnTheirWay;
@@ -21,12 +25,14 @@ const MAX_COPY_BYTES: usize = 128 << 10;
 /// What a link's connections carry.
 #[derive(Serialize, Deserialize)]
 pub enum Frame {
-    /// A message of the stream. Both ends count them, so that copies can be matched with them.
-    Message(Message),
+    /// The next message of that partition's stream.
+    Message(Partition, Message),
     /// Keeps a quiet link alive.
     KeepAlive {
         /// Whether the sender still needs the link. It ends when neither side does.
         wanted: bool,
+        /// The sender's worker that has the partition.
+        worker: usize,
     },
     /// The stream's latest messages again, on a bulk connection. See [`redundancy`](crate::redundancy).
     Copy(Excerpt),
@@ -36,6 +42,17 @@ pub enum Frame {
     Arrived(u64),
     /// Says, on the stream, that more of the message with that serial number has arrived.
     Arriving(u64),
+    /// Says that a stream goes on over this connection.
+    Board {
+        /// The stream's partition.
+        partition: Partition,
+        /// The id of its session.
+        session: u64,
+        /// How many messages it has sent before.
+        sent: u64,
+    },
+    /// Says that this partition's stream goes on over another connection.
+    Alight(Partition),
 }
 
 impl Frame {
@@ -57,13 +74,13 @@ pub struct Encoded {
 impl Encoded {
     /// The message that it holds, if any.
     pub fn message(&self) -> Option<&Message> {
-        if let Some(Frame::Message(message)) = &self.frame { Some(message) } else { None }
+        if let Some(Frame::Message(_, message)) = &self.frame { Some(message) } else { None }
     }
 
     /// Encodes this message in place of the last.
-    pub fn set(&mut self, message: Message) {
+    pub fn set(&mut self, partition: Partition, message: Message) {
         self.bytes.clear();
-        encode(self.frame.insert(Frame::Message(message)), &mut self.bytes);
+        encode(self.frame.insert(Frame::Message(partition, message)), &mut self.bytes);
     }
 
     /// Lets go of the message, and keeps a buffer of the usual size.
@@ -88,7 +105,9 @@ pub struct Session {
     pub on_their_way: Mutex<OnTheirWay>,
     /// Whether the stream's messages are to be sent again over the bulk connections.
     pub copying: watch::Sender<bool>,
-    recent: Mutex<Recent>,
+    sending: Mutex<Sending>,
+    /// Notified when its carrier has ended, so that messages may have been lost.
+    pub stranded: Notify,
     /// Puts the stream's messages and their copies in order.
     pub merge: Mutex<Merge>,
     /// Whether the stream has brought anything since the link was last inspected.
@@ -103,6 +122,14 @@ pub struct Session {
     pub spoke: AtomicBool,
     /// Whether the peer last said that it needs the link.
     pub wanted_by_peer: AtomicBool,
+    /// The peer's worker that has the partition, once it has said so.
+    pub peers_worker: Mutex<Option<usize>>,
+}
+
+#[derive(Default)]
+struct Sending {
+    recent: Recent,
+    carrier: Option<Arc<Session>>,
 }
 
 impl Session {
@@ -115,7 +142,8 @@ impl Session {
             bulk: Default::default(),
             on_their_way: Mutex::default(),
             copying: watch::Sender::new(false),
-            recent: Mutex::new(Recent::default()),
+            sending: Mutex::default(),
+            stranded: Notify::new(),
             merge: Mutex::new(Merge::default()),
             heard: true.into(),
             heard_in_bulk: Default::default(),
@@ -123,6 +151,7 @@ impl Session {
             is_digesting: Default::default(),
             spoke: false.into(),
             wanted_by_peer: true.into(),
+            peers_worker: Mutex::default(),
         }
     }
 
@@ -133,8 +162,29 @@ impl Session {
         if is_urgent {
             self.spoke.store(true, Relaxed);
         }
-        self.recent.lock().note(message);
-        self.stream.add(is_urgent, |bytes| bytes.extend_from_slice(&encoded.bytes));
+        let Sending { recent, carrier } = &mut *self.sending.lock();
+        recent.note(message);
+        carrier
+            .as_deref()
+            .unwrap_or(self)
+            .stream
+            .add(is_urgent, |bytes| bytes.extend_from_slice(&encoded.bytes));
+    }
+
+    /// The session that this one's stream rides on.
+    pub fn carrier(&self) -> Option<Arc<Session>> {
+        self.sending.lock().carrier.clone()
+    }
+
+    /// Has the stream, which is that partition's, go on over a carrier's connection, or else its own.
+    pub fn board(&self, partition: Partition, next: Option<Arc<Session>>) {
+        let Sending { recent, carrier } = &mut *self.sending.lock();
+        let [old, new] = [&*carrier, &next].map(|it| &it.as_deref().unwrap_or(self).stream);
+        if !std::ptr::eq(old, new) {
+            old.send(&Frame::Alight(partition));
+            new.send(&Frame::Board { partition, session: self.id, sent: recent.sent() });
+            *carrier = next;
+        }
     }
 
     /// Sends a message on the bulk connection that has least on its way.
@@ -151,14 +201,14 @@ impl Session {
         let (mut copying, mut outboxes) = (self.copying.subscribe(), self.bulk.iter().cycle());
         while copying.wait_for(|&copying| copying).await.is_ok() {
             while *copying.borrow() {
-                let copy = self.recent.lock().copy().map(Frame::Copy).filter(is_small);
+                let copy = self.sending.lock().recent.copy().map(Frame::Copy).filter(is_small);
                 if let Some((copy, outbox)) = copy.zip(outboxes.next().filter(|outbox| outbox.backlog() == 0))
                 {
                     outbox.send(&copy);
                 }
                 tokio::time::sleep(COPY_EVERY).await;
             }
-            self.recent.lock().forget();
+            self.sending.lock().recent.forget();
         }
     }
 

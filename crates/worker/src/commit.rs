@@ -4,9 +4,10 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures_util::future::LocalBoxFuture;
 use quorate_admission::{Class, Limit, Priority, Rejected, Request};
 use quorate_entity::Outcome;
-use quorate_protocol::{Answer, GroupId, RegionId, Tenant};
+use quorate_protocol::{Answer, GroupId, Partition, RegionId, Tenant};
 use quorate_route::WriteLife;
 use quorate_transport::deadline_by_boot_clock;
 use tokio::time::sleep;
@@ -42,14 +43,22 @@ impl Worker {
     /// the encoded outcome. It may be dropped at any time, after which the transaction may still commit, but only in
     /// a slot that it gets within its `life`.
     pub async fn commit(&self, request: CommitRequest, life: WriteLife) -> Result<Bytes, AttemptError> {
-        match self.options().owner_of(self.options().partition_of(request.group)) {
-            owner if owner == self.index() => self.commit_to_own_group(request, life).await,
-            owner => {
-                let commit =
-                    move |worker: Rc<Worker>| async move { worker.commit_to_own_group(request, life).await };
-                self.workers.call(owner, commit).await
-            }
+        let partition = self.options().partition_of(request.group);
+        if self.driver(partition).is_here() {
+            return self.commit_to_own_group(request, life).await;
         }
+        self.pass_commit_on(partition, request, life).await
+    }
+
+    /// Unlike a read, a commit is never begun again. Its second try could be refused as if nothing had been done.
+    fn pass_commit_on(
+        &self,
+        partition: Partition,
+        request: CommitRequest,
+        life: WriteLife,
+    ) -> LocalBoxFuture<'static, Result<Bytes, AttemptError>> {
+        let commit = move |worker: Rc<Worker>| async move { worker.commit(request, life).await };
+        Box::pin(self.workers.call(self.shared.owners.of(partition), commit))
     }
 
     async fn commit_to_own_group(
@@ -85,6 +94,11 @@ impl Worker {
             permit = admission.admit(Request::new(Class::LargeCommit, tenant).holding(bytes)).await?;
         }
         let (driver, writes) = (self.driver(self.options().partition_of(group)), txn.writes.clone());
+        if !driver.is_here() {
+            drop(permit);
+            let request = CommitRequest { group, txn, is_prepaid, max_result_bytes, origin: Some(origin) };
+            return self.pass_commit_on(driver.partition, request, life).await;
+        }
         match driver
             .ask(Some(permit), |host, now, ticket| {
                 host.commit(now, ticket, group, txn, origin, deadline_by_boot_clock(life.expires()))
@@ -94,7 +108,7 @@ impl Worker {
             Answer::Decided(outcome) => {
                 let outcome = self.shorten(tenant, outcome, max_result_bytes.max(large));
                 if let Ok(Outcome::Aborted { .. }) = Outcome::decode(&outcome) {
-                    driver.act(|host, now| host.note_conflict(now, group, &writes));
+                    driver.tell(move |host, now| host.note_conflict(now, group, &writes));
                     sleep(ABORT_JITTER.mul_f64(rand::random())).await;
                 }
                 Ok(outcome)

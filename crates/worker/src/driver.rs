@@ -1,9 +1,13 @@
 //! One partition's protocol state, and the carrying out of its effects.
 
-use std::cell::{RefCell, RefMut};
+use std::cell::{Cell, Ref, RefCell, RefMut};
+use std::future::poll_fn;
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 
+use futures_util::FutureExt;
 use quorate_protocol::{
     Answer, Batch, Footprint, Freshness, GroupId, Host, IfAlone, Instant, Job, Lane, Message, NodeId, Notice,
     Partition, ReadStamp, RegionSet, Saved, Seq, Settings, Shard, Slot, Ticket,
@@ -14,22 +18,27 @@ use quorate_transport::session::{Encoded, Session};
 use quorate_transport::stamp_by_boot_clock;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{Notify, oneshot};
+use tokio::task::spawn_local;
 
 use crate::earlier::EarlierViews;
 use crate::shared::Shared;
 use crate::signal::Signal;
-use crate::snapshots::Snapshots;
+use crate::snapshots::{Snapshot, Snapshots};
 use crate::validate::is_spoiled;
 use crate::watch::Watched;
 use crate::{Admission, Permit, boot_clock};
 
 /// Tells one partition's [`Host`] what has happened and when. The messages and answers that come of it are passed
 /// on at once, in order. Its votes and its jobs for the disk wait for the end of the worker's turn.
+///
+/// Every worker has a driver for every partition, but may use only those whose partitions [are here](Driver::is_here).
 pub struct Driver {
     pub(crate) partition: Partition,
     shared: Arc<Shared>,
     admission: Admission,
-    state: RefCell<State>,
+    state: RefCell<Option<Box<State>>>,
+    has_left: Notify,
+    departures: Cell<u64>,
     /// Those of all the worker's partitions.
     snapshots: Rc<RefCell<Snapshots>>,
     /// Tells the worker that it has something to do at the end of this turn.
@@ -57,6 +66,13 @@ struct State {
     encoded: Encoded,
 }
 
+/// A partition on its way to another worker.
+pub(crate) struct Luggage {
+    state: Box<State>,
+    snapshots: Vec<(u64, Snapshot)>,
+    watched: Watched,
+}
+
 /// What a partition has for other threads at the end of a turn.
 pub(crate) struct Pending {
     pub batch: Option<Batch>,
@@ -73,9 +89,10 @@ pub(crate) struct Deferred {
 }
 
 impl Driver {
+    /// The partition begins at the worker that is given what it has `saved`.
     pub(crate) fn new(
         partition: Partition,
-        saved: Saved,
+        saved: Option<Saved>,
         shared: Arc<Shared>,
         admission: Admission,
         snapshots: Rc<RefCell<Snapshots>>,
@@ -94,7 +111,7 @@ impl Driver {
             clock: quorate_transport::clock_name(),
             ..whole.clone()
         };
-        let state = State {
+        let state = |saved| State {
             host: Host::new(settings, options.me, saved, rand::random(), boot_clock()),
             sessions: FxHashMap::default(),
             waiting: FxHashMap::default(),
@@ -107,17 +124,80 @@ impl Driver {
             encoded: Encoded::default(),
             earlier: EarlierViews::new(shared.made_bytes.clone()),
         };
+        let state = RefCell::new(saved.map(state).map(Box::new));
         end_of_turn.raise();
         Rc::new(Driver {
             partition,
             shared,
             admission,
-            state: RefCell::new(state),
+            state,
+            has_left: Notify::new(),
+            departures: Cell::new(0),
             snapshots,
             end_of_turn,
             synced: Notify::new(),
             watched: Watched::default(),
         })
+    }
+
+    fn state(&self) -> Ref<'_, State> {
+        Ref::map(self.state.borrow(), |state| state.as_deref().expect("this worker owns the partition"))
+    }
+
+    fn state_mut(&self) -> RefMut<'_, State> {
+        RefMut::map(self.state.borrow_mut(), |state| {
+            state.as_deref_mut().expect("this worker owns the partition")
+        })
+    }
+
+    /// Whether this worker owns the partition. That can change whenever a task waits.
+    pub(crate) fn is_here(&self) -> bool {
+        self.state.borrow().is_some()
+    }
+
+    /// Polls `work` until it ends, or the partition is not here. It never polls it once the partition has left.
+    pub(crate) async fn while_here<T>(&self, mut work: impl Future<Output = T> + Unpin) -> Option<T> {
+        self.is_here().then_some(())?;
+        let (stay, mut leaving) = (self.departures.get(), pin!(self.has_left.notified()));
+        let poll = |cx: &mut Context| match (self.departures.get() == stay).then(|| work.poll_unpin(cx)) {
+            Some(Poll::Ready(result)) => Poll::Ready(Some(result)),
+            _ => leaving.poll_unpin(cx).map(|()| None),
+        };
+        poll_fn(poll).await
+    }
+
+    /// Starts a task that ends when the partition leaves, even if it is back before the task has begun.
+    pub(crate) fn spawn_while_here(self: &Rc<Self>, task: impl Future<Output = ()> + 'static) {
+        let (driver, stay, task) = (self.clone(), self.departures.get(), Box::pin(task));
+        spawn_local(async move {
+            if driver.departures.get() == stay {
+                driver.while_here(task).await;
+            }
+        });
+    }
+
+    /// Tells the host something, wherever it is.
+    pub(crate) fn tell(&self, act: impl FnOnce(&mut Host, Instant) + Send + 'static) {
+        self.shared.owners.run(self.partition, |_, driver| driver.act(act));
+    }
+
+    /// Gives the partition up. The requests that the host has taken will be answered from its next worker.
+    pub(crate) fn leave(&self) -> Luggage {
+        self.has_left.notify_waiters();
+        self.departures.update(|count| count + 1);
+        let is_ours = |group| self.shared.options.partition_of(group) == self.partition;
+        Luggage {
+            state: self.state.take().expect("this worker owns the partition"),
+            snapshots: self.snapshots.borrow_mut().take_groups(is_ours),
+            watched: self.watched.leave(),
+        }
+    }
+
+    pub(crate) fn arrive(&self, Luggage { state, snapshots, watched }: Luggage) {
+        self.state.replace(Some(state));
+        self.snapshots.borrow_mut().adopt(snapshots);
+        self.watched.arrive(watched);
+        self.end_of_turn.raise();
     }
 
     /// The partition that this drives.
@@ -132,7 +212,7 @@ impl Driver {
 
     /// Looks at the host.
     pub fn look<R>(&self, look: impl FnOnce(&Host, Instant) -> R) -> R {
-        look(&self.state.borrow().host, boot_clock())
+        look(&self.state().host, boot_clock())
     }
 
     /// Tells the host something, and carries out what comes of it.
@@ -170,7 +250,7 @@ impl Driver {
 
     /// The group's last applied slot, if the group is in memory and that slot is confirmed.
     pub(crate) fn settled_slot(&self, group: GroupId) -> Option<Slot> {
-        self.state.borrow_mut().host.confirmed(group).and_then(|(slot, is_last)| is_last.then_some(slot))
+        self.state_mut().host.confirmed(group).and_then(|(slot, is_last)| is_last.then_some(slot))
     }
 
     /// Whether a current read that has just been answered from the state after `slot` may leave now. These are the two
@@ -236,14 +316,11 @@ impl Driver {
         }
     }
 
-    /// Makes this partition's freshness counter cover all that has been written to the store so far. That begins at
-    /// once, and the result ends when it is done.
-    pub(crate) fn advance_counter(&self) -> impl Future<Output = ()> {
+    /// Makes this partition's freshness counter cover all that has been written to the store so far.
+    pub(crate) async fn advance_counter(&self) {
         let seq = self.act(|host, now| host.advance_stamp(now));
-        async move {
-            while !self.look(|host, _| host.has_synced(seq)) {
-                self.synced.notified().await;
-            }
+        while !self.look(|host, _| host.has_synced(seq)) {
+            self.synced.notified().await;
         }
     }
 
@@ -263,61 +340,62 @@ impl Driver {
 
     /// The views of groups' earlier states. They must be let go before anything else is asked of the driver.
     pub(crate) fn earlier_views(&self) -> RefMut<'_, EarlierViews> {
-        RefMut::map(self.state.borrow_mut(), |state| &mut state.earlier)
+        RefMut::map(self.state_mut(), |state| &mut state.earlier)
+    }
+
+    /// See [`Snapshots::take`].
+    pub(crate) fn take_snapshot(&self, number: u64) -> bool {
+        self.snapshots.borrow_mut().take(number)
     }
 
     pub(crate) fn expire_earlier_views(&self) {
-        let State { host, earlier, .. } = &mut *self.state.borrow_mut();
+        let State { host, earlier, .. } = &mut *self.state_mut();
         earlier.expire(host, std::time::Instant::now());
     }
 
     /// If this is the same after a view was taken as before the host allowed the read, the view does not show a
     /// shard that has been deleted.
     pub(crate) fn deletions(&self) -> u32 {
-        self.state.borrow().deletions
+        self.state().deletions
     }
 
     /// The same for one shard.
     pub(crate) fn deletions_of(&self, shard: Shard) -> u32 {
-        self.state.borrow().deleted.get(&shard).copied().unwrap_or(0)
+        self.state().deleted.get(&shard).copied().unwrap_or(0)
     }
 
     /// As [`Driver::stops`], for all groups together.
     pub(crate) fn all_stops(&self) -> u32 {
-        self.state.borrow().stops.iter().fold(0, |sum, stops| sum.wrapping_add(*stops))
+        self.state().stops.iter().fold(0, |sum, stops| sum.wrapping_add(*stops))
     }
 
     /// If this is the same after a view was read as before the host allowed that, the group has not been stopped since.
     pub(crate) fn stops(&self, group: GroupId) -> u32 {
-        self.state.borrow().stops[usize::from(group.0[15])]
+        self.state().stops[usize::from(group.0[15])]
     }
 
     /// What the host has noticed since the last call, for the log.
     pub fn take_notices(&self) -> Vec<Notice> {
-        std::mem::take(&mut self.state.borrow_mut().notices)
-    }
-
-    pub(crate) fn admission(&self) -> &Admission {
-        &self.admission
+        std::mem::take(&mut self.state_mut().notices)
     }
 
     /// Gives up on the requests that are waiting, after the disk has failed.
     pub(crate) fn abandon_requests(&self) {
-        self.state.borrow_mut().waiting.clear();
+        self.state_mut().waiting.clear();
     }
 
     /// Ticks the host if that is due, and takes what it has for the disk.
-    pub(crate) fn end_turn(&self) -> Pending {
-        if self.look(|host, now| host.deadline() <= now) {
+    pub(crate) fn end_turn(&self, now: Instant) -> Pending {
+        if self.state().host.deadline() <= now {
             self.act(Host::tick);
         }
-        let State { host, jobs, .. } = &mut *self.state.borrow_mut();
+        let State { host, jobs, .. } = &mut *self.state_mut();
         Pending { batch: host.take_batch(), jobs: std::mem::take(jobs), deadline: host.deadline() }
     }
 
     /// The clock is read after the event has arrived, as the host requires.
     fn step<R>(&self, act: impl FnOnce(&mut State, Instant) -> R) -> R {
-        let state = &mut *self.state.borrow_mut();
+        let state = &mut *self.state_mut();
         let result = act(state, boot_clock());
         self.run_cached_jobs(state);
         if !state.host.output().messages.is_empty() {
@@ -363,7 +441,7 @@ impl Driver {
                 continue;
             }
             if !is_encoded {
-                encoded.set(message);
+                encoded.set(self.partition, message);
             }
             session.send_stream(encoded, lane == Lane::Stream);
         }

@@ -113,8 +113,8 @@ impl Worker {
     pub async fn debts(&self) -> Debts {
         let store = self.shared.store.clone();
         let mut groups = Vec::new();
-        for driver in self.drivers() {
-            let mut listed = store.unfinished_groups(driver.partition());
+        for partition in self.usual_partitions() {
+            let mut listed = store.unfinished_groups(partition);
             // Groups that cannot be finished must not keep the others from being looked at.
             let first = rand::random_range(0..=listed.len());
             listed.rotate_left(first);

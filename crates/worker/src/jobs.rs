@@ -18,41 +18,48 @@ const MAX_DELAY: Duration = Duration::from_millis(16);
 
 impl Worker {
     /// Sends a partition's new jobs on their way, and its deferred ones if they are due.
-    pub(crate) fn dispatch(self: &Rc<Self>, partition: Partition, jobs: Vec<Job>, deferred: &mut Deferred) {
+    pub(crate) fn dispatch(
+        self: &Rc<Self>,
+        partition: Partition,
+        jobs: Vec<Job>,
+        deferred: &mut Deferred,
+        now: quorate_protocol::Instant,
+    ) {
         let (mut urgent, mut background) = (Vec::new(), Vec::new());
         for job in jobs {
             match job.long_for() {
-                Some(tenant) => drop(spawn_local(self.clone().run_long_job(partition, tenant, job))),
+                Some(tenant) => self.start_long_job(partition, tenant, job),
                 None if !job.is_load() && !job.is_small_write() => self.send_to_pool(partition, vec![job]),
                 None if job.is_background() => background.push(job),
                 None if job.can_wait() => deferred.jobs.push(job),
                 None => urgent.push(job),
             }
         }
-        let now = crate::boot_clock();
         deferred.due = (!deferred.jobs.is_empty()).then(|| deferred.due.unwrap_or(now + MAX_DELAY));
         let is_due = deferred.due.is_some_and(|due| due <= now) || deferred.jobs.len() >= MAX_TOGETHER;
         let waited = if is_due || !urgent.is_empty() { std::mem::take(deferred).jobs } else { Vec::new() };
-        for (jobs, most) in [(urgent, MAX_TOGETHER), (waited, MAX_TOGETHER), (background, 4 * MAX_TOGETHER)] {
-            let mut jobs = jobs.into_iter();
-            while jobs.len() > 0 {
-                self.send_to_pool(partition, jobs.by_ref().take(most).collect());
-            }
+        [urgent, waited, background].into_iter().for_each(|jobs| self.send_in_batches(partition, jobs));
+    }
+
+    /// Sends small jobs of one sort on their way.
+    pub(crate) fn send_in_batches(&self, partition: Partition, jobs: Vec<Job>) {
+        let most = if jobs.first().is_some_and(Job::is_background) { 4 * MAX_TOGETHER } else { MAX_TOGETHER };
+        let mut jobs = jobs.into_iter();
+        while jobs.len() > 0 {
+            self.send_to_pool(partition, jobs.by_ref().take(most).collect());
         }
     }
 
     fn send_to_pool(&self, partition: Partition, jobs: Vec<Job>) {
         let (is_background, queued) = (jobs[0].is_background(), Instant::now());
-        let (shared, workers, index) = (self.shared.clone(), self.workers.clone(), self.index());
+        let shared = self.shared.clone();
         let pool = if is_background { &self.shared.pools.bulk } else { &self.shared.pools.jobs };
         pool.spawn(move || {
             let waited = (!is_background).then(|| queued.elapsed());
             match (!shared.failure.has_happened()).then(|| Job::run_together(jobs, &*shared.store)) {
-                Some(Ok(done)) => workers.post(index, move |worker| {
+                Some(Ok(done)) => shared.owners.run(partition, move |worker, driver| {
                     waited.into_iter().for_each(|waited| worker.meters.borrow_mut().jobs.observe(waited));
-                    worker
-                        .driver(partition)
-                        .act(|host, now| done.into_iter().for_each(|it| host.done(now, it)));
+                    driver.act(|host, now| done.into_iter().for_each(|it| host.done(now, it)));
                 }),
                 Some(Err(error)) => shared.failure.report(error),
                 None => {}
@@ -60,12 +67,22 @@ impl Worker {
         });
     }
 
+    fn start_long_job(self: &Rc<Self>, partition: Partition, tenant: Tenant, job: Job) {
+        spawn_local(self.clone().run_long_job(partition, tenant, job));
+    }
+
     /// Projects take turns at expensive applies. So an expensive transaction delays its own group, and a flood
     /// of them delays its own project, and neither delays anybody else.
     async fn run_long_job(self: Rc<Self>, partition: Partition, tenant: Tenant, job: Job) {
         let (driver, group) = (self.driver(partition), job.long_apply_to());
         let is_outpaced = || group.is_some_and(|group| driver.look(|host, _| host.is_outpaced(group)));
-        let _permit = self.admission().admit_long_job(tenant, job.long_bytes(), is_outpaced).await;
+        let admitting = Box::pin(self.admission().admit_long_job(tenant, job.long_bytes(), is_outpaced));
+        let Some(_permit) = driver.while_here(admitting).await else {
+            return self
+                .shared
+                .owners
+                .run(partition, move |worker, _| worker.start_long_job(partition, tenant, job));
+        };
         let shared = self.shared.clone();
         let run = move || {
             let began = thread_time();
@@ -75,7 +92,7 @@ impl Worker {
         let (done, took) = self.shared.pools.long_jobs.run(run).await;
         self.admission().charge_long_apply(tenant, took);
         match done {
-            Some(Ok(done)) => self.driver(partition).act(|host, now| host.done(now, done)),
+            Some(Ok(done)) => driver.tell(|host, now| host.done(now, done)),
             Some(Err(error)) => self.shared.failure.report(error),
             None => {}
         }

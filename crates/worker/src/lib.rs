@@ -14,7 +14,8 @@
 //! 3. It writes to each socket once, and rests for what is left of its `batch_window`.
 //!
 //! [`Admission`] decides how much of the clients' work starts in a turn. Other threads reach a worker only through
-//! [`Workers`] or a [`PerWorker`], which send it a closure.
+//! [`Workers`] or a [`PerWorker`], which send it a closure. Partitions move between workers as the load changes, and
+//! [`Owners`] finds them.
 
 #![warn(missing_docs)]
 
@@ -35,6 +36,7 @@ mod intents;
 mod jobs;
 mod links;
 mod mailbox;
+mod owners;
 mod past;
 mod pool;
 mod provisional;
@@ -42,6 +44,7 @@ mod read;
 mod shared;
 mod signal;
 mod snapshots;
+mod spread;
 mod survey;
 mod turns;
 mod validate;
@@ -61,12 +64,14 @@ pub use failure::Failure;
 pub use gather::{GatherRequest, Gathering, Shards};
 pub use intents::{Debt, Debts};
 pub use mailbox::PerWorker;
+pub use owners::Owners;
 pub use pool::Pool;
 pub use quorate_route::{
     AttemptError, CommitRequest, Consistency, ReadRequest, ReadResult, SnapshotId, SnapshotUse,
 };
 pub use quorate_transport::{boot_clock, uptime};
 pub use shared::Options;
+pub use spread::RESTLESS_VARIABLE;
 pub use survey::{Finding, Survey, SurveyRequest};
 pub use watch::{FeedRequest, WatchQuota, WatchShare, next_heartbeat};
 pub use worker::Worker;

@@ -141,10 +141,14 @@ impl<T: 'static> PerWorker<T> {
         self.mailboxes.0.len()
     }
 
-    fn own() -> Rc<T> {
-        let value =
-            with_office(|office| office.values.borrow().iter().find(|value| value.is::<T>()).cloned());
-        value.and_then(|value| value.downcast().ok()).expect("a value is installed before it is used")
+    pub(crate) fn own() -> Rc<T> {
+        Self::try_own().expect("a value is installed before it is used")
+    }
+
+    /// This thread's value, if it is a worker.
+    pub(crate) fn try_own() -> Option<Rc<T>> {
+        let find = |office: &Office| office.values.borrow().iter().find(|value| value.is::<T>()).cloned();
+        OFFICE.with(|office| office.get().and_then(find))?.downcast().ok()
     }
 
     /// Has a worker do something with its value, and does not wait.

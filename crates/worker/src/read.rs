@@ -2,13 +2,14 @@
 //! do, takes a view of that state, and answers from it (see `evaluate`) once other replicas have confirmed that state.
 
 use std::ops::RangeInclusive;
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Instant;
 
 use quorate_admission::{Class, Request};
 use quorate_entity::Reply;
-use quorate_protocol::{Answer, Footprint, Freshness, GroupId, IfAlone, ReplicaStatus, Slot};
+use quorate_protocol::{Answer, Footprint, Freshness, GroupId, IfAlone, Partition, ReplicaStatus, Slot};
 use quorate_storage::{Reach, View};
 
 use crate::evaluate::{Evaluation, LARGE_REPLY};
@@ -23,9 +24,11 @@ impl Worker {
         request: &Arc<ReadRequest>,
         deadline: Instant,
     ) -> Result<ReadResult, AttemptError> {
-        let owner = self.options().owner_of(self.options().partition_of(request.group));
-        if owner == self.index() {
-            return self.read_checked(request, deadline).await;
+        let partition = self.options().partition_of(request.group);
+        if let Some(result) =
+            self.driver(partition).while_here(pin!(self.read_checked(request, deadline))).await
+        {
+            return result;
         }
         let request = request.clone();
         let read = move |worker: Rc<Worker>| async move {
@@ -33,33 +36,30 @@ impl Worker {
             drop(worker.admission().admit(handoff).await?);
             worker.read_checked(&request, deadline).await
         };
-        self.workers.call(owner, read).await
+        self.shared.owners.call(partition, read).await
     }
 
     /// Lets a snapshot of this node's go before it expires.
     pub fn drop_snapshot(&self, snapshot: SnapshotId) {
-        match self.options().owner_of(snapshot.partition) {
-            owner if owner == self.index() => {
-                let turn = self.snapshots.borrow_mut().release(snapshot.number);
-                if let Some((group, turn)) = turn {
-                    self.driver(snapshot.partition).act(|host, now| host.leave_turn(now, group, turn));
-                }
+        self.shared.owners.run(self.partition_in(snapshot), move |worker, driver| {
+            let turn = worker.snapshots.borrow_mut().release(snapshot.number);
+            if let Some((group, turn)) = turn {
+                driver.act(|host, now| host.leave_turn(now, group, turn));
             }
-            owner => self.workers.post(owner, move |worker| worker.drop_snapshot(snapshot)),
-        }
+        });
     }
 
     /// Lets a snapshot of this node's go, and returns whether it was still kept. If so, its copy has not been stopped.
     pub async fn take_snapshot(&self, snapshot: SnapshotId) -> bool {
-        match self.options().owner_of(snapshot.partition) {
-            owner if owner == self.index() => self.snapshots.borrow_mut().take(snapshot.number),
-            owner => {
-                let take = move |worker: Rc<Worker>| async move {
-                    worker.snapshots.borrow_mut().take(snapshot.number)
-                };
-                self.workers.call(owner, take).await
-            }
-        }
+        self.shared
+            .owners
+            .ask(self.partition_in(snapshot), move |driver| driver.take_snapshot(snapshot.number))
+            .await
+    }
+
+    /// A client may have made the id up.
+    fn partition_in(&self, snapshot: SnapshotId) -> Partition {
+        Partition(snapshot.partition.0 % self.options().partitions)
     }
 
     /// A bit may have flipped in the request while it waited, here or at the node that has sent it.

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -15,7 +15,8 @@ use quorate_transport::handshake::Transport;
 
 use crate::admission::ControllerCell;
 use crate::group_commit::GroupCommit;
-use crate::{Failure, Pool};
+use crate::spread::Spread;
+use crate::{Failure, Owners, Pool};
 
 /// Quick work that has waited this long is worth another thread.
 const MAX_QUICK_WAIT: Duration = Duration::from_micros(400);
@@ -30,6 +31,8 @@ pub struct Options {
     pub protocol: Settings,
     /// The settings of admission control. They include the number of workers, which is at most `partitions`.
     pub admission: quorate_admission::Settings,
+    /// The partitions fold onto no fewer workers than this.
+    pub min_workers: usize,
     /// When links send copies of their votes.
     pub copies: Copies,
     /// The shortest and the longest batch window.
@@ -42,8 +45,9 @@ impl Options {
         group.shard(self.protocol.shards).partition(self.partitions)
     }
 
-    /// The number of the worker that owns a partition. Nothing on the disk or in a message depends on it.
-    pub fn owner_of(&self, partition: Partition) -> usize {
+    /// The worker that a partition's number stands for in a transaction's id, or at the start of a connection. It owns
+    /// that partition while all workers are active.
+    pub fn worker_named(&self, partition: Partition) -> usize {
         partition.index() % self.admission.workers
     }
 
@@ -60,6 +64,12 @@ pub struct Shared {
     pub directory: Arc<Directory>,
     pub transport: Arc<Transport>,
     pub pools: Pools,
+    pub owners: Owners,
+    pub(crate) spread: Mutex<Spread>,
+    /// [`Spread::active`], without a lock.
+    pub active_workers: AtomicUsize,
+    /// Each partition's links.
+    pub(crate) links: Vec<Mutex<crate::links::Live>>,
     pub group_commit: GroupCommit,
     pub failure: Failure,
     pub(crate) gatherer: crate::gather::Gatherer,

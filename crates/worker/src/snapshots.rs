@@ -49,7 +49,7 @@ impl Reader {
     }
 }
 
-struct Snapshot {
+pub struct Snapshot {
     reader: Reader,
     view: View,
     tenant: Tenant,
@@ -121,6 +121,21 @@ impl Snapshots {
     /// Drops all snapshots of some groups.
     pub fn remove_groups(&mut self, is_gone: impl Fn(GroupId) -> bool) {
         self.kept.retain(|_, it| !is_gone(it.view.group()));
+    }
+
+    /// Takes out all snapshots of some groups, for another worker to [adopt](Snapshots::adopt).
+    pub fn take_groups(&mut self, is_leaving: impl Fn(GroupId) -> bool) -> Vec<(u64, Snapshot)> {
+        self.kept.extract_if(|_, it| is_leaving(it.view.group())).collect()
+    }
+
+    /// Keeps another worker's snapshots under their numbers.
+    pub fn adopt(&mut self, snapshots: Vec<(u64, Snapshot)>) {
+        self.kept.extend(snapshots);
+    }
+
+    /// How much of this worker's part is in use.
+    pub fn fullness(&self) -> f64 {
+        self.kept.len() as f64 / self.most().max(1) as f64
     }
 
     /// Drops the snapshots that are too old, and those whose memory the store wants back.

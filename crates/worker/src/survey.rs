@@ -69,10 +69,10 @@ impl Survey {
 impl Worker {
     /// Makes a survey at this node's replica, on whichever worker owns the shard. It may be dropped at any time.
     pub async fn survey(&self, request: SurveyRequest, deadline: Instant) -> Result<Survey, AttemptError> {
-        let owner = self.options().owner_of(self.options().partition_of(*request.range.start()));
+        let partition = self.options().partition_of(*request.range.start());
         let survey =
             move |worker: Rc<Worker>| async move { worker.survey_own_shard(request, deadline).await };
-        self.workers.call(owner, survey).await
+        self.shared.owners.call(partition, survey).await
     }
 
     async fn survey_own_shard(

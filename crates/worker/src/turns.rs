@@ -35,7 +35,8 @@ impl Place<'_> {
 
 impl Drop for Place<'_> {
     fn drop(&mut self) {
-        self.driver.act(|host, now| host.leave_turn(now, self.group, self.turn));
+        let Place { driver, group, turn } = *self;
+        driver.tell(move |host, now| host.leave_turn(now, group, turn));
     }
 }
 
@@ -71,10 +72,8 @@ impl Worker {
     pub fn foresee_abort(&self, group: GroupId, observed: &ReadSet) -> Option<Outcome> {
         let view = self.shared.store.view(group, Reach::Memory).ok()?;
         let (abort, changed) = observed.foresee_abort(&view, view.head().applied)?;
-        let partition = self.options().partition_of(group);
-        self.workers.post(self.options().owner_of(partition), move |worker| {
-            worker.driver(partition).act(|host, now| host.note_conflict(now, group, &changed))
-        });
+        let driver = self.driver(self.options().partition_of(group));
+        driver.tell(move |host, now| host.note_conflict(now, group, &changed));
         Some(abort)
     }
 }

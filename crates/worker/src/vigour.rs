@@ -29,11 +29,14 @@ pub(crate) struct Stamina {
 }
 
 impl Stamina {
-    /// Takes in the last span, and for how long the thread has `waited` for cores in all. Returns whether it is saturated.
-    pub fn saturation(&mut self, span: Duration, busy: f64, waited: Duration) -> bool {
-        let waiting =
-            waited.saturating_sub(std::mem::replace(&mut self.waited, waited)).div_duration_f64(span);
-        self.occupied += (busy + waiting - self.occupied) * span.div_duration_f64(OCCUPIED_OVER).min(1.0);
+    /// Takes in for how long the thread has `waited` for cores in all, and returns that part of the last span.
+    pub fn waiting(&mut self, span: Duration, waited: Duration) -> f64 {
+        waited.saturating_sub(std::mem::replace(&mut self.waited, waited)).div_duration_f64(span)
+    }
+
+    /// Takes in the last span, of which the thread has worked or waited for that part. Returns whether it is saturated.
+    pub fn saturation(&mut self, span: Duration, occupied: f64) -> bool {
+        self.occupied += (occupied - self.occupied) * span.div_duration_f64(OCCUPIED_OVER).min(1.0);
         self.occupied > SATURATED_ABOVE
     }
 

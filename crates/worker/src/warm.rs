@@ -17,7 +17,7 @@ impl Worker {
     /// The protocol is asked last, so that it does not count a read twice which turns out to be cold.
     pub fn read_warm(&self, group: GroupId, read: &Read, stamp: ReadStamp) -> Option<Reply> {
         let partition = self.options().partition_of(group);
-        let is_free = self.options().owner_of(partition) == self.index()
+        let is_free = self.driver(partition).is_here()
             && self.check_in_service().is_ok()
             && self.admission().debt(Class::HeavyRead, read.tenant()).is_none();
         let driver = is_free.then(|| self.driver(partition))?;

@@ -1,15 +1,18 @@
 //! One worker: what it owns, and what it does at the end of each turn.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use futures_util::future::join_all;
 use quorate_admission::{CatchUpWindows, Class, Load, Rejected, Request, StandingDelay};
 use quorate_protocol::{
-    Answer, GroupId, Host, LinkLoad, LinkState, Partition, RegionId, ReplicaStatus, Saved, Stop, Vigour,
+    Answer, GroupId, Host, LinkLoad, LinkState, NodeId, Partition, RegionId, ReplicaStatus, Saved, Stop,
+    Vigour,
 };
 use tokio::task::{spawn_local, yield_now};
 use tokio::time::{sleep, timeout};
@@ -17,8 +20,7 @@ use tokio::time::{sleep, timeout};
 use crate::admission::ControllerCell;
 use crate::batch_window::Demand;
 use crate::cpu::{thread_time, thread_wait};
-use crate::driver::{Deferred, Pending};
-use crate::links::Links;
+use crate::driver::{Deferred, Luggage, Pending};
 use crate::shared::Shared;
 use crate::signal::Signal;
 use crate::snapshots::Snapshots;
@@ -29,6 +31,8 @@ use crate::{Admission, AttemptError, Driver, Options, PerWorker, batch_window, b
 pub(crate) const TICK: Duration = Duration::from_millis(5);
 pub(crate) const ADJUST_EVERY: Duration = Duration::from_millis(50);
 const EXPIRE_EVERY: Duration = Duration::from_secs(1);
+/// A worker without partitions takes a turn this often, so that it can tell a pause from having nothing to do.
+const VACANT_TURN_EVERY: Duration = Duration::from_millis(250);
 const READS_MATTER_FOR: Duration = Duration::from_secs(1);
 
 /// One worker's state. Only its own thread can use it.
@@ -36,8 +40,8 @@ pub struct Worker {
     index: usize,
     pub(crate) shared: Arc<Shared>,
     pub(crate) workers: PerWorker<Worker>,
-    /// For each partition, its driver and its links, if this worker owns it.
-    partitions: Vec<Option<(Rc<Driver>, Rc<Links>)>>,
+    /// One for each of the node's partitions.
+    drivers: Vec<Rc<Driver>>,
     admission: Admission,
     pub(crate) snapshots: Rc<RefCell<Snapshots>>,
     pub(crate) meters: RefCell<Meters>,
@@ -70,7 +74,7 @@ impl Worker {
         index: usize,
         shared: Arc<Shared>,
         workers: PerWorker<Worker>,
-        saved: Vec<(Partition, Saved)>,
+        mut saved: BTreeMap<Partition, Saved>,
     ) -> Rc<Worker> {
         let (end_of_turn, now) = (Rc::<Signal>::default(), Instant::now());
         let admission =
@@ -80,20 +84,18 @@ impl Worker {
             shared.options.admission.memory,
             shared.made_bytes.clone(),
         )));
-        let mut partitions = vec![None; shared.options.partitions.into()];
-        for (partition, saved) in saved {
-            let driver = Driver::new(
+        let driver = |partition| {
+            let saved = saved.remove(&partition);
+            Driver::new(
                 partition,
                 saved,
                 shared.clone(),
                 admission.clone(),
                 snapshots.clone(),
                 end_of_turn.clone(),
-            );
-            let links = Links::new(shared.clone(), driver.clone());
-            spawn_local(links.clone().maintain());
-            partitions[partition.index()] = Some((driver, links));
-        }
+            )
+        };
+        let drivers = Partition::all(shared.options.partitions).map(driver).collect();
         let (turns, jobs, syncs) = Default::default();
         let meters = Meters {
             turns,
@@ -112,13 +114,12 @@ impl Worker {
             is_saturated: false,
         };
         let (meters, lines) = (RefCell::new(meters), Default::default());
-        let worker =
-            Rc::new(Worker { index, shared, workers, partitions, admission, snapshots, meters, lines });
+        let worker = Rc::new(Worker { index, shared, workers, drivers, admission, snapshots, meters, lines });
         worker.set_windows();
         spawn_local(worker.clone().run(end_of_turn));
         spawn_local(worker.clone().admit_in_turns());
         spawn_local(crate::attention::keep_watch());
-        worker.drivers().for_each(|driver| drop(spawn_local(worker.clone().keep_vigil(driver.clone()))));
+        worker.drivers().for_each(|driver| worker.start_vigil(driver));
         worker
     }
 
@@ -127,7 +128,7 @@ impl Worker {
         self.index
     }
 
-    /// The first of the partitions that this worker owns. It stands for the worker where other nodes can see it.
+    /// The partition whose number stands for this worker where others can see it.
     pub fn first_partition(&self) -> Partition {
         Partition(self.index as u16)
     }
@@ -152,17 +153,52 @@ impl Worker {
         self.drivers().any(|driver| driver.look(|host, _| host.do_others_have_room()))
     }
 
-    /// The drivers of the partitions that this worker owns.
+    /// The drivers of the partitions that this worker owns now. None may be used after a wait.
     pub fn drivers(&self) -> impl Iterator<Item = &Rc<Driver>> {
-        self.partitions.iter().flatten().map(|(driver, _)| driver)
+        self.drivers.iter().filter(|driver| driver.is_here())
     }
 
     pub(crate) fn driver(&self, partition: Partition) -> &Rc<Driver> {
-        &self.partitions[partition.index()].as_ref().expect("this worker owns the partition").0
+        &self.drivers[partition.index()]
     }
 
-    pub(crate) fn links(&self, partition: Partition) -> Rc<Links> {
-        self.partitions[partition.index()].as_ref().expect("this worker owns the partition").1.clone()
+    /// The partitions that this worker owns while all are active.
+    pub(crate) fn usual_partitions(&self) -> impl Iterator<Item = Partition> {
+        Partition::all(self.options().partitions).filter(|&it| self.options().worker_named(it) == self.index)
+    }
+
+    /// The nodes that share the shards of those partitions.
+    pub async fn peers(&self) -> impl Iterator<Item = NodeId> {
+        let ask = |partition| self.shared.owners.ask(partition, |driver| driver.look(|host, _| host.peers()));
+        join_all(self.usual_partitions().map(ask)).await.into_iter().flatten()
+    }
+
+    /// Sends away the partitions that belong to other workers, now that the number of active ones has changed.
+    fn hand_over(&self) {
+        let active = self.shared.active_workers.load(Relaxed);
+        for driver in self.drivers() {
+            let (partition, heir) = (driver.partition, driver.partition.index() % active);
+            if heir != self.index {
+                let luggage = driver.leave();
+                self.workers.post(heir, move |worker| worker.take_over(partition, luggage));
+                self.shared.owners.set(partition, heir);
+            }
+        }
+    }
+
+    fn take_over(self: Rc<Self>, partition: Partition, luggage: Luggage) {
+        let driver = self.driver(partition);
+        driver.arrive(luggage);
+        let Meters { is_saturated, link_state, vigour, .. } = *self.meters.borrow();
+        driver.act(|host, _| {
+            host.set_saturated(is_saturated);
+            host.set_link_state(link_state);
+            host.set_vigour(vigour);
+        });
+        self.set_windows();
+        self.start_vigil(driver);
+        // The number may have changed again while the partition was on its way.
+        self.hand_over();
     }
 
     /// The round trip to a region, if one of this worker's links can hear it.
@@ -218,8 +254,8 @@ impl Worker {
     pub(crate) fn explain(&self, group: GroupId, refusal: Answer) -> AttemptError {
         let driver = self.driver(self.options().partition_of(group));
         match refusal {
-            Answer::Elsewhere => match driver.look(|host, _| host.stop(group)) {
-                Some(Stop::Undecided(_)) => AttemptError::Stopped,
+            Answer::Elsewhere => match driver.is_here().then(|| driver.look(|host, _| host.stop(group))) {
+                Some(Some(Stop::Undecided(_))) => AttemptError::Stopped,
                 _ => AttemptError::Elsewhere,
             },
             Answer::Shed => {
@@ -249,14 +285,19 @@ impl Worker {
     /// Runs after all else that was ready, whenever a partition has been active or its deadline has come. Hands
     /// the partitions' votes to the store, and their jobs to the pools.
     async fn end_turns(self: &Rc<Self>, end_of_turn: &Signal) {
-        let mut deferred: Vec<Deferred> = self.drivers().map(|_| Deferred::default()).collect();
+        let mut deferred: Vec<Deferred> = self.drivers.iter().map(|_| Deferred::default()).collect();
         let (mut alarm, mut alarm_at) = (pin!(sleep(Duration::ZERO)), None);
         while !self.shared.failure.has_happened() {
             let (mut next, mut must_sync) = (None::<quorate_protocol::Instant>, false);
-            for (driver, deferred) in self.drivers().zip(&mut deferred) {
-                let Pending { batch, jobs, deadline } = driver.end_turn();
+            let now = boot_clock();
+            for (driver, deferred) in self.drivers.iter().zip(&mut deferred) {
+                if !driver.is_here() {
+                    self.send_in_batches(driver.partition(), std::mem::take(deferred).jobs);
+                    continue;
+                }
+                let Pending { batch, jobs, deadline } = driver.end_turn(now);
                 must_sync |= batch.map(|batch| self.shared.store.append(driver.partition(), batch)).is_some();
-                self.dispatch(driver.partition(), jobs, deferred);
+                self.dispatch(driver.partition(), jobs, deferred, now);
                 next = [next, Some(deadline), deferred.due].into_iter().flatten().min();
             }
             if must_sync {
@@ -264,7 +305,8 @@ impl Worker {
             }
             end_of_turn.lower();
             self.housekeep();
-            if let Some(next) = next.filter(|_| std::mem::replace(&mut alarm_at, next) != next) {
+            let next = next.unwrap_or(now + VACANT_TURN_EVERY);
+            if alarm_at.replace(next) != Some(next) {
                 alarm.as_mut().reset(tokio::time::Instant::now() + next.since(boot_clock()));
             }
             tokio::select! {
@@ -331,13 +373,14 @@ impl Worker {
         let cpu = f64::from(self.shared.cpu_percent.load(Relaxed)) / 100.0;
         let requests = std::mem::take(&mut meters.reads) + std::mem::take(&mut meters.commits);
         let (requests_per_second, workers) =
-            (requests as f64 / (now - then).as_secs_f64(), self.workers.workers());
+            (requests as f64 / (now - then).as_secs_f64(), self.shared.active_workers.load(Relaxed));
         batch_window::adjust(
             Demand { busy, requests_per_second, workers, cpu },
             &self.options().batch_window,
         );
 
-        let is_saturated = meters.stamina.saturation(now - then, busy, thread_wait());
+        let waiting = meters.stamina.waiting(now - then, thread_wait());
+        let is_saturated = meters.stamina.saturation(now - then, busy + waiting);
         if std::mem::replace(&mut meters.is_saturated, is_saturated) != is_saturated {
             self.drivers().for_each(|driver| driver.act(|host, _| host.set_saturated(is_saturated)));
         }
@@ -379,6 +422,31 @@ impl Worker {
             (true, false) => tracing::info!(worker = self.index, "no longer overloaded"),
             _ => {}
         }
+        let is_calm = !is_overloaded
+            && vigour != Vigour::Failing
+            && !self.admission.are_links_full()
+            && self.drivers().all(|driver| driver.look(|host, _| is_untroubled(host)));
+        // What counts is its part of the time in which it could have had a core.
+        let load = (busy / (1.0 - waiting).max(0.5)).max(self.fullness());
+        self.report_load(now, now - then, is_calm.then_some(load));
+    }
+
+    /// How much it uses of the memory that each worker has for clients.
+    fn fullness(&self) -> f64 {
+        let classes = [Class::Call, Class::Forwarded, Class::Commit, Class::Stalled];
+        let of_classes =
+            self.admission.own.look(|controller| classes.map(|class| controller.fullness(class)));
+        of_classes.into_iter().fold(self.snapshots.borrow().fullness(), f64::max)
+    }
+
+    fn report_load(&self, now: Instant, span: Duration, load: Option<f64>) {
+        let mut spread = self.shared.spread.lock();
+        spread.report(now, self.index, span, load);
+        if self.shared.active_workers.swap(spread.active(), Relaxed) != spread.active() {
+            tracing::debug!(workers = spread.active(), load, "the partitions move");
+            (0..self.workers.workers())
+                .for_each(|index| self.workers.post(index, |worker| worker.hand_over()));
+        }
     }
 
     fn set_windows(&self) {
@@ -386,4 +454,10 @@ impl Worker {
         let [catch_up, demand] = [catch_up, demand].map(|window| self.options().share(window));
         self.drivers().for_each(|driver| driver.act(|host, _| host.set_windows(catch_up, demand)));
     }
+}
+
+/// A partition without shards has no peers, and so is never well.
+fn is_untroubled(host: &Host) -> bool {
+    [false, true].into_iter().all(|blank| !host.has_replica(ReplicaStatus::Recovering { blank }))
+        && (host.is_well() || !host.has_replica(ReplicaStatus::Good))
 }

@@ -6,21 +6,24 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use futures_util::FutureExt;
+use futures_util::future::join_all;
 use quorate_admission::Load;
 use quorate_cluster::Directory;
 use quorate_protocol::{NodeId, Partition, Report, Saved, Shard};
 use quorate_storage::Store;
 use quorate_transport::frame::Connection;
 use quorate_transport::handshake::Transport;
-use tokio::task::spawn_local;
 use tokio::time::timeout;
 
 use crate::admission::ControllerCell;
 use crate::cpu::CpuMeter;
 use crate::group_commit::GroupCommit;
+use crate::links::Links;
 use crate::shared::{Pools, Shared};
+use crate::spread::Spread;
 use crate::worker::{ADJUST_EVERY, TICK};
-use crate::{Admission, Counter, Driver, Failure, Options, PerWorker, Worker, event_loop};
+use crate::{Admission, Counter, Driver, Failure, Options, Owners, PerWorker, Worker, event_loop};
 
 const MEASURE_CPU_EVERY: Duration = Duration::from_millis(500);
 
@@ -30,6 +33,7 @@ pub struct Workers {
     each: PerWorker<Worker>,
     shared: Arc<Shared>,
     admission: Admission,
+    links: Arc<[Arc<Links>]>,
 }
 
 impl Workers {
@@ -44,7 +48,12 @@ impl Workers {
     ) -> io::Result<Workers> {
         let (workers, (group_commit, sync_requests)) = (options.admission.workers, GroupCommit::new());
         assert!((1..=saved.len()).contains(&workers), "every worker has a partition");
+        let each = PerWorker::vacant(event_loop::start(workers)?);
         let shared = Arc::new(Shared {
+            owners: Owners::new(each.clone(), &options),
+            spread: Spread::new(options.min_workers..=workers, Instant::now()).into(),
+            active_workers: workers.into(),
+            links: saved.iter().map(|_| Default::default()).collect(),
             pools: Pools::new(workers),
             admission: ControllerCell::new(&options.admission),
             loads: (0..workers).map(|_| Default::default()).collect(),
@@ -60,22 +69,23 @@ impl Workers {
             transport,
             group_commit,
         });
-        let each = PerWorker::vacant(event_loop::start(workers)?);
         let mut saved: Vec<_> = Partition::all(shared.options.partitions).zip(saved).collect();
         for index in 0..workers {
-            let own =
-                saved.extract_if(.., |(partition, _)| shared.options.owner_of(*partition) == index).collect();
+            let own = saved
+                .extract_if(.., |(partition, _)| shared.options.worker_named(*partition) == index)
+                .collect();
             let (shared, handle) = (shared.clone(), each.clone());
             each.install(index, move || Worker::start(index, shared, handle, own));
         }
         let admission = Admission { own: shared.admission.clone(), node: shared.admission.clone() };
-        let workers = Workers { each, shared, admission };
-        let Workers { each, shared, .. } = workers.clone();
+        let links =
+            Partition::all(shared.options.partitions).map(|it| Links::start(shared.clone(), it)).collect();
+        let workers = Workers { each, shared: shared.clone(), admission, links };
         sync_requests.serve(shared.store.clone(), counter, move |synced, took| match synced {
             Ok(stamps) => stamps.into_iter().for_each(|(partition, stamp)| {
-                each.post(shared.options.owner_of(partition), move |worker| {
+                shared.owners.run(partition, move |worker, driver| {
                     worker.meters.borrow_mut().syncs.observe(took);
-                    worker.driver(partition).synced(stamp.seq);
+                    driver.synced(stamp.seq);
                 })
             }),
             Err(error) => shared.failure.report(error),
@@ -87,6 +97,16 @@ impl Workers {
     /// The means of running code on each worker, and of giving each more state of its own.
     pub fn each(&self) -> &PerWorker<Worker> {
         &self.each
+    }
+
+    /// The means of running code at each partition.
+    pub fn owners(&self) -> &Owners {
+        &self.shared.owners
+    }
+
+    /// How many workers have partitions now. They are the first ones, and own the partitions in turn.
+    pub fn active(&self) -> usize {
+        self.shared.active_workers.load(Relaxed)
     }
 
     /// How the workers are set up.
@@ -111,9 +131,7 @@ impl Workers {
         shard: Shard,
         act: impl FnOnce(&Driver) -> R + Send + 'static,
     ) -> R {
-        let partition = shard.partition(self.options().partitions);
-        let act = move |worker: Rc<Worker>| async move { act(worker.driver(partition)) };
-        self.each.call(self.options().owner_of(partition), act).await
+        self.owners().ask(shard.partition(self.options().partitions), act).await
     }
 
     /// Acts on every partition, and returns the results in no particular order.
@@ -121,8 +139,10 @@ impl Workers {
         &self,
         act: impl Fn(&Driver) -> R + Clone + Send + 'static,
     ) -> Vec<R> {
-        let act = move |worker: Rc<Worker>| async move { Vec::from_iter(worker.drivers().map(|it| act(it))) };
-        self.each.call_all(act).await.into_iter().flatten().collect()
+        let partitions = Partition::all(self.options().partitions);
+        let asked =
+            Vec::from_iter(partitions.map(move |partition| self.owners().ask(partition, act.clone())));
+        join_all(asked).await
     }
 
     /// Hands a connection that has passed the handshake to a partition's links: as a stream, or as a bulk
@@ -134,14 +154,12 @@ impl Workers {
         session: Option<u64>,
         connection: Connection,
     ) {
-        if partition.0 < self.options().partitions {
-            self.each.post(self.options().owner_of(partition), move |worker| {
-                let links = worker.links(partition);
-                match session {
-                    None => spawn_local(links.offer(peer, connection, false)),
-                    Some(session) => spawn_local(links.attach_bulk(peer, session, connection)),
-                };
-            });
+        if let Some(links) = self.links.get(partition.index()).cloned() {
+            let task = match session {
+                None => links.offer(peer, connection, false).boxed(),
+                Some(session) => links.attach_bulk(peer, session, connection).boxed(),
+            };
+            self.owners().spawn(partition, task);
         }
     }
 
@@ -159,14 +177,15 @@ impl Workers {
     /// Ends when the freshness counter covers all that has been written to the store so far. Every partition's
     /// stamp is advanced, so a disk that lacks any of it is known to be old by all of them.
     pub async fn advance_counter(&self) -> quorate_storage::Result<()> {
-        let advance = |worker: Rc<Worker>| async move {
-            // All begin before any is awaited, so that a slow disk's syncs do not add up.
-            for advancing in Vec::from_iter(worker.drivers().map(|driver| driver.advance_counter())) {
-                advancing.await;
-            }
+        let advance = |partition| {
+            let advance =
+                move |worker: Rc<Worker>| async move { worker.driver(partition).advance_counter().await };
+            self.owners().call(partition, advance)
         };
+        // All begin together, so that a slow disk's syncs do not add up.
+        let advancing = Vec::from_iter(Partition::all(self.options().partitions).map(advance));
         tokio::select! {
-            _ = self.each.call_all(advance) => Ok(()),
+            _ = join_all(advancing) => Ok(()),
             error = self.failure().wait() => Err(error),
         }
     }

@@ -304,7 +304,7 @@ impl Datastore {
             Some(Issuer::Node { partition, .. }) => Some(partition),
             _ => call.caller.errand().and_then(|errand| errand.ticket).map(|ticket| ticket.partition),
         };
-        let reply = match partition.map(|partition| worker.options().owner_of(partition)) {
+        let reply = match partition.map(|partition| worker.options().worker_named(partition)) {
             Some(keeper) if keeper != worker.index() => {
                 let pass = pass.cloned();
                 let execute = move |datastore: Rc<Datastore>| async move {

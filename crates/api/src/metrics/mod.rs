@@ -57,6 +57,11 @@ impl Page {
         );
         self.one("requests_waiting", "Clients' calls that wait to be admitted.", waiting);
         self.one("workers", "The threads that serve requests.", node.workers().each().workers());
+        self.one(
+            "active_workers",
+            "The workers that the load needs, and that have partitions.",
+            node.workers().active(),
+        );
         let left = crate::tls::time_left(node.config()).map_or(f64::NAN, |(left, _)| left.as_secs() as f64);
         let help = "The time until the first certificate in this node's files expires. NaN without TLS.";
         self.one("certificate_seconds_left", help, left);

@@ -424,6 +424,7 @@ impl<'a> Conversation<'a> {
             clock: uptime(),
             running_time: is_confirmed.then(|| node.running_time()),
             chart: node.map().version,
+            active_workers: node.workers().active() as u16,
             condition: if is_confirmed { condition } else { condition.max(Condition::Unwell) },
             is_overloaded: worker.admission().is_overloaded(),
             is_stretched: !worker.has_room(),

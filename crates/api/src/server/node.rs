@@ -90,7 +90,7 @@ impl Services {
     /// Serves a connection. If it is a gateway's, the worker that it asks for does.
     async fn attend(self: Rc<Self>, accepted: Accepted, tls: Option<TlsAcceptor>) {
         let Some((mut accepted, preface)) = attend(accepted, tls.clone(), self.clone()).await else { return };
-        accepted.registration.move_to(self.node.workers().options().owner_of(preface.partition));
+        accepted.registration.move_to(self.node.workers().options().worker_named(preface.partition));
         self.workers.post(accepted.registration.worker, move |services| {
             spawn_local(gateways::attend(accepted, preface, tls, services));
         });

@@ -20,7 +20,7 @@ const DETOURS_FOR_A_LINK: u32 = 8;
 /// What a link is for.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Lane {
-    /// The calls for the worker with this number. It owns the partition with the same number.
+    /// The calls for the worker with this number.
     Worker(u16),
     /// Large requests, which would hold up the others.
     Bulk,
@@ -52,7 +52,8 @@ pub struct State {
     /// Whether it has ever been connected and healthy.
     pub has_served: bool,
     process: u64,
-    workers: u16,
+    /// As in [`Pong::active_workers`].
+    active_workers: u16,
     /// A second, and how many calls in it have gone through the wrong worker.
     detours: (u64, u32),
 }
@@ -94,7 +95,8 @@ impl State {
         now: Instant,
     ) -> (Option<Rc<Link>>, Option<Lane>) {
         self.wanted = now;
-        let own = Lane::Worker(partition.map_or(0, |it| it.0.checked_rem(self.workers).unwrap_or(it.0)));
+        let own =
+            Lane::Worker(partition.map_or(0, |it| it.0.checked_rem(self.active_workers).unwrap_or(it.0)));
         let of = |lane: Lane| self.lines.iter().find(|line| line.lane == lane).map(|line| line.link.clone());
         match (self.any_link(), of(if is_large { Lane::Bulk } else { own })) {
             (None, _) => (None, Some(own)),
@@ -121,10 +123,9 @@ impl State {
         if self.lines.is_empty() {
             self.readings = Readings::default();
         }
-        self.workers = welcome.workers.clamp(1, u16::MAX.into()) as u16;
+        let workers = welcome.workers.clamp(1, u16::MAX.into()) as u16;
         (self.trouble, self.failed_dials) = (None, 0);
-        let lane =
-            if let Lane::Worker(partition) = lane { Lane::Worker(partition % self.workers) } else { lane };
+        let lane = if let Lane::Worker(partition) = lane { Lane::Worker(partition % workers) } else { lane };
         link.used.set(now);
         self.lines.push(Line {
             lane,
@@ -140,7 +141,7 @@ impl State {
     /// Takes in the answer to the last ping on a link.
     pub fn hear(&mut self, link: &Rc<Link>, pong: &Pong, now: Instant) {
         let Some(line) = self.lines.iter_mut().find(|line| Rc::ptr_eq(&line.link, link)) else { return };
-        line.awaits_pong = false;
+        (line.awaits_pong, self.active_workers) = (false, pong.active_workers);
         if line.lane != Lane::Bulk {
             (line.condition, line.is_stretched) = (pong.condition, pong.is_stretched);
         }
@@ -148,7 +149,9 @@ impl State {
     }
 
     pub fn is_stretched(&self) -> bool {
-        self.lines.iter().any(|line| line.is_stretched)
+        // The other workers get no calls, and so no pings.
+        let is_active = |lane| matches!(lane, Lane::Worker(worker) if worker < self.active_workers);
+        self.lines.iter().any(|line| line.is_stretched && is_active(line.lane))
     }
 
     /// A silence counts only from when the gateway itself has been `attentive`.

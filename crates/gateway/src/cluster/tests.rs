@@ -49,6 +49,7 @@ async fn converse(
         let (head, request): (Head, Request) = connection.inbox.next().await?;
         let (clock, condition) = (quorate_transport::uptime(), Condition::Well);
         let pong = Pong {
+            active_workers: 1,
             clock,
             running_time: None,
             chart: 0,

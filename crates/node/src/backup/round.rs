@@ -151,10 +151,10 @@ impl Backups {
 fn on_owner<R: Send + 'static, F: Future<Output = R> + 'static>(
     node: &Node,
     group: GroupId,
-    start: impl FnOnce(Rc<Worker>) -> F + Send + 'static,
+    start: impl FnOnce(Rc<Worker>) -> F + Clone + Send + 'static,
 ) -> impl Future<Output = R> + Send {
     let options = node.workers().options();
-    node.workers().each().call(options.owner_of(options.partition_of(group)), start)
+    node.workers().owners().call(options.partition_of(group), start)
 }
 
 /// Returns the groups whose copies on this disk may lack an acknowledged write.

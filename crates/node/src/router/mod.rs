@@ -85,8 +85,7 @@ impl Router {
     /// serve them.
     async fn keep_connections_warm(self: Rc<Self>) {
         loop {
-            let peers = self.worker().drivers().flat_map(|driver| driver.look(|host, _| host.peers()));
-            peers.for_each(|peer| self.replicas().client.keep_warm(peer));
+            self.worker().peers().await.for_each(|peer| self.replicas().client.keep_warm(peer));
             tokio::time::sleep(KEEP_WARM_EVERY).await;
         }
     }

@@ -113,6 +113,19 @@ async fn a_watch_tells_of_its_own_groups_and_resumes_in_any_region() {
 }
 
 #[tokio::test]
+async fn a_watch_misses_nothing_while_its_partitions_move_between_workers() {
+    let rig = crate::workers::restless().await;
+    let (node, writer) = (rig.node(UsWest), rig.client(UsEast));
+    let mut watch = Watch::open(&node.endpoint, &[UNWRITTEN; 8]).await.unwrap();
+    for place in (0..8).cycle().take(100) {
+        let version = write(&writer, i64::from(place) + 1).await.unwrap();
+        assert_eq!(watch.changes().await.unwrap(), [(place, version)]);
+    }
+    drop(watch);
+    eventually("its feed is gone", async || watched_at(node).await == Some(0)).await;
+}
+
+#[tokio::test]
 async fn a_bad_position_or_key_and_too_many_groups_are_explained() {
     let rig = Rig::start_with(|options| options.gateways = true).await;
     let version = write(&rig.client(UsEast), 2).await.unwrap();

@@ -1,4 +1,4 @@
-//! Nodes with unequal numbers of workers, which change at restarts.
+//! Nodes with unequal numbers of workers, which change at restarts, and partitions that move between them.
 
 use std::fs;
 
@@ -31,6 +31,61 @@ async fn connections_to(rig: &Rig, region: Region) -> Vec<Client> {
         eventually("a connection works", async || client.count(1).await.is_ok()).await;
     }
     clients
+}
+
+/// A cluster whose partitions move between workers many times a second.
+pub async fn restless() -> Rig {
+    Rig::start_with(|options| {
+        let variable = |region| (format!("{region}-1"), quorate_worker::RESTLESS_VARIABLE.into(), "1".into());
+        (options.environment, options.gateways) = (Region::ALL.map(variable).into(), true);
+        options.settings = vec![format!("workers={PARTITIONS}")];
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn partitions_that_keep_moving_lose_no_write_no_snapshot_and_no_link() {
+    let rig = restless().await;
+    let mut load = Load::start(&rig).await;
+    let breaks =
+        || rig.nodes.iter().map(|it| fs::read_to_string(&it.log).unwrap().matches("link down").count());
+    let broken = Vec::from_iter(breaks());
+    let client = Client::new(&rig.demo.gateways().await.unwrap()[0].endpoint);
+    let (account, mut open) = (|number| key(&[("Account", number)]), Vec::new());
+    let read =
+        async |number, id| client.lookup(ConsistencyType::Transaction(id), vec![account(number)]).await;
+    for number in 1..=12 {
+        let id = client.begin().await.unwrap();
+        assert_eq!(read(number, id.clone()).await.unwrap(), []);
+        open.push((number, id));
+    }
+    for (number, id) in open {
+        let is_overtaken = number % 2 == 0;
+        if is_overtaken {
+            client.commit(None, vec![upsert(account(number))]).await.unwrap();
+            load.progress_in(&Region::ALL).await;
+        }
+        assert_eq!(read(number, id.clone()).await.unwrap(), []);
+        let outcome = client.commit(Some(id), vec![upsert(account(number))]).await;
+        assert_eq!(outcome.err().map(|why| why.code()), is_overtaken.then_some(Code::Aborted));
+    }
+    assert_eq!(Vec::from_iter(breaks()), broken);
+    kill(&rig, Region::UsWest).await;
+    load.progress_in(&[Region::UsEast, Region::EuEast]).await;
+    ends_whole(&rig, load).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_light_load_takes_one_worker_and_trouble_takes_all() {
+    let rig = Rig::with_few_shards().await;
+    let has_active = async |count| metric(rig.node(Region::UsEast), "quorate_active_workers ").await == count;
+    eventually("the partitions fold", async || has_active(1).await).await;
+    for region in [Region::UsWest, Region::EuWest, Region::EuEast] {
+        kill(&rig, region).await;
+    }
+    eventually("they spread", async || has_active(2).await).await;
+    rig.mend().await;
+    eventually("they fold again", async || has_active(1).await).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

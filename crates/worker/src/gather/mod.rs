@@ -254,7 +254,7 @@ impl Worker {
 
     /// Takes a step at the owner of each partition, all at once.
     async fn on_partitions<
-        I: Send + 'static,
+        I: Clone + Send + 'static,
         T: Send + 'static,
         F: Future<Output = Declining<T>> + 'static,
     >(
@@ -264,7 +264,7 @@ impl Worker {
     ) -> Declining<BTreeMap<Partition, T>> {
         let calls = inputs.into_iter().map(|(partition, input)| {
             let step = step.clone();
-            self.workers.call(self.options().owner_of(partition), move |worker| async move {
+            self.shared.owners.call(partition, move |worker| async move {
                 let driver = worker.driver(partition).clone();
                 step(worker, driver, input).await.map(|done| (partition, done))
             })

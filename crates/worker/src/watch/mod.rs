@@ -164,12 +164,11 @@ impl Worker {
             has_failed: Notify::new(),
         });
         self.shared.feeds.open.lock().insert(number, feed.clone());
-        // These letters leave now, and so before those that take the feed out of the tables.
         let entering = Vec::from_iter(parts.into_iter().map(|(partition, groups)| {
             let feed = feed.clone();
             let enter =
                 move |worker: Rc<Worker>| async move { worker.enter_feed(partition, feed, groups).await };
-            self.workers.call(self.options().owner_of(partition), enter)
+            self.shared.owners.call(partition, enter)
         }));
         spawn_local(self.clone().keep_feed(feed.clone(), groups.clone(), share));
         let lagging = try_join_all(entering).await?.into_iter().flatten().collect();
@@ -182,7 +181,7 @@ impl Worker {
         let (mut sightings, doubtful) = self.or_fail(looking.await?)?;
         let settling = self.by_partition(&doubtful).into_iter().map(|(partition, groups)| {
             let settle = move |worker: Rc<Worker>| async move { worker.sight_current(groups).await };
-            self.workers.call(self.options().owner_of(partition), settle)
+            self.shared.owners.call(partition, settle)
         });
         sightings.extend(try_join_all(settling).await?.into_iter().flatten());
         let news = feed.take_news()?;
@@ -199,8 +198,7 @@ impl Worker {
         let number = feed.number;
         self.close_feed(number);
         for (partition, groups) in self.by_partition(&groups) {
-            let leave = move |worker: Rc<Worker>| worker.driver(partition).watched.note_end(number, groups);
-            self.workers.post(self.options().owner_of(partition), leave);
+            self.shared.owners.run(partition, move |_, driver| driver.watched.note_end(number, groups));
         }
     }
 }

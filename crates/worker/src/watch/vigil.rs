@@ -19,8 +19,8 @@ use quorate_entity::watch::Sighting;
 use quorate_protocol::{Answer, Footprint, Freshness, GroupId, Lag, Partition, ReadStamp, Shard};
 use quorate_storage::{Error, Reach};
 use rustc_hash::FxHashMap;
-use tokio::task::{spawn_local, yield_now};
-use tokio::time::sleep;
+use tokio::task::yield_now;
+use tokio::time::{sleep, sleep_until};
 
 use super::Feed;
 use crate::signal::Signal;
@@ -56,6 +56,8 @@ pub(crate) struct Watched {
     has_ended: Signal,
     /// How many rounds have brought their groups up to date.
     rounds: Cell<u64>,
+    /// When the round is due that has yet to end. A move does not put it off.
+    next_round: Cell<Option<Instant>>,
 }
 
 /// A group has one look at a time, so that its feeds get its versions in order. The fields are values of [`Watched::rounds`].
@@ -67,6 +69,41 @@ struct Look {
 }
 
 impl Watched {
+    /// Takes out all that the partition's next worker needs.
+    pub fn leave(&self) -> Watched {
+        let luggage = Watched::default();
+        self.swap(&luggage);
+        self.due.take();
+        self.has_feeds.lower();
+        luggage
+    }
+
+    /// The looks that were under way begin again.
+    pub fn arrive(&self, luggage: Watched) {
+        self.swap(&luggage);
+        self.due.replace(self.looks.borrow().keys().copied().collect());
+        self.has_due.raise();
+        self.has_ended.raise();
+        if !self.feeds.borrow().is_empty() {
+            self.has_feeds.raise();
+        }
+    }
+
+    fn swap(&self, other: &Watched) {
+        self.feeds.swap(&other.feeds);
+        self.looks.swap(&other.looks);
+        self.ended.swap(&other.ended);
+        self.rounds.swap(&other.rounds);
+        self.next_round.swap(&other.next_round);
+    }
+
+    fn change(&self, change: impl FnOnce(&mut BTreeMap<(GroupId, u64), Arc<Feed>>)) {
+        let feeds = &mut *self.feeds.borrow_mut();
+        let before = feeds.len();
+        change(feeds);
+        WATCHED.add(feeds.len() as i64 - before as i64);
+    }
+
     fn has(&self, group: GroupId) -> bool {
         self.feeds.borrow().range((group, 0)..=(group, u64::MAX)).next().is_some()
     }
@@ -116,8 +153,12 @@ impl Watched {
 }
 
 impl Worker {
-    /// Follows the watched groups of a partition for ever. While it has none, nothing wakes this.
-    pub(crate) async fn keep_vigil(self: Rc<Self>, driver: Rc<Driver>) {
+    /// Follows the watched groups of a partition until it leaves. While it has none, nothing wakes this.
+    pub(crate) fn start_vigil(self: &Rc<Self>, driver: &Rc<Driver>) {
+        driver.spawn_while_here(self.clone().keep_vigil(driver.clone()));
+    }
+
+    async fn keep_vigil(self: Rc<Self>, driver: Rc<Driver>) {
         let watched = &driver.watched;
         let looks = async {
             loop {
@@ -127,14 +168,17 @@ impl Worker {
                     .due
                     .take()
                     .into_iter()
-                    .for_each(|group| drop(spawn_local(self.clone().look_at(group))));
+                    .for_each(|group| driver.spawn_while_here(self.clone().look_at(group)));
             }
         };
         let rounds = async {
             loop {
                 watched.has_feeds.raised().await;
-                sleep(PAUSE_BETWEEN_ROUNDS).await;
+                let due = watched.next_round.get().unwrap_or_else(|| Instant::now() + PAUSE_BETWEEN_ROUNDS);
+                watched.next_round.set(Some(due));
+                sleep_until(due.into()).await;
                 self.make_round(&driver).await;
+                watched.next_round.set(None);
             }
         };
         // A broken connection can end a million watches at once, so the worker looks at its sockets after each feed.
@@ -142,7 +186,7 @@ impl Worker {
             loop {
                 watched.has_ended.raised().await;
                 watched.has_ended.lower();
-                for (number, groups) in watched.ended.take() {
+                for (number, groups) in std::iter::from_fn(|| watched.ended.borrow_mut().pop()) {
                     remove_feed(&driver, number, &groups);
                     yield_now().await;
                 }
@@ -159,8 +203,11 @@ impl Worker {
         mut groups: Vec<GroupId>,
     ) -> Result<Vec<GroupId>, AttemptError> {
         let driver = self.driver(partition);
-        driver.watched.feeds.borrow_mut().extend(groups.iter().map(|&it| ((it, feed.number), feed.clone())));
-        WATCHED.add(groups.len() as i64);
+        // A feed that has failed may have been taken out already.
+        feed.state.lock().failure.map_or(Ok(()), Err)?;
+        driver
+            .watched
+            .change(|feeds| feeds.extend(groups.iter().map(|&it| ((it, feed.number), feed.clone()))));
         driver.watched.has_feeds.raise();
         driver.act(|host, _| _ = host.output().changed.get_or_insert_default());
         let mut shards = Vec::from_iter(groups.iter().map(|it| it.shard(self.options().protocol.shards)));
@@ -267,8 +314,7 @@ impl Worker {
 }
 
 fn remove_feed(driver: &Driver, number: u64, groups: &[GroupId]) {
-    groups.iter().for_each(|&group| _ = driver.watched.feeds.borrow_mut().remove(&(group, number)));
-    WATCHED.sub(groups.len() as i64);
+    driver.watched.change(|feeds| groups.iter().for_each(|&group| _ = feeds.remove(&(group, number))));
     if driver.watched.feeds.borrow().is_empty() {
         driver.watched.has_feeds.lower();
         driver.act(|host, _| host.output().changed = None);

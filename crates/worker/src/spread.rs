@@ -1,0 +1,157 @@
+//! Over how many workers a node's partitions are spread.
+//!
+//! Partitions on one worker share its wake-ups, its packets to each peer and to each gateway, and its core's caches. So they
+//! *fold* onto half as many workers while those would have room, and spread onto twice as many before one is full. In any
+//! trouble they take all workers at once. A worker without partitions may therefore say that all is well.
+//! `journal/speed/many-partitions.md` has the trials.
+
+use std::ops::RangeInclusive;
+use std::sync::LazyLock;
+use std::time::{Duration, Instant};
+
+/// A worker's load is the part that it uses of its time, or of the memory that it may give to clients.
+const SPREAD_ABOVE: f64 = 0.67;
+const FOLD_BELOW: f64 = 0.6;
+/// Those are means over about so long.
+const MEAN_OVER: Duration = Duration::from_millis(300);
+/// One report of such a load is trouble, since nobody can tell how much more is wanted.
+const FULL: f64 = 0.92;
+/// For how long fewer workers must have been enough. A partition's own connections begin slowly on a long path, so
+/// this doubles whenever a fold is undone soon.
+const PATIENCE: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(32);
+const SOON: Duration = Duration::from_secs(10);
+
+/// With this in its environment, a node moves its partitions at every report. It is for tests, and only costs time.
+pub const RESTLESS_VARIABLE: &str = "QUORATE_RESTLESS_PARTITIONS";
+static IS_RESTLESS: LazyLock<bool> = LazyLock::new(|| std::env::var_os(RESTLESS_VARIABLE).is_some());
+
+/// Decides how many workers are *active*. They are the first ones, and own the partitions in turn.
+pub(crate) struct Spread {
+    /// The numbers that it chooses from, the highest first.
+    steps: Vec<usize>,
+    step: usize,
+    loads: Vec<f64>,
+    /// When it last had no reason to fold.
+    needed: Instant,
+    folded: Option<Instant>,
+    patience: Duration,
+}
+
+impl Spread {
+    /// It begins with the most.
+    pub fn new(workers: RangeInclusive<usize>, now: Instant) -> Spread {
+        let (least, most) = workers.into_inner();
+        let halve = |&count: &usize| (count > least).then(|| count.div_ceil(2).max(least));
+        let steps = std::iter::successors(Some(most), halve).collect();
+        Spread {
+            steps,
+            step: 0,
+            loads: vec![0.0; most],
+            needed: now,
+            folded: None,
+            patience: *PATIENCE.start(),
+        }
+    }
+
+    pub fn active(&self) -> usize {
+        self.steps[self.step]
+    }
+
+    /// Takes in a worker's load during the last span, or `None` if it is in trouble.
+    pub fn report(&mut self, now: Instant, worker: usize, span: Duration, load: Option<f64>) {
+        if *IS_RESTLESS {
+            self.step = rand::random_range(0..self.steps.len());
+            return;
+        }
+        let Some(load) = load.filter(|&load| load < FULL) else { return self.go_to(0, now) };
+        self.loads[worker] += (load - self.loads[worker]) * span.div_duration_f64(MEAN_OVER).min(1.0);
+        let has_room = |&step: &usize| self.loads_of(self.steps[step]).all(|load| load < FOLD_BELOW);
+        match (self.step + 1..self.steps.len()).rfind(has_room) {
+            None if self.loads[worker] > SPREAD_ABOVE => self.go_to(self.step.saturating_sub(1), now),
+            None => self.needed = now,
+            Some(step) if now >= self.needed + self.patience => self.go_to(step, now),
+            Some(_) => {}
+        }
+    }
+
+    /// What each of so many workers would have to do, if they were to take over from the others.
+    fn loads_of(&self, count: usize) -> impl Iterator<Item = f64> {
+        (0..count).map(move |worker| self.loads[worker..].iter().step_by(count).sum())
+    }
+
+    fn go_to(&mut self, step: usize, now: Instant) {
+        self.needed = now;
+        if step == self.step {
+            return;
+        }
+        match std::mem::replace(&mut self.folded, (step > self.step).then_some(now)) {
+            Some(folded) if step < self.step && now < folded + SOON => {
+                self.patience = (2 * self.patience).min(*PATIENCE.end());
+            }
+            Some(_) if step < self.step => self.patience = *PATIENCE.start(),
+            _ => {}
+        }
+        self.step = step;
+        let (active, sum) = (self.active(), self.loads.iter().sum::<f64>());
+        self.loads.fill(0.0);
+        self.loads[..active].fill(sum / active as f64);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SPAN: Duration = Duration::from_millis(50);
+
+    struct Node(Spread, Instant);
+
+    impl Node {
+        fn of(workers: RangeInclusive<usize>) -> Node {
+            let now = Instant::now();
+            Node(Spread::new(workers, now), now)
+        }
+
+        /// Carries these partitions' loads for some seconds, and returns each number of workers that it has gone to.
+        fn carry(&mut self, partitions: &[f64], seconds: u32) -> Vec<usize> {
+            let (Node(spread, now), mut changes) = (self, Vec::new());
+            for _ in 0..20 * seconds {
+                *now += SPAN;
+                for worker in 0..spread.loads.len() {
+                    let active = spread.active();
+                    let own = partitions.iter().enumerate().filter(|(number, _)| number % active == worker);
+                    spread.report(*now, worker, SPAN, Some(own.map(|(_, load)| load).sum()));
+                    changes.extend(Some(spread.active()).filter(|&it| it != active));
+                }
+            }
+            changes
+        }
+    }
+
+    #[test]
+    fn workers_follow_a_rising_load_in_steps_and_a_burst_at_once() {
+        let mut node = Node::of(1..=8);
+        let changes = [0.01, 0.09, 0.18, 0.36, 0.1, 0.01, 0.2].map(|load| node.carry(&[load; 8], 20));
+        assert_eq!(changes.concat(), [1, 2, 4, 8, 2, 1, 8, 4]);
+    }
+
+    #[test]
+    fn one_hot_partition_does_not_keep_the_others_moving() {
+        assert!(Node::of(1..=4).carry(&[0.7, 0.01, 0.01, 0.01], 60).is_empty());
+    }
+
+    #[test]
+    fn trouble_takes_all_workers_and_the_least_number_is_kept() {
+        let mut node = Node::of(2..=6);
+        assert_eq!(node.carry(&[0.0; 6], 2), [2]);
+        node.0.report(node.1, 0, SPAN, None);
+        assert_eq!(node.0.active(), 6);
+    }
+
+    #[test]
+    fn bursts_that_keep_coming_end_the_folding_between_them() {
+        let mut node = Node::of(1..=2);
+        let mut round = || [node.carry(&[0.0; 2], 3), node.carry(&[0.5; 2], 1)].concat();
+        assert_eq!([(); 4].map(|()| round().len()), [2, 2, 0, 0]);
+    }
+}
