@@ -250,7 +250,7 @@ impl Saved {
 /// All the nodes share this machine, and need a third of its cores for their background work and for the WAN.
 fn default_partitions(nodes: usize) -> u32 {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    (cores / 3 / nodes).clamp(1, 8) as u32
+    (2 * cores / 3 / nodes).clamp(1, 8) as u32
 }
 
 /// Writes a file that only its owner may read.
