@@ -66,7 +66,7 @@ impl<R: Replicas> Router<R> {
     /// Goes on with a read that has waited for an intent in vain.
     pub(crate) async fn read_behind(
         &self,
-        mut holder: Holder,
+        holder: Holder,
         request: &Arc<ReadRequest>,
         deadline: Instant,
     ) -> Result<ReadResult, Error> {
@@ -76,14 +76,10 @@ impl<R: Replicas> Router<R> {
         let give_up = deadline.min(Instant::now() + ROUTE_TIMEOUT - WAIT_FOR_INTENT);
         let (tenant, shard) = (request.read.tenant(), self.replicas.shard_of(request.group));
         let failed = |error| held_up(error, deadline, false);
-        loop {
-            settle(&Settler(self, give_up), holder, request.group).await.map_err(failed)?;
-            let attempt = |node, is_overflow, deadline| self.read_at(node, request, is_overflow, deadline);
-            holder = match self.route(tenant, shard, false, give_up, attempt).await {
-                Err(Error::Locked(holder)) => holder,
-                result => return result.map_err(failed),
-            };
-        }
+        settle(&Settler(self, give_up), holder, request.group).await.map_err(failed)?;
+        let request = &Arc::new(request.with(|it| it.behind = Some(holder.txn)));
+        let attempt = |node, is_overflow, deadline| self.read_at(node, request, is_overflow, deadline);
+        self.route(tenant, shard, false, give_up, attempt).await.map_err(failed)
     }
 
     /// Sends a commit that has met an intent again, within its `life`. One copy's answer says nothing of a hedge's, so a

@@ -1,7 +1,7 @@
 //! What can be asked of a replica, and the ways in which that fails.
 
 use quorate_admission::Rejected;
-use quorate_entity::{Holder, Read, Reply, checksum};
+use quorate_entity::{Heed, Holder, Read, Reply, checksum};
 use quorate_protocol::{GroupId, NodeId, Partition, ReadStamp, RegionId, RegionSet, Txn, TxnId};
 use serde::{Deserialize, Serialize};
 
@@ -61,21 +61,27 @@ pub struct ReadRequest {
     pub read: Read,
     /// The stamp of the first gateway or node that has passed it on, and the node whose clock that has read.
     stamp: Option<(NodeId, ReadStamp)>,
-    /// Of the consistency and the snapshot. The read has its own, which covers its group.
+    /// The transaction whose intent the read has found at an earlier attempt.
+    pub(crate) behind: Option<TxnId>,
+    /// Of the consistency, the snapshot and that transaction. The read has its own, which covers its group.
     checksum: u64,
 }
 
 impl ReadRequest {
     /// A request with these fields.
     pub fn new(group: GroupId, consistency: Consistency, snapshot: SnapshotUse, read: Read) -> ReadRequest {
-        ReadRequest {
-            group,
-            consistency,
-            snapshot,
-            read,
-            stamp: None,
-            checksum: checksum(&(consistency, snapshot)),
-        }
+        let request =
+            ReadRequest { group, consistency, snapshot, read, stamp: None, behind: None, checksum: 0 };
+        ReadRequest { checksum: request.sum(), ..request }
+    }
+
+    fn sum(&self) -> u64 {
+        checksum(&(self.consistency, self.snapshot, self.behind))
+    }
+
+    /// What the read does about an intent. It waits for one at most, since any later one was not there when it began.
+    pub fn heed(&self) -> Heed {
+        self.behind.map_or_else(|| self.read.heed(), Heed::WaitFor)
     }
 
     /// The same request from a caller that has read the [`uptime`](crate::uptime) of `node`. It is then current even if
@@ -98,15 +104,15 @@ impl ReadRequest {
     #[must_use]
     pub fn with(&self, change: impl FnOnce(&mut ReadRequest)) -> ReadRequest {
         let mut copy = self.clone();
-        copy.checksum ^= checksum(&(copy.consistency, copy.snapshot));
+        copy.checksum ^= copy.sum();
         change(&mut copy);
-        copy.checksum ^= checksum(&(copy.consistency, copy.snapshot));
+        copy.checksum ^= copy.sum();
         copy
     }
 
     /// Whether it still asks for the state that its client wanted.
     pub fn is_sound(&self) -> bool {
-        self.checksum == checksum(&(self.consistency, self.snapshot))
+        self.checksum == self.sum()
             && self.read.is_meant_for(self.group, self.consistency == Consistency::Snapshot)
     }
 }

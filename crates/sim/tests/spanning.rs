@@ -78,6 +78,17 @@ fn a_transaction_gives_up_only_if_a_rival_has_kept_it_out() {
     assert_eq!(commits("begin T wab; run T but decide; begin U wcd; tire U"), Ok([true, true]));
 }
 
+/// Bug 2283. T commits between the two parts of U's read.
+#[test]
+fn a_read_that_rivals_spoil_is_made_again_only_while_there_is_time() {
+    let commits = |rest| {
+        run_script(&format!("begin U rab wc; run U but read b; {rest}")).unwrap().contains("U commits")
+    };
+    assert!(commits("begin T wab; run T") && commits("tire U"));
+    assert!(!commits("tire U; begin T wab; run T"));
+    assert!(!commits("begin T wab; run T; run U but read a; tire U"));
+}
+
 /// The home dies before each sort of step, and all outcomes may be forgotten before anybody settles.
 #[test]
 fn a_transaction_whose_home_dies_is_whole_and_frees_its_groups() {

@@ -3,7 +3,8 @@
 use std::time::Instant;
 
 use quorate_admission::{Class, Request};
-use quorate_entity::Heed;
+use quorate_entity::{Heed, Intent};
+use quorate_protocol::Footprint;
 use quorate_storage::{Reach, View};
 
 use crate::{AttemptError, ReadRequest, Worker};
@@ -17,7 +18,9 @@ impl Worker {
         deadline: Instant,
     ) -> Result<(View, quorate_protocol::Slot), AttemptError> {
         let (store, group) = (self.shared.store.clone(), request.group);
-        if let Some(intent) = self.present_intent(group).await?.filter(|intent| intent.version <= time) {
+        let holds_up =
+            |it: &Intent| it.version <= time && it.holds_up(&Footprint::Everything, request.heed());
+        if let Some(intent) = self.present_intent(group).await?.filter(holds_up) {
             self.await_release(group, intent.holder, Heed::Wait).await?;
         }
         let asked = Request::new(Class::MediumRead, request.read.tenant()).by(deadline);

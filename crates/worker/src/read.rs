@@ -167,7 +167,7 @@ impl Worker {
                 Evaluation::Pending(pending) => pending.await?,
             };
             let may_wait = std::mem::take(&mut heeds_intents) && reply.is_unfinished && !reply.is_other_state;
-            if !may_wait || !Box::pin(self.outwait(&view, &footprint(), read.heed())).await? {
+            if !may_wait || !Box::pin(self.outwait(&view, &footprint(), request.heed())).await? {
                 break (reply, view);
             }
             unread = self.shared.store.view(group, Reach::Memory);

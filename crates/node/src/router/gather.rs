@@ -158,19 +158,23 @@ impl Router {
     /// Checks that a query without an ancestor has had the same answer since it was watched.
     pub async fn check_watch(&self, watch: &Watch, heed: Heed, deadline: Instant) -> Result<Checked, Error> {
         let (peers, give_up) = (self.replicas(), deadline.min(Instant::now() + ROUTE_TIMEOUT));
-        let check = async |&(node, number): &(NodeId, u64)| loop {
+        let check_once = async |&(node, number): &(NodeId, u64)| {
             let answer = match node == peers.me {
                 true => peers.worker.check_guard(number, heed, give_up).await,
                 false => WorkerRequest::CheckGuard(number, heed).ask(&peers.client, node, give_up).await,
             };
             match answer {
-                Ok(Checked::Blocked(group, holder)) if heed == Heed::Wait => {
-                    settle(&Settler(self, give_up), holder, group).await?
-                }
-                Err(AttemptError::Refused(why)) => return Err(self.refusal_by(node, why, false)),
+                Err(AttemptError::Refused(why)) => Err(self.refusal_by(node, why, false)),
                 // No other node has watched those shards.
-                answer => return Ok(answer.unwrap_or(Checked::Changed)),
+                answer => Ok(answer.unwrap_or(Checked::Changed)),
             }
+        };
+        let check = async |part| match check_once(part).await? {
+            Checked::Blocked(group, holder) if heed == Heed::Wait => {
+                settle(&Settler(self, give_up), holder, group).await?;
+                check_once(part).await
+            }
+            checked => Ok(checked),
         };
         let answers = try_join_all(watch.parts.iter().map(check)).await?;
         Ok(answers.into_iter().find(|it| *it != Checked::QUERY_HOLDS).unwrap_or(Checked::QUERY_HOLDS))
@@ -197,12 +201,13 @@ impl<'a> Gather<'a> {
     ) -> LocalBoxFuture<'a, Result<Gathering, AttemptError>> {
         let (peers, deadline, room) =
             (self.router.replicas(), self.deadline, MIN_ROOM.max(self.bytes / nodes));
-        let request = GatherRequest {
+        let mut request = GatherRequest {
             query: self.query.clone(),
             shards,
             may_lag: self.may_lag,
             room,
             is_guarded: self.guards.is_some(),
+            has_settled: false,
         };
         let logs = Settler(&self.router.routes, deadline.min(Instant::now() + ROUTE_TIMEOUT));
         async move {
@@ -214,6 +219,7 @@ impl<'a> Gather<'a> {
                 let Ok(Gathering::Locked(intents)) = answer else { return answer };
                 let settling = intents.into_iter().map(|(group, holder)| settle(&logs, holder, group));
                 try_join_all(settling).await.map_err(|_| AttemptError::Elsewhere)?;
+                request.has_settled = true;
             }
         }
         .boxed_local()

@@ -8,7 +8,7 @@
 //! | `begin T ra rbc wab` | T reads `a`, then `b` and `c` in one call, and then writes `a` and `b`. With `direct` it has a fence |
 //! | `begin T wa sbbc`, `deliver D a` | T also sends two messages from `a` to `b`, and one to `c`; D delivers what `a` has sent |
 //! | `run T`, `run T but lock b` | Delivers T's requests until there are no more, or only those of that sort, and for that group |
-//! | `lose T`, `tire T` | T's waiting requests fail; T waits for locks no longer |
+//! | `lose T`, `tire T` | T's waiting requests fail; T waits for rivals no longer |
 //! | `crash T` | T's node dies, and they are gone |
 //! | `again T U` | U is a second node that runs T's commit |
 //! | `rollback T`, `cancel T b` | T's client rolls it back; a cancellation of T reaches `b` |

@@ -80,7 +80,8 @@ impl Node {
         for groups in &work.lookups {
             let (earlier, renew) = (reads.claims(), |group, slot| reads.renew(group, slot));
             let Some((shown, seen)) =
-                spanning::read(&self, earlier, renew, async || self.look_up(groups).await).await?
+                spanning::read(&Home(&self, &work), earlier, renew, async || self.look_up(groups).await)
+                    .await?
             else {
                 return Ok(());
             };
@@ -196,19 +197,23 @@ impl Logs for Node {
     }
 }
 
-impl States for Node {
+impl States for Home<'_> {
     type Error = Lost;
 
     async fn check(&self, claim: &Claim, heed: Heed) -> Result<Checked, Lost> {
         let Claim::Group(group, reads, basis) = claim.clone() else { unreachable!("no work has a query") };
         let read = Read::check(Tenant::default(), group, Check { reads, basis, heed });
-        Ok(match self.ask("check", group, Asked::Read(read)).await? {
+        Ok(match self.0.ask("check", group, Asked::Read(read)).await? {
             Answer::Reply(reply) if !reply.is_other_state => {
                 Checked::Holds { slot: reply.slot, version: reply.version }
             }
             Answer::Locked(holder) => Checked::Blocked(group, holder),
             _ => Checked::Changed,
         })
+    }
+
+    async fn end_of_patience(&self) {
+        std::future::poll_fn(|_| if self.1.is_tired.get() { Poll::Ready(()) } else { Poll::Pending }).await
     }
 }
 
@@ -217,14 +222,6 @@ impl Logs for Home<'_> {
 
     async fn send(&self, group: GroupId, txn: Txn) -> Result<Outcome, Lost> {
         self.0.send(group, txn).await
-    }
-}
-
-impl States for Home<'_> {
-    type Error = Lost;
-
-    async fn check(&self, claim: &Claim, heed: Heed) -> Result<Checked, Lost> {
-        self.0.check(claim, heed).await
     }
 }
 
@@ -245,10 +242,6 @@ impl Committer for Home<'_> {
         let referral = Commit::refer(self.1.id(), self.1.begun, primary).into_txn();
         Ok(!self.1.is_direct
             || self.0.append("refer", id_of(FENCE), referral).await? == Outcome::Referred(primary))
-    }
-
-    async fn end_of_patience(&self) {
-        std::future::poll_fn(|_| if self.1.is_tired.get() { Poll::Ready(()) } else { Poll::Pending }).await
     }
 
     /// A wait that is lost stands for one that has lasted too long.

@@ -6,16 +6,17 @@
 //!
 //! Only the primary's outcome is ever reported. So several nodes may run the same commit at once, as they do when a gateway fails over.
 
-use std::cell::{Cell, OnceCell};
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::pin::pin;
 
-use futures_util::future::{Either, join_all, select, try_join};
+use futures_util::future::{join_all, try_join};
 use futures_util::stream::{FuturesUnordered, TryStreamExt};
 use quorate_entity::{Commit, Committed, Fingerprint, Heed, Holder, Invalid, Mutation, Outcome};
 use quorate_protocol::rules::SpanRule;
 use quorate_protocol::{GroupId, Tenant, Txn, TxnId};
 
+use super::patience::Patience;
 use super::settle::{cancel, settle};
 use super::{Checked, Claim, Logs, States, check_width};
 use crate::{Fate, Reads};
@@ -36,9 +37,6 @@ pub trait Committer: Logs + States<Error = Error<Self>> {
 
     /// Waits until the group no longer has that transaction's intent. It is false if that takes long.
     async fn await_release(&self, group: GroupId, holder: Holder) -> Result<bool, Error<Self>>;
-
-    /// Ends when a commit that is still kept out of a group must give up, so that there is time to make that final.
-    async fn end_of_patience(&self);
 }
 
 type Error<C> = <C as Logs>::Error;
@@ -119,12 +117,12 @@ pub async fn commit<C: Committer>(
     plan: Plan,
     reads: Reads,
 ) -> Result<Outcome, Failure<Error<C>>> {
-    let (run, claims) = (
-        Run { home, holder, primarys_lock: OnceCell::new(), has_met_a_rival: Cell::new(false) },
-        reads.claims(),
-    );
+    let (run, claims) =
+        (Run { home, holder, primarys_lock: OnceCell::new(), patience: Patience::default() }, reads.claims());
     let unsent = |error| Failure { error, may_commit: false };
-    match run.prepare(plan, reads, &claims).await {
+    let starved = || Outcome::Aborted { why: "other transactions have kept one of its groups locked".into() };
+    let prepared = run.patience.bound(home, pin!(run.prepare(plan, reads, &claims))).await;
+    match prepared.unwrap_or_else(|| Err(Stop::Refused(starved()))) {
         Ok(decision) => home
             .send_for_client(holder.primary, decision)
             .await
@@ -147,7 +145,7 @@ struct Run<'a, C> {
     home: &'a C,
     holder: Holder,
     primarys_lock: OnceCell<Txn>,
-    has_met_a_rival: Cell<bool>,
+    patience: Patience,
 }
 
 impl<C: Committer> Run<'_, C> {
@@ -172,10 +170,7 @@ impl<C: Committer> Run<'_, C> {
                 !SpanRule::ReferralsBeforeTheDecision.holds() || home.lead_to(holder.primary).await?;
             if is_led { Ok(()) } else { Err(Stop::Refused(Outcome::Cancelled)) }
         };
-        let locked = match select(pin!(try_join(referrals, all(locks))), pin!(self.starve())).await {
-            Either::Left((locked, _)) => locked?.1,
-            Either::Right((refusal, _)) => return Err(Stop::Refused(refusal)),
-        };
+        let ((), locked) = try_join(referrals, all(locks)).await?;
 
         let mut least = all(unlocked.into_iter().map(|claim| self.check(claim))).await?;
         least.retain(|_| SpanRule::VersionAboveWhatWasRead.holds());
@@ -197,24 +192,13 @@ impl<C: Committer> Run<'_, C> {
             self.primarys_lock.get_or_init(|| txn.clone());
         }
         loop {
-            let outcome = self.home.send_for_client(group, txn.clone()).await?;
-            self.has_met_a_rival.update(|before| before || matches!(outcome, Outcome::Blocked(_)));
-            match outcome {
+            match self.home.send_for_client(group, txn.clone()).await? {
                 Outcome::Locked(results) => return Ok(results),
                 Outcome::Blocked(rival) if self.yields_to(rival) => self.wait_for(group, rival).await?,
                 Outcome::Blocked(rival) => self.displace(group, rival, &mut met).await?,
                 refusal => return Err(Stop::Refused(refusal)),
             }
         }
-    }
-
-    /// Ends if rivals keep the transaction out for too long, as those from nearer regions can. Its client must hear of a conflict, not of a fault.
-    async fn starve(&self) -> Outcome {
-        self.home.end_of_patience().await;
-        if !self.has_met_a_rival.get() {
-            std::future::pending::<()>().await;
-        }
-        Outcome::Aborted { why: "other transactions have kept one of its groups locked".into() }
     }
 
     /// Returns the least version that comes after what was read.
@@ -238,6 +222,7 @@ impl<C: Committer> Run<'_, C> {
 
     /// Waits for an older rival, and takes its node for dead if that lasts. But a rival that has cancelled this transaction is only slow.
     async fn wait_for(&self, group: GroupId, rival: Holder) -> Result<(), Stop<Error<C>>> {
+        self.patience.note_rival();
         if self.home.await_release(group, rival).await? {
             return Ok(());
         }
@@ -258,6 +243,7 @@ impl<C: Committer> Run<'_, C> {
         rival: Holder,
         met: &mut Option<Holder>,
     ) -> Result<(), Error<C>> {
+        self.patience.note_rival();
         if met.replace(rival) == Some(rival) {
             settle(self.home, rival, group).await?;
         }

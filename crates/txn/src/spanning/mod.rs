@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `read.rs` | Shows a transaction only reads that were all true at one instant |
 //! | `commit.rs` | Locks the groups that it writes, checks those that it has only read, and has the primary decide |
+//! | `patience.rs` | Aborts either of those if rivals hold it up for too long |
 //! | `settle.rs` | Passes the primary's decision on to the other participants. Anybody may do that at any time |
 //!
 //! These functions are state machines that the compiler writes. They need no runtime, and reach the world only through the
@@ -12,6 +13,7 @@
 #![allow(async_fn_in_trait, reason = "no future leaves its thread")]
 
 mod commit;
+mod patience;
 mod read;
 mod settle;
 
@@ -50,6 +52,9 @@ pub trait States {
 
     /// Checks a claim by a current read.
     async fn check(&self, claim: &Claim, heed: Heed) -> Result<Checked, Self::Error>;
+
+    /// Ends when a call that rivals still hold up must give up, so that there is time to make that final.
+    async fn end_of_patience(&self);
 }
 
 /// Says that something which a transaction has read has not changed since, not even for a while.
@@ -82,7 +87,7 @@ pub enum Checked {
     },
     /// It does not, or nobody can tell any more.
     Changed,
-    /// That transaction's intent in this group may change it. Only [`Heed::Report`] gives this answer.
+    /// That transaction's intent in this group may change it.
     Blocked(GroupId, Holder),
 }
 

@@ -8,6 +8,7 @@ use quorate_entity::{Basis, Heed};
 use quorate_protocol::rules::SpanRule;
 use quorate_protocol::{GroupId, Slot};
 
+use super::patience::Patience;
 use super::{Checked, Claim, States};
 use crate::Reads;
 
@@ -28,22 +29,26 @@ pub async fn read<S: States, T>(
     if is_provisional && !all_hold(states, &mut earlier, &mut renew).await? {
         return Ok(None);
     }
-    for _ in 0..MAX_TRIES {
-        let (answer, mut reads) = make().await?;
-        let is_of_one_instant = reads.groups.len() <= 1 && reads.watches.is_empty();
-        let mut own = reads.claims();
-        own.retain(|_| !is_of_one_instant && SpanRule::OwnReadsAreChecked.holds());
-        let checks = futures_util::future::try_join(
-            all_hold(states, &mut earlier, &mut renew),
-            all_hold(states, &mut own, |group, slot| reads.renew(group, slot)),
-        );
-        match checks.await? {
-            (true, true) => return Ok(Some((answer, reads))),
-            (true, false) => {}
-            (false, _) => break,
+    let patience = Patience::default();
+    let tries = async {
+        for _ in 0..MAX_TRIES {
+            let (answer, mut reads) = make().await?;
+            let is_of_one_instant = reads.groups.len() <= 1 && reads.watches.is_empty();
+            let mut own = reads.claims();
+            own.retain(|_| !is_of_one_instant && SpanRule::OwnReadsAreChecked.holds());
+            let checks = futures_util::future::try_join(
+                all_hold(states, &mut earlier, &mut renew),
+                all_hold(states, &mut own, |group, slot| reads.renew(group, slot)),
+            );
+            match checks.await? {
+                (true, true) => return Ok(Some((answer, reads))),
+                (true, false) => patience.note_rival(),
+                (false, _) => break,
+            }
         }
-    }
-    Ok(None)
+        Ok(None)
+    };
+    patience.bound(states, tries).await.unwrap_or(Ok(None))
 }
 
 async fn all_hold<S: States>(

@@ -7,6 +7,7 @@
 //!
 //! For each group that is a current read behind a barrier. A shard with a group for which it cannot be one is *declined*.
 
+mod allowance;
 mod guard;
 mod indexes;
 mod search;
@@ -30,6 +31,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout_at};
 
 use crate::{AttemptError, Driver, Worker};
+use allowance::Allowance;
 use indexes::Indexes;
 use search::{Ending, Search};
 use sessions::{Session, Sessions};
@@ -41,8 +43,6 @@ const MAX_WAIT: Duration = Duration::from_millis(1500);
 const READ_AFTER: Duration = Duration::from_millis(400);
 /// So many of a partition's groups are read or confirmed at once. If more need a read, another region is quicker.
 const GROUPS_AT_ONCE: usize = 256;
-/// A search that takes longer is begun again as a long read.
-const MEDIUM_TIME: Duration = Duration::from_millis(30);
 
 /// Asks a node for its part of a query.
 #[derive(Clone, Serialize, Deserialize)]
@@ -57,6 +57,8 @@ pub struct GatherRequest {
     pub room: usize,
     /// It is a transaction's, so the node is to keep a guard.
     pub is_guarded: bool,
+    /// The intents that an earlier attempt has found are gone. Any others were not there when the query began.
+    pub has_settled: bool,
 }
 
 /// The shards of a [`GatherRequest`].
@@ -181,7 +183,7 @@ impl Worker {
         }
         let may_lag = may_lag || frozen.is_some();
         or_decline!(self.make_all_current(&held, query, may_lag).await);
-        if !may_lag {
+        if !may_lag && !request.has_settled {
             let left =
                 self.outwait_all(self.intents_for(query, &deletions, Heed::Wait).await?, Heed::Wait).await;
             if !left.is_empty() {
@@ -279,11 +281,12 @@ impl Worker {
         search: &Arc<Search>,
         deadline: Instant,
     ) -> Result<Result<search::Found, Ending>, AttemptError> {
-        for (class, time) in [(Class::MediumRead, Some(MEDIUM_TIME)), (Class::LongRead, None)] {
+        for class in [Class::MediumRead, Class::LongRead] {
             let (asked, search) = (Request::new(class, search.query.tenant()).by(deadline), search.clone());
             let searching = self.run_in_background(asked, move |is_abandoned| {
-                let end = time.map_or(deadline, |time| Instant::now() + time);
-                search.run(&|| is_abandoned() || Instant::now() >= end)
+                let medium = (class == Class::MediumRead).then(|| Allowance::begin(Instant::now()));
+                let is_over = |now| medium.as_ref().map_or(now >= deadline, |it| it.is_used_up(now));
+                search.run(&|| is_abandoned() || is_over(Instant::now()))
             });
             match searching.await? {
                 Err(Ending::Abandoned) => {}

@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use futures_util::future::{try_join, try_join_all};
 use quorate_entity::{Commit, Committed, Heed, Holder, Outcome};
@@ -17,9 +17,6 @@ use tonic::Status;
 use crate::datastore::gateway::misfit;
 use crate::datastore::{Call, errors};
 use crate::transaction::{Handle, Open, TxnStatus};
-
-/// A commit that rivals have kept out of a group for this long is aborted.
-const MAX_WAIT_FOR_LOCKS: Duration = Duration::from_secs(3);
 
 /// The node at which a commit runs.
 struct Home<'a> {
@@ -207,6 +204,10 @@ impl States for Home<'_> {
     async fn check(&self, claim: &Claim, heed: Heed) -> Result<Checked, Status> {
         self.call.check_claim(claim, heed, self.end).await.map_err(|error| self.failed(error))
     }
+
+    async fn end_of_patience(&self) {
+        tokio::time::sleep(super::PATIENCE).await
+    }
 }
 
 impl Committer for Home<'_> {
@@ -237,10 +238,6 @@ impl Committer for Home<'_> {
             Ok(first == primary || self.send(first, referral.into_txn()).await? == Outcome::Referred(primary))
         };
         Ok(try_join(self.call.pass_fence(handle, first, open.held.referral), onward).await?.1)
-    }
-
-    async fn end_of_patience(&self) {
-        tokio::time::sleep(MAX_WAIT_FOR_LOCKS).await
     }
 
     async fn await_release(&self, group: GroupId, holder: Holder) -> Result<bool, Status> {

@@ -4,7 +4,7 @@ mod commit;
 mod read;
 
 use std::rc::Rc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use quorate_entity::{Check, Heed, Read, Reply};
 use quorate_node::{Error, Router};
@@ -13,6 +13,9 @@ use quorate_txn::spanning::{Checked, Claim};
 use quorate_worker::{Consistency, ReadRequest, SnapshotId, SnapshotUse};
 
 use super::Call;
+
+/// A read or a commit that rivals have held up for this long is aborted.
+const PATIENCE: Duration = Duration::from_secs(3);
 
 /// What replicas keep for a transaction's reads. Dropping it lets all of that go.
 pub struct Kept {

@@ -45,6 +45,10 @@ impl States for Checker<'_> {
     async fn check(&self, claim: &Claim, heed: Heed) -> Result<Checked, Status> {
         self.0.check_claim(claim, heed, self.0.deadline).await.map_err(errors::failed_harmlessly)
     }
+
+    async fn end_of_patience(&self) {
+        tokio::time::sleep_until((self.0.began + super::PATIENCE).into()).await
+    }
 }
 
 impl Call<'_> {
