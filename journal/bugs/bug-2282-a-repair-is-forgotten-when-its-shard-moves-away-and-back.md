@@ -6,4 +6,4 @@
 
 **The fix.** A dispute that has sources also wakes a group that is not in memory.
 
-**The test** is that seed, which will mean another run once the simulator draws differently. A script would last, and has not been written.
+**The test** is the script `damage/a_repair_goes_on_when_its_shard_has_moved_away_and_back`. It needs pages of one group: a recovery loads every group of a short list, which hides the bug.

@@ -60,7 +60,8 @@ impl Write {
         body.put_u64(copy);
         body.put_bytes(0, padding);
         let id = TxnId(u128::from(self.value).to_be_bytes());
-        Txn { id, tenant: Tenant::default(), writes: self.keys.footprint(), body: body.into() }
+        // Expensive writes are those of project 1.
+        Txn { id, tenant: Tenant((padding > 0).into()), writes: self.keys.footprint(), body: body.into() }
     }
 
     /// The write, and which copy of it this is.

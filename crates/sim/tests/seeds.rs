@@ -26,14 +26,6 @@ fn seeds_pass_with_one_three_and_seven_regions() {
     }
 }
 
-/// Bug 2282.
-#[test]
-fn a_repair_goes_on_when_its_shard_has_moved_away_and_back() {
-    let seed = 17_994_274_231_100;
-    let sweep = Sweep { seeds: seed..seed + 1, threads: 1, without: None, most_failures: 1 };
-    assert_eq!(sweep.random_runs_for(Quorum::THREE).failures.len(), 0);
-}
-
 #[test]
 fn seeds_find_broken_rules_with_one_three_and_seven_regions() {
     use Rule::*;

@@ -13,7 +13,8 @@ use std::{mem, panic};
 
 use goldenscript::Context;
 use quorate_protocol::{
-    Answer, Freshness, GroupId, Head, Host, LeasePolicy, ReplicaStatus, Settings, Slot, Stop,
+    Answer, Footprint, Freshness, GroupId, Head, Host, LeasePolicy, ReplicaStatus, Settings, Shard, Slot,
+    Stop, Tenant,
 };
 
 pub use self::shake::Shaken;
@@ -94,6 +95,8 @@ pub enum Command {
     Offers(Nodes),
     /// Which of these nodes know that a peer has applied more of the group, and so would not pace its long applies.
     Outpaced(Nodes),
+    /// At which of these nodes a query of that project, without an ancestor, would wait for the group.
+    Awaited(Nodes, u8),
     /// Which of these nodes know that the group has no majority in reach.
     CutOff(Nodes),
     /// Which of these nodes keep their logs for a peer that is away or behind.
@@ -286,6 +289,13 @@ impl Stage {
             Command::Offers(nodes) => return Ok(nodes.iter().filter_map(|node| self.offer(node)).collect()),
             Command::Outpaced(nodes) => {
                 return Ok(self.those("outpaced", nodes, |host| host.is_outpaced(self.group)));
+            }
+            Command::Awaited(nodes, project) => {
+                let waits = |host: &Host| {
+                    host.lagging(&[Shard(0)], &Footprint::Everything, 1).contains_key(&self.group)
+                        && !host.is_foreign(self.group, Tenant(project.into()))
+                };
+                return Ok(self.those(&format!("project {project} waits at"), nodes, waits));
             }
             Command::CutOff(nodes) => {
                 return Ok(self.those("cut off", nodes, |host| host.cut_off_in(self.group).is_some()));
