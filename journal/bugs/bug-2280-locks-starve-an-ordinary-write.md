@@ -13,4 +13,4 @@
 The writer may be gone, and the log has no clock that a repeated Lock advances. So the turn ends after four refusals of one Lock, or 32 in all. It also ends with the write's cancellation, or with any write that is 10 s later.
 Until then the group counts as unfinished, and its reads take the slower path.
 
-**The test** is `locks_give_way_to_the_oldest_write_that_was_kept_out_but_not_for_ever`. What this costs contended transactions was not measured. A Lock from far away can still lose every race, and then gets `ABORTED`.
+**The test** is `locks_give_way_to_the_oldest_write_that_was_kept_out_but_not_for_ever`. [Bug 2320](bug-2320-locks-starve-distant-locks-and-deliveries.md) extends the rule to Locks and queues, and has its figures.

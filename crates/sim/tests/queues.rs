@@ -44,6 +44,20 @@ fn a_stale_parcel_and_a_transaction_that_fails_deliver_nothing() {
     run_script("begin T wca sb; run T but decide; deliver D a; run D; rollback T").unwrap();
 }
 
+/// Bug 2320. The Lock of V is the first to follow U's release.
+#[test]
+fn a_delivery_or_a_removal_that_was_kept_out_has_the_next_turn() {
+    for locked in ['b', 'a'] {
+        let gives_way = |before| {
+            let script = format!(
+                "begin T wa sb; run T; begin U wc{locked}; run U but decide; deliver D a; run D; run U; {before} begin V wd{locked}; step V"
+            );
+            run_script(&script).unwrap().contains("lock hears Blocked")
+        };
+        assert!(gives_way("") && !gives_way("deliver E a; run E;"));
+    }
+}
+
 #[test]
 fn queues_keep_their_promises() {
     let seeds = std::env::var("QUORATE_SEEDS").map_or(300, |count| count.parse().unwrap());

@@ -78,6 +78,18 @@ fn a_transaction_gives_up_only_if_a_rival_has_kept_it_out() {
     assert_eq!(commits("begin T wab; run T but decide; begin U wcd; tire U"), Ok([true, true]));
 }
 
+/// Bug 2320. U is far away, so the Lock of V is the first to follow T's release.
+#[test]
+fn a_lock_that_was_kept_out_has_the_next_turn_unless_it_has_given_up() {
+    let commits = |rest| {
+        run_script(&format!("begin T wab; run T but decide; begin U wca; run U; run T; {rest}"))
+            .map(|it| ["U commits", "V commits"].map(|told| it.contains(told)))
+    };
+    assert_eq!(commits("begin V wda; step V; step U; step U; tire U"), Ok([true, true]));
+    assert_eq!(commits("tire U; run U; begin V wda; step V; tire V"), Ok([false, true]));
+    assert_eq!(commits("crash U; begin V wda"), Ok([false, true]));
+}
+
 /// Bug 2283. T commits between the two parts of U's read.
 #[test]
 fn a_read_that_rivals_spoil_is_made_again_only_while_there_is_time() {

@@ -61,10 +61,13 @@ pub struct Unfinished {
     /// The transactions that have a [`Record`] here.
     pub records: Vec<TxnId>,
     pub outbox: Option<Backlog>,
-    pub waiter: Option<Waiter>,
+    /// Among commits and the steps of queues. It takes the group for no time, so every Lock gives way to it.
+    pub waiting_write: Option<Waiter>,
+    /// Among Locks, under its transaction's id. The younger ones give way to it.
+    pub waiting_lock: Option<Waiter>,
 }
 
-/// The oldest write that the last intent has kept out. Locks give way to it, or those from nearer regions would always come first.
+/// The oldest of those that an intent has kept out. Locks give way to it, or those from nearer regions would always come first.
 ///
 /// Its sender may be gone. Every copy of a Lock has the same stamp, so the wait is measured in refusals, each of which takes a round trip.
 #[derive(Debug, Serialize, Deserialize)]
@@ -83,20 +86,26 @@ impl Waiter {
     /// No copy of a write is sent this long after its stamp, in microseconds.
     const LIFE: u64 = 10_000_000;
 
-    pub fn new(txn: TxnId, since: u64, behind: Holder) -> Waiter {
-        Waiter { txn, since, behind, refused: Vec::new() }
+    /// Gives the place to one that has been kept out, unless an older one has it.
+    pub fn enter(place: &mut Option<Waiter>, txn: TxnId, since: u64, behind: Holder) {
+        if place.as_ref().is_none_or(|it| since < it.since) {
+            *place = Some(Waiter { txn, since, behind, refused: Vec::new() });
+        }
     }
 
-    /// Whether a write with this id and stamp, which no intent keeps out, ends the wait.
+    /// Whether a write or a Lock with this id and stamp, which no intent keeps out, ends the wait.
     pub fn ends_with(&self, txn: TxnId, now: u64) -> bool {
         self.txn == txn || now.abs_diff(self.since) > Self::LIFE
     }
 
     /// Refuses this transaction's Lock as if the intent were still there, unless the waiter has had its time.
-    pub fn refuse(&mut self, txn: TxnId) -> Option<Holder> {
-        self.refused.push(txn);
-        let of_this = self.refused.iter().filter(|&&other| other == txn).count();
-        (of_this <= Self::REFUSALS_OF_ONE && self.refused.len() <= Self::REFUSALS).then_some(self.behind)
+    fn refuse(place: &mut Option<Waiter>, txn: TxnId) -> Option<Holder> {
+        place.take_if(|Waiter { refused, .. }| {
+            refused.push(txn);
+            refused.iter().filter(|&&other| other == txn).count() > Self::REFUSALS_OF_ONE
+                || refused.len() > Self::REFUSALS
+        });
+        place.as_ref().map(|it| it.behind)
     }
 }
 
@@ -131,6 +140,30 @@ pub struct Record {
 }
 
 impl Unfinished {
+    /// Keeps no turn for this transaction any more.
+    pub fn stop_waiting_for(&mut self, txn: TxnId) {
+        self.waiting_write.take_if(|it| it.txn == txn);
+        self.waiting_lock.take_if(|it| it.txn == txn);
+    }
+
+    /// What a Lock with this stamp is told has kept it out, if the group has no intent, and it must give way to a waiter.
+    pub fn give_way(&mut self, txn: TxnId, now: u64) -> Option<Holder> {
+        self.waiting_lock.take_if(|it| it.ends_with(txn, now));
+        let is_younger = self.waiting_lock.as_ref().is_some_and(|it| it.since <= now);
+        let to_write = Waiter::refuse(&mut self.waiting_write, txn);
+        to_write.or(if is_younger { Waiter::refuse(&mut self.waiting_lock, txn) } else { None })
+    }
+
+    /// Whether the group is finished.
+    pub fn is_empty(&self) -> bool {
+        let Unfinished { intent, records, outbox, waiting_write, waiting_lock } = self;
+        intent.is_none()
+            && records.is_empty()
+            && outbox.is_none()
+            && waiting_write.is_none()
+            && waiting_lock.is_none()
+    }
+
     pub fn of<R: Rows>(rows: &R) -> Result<Option<Box<Unfinished>>, R::Error> {
         let head = rows.get(layout::HEAD)?.filter(|head| crate::is_unfinished(head));
         Ok(head.map(|head| Head::decode(&head)).transpose()?.and_then(|head| head.unfinished))

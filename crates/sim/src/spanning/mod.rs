@@ -8,6 +8,7 @@
 //! | `begin T ra rbc wab` | T reads `a`, then `b` and `c` in one call, and then writes `a` and `b`. With `direct` it has a fence |
 //! | `begin T wa sbbc`, `deliver D a` | T also sends two messages from `a` to `b`, and one to `c`; D delivers what `a` has sent |
 //! | `run T`, `run T but lock b` | Delivers T's requests until there are no more, or only those of that sort, and for that group |
+//! | `step T` | Delivers only the requests that T has made so far, as one round trip would |
 //! | `lose T`, `tire T` | T's waiting requests fail; T waits for rivals no longer |
 //! | `crash T` | T's node dies, and they are gone |
 //! | `again T U` | U is a second node that runs T's commit |
@@ -20,7 +21,7 @@ mod letters;
 mod oracle;
 mod works;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::pin::Pin;
 use std::rc::Rc;
@@ -132,6 +133,10 @@ impl World {
             ["tire", _] => work.unwrap().is_tired.set(true),
             ["forget", name] => groups.borrow_mut().forget(group(name)),
             ["run", name, ref but @ ..] => self.deliver(|it| it.sender == name && !it.is(but.get(1..))),
+            ["step", name] => {
+                let left = Cell::new(groups.borrow().requests.iter().filter(|it| it.sender == name).count());
+                self.deliver(|it| it.sender == name && left.replace(left.get().saturating_sub(1)) > 0);
+            }
             ["lose", name] => groups.borrow_mut().requests.retain(|it| it.sender != name),
             ["crash", name] => {
                 self.tasks.retain(|task| task.name != name);

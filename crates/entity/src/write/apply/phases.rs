@@ -36,8 +36,8 @@ impl<R: Rows> Group<'_, R> {
             (Some(Phase::Decide(committed)), None) => self.conclude(txn.id, begun, Some(committed))?,
             (Some(Phase::Resolve { holder, version }), None) => Some(self.resolve(holder, version)?),
             (Some(Phase::Clear { txn, resolved }), None) => Some(self.clear(txn, resolved)?),
-            (Some(Phase::Deliver { .. } | Phase::Remove(_)), _)
-                if self.blocked().is_some() && QueueRule::StepsWaitForIntents.holds() =>
+            (Some(Phase::Deliver { .. } | Phase::Remove(_)), Some(step))
+                if QueueRule::StepsWaitForIntents.holds() && self.must_wait(txn.id, step.now) =>
             {
                 self.blocked()
             }
@@ -49,15 +49,13 @@ impl<R: Rows> Group<'_, R> {
             (Some(Phase::Remove(letters)), Some(removal)) => Some(self.remove(&letters, removal)?),
             (Some(_), _) => Some(Refusal::Garbled.encode(Format::Five)),
             (None, None) => {
-                self.unfinished().waiter.take_if(|it| it.txn == txn.id);
+                self.unfinished().stop_waiting_for(txn.id);
                 self.conclude(txn.id, begun, None)?
             }
             (None, Some(proposal)) if proposal.referral.is_some() => None,
             (None, Some(proposal)) => self.keep_out(txn.id, begun, proposal.now)?,
         };
-        self.head.unfinished.take_if(|it| {
-            it.intent.is_none() && it.records.is_empty() && it.outbox.is_none() && it.waiter.is_none()
-        });
+        self.head.unfinished.take_if(|it| it.is_empty());
         Ok(if outcome.is_some() { Break(outcome) } else { Continue(()) })
     }
 
@@ -71,17 +69,20 @@ impl<R: Rows> Group<'_, R> {
         SpanRule::IntentsKeepWritesOut.holds().then(|| Outcome::Blocked(intent.holder).encode())
     }
 
-    /// Answers an ordinary write if the group has an intent, and keeps the next turn for the oldest such write.
-    fn keep_out(&mut self, id: TxnId, begun: u64, now: u64) -> Step<Option<Bytes>, R> {
-        let Some(holder) = self.unfinished().intent.as_ref().map(|it| it.holder) else {
-            self.unfinished().waiter.take_if(|it| it.ends_with(id, now));
-            return Ok(None);
-        };
-        let (earlier, waiter) = (self.recall(id, begun)?, &mut self.unfinished().waiter);
-        if earlier.is_none() && waiter.as_ref().is_none_or(|it| now < it.since) {
-            *waiter = Some(Waiter::new(id, now, holder));
+    /// Whether an intent keeps out the write with this id and stamp. If so, the oldest such write gets the next turn.
+    fn must_wait(&mut self, id: TxnId, now: u64) -> bool {
+        let Unfinished { intent, waiting_write, .. } = self.unfinished();
+        match intent {
+            Some(intent) => Waiter::enter(waiting_write, id, now, intent.holder),
+            None => drop(waiting_write.take_if(|it| it.ends_with(id, now))),
         }
-        Ok(earlier.or_else(|| self.blocked()))
+        intent.is_some() && SpanRule::IntentsKeepWritesOut.holds()
+    }
+
+    /// Answers an ordinary write if the group has an intent.
+    fn keep_out(&mut self, id: TxnId, begun: u64, now: u64) -> Step<Option<Bytes>, R> {
+        let earlier = if self.unfinished().intent.is_some() { self.recall(id, begun)? } else { None };
+        Ok(if earlier.is_none() && self.must_wait(id, now) { self.blocked() } else { earlier })
     }
 
     fn recall(&mut self, id: TxnId, begun: u64) -> Step<Option<Bytes>, R> {
@@ -110,14 +111,17 @@ impl<R: Rows> Group<'_, R> {
         {
             return Ok(outcome);
         }
-        let earlier = self.recall(txn.id, holder.begun)?.filter(|_| SpanRule::LockIsRecalled.holds());
-        if let Some(outcome) = earlier.or_else(|| self.blocked()) {
+        if let Some(outcome) = self.recall(txn.id, holder.begun)?.filter(|_| SpanRule::LockIsRecalled.holds())
+        {
             return Ok(outcome);
         }
-        if let Some(mut waiter) = self.unfinished().waiter.take()
-            && let Some(behind) = waiter.refuse(holder.txn)
-        {
-            self.unfinished().waiter = Some(waiter);
+        if let Unfinished { intent: Some(intent), waiting_lock, .. } = self.unfinished() {
+            Waiter::enter(waiting_lock, holder.txn, proposal.now, intent.holder);
+        }
+        if let Some(outcome) = self.blocked() {
+            return Ok(outcome);
+        }
+        if let Some(behind) = self.unfinished().give_way(holder.txn, proposal.now) {
             return Ok(Outcome::Blocked(behind).encode());
         }
         self.head.dedup.expire(&mut self.rows, holder.begun).map_err(Interrupt::Failed)?;
@@ -194,6 +198,7 @@ impl<R: Rows> Group<'_, R> {
         {
             return Ok(forgotten);
         }
+        self.unfinished().stop_waiting_for(holder.txn);
         if let Some(intent) = self.unfinished().intent.take_if(|it| it.holder == holder && !it.is_primary) {
             self.release(&intent, version.map(|it| if SpanRule::VersionIsShared.holds() { it } else { 0 }))?;
         } else if self.recall(holder.lock_id(), holder.begun)?.is_none() {
