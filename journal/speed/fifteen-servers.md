@@ -4,3 +4,23 @@
 
 2027-01-08. The peak puts 6,944 writes a second and 1.67 million users on each set of five servers, which [five can carry](five-servers-through-gateways.md). One machine cannot offer three such sets their load.
 So two questions need fifteen real servers. Does an operation cost more once a gateway's calls spread over several nodes? And at that load, does anybody fail when a machine dies, or a region goes dark and returns?
+
+## At `5d7bdb52`
+
+This was one run of the desk's build, with TLS, six partitions, 5 million users and ten generators of 4 cores. The faults began 3 s into their phases.
+
+    scripts/fleet run faults T -- --writes 20833 --gather-us 1000 --audit-every 50 \
+        --phases ramp:20:0.5,steady:60,killed:30,restarted:40,dark:60,back:20,later:60,x27:40:1.3
+
+| | Write p50 / p99, ms | Home read p50 / p99 | Nodes, µs an operation |
+|---|---|---|---|
+| Steady | 118 / 328 | 10 / 93 | 232 |
+| One machine has lost its power | 132 / 452 | 10 / 298 | 223 |
+| It is back | 123 / 408 | 9 / 187 | 239 |
+| us-west's servers are dark | 137 / 1,497 | 11 / 631 | 224 |
+| Their first 20 s back | 150 / 1,868 | 14 / 916 | 316 |
+| The next minute | 123 / 450 | 10 / 167 | 251 |
+| 27,000 writes a second | 132 / 1,143 | 14 / 473 | 216 |
+
+No operation failed, no answer was wrong, and 171,014 entities were read back. An operation costs what it does on five servers, and a gateway takes 31 µs.
+But the tails have no room. The dark region's users had a write p99 of 2.3 s, and its return slowed everybody. Each of its nodes had 399,000 stale groups, and took up to 45 s over them.
