@@ -16,7 +16,7 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed, Ordering::SeqCst};
 use std::sync::{Arc, Weak, mpsc};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use quorate_protocol::Shard;
 use rocksdb::WriteBatch;
@@ -120,12 +120,16 @@ fn write(parts: &Parts, saved_metadata: &mut SavedMetadata) -> Result<Written> {
 
     let tables = Tables::latest(engine);
     update_cached_rows(engine.rows.follow(tables.sequence), &shards);
-    parts.moments.lock().note(cut.position, &tables, !forgotten.is_empty());
+    let groups = shards.iter().flat_map(|(_, changes)| changes.groups.values());
+    if !forgotten.is_empty() {
+        parts.moments.lock().clear();
+    }
+    let slots = groups.clone().map(|changes| changes.slots).max().unwrap_or(0);
+    parts.moments.lock().note(Instant::now(), cut.position, slots, tables.clone());
     let mut replaced = None;
     for mut memory in parts.memories() {
         (memory.frozen, replaced) = (None, Some(std::mem::replace(&mut memory.tables, tables.clone())));
     }
-    let groups = shards.iter().flat_map(|(_, changes)| changes.groups.values());
     let pinned = Vec::from_iter(groups.flat_map(|changes| &changes.rows).filter_map(|rows| rows.pinned()));
     drop(frozen);
     parts.usage.note_written();

@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use quorate_entity::{memory_of_change, version_of};
@@ -14,37 +15,66 @@ use crate::group::view::Captured;
 use crate::group::write::GroupWrite;
 use crate::{Reach, Replay, Result, Store, View};
 
-/// Each snapshot keeps one more version of every row that changes, and a longer interval more entries to execute.
+/// Each snapshot makes compaction keep, and copy again and again, one more version of every record and row that changes. So there are
+/// only a few, unless some group would have more than this many entries to execute between two.
+const MAX_SLOTS_BETWEEN: u64 = 4096;
 const LEAST_INTERVAL: Duration = Duration::from_secs(60);
+/// Snapshots divide the period, and the log, into at least so many parts.
+const PARTS: u32 = 3;
 const ENTRY_BYTES_AT_ONCE: usize = 256 << 10;
 /// The most memory that the rows of one earlier state may take.
 const MAX_CHANGED_BYTES: usize = 64 << 20;
 
-/// The snapshots that are kept, oldest first. The last is that of the latest checkpoint.
-#[derive(Default)]
-pub struct Moments {
-    /// Each with the time of its checkpoint, and the log's position at it.
-    kept: VecDeque<(Instant, u64, Arc<Tables>)>,
-    period: Duration,
+/// When a checkpoint was taken, by three measures.
+#[derive(Clone, Copy)]
+struct Moment {
+    time: Instant,
+    /// In the log.
+    position: u64,
+    /// No group has gained more slots than this between the store's opening and the checkpoint.
+    slots: u64,
 }
 
-impl Moments {
-    /// Adds a checkpoint's snapshot. The older ones go if it has `forgotten` a shard, so that its room is freed.
-    pub fn note(&mut self, position: u64, tables: &Arc<Tables>, has_forgotten: bool) {
-        let mut last_two = self.kept.iter().rev().map(|(taken, ..)| *taken);
-        if last_two.next().zip(last_two.next()).is_some_and(|(last, before)| last - before < LEAST_INTERVAL) {
-            self.kept.pop_back();
-        }
-        self.kept.retain(|_| !has_forgotten);
-        self.kept.extend((!self.period.is_zero()).then(|| (Instant::now(), position, tables.clone())));
+/// The snapshots that are kept, oldest first. The last is that of the latest checkpoint.
+pub struct Moments<Snapshot = Arc<Tables>> {
+    kept: VecDeque<(Moment, Snapshot)>,
+    period: Duration,
+    /// How much the log may take.
+    log_bytes: u64,
+}
+
+impl<Snapshot> Moments<Snapshot> {
+    /// Keeps what is needed to go back for that long.
+    pub fn new(period: Duration) -> Moments<Snapshot> {
+        Moments { kept: VecDeque::new(), period, log_bytes: 0 }
     }
 
-    /// Drops the snapshots whose successors will do for the whole period, or for all of the log, which begins at `log_start`.
-    pub fn expire(&mut self, log_start: u64) {
-        while self
-            .kept
-            .get(1)
-            .is_some_and(|(taken, cut, _)| taken.elapsed() > self.period || *cut <= log_start)
+    /// Adds the snapshot of a checkpoint, which has taken no group more than so many `slots` forward.
+    pub fn note(&mut self, time: Instant, position: u64, slots: u64, snapshot: Snapshot) {
+        let mut newest_first = self.kept.iter().rev().map(|(moment, _)| *moment);
+        let (last, before) = (newest_first.next(), newest_first.next());
+        let now = Moment { time, position, slots: slots + last.map_or(0, |last| last.slots) };
+        if let Some((last, before)) = last.zip(before) {
+            let would_leave_gap = now.time - before.time > self.period / PARTS
+                || now.position - before.position > self.log_bytes / u64::from(PARTS)
+                || now.slots - before.slots > MAX_SLOTS_BETWEEN;
+            if last.time - before.time < LEAST_INTERVAL || !would_leave_gap {
+                self.kept.pop_back();
+            }
+        }
+        self.kept.extend((!self.period.is_zero()).then_some((now, snapshot)));
+    }
+
+    /// Drops all snapshots, so that the room of a forgotten shard is freed.
+    pub fn clear(&mut self) {
+        self.kept.clear();
+    }
+
+    /// Drops the snapshots whose successors will do for the whole period, or for all of the log, which begins at `log_start`
+    /// and may take `log_bytes`.
+    pub fn expire(&mut self, now: Instant, log_start: u64, log_bytes: u64) {
+        self.log_bytes = log_bytes;
+        while self.kept.get(1).is_some_and(|(it, _)| now - it.time > self.period || it.position <= log_start)
         {
             self.kept.pop_front();
         }
@@ -56,8 +86,8 @@ impl Store {
     pub fn keep_history(&self, period: Duration) {
         let tables = self.parts.memories().next().expect("there is a partition").tables.clone();
         let mut moments = self.parts.moments.lock();
-        moments.period = period;
-        moments.note(0, &tables, true);
+        *moments = Moments::new(period);
+        moments.note(Instant::now(), self.parts.last_cut.load(SeqCst), 0, tables);
     }
 
     /// The group of a view as it was at its last version up to `time`, unless this store can no longer tell, or `must_stop` says so.
@@ -69,7 +99,7 @@ impl Store {
         if is_early(&present)? {
             return Ok(Some(present));
         }
-        let snapshots = Vec::from_iter(self.parts.moments.lock().kept.iter().rev().map(|it| it.2.clone()));
+        let snapshots = Vec::from_iter(self.parts.moments.lock().kept.iter().rev().map(|it| it.1.clone()));
         let old = snapshots
             .into_iter()
             .filter_map(|tables| Captured::Cold(group, tables).into_view(Reach::Disk).ok());
@@ -97,5 +127,28 @@ impl Store {
         let mut write = GroupWrite::derived(&base, || Ok(Some(changes.clone())))?.expect("there are changes");
         write.record.iter_mut().for_each(|record| record.state.head = head);
         Ok(Some(base.taken_back(&self.parts, write)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The ages in minutes of what is kept after three hours, in which a byte is logged each second.
+    fn ages(log_bytes: u64, slots_a_second: u64) -> Vec<u64> {
+        let (began, mut moments) = (Instant::now(), Moments::new(Duration::from_secs(3600)));
+        for second in (0..=10_800).step_by(10) {
+            let now = began + Duration::from_secs(second);
+            moments.note(now, second, 10 * slots_a_second, second);
+            moments.expire(now, second.saturating_sub(log_bytes), log_bytes);
+        }
+        moments.kept.iter().map(|(_, second)| (10_800 - second) / 60).collect()
+    }
+
+    #[test]
+    fn few_snapshots_cover_the_period_or_the_log_unless_a_group_is_hot() {
+        assert_eq!(ages(1 << 40, 1), [80, 60, 40, 20, 0]);
+        assert_eq!(ages(540, 1), [9, 6, 3, 0]);
+        assert_eq!(ages(1 << 40, 80), Vec::from_iter((0..=61).rev()));
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex, MutexGuard};
@@ -21,6 +22,7 @@ use crate::maintenance::indexer::Indexer;
 use crate::memory::Memory;
 use crate::memory::metadata::SavedMetadata;
 use crate::memory::usage::Usage;
+use crate::moments::Moments;
 use crate::transfer::export::Exports;
 use crate::vote_log::VoteLog;
 use crate::vote_log::history::GroupHistory;
@@ -68,7 +70,7 @@ pub struct Parts {
     pub mended: Mutex<BTreeMap<GroupId, u64>>,
     /// The age up to which the log is kept for a backup, in seconds.
     pub least_log_age_s: AtomicU64,
-    pub moments: Mutex<crate::moments::Moments>,
+    pub moments: Mutex<Moments>,
     pub exports: Exports,
     pub indexer: Indexer,
     /// Wakes the maintenance thread.
@@ -105,7 +107,7 @@ impl Parts {
             forgotten: Mutex::default(),
             mended: Mutex::default(),
             least_log_age_s: AtomicU64::default(),
-            moments: Mutex::default(),
+            moments: Mutex::new(Moments::new(Duration::ZERO)),
             exports: Exports::default(),
             indexer: Indexer::default(),
             maintenance: Alarm::default(),

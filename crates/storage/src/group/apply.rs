@@ -396,6 +396,7 @@ impl<'a> Decided<'a> {
                 let state = &mut record.expect("an apply changes the record").state;
                 point(memory, state);
                 after = *state;
+                memory.active.touch(memory.shard_of(group), group).slots += digests_before.len() as u64;
                 displaced = window.and_then(|window| memory.windows.keep(group, after.digest, window));
                 if let Some(mut cached) = memory.cache.peek_mut(&group) {
                     cached.note_digests(digests_before.iter().map(|&(digest, _)| digest));

@@ -114,16 +114,16 @@ impl<'a> GroupLock<'a> {
                 "the shard of group {group} was deleted while it was written"
             )));
         }
+        let shard = memory.shard_of(group);
+        let mut bytes = edits.iter().map(RowEdits::bytes).sum::<u64>();
+        bytes +=
+            if memory.active.find(shard, group).0.is_none() { size_of::<GroupChanges>() as u64 } else { 0 };
         log(&mut memory, record.as_mut());
         let known = changed.as_ref().filter(|keys| keys.is_sound());
         if let Some(record) = &record {
             memory.note_unfinished(group, record, known.zip(edits.get(record.state.generation.index())));
         }
 
-        let mut bytes = edits.iter().map(RowEdits::bytes).sum::<u64>();
-        let shard = memory.shard_of(group);
-        bytes +=
-            if memory.active.find(shard, group).0.is_none() { size_of::<GroupChanges>() as u64 } else { 0 };
         if let Some(state) = record.as_ref().map(|record| record.state).filter(|_| !is_beneath_mark) {
             memory.note_watched(group, known);
             memory.listings.note_write(group, known);

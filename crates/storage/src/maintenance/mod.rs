@@ -267,7 +267,7 @@ impl Maintenance {
         let position = parts.log.synced();
         let is_written = std::mem::replace(&mut self.last_position, position) != position;
         let is_transferring = parts.exports.age() | install::age(&parts)?;
-        parts.moments.lock().expire(parts.log.segments.start());
+        parts.moments.lock().expire(Instant::now(), parts.log.segments.start(), self.log_bytes());
         let is_pinned = parts.retired.lock().sweep(&parts);
         let is_busy = self.reclaim()? || is_written || is_transferring || is_pinned || is_trimming;
         let is_compacting = parts.engine.is_compacting();

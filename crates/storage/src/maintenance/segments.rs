@@ -34,7 +34,7 @@ const LARGE_FRAME_BYTES: u64 = 256 << 10;
 
 impl Maintenance {
     /// The space that the whole log may take.
-    fn log_bytes(&self) -> u64 {
+    pub(super) fn log_bytes(&self) -> u64 {
         self.space.log_bytes().min(self.parts.limits.history_bytes) + self.parts.replayed_bytes.load(SeqCst)
     }
 

@@ -20,6 +20,8 @@ pub struct GroupChanges {
     pub record: Option<GroupRecord>,
     /// For each of the group's two generations.
     pub rows: [ChangedRows; 2],
+    /// How many entries have made them.
+    pub slots: u64,
     /// How long making these changes took.
     pub work: Duration,
     /// Whether clients are using the group, so that its rows are worth caching.
