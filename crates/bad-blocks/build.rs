@@ -24,7 +24,8 @@ fn main() {
         checksums.link_lib_modifier("+whole-archive").compile("quorate_crc32c");
     }
     build.files(
-        ["tables", "database", "files", "filter", "cache", "sieve"].map(|name| format!("cpp/{name}.cc")),
+        ["tables", "database", "files", "filter", "cache", "sieve", "pace"]
+            .map(|name| format!("cpp/{name}.cc")),
     );
     build.compile("quorate_bad_blocks");
     println!("cargo::rerun-if-changed=cpp");

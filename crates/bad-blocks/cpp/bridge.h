@@ -19,11 +19,15 @@ inline Bytes Lend(const rocksdb::Slice& slice) { return {slice.data(), slice.siz
 
 // An owned reference to a Rust `Watcher`. C++ gives it back by calling `quorate_release_watcher` once.
 struct Watcher;
+// The same for the function that lets a thread rest, and `quorate_release_rest`.
+struct Rest;
 
 extern "C" {
 bool quorate_may_skip(const Watcher* watcher, uint64_t table, Bytes after, Bytes before, bool is_read_error);
 bool quorate_survives(const Watcher* watcher, Bytes failure);
 void quorate_release_watcher(const Watcher* watcher);
+void quorate_rest(const Rest* rest, bool is_flush);
+void quorate_release_rest(const Rest* rest);
 // Appends text to a Rust `String`.
 void quorate_append(void* text, Bytes more);
 }

@@ -2,13 +2,7 @@
 //
 // A `rocksdb_t` is a struct that begins with a `DB*`, and likewise for the handle of a column family.
 
-#include <pthread.h>
-#include <sys/resource.h>
-#include <sys/syscall.h>
-#include <unistd.h>
-
 #include <memory>
-#include <string_view>
 #include <vector>
 
 #include "bridge.h"
@@ -40,17 +34,6 @@ class CompactionListener : public EventListener {
   std::shared_ptr<const Watcher> watcher_;
 };
 
-// RocksDB itself offers only the lowest priority. A thread would then get a sixtieth of a busy core, although it
-// sometimes holds a lock that readers need. Ten steps lower it gets a tenth, and all that nobody else wants.
-class GivingWay : public EventListener {
- public:
-  void OnCompactionBegin(DB*, const CompactionJobInfo&) override {
-    char name[16] = {};
-    pthread_getname_np(pthread_self(), name, sizeof name);
-    if (std::string_view(name) == "rocksdb:low") setpriority(PRIO_PROCESS, syscall(SYS_gettid), getpriority(PRIO_PROCESS, getpid()) + 10);
-  }
-};
-
 bool Report(const Status& status, void* failure) {
   if (!status.ok()) quorate_append(failure, Lend(status.ToString()));
   return status.ok();
@@ -65,8 +48,6 @@ void quorate_guard_compactions(Options* options, const Watcher* watcher) {
   // A compaction that has skipped a gap has read fewer entries than the table says that it has.
   options->compaction_verify_record_count = false;
 }
-
-void quorate_let_compactions_give_way(Options* options) { options->listeners.push_back(std::make_shared<GivingWay>()); }
 
 // Appends the number of each live blob file, and a space.
 void quorate_list_blob_files(DB** db, void* numbers) {

@@ -10,7 +10,9 @@ use std::sync::Arc;
 use librocksdb_sys::{rocksdb_column_family_handle_t, rocksdb_options_t, rocksdb_t};
 use rocksdb::{AsColumnFamilyRef, AsRawPtr, Cache, DB, LiveFile, Options};
 
-use crate::{Gap, Watcher};
+use crate::{Gap, Job, Watcher};
+
+type Rest = Box<dyn Fn(Job) + Send + Sync>;
 
 #[repr(C)]
 #[derive(Clone, Copy)]
@@ -37,7 +39,7 @@ unsafe extern "C" {
     fn quorate_check_cache(holder: *mut rocksdb_options_t);
     fn quorate_use_cache(family: *mut rocksdb_options_t, holder: *const rocksdb_options_t);
     fn quorate_guard_files(options: *mut rocksdb_options_t);
-    fn quorate_let_compactions_give_way(options: *mut rocksdb_options_t);
+    fn quorate_pace(options: *mut rocksdb_options_t, rest: *mut c_void);
     fn quorate_table_may_hold(path: Bytes, prefix: Bytes) -> bool;
     fn quorate_drop_cached_blocks(db: *mut rocksdb_t);
     fn quorate_list_blob_files(db: *mut rocksdb_t, numbers: *mut c_void);
@@ -99,10 +101,12 @@ pub fn guard_files(database: &mut Options) {
     unsafe { quorate_guard_files(database.as_raw_ptr()) }
 }
 
-/// Lowers the priority of the threads that compact, so that they take little of a core that others want.
-pub fn let_compactions_give_way(database: &mut Options) {
-    // SAFETY: the options are borrowed exclusively.
-    unsafe { quorate_let_compactions_give_way(database.as_raw_ptr()) }
+/// Lowers the priority of the threads that compact, so that they take little of a core that others want. Those and the
+/// threads that flush call `rest` every few milliseconds, which may block them.
+pub fn pace(database: &mut Options, rest: impl Fn(Job) + Send + Sync + 'static) {
+    let rest: Box<Rest> = Box::new(Box::new(rest));
+    // SAFETY: the options are borrowed exclusively, and C++ takes over the function.
+    unsafe { quorate_pace(database.as_raw_ptr(), Box::into_raw(rest).cast()) }
 }
 
 /// Whether a table may have any key with this prefix, even a deletion. It asks only the table's filter, which takes
@@ -158,6 +162,18 @@ fn hand_over(watcher: Arc<dyn Watcher>) -> *mut c_void {
 unsafe extern "C" fn quorate_release_watcher(watcher: *mut Arc<dyn Watcher>) {
     // SAFETY: it comes from `hand_over`, and C++ releases it once.
     drop(unsafe { Box::from_raw(watcher) });
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn quorate_release_rest(rest: *mut Rest) {
+    // SAFETY: it comes from `pace`, and C++ releases it once.
+    drop(unsafe { Box::from_raw(rest) });
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn quorate_rest(rest: *const Rest, is_flush: bool) {
+    // SAFETY: the caller holds the function.
+    unsafe { (*rest)(if is_flush { Job::Flush } else { Job::Compaction }) }
 }
 
 #[unsafe(no_mangle)]

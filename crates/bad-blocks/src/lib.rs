@@ -20,8 +20,8 @@ use std::path::Path;
 
 pub use blob_file::{BlobDamage, verify_blob_file};
 pub use bridge::{
-    CheckedCache, blob_files, drop_cached_blocks, guard_compactions, guard_files, guard_tables,
-    let_compactions_give_way, rewrite_table, table_may_hold,
+    CheckedCache, blob_files, drop_cached_blocks, guard_compactions, guard_files, guard_tables, pace,
+    rewrite_table, table_may_hold,
 };
 
 /// How the failure of a compaction begins, if it has failed because a [`Watcher`] refused a gap.
@@ -36,6 +36,15 @@ pub struct Gap {
     pub before: Option<Vec<u8>>,
     /// The disk failed to give back the bytes of a table, which may pass. Otherwise it gave back wrong ones.
     pub is_read_error: bool,
+}
+
+/// What RocksDB's own threads do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Job {
+    /// Making tables of what is in memory.
+    Flush,
+    /// Merging tables.
+    Compaction,
 }
 
 /// Decides what a bad block may cost. RocksDB's threads call it, possibly while they hold the database's

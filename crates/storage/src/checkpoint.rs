@@ -23,6 +23,7 @@ use rocksdb::WriteBatch;
 
 use crate::damage::mark;
 use crate::engine::layout::{self, Family, Generation, State};
+use crate::engine::pace::Job;
 use crate::engine::reader::{Reach, Tables};
 use crate::engine::row_cache::Following;
 use crate::engine::tuning;
@@ -43,14 +44,15 @@ const LOOK_EVERY: Duration = Duration::from_millis(5);
 /// written to the store.
 pub fn take(parts: &Parts) -> Result<()> {
     let mut saved_metadata = parts.checkpointing.lock();
-    flush(parts, &write(parts, &mut saved_metadata)?)
+    flush(parts, &write(parts, &mut saved_metadata, &|| 0.0)?)
 }
 
 /// [`take`], and further checkpoints as long as each falls due before the last is durable. One is then written while the
 /// one before it is flushed. Those steps take about as long as each other, and are what limits a node that is being refilled.
+/// Nobody waits for these checkpoints, so they are [paced](crate::engine::pace).
 pub fn take_while_due(parts: &Parts) -> Result<()> {
-    let mut saved_metadata = parts.checkpointing.lock();
-    let mut written = write(parts, &mut saved_metadata)?;
+    let (mut saved_metadata, slack) = (parts.checkpointing.lock(), || parts.usage.slack());
+    let mut written = write(parts, &mut saved_metadata, &slack)?;
     for _ in 0..MAX_IN_A_ROW {
         let next = thread::scope(|scope| {
             let (written, (flushed, result)) = (&written, mpsc::channel());
@@ -59,11 +61,12 @@ pub fn take_while_due(parts: &Parts) -> Result<()> {
                 return flush(parts, written).map(|()| None);
             }
             while !parts.usage.is_due() {
+                parts.engine.pacer.set_slack(Job::Flush, slack());
                 if let Ok(flushed) = result.recv_timeout(LOOK_EVERY) {
                     return flushed.map(|()| None);
                 }
             }
-            let next = write(parts, &mut saved_metadata);
+            let next = write(parts, &mut saved_metadata, &|| 0.0);
             result.recv().expect("a panic ends the process").and(next).map(Some)
         })?;
         let Some(next) = next else { return Ok(()) };
@@ -80,8 +83,12 @@ struct Written {
     forgotten: Vec<Shard>,
 }
 
-fn write(parts: &Parts, saved_metadata: &mut SavedMetadata) -> Result<Written> {
+fn write(parts: &Parts, saved_metadata: &mut SavedMetadata, slack: &dyn Fn() -> f64) -> Result<Written> {
     let engine = &parts.engine;
+    let rest = || {
+        engine.pacer.set_slack(Job::Flush, slack());
+        engine.pacer.rest(Job::Flush);
+    };
     let (cut, frozen, bytes, cuts) = engine.write(|| {
         parts.log.sync_at_cut(|close_frame| {
             let mut memories = Vec::from_iter(parts.memories());
@@ -103,7 +110,10 @@ fn write(parts: &Parts, saved_metadata: &mut SavedMetadata) -> Result<Written> {
         let mut batch = WriteBatch::with_capacity_bytes(bytes as usize);
         // RocksDB inserts a run of ascending keys without searching, so each family is written in one go.
         for family in Family::KEYED_BY_GROUP {
-            shards.iter().for_each(|(shard, changes)| add_shard(parts, &mut batch, family, **shard, changes));
+            for (shard, changes) in &shards {
+                add_shard(parts, &mut batch, family, **shard, changes);
+                rest();
+            }
         }
         // Only a check that comes after the copy speaks for the copy.
         mark_broken_groups(parts, &shards)?;
@@ -137,6 +147,8 @@ fn write(parts: &Parts, saved_metadata: &mut SavedMetadata) -> Result<Written> {
     retired.tables.extend(replaced);
     retired.rows.extend(pinned);
     retired.sweep(parts);
+    drop(retired);
+    rest();
     Ok(Written { cut, cuts, forgotten })
 }
 

@@ -2,6 +2,7 @@
 
 pub mod layout;
 pub mod manifest;
+pub mod pace;
 pub mod reader;
 pub mod row_cache;
 pub mod tuning;
@@ -12,6 +13,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 
 use layout::Family;
+use pace::Pacer;
 use parking_lot::Mutex;
 use quorate_protocol::{GroupId, Shard};
 use rocksdb::{ColumnFamily, DB, FlushOptions, ReadOptions, ReadTier, WriteBatch};
@@ -60,6 +62,7 @@ pub(crate) struct Engine {
     pub folder: Folder,
     /// Where bad blocks are reported.
     pub findings: Arc<Findings>,
+    pub pacer: Arc<Pacer>,
     pub rows: RowCache,
     purpose: Purpose,
     wanted_settings: Mutex<Option<Settings>>,
@@ -79,6 +82,7 @@ impl Engine {
             db,
             folder: folder.clone(),
             findings: tuning.findings.clone(),
+            pacer: tuning.pacer.clone(),
             rows: RowCache::new(tuning.row_bytes),
             purpose,
             wanted_settings: Mutex::default(),
@@ -215,13 +219,21 @@ impl Engine {
         self.db.compact_range_cf_opt(self.family(family), Some(&span.start), Some(&span.end), &options);
     }
 
+    /// How many tables a family has in level 0.
+    pub fn newest_tables(&self, family: Family) -> u64 {
+        self.property(family, "rocksdb.num-files-at-level0")
+    }
+
+    fn property(&self, family: Family, name: &str) -> u64 {
+        self.db.property_int_value_cf(self.family(family), name).ok().flatten().unwrap_or(0)
+    }
+
     /// Whether compaction is so far behind that a flush may have to wait for it.
     pub fn is_backlogged(&self) -> bool {
-        let of = |family, name: &str| self.db.property_int_value_cf(self.family(family), name).ok().flatten();
         Family::ALL.into_iter().any(|family| {
-            of(family, "rocksdb.num-files-at-level0") > Some(tuning::LEVEL_0_SLOWDOWN as u64 / 2)
-                || of(family, "rocksdb.actual-delayed-write-rate") > Some(0)
-                || of(family, "rocksdb.is-write-stopped") > Some(0)
+            self.newest_tables(family) > tuning::LEVEL_0_SLOWDOWN as u64 / 2
+                || self.property(family, "rocksdb.actual-delayed-write-rate") > 0
+                || self.property(family, "rocksdb.is-write-stopped") > 0
         })
     }
 
@@ -237,9 +249,7 @@ impl Engine {
 
     /// RocksDB's own part of the sizes.
     pub fn sizes(&self) -> Sizes {
-        let of = |family, name: &str| {
-            self.db.property_int_value_cf(self.family(family), name).ok().flatten().unwrap_or(0)
-        };
+        let of = |family, name: &str| self.property(family, name);
         let all = |name| Family::ALL.into_iter().map(|family| of(family, name)).sum::<u64>();
         let blobs = of(Family::Rows, "rocksdb.live-blob-file-size");
         let garbage = of(Family::Rows, "rocksdb.live-blob-file-garbage-size");

@@ -1,6 +1,6 @@
 //! The store's limits, and RocksDB's settings. `journal/storage/storage-engine.md` has the measurements behind them.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use quorate_bad_blocks::CheckedCache;
@@ -12,6 +12,7 @@ use rocksdb::{
 use crate::Result;
 use crate::damage::Findings;
 use crate::engine::layout::{Family, GROUP_LEN};
+use crate::engine::pace::Pacer;
 use crate::maintenance::space::Space;
 
 const MIB: usize = 1 << 20;
@@ -80,6 +81,8 @@ pub(crate) struct Tuning {
     checked: CheckedCache,
     /// Where the database reports its bad blocks.
     pub findings: Arc<Findings>,
+    /// Where its threads rest.
+    pub pacer: Arc<Pacer>,
     /// How much of the cache may be whole rows.
     pub row_bytes: usize,
     /// The size of a table. Write buffers have it too, but only checkpoints flush them.
@@ -93,6 +96,7 @@ impl Tuning {
             checked: CheckedCache::new(&cache),
             cache,
             findings: Arc::default(),
+            pacer: Arc::default(),
             row_bytes: options.cache_bytes / 8,
             buffer: buffer(options.cache_bytes),
         }
@@ -111,7 +115,8 @@ impl Tuning {
         let mut options = options
             .get_options_from_string("max_manifest_space_amp_pct=0;avoid_flush_during_shutdown=true")?;
         quorate_bad_blocks::guard_compactions(&mut options, self.findings.clone());
-        quorate_bad_blocks::let_compactions_give_way(&mut options);
+        let pacer = self.pacer.clone();
+        quorate_bad_blocks::pace(&mut options, move |job| pacer.rest(job));
         quorate_bad_blocks::guard_files(&mut options);
         Ok(options)
     }
@@ -215,20 +220,25 @@ pub fn is_mostly_garbage(space: &Space, cache_bytes: usize) -> bool {
     space.sizes.garbage > space.sizes.live && space.sizes.live < 2 * buffer(cache_bytes) as u64
 }
 
-/// The settings that follow the data.
-pub fn changing(space: &Space, cache_bytes: usize) -> Settings {
+/// How many tables level 0 of a family gathers before they are compacted.
+pub fn awaited_tables(family: Family, space: &Space, cache_bytes: usize) -> u64 {
     // A deleted body is seen to be garbage only when compaction brings the deletion to its
     // reference. References are small, so upper levels of the usual size would hide gigabytes.
     // They may hide a quarter of the data, though, and are then rewritten less often.
-    let (buffer, live) = (buffer(cache_bytes) as u64, space.sizes.live);
-    let tables = if space.is_churning() {
-        2
-    } else {
-        (live / 4 / space.replaced_by_a_checkpoint.max(buffer / 8)).clamp(2, LEVEL_0_TABLES)
-    };
+    let hidden = if space.is_churning() { 0 } else { space.sizes.live / 4 };
+    let of_rows = hidden / space.replaced_by_a_checkpoint.max(buffer(cache_bytes) as u64 / 8);
     // Changing a setting costs several syncs, so these move in large steps.
-    let tables = 1 << tables.ilog2();
-    let upper = if space.is_churning() { buffer / 6 } else { tables * buffer / 4 };
+    let of_rows = 1 << of_rows.clamp(2, LEVEL_0_TABLES).ilog2();
+    match family {
+        Family::Rows => of_rows,
+        _ if of_rows > 2 => LEVEL_0_TABLES,
+        _ => LEVEL_0_TABLES / 2,
+    }
+}
+
+/// The settings that follow the data.
+pub fn changing(space: &Space, cache_bytes: usize) -> Settings {
+    let (buffer, live) = (buffer(cache_bytes) as u64, space.sizes.live);
     // Each compaction copies what it meets of this share of the blob files, and needs the room for both copies.
     // It does so whether or not they hold garbage, so all but a tiny store do it only when there is some.
     let collected = match space.is_churning() {
@@ -239,10 +249,11 @@ pub fn changing(space: &Space, cache_bytes: usize) -> Settings {
     };
     let mut settings = vec![(Family::Rows, "blob_garbage_collection_age_cutoff", collected.to_string())];
     for family in Family::KEYED_BY_GROUP.into_iter().rev() {
-        let (tables, upper) = match family {
-            Family::Rows => (tables, upper),
-            _ if tables > 2 => (LEVEL_0_TABLES, 8 * buffer),
-            _ => (LEVEL_0_TABLES / 2, 4 * buffer),
+        let tables = awaited_tables(family, space, cache_bytes);
+        let upper = match family {
+            Family::Rows if space.is_churning() => buffer / 6,
+            Family::Rows => tables * buffer / 4,
+            _ => tables * buffer / 2,
         };
         settings.push((family, "max_bytes_for_level_base", upper.to_string()));
         settings.push((family, "level0_file_num_compaction_trigger", tables.to_string()));
@@ -278,8 +289,10 @@ fn database() -> Result<rocksdb::Options> {
     Ok(options.get_options_from_string("allow_fallocate=false")?)
 }
 
-fn cores() -> usize {
-    std::thread::available_parallelism().map_or(1, usize::from)
+/// How many cores the process had when it first asked.
+pub fn cores() -> usize {
+    static CORES: OnceLock<usize> = OnceLock::new();
+    *CORES.get_or_init(|| std::thread::available_parallelism().map_or(1, usize::from))
 }
 
 #[cfg(test)]

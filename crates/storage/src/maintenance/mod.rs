@@ -18,6 +18,8 @@ use rocksdb::Cache;
 use space::Space;
 
 use crate::damage::scrubber;
+use crate::engine::layout::Family;
+use crate::engine::pace::Job;
 use crate::engine::tuning;
 use crate::parts::Parts;
 use crate::transfer::install;
@@ -266,6 +268,7 @@ impl Maintenance {
 
         let position = parts.log.synced();
         let is_written = std::mem::replace(&mut self.last_position, position) != position;
+        parts.engine.pacer.set_slack(Job::Compaction, if is_written { self.slack() } else { 0.0 });
         let is_transferring = parts.exports.age() | install::age(&parts)?;
         parts.moments.lock().expire(Instant::now(), parts.log.segments.start(), self.log_bytes());
         let is_pinned = parts.retired.lock().sweep(&parts);
@@ -275,6 +278,15 @@ impl Maintenance {
             parts.usage.request_checkpoint();
         }
         Ok(if is_busy || is_compacting { Rest::exactly(ROUND) } else { Rest::until_woken(ROUND) })
+    }
+
+    /// How far compaction is from being late, which it is when a level 0 has half as many tables again as it should.
+    fn slack(&self) -> f64 {
+        let fullness = Family::KEYED_BY_GROUP.map(|family| {
+            let awaited = tuning::awaited_tables(family, &self.space, self.cache_bytes);
+            self.parts.engine.newest_tables(family) as f64 / awaited as f64
+        });
+        if self.space.is_churning() { 0.0 } else { 3.0 - 2.0 * fullness.into_iter().fold(0.0, f64::max) }
     }
 
     /// Has the space of forgotten shards freed, by a thread that ends when it is done. Returns whether any wait.

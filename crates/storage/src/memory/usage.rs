@@ -82,10 +82,20 @@ impl Usage {
     }
 
     fn has_reached(&self, percent: u64, classes: &[Class]) -> bool {
+        self.fullness(classes) >= percent as f64 / 100.0
+    }
+
+    /// How far the checkpoint that is under way is from being late, which it is when the next has gathered two thirds of its changes.
+    pub fn slack(&self) -> f64 {
+        if self.is_due() { 0.0 } else { 2.0 - 3.0 * self.fullness(&[Class::Ordinary, Class::Heavy]) }
+    }
+
+    /// The share that these changes have reached of the nearer of their two limits.
+    fn fullness(&self, classes: &[Class]) -> f64 {
         let sum =
             |of: &[AtomicU64; 2]| classes.iter().map(|&class| of[class as usize].load(SeqCst)).sum::<u64>();
-        100 * sum(&self.bytes) >= percent * self.limits.changed_bytes
-            || 100 * sum(&self.work_micros) >= percent * self.limits.work.as_micros() as u64
+        let of_bytes = sum(&self.bytes) as f64 / self.limits.changed_bytes as f64;
+        of_bytes.max(sum(&self.work_micros) as f64 / (self.limits.work.as_micros() as u64) as f64)
     }
 
     /// Has a checkpoint taken soon. It never blocks.
