@@ -31,6 +31,8 @@ use crate::{Error, Result};
 pub struct Sizes {
     /// An estimate of the rows that have not been overwritten or deleted, as compressed.
     pub live: u64,
+    /// The part of that which is group records. It falls whenever compaction drops their old versions.
+    pub records: u64,
     /// All tables and blob files.
     pub tables: u64,
     /// The part of the blob files that is known to have been overwritten or deleted.
@@ -255,8 +257,10 @@ impl Engine {
         let garbage = of(Family::Rows, "rocksdb.live-blob-file-garbage-size");
         // This estimate leaves out the garbage in blob files already.
         let live = |family| of(family, "rocksdb.estimate-live-data-size");
+        let records = live(Family::Records);
         Sizes {
-            live: live(Family::Records) + live(Family::Rows),
+            live: records + live(Family::Rows),
+            records,
             tables: all("rocksdb.live-sst-files-size") + blobs,
             garbage,
             write_buffers: all("rocksdb.size-all-mem-tables"),

@@ -58,16 +58,15 @@ pub(crate) struct Limits {
 impl Limits {
     pub fn new(options: &Options) -> Limits {
         let (cache, mib) = (options.cache_bytes as u64, MIB as u64);
-        // A write takes about twice its size in memory, because of its undo rows.
-        let changed_bytes = (cache / 8).max((cache / 4).min(3 * mib)).clamp(mib / 16, 64 * mib);
+        let changed_bytes = changed_bytes(options.cache_bytes);
         let replay_speedup = cores().min(4) as u32;
         Limits {
             changed_bytes,
             work: Duration::from_millis(1500) * replay_speedup,
             replay_speedup,
             replayed_bytes: (4 * changed_bytes).min(128 * mib),
-            pinned_bytes: (4 * changed_bytes).max(128 * mib),
-            forecast_bytes: (changed_bytes / u64::from(options.partitions)).max(4 * mib),
+            pinned_bytes: (4 * changed_bytes).clamp(128 * mib, 256 * mib),
+            forecast_bytes: (changed_bytes.min(64 * mib) / u64::from(options.partitions)).max(4 * mib),
             min_segment_bytes: (cache / 16).next_power_of_two().clamp(mib / 32, mib / 2),
             history_bytes: if cache < 8 * mib { cache / 2 } else { u64::MAX },
         }
@@ -197,6 +196,12 @@ impl Tuning {
     }
 }
 
+/// The larger a checkpoint is, the more writes share each compaction of level 0, and the more often a record changes twice in it.
+fn changed_bytes(cache_bytes: usize) -> u64 {
+    // A write takes about twice its size in memory, because of its undo rows.
+    (cache_bytes / 8).max((cache_bytes / 4).min(3 * MIB)).clamp(MIB / 16, 256 * MIB) as u64
+}
+
 fn buffer(cache_bytes: usize) -> usize {
     (cache_bytes / 8).clamp(2 * MIB, 64 * MIB)
 }
@@ -248,13 +253,21 @@ pub fn changing(space: &Space, cache_bytes: usize) -> Settings {
         false => 0.0,
     };
     let mut settings = vec![(Family::Rows, "blob_garbage_collection_age_cutoff", collected.to_string())];
+    // RocksDB writes each table of the last level once more when the snapshots from before it have gone. In a busy store, an
+    // ordinary compaction soon replaces that table anyway.
+    let is_space_dear = awaited_tables(Family::Rows, space, cache_bytes) == 2;
+    let delay_s = if is_space_dear { 0 } else { 3600 };
+    // The levels are sized for whole checkpoints, unless those would dwarf the data.
+    let checkpoint = changed_bytes(cache_bytes).min((live / 16).next_power_of_two()).max(buffer);
     for family in Family::KEYED_BY_GROUP.into_iter().rev() {
         let tables = awaited_tables(family, space, cache_bytes);
+        // Until the next level is about three times as large as level 0, it is cheaper to have no level between them.
         let upper = match family {
             Family::Rows if space.is_churning() => buffer / 6,
-            Family::Rows => tables * buffer / 4,
-            _ => tables * buffer / 2,
+            Family::Records => tables * checkpoint * 3 / 4,
+            _ => tables * checkpoint / 4,
         };
+        settings.push((family, "bottommost_file_compaction_delay", delay_s.to_string()));
         settings.push((family, "max_bytes_for_level_base", upper.to_string()));
         settings.push((family, "level0_file_num_compaction_trigger", tables.to_string()));
     }

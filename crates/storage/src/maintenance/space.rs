@@ -20,7 +20,7 @@ pub struct Space {
     pub sizes: Sizes,
     /// As [`Usage::replaced_by_a_checkpoint`](crate::memory::usage::Usage::replaced_by_a_checkpoint).
     pub replaced_by_a_checkpoint: u64,
-    /// Recent estimates of the live data, oldest first.
+    /// Recent estimates of the live overflow rows, oldest first.
     estimates: VecDeque<u64>,
 }
 
@@ -29,7 +29,7 @@ impl Space {
         if self.estimates.len() == SAMPLES {
             self.estimates.pop_front();
         }
-        self.estimates.push_back(sizes.live);
+        self.estimates.push_back(sizes.live - sizes.records);
         self.sizes = sizes;
     }
 
