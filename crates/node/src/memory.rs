@@ -1,7 +1,17 @@
-//! How much memory this process may use, and how much of that goes to caches by default.
+//! How much memory this process may use, and how much of that goes to caches.
 
 use std::fs::read_to_string;
 use std::path::Path;
+use std::sync::Weak;
+use std::time::Duration;
+
+use quorate_storage::Store;
+
+/// The cache has its full size while the process takes less than the first of these shares of its memory, and its least from the second on.
+const TIGHT: [f64; 2] = [0.5, 0.7];
+/// The share of its full size that the cache always keeps. Nothing gets done without the tables' indexes.
+const LEAST_CACHE: f64 = 0.2;
+const LOOK_EVERY: Duration = Duration::from_millis(250);
 
 /// What a machine that does not say is taken to have.
 const USUAL_KIB: usize = 4 << 20;
@@ -19,6 +29,27 @@ pub fn cache_mib(memory_mib: usize) -> usize {
 /// For how many groups such a node keeps the protocol's state. A small `cache_mib` alone does not lower that.
 pub fn cached_groups(memory_mib: usize, cache_mib: usize) -> usize {
     256 * cache_mib.max(self::cache_mib(memory_mib).min(512))
+}
+
+/// Shrinks the store's cache while the process is short of memory, for as long as the store is open. Limits count what requests
+/// hold, but under overload the allocator keeps as much again. `journal/storage/the-cache-gives-way.md` has the figures.
+pub async fn keep_within(memory_mib: usize, cache_mib: usize, store: Weak<Store>) {
+    loop {
+        tokio::time::sleep(LOOK_EVERY).await;
+        let Some(store) = store.upgrade() else { return };
+        let taken = read_to_string("/proc/self/status").ok().and_then(|status| own_mib(&status));
+        store.resize_cache(affordable_mib(memory_mib, cache_mib, taken.unwrap_or(0)) << 20);
+    }
+}
+
+/// The memory of a process that the kernel cannot take back.
+fn own_mib(status: &str) -> Option<usize> {
+    Some(status.split_once("RssAnon:")?.1.split_whitespace().next()?.parse::<usize>().ok()? >> 10)
+}
+
+fn affordable_mib(memory_mib: usize, cache_mib: usize, taken_mib: usize) -> usize {
+    let ease = (TIGHT[1] - taken_mib as f64 / memory_mib as f64) / (TIGHT[1] - TIGHT[0]);
+    (cache_mib as f64 * (LEAST_CACHE + (1.0 - LEAST_CACHE) * ease.clamp(0.0, 1.0))).ceil() as usize
 }
 
 fn available_in(root: &Path) -> usize {
@@ -49,6 +80,15 @@ mod tests {
         let usual = |mib| (cache_mib(mib), cached_groups(mib, cache_mib(mib)));
         assert_eq!([512, 4096, 1 << 18].map(usual), [(64, 16_384), (512, 131_072), (32_768, 1 << 23)]);
         assert_eq!(cached_groups(1 << 18, 16), 131_072);
+    }
+
+    #[test]
+    fn the_cache_gives_way_as_the_process_grows() {
+        assert_eq!(own_mib("VmRSS:\t  9000 kB\nRssAnon:\t  4096 kB\n"), Some(4));
+        assert_eq!(
+            [0, 500, 601, 700, 2000].map(|taken| affordable_mib(1000, 125, taken)),
+            [125, 125, 75, 25, 25]
+        );
     }
 
     #[test]

@@ -119,6 +119,11 @@ impl Node {
                 )
             }
         });
+        tokio::spawn(crate::memory::keep_within(
+            config.memory().mib,
+            config.cache_size_mib(),
+            Arc::downgrade(&store),
+        ));
         tokio::spawn(notices::keep_logging(workers.clone(), directory.clone()));
         let parts = Parts {
             id,

@@ -12,7 +12,6 @@ use quorate_protocol::{
     AcceptorState, Advance, Advanced, Batch, Digest, Disk, Effort, Entry, Forecast, GroupId, Head, History,
     Outlook, Page, Partition, Recheck, Saved, Slot, Stamp, Stored,
 };
-use rocksdb::Cache;
 use serde::de::DeserializeOwned;
 
 use crate::damage::{DamageReport, scrubber};
@@ -21,6 +20,7 @@ use crate::engine::tuning::Tuning;
 use crate::folder::Folder;
 use crate::group::{apply, batch, forecast, load, scan, undo};
 use crate::maintenance::{Background, indexer};
+use crate::memory::budget::CacheBudget;
 use crate::memory::listings;
 use crate::parts::Parts;
 use crate::transfer::{install, patch};
@@ -30,7 +30,7 @@ use crate::{Cached, Error, Options, Reach, Result, Sizes, View, checkpoint, dive
 pub struct Store {
     background: Background,
     pub(crate) parts: Arc<Parts>,
-    blocks: Cache,
+    cache: Arc<CacheBudget>,
 }
 
 impl Store {
@@ -41,8 +41,9 @@ impl Store {
         let tuning = Tuning::new(options);
         let (parts, saved) = open::open(&Folder(dir.to_owned()), &tuning, options)?;
         let parts = Arc::new(parts);
-        let background = Background::start(&parts, tuning.cache.clone(), options.cache_bytes)?;
-        Ok((Store { background, parts, blocks: tuning.cache }, saved))
+        let cache = Arc::new(CacheBudget::new(options.cache_bytes, tuning.cache));
+        let background = Background::start(&parts, cache.clone(), options.cache_bytes)?;
+        Ok((Store { background, parts, cache }, saved))
     }
 
     /// Makes a partition's next batch visible, and leaves it for [`Store::sync`]. It never waits for the disk.
@@ -266,13 +267,17 @@ impl Store {
 
     /// What its parts take, on disk and in memory.
     pub fn sizes(&self) -> Sizes {
-        let (sizes, records) = (self.parts.engine.sizes(), self.parts.memories().map(|it| it.cached_bytes()));
         Sizes {
             log: self.parts.log.segments.bytes(),
-            cache: self.blocks.get_usage() as u64 + records.sum::<u64>() + self.parts.engine.rows.bytes(),
+            cache: self.cache.used(&self.parts),
             changes: self.parts.usage.bytes(),
-            ..sizes
+            ..self.parts.engine.sizes()
         }
+    }
+
+    /// Changes the size of the cache. A large one shrinks only by a step, so call it again and again.
+    pub fn resize_cache(&self, bytes: usize) {
+        self.cache.resize(&self.parts, bytes);
     }
 }
 

@@ -104,10 +104,15 @@ pub struct Table<H> {
 impl<H: Default> Table<H> {
     /// The table of one of so many workers.
     pub fn new(workers: usize) -> Table<H> {
-        let max_observed_bytes = (OBSERVED_BYTES_OF_NODE / workers).max(MIN_OBSERVED_BYTES);
+        Table::with_limits(workers, |usual| usual)
+    }
+
+    /// The same for a node whose limits are `scaled` to its memory.
+    pub fn with_limits(workers: usize, scaled: impl Fn(usize) -> usize) -> Table<H> {
+        let max_observed_bytes = (scaled(OBSERVED_BYTES_OF_NODE) / workers).max(MIN_OBSERVED_BYTES);
         Table {
             max_observed_bytes,
-            max_open: MAX_OPEN.min(MAX_OPEN_OF_NODE / workers.min(8)),
+            max_open: MAX_OPEN.min(scaled(MAX_OPEN_OF_NODE) / workers.min(8)),
             ..Table::default()
         }
     }

@@ -142,7 +142,9 @@ impl Datastore {
         let shared = node.clone();
         node.routers().derive(move |router, workers| {
             let (node, ids) = (shared.clone(), ids::Stock::default());
-            let transactions = RefCell::new(Table::new(workers.workers()));
+            let memory = node.config().memory();
+            let transactions =
+                RefCell::new(Table::with_limits(workers.workers(), |limit| memory.part_of(limit)));
             let places = RESERVED_ROLLBACKS.min(RESERVED_ROLLBACKS_OF_NODE / workers.workers().min(8));
             let (keeper, places_for_rollbacks) = (keeper.clone(), Semaphore::new(places));
             let datastore =

@@ -100,6 +100,11 @@ impl RowCache {
         Following { cache: self, sequence }
     }
 
+    /// Changes how much memory it may take.
+    pub fn resize(&self, bytes: usize) {
+        self.parts.iter().for_each(|part| part.lock().set_capacity((bytes / LOCKS) as u64));
+    }
+
     /// The memory that it takes.
     pub fn bytes(&self) -> u64 {
         self.parts.iter().map(|part| part.lock().weight()).sum()

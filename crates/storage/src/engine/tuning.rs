@@ -14,6 +14,7 @@ use crate::damage::Findings;
 use crate::engine::layout::{Family, GROUP_LEN};
 use crate::engine::pace::Pacer;
 use crate::maintenance::space::Space;
+use crate::memory::budget::Shares;
 
 const MIB: usize = 1 << 20;
 pub const MIN_BLOCK_BYTES: usize = 4 * MIB;
@@ -96,7 +97,7 @@ impl Tuning {
             cache,
             findings: Arc::default(),
             pacer: Arc::default(),
-            row_bytes: options.cache_bytes / 8,
+            row_bytes: Shares::of(options.cache_bytes).rows,
             buffer: buffer(options.cache_bytes),
         }
     }

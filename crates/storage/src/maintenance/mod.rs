@@ -14,13 +14,13 @@ use std::time::{Duration, Instant};
 
 use deleter::PacedDeleter;
 use parking_lot::{Condvar, Mutex};
-use rocksdb::Cache;
 use space::Space;
 
 use crate::damage::scrubber;
 use crate::engine::layout::Family;
 use crate::engine::pace::Job;
 use crate::engine::tuning;
+use crate::memory::budget::CacheBudget;
 use crate::parts::Parts;
 use crate::transfer::install;
 use crate::{Result, checkpoint};
@@ -81,13 +81,12 @@ pub struct Background {
 }
 
 impl Background {
-    /// `blocks` is RocksDB's cache, which shares `cache_bytes` with the group records.
-    pub fn start(parts: &Arc<Parts>, blocks: Cache, cache_bytes: usize) -> Result<Background> {
+    pub fn start(parts: &Arc<Parts>, cache: Arc<CacheBudget>, cache_bytes: usize) -> Result<Background> {
         let deleter = Arc::new(Mutex::new(PacedDeleter::new(parts.engine.folder.state())));
         let mut maintenance = Maintenance {
             parts: parts.clone(),
             deleter: deleter.clone(),
-            blocks,
+            cache,
             cache_bytes,
             space: Space::default(),
             spared: spared::Spared::default(),
@@ -159,7 +158,8 @@ fn take_checkpoints(parts: &Parts) {
 struct Maintenance {
     parts: Arc<Parts>,
     deleter: Arc<Mutex<PacedDeleter>>,
-    blocks: Cache,
+    cache: Arc<CacheBudget>,
+    /// Its full size.
     cache_bytes: usize,
     space: Space,
     spared: spared::Spared,
@@ -260,10 +260,7 @@ impl Maintenance {
             }
         }
         self.rounds += 1;
-        let records: u64 = parts.memories().map(|memory| memory.cached_bytes()).sum();
-        let records = records + parts.engine.rows.bytes();
-        self.blocks
-            .set_capacity(self.cache_bytes.saturating_sub(records as usize).max(tuning::MIN_BLOCK_BYTES));
+        self.cache.fit_blocks(&parts);
         let is_trimming = self.trim_log()?;
 
         let position = parts.log.synced();

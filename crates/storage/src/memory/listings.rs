@@ -51,6 +51,11 @@ impl Listings {
         self.0.retain(|group, _| !is_gone(group));
     }
 
+    /// Changes how much memory it may take.
+    pub fn resize(&mut self, bytes: usize) {
+        self.0.set_capacity(bytes as u64);
+    }
+
     /// The memory that it takes.
     pub fn bytes(&self) -> u64 {
         self.0.weight()

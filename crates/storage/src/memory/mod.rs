@@ -5,6 +5,7 @@
 //! All three are behind one lock, so a reader that looks at them together sees one moment. In front of them is a
 //! cache, which every change keeps current.
 
+pub mod budget;
 pub mod cache;
 pub mod change_set;
 pub mod changed_rows;
@@ -101,7 +102,7 @@ pub struct Memory {
 }
 
 impl Memory {
-    /// Group records may take half of `cache_bytes`, and listings a quarter. What they leave is for rows and for RocksDB's blocks.
+    /// The memory of a partition whose part of the whole cache is `cache_bytes`.
     pub fn new(
         shards: u16,
         tables: Arc<Tables>,
@@ -109,9 +110,9 @@ impl Memory {
         cache_bytes: usize,
         windows: Windows,
     ) -> Memory {
-        let record_bytes = cache_bytes / 2;
-        let groups = record_bytes / USUAL_BYTES + 1;
-        let mut cache = cache::new(record_bytes, BySize);
+        let shares = budget::Shares::of(cache_bytes);
+        let groups = shares.records / USUAL_BYTES + 1;
+        let mut cache = cache::new(shares.records, BySize);
         // Growing would hold up the partition's worker. Memory that is reserved costs nothing until it is used.
         cache.reserve(groups.min(1 << 20));
         Memory {
@@ -121,7 +122,7 @@ impl Memory {
             tables,
             cuts: 0,
             cache,
-            listings: Listings::new(cache_bytes / 4),
+            listings: Listings::new(shares.listings),
             watches: Default::default(),
             metadata,
             locked: FxHashMap::default(),
@@ -129,11 +130,6 @@ impl Memory {
             windows,
             catalog: Arc::default(),
         }
-    }
-
-    /// The memory that its caches take.
-    pub fn cached_bytes(&self) -> u64 {
-        self.cache.weight() + self.listings.bytes()
     }
 
     /// The cluster's number of shards.

@@ -89,3 +89,16 @@ fn a_cached_row_that_has_changed_is_read_again() {
     flip(disk.view(1).get(&keys[3].0).unwrap().unwrap().as_ptr().addr() + 100, 1);
     assert_lookups_agree_with_a_scan(&disk.view(1), &keys);
 }
+
+#[test]
+fn a_cache_that_is_made_smaller_lets_go_and_fills_again_when_it_grows() {
+    let disk = Fixture::new();
+    (1..=2000).for_each(|user| disk.apply(user, delivery(user, 1, 500)));
+    let full = disk.store.sizes().cache;
+    disk.store.resize_cache(full as usize / 4);
+    assert!(disk.store.sizes().cache < full / 4);
+    disk.store.checkpoint().unwrap();
+    disk.store.resize_cache(OPTIONS.cache_bytes);
+    assert!((1..=2000).all(|user| entities(&disk.view(user)).len() == 1));
+    assert!(disk.store.sizes().cache > full);
+}
