@@ -87,7 +87,8 @@ impl Line {
     fn end_turn(&mut self, now: Instant) {
         if let Some(Holder { place, given, .. }) = self.holder.take() {
             let (takes, took) = (&mut self.takes[place.region.index()], now.since(given));
-            *takes = Some(takes.map_or(took, |usual| (3 * usual + took) / 4));
+            // The estimate falls at once, since a region that seems slow gets few turns in which to show that it is not.
+            *takes = Some(takes.map_or(took, |usual| took.min((7 * usual + took) / 8)));
         }
     }
 
