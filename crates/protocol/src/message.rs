@@ -120,6 +120,8 @@ pub enum ShardMessage {
 pub struct Claim {
     /// Whether the sender may vote.
     pub status: ReplicaStatus,
+    /// Whether the sender has drawn its incarnation in `table`, and nobody has voted under that yet.
+    pub is_vacant: bool,
     /// The sender's part in a move of its region's replica.
     pub handover: Option<Handover>,
     /// As in [`ReplicaRecord::displaced`](crate::ReplicaRecord::displaced).

@@ -216,6 +216,10 @@ rules! {
     VotesMustMatchTheLog,
     /// A replica that recovers without some decided slots goes on reporting them as decided.
     MissingSlotsStayDecided,
+    /// A vacant replica's pong counts in a barrier only once a majority's streams have brought its incarnation.
+    VacancyNeedsWitnesses,
+    /// A replica says that it is no longer vacant before it votes.
+    VacancyEndsBeforeVotes,
     /// A move leaves a group behind only if the old node has no better copy of it than the new one.
     MoveKeepsTheLastCopy,
 }

@@ -29,6 +29,8 @@ fn witness(rule: Rule) -> (&'static str, Option<&'static str>) {
         RequestsWithinReach => ("basics/a_request_out_of_reach_gets_no_vote", None),
         // Without it the read is answered, but no commit can succeed that rests on it.
         ProvisionalNeedsMajority => ("turns/a_provisional_read_needs_a_majority", None),
+        VacancyNeedsWitnesses => ("recovery/a_vacant_replica_does_not_speak_for_its_predecessor", STALE),
+        VacancyEndsBeforeVotes => ("recovery/a_vacancy_ends_before_the_first_vote", STALE),
         SlotBeforeDeadline => ("late/a_forward_that_waited_in_a_link_is_dropped", LATE),
         StandstillEndsWrites => ("clocks/a_write_that_waited_through_a_standstill_is_dropped", LATE),
         StandstillEndsForwards => ("clocks/a_forward_from_before_a_standstill_is_dropped", LATE),

@@ -164,7 +164,7 @@ impl Group {
             return self.begin_inquiry(cx, read);
         }
         cx.env.count(Event::BarrierRead);
-        let round = cx.env.links.hurry(cx.replica.peers());
+        let round = cx.env.links.hurry(cx.replica.barrier_peers());
         if self.reads.at_barrier.back().is_none_or(|&(last, _)| last != round) {
             cx.replica.barriers.push_back((round, self.id));
         }

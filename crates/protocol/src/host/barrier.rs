@@ -94,7 +94,7 @@ impl Host {
     /// Begins a barrier, unless this node has no replica of the shard.
     pub fn begin_barrier(&mut self, now: Instant, shard: Shard) -> Option<ShardBarrier> {
         self.begin(now);
-        let round = self.replicas.get(shard).map(|replica| self.env.links.hurry(replica.peers()));
+        let round = self.replicas.get(shard).map(|replica| self.env.links.hurry(replica.barrier_peers()));
         self.finish();
         Some(ShardBarrier { shard, round: round? })
     }

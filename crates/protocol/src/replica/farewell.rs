@@ -64,7 +64,7 @@ impl Replica {
     pub(super) fn witness(&mut self, env: &mut Env, peer: NodeId, token: u64, holder: Holder) {
         if self.is_good() && holder.node == peer && self.table[peer.region.index()] == Some(holder) {
             self.witnessed[peer.region.index()] = Some(Witnessed { token, successor: None });
-            self.tell(env, peer, self.claim());
+            self.tell_claim(env, peer);
         }
     }
 

@@ -169,7 +169,7 @@ impl Replica {
     /// only to nodes that it knows of, or that have spoken first.
     pub(super) fn greet_predecessors(&self, env: &mut Env) {
         for node in self.predecessors().filter(|&node| !self.knows(node)) {
-            self.tell(env, node, self.claim());
+            self.tell_claim(env, node);
         }
     }
 }

@@ -11,6 +11,7 @@ mod recovery;
 mod rollback;
 mod salvage;
 mod stream;
+mod vacancy;
 mod void;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -71,6 +72,8 @@ pub(crate) struct Replica {
     /// As in [`ReplicaRecord::has_been_doubled`]. No rule of the protocol depends on it.
     pub has_been_doubled: bool,
     life: u64,
+    /// The last incarnation that this process has drawn, unless it has been in good standing since.
+    unused: Option<Holder>,
     /// The nodes that the shard map names. They are asked while the table is empty or out of date.
     hints: Option<PerRegion<NodeId>>,
     /// The latest claim in each session that is up.
@@ -128,6 +131,7 @@ impl Replica {
             is_obsolete: false,
             has_been_doubled: record.has_been_doubled,
             life: env.random.draw(),
+            unused: None,
             hints: None,
             claims: BTreeMap::new(),
             streams: record.cursors.map(Stream::resuming),
@@ -250,7 +254,7 @@ impl Replica {
 
     pub fn link_up(&self, env: &mut Env, peer: NodeId) {
         if self.contacts(env.me).any(|contact| contact == peer) {
-            self.tell(env, peer, self.claim());
+            self.tell_claim(env, peer);
         }
     }
 
@@ -294,7 +298,7 @@ impl Replica {
             self.link_down(env, peer);
             // Only the side that knows of the later salvage answers, or the two would never stop.
             if !self.is_obsolete && self.salvage > claim.salvage {
-                self.tell(env, peer, self.claim());
+                self.tell_claim(env, peer);
             }
             return;
         }
@@ -314,7 +318,7 @@ impl Replica {
         self.merge(env, table);
         self.follow_unseen_holder(env);
         if is_new {
-            self.tell(env, peer, self.claim());
+            self.tell_claim(env, peer);
         }
         self.greet_predecessors(env);
         self.choose_peers(env);
@@ -410,6 +414,7 @@ impl Replica {
             self.drop_goals(env);
         }
         self.status = status;
+        self.unused.take_if(|_| status == ReplicaStatus::Good && !Rule::VacancyEndsBeforeVotes.is_off());
         self.succession.begin_again();
         self.witnessed = env.quorum().each(|_| None);
         self.farewell.take_if(|_| status != ReplicaStatus::Recovering { blank: false });
@@ -449,10 +454,12 @@ impl Replica {
         claim.status == ReplicaStatus::Good && self.is_current(node, claim)
     }
 
-    fn claim(&self) -> ShardMessage {
+    fn tell_claim(&self, env: &mut Env, peer: NodeId) {
         let &Replica { status, handover, has_lost_writes, table, served, salvage, life, .. } = self;
         let displaced = self.displaced.clone();
-        ShardMessage::Claim(Box::new(Claim {
+        let claim = Claim {
+            // Only a node whose claim is here is sure to be told when this ends.
+            is_vacant: self.is_vacant(env.me) && self.knows(peer),
             has_damage: self.claims_damage,
             status,
             handover,
@@ -467,13 +474,14 @@ impl Replica {
             voiding: self.succession.claimed,
             cursors: table.quorum().each(|region| self.streams[region.index()].cursor),
             life,
-        }))
+        };
+        self.tell(env, peer, ShardMessage::Claim(Box::new(claim)));
     }
 
     fn announce(&self, env: &mut Env) {
         let listeners: BTreeSet<NodeId> = self.contacts(env.me).chain(self.claims.keys().copied()).collect();
         for listener in listeners {
-            self.tell(env, listener, self.claim());
+            self.tell_claim(env, listener);
         }
     }
 

@@ -17,6 +17,8 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_secs(5);
 /// A full page of an inventory is this many times larger than its first, which is small so that hundreds of quiet shards
 /// can ask at once. That of a summary is as much smaller again, because it does not wait for room on the link.
 const FULL_PAGE: usize = 16;
+/// So many lists of all of a shard's groups begin with a full page, which spares each of a few moving replicas round trips.
+const FULL_FIRST_PAGES: usize = 4;
 /// How many full pages of inventories may be under way from one peer.
 const BUDGET: usize = 16;
 /// About how many bytes a group takes in a summary, and in an inventory.
@@ -86,6 +88,12 @@ impl PageBudget {
         );
         let limit = match (pull.scope, pull.from) {
             _ if *spent >= BUDGET * page * INVENTORY_BYTES => return None,
+            (Scope::Inventory | Scope::Summary { since: None }, None)
+                if *spent < FULL_FIRST_PAGES * page * pull.bytes_per_group()
+                    && env.links.state == crate::LinkState::Free =>
+            {
+                page
+            }
             (Scope::Inventory, None) => page.div_ceil(FULL_PAGE),
             (Scope::Inventory, Some(_)) => page,
             (Scope::Summary { .. }, None) => page.div_ceil(FULL_PAGE * FULL_PAGE),

@@ -8,7 +8,7 @@ use super::recovery::Recovery;
 use super::{Mandate, Replica};
 use crate::context::Env;
 use crate::rules::Rule;
-use crate::{Claim, Consent, Handover, Instant, NodeId, Quorum, RegionId, ReplicaStatus};
+use crate::{Claim, Consent, Grants, Handover, Instant, NodeId, Quorum, RegionId, ReplicaStatus};
 
 /// A peer that one attempt at recovery relies on.
 #[derive(Clone, Copy, Debug)]
@@ -19,8 +19,8 @@ pub(super) struct Counted {
     pub handover: Option<Handover>,
     /// The node no longer holds the replica, but has the votes of a counted node that is moving in.
     pub is_predecessor: bool,
-    /// Once it has recorded the new incarnation: when the grants that it gave before will have run out.
-    pub recorded: Option<Instant>,
+    /// Once it has recorded the new incarnation: the grants that it last reported, and when that arrived.
+    pub recorded: Option<(Grants, Instant)>,
     /// The link has been down, so a request or its answer may be lost.
     pub interrupted: bool,
     /// If the peer holds the attempt up: the token of the answer that it owes, if any, and since when.

@@ -16,8 +16,8 @@ use crate::report::Event;
 use crate::rules::Rule;
 use crate::writer::AfterSync;
 use crate::{
-    Claim, Consent, Grants, Holder, Incarnation, Instant, LONGEST_LEASE, NodeId, PerRegion, ReplicaStatus,
-    Scope, Seq, ShardMessage, Table,
+    Claim, Consent, Grants, Holder, Incarnation, Instant, LONGEST_LEASE, NodeId, PerRegion, RegionId,
+    RegionSet, ReplicaStatus, Scope, Seq, ShardMessage, Table,
 };
 
 /// A peer that holds an attempt up for this long is passed over, if another can take its place. A new attempt lists every
@@ -120,18 +120,6 @@ impl Recovery {
         holder == me || self.mandate.displaces() == Some(holder)
     }
 
-    /// When the leases that depend on the old incarnation have run out.
-    ///
-    /// Two leases can outlast the record: the old incarnation's own, and one that a replica which has not
-    /// heard of the record holds with its help. Each needs a grant that a counted peer sent before its new
-    /// table. A peer in good standing knows when those grants end.
-    /// Scripts: recovery/a_successor_waits_for_the_old_lease, recovery/a_successor_waits_for_leases_that_the_old_node_helps
-    fn old_leases_end(&self, now: Instant) -> Instant {
-        let end =
-            |peer: &Counted| peer.recorded.filter(|_| peer.good).unwrap_or(now + with_margin(LONGEST_LEASE));
-        self.counted.iter().map(end).max().filter(|_| !Rule::RecoveryWaitsOutGrants.is_off()).unwrap_or(now)
-    }
-
     fn pull_inventories(&mut self) {
         self.inventories =
             self.counted.iter().map(|peer| Pull::new(peer.node, peer.life, Scope::Inventory)).collect();
@@ -216,17 +204,35 @@ impl Replica {
     }
 
     pub(super) fn on_recorded(&mut self, env: &Env, peer: NodeId, token: u64, grants: Grants) {
-        let regions = env
-            .quorum()
-            .regions()
-            .filter(|&region| region == env.me.region || !Rule::RecoveryWaitsOutAllRegions.is_off());
-        let last = regions.map(|region| grants.expiry(region, env.now)).max();
         let attempt = self.recovery.iter_mut().filter(|recovery| recovery.token == token);
         for counted in
             attempt.flat_map(|recovery| &mut recovery.counted).filter(|counted| counted.node == peer)
         {
-            counted.recorded = last;
+            counted.recorded = Some((grants, env.now));
         }
+    }
+
+    /// When the leases that depend on the old incarnation have run out.
+    ///
+    /// Two leases can outlast the record: the old incarnation's own, and one that a replica which has not
+    /// heard of the record holds with its help. Each needs a grant that a counted peer sent before its new
+    /// table. A peer in good standing knows when those grants end.
+    /// Scripts: recovery/a_successor_waits_for_the_old_lease, recovery/a_successor_waits_for_leases_that_the_old_node_helps
+    fn old_leases_end(&self, env: &Env, recovery: &Recovery) -> Instant {
+        let has_heard = |peer: &NodeId| self.claims[peer].table[env.me.region.index()] == recovery.drawn;
+        let informed: RegionSet = self.good_claimants().filter(has_heard).map(|peer| peer.region).collect();
+        let matters = |&region: &RegionId| {
+            region == env.me.region
+                || !(informed.contains(region) || Rule::RecoveryWaitsOutAllRegions.is_off())
+        };
+        let end = |peer: &Counted| match peer.recorded.filter(|_| peer.good) {
+            Some((grants, heard)) => {
+                env.quorum().regions().filter(matters).map(|it| grants.expiry(it, heard)).max()
+            }
+            None => Some(env.now + with_margin(LONGEST_LEASE)),
+        };
+        let last = recovery.counted.iter().filter_map(end).max();
+        last.filter(|_| !Rule::RecoveryWaitsOutGrants.is_off()).unwrap_or(env.now)
     }
 
     pub(super) fn advance_recovery(&mut self, env: &mut Env) {
@@ -290,9 +296,18 @@ impl Replica {
                 if !Rule::RecordBeforeCopy.is_off() {
                     recovery.pull_inventories();
                 }
-                recovery.step = Step::Copying { until: recovery.old_leases_end(env.now) };
+                recovery.step = Step::Copying { until: self.old_leases_end(env, recovery) };
+                // An old node that is running has told the peers by now that it has stepped down, so they no longer report its grants.
+                // Script: recovery/a_move_waits_for_no_lease
+                for peer in recovery.counted.iter().filter(|_| self.is_moving_in()) {
+                    self.tell(env, peer.node, ShardMessage::Record { token: recovery.token, salvage: None });
+                }
             }
-            Step::Copying { until } if copied && until <= env.now && self.counts_only_holders(recovery) => {
+            Step::Copying { until }
+                if copied
+                    && until.min(self.old_leases_end(env, recovery)) <= env.now
+                    && self.counts_only_holders(recovery) =>
+            {
                 self.is_new_holder |= !self.was_last_to_serve(env.me);
                 recovery.step =
                     if self.is_new_to_peers(env, recovery) { Step::Settling } else { Step::Ending };
@@ -381,7 +396,7 @@ impl Replica {
         let nonce = if Rule::IncarnationNonce.is_off() { 0 } else { env.random.draw() as u32 };
         let mut table = self.table;
         recovery.drawn = Some(Holder { incarnation: Incarnation { counter, nonce }, node: env.me });
-        table[env.me.region.index()] = recovery.drawn;
+        (table[env.me.region.index()], self.unused) = (recovery.drawn, recovery.drawn);
         self.merge(env, table);
         recovery.has_witnesses =
             counted.len() < env.quorum().majority() && !Rule::ThreeGoodOrAllFour.is_off();
@@ -507,7 +522,9 @@ impl Replica {
         {
             (self.served[env.me.region.index()], recovery.step) = (recovery.drawn, Step::Introducing);
             recovery.counted.iter_mut().for_each(|peer| peer.recorded = None);
-            let counted = recovery.counted.clone();
+            // An answer to an earlier question must not pass for one to this.
+            recovery.token = token.wrapping_add(1);
+            let (counted, token) = (recovery.counted.clone(), recovery.token);
             (self.has_lost_writes, self.has_been_doubled) = (false, false);
             self.resume_stream(env.me.region);
             self.stand(env, ReplicaStatus::Recovering { blank: false }, None);

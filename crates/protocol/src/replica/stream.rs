@@ -141,7 +141,12 @@ impl Replica {
 
     /// Whether this replica knows of every slot that was chosen before that round of pings was sent.
     pub fn has_passed(&self, env: &Env, round: u64) -> bool {
-        self.has_gapless_majority(env, |link| link.has_answered(round))
+        let has_answered = |peer: &NodeId| env.links.get(*peer).is_some_and(|link| link.has_answered(round));
+        match env.quorum().spare().saturating_sub(self.gapless().filter(has_answered).count()) {
+            0 => true,
+            1 => self.vacant_peers().any(|peer| has_answered(&peer)),
+            _ => false,
+        }
     }
 
     /// Whether the replica holds a lease. It then knows of every released slot in the groups that have its
