@@ -16,11 +16,37 @@ const MAP_CHANGE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A successor that does not answer this quickly is asked again in the next round.
 const SUCCESSORS_ANSWER_WITHIN: Duration = Duration::from_millis(500);
 
+/// The moves that a node has claimed together. The next ones wait until these have ended, and for as long again.
+///
+/// A query of all shards goes abroad while any of its region's replicas is vacant. Without rounds, one nearly always is while
+/// small shards move. `journal/membership/queries-while-shards-move.md` has the trials.
+struct Round {
+    began: Instant,
+    lasts: Duration,
+}
+
+impl Round {
+    /// A shard that takes longer is large or stuck, and is vacant for little of that time.
+    const LONGEST: Duration = Duration::from_secs(2);
+
+    fn goes_on(&mut self, due: &[(Shard, Step)]) -> bool {
+        if is_moving_in(due) {
+            self.lasts = Self::LONGEST.min(2 * self.began.elapsed() + STEP_EVERY);
+        }
+        self.began.elapsed() < self.lasts
+    }
+}
+
+fn is_moving_in(due: &[(Shard, Step)]) -> bool {
+    due.iter().any(|(_, step)| matches!(step, Step::Take(Mandate::Move(_))))
+}
+
 impl Membership {
     pub(super) async fn keep_replicas(self: Arc<Self>) {
+        let mut round = None;
         while !self.node.workers.failure().has_happened() {
             let map = self.map();
-            if let Err(error) = self.follow(&map).await {
+            if let Err(error) = self.follow(&map, &mut round).await {
                 tracing::debug!(%error, "cannot change the map now");
                 self.help_the_map_back().await;
             }
@@ -33,12 +59,15 @@ impl Membership {
         }
     }
 
-    async fn follow(&self, map: &Arc<ClusterMap>) -> Result<(), Error> {
+    async fn follow(&self, map: &Arc<ClusterMap>, round: &mut Option<Round>) -> Result<(), Error> {
         let (me, own_map) = (self.node.id, map.clone());
         let steps = self.node.workers.on_all(move |driver| take_easy_steps(driver, &own_map, me)).await;
         let (leaving, due): (Vec<_>, Vec<_>) =
             steps.into_iter().flatten().partition(|(_, step)| *step == Step::Leave);
         self.leave(map, leaving.into_iter().map(|(shard, _)| shard).collect()).await;
+        if round.as_mut().is_some_and(|round| round.goes_on(&due)) {
+            return Ok(());
+        }
         if due.is_empty() && map.claimable(me).is_empty() && self.due_epoch(map).await.is_none() {
             return Ok(());
         }
@@ -60,6 +89,7 @@ impl Membership {
             })
         };
         self.node.workers.on_all(take).await;
+        *round = (!is_moving_in(&due)).then(|| Round { began: Instant::now(), lasts: Duration::ZERO });
         Ok(())
     }
 
