@@ -4,7 +4,7 @@ use std::future::poll_fn;
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use futures_util::FutureExt;
 use http_body::Body;
 use http_body_util::BodyExt;
@@ -78,7 +78,7 @@ pub async fn collect(
     if body.size_hint().lower() > most as u64 {
         return Err(too_large());
     }
-    let (mut whole, mut is_admitted) = (BytesMut::new(), false);
+    let (mut blocks, mut length, mut is_admitted) = (Blocks::default(), 0, false);
     loop {
         let piece = match next_piece(&mut body).now_or_never() {
             Some(piece) => piece,
@@ -89,19 +89,48 @@ pub async fn collect(
                 piece
             }
         }?;
-        let Some(piece) = piece else { return Ok(whole.freeze()) };
+        let Some(piece) = piece else { return Ok(blocks.join()) };
         charge.add(piece.len())?;
-        let expected = (whole.len() + piece.len()).saturating_add(body.size_hint().lower() as usize);
+        length += piece.len();
+        let expected = length.saturating_add(body.size_hint().lower() as usize);
         if expected > most {
             return Err(too_large());
         }
         if expected > LARGE && !std::mem::replace(&mut is_admitted, true) {
             Box::pin(limit.bound(backend, await_admission(tenant, expected, charge, backend))).await?;
         }
-        if whole.is_empty() && body.is_end_stream() {
+        if length == piece.len() && body.is_end_stream() {
             return Ok(piece);
         }
-        whole.extend_from_slice(&piece);
+        blocks.push(&piece);
+    }
+}
+
+/// What has arrived of a body. One buffer that grew would take up to four times what is charged: huge pages back its unused part,
+/// and the allocator keeps its earlier sizes for seconds (bug 2380).
+#[derive(Default)]
+struct Blocks {
+    full: Vec<Vec<u8>>,
+    last: Vec<u8>,
+}
+
+impl Blocks {
+    const BYTES: usize = 32 << 10;
+
+    fn push(&mut self, mut piece: &[u8]) {
+        while let Some(fitting) = piece.split_off(..Blocks::BYTES - self.last.len()) {
+            self.full.push([&self.last, fitting].concat());
+            self.last.clear();
+        }
+        self.last.extend_from_slice(piece);
+    }
+
+    fn join(mut self) -> Bytes {
+        if self.full.is_empty() {
+            return self.last.into();
+        }
+        self.full.push(self.last);
+        self.full.concat().into()
     }
 }
 
@@ -166,6 +195,16 @@ pub fn charged(reply: Vec<u8>, charge: Charge) -> Bytes {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Bug 2380.
+    #[test]
+    fn a_body_that_is_arriving_takes_little_more_than_its_bytes() {
+        let (body, mut blocks) = (Vec::from_iter((0..1_100_000).map(|it| (it % 251) as u8)), Blocks::default());
+        body.chunks(50_001).flat_map(|piece| [&piece[..1], &piece[1..]]).for_each(|piece| blocks.push(piece));
+        let taken: usize = blocks.full.iter().chain([&blocks.last]).map(Vec::capacity).sum();
+        assert!(taken <= body.len() + 2 * Blocks::BYTES, "{taken}");
+        assert_eq!(blocks.join(), body);
+    }
 
     #[tokio::test]
     async fn a_request_does_not_keep_the_buffer_that_it_was_read_into() {
