@@ -12,3 +12,4 @@ A node with a cache of 1 GiB or more now [uses huge pages and keeps freed memory
 | `c64d4c4` | 89 | 259 |
 | Before the fix | 117 | 457 |
 | The same with `cache_mib = 512`, and so with the allocator as it was | 97 | 267 |
+| With the fix | 112 | 273 |

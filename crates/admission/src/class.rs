@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::adaptive::Adaptive;
 use crate::budget::{Amount, HELD_PER_FREE};
-use crate::load::{CROWDED, OVERLOADED, STRAINED};
+use crate::load::{OVERLOADED, STRAINED};
 use crate::memory::Memory;
 use crate::queue::Part;
 use crate::quota::Quota;
@@ -274,11 +274,8 @@ impl Class {
                 max_waiting: requests(places.div_ceil(3)),
                 ..call
             },
+            // They start as the window of `retries` allows.
             Class::Retry => Rules {
-                quota: Some(Quota::adaptive(
-                    Adaptive { min: 200.0, calm: 2000.0, max: 1e5, gives_way_at: CROWDED, cut: 3.0 },
-                    millis(50),
-                )),
                 max_waiting: requests(settings.max_requests.saturating_mul(8)),
                 max_wait: Duration::from_secs(10),
                 // All of them are slow already. In this order a short overload fails none.

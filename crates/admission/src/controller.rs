@@ -10,7 +10,7 @@ use crate::links::LinkWindow;
 use crate::load::{CROWDED, OVERLOADED, STRAINED};
 use crate::queue::{Part, Queue, Waiter};
 use crate::quota::{Accounts, Neighbours, project_mark};
-use crate::retries::Refusals;
+use crate::retries::{BacklogWindow, Refusals};
 use crate::{Class, Decision, Grant, Limit, Load, Priority, Rejected, Request, Rules, Settings, TASK_BYTES};
 
 /// While connections wait to be read, only this part of the usual number of calls starts in a turn. Otherwise an
@@ -21,6 +21,8 @@ const CALLS_WHILE_READING: i64 = 2;
 const SLOW_WHILE_BUSY: i64 = 5;
 /// Connections get their share of at most this much work in a turn, so that they delay votes only so long.
 const MAX_SHARED_WORK: Duration = Duration::from_millis(100);
+/// One more call may start in a turn for each so much of that work. Otherwise reads would wait in a long turn of commits.
+const WORK_PER_CALL: Duration = Duration::from_micros(25);
 /// A round is reckoned to take at least so many microseconds, since cheap rounds may be followed by costly ones.
 const MIN_ROUND: f64 = 200.0;
 /// Calls that are held beyond their class's usual wait start at no more than this rate. Most of their cost comes
@@ -68,6 +70,7 @@ pub struct Controller<W> {
     held_rate: Level,
     link_window: LinkWindow,
     refusals: Refusals,
+    backlog: BacklogWindow,
     /// The pressure at the last adjustment.
     pressure: f64,
     ticked: Instant,
@@ -121,6 +124,7 @@ impl<W> Controller<W> {
             held_rate: Level::new(HELD_RATE),
             link_window: LinkWindow::default(),
             refusals: Refusals::new(now),
+            backlog: BacklogWindow::default(),
             pressure: 0.0,
             ticked: now,
             adjusted: now,
@@ -151,14 +155,14 @@ impl<W> Controller<W> {
     }
 
     /// Takes note that a call with this hash has failed in a way that brings it back, if work is being shed.
-    pub fn note_refused(&mut self, now: Instant, hash: impl FnOnce() -> u64) {
+    pub fn note_refused(&mut self, now: Instant, was_retry: bool, hash: impl FnOnce() -> u64) {
         if [Class::Call, Class::Commit, Class::Retry].iter().any(|&class| self.waiting(class) > 0) {
-            self.refusals.note(now, hash());
+            self.refusals.note(now, hash(), if was_retry { Priority::Late } else { Priority::Normal });
         }
     }
 
-    /// Whether a call with this hash is such a one's return. It must then wait in [`Class::Retry`] first.
-    pub fn is_retry(&mut self, hash: impl FnOnce() -> u64) -> bool {
+    /// If a call with this hash is such a one's return, the priority with which it must wait in [`Class::Retry`] first.
+    pub fn as_retry(&mut self, hash: impl FnOnce() -> u64) -> Option<Priority> {
         self.refusals.take(hash)
     }
 
@@ -294,8 +298,16 @@ impl<W> Controller<W> {
     ///
     /// A class's rounds usually start one by one, and each then waits behind all else that the worker has to do. If that
     /// is much, a class would get one round in a turn, however long the turn is (bug 965). So as many start together as
-    /// make up the class's share of the other work.
+    /// make up the class's share of the other work. Calls get about as much time as all that was no round.
     pub fn share_turn(&mut self, now: Instant, worked: Duration) {
+        let rounds = Duration::from_micros(self.classes.iter().map(|state| state.rounds_took).sum());
+        // A longer queue shows that shedding commits is not enough, and that work may then be the reads' own.
+        if self.link_window.fullness() < 2.0 {
+            let calls = &mut self.classes[Class::Call as usize];
+            calls.left_in_turn +=
+                worked.saturating_sub(rounds).min(MAX_TICK).div_duration_f64(WORK_PER_CALL) as i64;
+            calls.serve(now, &self.neighbours, &mut self.decided);
+        }
         for state in &mut self.classes {
             let Some(share) = state.rules.share_of_turn else { continue };
             let own = Duration::from_micros(std::mem::take(&mut state.rounds_took));
@@ -314,8 +326,13 @@ impl<W> Controller<W> {
     pub fn tick(&mut self, now: Instant) {
         let elapsed = now.saturating_duration_since(std::mem::replace(&mut self.ticked, now));
         self.refusals.age(now);
-        let promised = &mut self.classes[Class::Commit as usize].budget.promised;
-        while promised.pop_front_if(|until| *until <= now).is_some() {}
+        let ClassState { budget, queue, .. } = &mut self.classes[Class::Commit as usize];
+        while budget.promised.pop_front_if(|until| *until <= now).is_some() {}
+        let room = self.backlog.bytes - (budget.held.bytes + budget.promised.len() * PROMISED_BYTES) as f64;
+        let room = if queue.len() > 0 { 0.0 } else { room / PROMISED_BYTES as f64 };
+        // A retry shows among the commits only a turn or two after it has started.
+        self.classes[Class::Retry as usize].left_in_turn =
+            (room * elapsed.min(MAX_TICK).div_duration_f64(2 * MAX_TICK)).ceil() as i64;
         for state in self.classes.iter_mut().filter(|state| state.queue.len() > 0) {
             state.refusals_left += REFUSALS_PER_SECOND * elapsed.as_secs_f64();
             state.held_starts_left = self.held_rate.value() * elapsed.min(MAX_TICK).as_secs_f64();
@@ -336,10 +353,7 @@ impl<W> Controller<W> {
         let elapsed = now.saturating_duration_since(std::mem::replace(&mut self.adjusted, now));
         let (elapsed, pressure) = (elapsed.max(Duration::from_millis(1)), load.pressure());
         (self.neighbours.cpu, self.pressure) = (load.cpu, pressure);
-        for ClassState { class, accounts, queue, .. } in &mut self.classes {
-            // Retries get only the time that is spare, so they give way as soon as pings begin to wait.
-            let of_pings = if *class == Class::Retry { 2.0 * self.link_window.fullness() } else { 0.0 };
-            let pressure = pressure.max(of_pings);
+        for ClassState { accounts, queue, .. } in &mut self.classes {
             accounts.iter_mut().for_each(|accounts| accounts.adjust(now, pressure, queue.len() > 0, elapsed));
         }
         let holds_calls = self.classes[Class::Call as usize].queue.has_late();
@@ -354,6 +368,9 @@ impl<W> Controller<W> {
         self.link_window.adjust(&load.links, commits.budget.held.bytes, is_binding, elapsed);
         commits.budget.window = self.link_window.bytes();
         commits.window_is_for = if self.link_window.is_for_cores() { Limit::Turn } else { Limit::Links };
+        let fullness = self.link_window.fullness().max(Load { cpu: 0.0, ..*load }.pressure());
+        let held = commits.budget.held.bytes;
+        self.backlog.adjust(fullness, held, &self.classes[Class::Retry as usize].queue, elapsed);
         // One large commit would keep hundreds of ordinary ones off the links.
         let must_give_way = load.links.is_bulk_late || load.commits_wait_for_links;
         self.classes[Class::LargeCommit as usize].budget.window = must_give_way.then_some(0);
@@ -364,9 +381,9 @@ impl<W> Controller<W> {
         self.link_window.state()
     }
 
-    /// Whether ordinary commits are waiting for room on the links.
+    /// Whether ordinary commits or their retries are waiting for room on the links.
     pub fn do_commits_wait_for_links(&self) -> bool {
-        self.link_window.bytes().is_some() && self.waiting(Class::Commit) > 0
+        self.link_window.bytes().is_some() && (self.waiting(Class::Commit) > 0 || self.do_retries_wait())
     }
 
     /// Whether the links limit commits, small or large.
@@ -393,6 +410,11 @@ impl<W> Controller<W> {
         is_behind(&calls.queue)
             || (commits.window_is_for == Limit::Turn && is_behind(&commits.queue))
             || commits.accounts.as_ref().is_some_and(|accounts| accounts.rate().is_finite())
+    }
+
+    /// Whether calls that have been refused once are waiting for room.
+    pub fn do_retries_wait(&self) -> bool {
+        self.waiting(Class::Retry) > 0
     }
 
     /// How many requests of that class have been admitted and have not ended.
@@ -459,7 +481,7 @@ impl<W> ClassState<W> {
     }
 
     fn charge(&mut self, now: Instant, tenant: Tenant, cost: u64, neighbours: &Neighbours) {
-        if self.rules.per_turn.is_some() {
+        if self.rules.per_turn.is_some() || self.class == Class::Retry {
             self.left_in_turn -= cost as i64;
         }
         if self.rules.share_of_turn.is_some() && cost > 0 {

@@ -110,9 +110,9 @@ impl LinkWindow {
         self.episode.as_ref().map(|episode| episode.bytes as usize)
     }
 
-    /// The queue to the best majority, as a share of that at which the links are full.
+    /// The queue to the best majority, as a share of that at which the links or the cores are full.
     pub fn fullness(&self) -> f64 {
-        self.of_majority / FULL
+        self.of_majority / if self.stays_saturated_for > 0.0 { TARGET_OF_CORES } else { FULL }
     }
 
     /// Whether it is the cores that are full, and not the links.

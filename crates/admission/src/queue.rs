@@ -173,7 +173,9 @@ impl<W> Queue<W> {
     /// Makes those requests late that have waited for `late_after`, or whose time has run out.
     pub fn age(&mut self, now: Instant, late_after: Option<Duration>) {
         let is_late = |waiter: &Waiter<W>| {
-            now >= waiter.until || late_after.is_some_and(|after| now >= waiter.since + after)
+            now >= waiter.until
+                || waiter.request.priority == Priority::Late
+                || late_after.is_some_and(|after| now >= waiter.since + after)
         };
         for flow in self.flows.iter_mut().filter(|flow| flow.timely.iter().any(is_late)) {
             for waiter in std::mem::take(&mut flow.timely) {

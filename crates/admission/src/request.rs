@@ -35,6 +35,8 @@ pub enum Priority {
     Bulk,
     /// It finishes something that has waited already, such as a transaction. It is charged, but waits only for room.
     Prepaid,
+    /// It has waited in vain before, so it is late from the start.
+    Late,
 }
 
 impl Request {

@@ -22,45 +22,80 @@ fn overloaded(now: Instant, waiting: usize) -> Controller<Class> {
 fn each_refusal_marks_one_retry_for_a_few_seconds_and_a_calm_worker_marks_none() {
     let now = Instant::now();
     let mut calm = overloaded(now, 0);
-    calm.note_refused(now, || 7);
-    assert!(!calm.is_retry(|| unreachable!()));
+    calm.note_refused(now, false, || 7);
+    assert_eq!(calm.as_retry(|| unreachable!()), None);
 
     let mut controller = overloaded(now, 1);
-    [7, 7, 8].into_iter().for_each(|hash| controller.note_refused(now, || hash));
+    [7, 7, 8].into_iter().for_each(|hash| controller.note_refused(now, false, || hash));
     controller.tick(now + Duration::from_secs(3));
-    assert_eq!([7, 9, 7, 7].map(|hash| controller.is_retry(|| hash)), [true, false, true, false]);
+    assert_eq!([7, 9, 7, 7].map(|hash| controller.as_retry(|| hash).is_some()), [true, false, true, false]);
+    controller.note_refused(now + Duration::from_secs(3), true, || 7);
+    assert_eq!(controller.as_retry(|| 7), Some(Priority::Late));
     controller.tick(now + Duration::from_secs(6));
-    assert!(!controller.is_retry(|| 8));
+    assert_eq!(controller.as_retry(|| 8), None);
 }
 
-/// Which of 5,000 retries start in one second, after two in which every ping has waited for so long.
-fn started_retries(delay: Duration) -> Vec<u64> {
+/// Which of 5,000 retries start in two seconds beside 50 new commits, while every ping waits for so many milliseconds. The first
+/// `late` of them have waited in vain before.
+fn started_retries(delay: u64, late: u64) -> Vec<u64> {
     let mut now = Instant::now();
     let mut controller = Controller::new(&Settings::default(), now);
-    let load = Load {
-        links: LinkLoad { delays: [Some(delay); _], needed: 2, ..LinkLoad::default() },
-        ..Load::default()
-    };
-    for step in 0..60 {
-        for number in (0..5000).filter(|_| step == 40) {
-            _ = controller.admit(
-                now,
-                request(Class::Retry).by(now + Duration::from_millis(2000 + number)),
-                || number,
-            );
-        }
-        now += Duration::from_millis(50);
+    let delays = [Some(Duration::from_millis(delay)); _];
+    let links = LinkLoad { delays, needed: 2, is_saturated: true, ..LinkLoad::default() };
+    (0..50).for_each(|_| _ = controller.admit(now, request(Class::Commit).holding(3000), || unreachable!()));
+    controller.tick(now);
+    for number in 0..5000 {
+        let retry = request(Class::Retry).with(if number < late { Priority::Late } else { Priority::Normal });
+        _ = controller.admit(now, retry.by(now + Duration::from_millis(3000 + number)), || number);
+    }
+    for step in 0..400 {
+        now += Duration::from_millis(5);
         controller.tick(now);
-        controller.adjust(now, &load);
+        if step % 10 == 0 {
+            controller.adjust(now, &Load { links, ..Load::default() });
+        }
     }
     controller.take_decided().into_iter().filter_map(|(number, answer)| answer.ok().map(|_| number)).collect()
 }
 
 #[test]
-fn retries_start_in_the_order_of_their_deadlines_and_slowly_while_pings_wait() {
-    let [calm, strained] = [0, 25].map(Duration::from_millis).map(started_retries);
-    assert!(calm.is_sorted() && strained.is_sorted());
-    assert!(calm.len() > 1500 && (100..300).contains(&strained.len()), "{} {}", calm.len(), strained.len());
+fn retries_start_in_the_order_of_their_deadlines_and_not_at_all_while_new_commits_fill_the_cores() {
+    let calm = started_retries(0, 0);
+    assert!(calm.is_sorted() && calm.len() > 1500, "{}", calm.len());
+    assert_eq!(started_retries(25, 0).len(), 0);
+}
+
+#[test]
+fn retries_that_have_waited_in_vain_go_last_and_delay_new_calls_less() {
+    let first = |(delay, late)| started_retries(delay, late).first().copied();
+    assert_eq!([(12, 100), (12, 5000), (3, 5000)].map(first), [Some(100), None, Some(0)]);
+}
+
+#[test]
+fn large_commits_give_way_to_retries_on_full_links() {
+    let now = Instant::now();
+    let mut controller = overloaded(now, 0);
+    let links = LinkLoad { delays: [Some(Duration::from_millis(100)); _], needed: 2, ..LinkLoad::default() };
+    controller.adjust(now, &Load { links, ..Load::default() });
+    controller.tick(now);
+    assert!(!controller.do_commits_wait_for_links());
+    _ = controller.admit(now, request(Class::Retry), || Class::Retry);
+    assert!(controller.do_commits_wait_for_links());
+}
+
+#[test]
+fn more_calls_start_after_a_long_turn_unless_pings_wait_although_commits_give_way() {
+    let started = |(worked, delay)| {
+        let now = Instant::now();
+        let mut controller = overloaded(now, 5000);
+        let delays = [Some(Duration::from_millis(delay)); _];
+        let links = LinkLoad { delays, needed: 2, is_saturated: true, ..LinkLoad::default() };
+        controller.adjust(now, &Load { links, ..Load::default() });
+        controller.next_turn(now);
+        controller.share_turn(now, Duration::from_millis(worked));
+        controller.take_decided().len()
+    };
+    assert_eq!([(0, 30), (20, 30), (20, 100)].map(started), [128, 928, 128]);
 }
 
 #[test]

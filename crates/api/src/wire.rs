@@ -177,6 +177,8 @@ pub struct Pong {
     pub is_stretched: bool,
     /// Whether its links to other regions are full. Sending calls there would then only add to that.
     pub are_links_full: bool,
+    /// Whether calls that it has refused once are waiting for room. A hedge of one would look new at another node.
+    pub has_backlog: bool,
 }
 
 /// What a worker knows of its own health.

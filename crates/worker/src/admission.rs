@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use prometheus::{IntCounterVec, register_int_counter_vec};
 use quorate_admission::{
-    Class, Controller, Decision, Grant, Limit, Rejected, Request, Scope, Settings, project_mark,
+    Class, Controller, Decision, Grant, Limit, Priority, Rejected, Request, Scope, Settings, project_mark,
 };
 use quorate_protocol::Tenant;
 use tokio::sync::{Notify, oneshot};
@@ -160,13 +160,16 @@ impl Admission {
     }
 
     /// Takes note that a call has failed in a way that brings it back, if that may be because work is being shed.
-    pub fn note_refused(&self, tenant: Tenant, call: &[u8]) {
-        self.own.controller.lock().note_refused(Instant::now(), || xxh3_64_with_seed(call, tenant.0));
+    pub fn note_refused(&self, tenant: Tenant, call: &[u8], was_retry: bool) {
+        self.own
+            .controller
+            .lock()
+            .note_refused(Instant::now(), was_retry, || xxh3_64_with_seed(call, tenant.0));
     }
 
-    /// Whether a call with these bytes has just been refused, and has not come back since.
-    pub fn is_retry(&self, tenant: Tenant, call: &[u8]) -> bool {
-        self.own.controller.lock().is_retry(|| xxh3_64_with_seed(call, tenant.0))
+    /// The retry's priority, if a call with these bytes has just been refused, and has not come back since.
+    pub fn as_retry(&self, tenant: Tenant, call: &[u8]) -> Option<Priority> {
+        self.own.controller.lock().as_retry(|| xxh3_64_with_seed(call, tenant.0))
     }
 
     /// Counts a cost that was not known when the work was admitted.
@@ -264,6 +267,11 @@ impl Admission {
     /// Whether this worker is keeping clients' calls waiting, or is holding commits back.
     pub fn is_overloaded(&self) -> bool {
         self.own.look(Controller::is_overloaded)
+    }
+
+    /// Whether calls that this worker has refused once are waiting for room.
+    pub fn do_retries_wait(&self) -> bool {
+        self.own.look(Controller::do_retries_wait)
     }
 
     /// Whether this worker is holding commits back, small or large, because its links to a majority are full.

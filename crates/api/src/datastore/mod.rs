@@ -205,9 +205,10 @@ impl Datastore {
             // A plain read is cheap, and its bytes do not tell its retry from another client's new read.
             let leads_to_a_commit = !ends_a_transaction && (method.writes() || caller.errand().is_some());
             if leads_to_a_commit && bytes.len() <= LARGE_CALL_BYTES {
-                may_return = Some((tenant, bytes.clone()));
-                if admission.is_retry(tenant, &bytes) {
-                    Box::pin(self.admit_retry(tenant, end)).await?;
+                let retry = admission.as_retry(tenant, &bytes);
+                may_return = Some((tenant, bytes.clone(), retry.is_some()));
+                if let Some(priority) = retry {
+                    Box::pin(self.admit_retry(tenant, priority, end)).await?;
                 }
             }
             let reserved = is_rollback.then(|| self.places_for_rollbacks.try_acquire().ok()).flatten();
@@ -236,19 +237,19 @@ impl Datastore {
             }
         };
         let answer = answer.await;
-        if let Some((tenant, bytes)) = may_return
+        if let Some((tenant, bytes, was_retry)) = may_return
             && answer.as_ref().is_err_and(|why| why.code() == Code::Unavailable)
         {
-            admission.note_refused(tenant, &bytes);
+            admission.note_refused(tenant, &bytes, was_retry);
         }
         watch.stop(answer)
     }
 
     /// Holds a call that has been refused before until the worker has time to spare.
-    async fn admit_retry(&self, tenant: Tenant, end: Instant) -> Result<(), Status> {
+    async fn admit_retry(&self, tenant: Tenant, priority: Priority, end: Instant) -> Result<(), Status> {
         /// With less time than this, a call would begin only to end in doubt.
         const TIME_TO_FINISH: Duration = Duration::from_millis(500);
-        let request = Request::new(Class::Retry, tenant).costing(1).by(end - TIME_TO_FINISH);
+        let request = Request::new(Class::Retry, tenant).costing(1).with(priority).by(end - TIME_TO_FINISH);
         self.router
             .worker()
             .admission()

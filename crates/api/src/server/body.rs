@@ -199,7 +199,8 @@ mod tests {
     /// Bug 2380.
     #[test]
     fn a_body_that_is_arriving_takes_little_more_than_its_bytes() {
-        let (body, mut blocks) = (Vec::from_iter((0..1_100_000).map(|it| (it % 251) as u8)), Blocks::default());
+        let (body, mut blocks) =
+            (Vec::from_iter((0..1_100_000).map(|it| (it % 251) as u8)), Blocks::default());
         body.chunks(50_001).flat_map(|piece| [&piece[..1], &piece[1..]]).for_each(|piece| blocks.push(piece));
         let taken: usize = blocks.full.iter().chain([&blocks.last]).map(Vec::capacity).sum();
         assert!(taken <= body.len() + 2 * Blocks::BYTES, "{taken}");

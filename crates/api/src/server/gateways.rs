@@ -45,11 +45,13 @@ const MAX_FRAME_BYTES: usize = body::MAX_BYTES + (1 << 20);
 const MAX_UNSENT_BYTES: usize = 64 << 10;
 /// Nobody is charged for a connection's buffers, so one that has grown past this is given back.
 const KEPT_BUFFER: usize = 16 << 10;
-/// A round answers warm reads for as long as the worker has done other things since the last, within these limits. For as long
-/// again, it has its requests wait for admission. An overload then shows in a queue, where calls can be refused. In the socket it
+/// A round reads for twice as long as the worker has done other things since the last, within these limits.
+const MIN_ROUND: Duration = Duration::from_millis(4);
+const MAX_ROUND: Duration = Duration::from_millis(20);
+/// A warm read costs less to answer than to queue. Only once no round has emptied the socket for this long does the second half
+/// of each have all its requests wait for admission. An overload then shows in a queue, where calls can be refused. In the socket it
 /// would delay the pongs too, and reads with such old stamps can use no lease.
-const MIN_WARM_TIME: Duration = Duration::from_millis(2);
-const MAX_WARM_TIME: Duration = Duration::from_millis(10);
+const BEHIND_AFTER: Duration = Duration::from_millis(100);
 /// Calls are begun only once the round has read them, so its time does not limit their number.
 const CALLS_IN_A_ROUND: usize = 1024;
 
@@ -147,16 +149,21 @@ impl<'a> Conversation<'a> {
             pin!(self.outbox.pump_keeping(connection.writer, KEPT_BUFFER)),
         );
         let (mut calls, mut must_end, mut last_ended) = (FuturesUnordered::new(), false, uptime());
+        let mut emptied = last_ended;
         poll_fn(|cx| {
             must_end |= self.dispatcher.connection.take_request_to_end(cx);
             let began = uptime();
-            let warm_time = began.since(last_ended).clamp(MIN_WARM_TIME, MAX_WARM_TIME);
-            self.warm_until.set(began + warm_time);
-            self.reads_until.set(began + 2 * warm_time);
+            let length = (2 * began.since(last_ended)).clamp(MIN_ROUND, MAX_ROUND);
+            let is_behind = last_ended.since(emptied) > BEHIND_AFTER;
+            self.warm_until.set(if is_behind { began + length / 2 } else { began + 2 * length });
+            self.reads_until.set(began + length);
             _ = reading.as_mut().poll(cx)?;
             while self.is_clogged() && writing.as_mut().poll(cx)?.is_pending() && !self.is_clogged() {
                 self.release_what_has_left();
                 _ = reading.as_mut().poll(cx)?;
+            }
+            if uptime() < self.reads_until.get() {
+                emptied = uptime();
             }
             let was_clogged = self.is_clogged();
             for (number, request, charge) in self.arrived.borrow_mut().drain(..) {
@@ -429,6 +436,7 @@ impl<'a> Conversation<'a> {
             is_overloaded: worker.admission().is_overloaded(),
             is_stretched: !worker.has_room(),
             are_links_full: worker.admission().are_links_full(),
+            has_backlog: worker.admission().do_retries_wait(),
         }
     }
 

@@ -57,6 +57,7 @@ async fn converse(
             is_overloaded: false,
             is_stretched: false,
             are_links_full: false,
+            has_backlog: false,
         };
         let answer = |result, fate| Reply::Answer(Answer { result, report: Report { fate, ticket: None } });
         let reply = match (request, habit) {

@@ -269,7 +269,8 @@ impl Cluster {
     /// Takes in what a pong says of the node's speed, and of the cluster.
     fn learn(self: &Rc<Self>, peer: &Peer, link: &Rc<Link>, pong: &Pong, asked: Instant) {
         let (known, now) = (&self.known, uptime());
-        peer.state.borrow_mut().health.note_load(pong.is_overloaded || pong.are_links_full);
+        let is_sparing = pong.are_links_full || pong.has_backlog;
+        peer.state.borrow_mut().health.note_load(pong.is_overloaded || is_sparing);
         // A gateway that was held up meanwhile has not measured the node.
         if asked >= known.attentive_since.get() && now.since(known.ticked.get()) < HELD_UP {
             peer.state
@@ -277,7 +278,7 @@ impl Cluster {
                 .health
                 .measure(now.since(asked), pong.is_overloaded && !pong.are_links_full);
         }
-        if pong.are_links_full && known.home.get() == Some(peer.id.region) {
+        if is_sparing && known.home.get() == Some(peer.id.region) {
             known.hedging.note_full_links();
         }
         if let Some(time) = pong.running_time
