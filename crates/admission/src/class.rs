@@ -280,7 +280,6 @@ impl Class {
                 max_wait: Duration::from_secs(10),
                 // All of them are slow already. In this order a short overload fails none.
                 of_the_late: Part::MostUrgent,
-                late_after: Some(Duration::ZERO),
                 ..open
             },
             Class::Stalled => at_once(requests(Amount::with_room_for_others(places.div_ceil(4)))),

@@ -27,10 +27,10 @@ fn each_refusal_marks_one_retry_for_a_few_seconds_and_a_calm_worker_marks_none()
 
     let mut controller = overloaded(now, 1);
     [7, 7, 8].into_iter().for_each(|hash| controller.note_refused(now, false, || hash));
+    controller.note_refused(now, true, || 6);
     controller.tick(now + Duration::from_secs(3));
     assert_eq!([7, 9, 7, 7].map(|hash| controller.as_retry(|| hash).is_some()), [true, false, true, false]);
-    controller.note_refused(now + Duration::from_secs(3), true, || 7);
-    assert_eq!(controller.as_retry(|| 7), Some(Priority::Late));
+    assert_eq!(controller.as_retry(|| 6), Some(Priority::Late));
     controller.tick(now + Duration::from_secs(6));
     assert_eq!(controller.as_retry(|| 8), None);
 }
