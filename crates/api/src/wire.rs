@@ -8,6 +8,7 @@
 
 use std::borrow::Cow;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use quorate_entity::watch::WatchResponse;
@@ -159,7 +160,7 @@ pub struct Welcome {
 }
 
 /// How one worker of a node is.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Pong {
     /// The node's boot clock.
     pub clock: Instant,
@@ -173,8 +174,8 @@ pub struct Pong {
     pub condition: Condition,
     /// Whether it is keeping calls waiting.
     pub is_overloaded: bool,
-    /// Whether it has little time to spare for other regions' calls.
-    pub is_stretched: bool,
+    /// How long its peers' messages wait for its time. A gateway's pings pass those, but commits and barriers do not.
+    pub lag: Duration,
     /// Whether its links to other regions are full. Sending calls there would then only add to that.
     pub are_links_full: bool,
     /// Whether calls that it has refused once are waiting for room. A hedge of one would look new at another node.

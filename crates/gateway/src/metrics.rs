@@ -26,7 +26,7 @@ pub fn count_further_copy(cause: &str) {
 
 /// All metrics in Prometheus's format, with whether each of these nodes is healthy.
 pub fn scrape(nodes: impl Iterator<Item = (String, bool)>) -> prometheus::Result<String> {
-    let help = "Whether a node that the gateway watches gets its usual share of calls.";
+    let help = "Whether a node that the gateway watches is fit for calls.";
     let healthy =
         prometheus::IntGaugeVec::new(prometheus::opts!("quorate_gateway_node_healthy", help), &["node"])?;
     nodes.for_each(|(node, is_healthy)| healthy.with_label_values(&[node]).set(is_healthy.into()));

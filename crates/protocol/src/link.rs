@@ -128,6 +128,8 @@ pub(crate) struct Links {
     pub are_healthy: bool,
     pub state: crate::LinkState,
     pub vigour: Vigour,
+    /// Whether it [stood aside](Env::stands_aside) at the last tick.
+    pub has_stood_aside: bool,
     /// As in [`Health::is_saturated`].
     pub is_saturated: bool,
     pub silences: Silences,
@@ -463,6 +465,7 @@ impl Env {
 
     /// Notes changes of health, and forgets peers that are long gone.
     pub fn review_links(&mut self) {
+        self.links.has_stood_aside = self.stands_aside();
         let (now, well) = (self.now, self.is_well());
         self.links.measure_round_trips(now);
         self.links.are_healthy = well;

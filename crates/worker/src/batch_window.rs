@@ -20,6 +20,8 @@ const ENOUGH_WORK: Duration = Duration::from_micros(1000);
 thread_local! {
     static WINDOW: Cell<Duration> = const { Cell::new(Duration::ZERO) };
     static TURN_BEGAN: Cell<Option<Instant>> = const { Cell::new(None) };
+    static FELL_ASLEEP: Cell<Option<Instant>> = const { Cell::new(None) };
+    static TIME_ASLEEP: Cell<Duration> = const { Cell::new(Duration::ZERO) };
 }
 
 /// How far apart this worker's syncs should be. A sync costs several times what a packet does.
@@ -29,12 +31,21 @@ pub fn sync_interval() -> Duration {
 
 /// Called when the worker has woken.
 pub fn begin_turn() {
-    TURN_BEGAN.set((!WINDOW.get().is_zero()).then(Instant::now));
+    let now = Instant::now();
+    TIME_ASLEEP.set(TIME_ASLEEP.get() + (now - FELL_ASLEEP.take().unwrap_or(now)));
+    TURN_BEGAN.set((!WINDOW.get().is_zero()).then_some(now));
+}
+
+/// For how long this thread has had nothing to do, since the last call.
+pub(crate) fn take_time_asleep() -> Duration {
+    TIME_ASLEEP.take()
 }
 
 /// Called when the worker has nothing left to do. Rests for what is left of the window.
 pub fn rest() {
-    if let Some(left) = TURN_BEGAN.take().and_then(|began| WINDOW.get().checked_sub(began.elapsed())) {
+    let now = Instant::now();
+    FELL_ASLEEP.set(Some(now));
+    if let Some(left) = TURN_BEGAN.take().and_then(|began| WINDOW.get().checked_sub(now - began)) {
         std::thread::sleep(left);
     }
 }

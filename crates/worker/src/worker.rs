@@ -24,7 +24,7 @@ use crate::driver::{Deferred, Luggage, Pending};
 use crate::shared::Shared;
 use crate::signal::Signal;
 use crate::snapshots::Snapshots;
-use crate::vigour::Stamina;
+use crate::vigour::{self, Stamina};
 use crate::{Admission, AttemptError, Driver, Options, PerWorker, batch_window, boot_clock, count_refusal};
 
 /// How often waiting requests are looked at, limits are adjusted, and snapshots are expired.
@@ -65,6 +65,7 @@ pub(crate) struct Meters {
     link_state: LinkState,
     stamina: Stamina,
     vigour: Vigour,
+    lag: Duration,
     is_saturated: bool,
 }
 
@@ -111,6 +112,7 @@ impl Worker {
             link_state: LinkState::Free,
             stamina: Stamina::default(),
             vigour: Vigour::HasRoom,
+            lag: Duration::ZERO,
             is_saturated: false,
         };
         let (meters, lines) = (RefCell::new(meters), Default::default());
@@ -143,9 +145,9 @@ impl Worker {
         &self.admission
     }
 
-    /// Whether this worker could take on more.
-    pub fn has_room(&self) -> bool {
-        self.meters.borrow().vigour == Vigour::HasRoom
+    /// How long its peers' messages wait for this worker's time.
+    pub fn lag(&self) -> Duration {
+        self.meters.borrow().lag
     }
 
     /// Whether a majority of the regions could take on this worker's work.
@@ -379,7 +381,8 @@ impl Worker {
             &self.options().batch_window,
         );
 
-        let waiting = meters.stamina.waiting(now - then, thread_wait());
+        let waiting =
+            meters.stamina.waiting(now - then, busy, batch_window::take_time_asleep(), thread_wait());
         let is_saturated = meters.stamina.saturation(now - then, busy + waiting);
         if std::mem::replace(&mut meters.is_saturated, is_saturated) != is_saturated {
             self.drivers().for_each(|driver| driver.act(|host, _| host.set_saturated(is_saturated)));
@@ -408,10 +411,8 @@ impl Worker {
             self.drivers().for_each(|driver| driver.act(|host, _| host.set_link_state(state)));
         }
         let is_overloaded = self.admission.is_overloaded();
-        // When all are overloaded none is failing. Otherwise the last to convalesce would stand aside once it is over.
-        let lags = is_overloaded && self.do_others_have_room();
-        let vigour = meters.stamina.judge(now, now - then, busy, lags);
-        let vigour = if is_overloaded && vigour == Vigour::HasRoom { Vigour::Stretched } else { vigour };
+        meters.lag = vigour::lag(&load.links);
+        let vigour = meters.stamina.judge(now, now - then, &load, self.do_others_have_room());
         if std::mem::replace(&mut meters.vigour, vigour) != vigour {
             self.drivers().for_each(|driver| driver.act(|host, _| host.set_vigour(vigour)));
         }

@@ -434,7 +434,7 @@ impl<'a> Conversation<'a> {
             active_workers: node.workers().active() as u16,
             condition: if is_confirmed { condition } else { condition.max(Condition::Unwell) },
             is_overloaded: worker.admission().is_overloaded(),
-            is_stretched: !worker.has_room(),
+            lag: worker.lag(),
             are_links_full: worker.admission().are_links_full(),
             has_backlog: worker.admission().do_retries_wait(),
         }

@@ -2,8 +2,10 @@
 
 use anyhow::Result;
 use quorate_lab::{Fault, NodeInfo, Region};
+use tokio::task::LocalSet;
 
 use super::offer_mail;
+use super::refusals::time_refusals;
 use crate::Report;
 use crate::load::{Clock, Measure, Phase, Schedule};
 use crate::mail::{Mail, MailOptions};
@@ -169,7 +171,22 @@ impl Turns {
         let mut mail = Mail::new(&self.mail, site.seed, site.generator.clone())?;
         mail.preload().await?;
         let mut report = site.report();
-        report.add(&offer_mail(&site, &mut mail, &Schedule { phases }, Clock::starting(None)?).await?);
+        let (schedule, clock, mut refusals) = (Schedule { phases }, Clock::starting(None)?, Vec::new());
+        let probing = async {
+            let adapted = schedule.spans().filter(|(_, _, phase)| phase.name.ends_with(ADAPTED));
+            for (turn, (_, first, phase)) in turns.iter().zip(adapted) {
+                if let (&[Fault::Dark { region }], false) = (&turn.faults[..], turn.flaps) {
+                    refusals.extend(
+                        time_refusals(&site.nodes, region, clock, first..first + phase.seconds).await?,
+                    );
+                }
+            }
+            Ok(())
+        };
+        let tasks = LocalSet::new();
+        report.add(
+            &tokio::try_join!(offer_mail(&site, &mut mail, &schedule, clock), tasks.run_until(probing))?.0,
+        );
         report.brief = &[
             Measure::Write,
             Measure::WriteBystander,
@@ -183,6 +200,10 @@ impl Turns {
             Measure::Snapshot,
         ];
         add_the_worst(&mut report);
+        if let Some(slowest) = refusals.iter().max() {
+            report.figures.add("direct_calls_refused_from_1_s", refusals.len() as f64);
+            report.figures.add("slowest_refusal_ms", slowest.as_secs_f64() * 1e3);
+        }
         Ok(report)
     }
 }

@@ -16,6 +16,7 @@ mod mail;
 mod neighbour;
 mod parts;
 mod reads;
+mod refusals;
 mod rejoin;
 mod sick;
 mod span;

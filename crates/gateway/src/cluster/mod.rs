@@ -1,7 +1,8 @@
 //! The cluster, as one gateway sees it.
 //!
 //! `upkeep` finds the nodes, keeps a `link` to some of each one's workers, and pings them. That gives each `peer` a
-//! grade of `health`. `search` takes a call to the best of its group's replicas, and to others if that one fails.
+//! grade of `health`, and its `shares` of the groups. `search` takes a call to the best of its group's replicas,
+//! and to others if that one fails.
 
 mod dial;
 mod health;
@@ -9,16 +10,16 @@ mod hedging;
 mod link;
 mod peer;
 mod search;
+mod shares;
 #[cfg(test)]
 mod tests;
 mod upkeep;
 mod watch;
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, RefCell, RefMut};
 use std::net::SocketAddr;
 use std::rc::Rc;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use quorate_api::wire::Chart;
 use quorate_protocol::{GroupId, Instant, NodeId, Partition, RegionId};
@@ -31,6 +32,7 @@ use crate::Options;
 pub use dial::Dialer;
 use health::Grade;
 use peer::Peer;
+use shares::{Holders, Shares};
 
 pub struct Cluster {
     dialer: Dialer,
@@ -53,11 +55,11 @@ struct Known {
     peers: RefCell<FxHashMap<NodeId, Rc<Peer>>>,
     /// The gateway's own region, or else the nearest.
     home: Cell<Option<RegionId>>,
-    /// For each region, the delay of its best node that is not failing.
-    delays: RefCell<Vec<Option<Duration>>>,
-    /// Whether a queue stands before the nearest node of another region.
+    /// All regions, with that one first, and the others by their shortest round trip.
+    nearest_first: RefCell<Vec<RegionId>>,
+    shares: RefCell<FxHashMap<Holders, Shares>>,
+    /// Whether a queue stands before all nodes of other regions.
     is_way_abroad_full: Cell<bool>,
-    is_any_healthy_abroad: Cell<bool>,
     /// The running time that was last heard, and when it was asked for.
     running_time: Cell<Option<(u64, Instant)>>,
     /// Why the seeds have not answered, until one has.
@@ -68,6 +70,16 @@ struct Known {
     hedging: hedging::Hedging,
     /// Notified when a grade has changed, or a chart, a link or the running time has come.
     changed: Notify,
+}
+
+/// Of two nodes, the one with the lower rank is asked first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Rank {
+    grade: Grade,
+    /// Whether it has no room for this call.
+    is_spared: bool,
+    is_abroad: bool,
+    order: u64,
 }
 
 impl Cluster {
@@ -124,33 +136,36 @@ impl Cluster {
         Some(self.known.peers.borrow_mut().entry(id).or_insert(Rc::new(Peer::new(id, name))).clone())
     }
 
-    /// Of two nodes, the one with the lower rank is asked first. One region cannot bear all of another's calls, so the nearest
-    /// gets only its share of the groups, and the next gets its share of the rest.
-    fn rank(&self, id: NodeId, group: Option<GroupId>) -> (Grade, bool, u8, Duration) {
-        let of_region = self.known.delays.borrow().get(id.region.index()).copied().flatten();
-        // The first bytes of an id decide its shard.
-        let lot = group.and_then(|group| group.0.into_iter().nth_back(id.region.index())).unwrap_or(0);
-        let (grade, delay, crowding) = match self.known.peers.borrow().get(&id) {
-            Some(peer) => {
-                let health = &peer.state.borrow().health;
-                (peer.grade.get(), health.delay(), health.crowding(lot))
-            }
-            None => (Grade::Healthy, None, 0),
+    /// How the nodes that hold a group divide theirs.
+    fn shares_of(&self, group: GroupId) -> Option<RefMut<'_, Shares>> {
+        let chart = self.chart()?;
+        let shard = usize::from(group.shard(chart.shards).0);
+        let holder = |region: usize| chart.regions.get(region)?.holders.get(shard).copied();
+        let holders = std::array::from_fn(|region| holder(region).unwrap_or_default());
+        Some(RefMut::map(self.known.shares.borrow_mut(), |all| all.entry(holders).or_default()))
+    }
+
+    fn rank(&self, id: NodeId, group: Option<GroupId>) -> Rank {
+        let (grade, has_room) = match self.known.peers.borrow().get(&id) {
+            Some(peer) => (peer.grade.get(), peer.state.borrow().health.has_room()),
+            None => (Grade::Healthy, true),
         };
-        let delay = delay.or(of_region).unwrap_or(Duration::MAX);
-        match self.known.home.get() == Some(id.region) {
-            _ if crowding > 0 => (grade.max(Grade::Slow), true, crowding, delay),
+        let is_abroad = self.known.home.get() != Some(id.region);
+        let place = || self.known.nearest_first.borrow().iter().position(|&it| it == id.region).unwrap_or(0);
+        let (is_spared, order) = match group.and_then(|group| Some((group, self.shares_of(group)?))) {
+            Some((group, shares)) if is_abroad => (false, shares.draw(id.region, place(), group).to_bits()),
+            Some((group, shares)) => (!shares.is_for_home(id.region, group), 0),
             // A call that any node can answer keeps to one, which then has a stock of ids, and the states of long reads.
-            true => (grade, false, 0, Duration::from_nanos((usize::from(id.number) ^ self.lot) as u64)),
-            false => (grade, true, 0, delay),
-        }
+            None => (!has_room, (place() << u16::BITS | (usize::from(id.number) ^ self.lot)) as u64),
+        };
+        Rank { grade, is_spared, is_abroad, order }
     }
 
     /// The best node for a call that is not `excluded`: one that holds the group, unless all of those are failing and
     /// another is not. Any node can pass a call on, and it may reach some that the gateway cannot.
     fn choose(&self, group: Option<GroupId>, excluded: &[NodeId]) -> Option<Rc<Peer>> {
         let (chart, mut best) = (self.chart()?, None);
-        let consider = |best: &mut Option<_>, id: NodeId| {
+        let consider = |best: &mut Option<(Rank, _)>, id: NodeId| {
             let rank = self.rank(id, group);
             if !excluded.contains(&id) && best.is_none_or(|(best, _)| rank < best) {
                 *best = Some((rank, id));
@@ -160,15 +175,17 @@ impl Cluster {
             let regions = chart.regions.iter().filter_map(|region| Some(region.nodes.first()?.0.region));
             for region in self.known.home.get().into_iter().chain(regions) {
                 consider(&mut best, self.holder(group, region)?);
-                if let Some(((Grade::Healthy, false, ..), id)) = best {
+                if let Some((Rank { grade: Grade::Healthy, is_spared: false, is_abroad: false, .. }, id)) =
+                    best
+                {
                     return self.peer(id);
                 }
             }
         }
-        if best.is_none_or(|((grade, ..), _)| grade.is_failing()) {
+        if best.is_none_or(|(rank, _)| rank.grade.is_failing()) {
             let mut other = None;
             self.known.peers.borrow().keys().for_each(|&id| consider(&mut other, id));
-            best = other.filter(|((grade, ..), _)| best.is_none_or(|((best, ..), _)| *grade < best)).or(best);
+            best = other.filter(|(rank, _)| best.is_none_or(|(best, _)| rank.grade < best.grade)).or(best);
         }
         self.peer(best?.1)
     }

@@ -10,7 +10,7 @@ use quorate_protocol::{Instant, NodeId, Partition};
 use quorate_transport::{Reading, Readings};
 use tonic::Status;
 
-use super::health::{Grade, Health, Signs};
+use super::health::{Grade, Health, Signs, Wait};
 use super::link::Link;
 
 /// A worker gets a link of its own once so many calls for it in one second have had to go through another. A large
@@ -65,7 +65,7 @@ pub struct Line {
     pub pinged: Instant,
     pub awaits_pong: bool,
     condition: Condition,
-    is_stretched: bool,
+    wait: Wait,
 }
 
 impl Drop for Line {
@@ -133,7 +133,7 @@ impl State {
             pinged: asked,
             awaits_pong: true,
             condition: Condition::Well,
-            is_stretched: false,
+            wait: Wait::default(),
         });
         self.hear(&link, &welcome.pong, now);
     }
@@ -143,19 +143,30 @@ impl State {
         let Some(line) = self.lines.iter_mut().find(|line| Rc::ptr_eq(&line.link, link)) else { return };
         (line.awaits_pong, self.active_workers) = (false, pong.active_workers);
         if line.lane != Lane::Bulk {
-            (line.condition, line.is_stretched) = (pong.condition, pong.is_stretched);
+            line.condition = pong.condition;
         }
         self.readings.add(Reading { theirs: pong.clock, asked: line.pinged, arrived: now });
     }
 
-    pub fn is_stretched(&self) -> bool {
-        // The other workers get no calls, and so no pings.
-        let is_active = |lane| matches!(lane, Lane::Worker(worker) if worker < self.active_workers);
-        self.lines.iter().any(|line| line.is_stretched && is_active(line.lane))
+    /// Takes in how long that answer has taken.
+    pub fn measure(&mut self, link: &Rc<Link>, pong: &Pong, now: Instant) {
+        if let Some(line) = self.lines.iter_mut().find(|line| Rc::ptr_eq(&line.link, link)) {
+            line.wait.add(now, self.health.measure(now.since(line.pinged), pong));
+        }
+    }
+
+    /// How long calls wait at its slowest worker.
+    pub fn wait(&self) -> Duration {
+        self.lines
+            .iter()
+            .filter(|line| line.lane != Lane::Bulk)
+            .map(|line| line.wait.mean)
+            .max()
+            .unwrap_or_default()
     }
 
     /// A silence counts only from when the gateway itself has been `attentive`.
-    pub fn signs(&self, now: Instant, attentive: Instant, alternative: Option<Duration>) -> Signs {
+    pub fn signs(&self, now: Instant, attentive: Instant) -> Signs {
         let is_connected = self.any_link().is_some();
         let awaited = self
             .lines
@@ -167,8 +178,7 @@ impl State {
             is_down: !is_connected && self.trouble.is_some(),
             condition: self.lines.iter().map(|line| line.condition).max().unwrap_or_default(),
             silence: since.map_or(Duration::ZERO, |since| now.since(since.max(attentive))),
-            alternative,
-            is_stretched: self.is_stretched(),
+            wait: self.wait(),
             ..Signs::default()
         }
     }

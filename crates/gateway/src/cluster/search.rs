@@ -162,7 +162,7 @@ impl Nodes for Rc<Cluster> {
                     None => look = look.min(PAUSE),
                 }
             } else if is_hedge_due
-                && let Some(next) = self.choose(group, &asked).filter(|it| it.grade.get() < Grade::Slow)
+                && let Some(next) = self.choose(group, &asked).filter(|it| it.grade.get() < Grade::Unwell)
                 && next.state.borrow().health.has_room()
                 && hedging.spend()
                 && copies.send(&next, now)
@@ -302,7 +302,10 @@ impl Cluster {
     ) -> Option<Rc<Link>> {
         let (link, missing) = peer.state.borrow_mut().link_for(self.partition_of(group), is_large, now);
         missing.into_iter().for_each(|lane| self.dial(peer, lane, now));
-        link.filter(|link| link.has_room()).inspect(|link| link.used.set(now))
+        link.filter(|link| link.has_room()).inspect(|link| {
+            link.used.set(now);
+            self.ping_beside_a_call(peer, link, now);
+        })
     }
 
     /// Waits for something that contact with the nodes brings, for as long as a call would.

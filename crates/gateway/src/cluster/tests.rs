@@ -1,9 +1,9 @@
 //! The search for an answer, against stand-ins for two regions' nodes.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use clap::{Args, FromArgMatches};
-use quorate_api::wire::{ChartedRegion, Condition, Head, Pong, Reply, Request, Welcome};
+use quorate_api::wire::{ChartedRegion, Head, Pong, Reply, Request, Welcome};
 use quorate_api::{Answer, Library, Method, Order};
 use quorate_transport::frame::Connection;
 use quorate_txn::{Fate, Report};
@@ -47,18 +47,7 @@ async fn converse(
     };
     while !is_dead.get() {
         let (head, request): (Head, Request) = connection.inbox.next().await?;
-        let (clock, condition) = (quorate_transport::uptime(), Condition::Well);
-        let pong = Pong {
-            active_workers: 1,
-            clock,
-            running_time: None,
-            chart: 0,
-            condition,
-            is_overloaded: false,
-            is_stretched: false,
-            are_links_full: false,
-            has_backlog: false,
-        };
+        let pong = Pong { clock: quorate_transport::uptime(), active_workers: 1, ..Pong::default() };
         let answer = |result, fate| Reply::Answer(Answer { result, report: Report { fate, ticket: None } });
         let reply = match (request, habit) {
             (Request::Hello(_), _) => {

@@ -7,7 +7,7 @@ use anyhow::{Result, anyhow, bail};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use quorate_api::wire::{Chart, Head, Pong, Reply, Request, Welcome};
-use quorate_protocol::{Instant, Partition};
+use quorate_protocol::{Instant, NodeId, Partition, RegionId};
 use quorate_transport::uptime;
 use rand::seq::IteratorRandom;
 use tokio::task::spawn_local;
@@ -18,12 +18,13 @@ use super::Cluster;
 use super::dial::{Dialed, is_mistake};
 use super::health::{Grade, Signs};
 use super::link::Link;
-use super::peer::{Lane, Peer};
+use super::peer::{Lane, Line, Peer};
+use super::shares::Standing;
 
 const TICK: Duration = Duration::from_millis(20);
 /// A tick that takes this long shows that the gateway itself was held up.
 const HELD_UP: Duration = Duration::from_millis(70);
-/// A link that has calls is pinged this often.
+/// A link that has calls is pinged this often, and so is a node that is not healthy.
 const PING_BUSY_EVERY: Duration = Duration::from_millis(40);
 /// Every node is pinged this often. Reads need the readings of its clock.
 const PING_EVERY: Duration = Duration::from_millis(300);
@@ -179,25 +180,43 @@ impl Cluster {
             }
             self.grade(peer, now, elapsed);
         }
+        self.adjust_shares(now, elapsed);
+    }
+
+    fn adjust_shares(&self, now: Instant, elapsed: Duration) {
+        let (peers, mut nodes) = (self.known.peers.borrow(), Vec::new());
+        // Of a node that gets few calls or none, little is known. It is taken to be no quicker than most.
+        let mut waits = Vec::from_iter(peers.values().map(|peer| peer.state.borrow().wait()));
+        waits.sort_unstable();
+        let typical = waits.get(waits.len() / 2).copied().unwrap_or_default();
+        let standing = |id| match peers.get(&id).map(|peer| (peer.grade.get(), peer.state.borrow())) {
+            Some((grade, state)) => state.health.standing(now, grade, state.wait(), typical),
+            None => Standing::Serving { wait: typical, peak: typical },
+        };
+        for (holders, shares) in self.known.shares.borrow_mut().iter_mut() {
+            let of =
+                |&region: &RegionId| (region, standing(NodeId { region, number: holders[region.index()] }));
+            nodes.splice(.., self.known.nearest_first.borrow().iter().map(of));
+            if let [(_, home), others @ ..] = &nodes[..] {
+                shares.adjust(elapsed, *home, others);
+            }
+        }
     }
 
     fn measure_regions(&self, peers: &[Rc<Peer>]) {
         let regions = self.chart().map_or(0, |chart| chart.regions.len());
-        let (mut delays, mut paths) = (vec![None; regions], vec![None; regions]);
+        let (mut distances, mut paths) = (vec![Duration::MAX; regions], vec![None; regions]);
+        let mut are_all_full = None;
         for peer in peers {
             let (health, region) = (&peer.state.borrow().health, peer.id.region);
-            let delay = health.delay_for_visitors().filter(|_| peer.grade.get() < Grade::Unwell);
-            delays[region.index()] = delay.into_iter().chain(delays[region.index()]).min();
-            paths[region.index()] =
-                health.path().map(|path| (path, region)).into_iter().chain(paths[region.index()]).min();
+            let Some(((shortest, is_full), path)) = health.way().zip(health.path()) else { continue };
+            distances[region.index()] = shortest.min(distances[region.index()]);
+            paths[region.index()] = paths[region.index()].into_iter().chain([(path, region)]).min();
+            if self.known.home.get() != Some(region) && !peer.grade.get().is_failing() {
+                *are_all_full.get_or_insert(true) &= is_full;
+            }
         }
-        self.known.delays.replace(delays);
-        let abroad = peers
-            .iter()
-            .filter(|it| self.known.home.get() != Some(it.id.region) && !it.grade.get().is_failing());
-        self.known.is_any_healthy_abroad.set(abroad.clone().any(|it| it.grade.get() == Grade::Healthy));
-        let nearest = abroad.filter_map(|peer| peer.state.borrow().health.way()).min();
-        self.known.is_way_abroad_full.set(nearest.is_some_and(|(_, is_full)| is_full));
+        self.known.is_way_abroad_full.set(are_all_full == Some(true));
         let to_home = self.known.home.get().and_then(|home| paths[home.index()]);
         let mut paths = Vec::from_iter(paths.into_iter().flatten());
         paths.sort_unstable();
@@ -208,19 +227,17 @@ impl Cluster {
         {
             self.known.home.set(Some(nearest));
         }
+        let mut order = Vec::from_iter((0..regions).map(RegionId::new));
+        order.sort_by_key(|&region| (self.known.home.get() != Some(region), distances[region.index()]));
+        self.known.nearest_first.replace(order);
     }
 
     fn grade(&self, peer: &Peer, now: Instant, elapsed: Duration) {
-        let (region, delays) = (peer.id.region, self.known.delays.borrow());
-        let others =
-            delays.iter().enumerate().filter(|(other, _)| *other != region.index()).filter_map(|it| *it.1);
-        let is_home = self.known.home.get() == Some(region);
+        let is_home = self.known.home.get() == Some(peer.id.region);
         let state = &mut *peer.state.borrow_mut();
         let signs = Signs {
-            is_home,
             is_way_abroad_full: is_home && self.known.is_way_abroad_full.get(),
-            lacks_a_stand_in: is_home && !self.known.is_any_healthy_abroad.get(),
-            ..state.signs(now, self.known.attentive_since.get(), others.min().filter(|_| is_home))
+            ..state.signs(now, self.known.attentive_since.get())
         };
         if signs.silence >= MAX_SILENCE {
             state.lines.iter().for_each(|line| line.link.close());
@@ -244,26 +261,46 @@ impl Cluster {
         }
     }
 
+    /// Sends the pings that cannot go [with a call](Cluster::ping_beside_a_call).
     fn ping_if_due(self: &Rc<Self>, peer: &Rc<Peer>, now: Instant) {
         let lines = &mut peer.state.borrow_mut().lines;
         let pinged = || lines.iter().filter(|line| line.lane != Lane::Bulk).map(|line| line.pinged);
-        // The links of an idle node take turns.
-        let next = pinged().min().filter(|_| pinged().all(|at| now.since(at) >= PING_EVERY));
-        for line in lines.iter_mut().filter(|line| line.lane != Lane::Bulk && !line.awaits_pong) {
-            let is_busy = line.link.used.get() > line.pinged
-                || line.link.is_awaited()
-                || peer.grade.get() != Grade::Healthy;
-            if next == Some(line.pinged) || (is_busy && now.since(line.pinged) >= PING_BUSY_EVERY) {
-                (line.pinged, line.awaits_pong) = (now, true);
-                spawn_local(self.clone().ping(peer.clone(), line.link.clone(), now));
+        let every = if peer.grade.get() == Grade::Healthy { PING_EVERY } else { PING_BUSY_EVERY };
+        // A node's idle links take turns.
+        let next = pinged().min().filter(|&oldest| {
+            now.since(oldest) >= every * pinged().count() as u32 || pinged().all(|at| now.since(at) >= every)
+        });
+        for line in lines {
+            let has_fallen_silent = now.since(line.pinged.max(line.link.heard.get())) >= PING_BUSY_EVERY
+                && line.link.is_awaited();
+            if next == Some(line.pinged) || has_fallen_silent {
+                self.ping(peer, line, now);
             }
         }
     }
 
-    async fn ping(self: Rc<Self>, peer: Rc<Peer>, link: Rc<Link>, asked: Instant) {
-        let Some(Reply::Pong(pong)) = link.ask("", &Request::Ping).await else { return link.close() };
-        peer.state.borrow_mut().hear(&link, &pong, uptime());
-        self.learn(&peer, &link, &pong, asked);
+    /// Pings a link that is being given a call, if that is due. In a large cluster each call has a packet of its own, and pings
+    /// that did not share those would add half as many.
+    pub(super) fn ping_beside_a_call(self: &Rc<Self>, peer: &Rc<Peer>, link: &Rc<Link>, now: Instant) {
+        let is_due =
+            |line: &&mut Line| Rc::ptr_eq(&line.link, link) && now.since(line.pinged) >= PING_BUSY_EVERY;
+        if let Some(line) = peer.state.borrow_mut().lines.iter_mut().find(is_due) {
+            self.ping(peer, line, now);
+        }
+    }
+
+    fn ping(self: &Rc<Self>, peer: &Rc<Peer>, line: &mut Line, now: Instant) {
+        if line.lane == Lane::Bulk || line.awaits_pong {
+            return;
+        }
+        (line.pinged, line.awaits_pong) = (now, true);
+        let (cluster, peer, link) = (self.clone(), peer.clone(), line.link.clone());
+        let asking = link.ask("", &Request::Ping);
+        spawn_local(async move {
+            let Some(Reply::Pong(pong)) = asking.await else { return link.close() };
+            peer.state.borrow_mut().hear(&link, &pong, uptime());
+            cluster.learn(&peer, &link, &pong, now);
+        });
     }
 
     /// Takes in what a pong says of the node's speed, and of the cluster.
@@ -273,10 +310,7 @@ impl Cluster {
         peer.state.borrow_mut().health.note_load(pong.is_overloaded || is_sparing);
         // A gateway that was held up meanwhile has not measured the node.
         if asked >= known.attentive_since.get() && now.since(known.ticked.get()) < HELD_UP {
-            peer.state
-                .borrow_mut()
-                .health
-                .measure(now.since(asked), pong.is_overloaded && !pong.are_links_full);
+            peer.state.borrow_mut().measure(link, pong, now);
         }
         if is_sparing && known.home.get() == Some(peer.id.region) {
             known.hedging.note_full_links();
@@ -302,6 +336,7 @@ impl Cluster {
             spawn_local(async move {
                 if let Some(Reply::Chart(chart)) = asking.await {
                     cluster.known.chart.replace(Some(Rc::new(chart)));
+                    cluster.known.shares.borrow_mut().retain(|_, shares| !shares.is_whole());
                 }
             });
         }
@@ -366,13 +401,16 @@ impl Cluster {
         dialed
     }
 
-    /// Asks a healthy node for another's address. At the start, none is connected yet.
+    /// Asks a healthy node for another's address, if possible in that one's region, since the gateway's own may be going dark.
+    /// At the start, none is connected yet.
     async fn locate(&self, wanted: &Peer) -> Option<String> {
         let link = || {
             let peers = self.known.peers.borrow();
             let connected =
                 peers.values().filter_map(|peer| Some((peer.id, peer.state.borrow().any_link()?)));
-            Some(connected.min_by_key(|&(id, _)| self.rank(id, None))?.1)
+            let rank =
+                |id: NodeId| (self.rank(id, None).grade, id.region != wanted.id.region, self.rank(id, None));
+            Some(connected.min_by_key(|&(id, _)| rank(id))?.1)
         };
         let link = self.wait_for(LAST_REDIAL, link).await.ok()?;
         match timeout(QUESTION_TIMEOUT, link.ask("", &Request::Locate(wanted.id))).await {

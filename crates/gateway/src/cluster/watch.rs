@@ -86,7 +86,7 @@ impl Watch {
     /// Whether another node is healthier, or is as healthy and in the gateway's own region.
     fn has_better_than(&self, peer: &Peer) -> bool {
         let standing = |node: NodeId| {
-            let (grade, is_abroad, ..) = self.cluster.rank(node, None);
+            let super::Rank { grade, is_abroad, .. } = self.cluster.rank(node, None);
             (grade, is_abroad)
         };
         self.cluster.choose(self.first_group, &[]).is_some_and(|best| standing(best.id) < standing(peer.id))

@@ -54,17 +54,17 @@ impl Env {
     }
 
     /// Whether this node should leave its leases and its groups to a majority that has room for them. If all are overloaded,
-    /// that would only add to their work.
+    /// that would only add to their work. But it does not return merely because its own work has used their room up.
     /// Script: health/a_node_that_cannot_keep_up_stands_aside
     pub fn stands_aside(&self) -> bool {
-        self.links.vigour == Vigour::Failing && self.do_others_have_room()
+        self.links.vigour == Vigour::Failing && self.can_others_stand_in(!self.links.has_stood_aside)
     }
 
-    fn do_others_have_room(&self) -> bool {
-        let with_room = self.links.all.iter().filter(|&(peer, link)| {
-            self.is_healthy(peer) && link.health().is_some_and(|health| health.has_room)
+    fn can_others_stand_in(&self, need_room: bool) -> bool {
+        let fit = self.links.all.iter().filter(|&(peer, link)| {
+            self.is_healthy(peer) && link.health().is_some_and(|health| health.has_room || !need_room)
         });
-        with_room.map(|(peer, _)| peer.region).collect::<RegionSet>().count() >= self.quorum().majority()
+        fit.map(|(peer, _)| peer.region).collect::<RegionSet>().count() >= self.quorum().majority()
     }
 }
 
@@ -82,7 +82,7 @@ impl Host {
 
     /// Whether a majority of the regions could take on this host's work.
     pub fn do_others_have_room(&self) -> bool {
-        self.env.do_others_have_room()
+        self.env.can_others_stand_in(true)
     }
 
     /// The silent regions, if neither this host nor any peer that it hears is in touch with a majority.
