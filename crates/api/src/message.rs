@@ -1,5 +1,7 @@
 //! An encoded reply, as `datastore` builds it and `server` sends it.
 
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
 /// The bytes that gRPC puts before each message. They say whether it is compressed, and how long it is.
 pub const HEADER: usize = 5;
 
@@ -17,6 +19,11 @@ impl Message {
         Message(framed)
     }
 
+    /// A copy of an encoded reply.
+    pub fn copied(reply: &[u8]) -> Message {
+        Message::build(reply.len(), |out| out.extend_from_slice(reply))
+    }
+
     /// Encodes a reply.
     pub fn of(reply: &impl prost::Message) -> Message {
         Message::build(reply.encoded_len(), |out| reply.encode_raw(out))
@@ -30,5 +37,24 @@ impl Message {
     /// The reply with its header, as gRPC sends it.
     pub fn into_framed(self) -> Vec<u8> {
         self.0
+    }
+}
+
+impl Default for Message {
+    fn default() -> Message {
+        Message::copied(&[])
+    }
+}
+
+/// It travels as a byte string, without its header.
+impl Serialize for Message {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self.bytes())
+    }
+}
+
+impl<'de> Deserialize<'de> for Message {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Message, D::Error> {
+        <&[u8]>::deserialize(deserializer).map(Message::copied)
     }
 }

@@ -133,7 +133,7 @@ impl Call<'_> {
             self.router.ask_about_transaction(home, question, expires).await?
         };
         Some(match postcard::from_bytes(&answer).ok()? {
-            Answer::Reply(reply) => Ok(Message::build(reply.len(), |out| out.extend_from_slice(reply))),
+            Answer::Reply(reply) => Ok(Message::copied(reply)),
             // No client goes on after a `Rollback` has failed, and the logs can answer it without the home.
             Answer::Refusal(code, _)
                 if method == Method::Rollback

@@ -25,7 +25,7 @@ use super::prepare::Action;
 use super::read::{Unannounced, Wanted, splice};
 use super::{Call, Caller, Datastore, Library, Method, errors, invalid};
 use crate::auth::{Access, Pass};
-use crate::message::{HEADER, Message};
+use crate::message::Message;
 use crate::transaction::{Handle, TxnStatus, unguessable};
 use crate::wire::Stamps;
 
@@ -93,7 +93,7 @@ impl Order {
 #[derive(Serialize, Deserialize)]
 pub struct Answer {
     /// The encoded reply, or a gRPC code and a message.
-    pub result: Result<Bytes, (i32, String)>,
+    pub result: Result<Message, (i32, String)>,
     /// What has become of the step.
     pub report: Report,
 }
@@ -168,10 +168,7 @@ impl Datastore {
             None => Fate::Nothing,
         };
         match result {
-            Ok(reply) => Answer {
-                result: Ok(Bytes::from(reply.into_framed()).slice(HEADER..)),
-                report: Report { fate, ticket },
-            },
+            Ok(reply) => Answer { result: Ok(reply), report: Report { fate, ticket } },
             Err(status) => Answer { report: Report { fate, ticket: None }, ..Answer::refusal(status) },
         }
     }

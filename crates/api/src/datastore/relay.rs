@@ -179,14 +179,14 @@ fn put_field(out: &mut Vec<u8>, number: u32, content: &[u8]) {
 }
 
 /// The reply to a whole commit, from the [places](Part::places) and the reply of each part.
-pub fn join(library: Library, replies: &[(Vec<Place>, Bytes)]) -> Result<Message, Status> {
-    if let [(_, reply)] = replies {
-        return Ok(splice(reply, None));
+pub fn join(library: Library, mut replies: Vec<(Vec<Place>, Message)>) -> Result<Message, Status> {
+    if replies.len() == 1 {
+        return Ok(replies.remove(0).1);
     }
     let mut all = Vec::new();
-    for (places, reply) in replies {
+    for (places, reply) in &replies {
         let mut results = Bulk::new();
-        if set_apart(reply, RESULTS_FIELD, &mut results, &mut Default::default()).is_none()
+        if set_apart(reply.bytes(), RESULTS_FIELD, &mut results, &mut Default::default()).is_none()
             || results.len() != places.len()
         {
             return Err(errors::results_changed(library, false));
@@ -194,19 +194,19 @@ pub fn join(library: Library, replies: &[(Vec<Place>, Bytes)]) -> Result<Message
         all.extend(places.iter().zip(results));
     }
     all.sort_unstable_by_key(|&(place, _)| place);
-    let size = replies.iter().map(|(_, reply)| reply.len()).sum();
+    let size = replies.iter().map(|(_, reply)| reply.bytes().len()).sum();
     Ok(Message::build(size, |out| all.iter().for_each(|(_, result)| put_field(out, RESULTS_FIELD, result))))
 }
 
 /// The encoded reply or the error for a call in a transaction that has ended so, after this `last` result of a node.
-pub fn conclude(method: Method, ending: Ending, last: Result<Bytes, Status>) -> Result<Bytes, Status> {
+pub fn conclude(method: Method, ending: Ending, last: Result<Message, Status>) -> Result<Message, Status> {
     Err(match ending {
         Ending::AsHeard => return last,
-        Ending::RolledBack => return Ok(Bytes::new()),
+        Ending::RolledBack => return Ok(Message::of(&pb::RollbackResponse {})),
         Ending::CommittedNothing(time) => {
             let reply =
                 Results::default().into_message(true, time).expect("it has no parts that could change");
-            return Ok(Bytes::copy_from_slice(reply.bytes()));
+            return Ok(reply);
         }
         Ending::Aborted => errors::not_open(),
         Ending::InDoubt => errors::left_in_doubt(last.err(), errors::MAY_STILL_COMMIT),
@@ -223,8 +223,8 @@ pub fn conclude_part(
     library: Library,
     ending: Ending,
     may_have_applied: bool,
-    last: Result<Bytes, Status>,
-) -> Result<Bytes, Failure> {
+    last: Result<Message, Status>,
+) -> Result<Message, Failure> {
     match last {
         Ok(reply) if ending == Ending::AsHeard => Ok(reply),
         Err(status) if ending == Ending::AsHeard && !may_have_applied => Err(Failure::certain(status)),

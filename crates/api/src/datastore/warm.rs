@@ -4,7 +4,6 @@
 
 use std::time::Instant;
 
-use bytes::Bytes;
 use quorate_entity::pb::read_options::{ConsistencyType, ReadConsistency};
 use quorate_entity::tenant_of;
 use quorate_protocol::{ReadStamp, Tenant};
@@ -16,7 +15,7 @@ use super::prepare::{Action, Sender, prepare};
 use super::read::join;
 use super::{Datastore, Order, SLIGHT_BYTES, project_of, read_time};
 use crate::auth::{Access, Pass};
-use crate::message::HEADER;
+use crate::message::{HEADER, Message};
 use crate::metrics::note_warm_read;
 use crate::wire::Stamps;
 
@@ -26,7 +25,12 @@ const MAX_WEIGHT: usize = 64 << 10;
 impl Datastore {
     /// The project and the encoded reply, if the order is a warm read of one of this worker's groups. It waits for no
     /// admission, so the caller must limit and charge the time that it spends here.
-    pub fn read_warm(&self, order: &Order, pass: Option<&Pass>, stamps: &Stamps) -> Option<(Tenant, Bytes)> {
+    pub fn read_warm(
+        &self,
+        order: &Order,
+        pass: Option<&Pass>,
+        stamps: &Stamps,
+    ) -> Option<(Tenant, Message)> {
         let &Order { method, library, ref request, .. } = order;
         (order.step == Step::Plain && method.reads() && request.len() <= SLIGHT_BYTES).then_some(())?;
         let (began, project, worker) = (Instant::now(), project_of(method, request)?, self.router.worker());
@@ -52,6 +56,6 @@ impl Datastore {
         pass.map_or(Ok(()), |pass| pass.recheck_for_result(false)).ok()?;
         self.router.note_answer();
         note_warm_read(began.elapsed());
-        Some((tenant, Bytes::from(message.into_framed()).slice(HEADER..)))
+        Some((tenant, message))
     }
 }

@@ -240,7 +240,7 @@ impl<'a> Conversation<'a> {
         let Dispatcher { backend, connection, credit, .. } = self.dispatcher;
         (number != wire::UNANSWERED).then_some(())?;
         let (tenant, reply) = backend.datastore.read_warm(order, pass, stamps)?;
-        let charge = connection.clone().admit_reply(tenant, reply.len()).ok()?;
+        let charge = connection.clone().admit_reply(tenant, reply.bytes().len()).ok()?;
         credit.note_call(tenant);
         self.dispatcher.note_outcome(Code::Ok);
         charge.succeeded();
@@ -358,7 +358,9 @@ impl<'a> Conversation<'a> {
         self.dispatcher.note_outcome(answer.result.as_ref().map_or_else(|why| why.0.into(), |_| Code::Ok));
         if let Ok(reply) = &answer.result {
             // A refusal says that nothing was done, so only the reply of a read may be dropped.
-            charge.add(reply.len()).or_else(|full| if method.reads() { Err(full) } else { Ok(()) })?;
+            charge
+                .add(reply.bytes().len())
+                .or_else(|full| if method.reads() { Err(full) } else { Ok(()) })?;
             charge.succeeded();
         }
         Ok(Reply::Answer(answer))

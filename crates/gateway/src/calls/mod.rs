@@ -102,10 +102,10 @@ impl Calls {
             (_, Intent::ReadNothing) => return Ok(relay::splice(&[], begun.as_ref())),
             (None, Intent::Read(group, others)) => {
                 order.also_reads = others;
-                return Ok(relay::splice(&call.send(To::Group(Some(group)), &order, soon).await.1?, None));
+                return call.send(To::Group(Some(group)), &order, soon).await.1;
             }
             (None, _) | (_, Intent::Other) => {
-                return Ok(relay::splice(&call.send(To::Group(None), &order, soon).await.1?, None));
+                return call.send(To::Group(None), &order, soon).await.1;
             }
             (Some(handle), Intent::Write { content, parts }) => {
                 return Box::pin(self.write(&call, handle, content, parts, takes_locks)).await;
@@ -126,7 +126,8 @@ impl Calls {
             (Some(handle), Intent::Rollback) => (handle, Ask::Rollback, PATIENCE),
         };
         let (ending, _, last) = Box::pin(call.exchange(handle, ask, &mut order, patience)).await;
-        Ok(relay::splice(&relay::conclude(method, ending, last)?, begun.as_ref()))
+        let reply = relay::conclude(method, ending, last)?;
+        Ok(if begun.is_some() { relay::splice(reply.bytes(), begun.as_ref()) } else { reply })
     }
 
     async fn draw_terms(&self, nodes: &impl Nodes, read_only: bool, end: Instant) -> Result<Terms, Status> {
@@ -183,7 +184,7 @@ impl Calls {
             None if Instant::now() >= deadline => drop(unread),
             _ => unread.forget(),
         }
-        result.and_then(|()| relay::join(library, &replies.borrow()))
+        result.and_then(|()| relay::join(library, replies.take()))
     }
 }
 

@@ -2,10 +2,9 @@
 
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use parking_lot::Mutex;
-use prost::Message;
-use quorate_api::{Caller, Delivery, Method, Order, failed_harmlessly, wire};
+use prost::Message as _;
+use quorate_api::{Caller, Delivery, Message, Method, Order, failed_harmlessly, wire};
 use quorate_entity::{pb, tenant_of};
 use quorate_route::Error;
 use quorate_transport::uptime;
@@ -50,14 +49,14 @@ impl<N: Nodes> Call<'_, N> {
         ask: Ask,
         order: &mut Order,
         patience: Duration,
-    ) -> (Ending, Fate, Result<Bytes, Status>) {
+    ) -> (Ending, Fate, Result<Message, Status>) {
         let _room = match order.method.writes() && order.size() > wire::LARGE {
             true => Box::pin(self.await_room(order.size())).await,
             false => None,
         };
         let mut end = self.within(patience);
         let (mut exchange, mut fate, mut last) =
-            (Exchange::new(handle, ask, uptime()), Fate::Nothing, Ok(Bytes::new()));
+            (Exchange::new(handle, ask, uptime()), Fate::Nothing, Ok(Message::default()));
         let mut next = self.coordinator.lock().start(&mut exchange, uptime());
         loop {
             exchange.take_unwanted().into_iter().for_each(|home| self.release(handle, home));
@@ -101,7 +100,7 @@ impl<N: Nodes> Call<'_, N> {
     }
 
     /// Sends one step, and returns what the coordinator must know of it, and what the client could be told.
-    pub async fn send(&self, to: To, order: &Order, end: Instant) -> (Heard, Result<Bytes, Status>) {
+    pub async fn send(&self, to: To, order: &Order, end: Instant) -> (Heard, Result<Message, Status>) {
         let limit = match order.method.writes() && !matches!(order.step, Step::Settle(_)) {
             true => Limit::Write(self.caller.begin_write(end).await),
             false => Limit::Read(end),

@@ -56,7 +56,7 @@ async fn a_read_is_warm_only_while_its_node_holds_a_lease() {
         };
         connection.send(&(Head::of(2), call)).await.unwrap();
         let (2u64, Reply::Answer(answer)) = connection.inbox.next().await.unwrap() else { return None };
-        let response = pb::LookupResponse::decode(answer.result.ok()?).unwrap();
+        let response = pb::LookupResponse::decode(answer.result.ok()?.bytes()).unwrap();
         assert!(response.read_time.is_some());
         Some(response.found)
     };
