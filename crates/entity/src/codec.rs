@@ -37,9 +37,10 @@ pub fn strong_hash<const N: usize>(bytes: &[u8]) -> [u8; N] {
     *blake3::hash(bytes).as_bytes().first_chunk().expect("a hash has 32 bytes")
 }
 
-#[cold]
+/// Measuring it first costs less than letting a buffer grow.
 fn encode_long(content: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(content).expect("a vector takes any value")
+    let size = postcard::experimental::serialized_size(content).unwrap_or(0);
+    postcard::to_io(content, Vec::with_capacity(size)).expect("a vector takes any value")
 }
 
 /// Serializes a byte string with one copy. By default serde would write it byte by byte.

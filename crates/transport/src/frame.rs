@@ -77,7 +77,11 @@ impl postcard::ser_flavors::Flavor for Append<'_> {
     fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
         match *bytes {
             [byte] => self.0.push(byte),
-            _ => self.0.extend_from_slice(bytes),
+            _ => {
+                // Otherwise the few bytes that follow a large value would have it copied again.
+                self.0.reserve(bytes.len() + bytes.len() / 16);
+                self.0.extend_from_slice(bytes)
+            }
         }
         Ok(())
     }
