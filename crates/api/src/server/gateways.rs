@@ -5,7 +5,7 @@
 //! and run in the connection's own task, and the answers of one round leave in one write.
 
 use std::cell::{Cell, RefCell};
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
@@ -13,8 +13,6 @@ use std::rc::Rc;
 use std::task::Poll;
 use std::time::Duration;
 
-use futures_util::future::{AbortHandle, Abortable};
-use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use http::HeaderMap;
 use http::header::{AUTHORIZATION, CONTENT_TYPE, HOST};
@@ -34,6 +32,7 @@ use super::arrivals::Arrivals;
 use super::connections::Charge;
 use super::dispatch::{Dispatcher, uploader};
 use super::node::Services;
+use super::tasks::Tasks;
 use super::{Accepted, Backend, HANDSHAKE, body, grpc, rest, turns};
 use crate::auth::Pass;
 use crate::datastore::{Answer, Changes, Order, interrupted, project_of};
@@ -63,7 +62,6 @@ struct Conversation<'a> {
     /// The gateway's token, as another client would show it.
     headers: RefCell<HeaderMap>,
     arrived: RefCell<Vec<Arrived>>,
-    running: RefCell<FxHashMap<u64, AbortHandle>>,
     /// The watches for whose next message the gateway has yet to ask.
     watches: RefCell<FxHashMap<u64, Changes>>,
     outbox: Outbox,
@@ -112,13 +110,11 @@ pub async fn refuse(mut connection: Connection, why: Status) -> io::Result<()> {
 
 impl<'a> Conversation<'a> {
     fn new(dispatcher: &'a Dispatcher<Services>) -> Self {
-        let (headers, arrived, running, watches, outbox, warm_until, reads_until, queued, unsent) =
-            Default::default();
+        let (headers, arrived, watches, outbox, warm_until, reads_until, queued, unsent) = Default::default();
         Conversation {
             dispatcher,
             headers,
             arrived,
-            running,
             watches,
             outbox,
             warm_until,
@@ -148,7 +144,9 @@ impl<'a> Conversation<'a> {
             pin!(self.read(connection.inbox)),
             pin!(self.outbox.pump_keeping(connection.writer, KEPT_BUFFER)),
         );
-        let (mut calls, mut must_end, mut last_ended) = (FuturesUnordered::new(), false, uptime());
+        let (mut calls, mut must_end, mut last_ended) = (Tasks::new(), false, uptime());
+        // Requests that want no reply all have one number, so they run under numbers that no gateway reaches.
+        let mut spare_number = u64::MAX;
         let mut emptied = last_ended;
         poll_fn(|cx| {
             must_end |= self.dispatcher.connection.take_request_to_end(cx);
@@ -166,23 +164,26 @@ impl<'a> Conversation<'a> {
                 emptied = uptime();
             }
             let was_clogged = self.is_clogged();
-            for (number, request, charge) in self.arrived.borrow_mut().drain(..) {
-                if let Some(Request::Cancel) = request {
-                    self.running.borrow_mut().remove(&number).inspect(|call| call.abort());
-                } else {
-                    let (handle, registration) = AbortHandle::new_pair();
-                    self.running.borrow_mut().insert(number, handle);
-                    calls.push(Abortable::new(self.answer(number, request, charge), registration));
-                }
+            let mut arrived = self.arrived.borrow_mut();
+            // No call goes on or begins before the cancellations of this round have been seen.
+            let is_cancel = |(_, request, _): &&Arrived| matches!(request, Some(Request::Cancel));
+            let cancelled = BTreeSet::from_iter(arrived.iter().filter(is_cancel).map(|(number, ..)| *number));
+            cancelled.iter().for_each(|&number| calls.cancel(number));
+            calls.poll(cx, usize::MAX);
+            for (number, request, charge) in
+                arrived.drain(..).filter(|(number, ..)| !cancelled.contains(number))
+            {
+                spare_number -= 1;
+                let task = if number == wire::UNANSWERED { spare_number } else { number };
+                calls.start(task, || self.answer(number, request, charge));
             }
-            while let Poll::Ready(Some(_)) = calls.poll_next_unpin(cx) {}
             _ = writing.as_mut().poll(cx)?;
             self.release_what_has_left();
             if was_clogged && !self.is_clogged() {
                 cx.waker().wake_by_ref();
             }
             last_ended = uptime();
-            let is_done = must_end && calls.is_empty() && self.outbox.backlog() == 0;
+            let is_done = must_end && calls.len() == 0 && self.outbox.backlog() == 0;
             if is_done || self.dispatcher.connection.is_hopeless() {
                 Poll::Ready(Ok(()))
             } else {
@@ -326,7 +327,6 @@ impl<'a> Conversation<'a> {
         if reply.as_ref().is_err_and(|why| why.code() == Code::Unauthenticated) {
             self.dispatcher.connection.made_nonsense();
         }
-        self.running.borrow_mut().remove(&number);
         if number != wire::UNANSWERED {
             self.send(number, reply.unwrap_or_else(Reply::from), charge.ok());
         }
