@@ -3,19 +3,16 @@
 //! A query's results depend only on the entities of its kind. Indexes change how they are found, and never what
 //! they are. The only other thing in a response is the group's version, which is brought up to date when it is sent.
 //!
-//! After a few of those entities have changed, the query is run over just them and its old results. See
-//! `journal/speed/patching-a-listing.md`.
+//! After a few of those entities have changed, the query is run over just them, and merged with its old results.
 
 use bytes::Bytes;
 use prost::encoding::encode_varint;
 use quorate_protocol::Slot;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::head::{Head, HeadVersion};
-use crate::query::Listing;
+use crate::head::HeadVersion;
 use crate::short_bytes::ShortBytes;
-use crate::stored::Stored;
-use crate::{MemoryRows, Meter, Read, Reply, Rows, codec, layout};
+use crate::{Meter, Read, Reply, Rows, codec, layout};
 
 /// Larger answers are not kept. They are rarely asked for twice, and each would push out many small ones.
 const MAX_BYTES: usize = 64 << 10;
@@ -60,7 +57,7 @@ impl CachedListing {
             depends_on: query.kind.as_ref().map_or_else(every_entity, layout::kind_prefix)[..].into(),
             body: Bytes::copy_from_slice(&reply.body),
             version,
-            is_patchable: read.is_patchable(),
+            is_patchable: read.patchable().is_some(),
             checksum: 0,
             changed: Vec::new(),
             checksum_of_changed: 0,
@@ -112,22 +109,11 @@ impl CachedListing {
     }
 
     fn patch_once<R: Rows>(&self, rows: &R, slot: Slot, read: &Read) -> Option<Reply> {
-        let head =
-            Head { version: HeadVersion::version_in(&rows.get(layout::HEAD).ok()??)?, ..Head::unwritten() };
-        let mut candidates = MemoryRows([(layout::HEAD.to_vec(), head.encode())].into());
-        for row in Listing::rows_in(&self.body) {
-            let key = layout::entity_row(&Stored::parse(row?).ok()?.key().ok()?);
-            candidates.0.insert(key.to_vec(), self.body.slice_ref(row?));
-        }
-        let present = self.changed.iter().map(|key| Some((key.to_vec(), rows.get(key).ok()?)));
-        candidates.write(present.collect::<Option<_>>()?);
+        let version = HeadVersion::version_in(&rows.get(layout::HEAD).ok()??)?;
+        let changes = self.changed.iter().map(|key| Some((key.to_vec(), rows.get(key).ok()?)));
         let meter = Meter::allowing(MAX_PATCH_WORK);
-        let reply = crate::read::answer(&candidates, slot, read, &meter).ok()?;
-        // Every other entity lies beyond where the old answer stopped, so the new one must stop no later.
-        let is_complete = Listing::stop_in(&self.body)
-            .is_none_or(|old| Listing::stop_in(&reply.body).is_some_and(|new| new <= old));
-        (is_complete && meter.stopped().is_none() && reply.unfinished.is_none() && reply.wish.is_none())
-            .then_some(reply)
+        let reply = read.patchable()?.patch(&self.body, &changes.collect::<Option<_>>()?, version, &meter)?;
+        Some(Reply { slot, version, work: meter.spent() + reply.body.len() as u64, ..reply }.sealed(read))
     }
 
     /// The answer to its `read`, given the group's present head row and last slot. It is `None` if the query has to be run after all.

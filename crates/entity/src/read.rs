@@ -317,9 +317,10 @@ impl Read {
         self.cacheable_query().is_some()
     }
 
-    /// Whether a kept answer can be [patched](crate::CachedListing::patched).
-    pub(crate) fn is_patchable(&self) -> bool {
-        matches!(&*self.request, Request::Listing(listing) if listing.shows_its_rows())
+    /// Its listing, if a kept answer can be [patched](crate::CachedListing::patched).
+    pub(crate) fn patchable(&self) -> Option<&Listing> {
+        let Request::Listing(listing) = &*self.request else { return None };
+        listing.shows_its_rows().then_some(listing)
     }
 
     /// The query of such a read, and whether its response ends with the group's version.

@@ -45,8 +45,8 @@ pub(super) const BATCH: u32 = 1;
 const RESULT_TYPE: u32 = 1;
 pub(super) const RESULTS: u32 = 2;
 const SKIPPED_CURSOR: u32 = 3;
-const END_CURSOR: u32 = 4;
-const MORE_RESULTS: u32 = 5;
+pub(super) const END_CURSOR: u32 = 4;
+pub(super) const MORE_RESULTS: u32 = 5;
 const SKIPPED: u32 = 6;
 const SNAPSHOT_VERSION: u32 = 7;
 
@@ -120,28 +120,6 @@ impl Listing {
                 Shape::Whole(mask) => mask.as_ref().map_or(0, Mask::size),
                 Shape::Projected(names) => names.iter().map(CompactString::len).sum(),
             }
-    }
-
-    /// Whether its reply has the rows of the first results as they are stored, each at a position of its own.
-    pub fn shows_its_rows(&self) -> bool {
-        self.shape == Shape::Whole(None) && self.offset == 0 && self.query.distinct == 0
-    }
-
-    /// The rows in a reply to such a query.
-    pub fn rows_in(body: &[u8]) -> impl Iterator<Item = Option<&[u8]>> {
-        wire::delimited(body, BATCH).flat_map(|batch| wire::delimited(batch, RESULTS)).map(|result| {
-            let cursor = wire::delimited(result, stored::CURSOR).next()?;
-            result.get(..result.len().checked_sub(wire::delimited_size(stored::CURSOR, cursor.len()))?)
-        })
-    }
-
-    /// If a finished reply has stopped at the query's limit, its end cursor. Those of one query sort as their positions do.
-    pub fn stop_in(body: &[u8]) -> Option<&[u8]> {
-        let batch = wire::delimited(body, BATCH).next()?;
-        let at_limit = More::MoreResultsAfterLimit as u64;
-        wire::fields(batch)
-            .any(|field| matches!(field, (MORE_RESULTS, wire::Field::Number(more)) if more == at_limit))
-            .then(|| wire::delimited(batch, END_CURSOR).next().unwrap_or_default())
     }
 
     /// How many results it skips and returns at most.

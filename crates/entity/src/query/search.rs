@@ -26,6 +26,7 @@ const HEAVY_SCAN_BYTES: usize = 4 << 20;
 const LIGHT_BYTES: usize = 2048;
 
 /// One result.
+#[derive(Clone, Copy)]
 pub struct Hit<'a> {
     /// Where the result lies in the query's order.
     pub position: &'a [u8],

@@ -2,9 +2,8 @@
 
 use super::collect::{Found, Part};
 use super::{Asked, GlobalQuery};
-use crate::ordered::Edge;
-use crate::query::search::Take;
-use crate::query::{Detail, Figures, Order, Query, Search, Searcher, Sequel};
+use crate::query::merged::Merged;
+use crate::query::{Figures, Search, Searcher, Sequel};
 use crate::{Corrupt, Meter, Reply};
 
 /// Why parts give no answer.
@@ -19,64 +18,6 @@ pub enum Unmerged {
 impl From<Corrupt> for Unmerged {
     fn from(_: Corrupt) -> Unmerged {
         Unmerged::Damaged
-    }
-}
-
-/// The results of all parts, in order, as far as none of the parts has left any out.
-struct Merged<'a> {
-    results: Vec<&'a Found>,
-    /// Where that ends, unless they are all that there are.
-    cut: Option<Edge>,
-    /// Somebody has wanted a result beyond the cut.
-    is_short: bool,
-    meter: &'a Meter<'a>,
-}
-
-impl<'a> Merged<'a> {
-    fn new(parts: &'a [Part], meter: &'a Meter<'a>) -> Merged<'a> {
-        let lasts = parts.iter().filter(|part| part.is_cut).filter_map(|part| part.results.last());
-        let last = lasts.map(|last| last.hit().identity).min();
-        let all = parts.iter().flat_map(|part| &part.results);
-        let mut results = Vec::from_iter(all.filter(|it| last.is_none_or(|last| it.hit().identity <= last)));
-        results.sort_by(|a, b| a.hit().position.cmp(b.hit().position));
-        results.dedup_by(|later, earlier| later.hit().identity == earlier.hit().identity);
-        Merged { results, cut: last.map(Edge::past), is_short: false, meter }
-    }
-}
-
-impl<'a> Search<'a> for Merged<'a> {
-    type Error = Corrupt;
-
-    fn meter(&self) -> &'a Meter<'a> {
-        self.meter
-    }
-
-    fn each(
-        &mut self,
-        query: &Query,
-        _: Order,
-        detail: Detail,
-        needs: usize,
-        take: &mut Take,
-    ) -> Result<(), Corrupt> {
-        self.is_short |= self.batch(query, detail, needs, take)?.is_some();
-        Ok(())
-    }
-
-    fn batch(
-        &mut self,
-        query: &Query,
-        _: Detail,
-        _: usize,
-        take: &mut Take,
-    ) -> Result<Option<Edge>, Corrupt> {
-        let (start, end) = (query.start.under(&[]), query.end.under(&[]));
-        for hit in self.results.iter().map(|found| found.hit()) {
-            if (&start[..]..&end[..]).contains(&hit.position) && take(hit)?.is_break() {
-                return Ok(None);
-            }
-        }
-        Ok(self.cut.clone().filter(|cut| cut.under(&[]) < end))
     }
 }
 
@@ -105,11 +46,14 @@ impl GlobalQuery {
             let body = aggregation.add_up(parts.iter().map(|part| &part.totals[..]));
             return Ok(Reply { body, ..Reply::default() });
         }
-        let mut merged = Merged::new(parts, &meter);
+        let lasts = parts.iter().filter(|part| part.is_cut).filter_map(|part| part.results.last());
+        let all = || parts.iter().flat_map(|part| &part.results);
+        let mut merged =
+            Merged::new(all().map(Found::hit).collect(), lasts.map(|last| last.hit().identity).min(), &meter);
         let reply =
             self.run(&mut merged, note, if self.rereads { &Sequel::InOneState } else { &Sequel::Unchecked })?;
         match &self.asked {
-            _ if !merged.results.iter().all(|found| found.is_sound()) => Err(Unmerged::Damaged),
+            _ if !all().all(Found::is_sound) => Err(Unmerged::Damaged),
             Asked::Aggregation(_) if merged.is_short => Err(Unmerged::TooLarge),
             _ if merged.is_short => Ok(Reply { is_other_state: true, ..Reply::default() }),
             _ => Ok(reply),
