@@ -331,8 +331,8 @@ impl Group {
     /// Whether a client waits for something that time alone may bring, even while all links are healthy.
     pub fn awaits_timer(&self) -> bool {
         (!self.queue.is_empty() || !self.reads.is_empty())
-            && (!self.reads.is_empty()
-                || !self.queue.is_all_sent_to(self.state.leader)
+            && (self.reads.await_a_timer()
+                || !(self.queue.is_empty() || self.queue.is_all_sent_to(self.state.leader))
                 || self.learner.is_waiting_out()
                 || self.learner.has_missed_next())
     }

@@ -57,10 +57,12 @@ struct Waiting {
 
 impl Reads {
     pub fn is_empty(&self) -> bool {
-        self.at_barrier.is_empty()
-            && self.inquiries.is_empty()
-            && self.waiting.is_empty()
-            && self.in_doubt.is_empty()
+        self.at_barrier.is_empty() && !self.await_a_timer()
+    }
+
+    /// A read at a barrier does not, since the pong that passes it wakes its group.
+    pub fn await_a_timer(&self) -> bool {
+        !(self.inquiries.is_empty() && self.waiting.is_empty() && self.in_doubt.is_empty())
     }
 
     pub fn are_in_doubt(&self) -> bool {
