@@ -36,10 +36,14 @@ unsafe extern "C" {
 /// `mi_option_purge_delay`, in milliseconds. Whole segments are kept ten times as long.
 const PURGE_DELAY: c_int = 15;
 
-/// Uses huge pages, and keeps freed memory for some seconds. That takes a few hundred megabytes more.
-pub fn spend_memory_on_speed() {
-    // Each piece that is given back splits a huge page, and has to be faulted in again.
+/// Keeps freed memory for some seconds. Otherwise each large message and each burst of calls has to fault its pages in again.
+pub fn keep_freed_memory() {
     mi_option_set(PURGE_DELAY, 1000);
+}
+
+/// Does that, and uses huge pages, which each piece that is given back would split. That takes a few hundred megabytes more.
+pub fn spend_memory_on_speed() {
+    keep_freed_memory();
     // mimalloc asks for huge pages by itself for all but its first gigabyte.
     let mut bytes = 0;
     let first = mi_arena_area(1, &mut bytes);

@@ -21,5 +21,6 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     crate::node::start_logging(args.log_json);
     crate::node::stop_at_any_panic();
+    crate::allocator::keep_freed_memory();
     quorate_gateway::run(args.options, crate::stop_signal)
 }
