@@ -10,7 +10,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
-	"runtime/debug"
+	"runtime"
 	"syscall"
 
 	"compare/backend"
@@ -28,9 +28,9 @@ Names of steps, such as write_most, may follow a measure, which then takes only 
 
 func main() {
 	log.SetFlags(log.Ltime)
-	// The clients keep little, so the default would collect their garbage dozens of times a second.
-	debug.SetGCPercent(1000)
-	debug.SetMemoryLimit(8 << 30)
+	// The clients keep little, so without this their garbage would be collected dozens of times a second.
+	ballast := make([]byte, 512<<20)
+	defer runtime.KeepAlive(ballast)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	var err error

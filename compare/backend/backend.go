@@ -5,8 +5,11 @@ package backend
 import (
 	"context"
 	"errors"
+	"net"
 
 	"go.mongodb.org/mongo-driver/v2/mongo"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 
 	"compare/wan"
 )
@@ -62,3 +65,12 @@ type Endpoint struct {
 
 // Open prepares a store, and returns a client for each region.
 type Open func(ctx context.Context, endpoints []Endpoint) ([]Client, error)
+
+func (e Endpoint) grpc() (*grpc.ClientConn, error) {
+	return grpc.NewClient("passthrough:///"+e.Addr,
+		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(1<<30)),
+		grpc.WithContextDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+			return e.Netns.DialContext(ctx, "tcp", addr)
+		}))
+}

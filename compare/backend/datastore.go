@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "cloud.google.com/go/datastore/apiv1/datastorepb"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 )
@@ -14,9 +15,10 @@ const datastoreProject = "compare"
 // datastore speaks Cloud Datastore v1 over plaintext gRPC. A group is an entity
 // group: a root entity of kind Group that holds the counter, and children of
 // kind Item.
-type datastore struct{ pool }
-
-func (c *datastore) api() pb.DatastoreClient { return pb.NewDatastoreClient(c.pick()) }
+type datastore struct {
+	conn *grpc.ClientConn
+	api  pb.DatastoreClient
+}
 
 // OpenDatastore is an Open.
 func OpenDatastore(_ context.Context, endpoints []Endpoint) ([]Client, error) {
@@ -26,7 +28,7 @@ func OpenDatastore(_ context.Context, endpoints []Endpoint) ([]Client, error) {
 		if err != nil {
 			return nil, err
 		}
-		clients = append(clients, &datastore{conn})
+		clients = append(clients, &datastore{conn, pb.NewDatastoreClient(conn)})
 	}
 	return clients, nil
 }
@@ -39,7 +41,7 @@ func (c *datastore) Read(ctx context.Context, group string) (int64, error) {
 
 func (c *datastore) Begin(ctx context.Context, group string) (Txn, error) {
 	// Google's clients begin a transaction with a call of its own.
-	begun, err := c.api().BeginTransaction(ctx, &pb.BeginTransactionRequest{ProjectId: datastoreProject})
+	begun, err := c.api.BeginTransaction(ctx, &pb.BeginTransactionRequest{ProjectId: datastoreProject})
 	if err != nil {
 		return Txn{}, err
 	}
@@ -49,7 +51,7 @@ func (c *datastore) Begin(ctx context.Context, group string) (Txn, error) {
 }
 
 func (c *datastore) lookup(ctx context.Context, group string, opts *pb.ReadOptions) (Txn, error) {
-	r, err := c.api().Lookup(ctx, &pb.LookupRequest{
+	r, err := c.api.Lookup(ctx, &pb.LookupRequest{
 		ProjectId: datastoreProject, ReadOptions: opts, Keys: []*pb.Key{rootKey(group)}})
 	if err != nil {
 		return Txn{}, err
@@ -83,7 +85,7 @@ func (c *datastore) Insert(ctx context.Context, group string, item Item) error {
 
 func (c *datastore) commit(ctx context.Context, req *pb.CommitRequest) error {
 	req.ProjectId, req.Mode = datastoreProject, pb.CommitRequest_TRANSACTIONAL
-	_, err := c.api().Commit(ctx, req)
+	_, err := c.api.Commit(ctx, req)
 	switch status.Code(err) {
 	case codes.Aborted:
 		return ErrConflict
@@ -97,7 +99,7 @@ func (c *datastore) commit(ctx context.Context, req *pb.CommitRequest) error {
 func (c *datastore) rollback(handle []byte) {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()
-	c.api().Rollback(ctx, &pb.RollbackRequest{ProjectId: datastoreProject, Transaction: handle})
+	c.api.Rollback(ctx, &pb.RollbackRequest{ProjectId: datastoreProject, Transaction: handle})
 }
 
 func (c *datastore) Dump(ctx context.Context, group string) (int64, []Item, error) {
@@ -117,7 +119,7 @@ func (c *datastore) Dump(ctx context.Context, group string) (int64, []Item, erro
 	}
 	var items []Item
 	for { // until the last page, or ctx's deadline
-		r, err := c.api().RunQuery(ctx, &pb.RunQueryRequest{
+		r, err := c.api.RunQuery(ctx, &pb.RunQueryRequest{
 			ProjectId:   datastoreProject,
 			PartitionId: &pb.PartitionId{ProjectId: datastoreProject},
 			ReadOptions: &pb.ReadOptions{ConsistencyType: &pb.ReadOptions_Transaction{Transaction: t.handle}},
@@ -136,6 +138,8 @@ func (c *datastore) Dump(ctx context.Context, group string) (int64, []Item, erro
 		query.StartCursor = r.Batch.EndCursor
 	}
 }
+
+func (c *datastore) Close() { c.conn.Close() }
 
 func readWrite() *pb.TransactionOptions {
 	return &pb.TransactionOptions{Mode: &pb.TransactionOptions_ReadWrite_{ReadWrite: &pb.TransactionOptions_ReadWrite{}}}

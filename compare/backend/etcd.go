@@ -8,14 +8,16 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
 
 	"compare/wan"
 )
 
 // etcd keeps a group's counter at GROUP/n and its items at GROUP/i/ID.
-type etcd struct{ pool }
-
-func (c *etcd) kv() pb.KVClient { return pb.NewKVClient(c.pick()) }
+type etcd struct {
+	conn *grpc.ClientConn
+	kv   pb.KVClient
+}
 
 // OpenEtcd is an Open. It moves the leader to where commits are quickest on average.
 func OpenEtcd(ctx context.Context, endpoints []Endpoint) ([]Client, error) {
@@ -27,8 +29,8 @@ func OpenEtcd(ctx context.Context, endpoints []Endpoint) ([]Client, error) {
 		if err != nil {
 			return nil, err
 		}
-		clients = append(clients, &etcd{conn})
-		admins = append(admins, pb.NewMaintenanceClient(conn.pick()))
+		clients = append(clients, &etcd{conn, pb.NewKVClient(conn)})
+		admins = append(admins, pb.NewMaintenanceClient(conn))
 	}
 	for range 30 {
 		if steerLeader(ctx, admins, leader) {
@@ -65,7 +67,7 @@ func steerLeader(ctx context.Context, members []pb.MaintenanceClient, want int) 
 }
 
 func (c *etcd) Read(ctx context.Context, group string) (int64, error) {
-	r, err := c.kv().Range(ctx, &pb.RangeRequest{Key: []byte(group + "/n")})
+	r, err := c.kv.Range(ctx, &pb.RangeRequest{Key: []byte(group + "/n")})
 	if err != nil || len(r.Kvs) == 0 {
 		return 0, err
 	}
@@ -91,7 +93,7 @@ func (c *etcd) Insert(ctx context.Context, group string, item Item) error {
 }
 
 func (c *etcd) putIf(ctx context.Context, key string, version int64, otherwise error, puts ...*pb.RequestOp) error {
-	r, err := c.kv().Txn(ctx, &pb.TxnRequest{
+	r, err := c.kv.Txn(ctx, &pb.TxnRequest{
 		Compare: []*pb.Compare{{
 			Key:         []byte(key),
 			Target:      pb.Compare_VERSION,
@@ -111,7 +113,7 @@ func etcdPut(key string, value []byte) *pb.RequestOp {
 }
 
 func (c *etcd) Dump(ctx context.Context, group string) (n int64, items []Item, err error) {
-	r, err := c.kv().Range(ctx, &pb.RangeRequest{Key: []byte(group + "/"), RangeEnd: []byte(group + "0")}) // '0' follows '/'
+	r, err := c.kv.Range(ctx, &pb.RangeRequest{Key: []byte(group + "/"), RangeEnd: []byte(group + "0")}) // '0' follows '/'
 	if err != nil {
 		return 0, nil, err
 	}
@@ -124,3 +126,5 @@ func (c *etcd) Dump(ctx context.Context, group string) (n int64, items []Item, e
 	}
 	return n, items, nil
 }
+
+func (c *etcd) Close() { c.conn.Close() }
