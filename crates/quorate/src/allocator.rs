@@ -16,8 +16,8 @@ use mimalloc::MiMalloc;
 use nix::libc::{MADV_HUGEPAGE, madvise};
 use recent::Class;
 
-/// A hundred blocks of up to this size matter little.
-const SMALL_BYTES: usize = 16 << 10;
+/// A hundred blocks of up to this size matter little. Sockets' buffers are among them, and taking back walks all of a thread's pages.
+const SMALL_BYTES: usize = 128 << 10;
 /// A thread takes back what others have freed each time that it has asked for this much in larger ones.
 const RECLAIM_EVERY_BYTES: usize = 2 << 20;
 
