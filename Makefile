@@ -164,5 +164,5 @@ fuzz: ## not part of CI; needs cargo-fuzz and a nightly compiler (fuzz/README.md
 	done
 
 .PHONY: compare
-compare: build ## this commit beside other stores: 90 minutes, as root (compare/README.md)
+compare: fast ## this commit beside other stores: 90 minutes, as root (compare/README.md)
 	compare/run.sh

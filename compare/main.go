@@ -55,7 +55,7 @@ func measure(ctx context.Context, name, path string, only []string) error {
 	if err != nil {
 		return err
 	}
-	system, s := launch.Quorate(path), suite{open: backend.OpenDatastore, parts: everything}
+	system, s := launch.Quorate(path), suite{open: backend.OpenDatastore, stages: everything}
 	switch name {
 	case "c64d4c4":
 		system = launch.QuorateWithoutGateways(path)
@@ -64,25 +64,28 @@ func measure(ctx context.Context, name, path string, only []string) error {
 	case "mongodb":
 		system, s.open = launch.MongoDB(path, wan.N), backend.OpenMongoDB
 	case "mongodb-one-set":
-		system, s = launch.MongoDB(path, 1), suite{open: backend.OpenOneMongoDB, parts: onlyCapacity}
+		system, s = launch.MongoDB(path, 1), suite{open: backend.OpenOneMongoDB, stages: onlyCapacity}
 	case "etcd":
 		system, s.open = launch.Etcd(path), backend.OpenEtcd
 	case "cassandra":
-		system, s = launch.Cassandra(path), suite{open: backend.OpenCassandra, parts: onJVM}
+		system, s = launch.Cassandra(path), suite{open: backend.OpenCassandra, stages: onJVM}
 	}
-	if s.parts, err = named(s.parts, only); err != nil {
-		return err
-	}
-	dir, err := os.MkdirTemp("", "compare-"+name+"-")
-	if err != nil {
+	if s.stages, err = named(s.stages, only); err != nil {
 		return err
 	}
 	s.run = report.Run{System: name, Figures: map[string]float64{}}
-	if err := launch.Run(ctx, system, dir, s.measure); err != nil {
-		return fmt.Errorf("%s: %w (its logs are kept in %s)", name, err, dir)
+	for _, steps := range s.stages {
+		dir, err := os.MkdirTemp("", "compare-"+name+"-")
+		if err != nil {
+			return err
+		}
+		use := func(ctx context.Context, cluster launch.Cluster) error { return s.measure(ctx, cluster, steps) }
+		if err := launch.Run(ctx, system, dir, use); err != nil {
+			return fmt.Errorf("%s: %w (its logs are kept in %s)", name, err, dir)
+		}
+		if err := os.RemoveAll(dir); err != nil {
+			return err
+		}
 	}
-	if err := json.NewEncoder(os.Stdout).Encode(s.run); err != nil {
-		return err
-	}
-	return os.RemoveAll(dir)
+	return json.NewEncoder(os.Stdout).Encode(s.run)
 }

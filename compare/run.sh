@@ -13,7 +13,7 @@ export SERVER_CORES=0-$((cores / 4 - 1))
 for _ in $(seq "${ROUNDS:-3}"); do
     for store in ${STORES:-etcd mongodb mongodb-one-set cassandra 5637b1b c64d4c4 quorate}; do
         case $store in
-        quorate) path=../target/release/quorate ;;
+        quorate) path=../target/fast/quorate ;;
         5637b1b | c64d4c4)
             path=.cache/$store/target/release/quorate
             if [[ ! -x $path ]]; then

@@ -44,40 +44,56 @@ var (
 		{"events", (*probe.Probe).HotEvents, 80, 10},
 		{"counter", (*probe.Probe).HotCounter, 80, 10},
 	}
-	// These come last, since they leave a backlog. Their rates are the first that are tried.
-	capacity = []step{
+	// Their rates are the first that are tried.
+	most = []step{
 		{"read_most", (*probe.Probe).MostReads, 2000, 3},
 		{"write_most", (*probe.Probe).MostWrites, 400, 3},
 		{"read_absent_most", (*probe.Probe).MostAbsentReads, 2000, 3},
 	}
 
-	everything   = slices.Concat(warmUp, steady, stressed, capacity)
-	onlyCapacity = slices.Concat(warmUp, capacity)
+	// Each of those leaves a backlog, so it gets servers of its own.
+	onlyCapacity = apart(most)
+	everything   = append([]stage{slices.Concat(warmUp, steady, stressed)}, onlyCapacity...)
 	// Five Cassandras on one machine collapse at the first of those rates.
-	onJVM = slices.Concat(warmUpJVM, steady, stressed)
+	onJVM = []stage{slices.Concat(warmUpJVM, steady, stressed)}
 )
 
-// named keeps the warm-up and the steps of these names, or all steps if there is no name.
-func named(steps []step, names []string) ([]step, error) {
+// stage is the steps that are taken on one set of fresh servers.
+type stage = []step
+
+func apart(steps []step) (stages []stage) {
+	for _, s := range steps {
+		stages = append(stages, slices.Concat(warmUp, stage{s}))
+	}
+	return stages
+}
+
+// named keeps the steps of these names with their warm-ups, or all steps if there is no name.
+func named(stages []stage, names []string) (kept []stage, _ error) {
 	for _, name := range names {
-		if !slices.ContainsFunc(steps, func(s step) bool { return s.name == name }) {
+		if !slices.ContainsFunc(slices.Concat(stages...), func(s step) bool { return s.name == name }) {
 			return nil, fmt.Errorf("this store has no step %q. suite.go lists them", name)
 		}
 	}
 	isLeftOut := func(s step) bool { return len(names) > 0 && s.name != "" && !slices.Contains(names, s.name) }
-	return slices.DeleteFunc(slices.Clone(steps), isLeftOut), nil
+	for _, steps := range stages {
+		if steps = slices.DeleteFunc(slices.Clone(steps), isLeftOut); steps[len(steps)-1].name != "" {
+			kept = append(kept, steps)
+		}
+	}
+	return kept, nil
 }
 
 // suite is one round on one store.
 type suite struct {
-	open  backend.Open
-	parts []step
-	run   report.Run
+	open   backend.Open
+	stages []stage
+	run    report.Run
 }
 
-func (s *suite) measure(ctx context.Context, cluster launch.Cluster) error {
+func (s *suite) measure(ctx context.Context, cluster launch.Cluster, steps stage) error {
 	s.keep("relay", probe.Result{"excess": cluster.Relay.Excess(time.Second)})
-	for _, step := range s.parts {
+	for _, step := range steps {
 		if err := s.take(ctx, cluster, step); err != nil {
 			return fmt.Errorf("step %q: %w", step.name, err)
 		}

@@ -16,6 +16,11 @@ import (
 	"compare/wan"
 )
 
+// Each call in progress needs a connection of its own, and one that has timed out keeps
+// its socket outside the pool. This many carry 30,000 calls a second in all, at 100 ms.
+// With 2,000, an overloaded server used up the 20,000 files that this process may open.
+const maxPoolSize = 600
+
 // OpenMongoDB is an Open for five replica sets, each with its primary in another region.
 func OpenMongoDB(ctx context.Context, endpoints []Endpoint) ([]Client, error) {
 	return openMongo(ctx, endpoints, []int{0, 1, 2, 3, 4})
@@ -36,10 +41,9 @@ func openMongo(ctx context.Context, endpoints []Endpoint, primaries []int) (clie
 	for _, e := range endpoints {
 		var sets mongodb
 		for set, primary := range primaries {
-			// Each call in progress needs a connection of its own.
 			client, err := mongo.Connect(dialing(e, set, primary).SetReplicaSet(fmt.Sprint("set", set)).
 				SetWriteConcern(&writeconcern.WriteConcern{W: "majority", Journal: &journaled}).
-				SetRetryReads(false).SetRetryWrites(false).SetMinPoolSize(20).SetMaxPoolSize(2000).SetMaxConnecting(100))
+				SetRetryReads(false).SetRetryWrites(false).SetMinPoolSize(20).SetMaxPoolSize(maxPoolSize).SetMaxConnecting(100))
 			if err != nil {
 				return nil, err
 			}
