@@ -34,6 +34,8 @@ const MAX_SKIPPED: usize = 9_999;
 const FULL_BATCH: usize = 2 << 20;
 /// After this many, batches that must each be current take all that fits in a reply, since each may wait for a write.
 const SHORT_BATCHES: u8 = 4;
+/// A batch that gets a result of this size makes room for all that it may take.
+const LARGE_RESULT: usize = FULL_BATCH / 8;
 /// More than a batch takes beside its results and the positions in its cursors.
 const FRAMING: usize = 256;
 
@@ -193,8 +195,11 @@ impl Listing {
                             is_full = true;
                             return Ok(ControlFlow::Break(()));
                         }
-                        // Otherwise the few bytes that follow a large result would have it copied again.
-                        batch.reserve(result.len() + cursors);
+                        // Otherwise whatever follows a large result would have it copied again.
+                        let is_one_of_few = result.len() > LARGE_RESULT && seen + 1 < most;
+                        batch.reserve(
+                            result.len() + cursors + if is_one_of_few { full - batch.len() } else { 0 },
+                        );
                         put_result(&mut batch, &result, &cursor_header, hit.identity);
                     } else if seen + 1 == self.offset {
                         wire::put_bytes(&mut batch, SKIPPED_CURSOR, &[&cursor_header, hit.identity]);
