@@ -129,10 +129,8 @@ func (r *Relay) pipe(dst, src *net.TCPConn, from, to int) {
 		}
 	}()
 
-	t := newTimer()
-	defer t.file.Close()
 	for c := range queue {
-		t.sleepUntil(c.due)
+		sleepUntil(c.due)
 		r.awaitLink(from, to)
 		if len(c.data) == 0 {
 			dst.CloseWrite()
@@ -148,19 +146,24 @@ type timer struct {
 	file *os.File
 }
 
-func newTimer() timer {
+// Most connections are idle, and a timer for each would nearly double the open files.
+var timers = sync.Pool{New: newTimer}
+
+func newTimer() any {
 	fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
 	if err != nil {
 		log.Fatalf("relay: timerfd: %v", err)
 	}
-	return timer{fd, os.NewFile(uintptr(fd), "timerfd")}
+	return &timer{fd, os.NewFile(uintptr(fd), "timerfd")}
 }
 
-func (t timer) sleepUntil(due time.Time) {
+func sleepUntil(due time.Time) {
 	d := time.Until(due)
 	if d <= 0 {
 		return
 	}
+	t := timers.Get().(*timer)
+	defer timers.Put(t)
 	err := unix.TimerfdSettime(t.fd, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(d))}, nil)
 	if err == nil {
 		var expirations [8]byte
