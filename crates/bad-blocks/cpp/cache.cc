@@ -71,6 +71,8 @@ class CheckedCache : public CacheWrapper {
   // If this or the next call fails, the object stays the caller's.
   Status Insert(const Slice& key, ObjectPtr object, const CacheItemHelper* helper, size_t charge, Handle** handle,
                 Priority priority, const Slice&, CompressionType) override {
+    // This would only be charged for the one block that a compaction is reading, which goes on without it.
+    if (!object) return Status::MemoryLimit();
     auto* sealed = new Sealed(object, helper);
     const Status status = target_->Insert(key, sealed, sealed->OwnHelper(), charge + sizeof(Sealed), handle, priority);
     if (!status.ok()) delete sealed;

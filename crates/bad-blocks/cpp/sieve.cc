@@ -1,6 +1,7 @@
 #include "sieve.h"
 
 #include <array>
+#include <utility>
 #include <vector>
 
 #include "util/fastrange.h"
@@ -8,8 +9,7 @@
 
 using namespace rocksdb;
 
-// A table that is older than this many flushes has moved down without being rewritten. Its sieve is left to be evicted.
-constexpr uint64_t kMaxAge = 64;
+using Pair = std::array<uint64_t, 2>;
 
 class Sieve::Words {
  public:
@@ -26,6 +26,7 @@ class Sieve::Words {
     return ((pair[0] | pair[1]) & Bits(hash)) == Bits(hash);
   }
 
+  const std::vector<Pair>& pairs() const { return pairs_; }
   size_t Bytes() const { return sizeof(Words) + size_ * sizeof(pairs_[0]); }
 
  private:
@@ -36,7 +37,7 @@ class Sieve::Words {
   }
 
   const size_t size_;
-  std::vector<std::array<uint64_t, 2>> pairs_;
+  std::vector<Pair> pairs_;
 };
 
 // It takes each key before RocksDB checks that, so a key that has changed fails the flush.
@@ -67,11 +68,8 @@ class Sieve::Filling : public InternalIterator {
       words_->Add(GetSliceHash64(found));
       if (prefixes_ && prefixes_->InDomain(found)) words_->Add(GetSliceHash64(prefixes_->Transform(found)));
       left_--;
-    } else if (left_ == 0 && status().ok() &&
-               sieve_.cache_->Insert(sieve_.name_.AsSlice(), words_.get(), &helper, words_->Bytes(), nullptr,
-                                     Cache::Priority::HIGH).ok()) {
-      words_.release();
-      sieve_.number_ = ++*sieve_.made_;
+    } else if (left_ == 0 && status().ok()) {
+      sieve_.Keep(std::move(words_));
     }
   }
 
@@ -83,18 +81,55 @@ class Sieve::Filling : public InternalIterator {
 };
 
 Sieve::~Sieve() {
-  if (number_) cache_->Erase(name_.AsSlice());
+  if (!number_) return;
+  if (family_->made - number_ < kMaxAge) family_->latest[number_ % kMaxAge].size = 0;
+  if (pin_) {
+    family_->pinned_bytes -= pinned_->Bytes();
+    cache_->Release(pin_);
+  }
+  cache_->Erase(name_.AsSlice());
+}
+
+void Sieve::Keep(std::unique_ptr<Words> filled) {
+  static const Cache::CacheItemHelper helper(
+      CacheEntryRole::kMisc, [](Cache::ObjectPtr words, MemoryAllocator*) { delete static_cast<Words*>(words); });
+  const size_t bytes = filled->Bytes(), size = filled->pairs().size();
+  const auto address = reinterpret_cast<uintptr_t>(filled->pairs().data());
+  Cache::Handle** pin = family_->pinned_bytes + bytes <= cache_->GetCapacity() / 16 ? &pin_ : nullptr;
+  if (!cache_->Insert(name_.AsSlice(), filled.get(), &helper, bytes, pin, Cache::Priority::HIGH).ok()) return;
+  const Words* words = filled.release();
+  if (pin) pinned_ = words, family_->pinned_bytes += bytes;
+  number_ = ++family_->made;
+  auto& listed = family_->latest[number_ % kMaxAge];
+  listed.address = address, listed.size = size;
 }
 
 InternalIterator* Sieve::FillFrom(InternalIterator* entries, uint64_t count, const SliceTransform* prefixes) {
   return cache_ ? new Filling(*this, entries, count, prefixes) : entries;
 }
 
+// A lookup goes from newer tables to older ones, and would wait for the memory at each.
+void Sieve::PrefetchOlder(uint64_t number, uint64_t hash) const {
+  static thread_local uint64_t last_hash = 0;
+  if (std::exchange(last_hash, hash) == hash) return;
+  for (uint64_t age = 1; age < kMaxAge / 2; age++) {
+    const auto& older = family_->latest[(number - age) % kMaxAge];
+    const uintptr_t size = older.size;
+    if (!size) return;
+    __builtin_prefetch(reinterpret_cast<const void*>(older.address + FastRange64(hash, size) * sizeof(Pair)));
+  }
+}
+
 bool Sieve::MayHold(const Slice& key) const {
   const uint64_t number = number_;
-  Cache::Handle* handle = number && *made_ - number <= kMaxAge ? cache_->Lookup(name_.AsSlice()) : nullptr;
+  // The words of an old table are left to be evicted.
+  if (!number || (!pinned_ && family_->made - number > kMaxAge)) return true;
+  const uint64_t hash = GetSliceHash64(key);
+  PrefetchOlder(number, hash);
+  if (pinned_) return pinned_->MayHold(hash);
+  Cache::Handle* handle = cache_->Lookup(name_.AsSlice());
   if (!handle) return true;
-  const bool may_hold = static_cast<const Words*>(cache_->Value(handle))->MayHold(GetSliceHash64(key));
+  const bool may_hold = static_cast<const Words*>(cache_->Value(handle))->MayHold(hash);
   cache_->Release(handle);
   return may_hold;
 }

@@ -16,11 +16,23 @@
 
 class Sieve {
  public:
-  // How many sieves the tables of one column family have made.
-  using Count = std::shared_ptr<std::atomic<uint64_t>>;
+  // A table that is older than this many flushes has moved down without being rewritten.
+  static constexpr uint64_t kMaxAge = 64;
 
-  // Its words are kept in `cache`, if there is one, and may be evicted.
-  Sieve(std::shared_ptr<rocksdb::Cache> cache, Count made) : cache_(std::move(cache)), made_(std::move(made)) {}
+  // What the sieves of one column family have in common.
+  struct Family {
+    std::atomic<uint64_t> made = 0;
+    std::atomic<size_t> pinned_bytes = 0;
+    // Where the latest have their words, by their numbers. This is only for prefetching, so it may be out of date.
+    struct {
+      std::atomic<uintptr_t> address, size;
+    } latest[kMaxAge];
+  };
+
+  // Its words are kept in `cache`, if there is one. They are pinned there if that takes little of it, because threads that
+  // look up the same entry all the time contend for its count of references.
+  Sieve(std::shared_ptr<rocksdb::Cache> cache, std::shared_ptr<Family> family)
+      : cache_(std::move(cache)), family_(std::move(family)) {}
   ~Sieve();
 
   // Takes over the iterator with which a new table is read back. The sieve is ready once that has gone through all `count` entries.
@@ -34,9 +46,14 @@ class Sieve {
   class Words;
   class Filling;
 
+  void Keep(std::unique_ptr<Words> words);
+  void PrefetchOlder(uint64_t number, uint64_t hash) const;
+
   const std::shared_ptr<rocksdb::Cache> cache_;
-  const Count made_;
+  const std::shared_ptr<Family> family_;
   const rocksdb::CacheKey name_ = rocksdb::CacheKey::CreateUniqueForProcessLifetime();
-  // Its place in that count, once it is ready.
+  rocksdb::Cache::Handle* pin_ = nullptr;
+  const Words* pinned_ = nullptr;
+  // Its place among those that the family has made, once it is ready.
   std::atomic<uint64_t> number_ = 0;
 };

@@ -64,7 +64,8 @@ std::optional<Slice> OnlyPrefix(const ReadOptions& options, const SliceTransform
 class GuardedTable : public TableReader {
  public:
   GuardedTable(std::unique_ptr<TableReader> table, const std::string& path, const TableReaderOptions& options,
-               std::shared_ptr<const Watcher> watcher, std::shared_ptr<Cache> cache, Sieve::Count sieves)
+               std::shared_ptr<const Watcher> watcher, std::shared_ptr<Cache> cache,
+               std::shared_ptr<Sieve::Family> sieves)
       : table_(std::move(table)),
         sieve_(std::move(cache), std::move(sieves)),
         number_(options.cur_file_num),
@@ -354,7 +355,7 @@ class GuardedFactory : public BlockBasedTableFactory {
 
   std::shared_ptr<BlockBasedTableFactory> lazy_;
   std::shared_ptr<const Watcher> watcher_;
-  Sieve::Count sieves_ = std::make_shared<std::atomic<uint64_t>>();
+  std::shared_ptr<Sieve::Family> sieves_ = std::make_shared<Sieve::Family>();
 };
 
 }  // namespace
