@@ -45,7 +45,41 @@ The profile is flat: looking up marks, at most a tenth of the workers' time, is 
 With 300,000 users and 1,500 writes a second, on 16 cores of a busy machine, nothing failed, the worst read p99 was 123 ms, and the others' write p99 fell by 6% (one region's rose by 20%).
 Catch-up reached 33,000 groups a second, and then fell to 5,000, with the machine's cores full of other work. That run had the first half of the patch below.
 
-`d5d2e49c` has since doubled the window's floor and stopped tying it to the window for clients, and `89782234` has moved a long comparison off the returning worker. The case has not been run with them.
+`d5d2e49c` has since doubled the window's floor and stopped tying it to the window for clients, and `89782234` has moved a long comparison off the returning worker.
+
+## At half the load
+
+`--users 3000000 --writes 2500 --partitions 4 --after-seconds 65 --dark-seconds 10`, at `5d7bdb52`, once, on the same kind of machine. us-west and eu-east shared a disk.
+Nothing failed. The summaries took 10 s, the worst read p99 was 377 ms, and the others' write p99 rose by 24%. It caught up on 32,000 groups a second, so it would have taken 105 s.
+
+### The limits
+
+A group's entry has 1.3 KB, so 1 Gbit/s carries 93,000 a second beside the live votes. In processor time, on the returning node:
+
+| µs for a group | Three million groups | 350,000, all cached | The least that it could take |
+|---|---|---|---|
+| Workers: mark, fetch, release, confirm | 25 | 12 | 2, to pass a reply on |
+| Loading, executing and logging | 32 | 20 | 20 |
+| Checkpoint and flush | 18 | 13 | 13 |
+| Compaction | 72 | 7 | 25, for one merge with the last level |
+
+The workers' figures are estimates, since their clients' share has to be taken off. The peers took 49 µs more, with their summaries.
+
+**So streaming each shard's log was again not built.** It could save the workers' share, a sixth at most, for a second path into the log that every safety rule would have to cover.
+And a log is in the order of time, so it would read and write the store at random, where fetches of 256 groups already go in the order of the keys. The same path does 60,000 groups a second in the smaller store.
+
+### What held it back
+
+- **Compaction counted as a full machine.** It runs at a lower priority, yet the window for catching up fell once 80% of the cores were busy with anything. On a machine that other work filled, the rate fell from 56,000 to 7,000 a second as the readers came home.
+  Nice time now counts as spare.
+- **Compaction itself** [has since been halved](../storage/the-steady-state.md).
+- **Groups that waited were polled ten times a second.** Each live vote in a stale group brings it into memory, and nothing was fetched until the summaries were in. On fifteen virtual servers, 17,000 such groups took 30% of the workers' time.
+  They are now fetched meanwhile, and looked at once a second. Only the marks wait for the summaries.
+- **Each summary was compared with the disk,** which took 2.6 cores for those ten seconds. Now a shard whose page was nearly all news marks the following ones unseen, and a scan gives up if it passes 16 groups for each that it wants.
+  A needless mark costs one load, and no answer depends on it.
+- **The window began at 512 groups,** and took three seconds to open. It now begins at 2,048.
+
+The last three were not measured apart.
 
 ## Links of four times the need
 
@@ -60,7 +94,7 @@ The full size ran out of memory ten seconds after the return, and gave no result
 The links then have about 25 Mbit/s. The gateway sends calls abroad until all partitions have linked, the queue reaches 0.7 to 1.9 s, the node calls itself cut off, and the calls go abroad again.
 We also guessed that inquiries began again before their answers came. A script showed that they do not.
 
-[The patch](three-million-stale-groups-calls-stay-home.patch) has the second row's change, which showed no clear gain. Its other half has never been compiled, and its script is unfinished: the gateway believes its home's word that the links are full.
+The second row's change showed no clear gain by itself. [A later entry](returning-over-narrow-links.md) says why.
 
 ## A day's outage
 

@@ -119,7 +119,7 @@ impl<W> Controller<W> {
             neighbours: Neighbours::default(),
             decided: Vec::new(),
             // A replica that fetched groups more slowly than they are written would never catch up.
-            catch_up: window(512, 512, settings.catch_up_window, STRAINED),
+            catch_up: window(512, 2048, settings.catch_up_window, STRAINED),
             demand: window(16, usize::MAX, settings.demand_window, CROWDED),
             held_rate: Level::new(HELD_RATE),
             link_window: LinkWindow::default(),

@@ -10,6 +10,8 @@ use crate::link::Links;
 use crate::{Basis, FetchItem, Fetched, GroupId, Instant, Lane, Message, NodeId, Slot};
 
 const ITEMS_PER_FETCH: usize = 256;
+/// What a group is expected to have missed, until a reply has shown more.
+const USUAL_ITEM_BYTES: usize = 1 << 10;
 /// A group that has its turn at comparing renews it whenever it is polled. One that has not for this long has gone.
 const TURN_LAPSES_AFTER: Duration = Duration::from_secs(2);
 /// Unused catch-up budget is saved up for at most this many microseconds, which limits a burst of fetches.
@@ -35,18 +37,20 @@ pub(crate) struct Backlog {
     pub fetched_bytes: u64,
     /// Whether this host had nothing to catch up on, when that was last reviewed.
     pub is_level: bool,
+    /// Whether a replica in good standing awaits its summaries, or has marks that are being worked off.
+    pub is_coming_back: bool,
     /// For how many reviews in a row every peer has been heard, and has said the same.
     pub peers_level_for: u32,
-    /// Until this time, more pages are expected of summaries that leases are waiting for. Catch-up holds back
-    /// for them.
+    /// Until this time, more pages are expected of summaries that leases are waiting for. Only groups that are
+    /// in use catch up meanwhile.
     pub summaries_first_until: Instant,
     /// How many groups this host has taken back from their stand-ins in this second.
     pub taken_back: usize,
     sources: BTreeMap<NodeId, Source>,
     /// The groups whose turn it is to be compared with a peer's, and when each last said so.
     turns: BTreeMap<GroupId, Instant>,
-    /// The bytes that may be asked for now. Each fetch is charged for a full reply, and the difference is
-    /// refunded when the reply arrives.
+    /// The bytes that may be asked for now. Each fetch is charged for its expected reply, and the difference is
+    /// settled when the reply arrives.
     allowance: i64,
     refilled: Instant,
 }
@@ -54,8 +58,8 @@ pub(crate) struct Backlog {
 #[derive(Clone, Debug, Default)]
 struct Source {
     items: VecDeque<FetchItem>,
-    /// How many items a reply is expected to have room for, if that is fewer than a fetch may name.
-    items_per_reply: Option<usize>,
+    /// The bytes and the items of the last replies, in which each counts half as much as the next.
+    answered: (usize, usize),
     window: FetchWindow,
     /// When the peer last replied, or when it was sent a fetch while none was in flight.
     replied: Instant,
@@ -75,31 +79,33 @@ fn size_of_all(fetched: &[(GroupId, Fetched)]) -> usize {
 }
 
 impl Source {
-    fn items_per_fetch(&self) -> usize {
-        self.items_per_reply.unwrap_or(ITEMS_PER_FETCH)
+    fn bytes_per_item(&self) -> usize {
+        self.answered.0.checked_div(self.answered.1).unwrap_or(USUAL_ITEM_BYTES).clamp(1, REPLY_BYTES)
     }
 
-    /// The items of the next fetch. It names only as many as its reply can hold, or a few large groups would all wait
-    /// for one reply in each round trip.
-    fn take_items(&mut self) -> Vec<FetchItem> {
+    fn items_per_fetch(&self) -> usize {
+        (self.window.piece() / self.bytes_per_item()).clamp(1, ITEMS_PER_FETCH)
+    }
+
+    /// The items of the next fetch, and how many bytes they are expected to bring.
+    fn take_items(&mut self) -> (Vec<FetchItem>, usize) {
         let light = self.items.iter().take(self.items_per_fetch()).take_while(|it| !is_heavy(it)).count();
-        self.items.drain(..light.max(1)).collect()
+        let expected = if light == 0 { REPLY_BYTES } else { light * self.bytes_per_item() };
+        (self.items.drain(..light.max(1)).collect(), expected)
     }
 
     fn learn_from(&mut self, fetched: &[(GroupId, Fetched)], bytes: usize) {
-        let answered = fetched.iter().filter(|(_, it)| !matches!(it, Fetched::Later)).count().max(1);
+        let items = fetched.iter().filter(|(_, it)| !matches!(it, Fetched::Later)).count().max(1);
         let is_alone = matches!(fetched, [(_, Fetched::Page { page, is_patch, .. })] if *is_patch || page.from.is_some());
-        if answered < fetched.len() {
-            self.items_per_reply = Some(answered);
-        } else if answered >= self.items_per_fetch() && !is_alone && bytes < REPLY_BYTES / 2 {
-            self.items_per_reply = Some(2 * answered).filter(|&it| it < ITEMS_PER_FETCH);
+        if !is_alone {
+            self.answered = (self.answered.0 / 2 + 2 * bytes, self.answered.1.div_ceil(2) + 2 * items);
         }
     }
 
     /// Returns the budget that was reserved for their replies.
     fn drop_fetches(&mut self) -> i64 {
         (self.items, self.lateness) = (VecDeque::new(), 0);
-        (self.window.forget() * REPLY_BYTES) as i64
+        self.window.forget() as i64
     }
 }
 
@@ -250,10 +256,10 @@ impl Env {
             backlog.sources.get_mut(&peer).filter(|it| background && it.window.in_flight() > 0)
             && let Some(link) = self.links.get(peer)
         {
-            source.window.end(self.now, link.state(), bytes, is_room_needed);
+            let expected = source.window.end(self.now, link.state(), bytes, is_room_needed);
             source.learn_from(fetched, bytes);
             source.replied = self.now;
-            backlog.allowance += REPLY_BYTES as i64;
+            backlog.allowance += expected as i64;
         }
         // A fetch for a client cannot wait for the budget. Its bytes are charged too, but only so far that
         // clients cannot stop the background for long.
@@ -272,19 +278,19 @@ impl Env {
             let Some(link) = self.links.get(peer).filter(|link| link.is_reachable(self.now)) else {
                 // The budget that is reserved for a silent peer's replies is given back, so that the others
                 // can use it.
-                backlog.allowance += (source.window.forget() * REPLY_BYTES) as i64;
+                backlog.allowance += source.window.forget() as i64;
                 continue;
             };
             while backlog.allowance > 0
-                && self.now >= backlog.summaries_first_until
                 && !source.items.is_empty()
-                && let Some(max_bytes) = source.window.begin(self.now, link.state())
+                && source.window.has_room(self.now, link.state())
             {
-                let items = source.take_items();
+                let (items, expected) = source.take_items();
+                let max_bytes = source.window.begin(self.now, expected);
                 if source.window.in_flight() == 1 {
                     source.replied = self.now;
                 }
-                backlog.allowance -= REPLY_BYTES as i64;
+                backlog.allowance -= expected as i64;
                 self.out.messages.push((
                     peer,
                     Lane::Bulk,

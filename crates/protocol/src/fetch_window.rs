@@ -10,6 +10,12 @@ use crate::pressure::Pressure;
 
 const MIN_BYTES: usize = 16 << 10;
 pub(crate) const MAX_BYTES: usize = 16 * REPLY_BYTES;
+/// A window is asked for in so many pieces. One reply of its whole size would delay the votes by a round trip, and leave no
+/// standing queue to show for it.
+const PIECES: usize = 4;
+/// A window doubles in each round trip once it has not been cut for this long, and until then grows more slowly. A queue shows
+/// only some round trips after it has begun.
+const BOLD_AFTER: Duration = Duration::from_secs(8);
 /// A reply is late after this long, and the three round trips that the largest takes on an idle link.
 const LATE_AFTER: Duration = Duration::from_millis(500);
 /// Fetching may delay the link's votes by this much. It is less than what makes commits give way.
@@ -31,10 +37,10 @@ pub(crate) struct Reply {
 #[derive(Clone, Debug)]
 pub(crate) struct FetchWindow {
     bytes: usize,
-    /// When each of the fetches in flight was sent.
-    sent: VecDeque<Instant>,
+    /// When each of the fetches in flight was sent, and how many bytes it is expected to bring.
+    sent: VecDeque<(Instant, usize)>,
     /// Replies to fetches from before this time say nothing of the window as it is now.
-    cut: Instant,
+    cut: Option<Instant>,
     not_before: Instant,
     /// The part of the link's delay that these fetches have not caused, and when the last reply came.
     other_delay: (Duration, Instant),
@@ -55,9 +61,18 @@ impl FetchWindow {
         self.sent.len()
     }
 
-    /// Stops waiting for the fetches in flight, and returns how many they were.
+    /// Stops waiting for the fetches in flight, and returns how many bytes they were expected to bring.
     pub fn forget(&mut self) -> usize {
-        std::mem::take(&mut self.sent).len()
+        self.sent.drain(..).map(|(_, bytes)| bytes).sum()
+    }
+
+    fn expected(&self) -> usize {
+        self.sent.iter().map(|(_, bytes)| bytes).sum()
+    }
+
+    /// How many bytes one fetch should ask for.
+    pub fn piece(&self) -> usize {
+        (self.bytes / PIECES).clamp(MIN_BYTES, REPLY_BYTES)
     }
 
     /// How many bytes may be under way. `is_idle` says that the caller has none.
@@ -78,17 +93,29 @@ impl FetchWindow {
         self.bytes
     }
 
-    /// Counts one more fetch if there is room, and returns the size at which its reply must end.
-    pub fn begin(&mut self, now: Instant, link: (&Pressure, Duration)) -> Option<usize> {
-        let has_room = self.sent.len() < self.room(now, link, true).div_ceil(REPLY_BYTES);
-        self.sent.extend(has_room.then_some(now));
-        has_room.then_some(self.bytes)
+    /// Whether one more fetch may be sent.
+    pub fn has_room(&mut self, now: Instant, link: (&Pressure, Duration)) -> bool {
+        self.expected() < self.room(now, link, true)
     }
 
-    /// Counts a fetch's reply of so many bytes. `is_room_needed` says that clients are waiting for the links.
-    pub fn end(&mut self, now: Instant, link: (&Pressure, Duration), bytes: usize, is_room_needed: bool) {
-        let Some(sent) = self.sent.pop_front() else { return };
-        self.adjust(now, link, Reply { sent, bytes, among: bytes * (self.sent.len() + 1) }, is_room_needed);
+    /// Counts a fetch that is expected to bring so many bytes, and returns the size at which its reply must end.
+    pub fn begin(&mut self, now: Instant, expected: usize) -> usize {
+        self.sent.push_back((now, expected));
+        self.bytes
+    }
+
+    /// Counts a fetch's reply of so many bytes, and returns how many were expected. `is_room_needed` says that clients are
+    /// waiting for the links.
+    pub fn end(
+        &mut self,
+        now: Instant,
+        link: (&Pressure, Duration),
+        bytes: usize,
+        is_room_needed: bool,
+    ) -> usize {
+        let Some((sent, expected)) = self.sent.pop_front() else { return 0 };
+        self.adjust(now, link, Reply { sent, bytes, among: bytes + self.expected() }, is_room_needed);
+        expected
     }
 
     pub fn adjust(
@@ -103,9 +130,13 @@ impl FetchWindow {
         let is_in_the_way = is_room_needed || delay > self.other_delay.0 + MAX_DELAY;
         let is_late = bytes >= MIN_BYTES && took > LATE_AFTER + 3 * round_trip;
         if !is_in_the_way && !is_late {
-            self.bytes = (self.bytes + bytes).min(MAX_BYTES);
-        } else if sent >= self.cut {
-            (self.bytes, self.cut) = ((self.bytes.min(among) / 2).max(MIN_BYTES), now);
+            let may_grow =
+                among >= self.bytes / 2 && pressure.last_delay() <= self.other_delay.0 + MAX_DELAY / 2;
+            let boldness = self.cut.map_or(1.0, |cut| now.since(cut).div_duration_f64(BOLD_AFTER).min(1.0));
+            let growth = if may_grow { (bytes as f64 * boldness) as usize } else { 0 };
+            self.bytes = (self.bytes + growth).min(MAX_BYTES);
+        } else if Some(sent) >= self.cut {
+            (self.bytes, self.cut) = ((self.bytes.min(among) / 2).max(MIN_BYTES), Some(now));
         }
         if is_room_needed || (is_in_the_way && self.bytes == MIN_BYTES) {
             self.not_before = now + ((took + delay) * PAUSE_FACTOR).min(MAX_PAUSE);
@@ -128,7 +159,9 @@ mod tests {
                 window.end(Instant(now * 1000), link, bytes, is_room_needed);
                 (total, longest) = (total + bytes, longest.max(if sent > 30_000 { now - sent } else { 0 }));
             }
-            while let Some(bytes) = window.begin(Instant(now * 1000), link).map(|it| it.min(REPLY_BYTES)) {
+            while window.has_room(Instant(now * 1000), link) {
+                let bytes = window.piece();
+                window.begin(Instant(now * 1000), bytes);
                 busy_until = busy_until.max(now) + bytes as u64 / bytes_per_milli;
                 replies.push_back((now, busy_until + round_trip, bytes));
             }
@@ -144,5 +177,35 @@ mod tests {
             let (used, _) = fetch(bytes_per_milli, true);
             assert!(used > 0.0 && used < 0.3, "{bytes_per_milli}: {used}");
         }
+    }
+
+    /// As two partitions with four peers each do, on 20 Mbit/s.
+    #[test]
+    fn windows_that_share_a_narrow_link_do_not_make_it_look_full() {
+        let (bytes_per_milli, round_trip) = (2500, 60);
+        let (mut windows, mut pressure) = (vec![FetchWindow::default(); 8], Pressure::default());
+        let (mut arriving, mut busy_until, mut total, mut longest) = (VecDeque::new(), 0, 0, 0);
+        let (at, span) = (|millis: u64| Instant(millis * 1000), Duration::from_millis);
+        for now in 0..60_000 {
+            while let Some((sent, _, reply)) = arriving.pop_front_if(|(_, due, _)| *due <= now) {
+                if let Some::<(usize, _)>((index, bytes)) = reply {
+                    total += windows[index].end(at(now), (&pressure, span(round_trip)), bytes, false);
+                } else {
+                    pressure.observe(at(sent), span(now - sent));
+                    longest = longest.max(if sent > 3000 { now - sent - round_trip } else { 0 });
+                }
+            }
+            arriving.extend((now % 50 == 0).then_some((now, busy_until.max(now) + round_trip, None)));
+            for (index, window) in windows.iter_mut().enumerate() {
+                while window.has_room(at(now), (&pressure, span(round_trip))) {
+                    let bytes = window.piece();
+                    window.begin(at(now), bytes);
+                    busy_until = busy_until.max(now) + (bytes as u64).div_ceil(bytes_per_milli);
+                    arriving.push_back((now, busy_until + round_trip, Some((index, bytes))));
+                }
+            }
+        }
+        let used = total as f64 / (60_000 * bytes_per_milli) as f64;
+        assert!(used > 0.7 && longest < 60, "{used} {longest}");
     }
 }

@@ -312,14 +312,15 @@ impl Env {
     }
 
     /// Whether a majority of the regions answer this node's pings promptly.
+    ///
+    /// A node that is coming back expects a queue: the answers to its region's calls take several times the bandwidth of votes,
+    /// until it takes those calls back. Script: health/a_node_that_comes_back_tells_a_queue_from_silence
     pub fn hears_majority(&self) -> bool {
+        let expects_queue = self.links.state.is_full() || self.backlog.is_coming_back;
         let within = self.settings.suspect_after;
         let mut heard = RegionSet::NONE.with(self.me.region);
-        let mut prompt = self
-            .links
-            .all
-            .iter()
-            .filter(|(_, link)| link.is_prompt(self.now, within, self.links.state.is_full()));
+        let mut prompt =
+            self.links.all.iter().filter(|(_, link)| link.is_prompt(self.now, within, expects_queue));
         self.quorum() == Quorum::ONE
             || prompt.any(|(peer, _)| {
                 heard = heard.with(peer.region);

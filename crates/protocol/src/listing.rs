@@ -10,6 +10,8 @@ use crate::{
 
 /// A page of a list ends after this many groups have been scanned, even if few of them were wanted.
 const MAX_SCANNED: usize = 1 << 17;
+/// Loading a group costs less than scanning past this many.
+const SCANNED_FOR_A_LOAD: usize = 16;
 
 /// Makes the page that a peer has asked for. `last` is the last id of the shard.
 pub(crate) fn list<D: Disk>(disk: &D, request: ListGroups, last: GroupId) -> Result<ShardMessage, D::Error> {
@@ -74,7 +76,7 @@ fn with_votes<D: Disk>(
     Ok(items)
 }
 
-/// Keeps only the items that tell of something which this disk lacks.
+/// Drops items that tell of nothing which this disk lacks.
 pub(crate) fn drop_known<D: Disk>(disk: &D, items: Items) -> Result<Items, D::Error> {
     Ok(match items {
         Items::Summary(slots, promises) => Items::Summary(
@@ -90,7 +92,7 @@ pub(crate) fn drop_known<D: Disk>(disk: &D, items: Items) -> Result<Items, D::Er
 }
 
 /// Keeps the items for which `is_news` holds, or whose group this disk lacks. They are in order, so one scan
-/// of the disk serves for all.
+/// of the disk serves for all. If they turn out to be too far apart for that to pay, the rest are kept too.
 fn keep_news<D: Disk, T>(
     disk: &D,
     items: Vec<(GroupId, T)>,
@@ -98,13 +100,16 @@ fn keep_news<D: Disk, T>(
 ) -> Result<Vec<(GroupId, T)>, D::Error> {
     let (Some(&(first, _)), Some(&(last, _))) = (items.first(), items.last()) else { return Ok(items) };
     let (mut items, mut news) = (items.into_iter().peekable(), Vec::new());
+    let mut may_scan = SCANNED_FOR_A_LOAD * SCANNED_FOR_A_LOAD;
     disk.scan(first, last, &mut |group, acceptor, head| {
         while let Some((id, item)) = items.next_if(|(id, _)| *id <= group) {
+            may_scan += SCANNED_FOR_A_LOAD;
             if id < group || is_news(&item, acceptor, head) {
                 news.push((id, item));
             }
         }
-        ControlFlow::Continue(())
+        may_scan -= 1;
+        if may_scan == 0 { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     })?;
     news.extend(items);
     Ok(news)

@@ -57,6 +57,11 @@ impl Pressure {
     pub fn delay(&self) -> Duration {
         self.recent.into_iter().fold(Duration::MAX, Duration::min) - self.shortest
     }
+
+    /// The same for the last period alone. It shows a queue sooner, and a burst too.
+    pub fn last_delay(&self) -> Duration {
+        self.recent[0] - self.shortest
+    }
 }
 
 /// How much room a host's links to a majority have.

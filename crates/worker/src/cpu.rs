@@ -32,7 +32,7 @@ pub struct CpuMeter {
 struct Usage {
     at: Instant,
     ours: Duration,
-    /// Ticks of the cores that this process may use: those that were not idle, and all.
+    /// Ticks of the cores that this process may use: those that were not spare, and all.
     machine: (u64, u64),
 }
 
@@ -69,13 +69,14 @@ impl Usage {
 }
 
 /// A core's line has its ticks as user, nice, system, idle, waiting for a disk, two kinds of interrupt, and stolen.
+/// Nice work, such as compaction, gives way to ours, so its ticks count as spare.
 fn ticks(stat: &str, cores: &CpuSet) -> (u64, u64) {
     let of_core = |line: &str| {
         let mut words = line.strip_prefix("cpu")?.split(' ');
         words.next()?.parse().ok().filter(|&core| core < CpuSet::MAX_CPU && cores.is_set(core))?;
         let ticks: Vec<u64> = words.take(8).map_while(|word| word.parse().ok()).collect();
         let all: u64 = ticks.iter().sum();
-        Some((all - ticks.get(3)? - ticks.get(4)?, all))
+        Some((all - ticks.get(1)? - ticks.get(3)? - ticks.get(4)?, all))
     };
     stat.lines().filter_map(of_core).fold((0, 0), |sum, core| (sum.0 + core.0, sum.1 + core.1))
 }
@@ -88,7 +89,8 @@ mod tests {
     fn only_the_cores_that_we_may_use_are_counted() {
         let mut cores = CpuSet::new();
         cores.set(1);
-        let stat = "cpu  9 9 9 9 9 9 9 9 0 0\ncpu0 5 5 5 5 5 5 5 5 0 0\ncpu1 1 0 2 10 20 0 3 4 0 0\ncpu2 x\nintr 7\n";
+        let stat =
+            "cpu  9 9 9 9 9 9 9 9 0 0\ncpu0 5 5 5 5 5 5 5 5 0 0\ncpu1 1 5 2 5 20 0 3 4 0 0\ncpu2 x\nintr 7\n";
         assert_eq!(ticks(stat, &cores), (10, 40));
     }
 

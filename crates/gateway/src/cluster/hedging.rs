@@ -50,13 +50,17 @@ impl Hedging {
 
     /// Takes one further copy from the budget, if it has that much.
     pub fn spend(&self) -> bool {
-        let now = Instant::now();
-        now >= self.paused_until.get() && self.budget.try_spend(now)
+        !self.are_links_full() && self.budget.try_spend(Instant::now())
     }
 
     /// The way to other regions is full, so further copies would slow every call.
     pub fn note_full_links(&self) {
         self.paused_until.set(Instant::now() + MAX_WAIT);
+    }
+
+    /// Whether a node of this region has said so lately.
+    pub fn are_links_full(&self) -> bool {
+        Instant::now() < self.paused_until.get()
     }
 }
 

@@ -16,6 +16,8 @@ use super::link::Link;
 /// A worker gets a link of its own once so many calls for it in one second have had to go through another. A large
 /// cluster has many gateways, and most of them seldom call any one node.
 const DETOURS_FOR_A_LINK: u32 = 8;
+/// A link is clogged once its ping has waited behind answers for this much longer than its path takes.
+const CLOGGED_AFTER: Duration = Duration::from_millis(250);
 
 /// What a link is for.
 #[derive(Clone, Copy, PartialEq)]
@@ -153,6 +155,12 @@ impl State {
         if let Some(line) = self.lines.iter_mut().find(|line| Rc::ptr_eq(&line.link, link)) {
             line.wait.add(now, self.health.measure(now.since(line.pinged), pong));
         }
+    }
+
+    /// Whether a ping is stuck behind answers that keep coming. Its pong would tell of that queue only seconds later.
+    pub fn is_clogged(&self) -> bool {
+        let limit = self.health.path().map_or(Duration::MAX, |path| path + CLOGGED_AFTER);
+        self.lines.iter().any(|line| line.awaits_pong && line.link.heard.get().since(line.pinged) > limit)
     }
 
     /// How long calls wait at its slowest worker.

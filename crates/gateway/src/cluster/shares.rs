@@ -91,6 +91,13 @@ impl Shares {
         -lot(region, group).ln() / self.weights[region.index()].max(LEAST_WEIGHT.powi(place as i32))
     }
 
+    /// Gives the home all its groups at once, unless calls wait there too.
+    pub fn hurry_home(&mut self, home: Standing) {
+        if home.waits().is_some_and(|(wait, _)| wait <= HOME_ADVANTAGE * HARMLESS_WAIT) {
+            self.of_home = 1.0;
+        }
+    }
+
     /// Takes in how the nodes have been for the last `elapsed`. Of the `others`, the nearest comes first.
     pub fn adjust(&mut self, elapsed: Duration, home: Standing, others: &[(RegionId, Standing)]) {
         if self.is_whole() {

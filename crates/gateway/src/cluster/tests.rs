@@ -26,6 +26,10 @@ enum Habit {
     Freezes,
     /// It closes its connection, and its port.
     Dies,
+    /// It commits, and says that its links are full.
+    HasFullLinks,
+    /// Its link brings other calls' answers without end, and no more pongs.
+    Clogs,
 }
 
 fn node(region: usize) -> NodeId {
@@ -47,7 +51,9 @@ async fn converse(
     };
     while !is_dead.get() {
         let (head, request): (Head, Request) = connection.inbox.next().await?;
-        let pong = Pong { clock: quorate_transport::uptime(), active_workers: 1, ..Pong::default() };
+        let are_links_full = matches!(habit, Habit::HasFullLinks);
+        let pong =
+            Pong { clock: quorate_transport::uptime(), active_workers: 1, are_links_full, ..Pong::default() };
         let answer = |result, fate| Reply::Answer(Answer { result, report: Report { fate, ticket: None } });
         let reply = match (request, habit) {
             (Request::Hello(_), _) => {
@@ -60,7 +66,9 @@ async fn converse(
                 partitions: 1,
                 regions: [0, 1].map(region).into(),
             }),
-            (Request::Call { .. }, Habit::Commits) => answer(Ok(Default::default()), Fate::Committed),
+            (Request::Call { .. }, Habit::Commits | Habit::HasFullLinks) => {
+                answer(Ok(Default::default()), Fate::Committed)
+            }
             (Request::Call { .. }, Habit::Doubts) => {
                 answer(Err((tonic::Code::Unavailable.into(), String::new())), Fate::Unknown)
             }
@@ -68,6 +76,10 @@ async fn converse(
                 Status::unavailable("").into()
             }
             (Request::Call { .. }, Habit::Freezes) => std::future::pending().await,
+            (Request::Call { .. }, Habit::Clogs) => loop {
+                connection.send(&(u64::MAX, answer(Ok(Default::default()), Fate::Committed))).await?;
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            },
             (Request::Call { .. }, Habit::Dies) => {
                 is_dead.set(true);
                 continue;
@@ -79,8 +91,16 @@ async fn converse(
     Ok(())
 }
 
-/// The region that has answered a call, and whether another copy may have had an effect.
-async fn ask(habits: [Habit; 2], may_hedge: bool) -> (usize, bool) {
+async fn until(holds: impl Fn() -> bool) {
+    let give_up = Instant::now() + Duration::from_secs(60);
+    while !holds() {
+        assert!(Instant::now() < give_up, "it never came to hold");
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+}
+
+/// Runs a test once the gateway has found both nodes healthy. The first is in its own region.
+async fn among<T>(habits: [Habit; 2], test: impl AsyncFnOnce(&Rc<Cluster>) -> T) -> T {
     let mut flags = vec!["gateway".to_owned(), "--region=r0".to_owned()];
     for (region, habit) in habits.into_iter().enumerate() {
         let (listener, is_dead) =
@@ -103,16 +123,36 @@ async fn ask(habits: [Habit; 2], may_hedge: bool) -> (usize, bool) {
     let cluster = Cluster::new(Dialer::new(&options).unwrap(), &options);
     let asking = async {
         let is_up = |peer: Rc<Peer>| peer.state.borrow().has_served && peer.grade.get() == Grade::Healthy;
-        while !(0..2).all(|region| cluster.peer(node(region)).is_some_and(is_up)) {
-            tokio::time::sleep(Duration::from_millis(5)).await;
-        }
-        let order = Order::plain(Method::Commit, Library::None, Default::default());
-        let limit = Limit::Read(Instant::now() + Duration::from_secs(60));
-        cluster.to_group(Some(GroupId([1; 16])), &order, may_hedge, limit).await.unwrap()
+        until(|| (0..2).all(|region| cluster.peer(node(region)).is_some_and(is_up))).await;
+        test(&cluster).await
     };
     tokio::select! {
-        answered = asking => (answered.node.region.index(), answered.has_strays),
+        result = asking => result,
         mistake = cluster.keep_in_touch() => panic!("{mistake}"),
+    }
+}
+
+/// The region that has answered a call, and whether another copy may have had an effect.
+async fn ask(cluster: &Rc<Cluster>, may_hedge: bool) -> (usize, bool) {
+    let order = Order::plain(Method::Commit, Library::None, Default::default());
+    let limit = Limit::Read(Instant::now() + Duration::from_secs(60));
+    let answered = cluster.to_group(Some(GroupId([1; 16])), &order, may_hedge, limit).await.unwrap();
+    (answered.node.region.index(), answered.has_strays)
+}
+
+#[tokio::test]
+async fn calls_return_to_a_home_on_probation_if_either_its_votes_or_their_answers_queue() {
+    let test = async |cluster: &Rc<Cluster>| {
+        let (home, hour) = (cluster.peer(node(0)).unwrap(), Duration::from_secs(3600));
+        let signs = health::Signs { is_down: true, ..Default::default() };
+        let grade = home.state.borrow_mut().health.judge(quorate_transport::uptime() + hour, hour, signs);
+        home.grade.set(grade);
+        let caller = cluster.clone();
+        spawn_local(async move { ask(&caller, false).await });
+        until(|| cluster.choose(Some(GroupId([255; 16])), &[]).is_some_and(|it| it.id == home.id)).await;
+    };
+    for habits in [[Habit::HasFullLinks, Habit::Commits], [Habit::Commits, Habit::Clogs]] {
+        LocalSet::new().run_until(among(habits, test)).await;
     }
 }
 
@@ -129,6 +169,10 @@ async fn every_copy_that_may_have_had_an_effect_is_reported() {
         ([Freezes, Commits], false, (1, true)),
         ([Dies, Refuses], false, (1, true)),
     ] {
-        assert_eq!(LocalSet::new().run_until(ask(habits, may_hedge)).await, expected, "{habits:?}");
+        assert_eq!(
+            LocalSet::new().run_until(among(habits, async |it| ask(it, may_hedge).await)).await,
+            expected,
+            "{habits:?}"
+        );
     }
 }

@@ -199,6 +199,9 @@ impl Cluster {
             nodes.splice(.., self.known.nearest_first.borrow().iter().map(of));
             if let [(_, home), others @ ..] = &nodes[..] {
                 shares.adjust(elapsed, *home, others);
+                if self.known.is_way_abroad_full.get() {
+                    shares.hurry_home(*home);
+                }
             }
         }
     }
@@ -216,7 +219,11 @@ impl Cluster {
                 *are_all_full.get_or_insert(true) &= is_full;
             }
         }
-        self.known.is_way_abroad_full.set(are_all_full == Some(true));
+        // A network that queues each connection apart delays only the busiest.
+        let is_clogged = |peer: &Rc<Peer>| {
+            self.known.home.get() != Some(peer.id.region) && peer.state.borrow().is_clogged()
+        };
+        self.known.is_way_abroad_full.set(are_all_full == Some(true) || peers.iter().any(is_clogged));
         let to_home = self.known.home.get().and_then(|home| paths[home.index()]);
         let mut paths = Vec::from_iter(paths.into_iter().flatten());
         paths.sort_unstable();
@@ -236,7 +243,8 @@ impl Cluster {
         let is_home = self.known.home.get() == Some(peer.id.region);
         let state = &mut *peer.state.borrow_mut();
         let signs = Signs {
-            is_way_abroad_full: is_home && self.known.is_way_abroad_full.get(),
+            is_way_abroad_full: is_home
+                && (self.known.is_way_abroad_full.get() || self.known.hedging.are_links_full()),
             ..state.signs(now, self.known.attentive_since.get())
         };
         if signs.silence >= MAX_SILENCE {

@@ -245,6 +245,19 @@ impl Group {
         self.fetch(cx, can_wait && !self.is_vote_needed(cx));
     }
 
+    /// Whether nothing waits in the group but its first fetch in the background.
+    pub(super) fn only_awaits_backlog(&self) -> bool {
+        let CatchUp { asked, misses, .. } = self.catch_up;
+        asked.is_some_and(|asked| asked.background)
+            && misses == 0
+            && !self.catch_up.is_transferring()
+            && !self.catch_up.is_repairing()
+            && !self.has_clients()
+            && self.withheld.is_empty()
+            && !self.learner.has_declined()
+            && !self.proposer.has_work(self.learner.released.applied)
+    }
+
     /// With no replica to spare, nobody can write to the group until this one votes again. So it does not wait for the
     /// budget. Script: catch_up/a_replica_whose_vote_is_needed_does_not_wait_for_the_budget
     pub(super) fn is_vote_needed(&self, cx: &Cx) -> bool {

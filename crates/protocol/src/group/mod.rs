@@ -50,6 +50,8 @@ use crate::{
 
 /// How often everything that waits in a group is checked for having waited too long.
 const REVIEW_EVERY: Duration = Duration::from_millis(100);
+/// The same for a group that only waits in the backlog. A node that comes back has many thousands of those.
+const REVIEW_IN_BACKLOG_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug)]
 pub(crate) enum Input {
@@ -534,6 +536,11 @@ impl Group {
         }
         self.fetch_if_behind(cx);
         self.review_stranding(cx);
+        if !self.only_awaits_backlog() {
+            self.next_review = self.next_review.min(cx.now() + REVIEW_EVERY);
+        } else if is_poll {
+            self.next_review = cx.now() + REVIEW_IN_BACKLOG_EVERY;
+        }
         if self.learner.heard <= self.learner.released.applied
             && self.queue.is_empty()
             && !self.reads.are_in_doubt()

@@ -289,6 +289,11 @@ impl Host {
             self.forget_replaced(shard);
             self.advance_succession(shard);
         }
+        let has_backlog =
+            |it: &Replica| it.is_good() && !it.marks.is_empty() && self.env.settings.catch_up_window > 0;
+        let mut unfinished = self.unfinished.iter().map(|&shard| &self.replicas[shard]);
+        self.env.backlog.is_coming_back =
+            unfinished.any(|it| has_backlog(it) || it.awaits_summaries(&self.env));
         self.env.send_background_fetches();
     }
 
@@ -309,10 +314,12 @@ impl Host {
     fn next_stale(&mut self, shard: Shard) -> Option<(GroupId, Input)> {
         let replica = self.replicas.get_mut(shard)?;
         if replica.marks.is_empty() {
-            replica.least_window = 0;
+            (replica.least_window, replica.is_mostly_stale) = (0, false);
         }
         let least = if replica.is_good() { replica.least_window } else { MIN_WINDOW };
-        let (admitted, window) = (&self.env.backlog.admitted, self.env.settings.catch_up_window.max(least));
+        let Env { now, backlog, settings, .. } = &self.env;
+        let spare = if *now < backlog.summaries_first_until { 0 } else { settings.catch_up_window };
+        let (admitted, window) = (&backlog.admitted, spare.max(least));
         // Groups keep their places for as long as their shard lacks a majority. So each shard has a few places of its
         // own. Script: recovery/the_stuck_groups_of_one_shard_hold_up_no_other
         let own_places = if replica.is_good() { window.min(1) } else { MIN_WINDOW };

@@ -97,6 +97,8 @@ pub(crate) struct Replica {
     pub left_behind: BTreeSet<GroupId>,
     /// Until the marks are gone, the catch-up window is at least this wide for them, whatever the setting.
     pub least_window: usize,
+    /// Nearly all of a summary's page has been news. Until the marks are gone, further pages are marked without asking the disk.
+    pub is_mostly_stale: bool,
     /// What peers hold of some groups, still to be merged into this replica's own.
     pub copies: VecDeque<(GroupId, Stored)>,
     /// The round of pings that each waiting read needs, in order.
@@ -145,6 +147,7 @@ impl Replica {
             marked_promises: BTreeMap::new(),
             left_behind: BTreeSet::new(),
             least_window: 0,
+            is_mostly_stale: false,
             copies: VecDeque::new(),
             barriers: VecDeque::new(),
             recovery: None,

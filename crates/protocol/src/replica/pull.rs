@@ -53,7 +53,7 @@ pub(super) struct Pull {
 enum Stage {
     Due,
     Asked { token: u64, at: Instant, limit: u32 },
-    DroppingKnown { token: u64, next: Option<GroupId> },
+    DroppingKnown { token: u64, next: Option<GroupId>, compared: usize },
     Done,
 }
 
@@ -194,20 +194,26 @@ impl Replica {
 
     pub(super) fn on_listing(&mut self, env: &mut Env, token: u64, mut items: Items, next: Option<GroupId>) {
         let bounds = self.shard.bounds(env.settings.shards);
-        let Some(pull) = self.pulls_mut().find(|pull| pull.awaited() == Some(token)) else { return };
+        if self.pulls().all(|pull| pull.awaited() != Some(token)) {
+            return;
+        }
+        let (listed, mut is_all_news) = (items.len(), false);
+        let few = FEW.min(env.settings.page / FULL_PAGE).max(listed / SPARSE);
+        // Four peers list much the same groups, and the disk need be asked only once.
+        if let Items::Summary(items, promises) = &mut items {
+            self.marks.raise_known(items);
+            is_all_news = self.is_mostly_stale && promises.len() <= few;
+        }
+        let compared = if is_all_news || items.len() <= few { 0 } else { items.len() };
+        let pull = self.pulls_mut().find(|pull| pull.awaited() == Some(token)).expect("it was just found");
         if let (Stage::Asked { at, .. }, Scope::Summary { .. }, Some(_)) = (pull.stage, pull.scope, pull.from)
         {
-            let reply = Reply { sent: at, bytes: items.len() * SUMMARY_BYTES, among: usize::MAX };
+            let reply = Reply { sent: at, bytes: listed * SUMMARY_BYTES, among: usize::MAX };
             env.on_summary_page(pull.peer, reply);
         }
-        next.into_iter().for_each(|next| pull.expect_rest(bounds, items.len(), next, env.settings.page));
-        pull.stage = Stage::DroppingKnown { token, next };
-        let few = FEW.min(env.settings.page / FULL_PAGE).max(items.len() / SPARSE);
-        // Four peers list much the same groups, and the disk need be asked only once.
-        if let Items::Summary(items, _) = &mut items {
-            self.marks.raise_known(items);
-        }
-        if items.len() <= few {
+        next.into_iter().for_each(|next| pull.expect_rest(bounds, listed, next, env.settings.page));
+        pull.stage = Stage::DroppingKnown { token, next, compared };
+        if compared == 0 {
             self.on_known_dropped(env, token, items);
         } else {
             env.start(Work::DropKnown { shard: self.shard, token, items });
@@ -216,10 +222,12 @@ impl Replica {
 
     pub fn on_known_dropped(&mut self, env: &mut Env, token: u64, items: Items) {
         let waiting = self.pulls_mut().find_map(|pull| match pull.stage {
-            Stage::DroppingKnown { token: awaited, next } if awaited == token => Some((pull, next)),
+            Stage::DroppingKnown { token: awaited, next, compared } if awaited == token => {
+                Some((pull, next, compared))
+            }
             _ => None,
         });
-        let Some((pull, next)) = waiting else { return };
+        let Some((pull, next, compared)) = waiting else { return };
         pull.from = next;
         pull.stage = if next.is_some() { Stage::Due } else { Stage::Done };
         let (shards, shard) = (env.settings.shards, self.shard);
@@ -228,6 +236,9 @@ impl Replica {
                 self.copies.extend(items.into_iter().filter(|(id, _)| id.shard(shards) == shard))
             }
             Items::Summary(mut items, promises) => {
+                if compared > FEW {
+                    self.is_mostly_stale = compared - items.len() <= compared / FEW;
+                }
                 self.marks.raise_known(&mut items);
                 if items.len() > MUCH_NEWS && next.is_some() && !self.can_read(env) {
                     env.backlog.summaries_first_until = env.now + NEXT_PAGE_WITHIN;

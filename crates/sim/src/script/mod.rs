@@ -99,6 +99,8 @@ pub enum Command {
     Awaited(Nodes, u8),
     /// Which of these nodes know that the group has no majority in reach.
     CutOff(Nodes),
+    /// Which of these nodes tell their gateways that they are well.
+    Well(Nodes),
     /// Which of these nodes keep their logs for a peer that is away or behind.
     Keeping(Nodes),
     /// The regions that have confirmed to this node that they follow the last order.
@@ -300,6 +302,7 @@ impl Stage {
             Command::CutOff(nodes) => {
                 return Ok(self.those("cut off", nodes, |host| host.cut_off_in(self.group).is_some()));
             }
+            Command::Well(nodes) => return Ok(self.those("well", nodes, |host| host.is_well())),
             Command::Keeping(nodes) => return Ok(self.those("keeping", nodes, |host| host.is_log_needed())),
             Command::Confirmed(node) => {
                 let order = self.world.host(node).zip(self.world.last_order);
