@@ -1,5 +1,6 @@
 //! What the parts of a host share.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::backlog::Backlog;
@@ -35,6 +36,8 @@ pub(crate) struct Env {
     /// How many more groups may change their lease regions in this second.
     pub changes_left: u32,
     pub applications: Applications,
+    /// Groups whose lead this host lost while it was away.
+    pub ousted: VecDeque<GroupId>,
     /// Whether the groups that are catching up held too many entries between them, when that was last measured.
     pub is_short_of_memory: bool,
     pub unapplied_shares: UnappliedShares,

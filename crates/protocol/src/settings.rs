@@ -31,6 +31,8 @@ pub struct Settings {
     pub lease_policy: LeasePolicy,
     /// How many groups' first reads in a second make this region a lease region, beyond those that its reads under a lease earn.
     pub first_reads: u32,
+    /// How many of the groups that it has lost while it was away a host takes back unasked. Of millions, most will not be used for hours.
+    pub ousted_groups: usize,
     /// How long a grant lasts, and so the longest that a write waits for a lease region. At most 1 s.
     pub lease: Duration,
     /// The time between pings on a link, while no barrier needs one sooner.
@@ -90,6 +92,7 @@ impl Default for Settings {
             shards: 256,
             lease_policy: LeasePolicy::default(),
             first_reads: 50,
+            ousted_groups: 4096,
             lease: Duration::from_millis(500),
             ping_every: Duration::from_millis(50),
             idle_ping_factor: 2,

@@ -99,6 +99,8 @@ pub(crate) enum Input {
     Sending {
         is_to_here: bool,
     },
+    /// This replica lost the lead while it was away, and has time now to take it back.
+    TakeBack,
     /// Time has passed, or a barrier has been passed, so something may have become possible.
     Poll,
 }
@@ -390,7 +392,13 @@ impl Group {
             Input::Proved(after, entries) => self.take_released(cx, after, entries, Event::ProvedByDigest),
             Input::Written(change) => self.on_written(cx, change),
             Input::Sending { is_to_here } => self.transit.note(cx.now(), is_to_here),
-            Input::Message(..) | Input::Copy(_) | Input::Exported | Input::Undecided | Input::Poll => {}
+            Input::TakeBack if is_good => self.on_take_back(cx),
+            Input::Message(..)
+            | Input::Copy(_)
+            | Input::TakeBack
+            | Input::Exported
+            | Input::Undecided
+            | Input::Poll => {}
         }
     }
 
@@ -479,6 +487,7 @@ impl Group {
     fn hear_ballot(&mut self, cx: &mut Cx, ballot: Ballot) {
         if ballot > self.state.leader {
             self.stand_back_if_stuck(cx);
+            self.note_if_ousted(cx);
             self.follow(ballot);
             self.progressed = cx.now();
             self.proposer.outbid(cx);

@@ -59,6 +59,8 @@ pub(super) struct Usage {
     next_invite: Instant,
     /// Until then this replica leads only if it must, because its large entries have got stuck.
     pub stands_back_until: Instant,
+    /// Whether this replica lost the lead while it was away, and has not tried to take it back.
+    pub is_ousted: bool,
     /// Whether the leader has yet to look at this since it last changed.
     pub has_changed: bool,
 }

@@ -104,6 +104,7 @@ impl IdleGroup {
             && cx.env.settings.lease_policy != LeasePolicy::None
             && cx.replica.is_leased_for(cx.env, stamp)
             && lease_regions.contains(leader.region)
+            && !self.usage.is_ousted
             && self.knows_recent_proposals(cx)
             && self.try_count_read(cx);
         if is_answered {

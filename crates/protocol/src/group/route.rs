@@ -64,14 +64,34 @@ impl Group {
         }
     }
 
+    /// Called as another replica takes over. One that is present for that has not been ousted, so no two take turns at leading.
+    /// Script: placement/a_region_takes_back_what_it_lost_before_anybody_asks
+    pub(super) fn note_if_ousted(&mut self, cx: &mut Cx) {
+        let (leader, usage) = (self.state.leader, &mut self.state.usage);
+        let has_led = leader.round > 0 && leader.region == cx.region() && !usage.has_just_invited(cx.now());
+        if has_led && (cx.env.backlog.admitted.contains_key(&self.id) || !cx.replica.is_leased(cx.env)) {
+            usage.is_ousted = true;
+            cx.env.ousted.push_back(self.id);
+            cx.env.ousted.truncate(cx.env.settings.ousted_groups);
+        }
+    }
+
+    /// The group may have left memory since this replica was ousted.
+    pub(super) fn on_take_back(&mut self, cx: &mut Cx) {
+        self.state.usage.is_ousted = self.state.leader.region != cx.region();
+        self.lead_again(cx);
+    }
+
     /// Takes back the lead of a group that this replica lost while its region was away.
     ///
     /// Say that Ada's mailbox is led from us-east. If us-east goes dark, another region takes over. Once
-    /// us-east has its lease again, her next request there moves the lead back, so that her next write needs
-    /// no detour.
+    /// us-east has its lease again, it moves the lead back, at her next request there if not sooner, so that her
+    /// next write needs no detour.
     pub(super) fn lead_again(&mut self, cx: &mut Cx) {
         let (leader, lease_regions) = (self.state.leader, self.learner.released.lease_regions);
-        let is_stand_in = !lease_regions.contains(leader.region) && !self.state.usage.is_hot(cx.now());
+        let usage = &self.state.usage;
+        let is_stand_in =
+            (usage.is_ousted || !lease_regions.contains(leader.region)) && !usage.is_hot(cx.now());
         let is_lost = lease_regions.contains(cx.region()) && is_stand_in && cx.replica.is_leased(cx.env);
         let is_settled = self.learner.heard <= self.learner.released.applied;
         if is_lost && is_settled && leader.round > 0 && cx.env.changes_left > 0 && self.is_fit_to_lead(cx) {
@@ -82,6 +102,7 @@ impl Group {
                 return;
             }
             cx.env.changes_left -= 1;
+            self.state.usage.is_ousted = false;
             self.campaign(cx);
         }
     }

@@ -15,7 +15,7 @@ use crate::report::Event;
 use crate::writer::OwnVote;
 use crate::{
     Answer, Ballot, GroupId, GroupMessage, Instant, Message, NodeId, RegionSet, ReplicaStatus, Report, Shard,
-    Slot, Stored, Testimony, prefetch,
+    Slot, Stored, Testimony, Vigour, prefetch,
 };
 
 /// An idle group leaves the cache after one or two sweeps of this many seconds, even if there is room.
@@ -27,6 +27,7 @@ const MAX_POLLED: usize = 1024;
 const OVER_LIMIT_PER_POLL: usize = 4;
 /// How many groups' memory is kept for use again.
 const MAX_SPARE: usize = 256;
+const TAKEN_BACK_PER_POLL: usize = 4;
 const HOT_REPORTED: usize = 10;
 /// A group that is being loaded may keep this many bytes of messages, whatever the others keep.
 const LOADING_ALLOWANCE: usize = 2 << 10;
@@ -445,6 +446,20 @@ impl Host {
                 due.truncate(MAX_POLLED);
             }
             due.into_iter().for_each(|(_, id)| self.enter(id, Input::Poll));
+        }
+    }
+
+    /// Takes back a few of the groups that this host lost while it was away, once it has caught up.
+    pub(super) fn take_some_back(&mut self) {
+        for _ in 0..TAKEN_BACK_PER_POLL.min(self.env.ousted.len()) {
+            let env = &mut self.env;
+            let has_time = env.backlog.is_level && env.links.vigour == Vigour::HasRoom && env.is_well();
+            let Some(id) = env.ousted.pop_front_if(|_| has_time) else { return };
+            match self.replicas.get(id.shard(env.settings.shards)).filter(|replica| replica.is_good()) {
+                Some(replica) if replica.is_leased(env) => self.enter(id, Input::TakeBack),
+                Some(_) => env.ousted.push_back(id),
+                None => {}
+            }
         }
     }
 

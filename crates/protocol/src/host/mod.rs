@@ -96,6 +96,7 @@ impl Host {
             counts: Counts::ZERO,
             random,
             changes_left: CHANGES_PER_SECOND,
+            ousted: Default::default(),
             is_short_of_memory: false,
             unapplied_shares: UnappliedShares::default(),
         };
@@ -475,6 +476,7 @@ impl Host {
         if self.groups_due <= now {
             self.groups_due = now + POLL_GROUPS_EVERY;
             self.poll_groups();
+            self.take_some_back();
         }
         if self.replicas_due <= now {
             self.replicas_due = now + POLL_REPLICAS_EVERY;

@@ -92,6 +92,7 @@ pub(crate) fn settings(random: &mut Rng) -> Settings {
         shards: random.one_of(&[1, 1, 1, 2, 3]),
         lease_policy: random.one_of(&[Adaptive, Adaptive, Adaptive, All, All, None]),
         first_reads: usual.first_reads,
+        ousted_groups: usual.ousted_groups,
         lease: Duration::from_millis(lease),
         ping_every: Duration::from_millis(ping_every),
         idle_ping_factor: usual.idle_ping_factor,
