@@ -233,7 +233,7 @@ impl Engine {
     /// Whether compaction is so far behind that a flush may have to wait for it.
     pub fn is_backlogged(&self) -> bool {
         Family::ALL.into_iter().any(|family| {
-            self.newest_tables(family) > tuning::LEVEL_0_SLOWDOWN as u64 / 2
+            self.newest_tables(family) > 2 * tuning::LEVEL_0_TABLES
                 || self.property(family, "rocksdb.actual-delayed-write-rate") > 0
                 || self.property(family, "rocksdb.is-write-stopped") > 0
         })

@@ -19,9 +19,9 @@ use crate::memory::budget::Shares;
 const MIB: usize = 1 << 20;
 pub const MIN_BLOCK_BYTES: usize = 4 * MIB;
 /// With this many tables in level 0 of any family, checkpoints wait for compaction.
-pub const LEVEL_0_SLOWDOWN: i32 = 48;
+const LEVEL_0_SLOWDOWN: i32 = 48;
 /// Each checkpoint has groups from all over, so compacting even a few tables rewrites the whole next level. Up to so many are awaited.
-const LEVEL_0_TABLES: u64 = 16;
+pub const LEVEL_0_TABLES: u64 = 16;
 
 /// How a store is opened.
 #[derive(Clone, Debug)]

@@ -277,13 +277,13 @@ impl Maintenance {
         Ok(if is_busy || is_compacting { Rest::exactly(ROUND) } else { Rest::until_woken(ROUND) })
     }
 
-    /// How far compaction is from being late, which it is when a level 0 has half as many tables again as it should.
+    /// How far compaction is from being late, which it is when a level 0 has twice as many tables as it should.
     fn slack(&self) -> f64 {
         let fullness = Family::KEYED_BY_GROUP.map(|family| {
             let awaited = tuning::awaited_tables(family, &self.space, self.cache_bytes);
             self.parts.engine.newest_tables(family) as f64 / awaited as f64
         });
-        if self.space.is_churning() { 0.0 } else { 3.0 - 2.0 * fullness.into_iter().fold(0.0, f64::max) }
+        if self.space.is_churning() { 0.0 } else { 2.0 - fullness.into_iter().fold(0.0, f64::max) }
     }
 
     /// Has the space of forgotten shards freed, by a thread that ends when it is done. Returns whether any wait.
