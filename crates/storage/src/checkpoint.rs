@@ -33,7 +33,7 @@ use crate::memory::changed_rows::ChangedRows;
 use crate::memory::metadata::{Metadata, SavedMetadata};
 use crate::parts::Parts;
 use crate::vote_log::{Cut, SPOILED_VOTE};
-use crate::{Error, Result, diverged};
+use crate::{Error, Result, diverged, moments};
 
 /// After so many checkpoints in a row, whoever else waits for one gets a turn.
 const MAX_IN_A_ROW: usize = 16;
@@ -134,7 +134,7 @@ fn write(parts: &Parts, saved_metadata: &mut SavedMetadata, slack: &dyn Fn() -> 
     if !forgotten.is_empty() {
         parts.moments.lock().clear();
     }
-    let slots = groups.clone().map(|changes| changes.slots).max().unwrap_or(0);
+    let slots = groups.clone().map(|changes| moments::slots_in(changes)).max().unwrap_or(0);
     parts.moments.lock().note(Instant::now(), cut.position, slots, tables.clone());
     let mut replaced = None;
     for mut memory in parts.memories() {

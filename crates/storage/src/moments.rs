@@ -13,6 +13,8 @@ use quorate_entity::{memory_of_change, version_of};
 use crate::engine::reader::Tables;
 use crate::group::view::Captured;
 use crate::group::write::GroupWrite;
+use crate::memory::change_set::GroupChanges;
+use crate::memory::changed_rows::ChangedRows;
 use crate::{Reach, Replay, Result, Store, View};
 
 /// Each snapshot makes compaction keep, and copy again and again, one more version of every record and row that changes. So there are
@@ -24,6 +26,12 @@ const PARTS: u32 = 3;
 const ENTRY_BYTES_AT_ONCE: usize = 256 << 10;
 /// The most memory that the rows of one earlier state may take.
 const MAX_CHANGED_BYTES: usize = 64 << 20;
+
+/// How many slots a group's changes count as. Large rows add to that, so that those between two snapshots fit in memory.
+pub fn slots_in(changes: &GroupChanges) -> u64 {
+    let bytes: u64 = changes.rows.iter().map(ChangedRows::bytes).sum();
+    changes.slots.max(bytes * 2 * MAX_SLOTS_BETWEEN / MAX_CHANGED_BYTES as u64)
+}
 
 /// When a checkpoint was taken, by three measures.
 #[derive(Clone, Copy)]
@@ -133,6 +141,7 @@ impl Store {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::memory::changed_rows::RowEdits;
 
     /// The ages in minutes of what is kept after three hours, in which a byte is logged each second.
     fn ages(log_bytes: u64, slots_a_second: u64) -> Vec<u64> {
@@ -143,6 +152,15 @@ mod tests {
             moments.expire(now, second.saturating_sub(log_bytes), log_bytes);
         }
         moments.kept.iter().map(|(_, second)| (10_800 - second) / 60).collect()
+    }
+
+    #[test]
+    fn one_slot_is_enough_for_a_snapshot_if_two_such_would_not_fit_in_memory() {
+        let (mut edits, mut changes) = (RowEdits::default(), GroupChanges { slots: 1, ..Default::default() });
+        assert_eq!(slots_in(&changes), 1);
+        edits.extend(&[(b"body", Some(&vec![0; MAX_CHANGED_BYTES / 5 * 3]))]);
+        changes.rows[0] = changes.rows[0].after(&edits);
+        assert!(slots_in(&changes) > MAX_SLOTS_BETWEEN);
     }
 
     #[test]

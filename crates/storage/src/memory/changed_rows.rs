@@ -116,7 +116,8 @@ impl ChangedRows {
         }
     }
 
-    fn bytes(&self) -> u64 {
+    /// The size of all the edits that have led to it.
+    pub fn bytes(&self) -> u64 {
         self.newest.as_ref().map_or(0, |run| run.bytes)
     }
 
