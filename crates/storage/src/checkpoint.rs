@@ -26,7 +26,7 @@ use crate::engine::layout::{self, Family, Generation, State};
 use crate::engine::pace::Job;
 use crate::engine::reader::{Reach, Tables};
 use crate::engine::row_cache::Following;
-use crate::engine::tuning;
+use crate::engine::settings;
 use crate::group::record::GroupRecord;
 use crate::memory::change_set::{ChangeSet, ShardChanges};
 use crate::memory::changed_rows::ChangedRows;
@@ -183,9 +183,9 @@ fn update_cached_rows(cache: Following, shards: &[(&Shard, &ShardChanges)]) {
 /// [`take`], without waiting for compactions. A bad block may be holding those up, and it is only after a checkpoint
 /// that they can get past it.
 pub fn take_despite_backlog(parts: &Parts) -> Result<()> {
-    parts.engine.change_settings(&tuning::compacting(false))?;
+    parts.engine.change_settings(&settings::compacting(false))?;
     take(parts)?;
-    parts.change_settings(&tuning::compacting(true))
+    parts.change_settings(&settings::compacting(true))
 }
 
 /// A value that has changed in memory takes its broken seal into the tables. But a row whose key has changed would only

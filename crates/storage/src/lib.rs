@@ -23,6 +23,7 @@ mod flips;
 mod folder;
 mod following;
 mod group;
+mod limits;
 mod maintenance;
 mod memory;
 mod moments;
@@ -42,13 +43,13 @@ pub use cached::Cached;
 pub use damage::DamageReport;
 pub use engine::Sizes;
 pub use engine::reader::Reach;
-pub use engine::tuning::Options;
 pub use error::{Error, Result};
 pub use folder::{
     KeptStore, NOWHERE, check_user, delete_kept_stores, kept_stores, preserve_kept_stores, read_label,
     set_aside, store_folder, unprivileged_owner, write_label,
 };
 pub use group::view::{Checksum, View};
+pub use limits::Options;
 pub use past::{Milestone, Replay};
 pub use restore::{IDENTITY, RESTORED, Restored, restore};
 pub use store::Store;

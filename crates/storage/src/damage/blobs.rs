@@ -16,7 +16,7 @@ use quorate_protocol::GroupId;
 
 use super::{groups_between, mark};
 use crate::engine::layout::{self, Family};
-use crate::engine::tuning;
+use crate::engine::settings;
 use crate::parts::Parts;
 use crate::{Result, checkpoint};
 
@@ -78,7 +78,7 @@ impl BadBlobs {
         if self.paused.is_some() {
             return Ok(Vec::new());
         }
-        parts.change_settings(&tuning::collecting_blobs(false))?;
+        parts.change_settings(&settings::collecting_blobs(false))?;
         self.paused = Some(Instant::now());
         tracing::error!(
             "a compaction has met a bad blob; the space of deleted values waits until it is repaired"
@@ -117,7 +117,7 @@ impl BadBlobs {
         for range in ranges() {
             parts.engine.compact(Family::Rows, &layout::group_span(*range.start(), *range.end()));
         }
-        parts.change_settings(&tuning::collecting_blobs(true))?;
+        parts.change_settings(&settings::collecting_blobs(true))?;
         self.paused = None;
         Ok(())
     }

@@ -5,6 +5,7 @@ pub mod manifest;
 pub mod pace;
 pub mod reader;
 pub mod row_cache;
+pub mod settings;
 pub mod tuning;
 
 use std::fs::File;
@@ -19,7 +20,8 @@ use quorate_protocol::{GroupId, Shard};
 use rocksdb::{ColumnFamily, DB, FlushOptions, ReadOptions, ReadTier, WriteBatch};
 use row_cache::RowCache;
 use serde::Serialize;
-use tuning::{Settings, Tuning};
+use settings::Settings;
+use tuning::Tuning;
 
 use crate::damage::{Findings, is_wrong_new_table};
 use crate::folder::Folder;
@@ -233,7 +235,7 @@ impl Engine {
     /// Whether compaction is so far behind that a flush may have to wait for it.
     pub fn is_backlogged(&self) -> bool {
         Family::ALL.into_iter().any(|family| {
-            self.newest_tables(family) > 2 * tuning::LEVEL_0_TABLES
+            self.newest_tables(family) > 2 * settings::LEVEL_0_TABLES
                 || self.property(family, "rocksdb.actual-delayed-write-rate") > 0
                 || self.property(family, "rocksdb.is-write-stopped") > 0
         })

@@ -42,7 +42,7 @@ impl Allowance {
 impl Pacer {
     /// Says how far a job is from being late. With 1 it has the usual allowance, and with 0 it never rests.
     pub fn set_slack(&self, job: Job, slack: f64) {
-        let usual = (super::tuning::cores() as f64 * SHARE_OF_CORES).max(LEAST_CORES);
+        let usual = (crate::limits::cores() as f64 * SHARE_OF_CORES).max(LEAST_CORES);
         self.0[job as usize].lock().stretch = slack.clamp(0.0, 1.0) / usual;
     }
 

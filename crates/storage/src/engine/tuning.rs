@@ -1,7 +1,6 @@
-//! The store's limits, and RocksDB's settings. `journal/storage/storage-engine.md` has the measurements behind them.
+//! The settings that RocksDB is opened with. `journal/storage/storage-engine.md` has the measurements behind them.
 
-use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::sync::Arc;
 
 use quorate_bad_blocks::CheckedCache;
 use rocksdb::{
@@ -13,66 +12,13 @@ use crate::Result;
 use crate::damage::Findings;
 use crate::engine::layout::{Family, GROUP_LEN};
 use crate::engine::pace::Pacer;
-use crate::maintenance::space::Space;
+use crate::engine::settings::LEVEL_0_TABLES;
+use crate::limits::{MIB, Options, cores};
 use crate::memory::budget::Shares;
 
-const MIB: usize = 1 << 20;
 pub const MIN_BLOCK_BYTES: usize = 4 * MIB;
 /// With this many tables in level 0 of any family, checkpoints wait for compaction.
 const LEVEL_0_SLOWDOWN: i32 = 48;
-/// Each checkpoint has groups from all over, so compacting even a few tables rewrites the whole next level. Up to so many are awaited.
-pub const LEVEL_0_TABLES: u64 = 16;
-
-/// How a store is opened.
-#[derive(Clone, Debug)]
-pub struct Options {
-    /// The cluster's number of shards. A folder that was made with another is refused.
-    pub shards: u16,
-    /// The cluster's number of partitions, which is fixed in the same way.
-    pub partitions: u16,
-    /// Holds group records, and all blocks, indexes and filters. Changes that wait for a checkpoint usually take
-    /// up to half as much again. A cache of under 8 MB is for tests, and makes the vote log as small too.
-    pub cache_bytes: usize,
-}
-
-/// When checkpoints are taken, and how large the vote log's files are.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Limits {
-    /// A checkpoint is due when the changes in memory take this many bytes.
-    pub changed_bytes: u64,
-    /// It is also due when executing them again at a restart might take this long, on one thread.
-    pub work: Duration,
-    /// How many threads' worth of that work a restart is counted on to do at once.
-    pub replay_speedup: u32,
-    /// And it is due when this much has been logged, or less if the store is small.
-    pub replayed_bytes: u64,
-    /// How many bytes of changed rows views may keep alive after their checkpoint.
-    pub pinned_bytes: u64,
-    /// How much the results of one partition's forecasts may take.
-    pub forecast_bytes: u64,
-    /// The size of a store's first segments.
-    pub min_segment_bytes: u64,
-    /// The most that the log may keep while no peer is behind.
-    pub history_bytes: u64,
-}
-
-impl Limits {
-    pub fn new(options: &Options) -> Limits {
-        let (cache, mib) = (options.cache_bytes as u64, MIB as u64);
-        let changed_bytes = changed_bytes(options.cache_bytes);
-        let replay_speedup = cores().min(4) as u32;
-        Limits {
-            changed_bytes,
-            work: Duration::from_millis(1500) * replay_speedup,
-            replay_speedup,
-            replayed_bytes: (4 * changed_bytes).min(128 * mib),
-            pinned_bytes: (4 * changed_bytes).clamp(128 * mib, 256 * mib),
-            forecast_bytes: (changed_bytes.min(64 * mib) / u64::from(options.partitions)).max(4 * mib),
-            min_segment_bytes: (cache / 16).next_power_of_two().clamp(mib / 32, mib / 2),
-            history_bytes: if cache < 8 * mib { cache / 2 } else { u64::MAX },
-        }
-    }
-}
 
 /// Makes the settings of the database and its families, which share one cache.
 pub(crate) struct Tuning {
@@ -179,7 +125,7 @@ impl Tuning {
         options.set_min_blob_size(1024);
         options.set_blob_file_size(self.buffer as u64);
         options.set_blob_compression_type(DBCompressionType::Lz4);
-        // See `changing`.
+        // See `settings::changing`.
         options.set_level_zero_file_num_compaction_trigger(2);
         options.set_max_bytes_for_level_base(self.buffer as u64 / 2);
         options.set_enable_blob_gc(true);
@@ -197,82 +143,9 @@ impl Tuning {
     }
 }
 
-/// The larger a checkpoint is, the more writes share each compaction of level 0, and the more often a record changes twice in it.
-fn changed_bytes(cache_bytes: usize) -> u64 {
-    // A write takes about twice its size in memory, because of its undo rows.
-    (cache_bytes / 8).max((cache_bytes / 4).min(3 * MIB)).clamp(MIB / 16, 256 * MIB) as u64
-}
-
-fn buffer(cache_bytes: usize) -> usize {
+/// The size of a table in a store with such a cache.
+pub fn buffer(cache_bytes: usize) -> usize {
     (cache_bytes / 8).clamp(2 * MIB, 64 * MIB)
-}
-
-/// Some of RocksDB's settings, each with its family and its name.
-pub type Settings = Vec<(Family, &'static str, String)>;
-
-/// Turns RocksDB's own compactions on or off. While they are off, it never delays a write or a flush for them.
-pub fn compacting(is_on: bool) -> Settings {
-    Family::ALL.map(|family| (family, "disable_auto_compactions", (!is_on).to_string())).into()
-}
-
-/// Says whether compactions move the live values out of old blob files, so that those can be deleted.
-pub fn collecting_blobs(is_on: bool) -> Settings {
-    vec![(Family::Rows, "enable_blob_garbage_collection", is_on.to_string())]
-}
-
-/// Whether a store has few values left, and more garbage than values, as after its shards have moved away. A share
-/// of its few blob files would round down to none, and copying all that is live costs little.
-pub fn is_mostly_garbage(space: &Space, cache_bytes: usize) -> bool {
-    space.sizes.garbage > space.sizes.live && space.sizes.live < 2 * buffer(cache_bytes) as u64
-}
-
-/// How many tables level 0 of a family gathers before they are compacted.
-pub fn awaited_tables(family: Family, space: &Space, cache_bytes: usize) -> u64 {
-    // A deleted body is seen to be garbage only when compaction brings the deletion to its
-    // reference. References are small, so upper levels of the usual size would hide gigabytes.
-    // They may hide a quarter of the data, though, and are then rewritten less often.
-    let hidden = if space.is_churning() { 0 } else { space.sizes.live / 4 };
-    let of_rows = hidden / space.replaced_by_a_checkpoint.max(buffer(cache_bytes) as u64 / 8);
-    // Changing a setting costs several syncs, so these move in large steps.
-    let of_rows = 1 << of_rows.clamp(2, LEVEL_0_TABLES).ilog2();
-    match family {
-        Family::Rows => of_rows,
-        _ if of_rows > 2 => LEVEL_0_TABLES,
-        _ => LEVEL_0_TABLES / 2,
-    }
-}
-
-/// The settings that follow the data.
-pub fn changing(space: &Space, cache_bytes: usize) -> Settings {
-    let (buffer, live) = (buffer(cache_bytes) as u64, space.sizes.live);
-    // Each compaction copies what it meets of this share of the blob files, and needs the room for both copies.
-    // It does so whether or not they hold garbage, so all but a tiny store do it only when there is some.
-    let collected = match space.is_churning() {
-        _ if is_mostly_garbage(space, cache_bytes) => 1.0,
-        true => 0.15,
-        false if space.sizes.garbage > live / 10 || live < 2 * buffer => 0.25,
-        false => 0.0,
-    };
-    let mut settings = vec![(Family::Rows, "blob_garbage_collection_age_cutoff", collected.to_string())];
-    // RocksDB writes each table of the last level once more when the snapshots from before it have gone. In a busy store, an
-    // ordinary compaction soon replaces that table anyway.
-    let is_space_dear = awaited_tables(Family::Rows, space, cache_bytes) == 2;
-    let delay_s = if is_space_dear { 0 } else { 3600 };
-    // The levels are sized for whole checkpoints, unless those would dwarf the data.
-    let checkpoint = changed_bytes(cache_bytes).min((live / 16).next_power_of_two()).max(buffer);
-    for family in Family::KEYED_BY_GROUP.into_iter().rev() {
-        let tables = awaited_tables(family, space, cache_bytes);
-        // Until the next level is about three times as large as level 0, it is cheaper to have no level between them.
-        let upper = match family {
-            Family::Rows if space.is_churning() => buffer / 6,
-            Family::Records => tables * checkpoint * 3 / 4,
-            _ => tables * checkpoint / 4,
-        };
-        settings.push((family, "bottommost_file_compaction_delay", delay_s.to_string()));
-        settings.push((family, "max_bytes_for_level_base", upper.to_string()));
-        settings.push((family, "level0_file_num_compaction_trigger", tables.to_string()));
-    }
-    settings
 }
 
 fn filter(options: &mut rocksdb::Options, table: &mut BlockBasedOptions) {
@@ -301,12 +174,6 @@ fn database() -> Result<rocksdb::Options> {
     options.set_stats_dump_period_sec(0);
     options.set_stats_persist_period_sec(0);
     Ok(options.get_options_from_string("allow_fallocate=false")?)
-}
-
-/// How many cores the process had when it first asked.
-pub fn cores() -> usize {
-    static CORES: OnceLock<usize> = OnceLock::new();
-    *CORES.get_or_init(|| std::thread::available_parallelism().map_or(1, usize::from))
 }
 
 #[cfg(test)]

@@ -19,7 +19,7 @@ use space::Space;
 use crate::damage::scrubber;
 use crate::engine::layout::Family;
 use crate::engine::pace::Job;
-use crate::engine::tuning;
+use crate::engine::settings;
 use crate::memory::budget::CacheBudget;
 use crate::parts::Parts;
 use crate::transfer::install;
@@ -123,7 +123,7 @@ impl Drop for Background {
         self.parts.engine.findings.alarm.close();
         // A checkpoint may be waiting for compactions that only the scrubber could have unblocked.
         if self.parts.engine.is_backlogged() {
-            let _ = self.parts.engine.change_settings(&tuning::compacting(false));
+            let _ = self.parts.engine.change_settings(&settings::compacting(false));
         }
         for thread in [self.checkpoints.take(), self.maintenance.take()].into_iter().flatten() {
             let _ = thread.join();
@@ -164,7 +164,7 @@ struct Maintenance {
     space: Space,
     spared: spared::Spared,
     /// Those that RocksDB was last given.
-    settings: tuning::Settings,
+    settings: settings::Settings,
     rounds: u64,
     opened: Instant,
     /// Where the log was when the store was opened, and at the last round.
@@ -249,12 +249,12 @@ impl Maintenance {
             self.space.note(parts.engine.sizes());
             self.space.replaced_by_a_checkpoint = parts.usage.replaced_by_a_checkpoint();
             parts.replayed_bytes.store(self.space.replayed_bytes().min(parts.limits.replayed_bytes), SeqCst);
-            let wanted = tuning::changing(&self.space, self.cache_bytes);
+            let wanted = settings::changing(&self.space, self.cache_bytes);
             if self.settings != wanted {
                 parts.engine.want_settings(wanted.clone());
                 self.settings = wanted;
                 // Settings take effect with a checkpoint, and an idle store would take none.
-                if tuning::is_mostly_garbage(&self.space, self.cache_bytes) {
+                if settings::is_mostly_garbage(&self.space, self.cache_bytes) {
                     parts.usage.request_checkpoint();
                 }
             }
@@ -280,7 +280,7 @@ impl Maintenance {
     /// How far compaction is from being late, which it is when a level 0 has twice as many tables as it should.
     fn slack(&self) -> f64 {
         let fullness = Family::KEYED_BY_GROUP.map(|family| {
-            let awaited = tuning::awaited_tables(family, &self.space, self.cache_bytes);
+            let awaited = settings::awaited_tables(family, &self.space, self.cache_bytes);
             self.parts.engine.newest_tables(family) as f64 / awaited as f64
         });
         if self.space.is_churning() { 0.0 } else { 2.0 - fullness.into_iter().fold(0.0, f64::max) }

@@ -10,7 +10,7 @@ use parking_lot::{Condvar, Mutex};
 
 use crate::Result;
 use crate::engine::Engine;
-use crate::engine::tuning::Limits;
+use crate::limits::Limits;
 use crate::maintenance::Alarm;
 
 /// While one checkpoint is being written, the changes for the next may grow to this percentage of their limit.
