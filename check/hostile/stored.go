@@ -29,7 +29,6 @@ func storedCursors(t *Trial) {
 
 // unfinishedCursors stores the cursor of a batch that has kept its snapshot, and begins a new query from it
 // after a write. That query must be current. It may be aborted only if it could be the old one's next batch.
-// Its limit is never exactly what the old one had left, which is known issue 415.
 func unfinishedCursors(t *Trial) {
 	const count, high = 1100, 5000
 	documents := t.documents(documentKind, count, properties{"edition": integer(1)})
@@ -43,7 +42,7 @@ func unfinishedCursors(t *Trial) {
 	from := pick(t, 0, shown)
 	copy(documents[from:], t.documents(documentKind, count, properties{"edition": integer(2)})[from:])
 	write := t.write(history.Expensive, fmt.Sprintf("rewrites all but the first %d", from), each(documents[from:], upsert)...)
-	for _, limit := range []*wrapperspb.Int32Value{nil, wrapperspb.Int32(10), wrapperspb.Int32(high + 1)} {
+	for _, limit := range []*wrapperspb.Int32Value{nil, wrapperspb.Int32(10), wrapperspb.Int32(int32(high - shown)), wrapperspb.Int32(high + 1)} {
 		next := t.query(documentKind)
 		next.StartCursor, next.Limit = batch.EndCursor, limit
 		op, rest := t.runQuery(caller{node: t.anyNode()}, fmt.Sprint("a query from its cursor, with the limit ", limit), next)

@@ -34,9 +34,12 @@ keeps, a new query from its cursor has too. Only a limit changes between request
 We chose the third answer for new entities, because the customer's first promise is that current reads are current, and because Datastore itself promises no single state across the batches of a query
 outside a transaction. It is a weaker promise than `c64d4c4` made: an iterator can see a delivery's message without the root's new counter. The changelog says so.
 
-A request is surely a continuation if its client hides such cursors, or if the query began with a limit of over 1,000 and every request has taken exactly the last batch off it. That was the documented way to keep one state,
-and it still is. Those batches have 997 results, so that a page of 2,000 followed by a page of 1,000 is no coincidence. A program that itself asks for exactly the remainder of such a limit
-has asked for the rest of its query, and gets the old state. Nothing can tell it from the iterator.
+A request is surely a continuation only if its client hides such cursors.
+
+At first we made one exception, which stayed a known issue: a query that began with a limit of over 1,000, of which every request had taken exactly the last batch. That was the way to keep one state from Go and Python.
+But a program that counts down its own limit across pages sends the same requests, and got stale answers. The exception is gone, with its batches of 997 results and its third sort of paging.
+Such a query is now as any other with a limit: current and of one state, or `ABORTED`. A read-only transaction or a `read_time` keeps one state of a busy group, and says so openly.
+Python loses its only way to read over 4 MiB up to an end cursor in one query, and is told to ask for pages.
 
 Python drops the end cursor after its first request. A query that could suffer from that now fills its first reply to 4 MiB. A later request runs without the old end, and is refused at the first result beyond it.
 
@@ -57,4 +60,4 @@ group as before (three runs each, on shared cores). So from the fifth on, such b
 ## The tests
 
 `a_cursor_gives_only_results_that_are_current_and_fit_the_earlier_ones`, `a_query_without_a_limit_ends_while_mail_arrives_and_each_batch_is_current`, three tests in `entity/tests/entity/replies.rs`, and Python's
-`test_an_export_ends_while_mail_arrives`. The tests that rewrite both ends of a query and require one state now give it a huge limit.
+`test_an_export_ends_while_mail_arrives`. The tests that rewrite both ends of a query and require one state now use a read-only transaction, or a snapshot read.

@@ -448,7 +448,7 @@ impl Reply {
         require!(
             !self.is_past_unclear_end,
             "the start cursor is from an unfinished query that had an end cursor, and this request has none, so it is \
-             unclear whether to stop there. To read that much up to an end cursor, give the query a limit of over 1,000. \
+             unclear whether to stop there. To read that much up to an end cursor, ask for it in pages of under 4 MiB. \
              To read on beyond it, give the new query a higher limit than the old one had, or any if that had none"
         );
         Ok(())

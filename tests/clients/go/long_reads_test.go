@@ -21,7 +21,9 @@ func TestLongQueryShowsOneState(t *testing.T) {
 	for _, query := range []*datastore.Query{all.Limit(1e9), all.Limit(messages)} {
 		var seen []counter
 		var value counter
-		results := client.Run(t.Context(), query)
+		tx, err := client.NewTransaction(t.Context(), datastore.ReadOnly)
+		check(t, err)
+		results := client.Run(t.Context(), query.Transaction(tx))
 		for _, err := results.Next(&value); err != iterator.Done; _, err = results.Next(&value) {
 			check(t, err)
 			if seen = append(seen, value); len(seen)%900 == 0 {

@@ -54,9 +54,10 @@ def test_a_long_query_in_a_busy_mailbox_succeeds_and_shows_one_state(regions, cl
     marked = keys[1::999]
     with busy(lambda number: regions[1].put_multi([entity(key, edition=number) for key in marked])) as await_a_write:
         messages = []
-        for page in client.query(kind="Message", ancestor=user).fetch(**how).pages:
-            messages += page
-            await_a_write()
+        with contextlib.nullcontext() if "eventual" in how else client.transaction(read_only=True):
+            for page in client.query(kind="Message", ancestor=user).fetch(**how).pages:
+                messages += page
+                await_a_write()
     assert [message.key for message in messages] == keys[how.get("offset", 0) :]
     assert len({message["edition"] for message in messages if message.key in marked}) == 1
 
@@ -76,12 +77,13 @@ def test_an_export_ends_while_mail_arrives(regions, client, user):
     assert found[:MESSAGES] == keys and len(found) == len(set(found)) > MESSAGES
 
 
-def test_a_query_without_a_limit_fails_rather_than_mix_two_editions(client, user):
+@pytest.mark.parametrize("limit", [None, 10**9])
+def test_a_current_query_fails_rather_than_mix_two_editions(client, user, limit):
     keys = mailbox(client, user, 1500)
-    pages = client.query(kind="Message", ancestor=user).fetch().pages
+    pages = client.query(kind="Message", ancestor=user).fetch(limit=limit).pages
     next(pages)
     client.put_multi([entity(keys[0], edition=1), entity(keys[-1], edition=1)])
-    with pytest.raises(Conflict, match="limit of over 1,000"):
+    with pytest.raises(Conflict, match="read-only transaction"):
         next(pages)
 
 

@@ -120,7 +120,7 @@ pub fn lookup_too_large() -> Status {
 pub fn query_outlived_its_state() -> Status {
     Status::aborted(
         "the query cannot go on, because the results of its earlier batches have changed, and either those of the next \
-         have too, or the earlier state is no longer kept. Run the query again: with a limit of over 1,000, or in a \
+         have too, or the earlier state is no longer kept. Run the query again: with a read_time, or in a \
          read-only transaction, it keeps one state. To go on from this cursor in the present state, give the query a \
          higher limit than it had, or any limit if it had none.",
     )

@@ -65,19 +65,11 @@ pub(super) struct Past {
     pub start: Edge,
     /// A hash of the results, in their order. With 64 bits, two keys that collide could be found in minutes (bug 1060).
     pub digest: [u8; 16],
-    /// How many batches there have been since the query's limit was last [counted down](super::sequel::Paging::Counted).
-    pub uncounted: u8,
+    /// How many batches there have been.
+    pub batches: u8,
 }
 
 impl Continuation {
-    /// Whether a request has taken exactly the last batch off its limit, as every one before it has. After a batch
-    /// without results that says nothing, unless the request is still skipping.
-    pub(super) fn is_counted_down_to(&self, limit: Option<usize>, offset: usize) -> bool {
-        let is_exact =
-            |(last, results): (usize, usize)| last.checked_sub(results) == limit && results + offset > 0;
-        self.past.uncounted == 0 && self.limit.is_some_and(is_exact)
-    }
-
     /// Whether a request with this limit and this end may ask for the rest. Otherwise it is a new query, for which the
     /// cursor is only a position. The clients take the batch's results off their limit, except those that ndb believes to
     /// be deleted. A program that asks for its next page sends its full limit again.

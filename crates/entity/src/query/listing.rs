@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::cursor::{Continuation, HEADER, Past, QueryFingerprint};
 use super::search::Hit;
-use super::sequel::{Digest, Overlap, Paging};
+use super::sequel::{Digest, Overlap};
 use super::{Detail, Query, Search};
 use crate::indexed::each_value;
 use crate::mask::{Mask, masked};
@@ -25,9 +25,7 @@ use crate::stored::{self, Stored};
 use crate::{Corrupt, Reply, pb, value};
 
 /// The most results that one batch returns, and that it skips. Clients ask for the rest by themselves.
-pub(super) const MAX_RETURNED: usize = 1000;
-/// The same where the limit is [counted down](Paging::Counted). No two round limits differ by this much.
-const MAX_RETURNED_IF_COUNTED: usize = 997;
+const MAX_RETURNED: usize = 1000;
 /// The ndb client counts by skipping 10,000 at a time. That must leave a batch unfinished, so that the next continues it.
 const MAX_SKIPPED: usize = 9_999;
 /// A batch takes no more results once it is this long.
@@ -67,8 +65,8 @@ pub struct Listing {
     pub(super) limit: Option<usize>,
     /// It is set if the query may be asking for the rest after an unfinished batch.
     pub continuation: Option<Continuation>,
-    /// What tells a request for the rest from a new query.
-    pub(super) paging: Paging,
+    /// Its program can get the cursor of an unfinished batch, so nothing tells a request for the rest from a new query.
+    pub(super) has_open_cursors: bool,
     /// A request for the rest could have an [unclear end](Listing::unclear_end), so the batch takes all that fits.
     pub(super) may_lose_its_end: bool,
     /// The [trailer](super::cursor::split_trailer) of a global query's cursor.
@@ -129,16 +127,18 @@ impl Listing {
         self.offset.saturating_add(self.limit.unwrap_or(usize::MAX))
     }
 
+    fn earlier_batches(&self) -> u8 {
+        self.continuation.as_ref().map_or(0, |rest| rest.past.batches)
+    }
+
     /// The most results that its batch skips and returns, and the bytes after which that takes no more.
     pub(super) fn batch_size(&self) -> (usize, usize) {
-        let uncounted = self.continuation.as_ref().map_or(0, |rest| rest.past.uncounted);
-        let is_export = self.paging == Paging::Open && uncounted >= SHORT_BATCHES;
-        let (returned, full) = match self.paging {
+        let is_export = self.has_open_cursors && self.earlier_batches() >= SHORT_BATCHES;
+        let (returned, full) = match self.explain {
             // A client shows only the last batch's figures.
-            _ if self.explain.is_some() => (Reply::MAX_BYTES, FULL_BATCH),
-            _ if self.may_lose_its_end || is_export => (Reply::MAX_BYTES, Reply::MAX_BYTES),
-            Paging::Counted => (MAX_RETURNED_IF_COUNTED, FULL_BATCH),
-            Paging::Hidden | Paging::Open => (MAX_RETURNED, FULL_BATCH),
+            Some(_) => (Reply::MAX_BYTES, FULL_BATCH),
+            None if self.may_lose_its_end || is_export => (Reply::MAX_BYTES, Reply::MAX_BYTES),
+            None => (MAX_RETURNED, FULL_BATCH),
         };
         let most =
             self.needs().min(if self.offset > MAX_SKIPPED { MAX_SKIPPED } else { self.offset + returned });
@@ -153,7 +153,6 @@ impl Listing {
         version: u64,
         earlier: Option<u64>,
     ) -> Result<(Reply, Option<Edge>), S::Error> {
-        let uncounted = self.continuation.as_ref().map_or(0, |rest| rest.past.uncounted);
         let (most, full) = self.batch_size();
         let mut batch = Vec::with_capacity(128 + most.min(32) * 512);
         batch.extend_from_slice(&[0; HEADER_ROOM]);
@@ -236,8 +235,8 @@ impl Listing {
         let mut note_at = None;
         if more == More::NotFinished {
             let limit = self.limit.map(|limit| (limit, seen.saturating_sub(self.offset)));
-            let uncounted = if self.paging == Paging::Counted { 0 } else { uncounted.saturating_add(1) };
-            let past = Past { start: start.clone(), digest: digest.value(), uncounted };
+            let batches = self.earlier_batches().saturating_add(1);
+            let past = Past { start: start.clone(), digest: digest.value(), batches };
             let version = earlier.unwrap_or(version);
             let rest = Continuation { note: Default::default(), version, limit, end: end.clone(), past };
             let mut cursor = self.fingerprint.unfinished(&edge, &rest);

@@ -8,7 +8,6 @@ use super::filter::{self, checked_name};
 use super::global::Metadata;
 use super::listing::{Listing, Shape};
 use super::request::{Filter, QueryRequest};
-use super::sequel::Paging;
 use super::{
     Clause, Column, History, KEY_PROPERTY, Query, VERSION_PROPERTY, conditions_on, cursor, has_inequality,
 };
@@ -115,7 +114,7 @@ impl Listing {
         else {
             refuse!("a query's offset and limit cannot be negative")
         };
-        let (paging, may_lose_its_end, trailer) = (Paging::Hidden, false, trailer.to_vec());
+        let (has_open_cursors, may_lose_its_end, trailer) = (false, false, trailer.to_vec());
         Ok((
             group,
             Listing {
@@ -125,7 +124,7 @@ impl Listing {
                 offset,
                 limit,
                 continuation,
-                paging,
+                has_open_cursors,
                 may_lose_its_end,
                 trailer,
                 root,

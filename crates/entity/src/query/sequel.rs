@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::cursor::Habits;
-use super::listing::{MAX_RETURNED, Shape};
+use super::listing::Shape;
 use super::search::Hit;
 use super::{Listing, Order, Query, Search};
 use crate::ordered::Edge;
@@ -19,17 +19,6 @@ use crate::pb::entity_result::ResultType;
 use crate::short_bytes::ShortBytes;
 use crate::stored::Stored;
 use crate::{Corrupt, Reply, codec};
-
-/// What tells a request for a query's next batch from a program's new query.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(super) enum Paging {
-    /// The client keeps the cursors of unfinished batches to itself.
-    Hidden,
-    /// The query's limit is more than a batch holds, and each request has taken exactly the last batch off it.
-    Counted,
-    /// Nothing does.
-    Open,
-}
 
 /// What a batch must have in common with the earlier batches of its query.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -100,16 +89,8 @@ impl Listing {
     /// continues nothing.
     pub fn continued(mut self, habits: Habits) -> Listing {
         self.continuation.take_if(|rest| !rest.is_continued_by(self.limit, &self.query.end, habits));
-        let is_counted = match &self.continuation {
-            Some(rest) => rest.is_counted_down_to(self.limit, self.offset),
-            None => self.limit.is_some_and(|limit| limit > MAX_RETURNED),
-        };
-        self.paging = match is_counted {
-            _ if habits.hides_cursors => Paging::Hidden,
-            true => Paging::Counted,
-            false => Paging::Open,
-        };
-        let is_open = self.paging == Paging::Open;
+        let is_open = !habits.hides_cursors;
+        self.has_open_cursors = is_open;
         if let Some(rest) = self.continuation.as_mut().filter(|rest| !is_open || rest.end == self.query.end) {
             self.query.end = std::mem::replace(&mut rest.end, Edge::LAST);
         }
@@ -119,7 +100,7 @@ impl Listing {
 
     /// Whether the request may be a new query, although it looks like the rest of an earlier one.
     pub fn may_be_new(&self) -> bool {
-        self.continuation.is_some() && self.paging == Paging::Open
+        self.continuation.is_some() && self.has_open_cursors
     }
 
     /// The end of the earlier query, if the request has none, and may or may not continue that query.

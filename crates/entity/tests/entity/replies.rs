@@ -45,16 +45,13 @@ fn a_request_that_may_or_may_not_have_an_end_is_refused_if_that_matters() {
         let end_cursor = replica.results(&all)[last - 1].cursor.clone();
         count_forgetting_the_end(&replica, pb::Query { end_cursor, limit, ..all.clone() }, Habits::default())
     };
-    assert_eq!([up_to(6, None), up_to(6, Some(7))], [None; 2]);
-    assert_eq!(
-        [up_to(4, None), up_to(8, None), up_to(6, Some(5)), up_to(6, Some(1001))],
-        [4, 8, 5, 6].map(Some)
-    );
+    assert_eq!([up_to(6, None), up_to(6, Some(7)), up_to(6, Some(1001))], [None; 3]);
+    assert_eq!([up_to(4, None), up_to(8, None), up_to(6, Some(5))], [4, 8, 5].map(Some));
 }
 
 /// Bug 1200.
 #[test]
-fn only_a_large_limit_that_is_counted_down_exactly_proves_a_continuation() {
+fn no_limit_proves_a_continuation() {
     let ((replica, _), all) = (bodies(8, "b", 900_000), query("User/ada", "Body", vec![], &[]));
     let may_be_new = |limits: &[i32]| {
         let mut request = pb::Query { limit: Some(limits[0]), ..all.clone() };
@@ -63,7 +60,7 @@ fn only_a_large_limit_that_is_counted_down_exactly_proves_a_continuation() {
         }
         listing(&request).may_be_new()
     };
-    assert!(!may_be_new(&[1001, 998, 995]));
+    assert!(may_be_new(&[1001, 998, 995]));
     assert!(may_be_new(&[20, 17]) && may_be_new(&[2000, 1998]) && may_be_new(&[2000, 1998, 1995]));
 }
 
@@ -197,8 +194,8 @@ fn a_request_continues_a_query_unless_it_has_the_full_limit_again_or_less_than_t
             .continuation()
             .is_some()
     };
-    assert_eq!([Some(503), Some(505), Some(1499)].map(continues), [true; 3]);
-    assert_eq!([Some(502), Some(1500), None].map(continues), [false; 3]);
+    assert_eq!([Some(500), Some(505), Some(1499)].map(continues), [true; 3]);
+    assert_eq!([Some(499), Some(1500), None].map(continues), [false; 3]);
 }
 
 /// The ndb client counts by asking again and again for one result after 10,000, until it is told that there are no more.
@@ -338,35 +335,10 @@ fn a_current_batch_fits_the_earlier_state_unless_it_differs_in_more_than_new_ent
     assert!(fits(&messages(), &[put("1")]) && !fits(&keys_by_time, &[put("1")]), "it would come twice");
 }
 
-/// The request is the same, byte for byte, as that of an iterator, which must keep its state.
+/// Bug 415. The request is the same, byte for byte, as that of an iterator.
 #[test]
-#[should_panic(expected = "known issue 415:")]
-fn known_issue_415_a_new_query_for_exactly_the_rest_of_a_large_limit_is_current() {
+fn a_new_query_for_exactly_the_rest_of_a_large_limit_is_current() {
     let first = mailbox("", 1200).batch(&pb::Query { limit: Some(2000), ..messages() });
     let limit = Some(2000 - first.entity_results.len() as i32);
-    let new = listing(&pb::Query { start_cursor: first.end_cursor, limit, ..messages() });
-    assert!(new.may_be_new(), "known issue 415: it is taken for the rest of the old query");
-}
-
-/// After an empty last batch, the Go client would leave its program with the cursor of the unfinished one before it.
-/// Programs keep that last cursor, to ask later what has been added.
-#[test]
-fn a_full_batch_that_has_the_last_result_is_finished() {
-    for order in ["__key__", "-time"] {
-        let more =
-            |count| mailbox("", count).batch(&query("User/ada", "Message", vec![], &[order])).more_results();
-        assert_eq!([1000, 1001].map(more), [More::NoMoreResults, More::NotFinished]);
-    }
-    let more =
-        |count| bodies(count, "b", 900_000).0.batch(&query("User/ada", "Body", vec![], &[])).more_results();
-    assert_eq!([3, 4].map(more), [More::NoMoreResults, More::NotFinished]);
-}
-
-#[test]
-fn the_batches_of_an_export_grow() {
-    let (replica, mut sizes) = (mailbox("", 9000), Vec::new());
-    follow(&messages(), |query| {
-        Some(replica.batch(query)).inspect(|it| sizes.push(it.entity_results.len())).unwrap()
-    });
-    assert_eq!(sizes, [1000, 1000, 1000, 1000, 5000]);
+    assert!(listing(&pb::Query { start_cursor: first.end_cursor, limit, ..messages() }).may_be_new());
 }

@@ -53,7 +53,7 @@ async fn the_batches_of_a_query_show_one_state_at_whichever_nodes_they_are_asked
     let running = Running::start(|_| {}).await;
     let (clients, mut edition) = (Vec::from_iter(running.nodes.iter().map(Client::plain)), 1);
     rewrite(&clients[0], edition).await;
-    for (how, mut limit) in [(Strong, Some(i32::MAX)), (Eventual, None), (Strong, Some(2400))] {
+    for (how, mut limit) in [(Eventual, Some(i32::MAX)), (Eventual, None), (Eventual, Some(2400))] {
         let expected = limit.map_or(MESSAGES, |limit| MESSAGES.min(limit as usize));
         // A snapshot read must find the messages too.
         patiently(async || batch(&clients[0], Strong, &Bytes::new(), Some(1)).await).await.unwrap();
@@ -149,14 +149,19 @@ async fn a_cursor_gives_only_results_that_are_current_and_fit_the_earlier_ones()
     change("ada/1500").await;
     assert_eq!(code(next(&cursor).await), Code::Aborted);
 
-    // Bug 1200. Any limit but exactly the rest leaves the same doubt, and such a query admits no new entity.
+    // Bug 1200. A limit leaves the same doubt, and such a query admits no new entity.
     let limited = async |cursor: &Bytes, limit| {
         patiently(async || batch(&client, Strong, cursor, Some(limit)).await).await
     };
     let cursor = limited(&Bytes::new(), 2000).await.unwrap().end_cursor;
     change("ada/0002").await;
     change("ada/1200 and a half").await;
-    assert_eq!(code(limited(&cursor, 1900).await), Code::Aborted);
+    for limit in [1900, 1000] {
+        assert_eq!(code(limited(&cursor, limit).await), Code::Aborted);
+    }
+    let cursor = limited(&Bytes::new(), 1100).await.unwrap().end_cursor;
+    change("ada/1050").await;
+    assert_eq!(editions(&limited(&cursor, 100).await.unwrap()), [1, 2].into());
 }
 
 #[tokio::test(flavor = "multi_thread")]
