@@ -1,7 +1,5 @@
 # Bug 827: snapshot reads at one address go backwards
 
-**A small part of this bug is open.**
-
 **How it showed.** An independent review ran five real nodes, with six busy groups that were read by lookups and by queries on a composite index. In 59 rounds, one or two regions were cut off, and in half of those a node was killed and restarted.
 Of 288,540 snapshot reads, 55,475 were at a node that was cut off. None of those was refused, and no read showed part of a transaction. But five reads were older than the one that the same client had made
 before at the same running node, by up to 185 commits. None was at a node that was cut off at the time.
@@ -11,7 +9,7 @@ before at the same running node, by up to 185 commits. None was at a node that w
 **What was promised.** The brief says only that a snapshot read may lag, and shows a committed prefix. It promises it no order, and no answer without a majority. The guarantees add both: snapshot reads go
 backwards only between nodes or across a restart, and they go on at a node that is cut off.
 
-**The fix** is in `node/router/floors.rs`. Each reply names its slot, and the client's node keeps a *floor* for each group: the newest slot that a snapshot read has shown through it. An answer below the floor is dropped,
+**The fix** is in `route/floors.rs`. Each reply names its slot, and the client's node keeps a *floor* for each group: the newest slot that a snapshot read has shown through it. An answer below the floor is dropped,
 whether it is the node's own or a peer's. The same replica is then asked for a current read that skips no write in flight. That makes it catch up, and it shows every slot that has been released, and so
 every slot that has been shown. If even that is below the floor, an operator has given up a part of the log, and the floor is forgotten. A node without a majority asks the other replicas in reach instead.
 
@@ -27,8 +25,26 @@ A trial with real nodes has also salvaged a shard at slot 3 of a group, beside a
 **The cost.** A reply has one more number, and a node has up to 13 MiB of floors, behind one lock. A read that meets a copy below its floor is evaluated again, and takes as long as a current read. If no copy in reach
 is new enough, it is refused, which is known issue 987.
 
-**What remains.** A node's memory is bounded, and the number of groups is not. It keeps a floor that another region has set until other regions have answered its snapshot reads of at least 100,000 other groups, and one that its own
-region has set until that has answered as many. A read can go backwards if its floor has been forgotten, and it then meets a copy that is still behind. To treat every group without a floor as a current read
-would close that, but a node that is cut off could then serve almost no snapshot reads. The test is `known_issue_827_a_floor_is_forgotten_after_very_many_other_groups`.
+**Forgotten floors** stayed a known issue for long, since a node keeps only those of its last 100,000 to 200,000 groups. It now also remembers, for each shard, when each replica last set a floor that it has forgotten.
+What was shown had been chosen by then. A replica knows up to what time it has heard a majority's votes, and which groups it lacks slots of. So a read of a group without a floor carries a `max_lag`:
+
+| Forgotten floors of the shard came from | The replica must |
+|---|---|
+| Nobody, or only this very process | Show anything. This is a gateway's usual read, and costs nothing more |
+| Only the replica that is asked, which is another process | Have heard a majority since its start, and lack no slot that it knows of |
+| Another replica | Also have heard a majority since that one's answer |
+
+Otherwise it makes the read a current one, or refuses it without a majority. That widens known issue 987, for nodes that have shown over 200,000 groups: a neighbour's stale group now costs a round trip.
+
+| Option | Why not |
+|---|---|
+| Every group without a floor takes a current read | A node that is cut off could serve almost no snapshot reads |
+| Keep all floors, in memory or on the disk | That is over a gigabyte for 60 million groups, or a disk read for each snapshot read |
+| Let several groups share one floor, the highest | Slots of different groups cannot be compared, so soon every read would be a current one |
+
+`snapshot_reads_do_not_go_backwards_when_their_floor_has_been_forgotten` shows it with real nodes, and the script `basics/a_replica_knows_how_far_it_may_lag` has the replica's side.
+
+**Two more holes** turned up in reading the code. A snapshot read that had become a current one, and had then waited for an intent in vain, was tried again without its floor. All attempts now take one path.
+And an `EVENTUAL` query without an ancestor has never had floors, since it shows all groups at once. That is [bug 2321](bug-2321-a-snapshot-query-without-an-ancestor-has-no-floors.md).
 
 The later batches of a query belong to the read that began it, so they show its state, whatever has been read since.

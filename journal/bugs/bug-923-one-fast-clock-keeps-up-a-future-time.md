@@ -12,3 +12,6 @@ Both would harm a cluster whose clocks were always mostly right, for the sake of
 **The remedy.** Put every clock right. Stamps are right again as soon as a node hears three right clocks, its own included.
 
 **The test** is `known_issue_923_one_fast_clock_does_not_keep_up_the_time_of_a_fast_majority`.
+
+**A second look** tried a narrower rule on paper: follow a clock that jumps back to exactly what another has shown all along. But a wrong time server that reaches two regions one after the other looks just the same.
+A gateway's clock would be a fourth witness, but clients are not trusted with the time.

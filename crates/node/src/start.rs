@@ -105,7 +105,7 @@ impl Node {
         )?;
         let routers = workers.each().derive({
             let parts = (config.clone(), directory.clone(), reachability.clone(), transport.clone());
-            let (floors, clock) = (Arc::<quorate_route::Floors>::default(), clock.clone());
+            let (floors, clock) = (Arc::new(quorate_route::Floors::new(id)), clock.clone());
             move |worker, _| {
                 let (config, directory, reachability, transport) = parts.clone();
                 Router::start(

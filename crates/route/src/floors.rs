@@ -1,77 +1,142 @@
 //! Keeps the snapshot reads of one running node from going backwards, whichever replicas answer them.
 //!
 //! A group's *floor* is the newest slot that a snapshot read has shown through this node. No later one may show less.
+//!
+//! Floors must be forgotten, but the node remembers when each replica last showed one of those. A read of a group without a floor
+//! then asks for a state that has all slots from before that time, which a replica in touch with a majority nearly always has.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use quorate_protocol::{GroupId, NodeId, Slot};
+use quorate_protocol::{GroupId, NodeId, Shard, Slot};
+use quorate_transport::uptime;
 
 use crate::{AttemptError, Consistency, ReadRequest, ReadResult, Replicas, Router};
+
+type Uptime = quorate_protocol::Instant;
 
 /// A floor is kept until at least so many other groups have been read in the same way. All floors then take under 16 MiB.
 const GROUPS: usize = 100_000;
 
 /// The floors of a node, which all its workers share.
-#[derive(Default)]
 pub struct Floors {
-    /// What the node's own region has shown, and what the others have. The latter is rare, and is what the own region is
-    /// likely to be behind. So it is kept apart, where ordinary reads do not push it out.
-    by_source: Mutex<[Recent; 2]>,
+    me: NodeId,
+    state: Mutex<State>,
 }
 
-/// When `newer` is full, it takes the place of `older`.
 #[derive(Default)]
-struct Recent {
-    newer: HashMap<GroupId, Slot>,
-    older: HashMap<GroupId, Slot>,
+struct State {
+    /// What the node's own region has shown, and what the others have. The latter is rare, and is what the own region is
+    /// likely to be behind. So it is kept apart, where ordinary reads do not push it out. Each has a newer and an older part.
+    by_source: [[Generation; 2]; 2],
+    forgotten: LastShown,
 }
 
-impl Recent {
-    fn get(&self, group: GroupId) -> Slot {
-        self.newer.get(&group).or_else(|| self.older.get(&group)).copied().unwrap_or_default()
+/// When each replica has last set a floor.
+type LastShown = BTreeMap<Shard, BTreeMap<NodeId, Uptime>>;
+
+#[derive(Default)]
+struct Generation {
+    floors: HashMap<GroupId, Slot>,
+    shown: LastShown,
+}
+
+/// What an answer must have, so that it is no older than any before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Floor {
+    Slot(Slot),
+    /// See [`ReadRequest::max_lag`].
+    Lag(Duration),
+}
+
+impl State {
+    fn get(&self, group: GroupId) -> Option<Slot> {
+        self.by_source.as_flattened().iter().filter_map(|it| it.floors.get(&group).copied()).max()
     }
 
-    fn raise(&mut self, group: GroupId, slot: Slot) {
-        let slot = slot.max(self.get(group));
-        if self.newer.len() >= GROUPS {
-            std::mem::swap(&mut self.newer, &mut self.older);
-            self.newer.clear();
-        }
-        self.newer.insert(group, slot);
+    fn remove(&mut self, group: GroupId) {
+        self.by_source.as_flattened_mut().iter_mut().for_each(|it| _ = it.floors.remove(&group));
     }
 }
 
 impl Floors {
-    pub(super) fn get(&self, group: GroupId) -> Slot {
-        let [own, others] = &*self.by_source.lock();
-        own.get(group).max(others.get(group))
+    /// For the routers of this node.
+    pub fn new(me: NodeId) -> Floors {
+        Floors { me, state: Mutex::default() }
     }
 
-    fn raise(&self, group: GroupId, slot: Slot, is_other_region: bool) {
-        self.by_source.lock()[usize::from(is_other_region)].raise(group, slot);
-    }
-
-    fn forget(&self, group: GroupId) {
-        for recent in &mut *self.by_source.lock() {
-            recent.newer.remove(&group);
-            recent.older.remove(&group);
+    fn get(&self, (shard, group): (Shard, GroupId), node: NodeId, now: Uptime) -> Floor {
+        let state = self.state.lock();
+        if let Some(slot) = state.get(group) {
+            return Floor::Slot(slot);
         }
+        // A replica's own answers go backwards only across a restart, after which it must have been level once.
+        let lags = state.forgotten.get(&shard).into_iter().flatten().filter_map(|(&source, &at)| {
+            match source == node {
+                true => (node != self.me).then_some(Duration::MAX),
+                // The replica's clock may be slower.
+                false => Some(now.since(at) * 9 / 10),
+            }
+        });
+        lags.min().map_or(Floor::Slot(Slot(0)), Floor::Lag)
+    }
+
+    fn raise(&self, (shard, group): (Shard, GroupId), slot: Slot, node: NodeId, now: Uptime) {
+        let state = &mut *self.state.lock();
+        match state.get(group) {
+            Some(floor) if slot < floor => return,
+            // A lower floor must not outlast this one.
+            Some(floor) if slot > floor => state.remove(group),
+            _ => {}
+        }
+        let note = |shown: &mut LastShown, shard, node, at| {
+            let last = shown.entry(shard).or_default().entry(node).or_default();
+            *last = Uptime::max(*last, at);
+        };
+        let [newer, older] = &mut state.by_source[usize::from(node.region != self.me.region)];
+        if newer.floors.len() >= GROUPS {
+            std::mem::swap(newer, older);
+            newer.floors.clear();
+            for (shard, sources) in std::mem::take(&mut newer.shown) {
+                sources.into_iter().for_each(|(source, at)| note(&mut state.forgotten, shard, source, at));
+            }
+        }
+        newer.floors.insert(group, slot);
+        note(&mut newer.shown, shard, node, now);
     }
 }
 
 impl<R: Replicas> Router<R> {
-    /// One attempt at a snapshot read, which began when its group had this `floor`.
-    pub(super) async fn read_from_floor(
+    /// One attempt at a read that needs no kept snapshot.
+    pub(super) async fn read_once(
         &self,
         node: NodeId,
         request: &Arc<ReadRequest>,
-        floor: Slot,
         is_overflow: bool,
         deadline: Instant,
     ) -> Result<ReadResult, AttemptError> {
+        match request.consistency {
+            Consistency::Snapshot => {
+                Box::pin(self.read_from_floor(node, request, is_overflow, deadline)).await
+            }
+            _ => self.read_at(node, request, is_overflow, deadline).await,
+        }
+    }
+
+    async fn read_from_floor(
+        &self,
+        node: NodeId,
+        request: &Arc<ReadRequest>,
+        is_overflow: bool,
+        deadline: Instant,
+    ) -> Result<ReadResult, AttemptError> {
+        let group = (self.replicas.shard_of(request.group), request.group);
+        let (floor, request) = match self.floors.get(group, node, uptime()) {
+            Floor::Slot(floor) => (floor, request),
+            Floor::Lag(lag) => (Slot(0), &Arc::new(request.with(|it| it.max_lag = Some(lag)))),
+        };
         let mut answer = self.read_at(node, request, is_overflow, deadline).await?;
         if answer.0.slot < floor {
             answer.1.into_iter().for_each(|snapshot| self.drop_snapshot(snapshot));
@@ -84,51 +149,72 @@ impl<R: Replicas> Router<R> {
             let newest = Arc::new(request.with(|it| it.consistency = Consistency::Newest));
             answer = Box::pin(self.read_at(node, &newest, is_overflow, deadline)).await?;
             if answer.0.slot < floor {
-                self.floors.forget(request.group);
+                self.floors.state.lock().remove(request.group);
             }
         }
-        self.floors.raise(request.group, answer.0.slot, node.region != self.replicas.region());
+        self.floors.raise(group, answer.0.slot, node, uptime());
         Ok(answer)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use quorate_protocol::RegionId;
+
     use super::*;
 
-    fn group(number: usize) -> GroupId {
-        GroupId((number as u128).to_le_bytes())
+    fn group(number: usize) -> (Shard, GroupId) {
+        (Shard(0), GroupId((number as u128).to_le_bytes()))
     }
 
-    /// The floor of a group that another region has shown at slot 7, after reads of so many other groups.
-    fn floor_after(others: usize, is_other_region: bool) -> Slot {
-        let floors = Floors::default();
+    fn node(region: usize, number: u16) -> NodeId {
+        NodeId { region: RegionId::new(region), number }
+    }
+
+    fn at(seconds: u64) -> Uptime {
+        Uptime::default() + Duration::from_secs(seconds)
+    }
+
+    /// The `first` node shows group 0 at slot 7. Ten seconds later the `second` shows so many groups of another shard.
+    fn after(first: NodeId, others: usize, second: NodeId) -> Floors {
+        let floors = Floors::new(node(0, 0));
+        let raise = |number, node, now| floors.raise((Shard(1), group(number).1), Slot(1), node, at(now));
         // The group comes last in its generation, where it is kept for the shortest time.
-        (1..GROUPS).for_each(|number| floors.raise(group(usize::MAX - number), Slot(1), true));
-        floors.raise(group(0), Slot(7), true);
-        (1..=others).for_each(|number| floors.raise(group(number), Slot(1), is_other_region));
-        floors.get(group(0))
+        (1..GROUPS).for_each(|number| raise(usize::MAX - number, first, 10));
+        floors.raise(group(0), Slot(7), first, at(10));
+        (1..=others).for_each(|number| raise(number, second, 20));
+        floors
     }
 
     #[test]
     fn a_floor_outlasts_many_other_groups_and_any_number_that_the_own_region_answers() {
-        assert_eq!([floor_after(GROUPS, true), floor_after(3 * GROUPS, false)], [Slot(7); 2]);
+        for floors in [after(node(1, 0), GROUPS, node(1, 0)), after(node(1, 0), 3 * GROUPS, node(0, 0))] {
+            assert_eq!(floors.get(group(0), node(0, 0), at(30)), Floor::Slot(Slot(7)));
+        }
     }
 
     #[test]
     fn a_floor_only_rises_until_it_is_forgotten() {
-        let floors = Floors::default();
-        for (slot, is_other_region, floor) in [(5, false, 5), (3, false, 5), (4, true, 5), (6, true, 6)] {
-            floors.raise(group(0), Slot(slot), is_other_region);
-            assert_eq!(floors.get(group(0)), Slot(floor));
+        let floors = Floors::new(node(0, 0));
+        for (slot, region, floor) in [(5, 0, 5), (3, 0, 5), (4, 1, 5), (6, 1, 6), (7, 0, 7)] {
+            floors.raise(group(0), Slot(slot), node(region, 0), at(10));
+            assert_eq!(floors.get(group(0), node(0, 0), at(10)), Floor::Slot(Slot(floor)));
         }
-        floors.forget(group(0));
-        assert_eq!(floors.get(group(0)), Slot(0));
+        (1..=2 * GROUPS).for_each(|number| floors.raise(group(number), Slot(1), node(0, 0), at(10)));
+        assert_eq!(floors.get(group(0), node(1, 0), at(10)), Floor::Lag(Duration::ZERO));
     }
 
+    /// Bug 827.
     #[test]
-    #[should_panic(expected = "known issue 827:")]
-    fn known_issue_827_a_floor_is_forgotten_after_very_many_other_groups() {
-        assert!(floor_after(GROUPS + 1, true) == Slot(7), "known issue 827: the next read may go backwards");
+    fn a_forgotten_floor_bounds_the_lag_of_every_replica_that_could_be_behind_it() {
+        let nodes @ [me, neighbour, abroad] = [node(0, 0), node(0, 1), node(1, 0)];
+        let asked = |source| {
+            let floors = after(source, GROUPS + 1, source);
+            nodes.map(|node| floors.get(group(0), node, at(30)))
+        };
+        let [since, ever] = [Duration::from_secs(18), Duration::MAX].map(Floor::Lag);
+        assert_eq!(asked(me), [Floor::Slot(Slot(0)), since, since]);
+        assert_eq!(asked(neighbour), [since, ever, since]);
+        assert_eq!(asked(abroad), [since, since, ever]);
     }
 }

@@ -78,7 +78,7 @@ impl<R: Replicas> Router<R> {
         let failed = |error| held_up(error, deadline, false);
         settle(&Settler(self, give_up), holder, request.group).await.map_err(failed)?;
         let request = &Arc::new(request.with(|it| it.behind = Some(holder.txn)));
-        let attempt = |node, is_overflow, deadline| self.read_at(node, request, is_overflow, deadline);
+        let attempt = |node, is_overflow, deadline| self.read_once(node, request, is_overflow, deadline);
         self.route(tenant, shard, false, give_up, attempt).await.map_err(failed)
     }
 

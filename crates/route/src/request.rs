@@ -1,5 +1,7 @@
 //! What can be asked of a replica, and the ways in which that fails.
 
+use std::time::Duration;
+
 use quorate_admission::Rejected;
 use quorate_entity::{Heed, Holder, Read, Reply, checksum};
 use quorate_protocol::{GroupId, NodeId, Partition, ReadStamp, RegionId, RegionSet, Txn, TxnId};
@@ -59,24 +61,35 @@ pub struct ReadRequest {
     pub snapshot: SnapshotUse,
     /// What to read.
     pub read: Read,
+    /// A snapshot read with this must show every slot that was chosen longer ago. A replica that cannot tell makes it a
+    /// [`Consistency::Newest`] one.
+    pub max_lag: Option<Duration>,
     /// The stamp of the first gateway or node that has passed it on, and the node whose clock that has read.
     stamp: Option<(NodeId, ReadStamp)>,
     /// The transaction whose intent the read has found at an earlier attempt.
     pub(crate) behind: Option<TxnId>,
-    /// Of the consistency, the snapshot and that transaction. The read has its own, which covers its group.
+    /// Of the consistency, the snapshot, the lag and that transaction. The read has its own, which covers its group.
     checksum: u64,
 }
 
 impl ReadRequest {
     /// A request with these fields.
     pub fn new(group: GroupId, consistency: Consistency, snapshot: SnapshotUse, read: Read) -> ReadRequest {
-        let request =
-            ReadRequest { group, consistency, snapshot, read, stamp: None, behind: None, checksum: 0 };
+        let request = ReadRequest {
+            group,
+            consistency,
+            snapshot,
+            read,
+            stamp: None,
+            max_lag: None,
+            behind: None,
+            checksum: 0,
+        };
         ReadRequest { checksum: request.sum(), ..request }
     }
 
     fn sum(&self) -> u64 {
-        checksum(&(self.consistency, self.snapshot, self.behind))
+        checksum(&(self.consistency, self.snapshot, self.max_lag, self.behind))
     }
 
     /// What the read does about an intent. It waits for one at most, since any later one was not there when it began.

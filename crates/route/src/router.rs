@@ -10,8 +10,8 @@ use quorate_protocol::NodeId;
 use tokio::time::timeout_at;
 
 use crate::{
-    AttemptError, CommitRequest, Consistency, Error, Floors, ReadRequest, ReadResult, Replicas, SnapshotId,
-    SnapshotUse, Vantage, WriteLife, search,
+    AttemptError, CommitRequest, Error, Floors, ReadRequest, ReadResult, Replicas, SnapshotId, SnapshotUse,
+    Vantage, WriteLife, search,
 };
 
 /// One thread's way to every group, wherever its replicas are.
@@ -59,16 +59,7 @@ impl<R: Replicas> Router<R> {
     pub async fn read(&self, request: ReadRequest, deadline: Instant) -> Result<ReadResult, Error> {
         let (tenant, request) = (request.read.tenant(), &Arc::new(request));
         let SnapshotUse::Reuse(snapshot) = request.snapshot else {
-            let floor =
-                (request.consistency == Consistency::Snapshot).then(|| self.floors.get(request.group));
-            let attempt = |node, is_overflow, deadline| async move {
-                match floor {
-                    Some(floor) => {
-                        Box::pin(self.read_from_floor(node, request, floor, is_overflow, deadline)).await
-                    }
-                    None => self.read_at(node, request, is_overflow, deadline).await,
-                }
-            };
+            let attempt = |node, is_overflow, deadline| self.read_once(node, request, is_overflow, deadline);
             let holder = match self
                 .route(tenant, self.replicas.shard_of(request.group), false, deadline, attempt)
                 .await

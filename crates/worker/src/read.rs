@@ -92,6 +92,10 @@ impl Worker {
             return Box::pin(self.read_kept(request, id, deadline)).await;
         }
         self.check_in_service()?;
+        let lags_more =
+            |lag| !self.driver(partition).look(|host, _| host.lags_at_most(crate::boot_clock(), group, lag));
+        let consistency =
+            if request.max_lag.is_some_and(lags_more) { &Consistency::Newest } else { consistency };
         if *consistency != Consistency::Snapshot {
             self.check_majority(group)?;
         }
@@ -173,6 +177,9 @@ impl Worker {
             unread = self.shared.store.view(group, Reach::Memory);
         };
         if let Some(confirmed) = confirm(rests_on.unwrap_or(view.head().applied)).await? {
+            if request.max_lag.is_some() {
+                return Err(AttemptError::Elsewhere);
+            }
             drop(reply);
             (reply, view) =
                 Box::pin(self.read_earlier(request, view, confirmed, is_same_copy, deadline)).await?;

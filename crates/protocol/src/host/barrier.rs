@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use super::Host;
 use crate::{Footprint, GroupId, Instant, Shard, Slot, Tenant};
@@ -84,6 +85,16 @@ impl Host {
         let Some(now) = self.lag_in_memory(id, footprint) else { return false };
         *lag = now.min(*lag);
         !matches!(*lag, Lag::Until(slot) if self.groups.has_applied(id, slot))
+    }
+
+    /// Whether the group's copy is known to have every slot that was chosen more than `lag` ago.
+    /// Script: basics/a_replica_knows_how_far_it_may_lag
+    pub fn lags_at_most(&self, now: Instant, id: GroupId, lag: Duration) -> bool {
+        let replica = self.replicas.get(id.shard(self.env.settings.shards)).filter(|it| it.is_good());
+        replica
+            .and_then(|it| it.chosen_slots_known_until(&self.env))
+            .is_some_and(|until| now.since(until) <= lag)
+            && !self.still_lags(id, &Footprint::Everything, &mut Lag::Loading)
     }
 
     /// Whether a write that waits to be applied shows that the group belongs to another project.

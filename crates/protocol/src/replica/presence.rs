@@ -2,7 +2,7 @@
 
 use super::Replica;
 use crate::context::Env;
-use crate::{Ballot, GroupId, Incarnation, Instant, RegionId, Slot};
+use crate::{Ballot, GroupId, Incarnation, Instant, PerRegion, RegionId, Slot};
 
 impl Replica {
     /// This replica knows of every vote that the region cast before this time, under that incarnation.
@@ -22,8 +22,18 @@ impl Replica {
 
     /// This replica knows of every vote that the present holders cast before this time.
     pub fn all_votes_known_until(&self, env: &Env) -> Option<Instant> {
-        let until = |region| self.votes_known_until(env, region, self.incarnation(region));
-        env.quorum().regions().map(until).min().flatten()
+        self.known_of_each(env).iter().copied().min().flatten()
+    }
+
+    /// It knows of every slot that was chosen before this time, since each has a vote from any majority.
+    pub fn chosen_slots_known_until(&self, env: &Env) -> Option<Instant> {
+        let mut times = self.known_of_each(env);
+        times.sort_unstable();
+        times[env.quorum().spare()]
+    }
+
+    fn known_of_each(&self, env: &Env) -> PerRegion<Option<Instant>> {
+        env.quorum().each(|region| self.votes_known_until(env, region, self.incarnation(region)))
     }
 
     /// Keeps word of a promise for a group that is not at hand. The mark sees to it that the group takes it up.

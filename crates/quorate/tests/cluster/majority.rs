@@ -2,6 +2,7 @@
 
 use std::time::Instant;
 
+use futures_util::{StreamExt, stream};
 use prost::Message;
 use quorate_lab::Region::{EuEast, EuWest, UsCentral, UsEast, UsWest};
 use quorate_lab::{Fault, Region};
@@ -10,7 +11,7 @@ use tonic::codegen::http;
 use tonic::{Code, Status};
 
 use crate::client::pb::read_options::ReadConsistency;
-use crate::client::{Client, pb, put_noise};
+use crate::client::{Client, key, pb, put_noise};
 use crate::load::Load;
 use crate::rig::{Rig, eventually};
 
@@ -260,7 +261,8 @@ async fn a_read_at_a_node_that_is_starting_ends_in_its_time() {
 
 /// A node that holds no copy passes a snapshot read on to another region, since its neighbour is down. The region then goes
 /// dark, and the neighbour comes back without the write that has been read. Returns the client of the first node.
-async fn with_a_region_behind_what_it_has_shown() -> (Rig, Client) {
+/// It has since shown so many thousand other groups.
+async fn with_a_region_behind_what_it_has_shown(thousands: i64) -> (Rig, Client) {
     let (rig, holder) = (Rig::with_two_nodes_a_region(&[]).await, || "eu-west-1".to_owned());
     rig.cluster("drain eu-west-2");
     let nodes = rig.demo.nodes().await.unwrap();
@@ -274,11 +276,21 @@ async fn with_a_region_behind_what_it_has_shown() -> (Rig, Client) {
     })
     .await;
     eventually("another region answers", async || read_snapshot(&client, QUIET).await > Some(0)).await;
+    let show_others = async |part: i64| {
+        let keys = Vec::from_iter((1..=250).map(|it| key(&[("Other", 250 * part + it)])));
+        let how = pb::read_options::ConsistencyType::ReadConsistency(ReadConsistency::Eventual.into());
+        eventually("other groups are shown", async || client.lookup(how.clone(), keys.clone()).await.is_ok())
+            .await
+    };
+    stream::iter(0..4 * thousands).for_each_concurrent(8, show_others).await;
     rig.inject(Fault::Dark { region: EuWest }).await;
     rig.inject(Fault::Start { node: holder() }).await;
     eventually("the neighbour shows its copy", async || read_snapshot(&neighbour, QUIET).await == Some(0))
         .await;
-    eventually("other groups are read", async || read_snapshot(&client, QUIET + 1).await == Some(0)).await;
+    if thousands == 0 {
+        eventually("other groups are read", async || read_snapshot(&client, QUIET + 1).await == Some(0))
+            .await;
+    }
     (rig, client)
 }
 
@@ -289,7 +301,17 @@ async fn read_snapshot(client: &Client, tally: i64) -> Option<i64> {
 /// Bug 827.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn snapshot_reads_at_one_address_do_not_go_backwards() {
-    let (rig, client) = with_a_region_behind_what_it_has_shown().await;
+    assert_no_step_back(0).await;
+}
+
+/// Bug 827.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn snapshot_reads_do_not_go_backwards_when_their_floor_has_been_forgotten() {
+    assert_no_step_back(201).await;
+}
+
+async fn assert_no_step_back(thousands: i64) {
+    let (rig, client) = with_a_region_behind_what_it_has_shown(thousands).await;
     let is_answered = async || {
         let count = read_snapshot(&client, QUIET).await;
         assert_ne!(count, Some(0), "a snapshot read has gone backwards");
@@ -303,8 +325,34 @@ async fn snapshot_reads_at_one_address_do_not_go_backwards() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "known issue 987:")]
 async fn known_issue_987_a_cut_off_node_refuses_a_group_that_it_has_shown_from_elsewhere() {
-    let (rig, client) = with_a_region_behind_what_it_has_shown().await;
+    let (rig, client) = with_a_region_behind_what_it_has_shown(0).await;
     let count = read_snapshot(&client, QUIET).await;
     drop(rig);
     assert!(count.is_some(), "known issue 987: a snapshot read is refused");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue 2321:")]
+async fn known_issue_2321_a_snapshot_query_without_an_ancestor_does_not_go_backwards() {
+    let rig = Rig::with_two_nodes_a_region(&[]).await;
+    let client = Client::new(&rig.nodes.iter().find(|node| node.name == "eu-west-2").unwrap().endpoint);
+    let how = || pb::read_options::ConsistencyType::ReadConsistency(ReadConsistency::Eventual.into());
+    rig.inject(Fault::Kill { node: rig.name(EuWest) }).await;
+    for tally in 1..=20 {
+        let write = || vec![crate::spanning::set("Tally", tally, 1)];
+        eventually("it is written", async || rig.client(UsEast).commit(None, write()).await.is_ok()).await;
+    }
+    let shown = async || crate::spanning::sum(&client, how(), "Tally", 1..=20).await.ok();
+    eventually("all are shown", async || shown().await == Some(20)).await;
+    rig.inject(Fault::Dark { region: EuWest }).await;
+    rig.inject(Fault::Start { node: rig.name(EuWest) }).await;
+    let kind = vec![pb::KindExpression { name: "Tally".into() }];
+    let (query, mut found) = (pb::Query { kind, ..Default::default() }, None);
+    eventually("the query is answered", async || {
+        found = client.query(Some(how()), query.clone()).await.ok().map(|it| it.entity_results.len());
+        found.is_some()
+    })
+    .await;
+    drop(rig);
+    assert_eq!(found, Some(20), "known issue 2321: tallies are gone");
 }

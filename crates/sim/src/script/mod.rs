@@ -95,6 +95,8 @@ pub enum Command {
     Offers(Nodes),
     /// Which of these nodes know that a peer has applied more of the group, and so would not pace its long applies.
     Outpaced(Nodes),
+    /// Which of these nodes know that their copies lag by at most so many milliseconds.
+    Within(Nodes, u64),
     /// At which of these nodes a query of that project, without an ancestor, would wait for the group.
     Awaited(Nodes, u8),
     /// Which of these nodes know that the group has no majority in reach.
@@ -299,6 +301,11 @@ impl Stage {
                         && !host.is_foreign(self.group, Tenant(project.into()))
                 };
                 return Ok(self.those(&format!("project {project} waits at"), nodes, waits));
+            }
+            Command::Within(nodes, millis) => {
+                let lag = Duration::from_millis(millis);
+                let nodes = nodes.iter().filter(|&node| self.world.lags_at_most(node, self.group, lag));
+                return Ok(format!("within {millis} ms: {}", letters(nodes.map(Node::region).collect())));
             }
             Command::CutOff(nodes) => {
                 return Ok(self.those("cut off", nodes, |host| host.cut_off_in(self.group).is_some()));

@@ -117,6 +117,16 @@ impl World {
         self.machines[node.index()].process.as_ref().map(|process| &process.host)
     }
 
+    pub fn lags_at_most(
+        &self,
+        node: Node,
+        group: quorate_protocol::GroupId,
+        lag: std::time::Duration,
+    ) -> bool {
+        let now = self.machines[node.index()].clock.read(self.now());
+        self.host(node).is_some_and(|host| host.lags_at_most(now, group, lag))
+    }
+
     pub fn disk(&self, node: Node) -> &Image {
         &self.machines[node.index()].drive.visible
     }
