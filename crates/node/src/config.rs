@@ -187,7 +187,7 @@ fn default_shards() -> u16 {
 }
 
 /// The number of partitions of a cluster whose configuration names none.
-pub fn default_partitions() -> u16 {
+fn default_partitions() -> u16 {
     8
 }
 

@@ -26,7 +26,7 @@ mod standalone;
 mod start;
 
 pub use backup::{BackupOrder, BackupStatus, Backups, RunningBackup};
-pub use config::{ClientSecurity, ClusterConfig, Config, ConfigError, Founder, default_partitions};
+pub use config::{ClientSecurity, ClusterConfig, Config, ConfigError, Founder};
 pub use disk::{Space, outwait_disk, restore_store};
 pub use error::{Refused, Standby, StartError, Waiting};
 pub use membership::{

@@ -29,8 +29,9 @@ pub struct Args {
     /// Fixed for ever. Allow 10 or more for each node that a region may ever have
     #[arg(long, default_value_t = 256)]
     shards: u16,
-    /// Fixed for ever. A node runs at most one worker for each, so choose the number of its cores
-    #[arg(long, default_value_t = quorate_node::default_partitions())]
+    /// Fixed for ever. A node runs at most one worker for each, and only as many as its load needs. The default suits
+    /// machines like this one
+    #[arg(long, default_value_t = partitions_for(std::thread::available_parallelism().map_or(1, usize::from)))]
     partitions: u16,
     /// Composite indexes, in Datastore's index.yaml format
     #[arg(long, value_name = "FILE")]
@@ -174,6 +175,11 @@ pub fn run(args: &Args) -> Result<()> {
         say!("Keep {} off them too: it may do anything, such as `quorate token create`.", path.display())?;
     }
     Ok(())
+}
+
+/// Workers take about half of a full node's cores. A power of two folds evenly, and eight leave room to grow.
+fn partitions_for(cores: usize) -> u16 {
+    cores.div_ceil(2).next_power_of_two().clamp(8, 64) as u16
 }
 
 fn read_indexes(path: &Path) -> Result<String> {
