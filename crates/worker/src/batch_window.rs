@@ -12,6 +12,8 @@ use std::time::{Duration, Instant};
 /// The window grows to its longest over either of these: the node's requests in a second, or the worker's time.
 const MANY_REQUESTS: Range<f64> = 5000.0..7500.0;
 const NEARLY_FULL: Range<f64> = 0.7..0.9;
+/// What a worker's busy time counts for as load, from when it has no need to gather until it has every need.
+const WEIGHT: [f64; 2] = [1.12, 0.86];
 /// Workers that use fewer cores than this, all together, have nothing to gather.
 const HAS_WORK: Range<f64> = 0.1..0.4;
 /// A turn with this much work in it gains little from more, so the window is never longer than that takes to arrive.
@@ -74,7 +76,7 @@ pub fn set(window: Duration) {
 
 /// Moves this worker's window towards what its load calls for. It moves only part of the way, since a longer
 /// window lowers the load that asked for it.
-pub fn adjust(demand: Demand, limits: &RangeInclusive<Duration>) {
+pub fn adjust(demand: &Demand, limits: &RangeInclusive<Duration>) {
     let (now, wanted) = (WINDOW.get(), demand.window(limits));
     WINDOW.set(if now.abs_diff(wanted) < Duration::from_micros(50) {
         wanted
@@ -84,9 +86,20 @@ pub fn adjust(demand: Demand, limits: &RangeInclusive<Duration>) {
 }
 
 impl Demand {
+    /// How much the worker needs help. One that gathers anyway may be fuller, because its queue is short
+    /// beside its window, and another thread would cost more than it gains.
+    pub fn load(&self) -> f64 {
+        self.busy * (WEIGHT[0] + (WEIGHT[1] - WEIGHT[0]) * self.need_to_gather())
+    }
+
+    /// The reasons for a window that more workers would not end, from 0 to 1.
+    fn need_to_gather(&self) -> f64 {
+        ramp(self.requests_per_second * self.workers as f64, MANY_REQUESTS).max(self.cpu)
+    }
+
     fn window(&self, limits: &RangeInclusive<Duration>) -> Duration {
-        let [requests, cores] = [self.requests_per_second, self.busy].map(|it| it * self.workers as f64);
-        let need = ramp(requests, MANY_REQUESTS).max(ramp(self.busy, NEARLY_FULL)).max(self.cpu);
+        let (need, cores) =
+            (self.need_to_gather().max(ramp(self.busy, NEARLY_FULL)), self.busy * self.workers as f64);
         let enough = ENOUGH_WORK.div_f64(self.busy.max(0.01));
         limits.end().mul_f64(need * ramp(cores, HAS_WORK)).min(enough).max(*limits.start())
     }

@@ -488,10 +488,40 @@ mod tests {
 
     use super::*;
 
+    fn link() -> Link {
+        Link::new(Arc::new(Session::new(1, NodeId { region: RegionId::new(0), number: 0 })), None)
+    }
+
+    /// Why a link that hears its peer all the time ends within the time that a silent one gets.
+    fn end_of(link: &mut Link) -> Option<&'static str> {
+        (0..=DEAD_AFTER).find_map(|_| {
+            link.session.heard.store(true, Relaxed);
+            link.inspect(true, 0)
+        })
+    }
+
+    #[test]
+    fn a_link_ends_when_its_stream_keeps_lacking_a_message() {
+        let mut link = link();
+        assert_eq!(end_of(&mut link), None);
+        let message = Message::FetchReply { fetched: Vec::new(), background: false };
+        link.session.merge.lock().add_original(1, message);
+        assert!(end_of(&mut link).is_some_and(|why| why.contains("lost")));
+    }
+
+    #[test]
+    fn a_carrier_that_ends_strands_its_passengers() {
+        let (mut carrier, passenger) = (link(), link());
+        carrier.passengers.insert(Partition(1), Arc::downgrade(&passenger.session));
+        assert!(passenger.session.stranded.notified().now_or_never().is_none());
+        drop(carrier);
+        assert!(passenger.session.stranded.notified().now_or_never().is_some());
+    }
+
     #[test]
     fn a_link_ends_when_one_of_its_bulk_connections_is_dark() {
-        let session = Arc::new(Session::new(1, NodeId { region: RegionId::new(0), number: 0 }));
-        let mut link = Link::new(session.clone(), None);
+        let mut link = link();
+        let session = link.session.clone();
         let mut ends_while_hearing = |connections: usize| {
             (0..BULK_DEAD_AFTER).any(|_| {
                 let heard = session.heard_in_bulk[..connections].iter().chain([&session.heard]);

@@ -1,8 +1,8 @@
 //! Over how many workers a node's partitions are spread.
 //!
 //! Partitions on one worker share its wake-ups, its packets to each peer and to each gateway, and its core's caches. So they
-//! *fold* onto half as many workers while those would have room, and spread onto twice as many before one is full. In any
-//! trouble they take all workers at once. A worker without partitions may therefore say that all is well.
+//! *fold* onto half as many workers while those would have room, and spread onto twice as many before one is full. While
+//! any is unwell they take all workers, so a worker without partitions may say that all is well.
 //! `journal/speed/many-partitions.md` has the trials.
 
 use std::ops::RangeInclusive;
@@ -10,15 +10,20 @@ use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 /// A worker's load is the part that it uses of its time, or of the memory that it may give to clients.
-const SPREAD_ABOVE: f64 = 0.67;
-const FOLD_BELOW: f64 = 0.6;
+const SPREAD_ABOVE: f64 = 0.72;
+const FOLD_BELOW: f64 = 0.67;
 /// Those are means over about so long.
 const MEAN_OVER: Duration = Duration::from_millis(300);
-/// One report of such a load is trouble, since nobody can tell how much more is wanted.
-const FULL: f64 = 0.92;
-/// For how long fewer workers must have been enough. A partition's own connections begin slowly on a long path, so
-/// this doubles whenever a fold is undone soon.
-const PATIENCE: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(32);
+/// A worker needs only about this part of the time that another took for the same work, since it is awake anyway.
+const PART_INHERITED: f64 = 0.5;
+/// A worker that reports such a load twice in a row gets help at once. One such report is a hiccup.
+const FULL: f64 = 0.84;
+/// For how long fewer workers must have been enough.
+const PATIENCE: Duration = Duration::from_secs(1);
+/// A partition's own connections begin slowly on a long path, so each fold that is undone soon doubles that time, and takes
+/// this much off [`FOLD_BELOW`].
+const CAUTION: f64 = 0.035;
+const MAX_RELAPSES: u32 = 5;
 const SOON: Duration = Duration::from_secs(10);
 
 /// With this in its environment, a node moves its partitions at every report. It is for tests, and only costs time.
@@ -31,10 +36,11 @@ pub(crate) struct Spread {
     steps: Vec<usize>,
     step: usize,
     loads: Vec<f64>,
+    were_full: Vec<bool>,
     /// When it last had no reason to fold.
     needed: Instant,
     folded: Option<Instant>,
-    patience: Duration,
+    relapses: u32,
 }
 
 impl Spread {
@@ -47,9 +53,10 @@ impl Spread {
             steps,
             step: 0,
             loads: vec![0.0; most],
+            were_full: vec![false; most],
             needed: now,
             folded: None,
-            patience: *PATIENCE.start(),
+            relapses: 0,
         }
     }
 
@@ -63,20 +70,25 @@ impl Spread {
             self.step = rand::random_range(0..self.steps.len());
             return;
         }
-        let Some(load) = load.filter(|&load| load < FULL) else { return self.go_to(0, now) };
+        let Some(load) = load else { return self.go_to(0, now) };
+        if std::mem::replace(&mut self.were_full[worker], load > FULL) && load > FULL {
+            return self.go_to(self.step.saturating_sub(1), now);
+        }
         self.loads[worker] += (load - self.loads[worker]) * span.div_duration_f64(MEAN_OVER).min(1.0);
-        let has_room = |&step: &usize| self.loads_of(self.steps[step]).all(|load| load < FOLD_BELOW);
+        let limit = FOLD_BELOW - CAUTION * f64::from(self.relapses);
+        let has_room = |&step: &usize| self.loads_of(self.steps[step]).all(|load| load < limit);
         match (self.step + 1..self.steps.len()).rfind(has_room) {
             None if self.loads[worker] > SPREAD_ABOVE => self.go_to(self.step.saturating_sub(1), now),
             None => self.needed = now,
-            Some(step) if now >= self.needed + self.patience => self.go_to(step, now),
+            Some(step) if now >= self.needed + PATIENCE * (1 << self.relapses) => self.go_to(step, now),
             Some(_) => {}
         }
     }
 
     /// What each of so many workers would have to do, if they were to take over from the others.
     fn loads_of(&self, count: usize) -> impl Iterator<Item = f64> {
-        (0..count).map(move |worker| self.loads[worker..].iter().step_by(count).sum())
+        let of_others = move |worker: usize| self.loads[worker..].iter().step_by(count).skip(1).sum::<f64>();
+        (0..count).map(move |worker| self.loads[worker] + PART_INHERITED * of_others(worker))
     }
 
     fn go_to(&mut self, step: usize, now: Instant) {
@@ -84,17 +96,15 @@ impl Spread {
         if step == self.step {
             return;
         }
-        match std::mem::replace(&mut self.folded, (step > self.step).then_some(now)) {
-            Some(folded) if step < self.step && now < folded + SOON => {
-                self.patience = (2 * self.patience).min(*PATIENCE.end());
-            }
-            Some(_) if step < self.step => self.patience = *PATIENCE.start(),
-            _ => {}
+        if step > self.step {
+            self.folded = Some(now);
+        } else if let Some(folded) = self.folded.take() {
+            self.relapses = if now < folded + SOON { MAX_RELAPSES.min(self.relapses + 1) } else { 0 };
         }
         self.step = step;
         let (active, sum) = (self.active(), self.loads.iter().sum::<f64>());
         self.loads.fill(0.0);
-        self.loads[..active].fill(sum / active as f64);
+        self.loads[..active].fill(FOLD_BELOW.min(sum / active as f64));
     }
 }
 
@@ -129,15 +139,26 @@ mod tests {
     }
 
     #[test]
-    fn workers_follow_a_rising_load_in_steps_and_a_burst_at_once() {
+    fn workers_follow_the_load() {
         let mut node = Node::of(1..=8);
-        let changes = [0.01, 0.09, 0.18, 0.36, 0.1, 0.01, 0.2].map(|load| node.carry(&[load; 8], 20));
-        assert_eq!(changes.concat(), [1, 2, 4, 8, 2, 1, 8, 4]);
+        let changes = [0.01, 0.12, 0.23, 0.46, 0.15, 0.01, 0.5].map(|load| node.carry(&[load; 8], 20));
+        assert_eq!(changes.concat(), [1, 2, 4, 8, 2, 1, 2, 4, 8]);
+    }
+
+    #[test]
+    fn a_burst_doubles_the_workers_at_each_report_and_a_hiccup_does_not() {
+        let mut node = Node::of(1..=8);
+        node.carry(&[0.0; 8], 2);
+        let mut report = |load| {
+            node.0.report(node.1, 0, SPAN, Some(load));
+            node.0.active()
+        };
+        assert_eq!([1.0, 0.1, 1.0, 1.0, 1.0, 1.0].map(&mut report), [1, 1, 1, 2, 4, 8]);
     }
 
     #[test]
     fn one_hot_partition_does_not_keep_the_others_moving() {
-        assert!(Node::of(1..=4).carry(&[0.7, 0.01, 0.01, 0.01], 60).is_empty());
+        assert!(Node::of(1..=4).carry(&[0.8, 0.01, 0.01, 0.01], 60).is_empty());
     }
 
     #[test]

@@ -376,10 +376,8 @@ impl Worker {
         let requests = std::mem::take(&mut meters.reads) + std::mem::take(&mut meters.commits);
         let (requests_per_second, workers) =
             (requests as f64 / (now - then).as_secs_f64(), self.shared.active_workers.load(Relaxed));
-        batch_window::adjust(
-            Demand { busy, requests_per_second, workers, cpu },
-            &self.options().batch_window,
-        );
+        let demand = Demand { busy, requests_per_second, workers, cpu };
+        batch_window::adjust(&demand, &self.options().batch_window);
 
         let waiting =
             meters.stamina.waiting(now - then, busy, batch_window::take_time_asleep(), thread_wait());
@@ -423,12 +421,9 @@ impl Worker {
             (true, false) => tracing::info!(worker = self.index, "no longer overloaded"),
             _ => {}
         }
-        let is_calm = !is_overloaded
-            && vigour != Vigour::Failing
-            && !self.admission.are_links_full()
+        let is_calm = !self.admission.are_links_full()
             && self.drivers().all(|driver| driver.look(|host, _| is_untroubled(host)));
-        // What counts is its part of the time in which it could have had a core.
-        let load = (busy / (1.0 - waiting).max(0.5)).max(self.fullness());
+        let load = demand.load().max(self.fullness());
         self.report_load(now, now - then, is_calm.then_some(load));
     }
 
