@@ -1,13 +1,14 @@
 # Bug 2321: a snapshot query without an ancestor has no floors
 
-**Open.** We found it while fixing [bug 827](bug-827-snapshot-reads-at-one-address-go-backwards.md). An `EVENTUAL` query without an ancestor neither heeds floors nor sets them.
-So if different replicas answer, it can be older than the node's last snapshot read of a group, or newer than its next. It always shows a committed prefix, which is all that the brief promises.
+**How it showed.** We found it while fixing [bug 827](bug-827-snapshot-reads-at-one-address-go-backwards.md), and a test with real nodes confirmed it. An `EVENTUAL` query without an ancestor neither heeded floors nor set them.
+So if different replicas answered, it could be older than the node's last snapshot read of a group, or newer than its next.
 
-| Option | What is against it |
-|---|---|
-| Answer it as a current query | It would need a majority, and the next snapshot read could still be older |
-| Treat its answer as a forgotten floor of every group, and give it the `max_lag` of bug 827 | A neighbour would have to lack no slot of the kind. On a busy cluster it always does, so the query would take a barrier, and be refused without a majority |
+**The fix.** Its answer counts as a forgotten floor of every group, and it carries the `max_lag` of bug 827 for all that the node has shown. A replica that cannot keep to that takes a barrier.
+Answering it as a current query would have needed a majority, and the next snapshot read could still have been older.
 
-The second would do if a replica also knew since when it has been level in all its groups. That has not been built.
+We first left it open, because a busy neighbour always lacks some slot that it knows of, so every such query would have taken a barrier. But a replica already notes when all that its cursors have passed is applied.
+It now keeps the time up to which that made it level, and a slot in flight no longer counts against it.
 
-**The test** is `known_issue_2321_a_snapshot_query_without_an_ancestor_does_not_go_backwards`.
+**The cost** is that of known issue 987, which now also follows such a query: without a majority, the node refuses snapshot reads from a neighbour that has restarted, or whose newest state of the group is unconfirmed.
+
+**The test** is `a_snapshot_query_without_an_ancestor_does_not_go_backwards`.

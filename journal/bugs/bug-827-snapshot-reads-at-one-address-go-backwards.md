@@ -31,10 +31,10 @@ What was shown had been chosen by then. A replica knows up to what time it has h
 | Forgotten floors of the shard came from | The replica must |
 |---|---|
 | Nobody, or only this very process | Show anything. This is a gateway's usual read, and costs nothing more |
-| Only the replica that is asked, which is another process | Have heard a majority since its start, and lack no slot that it knows of |
-| Another replica | Also have heard a majority since that one's answer |
+| Only the replica that is asked, which is another process | Have been level with a majority at some time since its start |
+| Another replica | Have been so since that one's answer |
 
-Otherwise it makes the read a current one, or refuses it without a majority. That widens known issue 987, for nodes that have shown over 200,000 groups: a neighbour's stale group now costs a round trip.
+Otherwise it makes the read a current one, or refuses it without a majority. That widens known issue 987, for nodes that have shown over 200,000 groups.
 
 | Option | Why not |
 |---|---|

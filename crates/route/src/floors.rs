@@ -32,6 +32,8 @@ struct State {
     /// likely to be behind. So it is kept apart, where ordinary reads do not push it out. Each has a newer and an older part.
     by_source: [[Generation; 2]; 2],
     forgotten: LastShown,
+    /// The same for queries without an ancestor, which show every group, and name no slots.
+    swept: LastShown,
 }
 
 /// When each replica has last set a floor.
@@ -43,12 +45,12 @@ struct Generation {
     shown: LastShown,
 }
 
-/// What an answer must have, so that it is no older than any before it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Floor {
-    Slot(Slot),
-    /// See [`ReadRequest::max_lag`].
-    Lag(Duration),
+/// An answer is no older than any before it if it has this slot, and keeps to this [`ReadRequest::max_lag`].
+type Floor = (Slot, Option<Duration>);
+
+fn note(shown: &mut LastShown, shard: Shard, node: NodeId, at: Uptime) {
+    let last = shown.entry(shard).or_default().entry(node).or_default();
+    *last = at.max(*last);
 }
 
 impl State {
@@ -69,18 +71,41 @@ impl Floors {
 
     fn get(&self, (shard, group): (Shard, GroupId), node: NodeId, now: Uptime) -> Floor {
         let state = self.state.lock();
-        if let Some(slot) = state.get(group) {
-            return Floor::Slot(slot);
-        }
-        // A replica's own answers go backwards only across a restart, after which it must have been level once.
-        let lags = state.forgotten.get(&shard).into_iter().flatten().filter_map(|(&source, &at)| {
-            match source == node {
-                true => (node != self.me).then_some(Duration::MAX),
-                // The replica's clock may be slower.
-                false => Some(now.since(at) * 9 / 10),
-            }
-        });
-        lags.min().map_or(Floor::Slot(Slot(0)), Floor::Lag)
+        let slot = state.get(group);
+        let records = [&state.swept].into_iter().chain(slot.is_none().then_some(&state.forgotten));
+        (slot.unwrap_or_default(), self.max_lag(records, shard, node, now))
+    }
+
+    /// The [`ReadRequest::max_lag`] for a read of all groups of these shards at that node.
+    pub fn max_lag_of_all(&self, shards: &[Shard], node: NodeId, now: Uptime) -> Option<Duration> {
+        let of_shard = |&shard| {
+            let state = self.state.lock();
+            let kept = state.by_source.as_flattened().iter().map(|it| &it.shown);
+            self.max_lag(kept.chain([&state.swept, &state.forgotten]), shard, node, now)
+        };
+        shards.iter().filter_map(of_shard).min()
+    }
+
+    /// Notes the answer to such a read.
+    pub fn note_all_shown(&self, shards: &[Shard], node: NodeId, now: Uptime) {
+        shards.iter().for_each(|&shard| note(&mut self.state.lock().swept, shard, node, now));
+    }
+
+    /// The most that a replica may lag, if it is to have all that these records say has been shown.
+    fn max_lag<'a>(
+        &self,
+        records: impl Iterator<Item = &'a LastShown>,
+        shard: Shard,
+        node: NodeId,
+        now: Uptime,
+    ) -> Option<Duration> {
+        let lag = |(&source, &at)| match node == source {
+            // A replica's own answers go backwards only across a restart, after which it must have been level once.
+            true => (node != self.me).then_some(Duration::MAX),
+            // The replica's clock may be slower.
+            false => Some(now.since(at) * 9 / 10),
+        };
+        records.filter_map(|it| it.get(&shard)).flatten().filter_map(lag).min()
     }
 
     fn raise(&self, (shard, group): (Shard, GroupId), slot: Slot, node: NodeId, now: Uptime) {
@@ -91,10 +116,6 @@ impl Floors {
             Some(floor) if slot > floor => state.remove(group),
             _ => {}
         }
-        let note = |shown: &mut LastShown, shard, node, at| {
-            let last = shown.entry(shard).or_default().entry(node).or_default();
-            *last = Uptime::max(*last, at);
-        };
         let [newer, older] = &mut state.by_source[usize::from(node.region != self.me.region)];
         if newer.floors.len() >= GROUPS {
             std::mem::swap(newer, older);
@@ -134,8 +155,8 @@ impl<R: Replicas> Router<R> {
     ) -> Result<ReadResult, AttemptError> {
         let group = (self.replicas.shard_of(request.group), request.group);
         let (floor, request) = match self.floors.get(group, node, uptime()) {
-            Floor::Slot(floor) => (floor, request),
-            Floor::Lag(lag) => (Slot(0), &Arc::new(request.with(|it| it.max_lag = Some(lag)))),
+            (floor, None) => (floor, request),
+            (floor, lag) => (floor, &Arc::new(request.with(|it| it.max_lag = lag))),
         };
         let mut answer = self.read_at(node, request, is_overflow, deadline).await?;
         if answer.0.slot < floor {
@@ -189,7 +210,7 @@ mod tests {
     #[test]
     fn a_floor_outlasts_many_other_groups_and_any_number_that_the_own_region_answers() {
         for floors in [after(node(1, 0), GROUPS, node(1, 0)), after(node(1, 0), 3 * GROUPS, node(0, 0))] {
-            assert_eq!(floors.get(group(0), node(0, 0), at(30)), Floor::Slot(Slot(7)));
+            assert_eq!(floors.get(group(0), node(0, 0), at(30)), (Slot(7), None));
         }
     }
 
@@ -198,10 +219,21 @@ mod tests {
         let floors = Floors::new(node(0, 0));
         for (slot, region, floor) in [(5, 0, 5), (3, 0, 5), (4, 1, 5), (6, 1, 6), (7, 0, 7)] {
             floors.raise(group(0), Slot(slot), node(region, 0), at(10));
-            assert_eq!(floors.get(group(0), node(0, 0), at(10)), Floor::Slot(Slot(floor)));
+            assert_eq!(floors.get(group(0), node(0, 0), at(10)), (Slot(floor), None));
         }
         (1..=2 * GROUPS).for_each(|number| floors.raise(group(number), Slot(1), node(0, 0), at(10)));
-        assert_eq!(floors.get(group(0), node(1, 0), at(10)), Floor::Lag(Duration::ZERO));
+        assert_eq!(floors.get(group(0), node(1, 0), at(10)), (Slot(0), Some(Duration::ZERO)));
+    }
+
+    /// Bug 2321.
+    #[test]
+    fn a_read_of_one_group_and_a_read_of_all_bound_each_others_lag() {
+        let (me, abroad, shards) = (node(0, 0), node(1, 0), &[Shard(1), Shard(0)]);
+        let (floors, since) = (Floors::new(me), Some(Duration::from_secs(9)));
+        floors.raise(group(0), Slot(7), me, at(10));
+        assert_eq!([me, abroad].map(|node| floors.max_lag_of_all(shards, node, at(20))), [None, since]);
+        floors.note_all_shown(shards, abroad, at(20));
+        assert_eq!(floors.get(group(0), me, at(30)), (Slot(7), since));
     }
 
     /// Bug 827.
@@ -212,8 +244,8 @@ mod tests {
             let floors = after(source, GROUPS + 1, source);
             nodes.map(|node| floors.get(group(0), node, at(30)))
         };
-        let [since, ever] = [Duration::from_secs(18), Duration::MAX].map(Floor::Lag);
-        assert_eq!(asked(me), [Floor::Slot(Slot(0)), since, since]);
+        let [since, ever] = [Duration::from_secs(18), Duration::MAX].map(|lag| (Slot(0), Some(lag)));
+        assert_eq!(asked(me), [(Slot(0), None), since, since]);
         assert_eq!(asked(neighbour), [since, ever, since]);
         assert_eq!(asked(abroad), [since, since, ever]);
     }

@@ -17,7 +17,8 @@ use crate::{
 /// One thread's way to every group, wherever its replicas are.
 pub struct Router<R> {
     pub(crate) replicas: R,
-    pub(crate) floors: Arc<Floors>,
+    /// What snapshot reads have shown through this process.
+    pub floors: Arc<Floors>,
     /// When another region last had no room for this thread's overflow.
     pub(crate) overflow_refused: Cell<Option<Instant>>,
     /// When a node last refused a request because its links were full.

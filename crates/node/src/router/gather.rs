@@ -14,7 +14,7 @@ use quorate_entity::{Heed, Reply};
 use quorate_protocol::{NodeId, RegionSet, Shard};
 use quorate_route::{ROUTE_TIMEOUT, Settler, Vantage};
 use quorate_txn::spanning::{Checked, Watch, settle};
-use quorate_worker::{AttemptError, GatherRequest, Gathering, Permit, Shards};
+use quorate_worker::{AttemptError, GatherRequest, Gathering, Permit, Shards, uptime};
 use tokio::time::{sleep, timeout_at};
 
 use super::Router;
@@ -201,7 +201,14 @@ impl<'a> Gather<'a> {
     ) -> LocalBoxFuture<'a, Result<Gathering, AttemptError>> {
         let (peers, deadline, room) =
             (self.router.replicas(), self.deadline, MIN_ROOM.max(self.bytes / nodes));
+        let max_lag = match &shards {
+            Shards::Named(shards) if self.may_lag => {
+                self.router.floors.max_lag_of_all(shards, node, uptime())
+            }
+            _ => None,
+        };
         let mut request = GatherRequest {
+            max_lag,
             query: self.query.clone(),
             shards,
             may_lag: self.may_lag,
@@ -241,6 +248,9 @@ impl<'a> Gather<'a> {
                 let request = Request::new(Class::Reply, self.query.tenant()).holding(part.size());
                 let permit = self.router.worker().admission().admit(request).await;
                 self.permits.push(permit.map_err(|why| self.router.refusal(why))?);
+            }
+            if self.may_lag {
+                self.router.floors.note_all_shown(shards, node, uptime());
             }
             self.parts.push(part);
         }

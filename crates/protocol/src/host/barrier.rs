@@ -90,11 +90,20 @@ impl Host {
     /// Whether the group's copy is known to have every slot that was chosen more than `lag` ago.
     /// Script: basics/a_replica_knows_how_far_it_may_lag
     pub fn lags_at_most(&self, now: Instant, id: GroupId, lag: Duration) -> bool {
-        let replica = self.replicas.get(id.shard(self.env.settings.shards)).filter(|it| it.is_good());
-        replica
-            .and_then(|it| it.chosen_slots_known_until(&self.env))
-            .is_some_and(|until| now.since(until) <= lag)
-            && !self.still_lags(id, &Footprint::Everything, &mut Lag::Loading)
+        let is_level = || !self.still_lags(id, &Footprint::Everything, &mut Lag::Loading);
+        self.is_within(now, id.shard(self.env.settings.shards), lag, is_level)
+    }
+
+    /// The same for all groups of a shard.
+    pub fn shard_lags_at_most(&self, now: Instant, shard: Shard, lag: Duration) -> bool {
+        self.is_within(now, shard, lag, || self.lagging(&[shard], &Footprint::Everything, 1).is_empty())
+    }
+
+    fn is_within(&self, now: Instant, shard: Shard, lag: Duration, is_level: impl Fn() -> bool) -> bool {
+        let is_recent = |time: Option<Instant>| time.is_some_and(|time| now.since(time) <= lag);
+        self.replicas.get(shard).filter(|it| it.is_good()).is_some_and(|it| {
+            is_recent(it.level_until) || (is_recent(it.chosen_slots_known_until(&self.env)) && is_level())
+        })
     }
 
     /// Whether a write that waits to be applied shows that the group belongs to another project.

@@ -87,6 +87,8 @@ pub(crate) struct Replica {
     pub touched: Seq,
     saved_cursors: PerRegion<Option<Cursor>>,
     checkpoint: Option<Checkpoint>,
+    /// All groups have applied every slot that was chosen before this time.
+    pub level_until: Option<Instant>,
     /// Whether a vote or a summary has come since the cursors were last made ready for saving.
     pub heard_news: bool,
     /// Stale groups that are not in memory, and the slot that each is known to have reached.
@@ -142,6 +144,7 @@ impl Replica {
             touched: env.writer.synced(),
             saved_cursors: record.cursors,
             checkpoint: None,
+            level_until: None,
             heard_news: false,
             marks: Marks::default(),
             marked_promises: BTreeMap::new(),
@@ -412,7 +415,7 @@ impl Replica {
             self.recovery = None;
             self.streams.fill_with(Stream::default);
             self.saved_cursors = env.quorum().each(|_| None);
-            self.checkpoint = None;
+            (self.checkpoint, self.level_until) = (None, None);
             self.barriers.clear();
             self.drop_goals(env);
         }

@@ -34,6 +34,8 @@ struct Source {
 pub(super) struct Checkpoint {
     cursors: PerRegion<Option<Cursor>>,
     goals: Vec<(GroupId, Slot)>,
+    /// The goals include every slot that was chosen before this time.
+    known_until: Option<Instant>,
 }
 
 impl Stream {
@@ -175,6 +177,9 @@ impl Replica {
         };
         if let Some(checkpoint) = self.checkpoint.take_if(reached) {
             self.saved_cursors = checkpoint.cursors;
+            if self.marks.is_empty() && self.left_behind.is_empty() {
+                self.level_until = self.level_until.max(checkpoint.known_until);
+            }
             env.writer.write_lazily(self.record());
             env.count(Event::CursorSaved);
         }
@@ -184,7 +189,8 @@ impl Replica {
             // Saving cursors moves this node's own position. Without the test for news, idle peers would keep
             // each other saving for ever.
             if cursors != self.saved_cursors && std::mem::take(&mut self.heard_news) {
-                self.checkpoint = Some(Checkpoint { cursors, goals: unsettled });
+                let known_until = self.chosen_slots_known_until(env);
+                self.checkpoint = Some(Checkpoint { cursors, goals: unsettled, known_until });
             }
         }
     }

@@ -331,9 +331,9 @@ async fn known_issue_987_a_cut_off_node_refuses_a_group_that_it_has_shown_from_e
     assert!(count.is_some(), "known issue 987: a snapshot read is refused");
 }
 
+/// Bug 2321.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue 2321:")]
-async fn known_issue_2321_a_snapshot_query_without_an_ancestor_does_not_go_backwards() {
+async fn a_snapshot_query_without_an_ancestor_does_not_go_backwards() {
     let rig = Rig::with_two_nodes_a_region(&[]).await;
     let client = Client::new(&rig.nodes.iter().find(|node| node.name == "eu-west-2").unwrap().endpoint);
     let how = || pb::read_options::ConsistencyType::ReadConsistency(ReadConsistency::Eventual.into());
@@ -347,12 +347,17 @@ async fn known_issue_2321_a_snapshot_query_without_an_ancestor_does_not_go_backw
     rig.inject(Fault::Dark { region: EuWest }).await;
     rig.inject(Fault::Start { node: rig.name(EuWest) }).await;
     let kind = vec![pb::KindExpression { name: "Tally".into() }];
-    let (query, mut found) = (pb::Query { kind, ..Default::default() }, None);
-    eventually("the query is answered", async || {
-        found = client.query(Some(how()), query.clone()).await.ok().map(|it| it.entity_results.len());
-        found.is_some()
+    let query = pb::Query { kind, ..Default::default() };
+    let count = async |client: &Client| {
+        client.query(Some(how()), query.clone()).await.ok().map(|it| it.entity_results.len())
+    };
+    let neighbour = rig.client(EuWest);
+    eventually("the neighbour shows its copies", async || count(&neighbour).await.is_some_and(|it| it < 20))
+        .await;
+    assert!(count(&client).await.is_none_or(|it| it == 20), "a snapshot read has gone backwards");
+    rig.inject(Fault::Heal).await;
+    eventually("it is answered again", async || {
+        count(&client).await.inspect(|&it| assert_eq!(it, 20)).is_some()
     })
     .await;
-    drop(rig);
-    assert_eq!(found, Some(20), "known issue 2321: tallies are gone");
 }

@@ -53,6 +53,8 @@ pub struct GatherRequest {
     pub shards: Shards,
     /// It needs no barrier.
     pub may_lag: bool,
+    /// It does after all, unless the node knows that it has every slot that was chosen longer ago.
+    pub max_lag: Option<Duration>,
     /// About how many bytes the part may have.
     pub room: usize,
     /// It is a transaction's, so the node is to keep a guard.
@@ -181,7 +183,7 @@ impl Worker {
         if earlier.iter().chain(&frozen).any(|earlier| earlier.shards != deletions) {
             return Ok(Err(shards));
         }
-        let may_lag = may_lag || frozen.is_some();
+        let may_lag = frozen.is_some() || (may_lag && self.all_lag_at_most(&held, request.max_lag).await);
         or_decline!(self.make_all_current(&held, query, may_lag).await);
         if !may_lag && !request.has_settled {
             let left =
@@ -221,6 +223,17 @@ impl Worker {
             .for_each(|&it| asked.entry(it.partition(self.options().partitions)).or_default().push(it));
         self.on_partitions(asked, move |_, driver, shards| async move { hold(&driver, shards, may_lag) })
             .await
+    }
+
+    async fn all_lag_at_most(&self, held: &BTreeMap<Partition, Held>, lag: Option<Duration>) -> bool {
+        let Some(lag) = lag else { return true };
+        let looks = self.on_partitions(held.clone(), move |_, driver, held| async move {
+            let lags_more = |&shard: &Shard| {
+                !driver.look(|host, _| host.shard_lags_at_most(crate::boot_clock(), shard, lag))
+            };
+            unless_any(held.shards.into_keys().filter(lags_more))
+        });
+        looks.await.is_ok()
     }
 
     async fn make_all_current(
