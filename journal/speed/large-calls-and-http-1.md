@@ -26,3 +26,15 @@ So direct calls are no slower, as far as this noise can tell. Through a gateway,
 A batch grew to fit a large result exactly, and the cursor after it then doubled the batch. A gateway's inbox doubled several times for each long frame. Both now make room once. They were not timed apart.
 
 **What is left.** A gateway checks a frame's checksum before it sends any of it, and copies a reply twice. Blake3 for each result takes a fifth of a query for many small rows.
+
+## Fewer copies
+
+A reply of 3 MB was copied four times more than it had to be. These were not timed apart, and a copy of 16 MB takes about 1 to 2 ms.
+
+| Where | Copies saved |
+|---|---|
+| A batch doubled as it took each large result, in both evaluations | Two |
+| The node's frame doubled for the few bytes behind the reply. So did a frame with a large commit | One |
+| The gateway copied the reply out of its frame, and again to put gRPC's header before it | One |
+
+For the 16 MB, a gateway still adds about 8 ms of CPU that nothing overlaps: 4 in the sockets, 2.6 in two copies and 1.3 in the frame's checksums.

@@ -25,4 +25,6 @@ The patch is made by the next read and not by the write, since four of five repl
 
 So one read in a hundred more is warm, and the CPU does not show it. It has not been timed where a disk is the limit. If it gains nothing there either, it should go.
 
+Since then, [only the changed rows are matched](counting-the-steps-of-a-write.md), which halves a patch.
+
 `a_kept_listing_is_never_stale_whatever_changes_the_group` compares every patched answer with a whole query, byte for byte.
