@@ -80,3 +80,11 @@ One run each of `quorate bench hot` at `63eb606e`, on a quiet machine of 32 core
 | 80 inserts a second | p50 70 ms, p99 126 |
 
 The comparison with other stores, whose clients give up after 3 s, was not run again. Calm groups run none of this but one test of whether they are hot.
+
+## How near the limit
+
+In that run us-east got 3.0 turns a second, where it should have had a ninth. One client that dawdles lifts the average of the leader's region above us-east's, and with one turn in nine it takes seconds to fall again.
+The estimate now falls at once, and rises by an eighth. One run then gave 15.4, with 8.6 from us-central and 1.7 from each other region. That is 95% of the 16.2 that these shares allow, and leaves 3 ms a turn for two syncs and a client.
+
+Only a lead that travels with the turn could do much better, since no commit would have to go back to the leader. us-east and us-west could then alternate every 35 ms, and a tenth for each other region would allow 22.7 a second.
+That needs a ballot to be handed on without a Prepare, while the fence of reads rests on every proposal being its leader's vote. It was not built, since it would still be short of MongoDB's 23.8, which [provisional reads](../transactions/provisional-reads.md) already pass.
