@@ -158,6 +158,7 @@ impl<W> Controller<W> {
     pub fn note_refused(&mut self, now: Instant, was_retry: bool, hash: impl FnOnce() -> u64) {
         if [Class::Call, Class::Commit, Class::Retry].iter().any(|&class| self.waiting(class) > 0) {
             self.refusals.note(now, hash(), if was_retry { Priority::Late } else { Priority::Normal });
+            self.backlog.calm_for *= u32::from(was_retry);
         }
     }
 
@@ -370,7 +371,7 @@ impl<W> Controller<W> {
         commits.window_is_for = if self.link_window.is_for_cores() { Limit::Turn } else { Limit::Links };
         let fullness = self.link_window.fullness().max(Load { cpu: 0.0, ..*load }.pressure());
         let held = commits.budget.held.bytes;
-        self.backlog.adjust(fullness, held, &self.classes[Class::Retry as usize].queue, elapsed);
+        self.backlog.adjust(fullness, held, self.do_retries_wait(), elapsed);
         // One large commit would keep hundreds of ordinary ones off the links.
         let must_give_way = load.links.is_bulk_late || load.commits_wait_for_links;
         self.classes[Class::LargeCommit as usize].budget.window = must_give_way.then_some(0);

@@ -7,16 +7,15 @@ use std::time::{Duration, Instant};
 use rustc_hash::FxHashMap;
 
 use crate::Priority;
-use crate::queue::Queue;
 
 /// A refusal is remembered for once or twice this time, which is longer than a client's first pauses.
 const GENERATION: Duration = Duration::from_millis(2500);
 /// A generation ends early once it has so many calls.
 const MAX_CALLS: usize = 1 << 16;
-/// Retries may fill the queues to this part of the length at which new commits are held back.
-const FULLNESS: f64 = 2.0 / 3.0;
-/// Those that have waited in vain before are what a long overload leaves. They get only so much as new calls hardly notice.
-const FULLNESS_IF_LATE: f64 = 1.0 / 3.0;
+/// For this long after a new call has been refused, retries may fill the queues as far as new commits may.
+const SHORTAGE_LASTS: Duration = Duration::from_secs(3);
+/// What is then left of them gets only this part of that, which new calls hardly notice.
+const FULLNESS_AFTERWARDS: f64 = 1.0 / 3.0;
 /// About two commits with a message each.
 const SLACK_BYTES: f64 = 8e3;
 
@@ -25,14 +24,17 @@ const SLACK_BYTES: f64 = 8e3;
 #[derive(Default)]
 pub struct BacklogWindow {
     pub bytes: f64,
+    /// The time since a new call was last refused.
+    pub calm_for: Duration,
 }
 
 impl BacklogWindow {
     /// `held` is the bytes of the commits in progress.
-    pub fn adjust<W>(&mut self, fullness: f64, held: usize, retries: &Queue<W>, elapsed: Duration) {
-        let target = if retries.has_timely() { FULLNESS } else { FULLNESS_IF_LATE };
+    pub fn adjust(&mut self, fullness: f64, held: usize, do_retries_wait: bool, elapsed: Duration) {
+        self.calm_for += elapsed;
+        let target = if self.calm_for < SHORTAGE_LASTS { 1.0 } else { FULLNESS_AFTERWARDS };
         let (held, room) = (held as f64, (1.0 - fullness / target).max(-2.0));
-        self.bytes = match retries.len() > 0 {
+        self.bytes = match do_retries_wait {
             true => self.bytes + room * elapsed.as_secs_f64().min(0.25) * (self.bytes + 8.0 * SLACK_BYTES),
             false => held + SLACK_BYTES,
         }

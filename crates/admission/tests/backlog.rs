@@ -36,23 +36,27 @@ fn each_refusal_marks_one_retry_for_a_few_seconds_and_a_calm_worker_marks_none()
 }
 
 /// Which of 5,000 retries start in two seconds beside 50 new commits, while every ping waits for so many milliseconds. The first
-/// `late` of them have waited in vain before.
-fn started_retries(delay: u64, late: u64) -> Vec<u64> {
+/// `late` of them have waited in vain before, and the last new call was refused so many seconds ago.
+fn started_retries(delay: u64, late: u64, ago: u64) -> Vec<u64> {
     let mut now = Instant::now();
     let mut controller = Controller::new(&Settings::default(), now);
     let delays = [Some(Duration::from_millis(delay)); _];
     let links = LinkLoad { delays, needed: 2, is_saturated: true, ..LinkLoad::default() };
-    (0..50).for_each(|_| _ = controller.admit(now, request(Class::Commit).holding(3000), || unreachable!()));
     controller.tick(now);
+    (0..50).for_each(|_| _ = controller.admit(now, request(Class::Commit).holding(3000), || unreachable!()));
+    now += Duration::from_secs(ago);
+    controller.adjust(now, &Load::default());
     for number in 0..5000 {
         let retry = request(Class::Retry).with(if number < late { Priority::Late } else { Priority::Normal });
         _ = controller.admit(now, retry.by(now + Duration::from_millis(3000 + number)), || number);
     }
     for step in 0..400 {
         now += Duration::from_millis(5);
-        controller.tick(now);
         if step % 10 == 0 {
             controller.adjust(now, &Load { links, ..Load::default() });
+        }
+        if step > 100 {
+            controller.tick(now);
         }
     }
     controller.take_decided().into_iter().filter_map(|(number, answer)| answer.ok().map(|_| number)).collect()
@@ -60,15 +64,15 @@ fn started_retries(delay: u64, late: u64) -> Vec<u64> {
 
 #[test]
 fn retries_start_in_the_order_of_their_deadlines_and_not_at_all_while_new_commits_fill_the_cores() {
-    let calm = started_retries(0, 0);
+    let calm = started_retries(0, 0, 0);
     assert!(calm.is_sorted() && calm.len() > 1500, "{}", calm.len());
-    assert_eq!(started_retries(25, 0).len(), 0);
+    assert_eq!(started_retries(40, 0, 0).len(), 0);
 }
 
 #[test]
-fn retries_that_have_waited_in_vain_go_last_and_delay_new_calls_less() {
-    let first = |(delay, late)| started_retries(delay, late).first().copied();
-    assert_eq!([(12, 100), (12, 5000), (3, 5000)].map(first), [Some(100), None, Some(0)]);
+fn retries_that_have_waited_in_vain_go_last_and_what_an_overload_leaves_delays_new_calls_less() {
+    let first = |(delay, ago)| started_retries(delay, 100, ago).first().copied();
+    assert_eq!([(20, 0), (20, 3), (3, 3)].map(first), [Some(100), None, Some(100)]);
 }
 
 #[test]
