@@ -86,6 +86,15 @@ impl Peer {
             state: RefCell::default(),
         }
     }
+
+    /// Whether it is worth giving this node a further copy of a call that has gone to one of that grade. Among nodes that all
+    /// struggle, as after a power cut, each call would otherwise go to each.
+    pub fn may_stand_in_for(&self, other: Grade) -> bool {
+        match other >= Grade::CutOff {
+            true => self.grade.get() < other,
+            false => self.grade.get() < Grade::Unwell && self.state.borrow().health.has_room(),
+        }
+    }
 }
 
 impl State {

@@ -145,7 +145,7 @@ impl Nodes for Rc<Cluster> {
                 }
                 let next = self
                     .choose(group, &asked)
-                    .filter(|it| best_running.is_none_or(|best| it.grade.get() < best));
+                    .filter(|it| best_running.is_none_or(|best| it.may_stand_in_for(best)));
                 let is_hopeless =
                     best_running.is_none() && next.as_ref().is_none_or(|it| it.grade.get() >= Grade::CutOff);
                 if is_hopeless {
@@ -182,11 +182,11 @@ impl Nodes for Rc<Cluster> {
                 Some((peer, Some(answer))) => {
                     // A healthy node has tried its best already. When all regions are overloaded, asking each in turn
                     // would only make that worse. And a copy that has no time to be answered would leave a write in doubt.
-                    let has_room =
-                        || self.choose(group, &asked).is_some_and(|it| it.state.borrow().health.has_room());
+                    let has_stand_in =
+                        |grade| self.choose(group, &asked).is_some_and(|it| it.may_stand_in_for(grade));
                     let is_worth_another = || match peer.grade.get() {
                         _ if copies.expires.since(now) < now.since(began) => false,
-                        grade if grade < Grade::Unwell && !has_room() => false,
+                        grade if !has_stand_in(grade) => false,
                         Grade::Healthy => may_hedge && refused.is_none() && hedging.spend(),
                         _ => true,
                     };

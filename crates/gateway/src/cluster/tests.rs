@@ -176,3 +176,15 @@ async fn every_copy_that_may_have_had_an_effect_is_reported() {
         );
     }
 }
+
+#[test]
+fn a_node_that_struggles_gets_copies_only_of_calls_that_cannot_be_answered_where_they_are() {
+    let stands_in = |(grade, is_overloaded)| {
+        let peer = Peer::new(node(1), "n".into());
+        peer.grade.set(grade);
+        peer.state.borrow_mut().health.note_load(is_overloaded);
+        [Grade::Unwell, Grade::Quiet, Grade::Silent].map(|other| peer.may_stand_in_for(other))
+    };
+    let nodes = [(Grade::Healthy, false), (Grade::Healthy, true), (Grade::Unwell, false)];
+    assert_eq!(nodes.map(stands_in), [[true; 3], [false, false, true], [false, false, true]]);
+}
