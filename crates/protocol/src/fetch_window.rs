@@ -127,11 +127,13 @@ impl FetchWindow {
     ) {
         let (took, delay) = (now.since(sent), pressure.delay());
         (self.other_delay, self.last_delay) = ((self.other_delay.0.min(delay), now), Some(delay));
-        let is_in_the_way = is_room_needed || delay > self.other_delay.0 + MAX_DELAY;
+        // A pause would not relieve the cores. It keeps this replica's work on the peers that stand in for it.
+        let is_room_needed = is_room_needed && !pressure.is_of_cores;
+        let of_others = if pressure.is_of_cores { pressure.last_delay() } else { self.other_delay.0 };
+        let is_in_the_way = is_room_needed || delay > of_others + MAX_DELAY;
         let is_late = bytes >= MIN_BYTES && took > LATE_AFTER + 3 * round_trip;
         if !is_in_the_way && !is_late {
-            let may_grow =
-                among >= self.bytes / 2 && pressure.last_delay() <= self.other_delay.0 + MAX_DELAY / 2;
+            let may_grow = among >= self.bytes / 2 && pressure.last_delay() <= of_others + MAX_DELAY / 2;
             let boldness = self.cut.map_or(1.0, |cut| now.since(cut).div_duration_f64(BOLD_AFTER).min(1.0));
             let growth = if may_grow { (bytes as f64 * boldness) as usize } else { 0 };
             self.bytes = (self.bytes + growth).min(MAX_BYTES);
@@ -177,6 +179,22 @@ mod tests {
             let (used, _) = fetch(bytes_per_milli, true);
             assert!(used > 0.0 && used < 0.3, "{bytes_per_milli}: {used}");
         }
+    }
+
+    #[test]
+    fn a_delay_makes_no_pause_while_the_cores_are_short() {
+        let goes_on = [false, true].map(|is_of_cores| {
+            let (mut window, mut pressure) = (FetchWindow::default(), Pressure::default());
+            pressure.is_of_cores = is_of_cores;
+            for (period, millis) in (0..).zip([60, 200, 200, 200]) {
+                pressure.observe(Instant(period * 50_000), Duration::from_millis(millis));
+            }
+            let (now, link) = (Instant(400_000), (&pressure, Duration::from_millis(60)));
+            window.begin(Instant(200_000), MIN_BYTES);
+            window.end(now, link, MIN_BYTES, true);
+            window.has_room(now, link)
+        });
+        assert_eq!(goes_on, [false, true]);
     }
 
     /// As two partitions with four peers each do, on 20 Mbit/s.

@@ -17,6 +17,8 @@ use crate::{
 const PING_SPACING: Duration = Duration::from_millis(2);
 /// A peer whose pongs still arrive this often is reachable, however late they are.
 const SILENCE: Duration = Duration::from_secs(1);
+/// Saturation comes and goes with each checkpoint, and its queues outlast it. So it counts for this much longer.
+const SATURATED_FOR: Duration = Duration::from_secs(2);
 const UNLINKED_AFTER: Duration = Duration::from_secs(10);
 /// If the link to a lease region is cut, one in this many of a node's slots may wait for it before its grants
 /// are suspended.
@@ -95,21 +97,21 @@ impl Link {
         self.pong.as_ref().is_some_and(|&(_, at)| now.since(at) < SILENCE)
     }
 
-    /// Whether either end is shedding commits for its links. The queue will then soon be short again, and to move leaders and
+    /// Whether commits are being shed for this link or for the cores. The queue will then soon be short again, and to move leaders and
     /// end leases would only add to it. Script: leases/full_links_keep_their_leases_and_leaders
-    fn is_draining(&self, are_own_full: bool) -> bool {
-        are_own_full || self.health().is_some_and(|health| health.are_links_full)
+    fn is_draining(&self, expects_queues: bool) -> bool {
+        expects_queues || self.health().is_some_and(|health| health.are_links_full)
     }
 
-    fn is_prompt(&self, now: Instant, within: Duration, are_own_full: bool) -> bool {
+    fn is_prompt(&self, now: Instant, within: Duration, expects_queues: bool) -> bool {
         self.pong.as_ref().is_some_and(|(pong, arrived)| {
-            let is_flowing = self.is_draining(are_own_full) && now.since(*arrived) < 2 * within;
+            let is_flowing = self.is_draining(expects_queues) && now.since(*arrived) < 2 * within;
             now.since(pong.ping.sent) < if is_flowing { PATIENCE_WHILE_FULL * within } else { within }
         })
     }
 
-    fn is_healthy(&self, now: Instant, within: Duration, are_own_full: bool) -> bool {
-        self.is_prompt(now, within, are_own_full) && self.health().is_some_and(|health| health.well)
+    fn is_healthy(&self, now: Instant, within: Duration, expects_queues: bool) -> bool {
+        self.is_prompt(now, within, expects_queues) && self.health().is_some_and(|health| health.well)
     }
 }
 
@@ -132,6 +134,8 @@ pub(crate) struct Links {
     pub has_stood_aside: bool,
     /// As in [`Health::is_saturated`].
     pub is_saturated: bool,
+    /// Until then the cluster is short of cores, since several regions are saturated.
+    short_until: Instant,
     pub silences: Silences,
     /// Until then, large entries go to all peers.
     pub next_sparing: Instant,
@@ -293,11 +297,20 @@ impl Links {
 }
 
 impl Env {
+    /// Script: leases/saturated_regions_keep_their_leases_and_leaders
+    pub fn are_cores_short(&self) -> bool {
+        self.now < self.links.short_until
+    }
+
+    fn expects_queues(&self) -> bool {
+        self.links.state.is_full() || self.are_cores_short()
+    }
+
     /// Whether the peer answers promptly, and says that it is well.
     pub fn is_healthy(&self, peer: NodeId) -> bool {
-        self.links.get(peer).is_some_and(|link| {
-            link.is_healthy(self.now, self.settings.suspect_after, self.links.state.is_full())
-        })
+        self.links
+            .get(peer)
+            .is_some_and(|link| link.is_healthy(self.now, self.settings.suspect_after, self.expects_queues()))
     }
 
     pub fn is_reachable(&self, peer: NodeId) -> bool {
@@ -316,7 +329,7 @@ impl Env {
     /// A node that is coming back expects a queue: the answers to its region's calls take several times the bandwidth of votes,
     /// until it takes those calls back. Script: health/a_node_that_comes_back_tells_a_queue_from_silence
     pub fn hears_majority(&self) -> bool {
-        let expects_queue = self.links.state.is_full() || self.backlog.is_coming_back;
+        let expects_queue = self.expects_queues() || self.backlog.is_coming_back;
         let within = self.settings.suspect_after;
         let mut heard = RegionSet::NONE.with(self.me.region);
         let mut prompt =
@@ -365,8 +378,9 @@ impl Env {
 
     pub fn on_ping(&mut self, peer: NodeId, ping: Ping) {
         let grant = if !ping.resigned && self.may_grant(peer) { self.settings.lease } else { Duration::ZERO };
+        let expects_queues = self.expects_queues();
         let Some(link) = self.links.all.get_mut(peer) else { return };
-        let is_draining = link.is_draining(self.links.state.is_full());
+        let is_draining = link.is_draining(expects_queues);
         let grant = if is_draining { crate::LONGEST_LEASE.min(2 * grant) } else { grant };
         link.has_resigned = ping.resigned;
         if ping.resigned {
@@ -448,9 +462,10 @@ impl Env {
         // Reads without a lease cost several times as much, so they would overload a peer that has no room.
         // Script: leases/a_peer_without_room_keeps_its_lease
         let is_strained = |it: &Link| {
-            it.is_draining(self.links.state.is_full()) || it.health().is_some_and(|health| !health.has_room)
+            it.is_draining(self.expects_queues()) || it.health().is_some_and(|health| !health.has_room)
         };
-        if self.links.get(peer).is_some_and(is_strained) && self.is_healthy(peer) {
+        let is_excused = |it: &Link| it.pressure.is_of_cores || (is_strained(it) && self.is_healthy(peer));
+        if self.links.get(peer).is_some_and(is_excused) {
             return;
         }
         let can_drop = self.settings.lease_policy == LeasePolicy::Adaptive && self.is_cut_from(peer);
@@ -470,15 +485,23 @@ impl Env {
         let (now, well) = (self.now, self.is_well());
         self.links.measure_round_trips(now);
         self.links.are_healthy = well;
+        let is_saturated = |it: &Link| it.is_reachable(now) && it.health().is_some_and(|it| it.is_saturated);
+        let saturated = self.links.all.iter().filter(|(_, link)| is_saturated(link)).map(|(peer, _)| peer);
+        let saturated = saturated.chain(self.links.is_saturated.then_some(self.me));
+        if saturated.map(|node| node.region).collect::<RegionSet>().count() > 1 {
+            self.links.short_until = now + SATURATED_FOR;
+        }
+        let (are_cores_short, expects_queues) = (self.are_cores_short(), self.expects_queues());
         for (peer, link) in self.links.all.iter_mut() {
-            let healthy = link.is_healthy(now, self.settings.suspect_after, self.links.state.is_full());
+            let healthy = link.is_healthy(now, self.settings.suspect_after, expects_queues);
             self.links.are_healthy &= healthy;
+            link.pressure.is_of_cores = are_cores_short && link.is_reachable(now);
             if std::mem::replace(&mut link.was_healthy, healthy) != healthy {
                 self.out.notices.push(Notice::Health { peer, healthy });
             }
             // A node that is unwell itself finds everybody unhealthy, which says nothing about them. Nor does
             // the silence of a peer that it no longer links to, whose penalty would otherwise never end.
-            if well && !healthy && now.since(link.last_ping) < UNLINKED_AFTER {
+            if well && !healthy && !link.pressure.is_of_cores && now.since(link.last_ping) < UNLINKED_AFTER {
                 link.lease.seen_unhealthy(now);
             }
         }

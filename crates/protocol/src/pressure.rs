@@ -27,14 +27,23 @@ pub(crate) struct Pressure {
     shortest: Duration,
     /// Until then, large messages count as late.
     pub lags_until: Instant,
+    /// Whether the peer is heard, and its delay is put down to the cluster's being short of cores.
+    pub is_of_cores: bool,
     /// When a part of a large message last arrived.
     pub received: Option<Instant>,
 }
 
 impl Default for Pressure {
     fn default() -> Pressure {
-        let (period, lags_until, received) = Default::default();
-        Pressure { recent: [Duration::MAX; PERIODS], period, shortest: Duration::MAX, lags_until, received }
+        let (period, lags_until, is_of_cores, received) = Default::default();
+        Pressure {
+            recent: [Duration::MAX; PERIODS],
+            period,
+            shortest: Duration::MAX,
+            lags_until,
+            is_of_cores,
+            received,
+        }
     }
 }
 

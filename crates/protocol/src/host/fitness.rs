@@ -61,6 +61,10 @@ impl Env {
     }
 
     fn can_others_stand_in(&self, need_room: bool) -> bool {
+        // Short waits do not show that they could also bear a takeover and a fence in each of this node's groups.
+        if need_room && self.are_cores_short() {
+            return false;
+        }
         let fit = self.links.all.iter().filter(|&(peer, link)| {
             self.is_healthy(peer) && link.health().is_some_and(|health| health.has_room || !need_room)
         });

@@ -29,6 +29,8 @@ pub enum Fault {
     FullLinks(Nodes),
     /// These processes are told that their threads do not keep up, or that they do again.
     Overload(Nodes, bool),
+    /// These processes are told that their threads are saturated, or that they no longer are.
+    Saturate(Nodes, bool),
     /// Cuts these nodes off from all others.
     Isolate(Nodes),
     /// Adds milliseconds to each direction between two sets of nodes.
@@ -189,6 +191,9 @@ impl World {
             Fault::Overload(nodes, is_failing) => {
                 let vigour = if is_failing { Vigour::Failing } else { Vigour::HasRoom };
                 (nodes & self.awake()).iter().for_each(|node| self.process(node).host.set_vigour(vigour));
+            }
+            Fault::Saturate(nodes, is_so) => {
+                (nodes & self.awake()).iter().for_each(|node| self.process(node).host.set_saturated(is_so));
             }
             Fault::StandIn(nodes, origin) => {
                 (nodes & self.awake()).iter().for_each(|node| self.process(node).commits_for = origin);
