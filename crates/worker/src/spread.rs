@@ -30,6 +30,12 @@ const SOON: Duration = Duration::from_secs(10);
 pub const RESTLESS_VARIABLE: &str = "QUORATE_RESTLESS_PARTITIONS";
 static IS_RESTLESS: LazyLock<bool> = LazyLock::new(|| std::env::var_os(RESTLESS_VARIABLE).is_some());
 
+/// The load of a worker that uses this part of its memory. A fold saves none of that, and must never overfill the heir, which
+/// would drop the snapshots of open transactions.
+pub(crate) fn load_of_memory(fullness: f64) -> f64 {
+    fullness / PART_INHERITED
+}
+
 /// Decides how many workers are *active*. They are the first ones, and own the partitions in turn.
 pub(crate) struct Spread {
     /// The numbers that it chooses from, the highest first.
@@ -154,6 +160,14 @@ mod tests {
             node.0.active()
         };
         assert_eq!([1.0, 0.1, 1.0, 1.0, 1.0, 1.0].map(&mut report), [1, 1, 1, 2, 4, 8]);
+    }
+
+    #[test]
+    fn no_fold_leaves_a_worker_more_than_its_memory_holds() {
+        for fullness in (1..100).map(|percent| f64::from(percent) / 100.0) {
+            let changes = Node::of(1..=8).carry(&[load_of_memory(fullness); 8], 5);
+            assert!(changes.into_iter().all(|active| 8.0 * fullness < active as f64), "{fullness}");
+        }
     }
 
     #[test]

@@ -24,6 +24,7 @@ use crate::driver::{Deferred, Luggage, Pending};
 use crate::shared::Shared;
 use crate::signal::Signal;
 use crate::snapshots::Snapshots;
+use crate::spread::load_of_memory;
 use crate::vigour::{self, Stamina};
 use crate::{Admission, AttemptError, Driver, Options, PerWorker, batch_window, boot_clock, count_refusal};
 
@@ -423,7 +424,7 @@ impl Worker {
         }
         let is_calm = !self.admission.are_links_full()
             && self.drivers().all(|driver| driver.look(|host, _| is_untroubled(host)));
-        let load = demand.load().max(self.fullness());
+        let load = demand.load().max(load_of_memory(self.fullness()));
         self.report_load(now, now - then, is_calm.then_some(load));
     }
 
