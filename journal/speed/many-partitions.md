@@ -47,5 +47,4 @@ That is within the noise. It also takes slack away: in the simulator a write jus
 ## What would
 
 Both a connection that all partitions of two nodes share, and workers that fold onto fewer threads while they are light. The first alone can gain a fifth at most, and between threads it adds a hand-over at each end.
-The second means moving a partition, with its links, snapshots and gateways' connections, between running threads. Neither was built.
-Until then, add cores to a node before adding nodes, and lower `workers` on a node that is far from full.
+The second means moving a partition, with its links, snapshots and gateways' connections, between running threads. Both [have been built since](partitions-that-fold.md).

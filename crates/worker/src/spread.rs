@@ -3,7 +3,7 @@
 //! Partitions on one worker share its wake-ups, its packets to each peer and to each gateway, and its core's caches. So they
 //! *fold* onto half as many workers while those would have room, and spread onto twice as many before one is full. While
 //! any is unwell they take all workers, so a worker without partitions may say that all is well.
-//! `journal/speed/many-partitions.md` has the trials.
+//! `journal/speed/partitions-that-fold.md` has the trials.
 
 use std::ops::RangeInclusive;
 use std::sync::LazyLock;
