@@ -41,6 +41,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(1);
 const MAX_WAIT: Duration = Duration::from_millis(1500);
 /// A slot that is not applied by then may have lost its proposer, so its group is read, which finishes it.
 const READ_AFTER: Duration = Duration::from_millis(400);
+/// That read gets only this long. A minority may be without a chosen entry for seconds, and the query needs time to ask a third region.
+const MAX_READ: Duration = Duration::from_millis(600);
 /// So many of a partition's groups are read or confirmed at once. If more need a read, another region is quicker.
 const GROUPS_AT_ONCE: usize = 256;
 
@@ -329,12 +331,15 @@ impl Worker {
             if is_off("QueriesAwaitLaggingGroups") {
                 lagging.clear();
             }
-            while lagging.values().any(|lag| lag.is_under_way()) && began.elapsed() < READ_AFTER {
+            loop {
+                // A new group has no rows that could rule it out, and its first apply may wait for its project's share (bug 2281).
+                driver.look(|host, _| lagging.retain(|&group, _| !host.is_foreign(group, query.tenant())));
+                if !lagging.values().any(|lag| lag.is_under_way()) || began.elapsed() >= READ_AFTER {
+                    break;
+                }
                 sleep(LOOK_EVERY).await;
                 driver.look(|host, _| lagging.retain(|&group, lag| host.still_lags(group, &footprint, lag)));
             }
-            // A new group has no rows that could rule it out, and its first apply may wait for its project's share (bug 2281).
-            driver.look(|host, _| lagging.retain(|&group, _| !host.is_foreign(group, query.tenant())));
             Vec::from_iter(lagging.into_keys())
         };
         if lagging.len() > GROUPS_AT_ONCE {
@@ -347,26 +352,32 @@ impl Worker {
                 move || lagging.into_iter().filter(|&it| !matches!(is_foreign(it), Ok(true))).collect();
             lagging = self.shared.pools.reads.run(sift).await;
         }
-        self.await_all(lagging.into_iter().map(|group| {
-            let footprint = footprint.clone();
-            let read = move |host: &mut quorate_protocol::Host, now, ticket| {
-                host.read(now, ticket, group, Freshness::Survey, footprint, ReadStamp::BARRIER)
-            };
-            (group, driver.ask(None, read))
-        }))
+        self.await_all(
+            MAX_READ,
+            lagging.into_iter().map(|group| {
+                let footprint = footprint.clone();
+                let read = move |host: &mut quorate_protocol::Host, now, ticket| {
+                    host.read(now, ticket, group, Freshness::Survey, footprint, ReadStamp::BARRIER)
+                };
+                (group, driver.ask(None, read))
+            }),
+        )
         .await
     }
 
     async fn confirm_all(&self, driver: &Driver, held: &Held, states: Vec<(GroupId, Slot)>) -> Declining<()> {
         let has_doubts = !states.is_empty();
-        self.await_all(states.into_iter().map(|(group, slot)| {
-            (
-                group,
-                driver.ask(None, move |host, now, ticket| {
-                    host.confirm(now, ticket, group, slot, IfAlone::Wait)
-                }),
-            )
-        }))
+        self.await_all(
+            MAX_WAIT,
+            states.into_iter().map(|(group, slot)| {
+                (
+                    group,
+                    driver.ask(None, move |host, now, ticket| {
+                        host.confirm(now, ticket, group, slot, IfAlone::Wait)
+                    }),
+                )
+            }),
+        )
         .await?;
         // A confirmation could be that of a copy which has replaced the one that was read, and a deleted shard looks empty.
         let has_stopped = has_doubts && driver.all_stops() != held.stops;
@@ -378,9 +389,10 @@ impl Worker {
     /// Asks the protocol about groups, and declines the shard of each that is not readable in time.
     async fn await_all(
         &self,
+        patience: Duration,
         questions: impl Iterator<Item = (GroupId, impl Future<Output = Answer>)>,
     ) -> Declining<()> {
-        let (end, shards) = (Instant::now() + MAX_WAIT, self.options().protocol.shards);
+        let (end, shards) = (Instant::now() + patience, self.options().protocol.shards);
         let answers = stream::iter(questions).map(|(group, answer)| async move {
             (timeout_at(end.into(), answer).await != Ok(Answer::Readable)).then(|| group.shard(shards))
         });
