@@ -73,6 +73,11 @@ impl<Snapshot> Moments<Snapshot> {
         self.kept.extend((!self.period.is_zero()).then_some((now, snapshot)));
     }
 
+    /// Where the entries after the oldest snapshot begin, which may be older than the period. The log always has those after the latest.
+    pub fn log_needed_from(&self) -> u64 {
+        self.kept.front().filter(|_| self.kept.len() > 1).map_or(u64::MAX, |(oldest, _)| oldest.position)
+    }
+
     /// Drops all snapshots, so that the room of a forgotten shard is freed.
     pub fn clear(&mut self) {
         self.kept.clear();
@@ -152,6 +157,21 @@ mod tests {
             moments.expire(now, second.saturating_sub(log_bytes), log_bytes);
         }
         moments.kept.iter().map(|(_, second)| (10_800 - second) / 60).collect()
+    }
+
+    /// Bug 2481. A byte is logged each second, and expires after an hour.
+    #[test]
+    fn the_log_is_kept_from_a_snapshot_that_is_as_old_as_the_period() {
+        let (began, mut moments, mut log_start) =
+            (Instant::now(), Moments::new(Duration::from_secs(3600)), 0);
+        for second in (0..=10_800u64).step_by(10) {
+            let (now, hour_ago) = (began + Duration::from_secs(second), second.saturating_sub(3600));
+            moments.note(now, second, 10, second);
+            log_start = moments.log_needed_from().clamp(log_start, hour_ago);
+            moments.expire(now, log_start, 1 << 40);
+            assert!(moments.kept.iter().any(|(_, taken)| (log_start..=hour_ago).contains(taken)), "{second}");
+            assert!((second - log_start) / 60 <= 80);
+        }
     }
 
     #[test]

@@ -70,6 +70,7 @@ impl Maintenance {
         let is_sound = || mark::count(&self.parts) == 0 && self.parts.mended.lock().is_empty();
         let may_expire = || self.opened.elapsed() > most_age && is_sound();
         let for_peers = self.bytes_for_peers()?;
+        let for_reads = self.parts.moments.lock().log_needed_from();
         Ok(self.parts.log.segments.take_oldest(spared, |oldest, total_bytes| {
             if total_bytes < for_peers && oldest.age() < KEPT_IF_NEEDED_FOR {
                 return false;
@@ -79,7 +80,10 @@ impl Maintenance {
             match oldest.end > needed_from || oldest.age().as_secs() < self.parts.least_log_age_s.load(SeqCst)
             {
                 true => total_bytes > most_bytes + most_bytes.max(MIN_TRANSFER_BYTES),
-                false => total_bytes > most_bytes || (oldest.age() > most_age && may_expire()),
+                false => {
+                    total_bytes > most_bytes
+                        || (oldest.end <= for_reads && oldest.age() > most_age && may_expire())
+                }
             }
         }))
     }
