@@ -270,9 +270,9 @@ func longReads(t *Trial) {
 	var ops []*history.Op
 	var found []*pb.EntityResult
 	query, keys := t.query(documentKind), keysOf(old)
-	// The request for a current query's next batch may be a new query, which must see the new edition.
-	mayAbort := isQuery && !c.eventual
-	if mayAbort && pick(t, true, false) {
+	// Without a limit, the request for a current query's next batch may be a new query, which must see the new edition.
+	mayAbort := isQuery && !c.eventual && pick(t, true, false)
+	if !mayAbort && !c.eventual {
 		query.Limit = wrapperspb.Int32(1 << 30)
 	}
 	for query != nil && len(keys) > 0 {

@@ -41,6 +41,10 @@ But a program that counts down its own limit across pages sends the same request
 Such a query is now as any other with a limit: current and of one state, or `ABORTED`. A read-only transaction or a `read_time` keeps one state of a busy group, and says so openly.
 Python loses its only way to read over 4 MiB up to an end cursor in one query, and is told to ask for pages.
 
+That broke more than it had to. `c64d4c4` tells programs to give a long query a huge limit, and 1,001 small results in a busy mailbox were now enough for `ABORTED`. So a current query with a limit of over 1,000 fills its reply.
+Up to 4 MiB it is one batch, which needs no cursor, and the old tests of Go, Python and the check pass as they were. Beyond that, the two promises do exclude each other, and a clear refusal is better than a stale answer.
+Keeping the exception only for limits of many millions would break no iterator, but a program that counts down from the largest integer would still be answered from the past.
+
 Python drops the end cursor after its first request. A query that could suffer from that now fills its first reply to 4 MiB. A later request runs without the old end, and is refused at the first result beyond it.
 
 ## What lost
@@ -60,4 +64,4 @@ group as before (three runs each, on shared cores). So from the fifth on, such b
 ## The tests
 
 `a_cursor_gives_only_results_that_are_current_and_fit_the_earlier_ones`, `a_query_without_a_limit_ends_while_mail_arrives_and_each_batch_is_current`, three tests in `entity/tests/entity/replies.rs`, and Python's
-`test_an_export_ends_while_mail_arrives`. The tests that rewrite both ends of a query and require one state now use a read-only transaction, or a snapshot read.
+`test_an_export_ends_while_mail_arrives`. The tests that rewrite both ends of a query and require one state run with a huge limit, in a read-only transaction, and as snapshot reads.

@@ -18,12 +18,12 @@ func TestLongQueryShowsOneState(t *testing.T) {
 	_, err := client.PutMulti(t.Context(), keys, make([]counter, messages))
 	check(t, err)
 	all, edition := datastore.NewQuery("Message").Ancestor(parent), 0
-	for _, query := range []*datastore.Query{all.Limit(1e9), all.Limit(messages)} {
+	tx, err := client.NewTransaction(t.Context(), datastore.ReadOnly)
+	check(t, err)
+	for _, query := range []*datastore.Query{all.Transaction(tx), all.Limit(1e9), all.Limit(messages)} {
 		var seen []counter
 		var value counter
-		tx, err := client.NewTransaction(t.Context(), datastore.ReadOnly)
-		check(t, err)
-		results := client.Run(t.Context(), query.Transaction(tx))
+		results := client.Run(t.Context(), query)
 		for _, err := results.Next(&value); err != iterator.Done; _, err = results.Next(&value) {
 			check(t, err)
 			if seen = append(seen, value); len(seen)%900 == 0 {

@@ -47,14 +47,14 @@ def mailbox(client, user, count):
     return keys
 
 
-@pytest.mark.parametrize("how", [{"limit": 10**9}, {"eventual": True}, {"limit": MESSAGES - 1, "offset": 1}])
+@pytest.mark.parametrize("how", [{"limit": 10**9}, {"eventual": True}, {"limit": MESSAGES - 1, "offset": 1}, {}])
 def test_a_long_query_in_a_busy_mailbox_succeeds_and_shows_one_state(regions, client, user, how):
     keys = mailbox(client, user, MESSAGES)
     client.get(keys[0])
     marked = keys[1::999]
     with busy(lambda number: regions[1].put_multi([entity(key, edition=number) for key in marked])) as await_a_write:
         messages = []
-        with contextlib.nullcontext() if "eventual" in how else client.transaction(read_only=True):
+        with contextlib.nullcontext() if how else client.transaction(read_only=True):
             for page in client.query(kind="Message", ancestor=user).fetch(**how).pages:
                 messages += page
                 await_a_write()
@@ -80,6 +80,8 @@ def test_an_export_ends_while_mail_arrives(regions, client, user):
 @pytest.mark.parametrize("limit", [None, 10**9])
 def test_a_current_query_fails_rather_than_mix_two_editions(client, user, limit):
     keys = mailbox(client, user, 1500)
+    if limit:
+        client.put_multi([entity(key, body=b"x" * 900_000) for key in keys[1:6]], retry=WHEN_THERE_IS_ROOM)
     pages = client.query(kind="Message", ancestor=user).fetch(limit=limit).pages
     next(pages)
     client.put_multi([entity(keys[0], edition=1), entity(keys[-1], edition=1)])

@@ -75,6 +75,7 @@ impl Library {
     /// How it asks for the next batch of a query.
     pub fn habits(self) -> Habits {
         Habits {
+            is_current: false,
             repeats_the_end: self == Library::Go,
             may_hide_a_batch: self == Library::Ndb,
             hides_cursors: !self.hands_out_unfinished_cursors(),

@@ -7,6 +7,7 @@
 use bytes::Bytes;
 use prost::Message;
 use quorate_entity::global::GlobalQuery;
+use quorate_entity::pb::read_options::{ConsistencyType, ReadConsistency};
 use quorate_entity::pb::run_aggregation_query_request;
 use quorate_entity::{Habits, Mutation, ParseError, Read, Scope, pb};
 use quorate_protocol::{GroupId, TxnId};
@@ -292,7 +293,11 @@ fn query(
         _ => return Err(Status::invalid_argument("the request has no query.")),
     };
     let (partition, mask) = (request.partition_id.as_ref(), request.property_mask);
-    let read = Read::parse_query(scope, partition, query, mask.clone(), habits);
+    let is_current = match request.read_options.as_ref().and_then(|it| it.consistency_type.as_ref()) {
+        Some(&ConsistencyType::ReadConsistency(how)) => how != i32::from(ReadConsistency::Eventual),
+        other => other.is_none(),
+    };
+    let read = Read::parse_query(scope, partition, query, mask.clone(), Habits { is_current, ..habits });
     global::action(
         read,
         || GlobalQuery::parse_query(scope, partition, query, mask, habits),

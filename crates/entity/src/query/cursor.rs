@@ -40,6 +40,8 @@ pub struct Habits {
     pub may_hide_a_batch: bool,
     /// It never gives its program the cursor of an unfinished batch.
     pub hides_cursors: bool,
+    /// It is a current read of one group outside a transaction, so as a new query it may not use the last batch's state.
+    pub is_current: bool,
 }
 
 /// What the next batch of a query must know of the last one, beside its position.

@@ -25,7 +25,7 @@ use crate::stored::{self, Stored};
 use crate::{Corrupt, Reply, pb, value};
 
 /// The most results that one batch returns, and that it skips. Clients ask for the rest by themselves.
-const MAX_RETURNED: usize = 1000;
+pub(super) const MAX_RETURNED: usize = 1000;
 /// The ndb client counts by skipping 10,000 at a time. That must leave a batch unfinished, so that the next continues it.
 const MAX_SKIPPED: usize = 9_999;
 /// A batch takes no more results once it is this long.
@@ -67,8 +67,9 @@ pub struct Listing {
     pub continuation: Option<Continuation>,
     /// Its program can get the cursor of an unfinished batch, so nothing tells a request for the rest from a new query.
     pub(super) has_open_cursors: bool,
-    /// A request for the rest could have an [unclear end](Listing::unclear_end), so the batch takes all that fits.
-    pub(super) may_lose_its_end: bool,
+    /// A request for the rest could have an [unclear end](Listing::unclear_end), or be aborted although its program has given it
+    /// a large limit in order to see one state. So the batch takes all that fits.
+    pub(super) may_lose_its_rest: bool,
     /// The [trailer](super::cursor::split_trailer) of a global query's cursor.
     pub(super) trailer: Vec<u8>,
     /// The encoded key of the group's root, if the query reads the group's history, whose keys are made of that.
@@ -137,7 +138,7 @@ impl Listing {
         let (returned, full) = match self.explain {
             // A client shows only the last batch's figures.
             Some(_) => (Reply::MAX_BYTES, FULL_BATCH),
-            None if self.may_lose_its_end || is_export => (Reply::MAX_BYTES, Reply::MAX_BYTES),
+            None if self.may_lose_its_rest || is_export => (Reply::MAX_BYTES, Reply::MAX_BYTES),
             None => (MAX_RETURNED, FULL_BATCH),
         };
         let most =

@@ -114,7 +114,7 @@ impl Listing {
         else {
             refuse!("a query's offset and limit cannot be negative")
         };
-        let (has_open_cursors, may_lose_its_end, trailer) = (false, false, trailer.to_vec());
+        let (has_open_cursors, may_lose_its_rest, trailer) = (false, false, trailer.to_vec());
         Ok((
             group,
             Listing {
@@ -125,7 +125,7 @@ impl Listing {
                 limit,
                 continuation,
                 has_open_cursors,
-                may_lose_its_end,
+                may_lose_its_rest,
                 trailer,
                 root,
                 explain: None,

@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::cursor::Habits;
-use super::listing::Shape;
+use super::listing::{MAX_RETURNED, Shape};
 use super::search::Hit;
 use super::{Listing, Order, Query, Search};
 use crate::ordered::Edge;
@@ -94,7 +94,9 @@ impl Listing {
         if let Some(rest) = self.continuation.as_mut().filter(|rest| !is_open || rest.end == self.query.end) {
             self.query.end = std::mem::replace(&mut rest.end, Edge::LAST);
         }
-        self.may_lose_its_end = is_open && !habits.repeats_the_end && self.query.end != Edge::LAST;
+        let may_lose_its_end = !habits.repeats_the_end && self.query.end != Edge::LAST;
+        let may_be_aborted = habits.is_current && self.limit > Some(MAX_RETURNED);
+        self.may_lose_its_rest = is_open && (may_lose_its_end || may_be_aborted);
         self
     }
 

@@ -342,3 +342,26 @@ fn a_new_query_for_exactly_the_rest_of_a_large_limit_is_current() {
     let limit = Some(2000 - first.entity_results.len() as i32);
     assert!(listing(&pb::Query { start_cursor: first.end_cursor, limit, ..messages() }).may_be_new());
 }
+
+/// After an empty last batch, the Go client would leave its program with the cursor of the unfinished one before it.
+/// Programs keep that last cursor, to ask later what has been added.
+#[test]
+fn a_full_batch_that_has_the_last_result_is_finished() {
+    for order in ["__key__", "-time"] {
+        let more =
+            |count| mailbox("", count).batch(&query("User/ada", "Message", vec![], &[order])).more_results();
+        assert_eq!([1000, 1001].map(more), [More::NoMoreResults, More::NotFinished]);
+    }
+    let more =
+        |count| bodies(count, "b", 900_000).0.batch(&query("User/ada", "Body", vec![], &[])).more_results();
+    assert_eq!([3, 4].map(more), [More::NoMoreResults, More::NotFinished]);
+}
+
+#[test]
+fn the_batches_of_an_export_grow() {
+    let (replica, mut sizes) = (mailbox("", 9000), Vec::new());
+    follow(&messages(), |query| {
+        Some(replica.batch(query)).inspect(|it| sizes.push(it.entity_results.len())).unwrap()
+    });
+    assert_eq!(sizes, [1000, 1000, 1000, 1000, 5000]);
+}

@@ -53,7 +53,8 @@ async fn the_batches_of_a_query_show_one_state_at_whichever_nodes_they_are_asked
     let running = Running::start(|_| {}).await;
     let (clients, mut edition) = (Vec::from_iter(running.nodes.iter().map(Client::plain)), 1);
     rewrite(&clients[0], edition).await;
-    for (how, mut limit) in [(Eventual, Some(i32::MAX)), (Eventual, None), (Eventual, Some(2400))] {
+    let limited = [Strong, Eventual].map(|how| [(how, Some(i32::MAX)), (how, Some(2400))]);
+    for (how, mut limit) in limited.into_iter().flatten().chain([(Eventual, None)]) {
         let expected = limit.map_or(MESSAGES, |limit| MESSAGES.min(limit as usize));
         // A snapshot read must find the messages too.
         patiently(async || batch(&clients[0], Strong, &Bytes::new(), Some(1)).await).await.unwrap();
@@ -153,15 +154,23 @@ async fn a_cursor_gives_only_results_that_are_current_and_fit_the_earlier_ones()
     let limited = async |cursor: &Bytes, limit| {
         patiently(async || batch(&client, Strong, cursor, Some(limit)).await).await
     };
-    let cursor = limited(&Bytes::new(), 2000).await.unwrap().end_cursor;
+    // The first batch ends after these four, and before "ada/1000".
+    write(&client, ["ada/0999a", "ada/0999b", "ada/0999c", "ada/0999d"].map(|path| put(path, blob(900_000))))
+        .await;
+    let first = async |limit| {
+        write(&client, [put("ada/1000", blob(900_000))]).await;
+        let found = limited(&Bytes::new(), limit).await.unwrap();
+        (found.end_cursor, limit - found.entity_results.len() as i32)
+    };
+    let (cursor, rest) = first(2000).await;
     change("ada/0002").await;
     change("ada/1200 and a half").await;
-    for limit in [1900, 1000] {
+    for limit in [1900, rest] {
         assert_eq!(code(limited(&cursor, limit).await), Code::Aborted);
     }
-    let cursor = limited(&Bytes::new(), 1100).await.unwrap().end_cursor;
-    change("ada/1050").await;
-    assert_eq!(editions(&limited(&cursor, 100).await.unwrap()), [1, 2].into());
+    let (cursor, rest) = first(1100).await;
+    change("ada/1000").await;
+    assert_eq!(editions(&limited(&cursor, rest).await.unwrap()), [1, 2].into());
 }
 
 #[tokio::test(flavor = "multi_thread")]
