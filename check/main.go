@@ -30,6 +30,7 @@ type options struct {
 	binary, readers, faults string
 	nodesPerRegion, port    int
 	partitions, regions     int
+	restless                time.Duration
 	// demoFlags are whatever follows "--".
 	demoFlags []string
 
@@ -64,6 +65,7 @@ func parseFlags() options {
 	flag.IntVar(&o.regions, "regions", 5, "the demo's regions: 3, 5 or 7")
 	flag.IntVar(&o.nodesPerRegion, "nodes-per-region", 1, "the demo's size")
 	flag.IntVar(&o.partitions, "partitions", 4, "the demo's partitions; each start of a node draws between one worker and this many")
+	flag.DurationVar(&o.restless, "restless", time.Second, "about how often each node draws how many of its workers have partitions; 0 leaves that to its load")
 	flag.IntVar(&o.port, "port", 0, "the demo's first port (default: free ones)")
 	flag.StringVar(&o.hostile, "hostile", strings.Join(hostile.Names(), ","), "the kinds of hostile client that run beside the ordinary load")
 	flag.DurationVar(&o.calm, "calm", 15*time.Second, "how long the demo is left without faults, before every sixth round; no ordinary request may fail then")

@@ -105,6 +105,9 @@ func (r run) examineDemo(ctx context.Context) error {
 	if r.provisional {
 		flags = append(flags, "--provisional-reads")
 	}
+	if err := demo.MakeRestless(r.restless); err != nil {
+		return err
+	}
 	cluster, err := demo.Start(r.binary, filepath.Join(r.folder, "demo"), flags)
 	if err != nil {
 		return err
@@ -193,12 +196,15 @@ func judgeFile(path string) error {
 }
 
 // report prints the shortest case of each broken promise, for the ordinary load and
-// for each kind of hostile client, and saves its group's record if there is a folder.
+// for each kind of hostile client, and saves its group's record and all other cases if there is a folder.
 func report(findings []exam.Finding, totals exam.Totals, folder string) error {
 	slices.SortFunc(findings, func(a, b exam.Finding) int { return len(a.Record) - len(b.Record) })
 	cases := map[string]int{}
 	var err error
+	var all []byte
 	for _, finding := range findings {
+		text := fmt.Sprintf("\nGroup %s\n%s", cmp.Or(finding.Group, "unknown"), finding.Violation)
+		all = append(all, text...)
 		what := strconv.Quote(string(finding.Promise))
 		if kind := hostile.KindOf(finding.Group); kind != "" {
 			what += ", by the hostile client " + kind
@@ -206,10 +212,13 @@ func report(findings []exam.Finding, totals exam.Totals, folder string) error {
 		if cases[what]++; cases[what] > 1 {
 			continue
 		}
-		fmt.Printf("\nGroup %s\n%s", cmp.Or(finding.Group, "unknown"), finding.Violation)
+		fmt.Print(text)
 		if folder != "" && finding.Group != "" {
 			err = errors.Join(err, history.Save(filepath.Join(folder, finding.Group+".jsonl"), finding.Record))
 		}
+	}
+	if folder != "" && all != nil {
+		err = errors.Join(err, os.WriteFile(filepath.Join(folder, "findings.txt"), all, 0o644))
 	}
 	for _, what := range slices.Sorted(maps.Keys(cases)) {
 		err = errors.Join(err, fmt.Errorf("%d cases break %s", cases[what], what))

@@ -12,6 +12,9 @@ type Effects struct {
 	powerCuts, fullDisks, damage tally
 	// restarts are the starts after which a node's number of workers was changed.
 	restarts atomic.Int64
+	// moves are those of a partition between two workers of a running node.
+	moves    atomic.Int64
+	mustMove bool
 }
 
 // tally is a number of faults, and how many of them had an effect.
@@ -30,14 +33,17 @@ func (t *tally) String() string { return fmt.Sprintf("%d of %d", t.effective.Loa
 func (t *tally) isHarmless() bool { return t.tried.Load() >= 100 && t.effective.Load() == 0 }
 
 func (e *Effects) String() string {
-	return fmt.Sprintf("%s power cuts tore the vote log, %s full disks refused a write, %s damaged files were noticed, and %d starts had a new number of workers",
-		&e.powerCuts, &e.fullDisks, &e.damage, e.restarts.Load())
+	return fmt.Sprintf("%s power cuts tore the vote log, %s full disks refused a write, %s damaged files were noticed, %d starts had a new number of workers, and partitions changed workers at least %d times",
+		&e.powerCuts, &e.fullDisks, &e.damage, e.restarts.Load(), e.moves.Load())
 }
 
 // Check fails if a kind of fault has been injected often and never had an effect.
 func (e *Effects) Check() error {
 	if e.powerCuts.isHarmless() || e.fullDisks.isHarmless() || e.damage.isHarmless() {
 		return fmt.Errorf("a kind of fault no longer reaches the store, so the check must be adapted: %s", e)
+	}
+	if e.mustMove && e.moves.Load() == 0 {
+		return fmt.Errorf("no partition has moved, so the check must be adapted: %s", e)
 	}
 	return nil
 }

@@ -37,6 +37,8 @@ type member struct {
 	cloneEndpoint string
 	// workers is the number that its configuration names, which its next start will use.
 	workers int
+	// moves is how often its partitions had changed workers at the last calm.
+	moves int64
 	// address is where its peers reach it now.
 	address string
 	// copied means that an older copy of its folder is at hand.

@@ -178,6 +178,7 @@ func (s *Storms) Calm() error {
 	if err := s.awaitReady(); err != nil {
 		return err
 	}
+	s.countMoves()
 	return errors.Join(s.reconcileTokens(), s.checkStamps())
 }
 

@@ -3,14 +3,44 @@ package demo
 import (
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"strconv"
 	"strings"
+	"time"
 )
+
+const restlessVariable = "QUORATE_RESTLESS_PARTITIONS"
+
+// MakeRestless has the nodes of later demos fold and spread their partitions at random, about once in that time, unless it is zero.
+// By themselves they would do so only as they fall ill and recover, and seldom with votes and reads under way.
+func MakeRestless(every time.Duration) error {
+	if every == 0 {
+		return nil
+	}
+	return os.Setenv(restlessVariable, fmt.Sprint(every.Milliseconds()))
+}
+
+// countMoves notes how often partitions have changed workers since the last calm. It misses some, since a restart clears a node's count.
+func (s *Storms) countMoves() {
+	for _, m := range s.members {
+		page, _ := m.Get("/metrics") // A node that has been replaced may be down.
+		_, rest, _ := strings.Cut(page, "\nquorate_partition_moves_total ")
+		var moves int64
+		if _, err := fmt.Sscan(rest, &moves); err != nil {
+			continue
+		}
+		if moves < m.moves {
+			m.moves = 0
+		}
+		s.Effects.moves.Add(moves - m.moves)
+		m.moves = moves
+	}
+}
 
 // VaryWorkers restarts the nodes with unequal numbers of workers, from one up to the number of
 // partitions. From then on, a node has another number after each start.
 func (s *Storms) VaryWorkers(partitions int) error {
-	s.partitions = partitions
+	s.partitions, s.Effects.mustMove = partitions, partitions > 1 && os.Getenv(restlessVariable) != ""
 	wanted := map[*member]int{}
 	for i, m := range shuffled(s.random, s.members) {
 		wanted[m] = partitions - i%partitions

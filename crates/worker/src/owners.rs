@@ -23,20 +23,28 @@ pub struct Owners {
     workers: PerWorker<Worker>,
     /// The worker that has each partition, or to which it is on its way.
     table: Arc<[AtomicUsize]>,
+    moves: Arc<AtomicUsize>,
 }
 
 impl Owners {
     pub(crate) fn new(workers: PerWorker<Worker>, options: &Options) -> Owners {
         let table = Partition::all(options.partitions).map(|it| options.worker_named(it).into()).collect();
-        Owners { workers, table }
+        Owners { workers, table, moves: Arc::default() }
     }
 
     pub(crate) fn of(&self, partition: Partition) -> usize {
         self.table[partition.index()].load(Relaxed)
     }
 
+    /// It must be called in the turn that posts the partition. That letter leaves only afterwards, so the next move cannot be noted first.
     pub(crate) fn set(&self, partition: Partition, worker: usize) {
         self.table[partition.index()].store(worker, Relaxed);
+        self.moves.fetch_add(1, Relaxed);
+    }
+
+    /// How often partitions have moved.
+    pub fn moves(&self) -> usize {
+        self.moves.load(Relaxed)
     }
 
     /// Has the partition's owner do something. If that is this thread, it is done at once.

@@ -26,9 +26,11 @@ const CAUTION: f64 = 0.035;
 const MAX_RELAPSES: u32 = 5;
 const SOON: Duration = Duration::from_secs(10);
 
-/// With this in its environment, a node moves its partitions at every report. It is for tests, and only costs time.
+/// With this in its environment, a node also draws its number of workers at random, about once in so many milliseconds. It is for
+/// tests, and only costs time.
 pub const RESTLESS_VARIABLE: &str = "QUORATE_RESTLESS_PARTITIONS";
-static IS_RESTLESS: LazyLock<bool> = LazyLock::new(|| std::env::var_os(RESTLESS_VARIABLE).is_some());
+static DRAW_EVERY: LazyLock<Option<Duration>> =
+    LazyLock::new(|| std::env::var(RESTLESS_VARIABLE).ok()?.parse().ok().map(Duration::from_millis));
 
 /// The load of a worker that uses this part of its memory. A fold saves none of that, and must never overfill the heir, which
 /// would drop the snapshots of open transactions.
@@ -72,8 +74,9 @@ impl Spread {
 
     /// Takes in a worker's load during the last span, or `None` if it is in trouble.
     pub fn report(&mut self, now: Instant, worker: usize, span: Duration, load: Option<f64>) {
-        if *IS_RESTLESS {
-            self.step = rand::random_range(0..self.steps.len());
+        let chance = |every| span.div_duration_f64(every) / self.loads.len() as f64;
+        if DRAW_EVERY.is_some_and(|every| rand::random::<f64>() < chance(every)) {
+            (self.step, self.needed) = (rand::random_range(0..self.steps.len()), now);
             return;
         }
         let Some(load) = load else { return self.go_to(0, now) };

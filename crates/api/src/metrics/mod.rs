@@ -62,6 +62,8 @@ impl Page {
             "The workers that the load needs, and that have partitions.",
             node.workers().active(),
         );
+        let moves = node.workers().owners().moves();
+        self.one("partition_moves_total", "How often a partition has gone to another worker.", moves);
         let left = crate::tls::time_left(node.config()).map_or(f64::NAN, |(left, _)| left.as_secs() as f64);
         let help = "The time until the first certificate in this node's files expires. NaN without TLS.";
         self.one("certificate_seconds_left", help, left);
