@@ -37,7 +37,7 @@ They share cores and caches with the gateways here, so on machines of their own 
 Five send frames on closed streams, of which we keep nothing, and so drop them. Two concern priorities, which we ignore. A wrong preface is taken for HTTP/1.1, and a stream's window that overflows ends the connection.
 A gateway failed a tenth in one run, in which it had answered before the offending frame came.
 
-Under "bodies that never end", which is HTTP/1.1, a node peaked at 502 MiB, and at 283 with `c64d4c4`. We suspect that this is freed memory, which nodes now keep for some seconds.
+Under "bodies that never end", which is HTTP/1.1, a node peaked at 502 MiB, and at 283 with `c64d4c4`. That was [bug 2380](../bugs/bug-2380-a-body-that-arrives-takes-twice-its-charge.md).
 
 **What stayed.** Every defence that goes by time or by bytes lies outside the protocol, and is unchanged. A client that abandons thousands of replies, or sends malformed requests, is still retired, although neither keeps memory now.
 One test looked for a status in Huffman's code, and now looks for it in plain text.

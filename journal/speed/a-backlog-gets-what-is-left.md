@@ -5,7 +5,7 @@
 ## The problem
 
 [Five servers](five-servers-through-gateways.md#at-a76d22cc) still failed a load that they had carried for seven minutes, 30 s after an overload. One machine shows the same with one core for each node, if the load afterwards is
-60% of saturation, and not [the 40% that we had tried](commits-give-way-first.md). We read all nodes' and gateways' counters every two seconds, at 9,600 writes and 77,000 reads a second, which is twice saturation, and then at 3,000.
+60% of saturation or more, and not [the 40% that we had tried](commits-give-way-first.md). We read all nodes' and gateways' counters every two seconds, at 9,600 writes and 77,000 reads a second, which is at least twice saturation, and then at 3,000.
 
 | A second | Before | In the overload | 5 to 11 s afterwards |
 |---|---|---|---|
@@ -26,5 +26,36 @@ So it was not leases, leaders or catch-up. The nodes were busy refusing reads, w
 
 1. A round answers all its warm reads, unless the socket has not been empty for 100 ms.
 2. One more call may start for each 25 µs of other work in the last turn, while pings wait for less than twice their target.
-3. Retries have a window in place of the rate, with no floor. It counts new commits too, and holds pings at 20 ms. A retry that has waited for four seconds in vain goes last when it returns again, and gets only 10 ms. Large commits give way to retries.
+3. Retries have a window in place of the rate, with no floor. It counts new commits too. It holds pings at 30 ms as theirs does, and at 10 ms once no new call has been refused for 3 s.
+   A retry that has waited for four seconds in vain goes last when it returns again. Large commits give way to retries.
 4. A node that holds retries says so in its pongs. Its own gateways then hedge nothing, and others send it nothing.
+
+## Trials
+
+These are single runs on a very busy machine, with each node confined to one core: `mail --writes 1500 --users 60000 --partitions 1`, in steps to 5,700 writes a second, then 9,600 for 14 or 15 s, then 3,000.
+The last step within the limits of `--saturate` was 3,900 before, and 4,800 afterwards.
+
+| | Writes done a second | Reads done | Reads failed | Write p99 from 5 s afterwards, ms | Read p99 then |
+|---|---|---|---|---|---|
+| Before | 5,021 | 61,176 | 47,777 | 4,440 | 542 |
+| With the first form of 3 | 7,781 | 76,403 | 0 | 259 | 29 |
+| With its last form, and the store's larger checkpoints | 4,094 | 73,756 | 0 | 2,028 | 448 |
+
+The last run was not traced. The nodes were confined only after they had started, so they paced their checkpoints for six cores. In a smaller run, every slow second afterwards was one in which all five took a checkpoint.
+
+## What failed
+
+- **One mark for the whole backlog,** set when any retry had timed out. A write that was refused later then waited behind all of it, for up to ten seconds.
+- **Holding retries to 20 ms, and late ones to 10, at all times.** A node that stands in for a rebooted one stays near 30 ms for ten seconds, and its retries would starve although its window had room. That is by reasoning, from one run with 579 failures.
+- **Retries that wait outside the commits' queue hid the shortage from large commits,** which give way only while that queue has waiters. Megabytes then entered the narrow links of `bench links`, and three runs of five collapsed, one to 6% of the writes.
+
+## The price
+
+What is left of a backlog three seconds after an overload is served slowly, and more of it fails. After 20 s of narrow links, 2,000 to 3,300 of 12,000 writes had failed, where 500 to 1,400 did before.
+
+| `bench links --shares 0.75 --widened 2 --writes 600 --seconds 20`, on two to four busy cores | Writes carried, % | Home reads served | Write p99 from 5 s after the widening, ms |
+|---|---|---|---|
+| `5d7bdb52` | 66, 76, 69 | All | 3,977, 430, 2,646 |
+| `bae15618` | 60, 66, 71, 64 | All | 360, 706, 373, 410 |
+
+On wide links that p99 is about 260. Held reads can still fill a connection's memory, if reads alone are more than the cores can do.
