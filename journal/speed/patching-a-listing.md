@@ -23,7 +23,16 @@ The patch is made by the next read and not by the write, since four of five repl
 | `--mailboxes full --users 1000 --writes 500 --evict`, with a cache of 64 MiB, side by side on a busy machine | 480, 533, 459 | 495, 480, 540 |
 | The same users at 150 writes, with 16 MiB and equal seeds: one node's warm reads, of about 5,500 | 4,266, 4,124, 3,986 | 4,208, 4,072, 3,956 |
 
-So one read in a hundred more is warm, and the CPU does not show it. It has not been timed where a disk is the limit. If it gains nothing there either, it should go.
+So one read in a hundred more is warm, and the CPU does not show it.
+
+Later two `quorate serve` with caches of 112 MiB ran side by side with equal seeds, under `--mailboxes full --users 4400 --writes 800`. These are three stretches of 20 s of one run:
+
+| | Patched | Dropped |
+|---|---|---|
+| Bytes read from the files for an operation, without compaction's | 1,369, 1,421, 1,699 | 1,414, 1,546, 1,848 |
+| µs an operation | 112, 115, 114 | 112, 122, 116 |
+
+So beyond memory it spares 3 to 8% of the reading, and up to 5% of the CPU. That is little, but it is where the real mailboxes are, so it stays.
 
 Since then, [only the changed rows are matched](counting-the-steps-of-a-write.md), which halves a patch.
 

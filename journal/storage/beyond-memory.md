@@ -73,7 +73,7 @@ In these four runs nothing failed, and no answer was wrong. Within the limits of
 
 **Our second and third runs left no figures, because all five nodes were killed.** We take it that their cgroups did that during the step of 8,000: those runs used as much CPU as the whole first one, in which a node had reached 526 of its 680 MiB.
 We kept neither the kernel's log nor the time. Such a node is far smaller than [its limits](../../docs/operations.md#sizing) allow, since only the caches followed the memory. [Some limits now do too](limits-follow-the-memory.md).
-The old version stayed under 430 MiB, but was offered only half as much. So the target is met in one run, and not shown in three. It was our mistake to put the overload in the same run as the measurement.
+The old version stayed under 430 MiB, but was offered only half as much. So the target is met in one run, and not shown in three. It was our mistake to put the overload in the same run as the measurement. [A later set of runs](the-cache-gives-way.md#against-c64d4c4) shows it.
 
 ## Where the rest goes
 

@@ -3,7 +3,7 @@
 *A `read_time` executes logged entries over a kept checkpoint, so that a write stores nothing for it.*
 
 Keeping each entity's old versions would add a row to every write, and a deletion an hour later. The vote log already has the entries, and a snapshot of RocksDB costs only the
-rows that compaction must keep. So the store keeps one snapshot a minute, and drops one as soon as the log no longer reaches it. A group that is newer than all of them begins empty.
+rows that compaction must keep. So the store keeps [a few snapshots](../storage/the-steady-state.md), and drops one as soon as the log no longer reaches it. A group that is newer than all of them begins empty.
 The digests prove that a snapshot lies on the way to the present state, which rules out a copy that has been repaired since. A node that lacks the history says so, and the next region is asked.
 
 ## The time in a reply
