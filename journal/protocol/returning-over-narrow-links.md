@@ -29,11 +29,22 @@ Neither of the last two rules is of use alone, which is why an earlier trial of 
 **The window lost,** although it had looked like the root of the matter. We had taken the link for one queue. The emulator queues each connection apart, as many routers do, so the gateway's pings can be prompt
 while the node's busiest streams wait for a second. And calls that found no room waited for seconds at the gateway. It was driven first by the delay that all other regions had in common, and then by that of the nodes with calls. [The patch](returning-over-narrow-links-window-abroad.patch) has the second.
 
-Two more changes made no difference that two runs could show, and were left out. The last cell's four runs had both, both, and one each. They had their summaries after 12, 10, 11 and 10 s.
+## Those four runs were luck
 
-- [Every window heeds the second longest delay](returning-over-narrow-links-shared-delay.patch) of all the node's links.
-- The backlog is shared among all peers on busy links too.
+Their slowest writes took 7 to 9 s, of the 10 that a client has. The calls that were abroad in the first two seconds waited there until their time was over, since the pong that would have told of their queue was in it.
+A gateway now sees that answers keep passing its ping, and the calls come home within a second. But of the next two runs, one failed 119 writes.
+
+For the first seconds nearly every read is of a stale group, and fetching those takes twice a region's usual traffic. All of it came from the nearest peer, which also led the region's groups, and so sent twice its usual votes.
+That link's queue reached 3 s. Fetches and inquiries were repeated after half a second. And the node refused its own commits, which had not caused the queue.
+
+| Three demos at once | Failed operations | The slowest write, s |
+|---|---|---|
+| While a node comes back, its window for commits keeps 96 KB | 0, 0, 0, 0, 1, 137 | 4.9 to over 10 |
+| **It keeps 192 KB. Behind a queue, fetches for clients go to all peers, questions are repeated after 2 s, and every window heeds the delay that two links have** | None in nine runs | 4.2 to 7.6 |
+
+The parts of the second row were not measured apart, except that the last had shown no gain by itself in two runs. Nor had sharing the backlog among all peers on busy links, which was left out.
+After those runs, the floor was made to fall as the queue to the majority grows, so that a node whose own commits fill its link still sheds them.
 
 ## What is left
 
-The calls that are abroad in the first two seconds wait there until their 4.5 s are over. So the slowest writes took 7 to 9 s, of the 10 that a client has.
+The region's reads take up to 3.4 s at p99 in its first five seconds, and the others' write p99 rises by 9 to 158% over the first eleven.

@@ -44,6 +44,10 @@ const GAIN: f64 = 2.0;
 const USUAL_COMMIT: f64 = 0.15;
 /// About two commits with a message each.
 const MIN_BYTES: f64 = 8e3;
+/// The queue before a node that is coming back is mostly what it fetches for its readers. Fewer commits would not shorten it.
+/// They may be the cause after all, so this floor falls to nothing as the queue to the majority reaches so many seconds.
+const MIN_BYTES_COMING_BACK: f64 = 192e3;
+const LONGEST_COMING_BACK: f64 = 0.8;
 /// Every window that is used up grows by so many bytes a second, which evens out those of the nodes that share a link.
 const GROWTH: f64 = 24e3;
 /// A level delay that rises by this much at once may be a longer path. That comes in one step, or in two equal ones, one for each direction.
@@ -157,6 +161,11 @@ impl LinkWindow {
             if is_saturated { SATURATED_FOR } else { self.stays_saturated_for - seconds };
         let (full, target, min_bytes) = match self.stays_saturated_for > 0.0 {
             true => (TARGET_OF_CORES, TARGET_OF_CORES, MIN_BYTES_OF_CORES),
+            false if load.is_coming_back => (
+                FULL,
+                TARGET,
+                MIN_BYTES.max(MIN_BYTES_COMING_BACK * (1.0 - of_majority / LONGEST_COMING_BACK)),
+            ),
             false => (FULL, TARGET, MIN_BYTES),
         };
         if of_majority > full && self.episode.is_none() {

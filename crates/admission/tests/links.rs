@@ -22,6 +22,7 @@ struct Wan {
     waits: VecDeque<Duration>,
     /// Whether the queue is one for the nodes' cores.
     is_of_cores: bool,
+    is_coming_back: bool,
 }
 
 #[derive(Debug, Default)]
@@ -38,7 +39,8 @@ impl Wan {
         let regions = (0..5).map(|_| Controller::new(&Settings::default(), now)).collect();
         let (queued, passed, waits) =
             (VecDeque::new(), VecDeque::new(), [Duration::ZERO; 2 * ROUND_TRIP].into());
-        let mut wan = Wan { regions, now, steps: 0, queued, passed, waits, is_of_cores: false };
+        let mut wan =
+            Wan { regions, now, steps: 0, queued, passed, waits, is_of_cores: false, is_coming_back: false };
         wan.run(1000, 100.0, |_, _| 0);
         wan
     }
@@ -54,6 +56,7 @@ impl Wan {
                 delays: std::array::from_fn(delay),
                 needed: 2,
                 is_bulk_late: false,
+                is_coming_back: self.is_coming_back,
                 is_saturated: self.is_of_cores,
                 are_saturated: [self.is_of_cores; _],
             };
@@ -101,6 +104,16 @@ fn narrow_links_are_kept_full_behind_a_short_queue_and_the_limit_goes_when_they_
         wan.run(5000, 2.0, |_, _| 0);
         assert!(!wan.regions.iter().any(Controller::are_links_full), "{share}");
     }
+}
+
+#[test]
+fn a_node_that_comes_back_sheds_commits_for_their_own_queue_and_not_for_that_of_its_fetches() {
+    let of_fetches = |_, time: u64| time / 10 % 100 + (time / 10).min(100);
+    let [usual, coming_back] = [false, true]
+        .map(|is_coming_back| Wan { is_coming_back, ..Wan::new() }.run(10_000, 100.0, of_fetches).done);
+    assert!(usual < 7000 && coming_back > 9000, "{usual} {coming_back}");
+    let tally = Wan { is_coming_back: true, ..Wan::new() }.run(60_000, 0.3, |_, _| 0);
+    assert!(tally.longest_queue < Duration::from_millis(1400), "{tally:?}");
 }
 
 #[test]

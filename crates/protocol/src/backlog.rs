@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use crate::context::Env;
-use crate::fetch_window::{self, FetchWindow, Reply};
+use crate::fetch_window::{self, FetchWindow, Reply, Way};
 use crate::job::REPLY_BYTES;
-use crate::link::Links;
+use crate::link::{Link, Links};
 use crate::{Basis, FetchItem, Fetched, GroupId, Instant, Lane, Message, NodeId, Slot};
 
 const ITEMS_PER_FETCH: usize = 256;
@@ -23,6 +23,9 @@ const LATE_REPLY: Duration = Duration::from_secs(1);
 /// A source is left once its late seconds outnumber its prompt ones by this many. That comes just before
 /// [`GIVE_UP_AFTER`], so a source that hangs also goes last in line.
 const LEAVE_AT_LATENESS: u32 = 8;
+/// A host that is coming back is squeezed for so long after such a delay.
+const SQUEEZED_FOR: Duration = Duration::from_secs(3);
+const SQUEEZED_AT: Duration = Duration::from_millis(60);
 /// Which sources have been left is forgotten when nothing has been fetched in the background for this long.
 const FORGET_AFTER: Duration = Duration::from_secs(60);
 
@@ -47,6 +50,12 @@ pub(crate) struct Backlog {
     /// How many groups this host has taken back from their stand-ins in this second.
     pub taken_back: usize,
     sources: BTreeMap<NodeId, Source>,
+    /// The delay that the links to two regions have, which is likely to arise at this one. A network that queues each
+    /// connection apart delays only the busiest, whichever peers fill it.
+    shared_delay: Duration,
+    /// Until then the host is *squeezed*: it is coming back, and a link has lately had a queue. What it fetches for its clients
+    /// is then twice a region's usual traffic, so it is spread over the peers, and nothing is asked for twice in a hurry.
+    squeezed_until: Instant,
     /// The groups whose turn it is to be compared with a peer's, and when each last said so.
     turns: BTreeMap<GroupId, Instant>,
     /// The bytes that may be asked for now. Each fetch is charged for its expected reply, and the difference is
@@ -72,6 +81,10 @@ struct Source {
 /// Whether the item's answer is likely to take a whole reply.
 fn is_heavy(item: &FetchItem) -> bool {
     item.page.is_some() || matches!(item.basis, Basis::Outline(_))
+}
+
+fn way(link: &Link, shared_delay: Duration) -> Way {
+    Way::of(&link.pressure, link.round_trip().unwrap_or_default(), shared_delay)
 }
 
 fn size_of_all(fetched: &[(GroupId, Fetched)]) -> usize {
@@ -223,6 +236,10 @@ impl Backlog {
 }
 
 impl Env {
+    pub fn is_squeezed(&self) -> bool {
+        self.now < self.backlog.squeezed_until
+    }
+
     fn do_clients_need_the_links(&self) -> bool {
         self.links.state.is_full() || self.link_load(self.now).is_bulk_late
     }
@@ -230,8 +247,9 @@ impl Env {
     /// How many bytes of summaries may be under way from the peer. They take what is spare, as fetches do.
     /// Script: catch_up/summaries_give_way_on_full_links
     pub fn room_for_summaries(&mut self, peer: NodeId, is_idle: bool) -> usize {
+        let shared_delay = self.backlog.shared_delay;
         let window = &mut self.backlog.sources.entry(peer).or_default().window;
-        self.links.get(peer).map_or(0, |link| window.room(self.now, link.state(), is_idle))
+        self.links.get(peer).map_or(0, |link| window.room(self.now, way(link, shared_delay), is_idle))
     }
 
     /// A reply that a client waits for goes in the stream, unless the votes there are being delayed already.
@@ -243,7 +261,7 @@ impl Env {
     pub fn on_summary_page(&mut self, peer: NodeId, reply: Reply) {
         let is_room_needed = self.do_clients_need_the_links();
         if let Some((source, link)) = self.backlog.sources.get_mut(&peer).zip(self.links.get(peer)) {
-            source.window.adjust(self.now, link.state(), reply, is_room_needed);
+            source.window.adjust(self.now, way(link, self.backlog.shared_delay), reply, is_room_needed);
         }
     }
 
@@ -256,7 +274,8 @@ impl Env {
             backlog.sources.get_mut(&peer).filter(|it| background && it.window.in_flight() > 0)
             && let Some(link) = self.links.get(peer)
         {
-            let expected = source.window.end(self.now, link.state(), bytes, is_room_needed);
+            let expected =
+                source.window.end(self.now, way(link, backlog.shared_delay), bytes, is_room_needed);
             source.learn_from(fetched, bytes);
             source.replied = self.now;
             backlog.allowance += expected as i64;
@@ -269,7 +288,13 @@ impl Env {
     }
 
     pub fn send_background_fetches(&mut self) {
+        let mut delays = self.link_load(self.now).delays;
+        delays.sort_unstable();
         let backlog = &mut self.backlog;
+        backlog.shared_delay = delays[delays.len() - 2].unwrap_or_default();
+        if backlog.is_coming_back && delays[delays.len() - 1] > Some(SQUEEZED_AT) {
+            backlog.squeezed_until = self.now + SQUEEZED_FOR;
+        }
         let earned = |micros: u64| (self.settings.catch_up_budget.saturating_mul(micros) / 1_000_000) as i64;
         let elapsed = self.now.since(std::mem::replace(&mut backlog.refilled, self.now)).as_micros() as u64;
         let ceiling = earned(BURST_MICROS).max(REPLY_BYTES as i64);
@@ -283,7 +308,7 @@ impl Env {
             };
             while backlog.allowance > 0
                 && !source.items.is_empty()
-                && source.window.has_room(self.now, link.state())
+                && source.window.has_room(self.now, way(link, backlog.shared_delay))
             {
                 let (items, expected) = source.take_items();
                 let max_bytes = source.window.begin(self.now, expected);

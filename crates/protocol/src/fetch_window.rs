@@ -24,6 +24,28 @@ pub(crate) const MAX_DELAY: Duration = Duration::from_millis(25);
 const PAUSE_FACTOR: u32 = 3;
 const MAX_PAUSE: Duration = Duration::from_secs(8);
 
+/// What is known of the way from a peer.
+#[derive(Clone, Copy)]
+pub(crate) struct Way {
+    round_trip: Duration,
+    /// As in [`Pressure`].
+    delay: Duration,
+    last_delay: Duration,
+    is_of_cores: bool,
+}
+
+impl Way {
+    /// It is taken to have the `shared` delay at least.
+    pub fn of(pressure: &Pressure, round_trip: Duration, shared: Duration) -> Way {
+        Way {
+            round_trip,
+            delay: pressure.delay().max(shared),
+            last_delay: pressure.last_delay().max(shared),
+            is_of_cores: pressure.is_of_cores,
+        }
+    }
+}
+
 /// A reply that has arrived.
 #[derive(Clone, Copy)]
 pub(crate) struct Reply {
@@ -76,26 +98,21 @@ impl FetchWindow {
     }
 
     /// How many bytes may be under way. `is_idle` says that the caller has none.
-    pub fn room(
-        &mut self,
-        now: Instant,
-        (pressure, round_trip): (&Pressure, Duration),
-        is_idle: bool,
-    ) -> usize {
+    pub fn room(&mut self, now: Instant, way: Way, is_idle: bool) -> usize {
         if now < self.not_before {
             return 0;
         }
-        if is_idle && self.sent.is_empty() && now.since(self.other_delay.1) > 2 * round_trip {
+        if is_idle && self.sent.is_empty() && now.since(self.other_delay.1) > 2 * way.round_trip {
             // A longer path stays as it is. A queue of others' bytes does not, and catching up must not add to it.
-            let is_path = self.last_delay.is_none_or(|last| last.abs_diff(pressure.delay()) < MAX_DELAY / 2);
-            self.other_delay = (if is_path { pressure.delay() } else { self.other_delay.0 }, now);
+            let is_path = self.last_delay.is_none_or(|last| last.abs_diff(way.delay) < MAX_DELAY / 2);
+            self.other_delay = (if is_path { way.delay } else { self.other_delay.0 }, now);
         }
         self.bytes
     }
 
     /// Whether one more fetch may be sent.
-    pub fn has_room(&mut self, now: Instant, link: (&Pressure, Duration)) -> bool {
-        self.expected() < self.room(now, link, true)
+    pub fn has_room(&mut self, now: Instant, way: Way) -> bool {
+        self.expected() < self.room(now, way, true)
     }
 
     /// Counts a fetch that is expected to bring so many bytes, and returns the size at which its reply must end.
@@ -106,34 +123,28 @@ impl FetchWindow {
 
     /// Counts a fetch's reply of so many bytes, and returns how many were expected. `is_room_needed` says that clients are
     /// waiting for the links.
-    pub fn end(
-        &mut self,
-        now: Instant,
-        link: (&Pressure, Duration),
-        bytes: usize,
-        is_room_needed: bool,
-    ) -> usize {
+    pub fn end(&mut self, now: Instant, way: Way, bytes: usize, is_room_needed: bool) -> usize {
         let Some((sent, expected)) = self.sent.pop_front() else { return 0 };
-        self.adjust(now, link, Reply { sent, bytes, among: bytes + self.expected() }, is_room_needed);
+        self.adjust(now, way, Reply { sent, bytes, among: bytes + self.expected() }, is_room_needed);
         expected
     }
 
     pub fn adjust(
         &mut self,
         now: Instant,
-        (pressure, round_trip): (&Pressure, Duration),
+        way: Way,
         Reply { sent, bytes, among }: Reply,
         is_room_needed: bool,
     ) {
-        let (took, delay) = (now.since(sent), pressure.delay());
+        let (took, delay) = (now.since(sent), way.delay);
         (self.other_delay, self.last_delay) = ((self.other_delay.0.min(delay), now), Some(delay));
         // A pause would not relieve the cores. It keeps this replica's work on the peers that stand in for it.
-        let is_room_needed = is_room_needed && !pressure.is_of_cores;
-        let of_others = if pressure.is_of_cores { pressure.last_delay() } else { self.other_delay.0 };
+        let is_room_needed = is_room_needed && !way.is_of_cores;
+        let of_others = if way.is_of_cores { way.last_delay } else { self.other_delay.0 };
         let is_in_the_way = is_room_needed || delay > of_others + MAX_DELAY;
-        let is_late = bytes >= MIN_BYTES && took > LATE_AFTER + 3 * round_trip;
+        let is_late = bytes >= MIN_BYTES && took > LATE_AFTER + 3 * way.round_trip;
         if !is_in_the_way && !is_late {
-            let may_grow = among >= self.bytes / 2 && pressure.last_delay() <= of_others + MAX_DELAY / 2;
+            let may_grow = among >= self.bytes / 2 && way.last_delay <= of_others + MAX_DELAY / 2;
             let boldness = self.cut.map_or(1.0, |cut| now.since(cut).div_duration_f64(BOLD_AFTER).min(1.0));
             let growth = if may_grow { (bytes as f64 * boldness) as usize } else { 0 };
             self.bytes = (self.bytes + growth).min(MAX_BYTES);
@@ -155,7 +166,7 @@ mod tests {
     fn fetch(bytes_per_milli: u64, is_room_needed: bool) -> (f64, u64) {
         let (mut window, pressure, round_trip) = (FetchWindow::default(), Pressure::default(), 60);
         let (mut replies, mut busy_until, mut total, mut longest) = (VecDeque::new(), 0, 0, 0);
-        let link = (&pressure, Duration::from_millis(round_trip));
+        let link = Way::of(&pressure, Duration::from_millis(round_trip), Duration::ZERO);
         for now in 0..60_000 {
             while let Some((sent, _, bytes)) = replies.pop_front_if(|(_, due, _)| *due <= now) {
                 window.end(Instant(now * 1000), link, bytes, is_room_needed);
@@ -189,7 +200,8 @@ mod tests {
             for (period, millis) in (0..).zip([60, 200, 200, 200]) {
                 pressure.observe(Instant(period * 50_000), Duration::from_millis(millis));
             }
-            let (now, link) = (Instant(400_000), (&pressure, Duration::from_millis(60)));
+            let (now, link) =
+                (Instant(400_000), Way::of(&pressure, Duration::from_millis(60), Duration::ZERO));
             window.begin(Instant(200_000), MIN_BYTES);
             window.end(now, link, MIN_BYTES, true);
             window.has_room(now, link)
@@ -207,7 +219,12 @@ mod tests {
         for now in 0..60_000 {
             while let Some((sent, _, reply)) = arriving.pop_front_if(|(_, due, _)| *due <= now) {
                 if let Some::<(usize, _)>((index, bytes)) = reply {
-                    total += windows[index].end(at(now), (&pressure, span(round_trip)), bytes, false);
+                    total += windows[index].end(
+                        at(now),
+                        Way::of(&pressure, span(round_trip), span(0)),
+                        bytes,
+                        false,
+                    );
                 } else {
                     pressure.observe(at(sent), span(now - sent));
                     longest = longest.max(if sent > 3000 { now - sent - round_trip } else { 0 });
@@ -215,7 +232,7 @@ mod tests {
             }
             arriving.extend((now % 50 == 0).then_some((now, busy_until.max(now) + round_trip, None)));
             for (index, window) in windows.iter_mut().enumerate() {
-                while window.has_room(at(now), (&pressure, span(round_trip))) {
+                while window.has_room(at(now), Way::of(&pressure, span(round_trip), span(0))) {
                     let bytes = window.piece();
                     window.begin(at(now), bytes);
                     busy_until = busy_until.max(now) + (bytes as u64).div_ceil(bytes_per_milli);

@@ -88,11 +88,6 @@ impl Link {
         self.pong.as_ref().map(|_| self.round_trip)
     }
 
-    /// Its queues, and its round trip.
-    pub fn state(&self) -> (&Pressure, Duration) {
-        (&self.pressure, self.round_trip)
-    }
-
     pub fn is_reachable(&self, now: Instant) -> bool {
         self.pong.as_ref().is_some_and(|&(_, at)| now.since(at) < SILENCE)
     }

@@ -100,6 +100,8 @@ pub struct LinkLoad {
     pub needed: usize,
     /// Whether large entries or transactions are late on so many links that the others are no majority.
     pub is_bulk_late: bool,
+    /// Whether the host has been away, and has yet to catch up.
+    pub is_coming_back: bool,
     /// Whether this host's thread is saturated. The delays are then waits for processor time.
     pub is_saturated: bool,
     /// The same for each region that has a healthy peer which is not catching up.
@@ -114,6 +116,7 @@ impl LinkLoad {
             delays: std::array::from_fn(|region| self.delays[region].max(other.delays[region])),
             needed: self.needed.max(other.needed),
             is_bulk_late: self.is_bulk_late || other.is_bulk_late,
+            is_coming_back: self.is_coming_back || other.is_coming_back,
             is_saturated: self.is_saturated || other.is_saturated,
             are_saturated: std::array::from_fn(|region| {
                 self.are_saturated[region] || other.are_saturated[region]
@@ -139,6 +142,7 @@ impl Env {
             delays,
             needed,
             is_bulk_late: prompt < needed && prompt + late >= needed,
+            is_coming_back: self.backlog.is_coming_back,
             is_saturated,
             are_saturated,
         }
@@ -146,7 +150,7 @@ impl Env {
 
     /// How long to wait before asking again, if that is `usual` while the links have room.
     pub fn patience(&self, usual: Duration) -> Duration {
-        if self.links.state.is_full() { usual * PATIENCE_WHILE_FULL } else { usual }
+        if self.links.state.is_full() || self.is_squeezed() { usual * PATIENCE_WHILE_FULL } else { usual }
     }
 }
 

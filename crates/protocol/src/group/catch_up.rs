@@ -343,6 +343,7 @@ impl Group {
     fn is_answer_coming(&mut self, cx: &mut Cx, background: bool) -> bool {
         let Some(asked) = self.catch_up.asked else { return false };
         let doublings = if self.awaits_transit(cx) { 3 } else { self.catch_up.misses.min(3) };
+        let doublings = doublings.max(if cx.env.is_squeezed() { 2 } else { 0 });
         let is_left = asked.background && cx.env.backlog.left(asked.peer) >= Some(asked.at);
         let is_lost = is_left || (asked.background && cx.env.backlog.has_given_up(asked.peer, asked.at));
         if is_lost || !cx.env.links.is_up_since(asked.peer, asked.at) || !cx.env.is_reachable(asked.peer) {
@@ -389,6 +390,11 @@ impl Group {
                 let is_sound = |peer: &&NodeId| has_room && cx.replica.is_sound_source(cx.env, **peer);
                 let queues = sources.iter().take_while(is_sound).map(|&peer| cx.env.backlog.queue_at(peer));
                 catch_up.first_source = queues.zip(0..).min().map_or(0, |(_, place)| place);
+                // The nearest peer leads the groups of this region's clients, so it has the least to spare.
+                if !background && cx.env.is_squeezed() {
+                    let sound = sources.iter().take_while(|&&peer| cx.replica.is_sound_source(cx.env, peer));
+                    catch_up.first_source = usize::from(self.id.0[15]) % sound.count().max(1);
+                }
             }
             sources.get((catch_up.first_source + catch_up.misses as usize) % sources.len().max(1)).copied()
         })

@@ -67,7 +67,7 @@ impl Group {
             let has_same_peers = inquiry.epoch == cx.replica.epoch;
             if has_same_peers && inquiry.answered.count() >= needed {
                 self.take_horizon(cx, inquiry.read, false);
-            } else if has_same_peers && !cx.has_waited(inquiry.asked, ASK_AGAIN_AFTER) {
+            } else if has_same_peers && !cx.has_waited(inquiry.asked, cx.env.patience(ASK_AGAIN_AFTER)) {
                 self.reads.inquiries.push(inquiry);
             } else {
                 self.begin_barrier(cx, inquiry.read);
