@@ -81,6 +81,12 @@ And a log is in the order of time, so it would read and write the store at rando
 
 The last three were not measured apart.
 
+### Reads in the first seconds
+
+Catching up keeps a queue of 10 to 15 ms before the region. Its gateway took that for an overloaded stand-in, and passed calls on to Europe while its own node sat out a probation.
+After an outage, calls now go home as soon as they wait longer at the nearest other region. With `--users 350000 --writes 1500 --link 400 --partitions 4` on 16 busy cores, once each, that took the worst read p99 from 328 to 131 ms.
+Both runs ignored how full the cores were, and filled the link with 44,000 groups a second.
+
 ## Links of four times the need
 
 The full size ran out of memory ten seconds after the return, and gave no result. Small runs, with 600 writes a second and 30,000 or 40,000 users on four cores of a very busy machine, still fail:

@@ -9,7 +9,7 @@ use std::time::Duration;
 use quorate_protocol::{GroupId, MAX_REGIONS, RegionId};
 
 /// No call is sent further to spare it a shorter wait than this.
-const HARMLESS_WAIT: Duration = Duration::from_millis(15);
+pub const HARMLESS_WAIT: Duration = Duration::from_millis(15);
 /// Calls may wait so many times as long at home, because abroad they need barriers, and cost more.
 const HOME_ADVANTAGE: u32 = 3;
 /// The home's share takes so many times as long to grow back as its trouble has lasted. So a hiccup is soon over, and a node that

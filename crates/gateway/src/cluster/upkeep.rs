@@ -223,7 +223,15 @@ impl Cluster {
         let is_clogged = |peer: &Rc<Peer>| {
             self.known.home.get() != Some(peer.id.region) && peer.state.borrow().is_clogged()
         };
-        self.known.is_way_abroad_full.set(are_all_full == Some(true) || peers.iter().any(is_clogged));
+        let of = |place| {
+            let region = self.known.nearest_first.borrow().get::<usize>(place).copied();
+            peers.iter().filter(move |it| Some(it.id.region) == region).map(|it| it.state.borrow())
+        };
+        let wait_at_nearest = of(1).map(|it| it.wait()).max().unwrap_or_default();
+        let is_relief_due = of(0).any(|it| it.health.relieves(uptime(), wait_at_nearest));
+        self.known
+            .is_way_abroad_full
+            .set(are_all_full == Some(true) || peers.iter().any(is_clogged) || is_relief_due);
         let to_home = self.known.home.get().and_then(|home| paths[home.index()]);
         let mut paths = Vec::from_iter(paths.into_iter().flatten());
         paths.sort_unstable();
