@@ -40,8 +40,9 @@ The last step within the limits of `--saturate` was 3,900 before, and 4,800 afte
 | Before | 5,021 | 61,176 | 47,777 | 4,440 | 542 |
 | With the first form of 3 | 7,781 | 76,403 | 0 | 259 | 29 |
 | With its last form, and the store's larger checkpoints | 4,094 | 73,756 | 0 | 2,028 | 448 |
+| The same, with each node confined from its start | 6,355 | 76,926 | 0 | 265 | 38 |
 
-The last run was not traced. The nodes were confined only after they had started, so they paced their checkpoints for six cores. In a smaller run, every slow second afterwards was one in which all five took a checkpoint.
+The third run was not traced. In the first three the nodes were confined only after they had started, so they paced their checkpoints for six cores. In a smaller run, every slow second afterwards was one in which all five took a checkpoint.
 
 ## What failed
 
