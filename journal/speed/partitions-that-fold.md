@@ -47,7 +47,7 @@ Folding was switched off by `min_workers`, and sharing by a trial's switch.
 | 3, 8 | Both | 330, 323, 331 | 15.4, 14.3, 14.4 |
 | 3, 8 | Both, with `min_batch_window_us = 2000` | 192, 193, 201 | 19.1, 19.3, 19.4 |
 
-Only the last row has the cost of one worker. **Busy time is elastic:** three light workers take nearly twice the time that one needs for the same work, so by their own sum they never fit into one.
+We did not log the moves, and took the last row for the only one that had folded. **Busy time is elastic:** three light workers take nearly twice the time that one needs for the same work, so by their own sum they never fit into one.
 The policy now supposes that an heir needs half of the time. When that is wrong, the fold is undone within a few hundred milliseconds, and the next needs a lower load and twice the wait. Memory counts in full.
 
 The same mistake cost latency at 2,000 writes a second, where two workers are best. And more workers than a full machine has cores for cost capacity:
@@ -60,6 +60,35 @@ The same mistake cost latency at 2,000 writes a second, where two workers are be
 
 So a demo divides two thirds of the cores into partitions, which gives four there. `cluster init` takes half of its machine's cores, and at least eight. `quorate serve` keeps eight, to which its folders are bound.
 A flat default of 32 lost: on busy cores, one folded worker took 142 µs with one partition, 175 with eight and 218 with 32, in one run each. Each partition also has sixteen connections.
+
+## What the second gives
+
+These are three alternating rounds of `a51a0285` on such a machine, with the same command. The host was busy during the first, above all in the last two rows at 5,000. The runs at 15,000 have 60,000 users, and measure 3 s after 2.
+
+| Writes a second | Nodes a region, partitions | Nodes' µs an operation | At home over the floor, p50 | Write p50 / p99 |
+|---|---|---|---|---|
+| 2,000 | 1, 2, never folded, as before | 382, 322, 325 | 5.9, 3.3, 3.4 | 75.3 / 255, 73.0 / 226, 73.1 / 226 |
+| 2,000 | **1, 4: the default**, which folds onto two | 345, 329, 328 | 3.6, 3.3, 3.3 | 73.3 / 253, 73.0 / 253, 73.0 / 226 |
+| 2,000 | The same with `workers = 1` | 258, 254, 258 | 4.4, 4.3, 4.2 | 73.9 / 230, 73.6 / 255, 74.0 / 232 |
+| 5,000 | 1, 2, whose window is open by itself | 149, 131, 119 | 19.5, 19.0, 18.3 | |
+| 5,000 | 3, 8 | 321, 323, 333 | 13.4, 13.1, 14.8 | |
+| 5,000 | 3, 8, with a window of 2 ms | 341, 207, 188 | 40.1, 19.4, 19.1 | |
+| 5,000 | The same without sharing | 321, 230, 221 | 43.7, 19.6, 19.5 | |
+| 15,000 | **The default** | 124, 125, 125 | 38.6, 26.7, 27.8 | 124 / 352, 99 / 280, 102 / 285 |
+| 15,000 | The same with a window of 4 ms | 118, 111, 114 | 42.3, 40.0, 40.0 | 116 / 304, 113 / 301, 113 / 300 |
+
+Nothing failed, and no answer was wrong. So the larger default costs nothing at a light load. At 15,000 its home read p99 was 104, 17 and 25 ms.
+
+**The target of 25% more for three nodes with eight partitions is still missed.** At the same window and latency they cost 58% more in the two quiet rounds, and 45 to 62% in the first table. Sharing gains 10 to 15% once the partitions are folded, and nothing before.
+Folding gains the rest of the way down from about 340, for which we have no run with a fixed window. What is left is mostly that of fifteen nodes, each of which wakes, syncs and sends as often as one of five does.
+
+**With default settings they cost 2.2 to 2.8 times as much, so folding gains nothing there.** Each node has 3,000 operations a second, which is fewer than in the rows at 2,000, where no window may open. So only the machine's fullness opens it, and that rule spends idle cores on latency.
+It buys little here: 5 ms for 60% more CPU. Four of the six nodes whose logs we read folded, and spread again within 2.2 s. We suspect that the window swings, since the cores are measured only twice a second, but have not shown it.
+An operator who pays for cores sets `min_batch_window_us = 2000`.
+
+One worker would be a fifth cheaper at 2,000, but a transaction waits for it at nine places, which adds 0.9 ms. So a worker that has no window gets help at 64% of its time, and one that gathers anyway at 84%.
+
+A window of 4 ms saves a full machine up to a tenth, and held home read p99 to 18, 17 and 15 ms, for 12 ms more in a write. We did not find how much more it then carries, so the default stays.
 
 ## How it was tested
 
