@@ -49,8 +49,9 @@ def kill_while_in_use(node):
 
 def start_mail(writes):
     mail = [os.environ["QUORATE"], "bench", "mail", "--dir", DEMO, "--seed", str(os.getpid()), "--writes", writes]
+    mail += ["--users", "100000", "--audit-every", "10"]
     subprocess.run([*mail, "--stage", "preload"], check=True)
-    return subprocess.Popen([*mail, "--stage", "first-run", "--seconds", str(10 + 2 * KILLS)])
+    return subprocess.Popen([*mail, "--stage", "first-run", "--seconds", str(15 + 4 * KILLS)])
 
 
 def test_nothing_fails_and_nothing_is_stored_twice(tmp_path):
@@ -66,6 +67,7 @@ def test_nothing_fails_and_nothing_is_stored_twice(tmp_path):
         nearest = [node["name"] for node in nodes if node["region"] == nodes[0]["region"]]
         for kill in range(KILLS):
             kill_while_in_use(nearest[kill % len(nearest)])
+        assert all(program.poll() is None for program in mail), "the load has ended before the last kill"
     finally:
         for program in [*programs.values(), *mail]:
             program.communicate()
