@@ -61,7 +61,7 @@ So a node whose recovery must share one core with its worker still fails its use
 On the quiet machine, `sick --nodes-per-region 3 --writes 3500 --users 150000 --seconds 7 --rest 5` failed nothing, but its tails were longer than [before](a-sick-node-and-an-overloaded-cluster.md), at 3,000.
 Write and read p99 from 1 s on were 281 and 78 ms when throttled, **395 and 170** when stalled, and **438 and 170** when paused. With eu-east dark, nothing failed, and its users' slowest operation took 1,176 ms.
 That is probably the price of shares. A worker can be over 70% busy at half of its saturation, since its batches are small then, and much of its visitors' traffic then goes on to Europe: 170 ms is that trip and a barrier.
-In a small run, a third of the sick node's calls passed the nearest region. Cutting a share only once pings wait has not been tried.
+In a small run, a third of the sick node's calls passed the nearest region. Shares have since come to [follow waits](waits-and-not-busy-time.md).
 
 [The patch](a-share-of-the-groups-trials.patch) has the slowed workers (`K_SLOW`), the traces (`K_TRACE`) and a switch for most of the changes, which brings the old rule back.
 

@@ -2,7 +2,7 @@
 //!
 //! The home has a *share* of them, which is whole unless it has been absent or is by far the slowest. The other nodes divide the
 //! rest by their *weights*. At first the nearest has all the weight, and a node at which calls wait passes some to all the others.
-//! See journal/network/a-share-of-the-groups.md.
+//! See journal/network/waits-and-not-busy-time.md.
 
 use std::time::Duration;
 
