@@ -125,6 +125,7 @@ pub(crate) struct Links {
     pub are_healthy: bool,
     pub state: crate::LinkState,
     pub vigour: Vigour,
+    pub failing_since: Option<Instant>,
     /// Whether it [stood aside](Env::stands_aside) at the last tick.
     pub has_stood_aside: bool,
     /// As in [`Health::is_saturated`].

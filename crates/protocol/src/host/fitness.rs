@@ -12,6 +12,8 @@ const SILENT_AFTER: Duration = Duration::from_millis(850);
 const FIRST_MESSAGE_WITHIN: Duration = Duration::from_secs(5);
 /// A host with links is ticked at least this often. Any longer time is its own pause, and is not held against its peers.
 const LONGEST_TICK: Duration = Duration::from_millis(110);
+/// This is longer than a host counts as failing after one overload.
+const HOPELESS_AFTER: Duration = Duration::from_secs(9);
 
 /// How well a host's thread keeps up with its work.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -62,7 +64,9 @@ impl Env {
 
     fn can_others_stand_in(&self, need_room: bool) -> bool {
         // Short waits do not show that they could also bear a takeover and a fence in each of this node's groups.
-        if need_room && self.are_cores_short() {
+        // But a node that goes on failing delays every write to them. Script: health/a_node_that_keeps_failing_stands_aside
+        let is_hopeless = self.links.failing_since.is_some_and(|it| self.now.since(it) > HOPELESS_AFTER);
+        if need_room && self.are_cores_short() && !is_hopeless {
             return false;
         }
         let fit = self.links.all.iter().filter(|&(peer, link)| {
@@ -76,7 +80,9 @@ impl Host {
     /// Says how well the host's thread keeps up. One that is failing goes on voting, but stops being well. It does not resign,
     /// since a pong from before a resignation could later give it a lease that no writer waits for.
     pub fn set_vigour(&mut self, vigour: Vigour) {
-        self.env.links.vigour = vigour;
+        let Env { links, now, .. } = &mut self.env;
+        links.failing_since = (vigour == Vigour::Failing).then(|| links.failing_since.unwrap_or(*now));
+        links.vigour = vigour;
     }
 
     /// Says whether the host's thread is hardly ever idle.
