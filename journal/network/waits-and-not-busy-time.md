@@ -51,6 +51,34 @@ Three more guesses were wrong, and were mended after that table:
 - **That a node which was never called is idle.** With 36 nodes on four cores, all overloaded, a gateway sent 38% of its calls to such nodes, and 12,093 operations failed. They now count as waiting for the median of all. Then it sent 8 of 27,804, and none failed.
   The old rules had sent 6 and 14%, with a read p99 of 645 and 428 ms, against 158.
 
+## Among saturated peers
+
+For the sake of reboots, no node begins to stand aside while two regions are saturated. But a starved node and its stand-in are two, so it never did. It now does once it has been failing for nine seconds.
+These are single runs with `--cores 0.5` at 1,500 writes a second, on four busy cores. A node used 0.45, so there was less slack than a real cluster should have.
+
+| The starved node's cores | | Failed | Write p99 in the first 5 s, and afterwards |
+|---|---|---|---|
+| 0.21, 0.17, 0.12 | It never stands aside | 0, 0, 0 | 872 and 2,343; 585 and 1,303; 5,333 and 756 |
+| 0.21, 0.17 | After nine seconds | 0, **8** | 795 and 1,972; 6,521 and 4,653 |
+
+So no gain in latency was shown. At 0.17 its health changed every second for 11 s, and then not at all until it had its CPU back. At 0.21 it lagged too seldom to stand aside, and only its calls left.
+Those 11 s are the weak spot. Standing aside at once, if all four peers have room, has not been tried.
+
+## When every machine is robbed
+
+We stopped all five nodes with signals, in random slices of 20 ms on average, at 1,200 writes a second. With 35% of the time taken, nothing failed, and write p99 was 424 ms. That is one run: another, on cores that other programs also used, collapsed.
+With 60%, pings are late in fits, and the [window of commits](../speed/commits-give-way-first.md) shrinks although that drains nothing. Now that stolen time counts, its target is 30 ms there, and not 100.
+
+| 60% taken, side by side | The worst write p99 of each run | Failed |
+|---|---|---|
+| `5d7bdb52` | 638, 684, 1,190 | 0 |
+| Now | 1,037, 1,047, failed; later 2,879, 4,465 | 1,079 in one |
+| With a target of 60 ms | 570, 1,130, 1,243 | 0 |
+| With each path's least delay of half a second | 560, 712, 998 | 0 |
+| [With the majority's least delay](waits-and-not-busy-time-fits.patch), beside the later two | 3,699, failed | 370 in one |
+
+None was kept. The last gained nothing, the one before it let retries delay new calls, and a higher target was not tried under overload. So this is open.
+
 ## What grows with the cluster
 
 With 36 nodes of 6 workers in a region, a gateway's thread has 216 links, and each gets a call every 5 to 20 ms.
