@@ -38,3 +38,20 @@ A reply of 3 MB was copied four times more than it had to be. These were not tim
 | The gateway copied the reply out of its frame, and again to put gRPC's header before it | One |
 
 For the 16 MB, a gateway still adds about 8 ms of CPU that nothing overlaps: 4 in the sockets, 2.6 in two copies and 1.3 in the frame's checksums.
+
+Afterwards the three ran side by side as above, three times, on a busy machine. The new side is `make fast` of `5d864e83`, so its build helps it too.
+
+| | `c64d4c4` | Now, directly | Through a gateway |
+|---|---|---|---|
+| 20,000 small rows | 555, 525, 785 | 471, 493, 567 | 510, 506, 612 |
+| 16 entities of 1 MB | 1105, 1110, 1136 | 1101, 1102, 1120 | **1156, 1168, 1171** |
+| gRPC: 500 times 1 kB | 150, 158, 161 | 145, 148, 161 | 151, 155, 169 |
+| A commit of 4 MB | 238, 230, 381 | 183, 189, 216 | 194, 204, 221 |
+| A query for the rows | 53, 62, 75 | 27, 31, 33 | 34, 35, 46 |
+| A query for the 16 MB | 55, 55, 63 | 42, 41, 48 | 51, 47, 75 |
+| HTTP/1.1: 500 times 1 kB | 159, 163, 165 | 148, 147, 154 | 152, 154, 154 |
+| A commit of 4 MB | 761, 235, 771 | 196, 189, 755 | 191, 205, 752 |
+| A query for the rows | 61, 52, 42 | 39, 33, 45 | 32, 34, 48 |
+| A query for the 16 MB | 43, 36, 51 | 31, 35, 47 | **39, 45, 56** |
+
+Two medians are still 5% slower through a gateway. Storing the 16 MB is paced by the quota for uploads, and we did not find where its further 50 ms go.

@@ -28,3 +28,21 @@ Collecting garbage at eleven times the live heap, under a limit of 8 GB, left it
 
 **Workers.** Each node has eight partitions there, and had a worker for each. At 11,369 writes a second, also without a ramp, a write took 770 and 927 µs with eight workers, 710 and 737 with two, and 737 twice with one.
 All missed the limit. We left the default, since partitions now fold by themselves.
+
+## Rough figures, on four cores
+
+These are three alternating rounds of `SERVER_CORES=0-3 taskset -c 4-15 compare measure STORE PATH read_most write_most`, at high priority on **a busy machine**, with the data in memory.
+Quorate is `make fast` of `5d864e83`. Each ladder began five to seven steps below its end, and most were stopped after a fixed time, some before their second miss.
+
+| | Quorate | µs | etcd | µs | Ratio | Target |
+|---|---|---|---|---|---|---|
+| Current reads a second | 138,778, 111,022, 173,472 | 14, 19, 12 | 29,104, 23,283, 29,104 | 108, 125, 124 | 4.8, 4.8, 6.0 | 4 |
+| Read-modify-writes | 7,276 three times | 476, 492, 506 | 3,725, 3,725, 4,657 | 915, 919, 777 | 1.95, 1.95, 1.56 | 2 (**missed**) |
+
+At those reads the servers used about two cores, and the generator seven to nine of its twelve, so the generator is now the limit. Two of the next steps collapsed, with the generator over a second late.
+At 9,095 writes the four cores were full, and the p99 was 1,023 to 2,130 ms.
+
+A write is only twice as cheap as etcd's, because each has a slot of its own with 20 votes, is executed five times, and takes three calls through a gateway, which has 22% of the CPU. etcd puts hundreds in one append.
+
+**No whole `make compare` has been run since.** One MongoDB on three busy cores carried 6,104 reads and 1,907 writes, with at most 4,783 files open here. But at 2,384 writes it stopped answering,
+and a minute later the audit had not ended, when we stopped the run. That may still fail a comparison. Five sets could not run on those cores.
