@@ -68,3 +68,4 @@ Of all that the run used, the workers had 54%, the gateways 19%, the generator 1
 
 **20,000 writes a second on 32 quiet cores were not tried.** Two pairs of runs on sixteen busy cores show only noise. They had 120,000 users, two partitions and 4 s at each rate.
 At 9,000, the write p99 of `5d7bdb52` was 8,962 and 299 ms. That of `make fast` of `5d864e83` was 271 ms, and then 2,219 writes failed, while we ran MongoDB on four of the same cores. No answer was wrong.
+In a third pair the old side had 340 ms, and the new one found a port in use and did not start.
