@@ -38,6 +38,7 @@ pub(crate) struct Env {
     pub applications: Applications,
     /// Groups whose lead this host lost while it was away.
     pub ousted: VecDeque<GroupId>,
+    pub owners: crate::owners::Owners,
     /// Whether the groups that are catching up held too many entries between them, when that was last measured.
     pub is_short_of_memory: bool,
     pub unapplied_shares: UnappliedShares,

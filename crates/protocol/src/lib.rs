@@ -113,6 +113,7 @@ mod link;
 mod listing;
 mod message;
 mod output;
+mod owners;
 mod peer_clock;
 mod prefetch;
 mod pressure;

@@ -39,6 +39,8 @@ pub enum Message {
     Contended { group: GroupId, entities: Vec<u32> },
     /// A large message about the group is moving from the sender to that region, and may have taken long already.
     Sending { group: GroupId, to: crate::RegionId, is_late: bool },
+    /// The group belongs to that project. It goes ahead of a leader's vote on a large entry.
+    Owner { group: GroupId, tenant: crate::Tenant },
 }
 
 /// A heartbeat. Its answer shows that the peer is alive, passes barriers, and renews the sender's lease.

@@ -106,9 +106,9 @@ impl Host {
         })
     }
 
-    /// Whether a write that waits to be applied shows that the group belongs to another project.
+    /// Whether a write that is large, or waits to be applied, shows that the group belongs to another project.
     pub fn is_foreign(&self, id: GroupId, tenant: Tenant) -> bool {
-        self.groups.busy(id).and_then(|group| group.owner()).is_some_and(|owner| owner != tenant)
+        self.env.owners.of(id).or_else(|| self.groups.busy(id)?.owner()).is_some_and(|owner| owner != tenant)
     }
 
     /// Begins a barrier, unless this node has no replica of the shard.

@@ -97,6 +97,7 @@ impl Host {
             random,
             changes_left: CHANGES_PER_SECOND,
             ousted: Default::default(),
+            owners: Default::default(),
             is_short_of_memory: false,
             unapplied_shares: UnappliedShares::default(),
         };
@@ -215,6 +216,7 @@ impl Host {
                 self.hear_dispute(peer, group, |env, replica| env.on_order(replica, group, peer, number))
             }
             Message::Overruled { group, number } => self.env.on_order_confirmed(group, peer, number),
+            Message::Owner { group, tenant } => self.env.owners.note(group, tenant),
             Message::Sending { group, to, is_late } => self.on_sending(peer, group, to, is_late),
             Message::Fetch { items, background, max_bytes } => {
                 // A state that will be withheld must not be chosen in place of entries, or of the log's digest. An overruled

@@ -6,7 +6,7 @@ use crate::group::Input;
 use crate::report::Event;
 use crate::rules::Rule;
 use crate::writer::OwnVote;
-use crate::{GroupMessage, Lane, Message};
+use crate::{GroupMessage, Lane, Message, Txn};
 
 impl Host {
     /// Puts a durable vote in the stream. It reports the grants as they are now, because a pong may have left
@@ -21,6 +21,13 @@ impl Host {
             env,
             if Rule::GrantsAsOfSending.is_off() { env.now + env.now.since(cast) } else { env.now },
         );
+        if let Some((entry, _)) = request
+            && env.lane_for(entry.size()) == Lane::Bulk
+            && let Some(tenant) = entry.txns.iter().find_map(Txn::owner)
+        {
+            env.owners.note(group, tenant);
+            replica.peers().for_each(|peer| env.send(peer, Message::Owner { group, tenant }));
+        }
         for peer in replica.peers() {
             let mut entry = request
                 .as_ref()
