@@ -247,7 +247,7 @@ pub fn without(rule: Rule, act: impl FnOnce()) {
 impl Rule {
     /// Whether the rule has been switched off, which only a test build can do.
     #[inline]
-    pub(crate) fn is_off(self) -> bool {
+    pub fn is_off(self) -> bool {
         #[cfg(feature = "sabotage")]
         return OFF.get() == Some(self) || ALSO_OFF.get() == Some(self);
         #[cfg(not(feature = "sabotage"))]

@@ -5,6 +5,7 @@
 mod clients;
 mod cue;
 mod faults;
+mod lag;
 mod machine;
 mod network;
 mod placement;
@@ -77,6 +78,8 @@ enum Local {
 pub struct World {
     pub setup: Setup,
     pub oracle: Oracle,
+    /// The slot of each log's last write, in the last rounds of housekeeping.
+    earlier_ends: std::collections::VecDeque<(Micros, Vec<(GroupId, quorate_protocol::Slot)>)>,
     /// Answers, until whoever drives the world takes them.
     pub replies: Vec<Reply>,
     /// The same for cues, each with its node and, if it has one, its group.
@@ -110,6 +113,7 @@ impl World {
         let rows: Vec<PerRegion<Node>> = rows.collect();
         let mut world = World {
             oracle: Oracle::default(),
+            earlier_ends: Default::default(),
             replies: Vec::new(),
             cues: Vec::new(),
             trace: trace.then(Vec::new),
@@ -176,6 +180,7 @@ impl World {
         self.tend_links();
         self.report_damage();
         self.check_timeouts();
+        self.check_lags();
         self.agenda.add(HOUSEKEEPING_EVERY, Event::Housekeeping);
     }
 
@@ -187,6 +192,10 @@ impl World {
             let drawn = [LinkState::Free, LinkState::Busy, LinkState::Full].get(self.random.usize(..12));
             let state = if self.now() < self.setup.strained_until { drawn } else { Some(&LinkState::Free) };
             state.into_iter().for_each(|&state| self.set_link_state(node.into(), state));
+            if state.is_some() {
+                let is_saturated = self.now() < self.setup.strained_until && self.random.bool();
+                self.process(node).host.set_saturated(is_saturated);
+            }
         }
     }
 
