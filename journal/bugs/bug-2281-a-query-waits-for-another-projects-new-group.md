@@ -16,4 +16,4 @@ On busy links a large entry goes only to a majority, and the others fetch it. Bu
 A European query waited 1.9 s at each, and had no time left for a third region.
 
 A node now declines after 1 s. At most a minority lacks a chosen entry, so the third region answers. A query also no longer waits its first 0.4 s for a group that is known to be another project's.
-Such a query is still late by up to 2.5 s. To end that, peers could send entries that they have only released, or votes could name the project. Neither has been built, and only the check tests this case.
+That was not enough, so [the leader now names the project](bug-2480-a-query-waits-for-another-projects-large-entry.md).

@@ -268,14 +268,14 @@ impl<'a> Gather<'a> {
                 }
                 Ok(Gathering::Broken) => result = Err(Error::SnapshotLost),
                 Err(AttemptError::Refused(why)) => result = Err(self.router.refusal_by(node, why, false)),
-                Ok(Gathering::Declined(_) | Gathering::Locked(_) | Gathering::Forgotten(_)) | Err(_) => {}
+                Ok(Gathering::Declined(_) | Gathering::Locked(_) | Gathering::Forgotten) | Err(_) => {}
             }
         }
         result
     }
 
     async fn cover_the_rest(&mut self) -> Result<(), Error> {
-        let (router, began) = (self.router, Instant::now());
+        let (router, mut began) = (self.router, Instant::now());
         // For each shard that has been declined, the nodes that have not yet done so, with the best last.
         let mut untried = BTreeMap::<Shard, Vec<NodeId>>::new();
         let (mut unasked, mut running) =
@@ -306,13 +306,18 @@ impl<'a> Gather<'a> {
                     self.take(node, part, &shards, [session, guard]).await?;
                     continue;
                 }
-                Ok(Gathering::Forgotten(shard)) => {
-                    let regions = forgetful.entry(shard).or_default();
-                    *regions = regions.with(node.region);
-                    if regions.count() == router.replicas().directory.map().quorum().count() {
-                        return Err(Error::NoHistory);
+                // A node's history is as short for all its shards, whichever it has stumbled over first (bug 2482).
+                Ok(Gathering::Forgotten) => {
+                    for &shard in &shards {
+                        let regions = forgetful.entry(shard).or_default();
+                        // This is no failure, since it brings an answer nearer.
+                        if !regions.contains(node.region) {
+                            (*regions, began) = (regions.with(node.region), Instant::now());
+                        }
+                        if regions.count() == router.replicas().directory.map().quorum().count() {
+                            return Err(Error::NoHistory);
+                        }
                     }
-                    // Its history of the other shards is as short.
                     shards.clone()
                 }
                 Ok(Gathering::Declined(declined)) if !declined.is_empty() => declined,

@@ -172,11 +172,7 @@ async fn a_group_that_is_damaged_in_every_region_is_refused_and_listed_and_no_ot
 async fn keep_one_copy(rig: &Rig, bytes: &[u8]) {
     to_nodes(rig, &Region::ALL, |node| Fault::Kill { node }).await;
     for region in Region::ALL {
-        let files =
-            fs::read_dir(rig.node(region).data.join("state")).unwrap().map(|file| file.unwrap().path());
-        files
-            .filter(|file| file.extension() == Some("old".as_ref()))
-            .for_each(|old| fs::remove_file(old).unwrap());
+        rig.delete_old_log(region);
         if region != UsEast {
             flip_in_blob(rig, region, bytes);
         }

@@ -456,3 +456,21 @@ async fn a_query_sees_every_acknowledged_write_in_a_region_that_lags_or_whose_sh
     let gateway = listing["gateways"][0]["endpoint"].as_str().unwrap();
     assert_eq!(Mail::at(gateway).keys(&newest).await, expect(id));
 }
+
+/// Bug 2482. Each region lacks the earlier state of more groups than the last, so they name different shards.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_query_at_a_time_that_every_region_has_forgotten_is_told_so() {
+    let rig = Rig::start_with(|options| options.shards = Some(16)).await;
+    let put = |group: u32| upsert(&format!("G/{}/K/1", 100 - group), &[]);
+    let time = Mail::at(&rig.node(UsEast).endpoint).write([put(1)]).await;
+    for (region, groups) in quorate_lab::Region::ALL.into_iter().zip([1, 2, 4, 16, 64]) {
+        Mail::at(&rig.node(region).endpoint).write((1..=groups).map(put)).await;
+        for _ in 0..2 {
+            rig.inject(Fault::Kill { node: rig.name(region) }).await;
+            rig.delete_old_log(region);
+            rig.mend().await;
+        }
+    }
+    let past = Mail::at(&rig.node(UsEast).endpoint).as_of(time);
+    assert_eq!(past.results(&all("K", Vec::new(), &[])).await.unwrap_err().code(), Code::FailedPrecondition);
+}

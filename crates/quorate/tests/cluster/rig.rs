@@ -67,6 +67,13 @@ impl Rig {
         eventually("the node has started", answers).await;
     }
 
+    /// Deletes what a node that is down had logged before its last checkpoint.
+    pub fn delete_old_log(&self, region: Region) {
+        let files = std::fs::read_dir(self.node(region).data.join("state")).unwrap();
+        let old = files.map(|file| file.unwrap().path()).filter(|it| it.extension() == Some("old".as_ref()));
+        old.for_each(|file| std::fs::remove_file(file).unwrap());
+    }
+
     /// Heals the network, starts every node that is down, and waits until all are ready.
     pub async fn mend(&self) {
         self.inject(Fault::Heal).await;

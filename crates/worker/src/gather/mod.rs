@@ -92,8 +92,8 @@ pub enum Gathering {
     },
     /// It cannot cover these shards now, or no longer has the session.
     Declined(Vec<Shard>),
-    /// It no longer has this shard's state at the query's time.
-    Forgotten(Shard),
+    /// It no longer has some group's state at the query's time.
+    Forgotten,
     /// A group has changed on both sides of the cursor.
     Broken,
     /// It has waited in vain for the intents of these transactions in these groups.
@@ -202,9 +202,7 @@ impl Worker {
         let found = match self.search(&search, deadline).await? {
             Ok(found) => found,
             Err(Ending::Breaking) => return Ok(Ok(Gathering::Broken)),
-            Err(Ending::Forgotten(group)) => {
-                return Ok(Ok(Gathering::Forgotten(group.shard(self.options().protocol.shards))));
-            }
+            Err(Ending::Forgotten) => return Ok(Ok(Gathering::Forgotten)),
             Err(Ending::Damaged(group)) => return Ok(Err(vec![group.shard(self.options().protocol.shards)])),
             Err(Ending::Failed(error)) => return self.or_fail(Err(error)),
             Err(Ending::Overrun | Ending::Abandoned) => return Ok(Err(shards)),

@@ -46,8 +46,8 @@ pub enum Ending {
     Overrun,
     /// A group has changed on both sides of the cursor.
     Breaking,
-    /// This disk no longer has the group's state at the query's time.
-    Forgotten(GroupId),
+    /// This disk no longer has a group's state at the query's time.
+    Forgotten,
     Damaged(GroupId),
     Failed(Error),
 }
@@ -164,7 +164,7 @@ impl Run<'_> {
         let (Some(time), group) = (self.search.query.time(), view.group()) else { return Ok(view) };
         let past = self.store.view_at(&view, time, self.is_over).map_err(Ending::of(group))?;
         self.check_time()?;
-        past.ok_or(Ending::Forgotten(group))
+        past.ok_or(Ending::Forgotten)
     }
 
     /// Searches every group.
