@@ -26,9 +26,12 @@ pub struct DemoOptions {
     #[arg(long, overrides_with = "gateways")]
     pub gateways: bool,
     /// Start its gateways, if it has any, with --provisional-reads
+    // The gateway's own flag says what that gains, why it is off, and when to turn it on. See
+    // journal/transactions/provisional-reads.md.
     #[arg(long)]
     pub provisional_reads: bool,
     /// Which regions may answer a group's current reads without a WAN message [default: adaptive]
+    // `LeasePolicy` says what each gains, and when to choose it. See journal/protocol/readers.md.
     #[arg(long, value_name = "POLICY", value_parser = ["adaptive", "all", "none"])]
     pub readers: Option<String>,
     /// TLS between nodes, and TLS and tokens for clients, who find what they need in DIR/certs/ca.pem and
@@ -47,6 +50,7 @@ pub struct DemoOptions {
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=64))]
     pub partitions: Option<u32>,
     /// WAN bandwidth that a node may use to catch up, in Mbit/s [default: what its links have to spare]
+    // This sets `Config::catch_up_mbit`, which says when that helps. See journal/protocol/coming-back.md.
     #[arg(long, value_name = "MBIT")]
     pub catch_up_budget: Option<u32>,
     /// Any other line of the nodes' configuration file, such as `cache_mib=64`. May be repeated

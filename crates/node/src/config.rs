@@ -47,6 +47,10 @@ pub struct Config {
     #[serde(default)]
     pub readers: LeasePolicy,
     /// What the node may fetch in the background, in Mbit/s. Without it, that is whatever its links have to spare.
+    ///
+    /// A limit keeps bandwidth free for other users of the links. There is none by default, because no one figure suits both
+    /// wide and narrow links. Set it if the WAN is shared or metered, to the region's spare bandwidth divided by its nodes.
+    /// See journal/protocol/coming-back.md.
     pub catch_up_mbit: Option<usize>,
     /// The most stale groups that it catches up at a time in the background.
     pub catch_up_window: Option<usize>,
@@ -85,12 +89,19 @@ pub struct Config {
     #[serde(alias = "threads")]
     pub workers: Option<usize>,
     /// A light load is folded onto no fewer workers than this.
+    ///
+    /// A higher number keeps partitions from moving between workers, and from starting on idle connections when the load
+    /// jumps. It is 1 because that gain has not been measured, while three light workers take nearly twice the CPU of one.
+    /// Raise it on a machine of its own whose load comes in sudden bursts. See journal/speed/partitions-that-fold.md.
     #[serde(default = "number::<1>")]
     pub min_workers: usize,
     /// The longest that a busy worker gathers work before it looks at its sockets again.
     #[serde(default = "number::<2000>", alias = "longest_beat_us")]
     pub max_batch_window_us: usize,
     /// The shortest such time, which applies however little there is to do.
+    ///
+    /// On lightly loaded nodes, 2,000 saves about 40% of the CPU. It is zero because that adds about 5 ms to a write. Set it
+    /// if cores cost more than latency. See journal/speed/partitions-that-fold.md.
     #[serde(default, alias = "shortest_beat_us")]
     pub min_batch_window_us: usize,
     /// An `index.yaml` with the composite indexes that the cluster is created with.
@@ -113,6 +124,11 @@ pub struct Config {
     #[serde(default = "shared_memory")]
     pub counter_dir: PathBuf,
     /// A second place for the freshness counter, which outlives a reboot and is never restored from a copy.
+    ///
+    /// With it a rebooted node needs no peer or operator, and a disk that was rolled back is always noticed. It is off
+    /// because each batch of votes then takes a second sync, and a counter that is restored with the data would let an old
+    /// disk vote. Set it with three regions, or where volumes can be rolled back. See
+    /// journal/bugs/bug-261-a-reboot-beside-two-dark-regions-waits-for-an-operator.md.
     pub durable_counter_dir: Option<PathBuf>,
     /// The files for mutual TLS between nodes.
     pub tls: Option<TlsFiles>,

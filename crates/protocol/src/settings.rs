@@ -15,8 +15,15 @@ pub enum LeasePolicy {
     #[default]
     Adaptive,
     /// All regions, so that every write waits for the farthest.
+    ///
+    /// If each request comes from any region, the mean read takes 3 ms instead of 40. It is not the default because it
+    /// doubles the median write of users who stay at home. Choose it if clients roam. See journal/protocol/readers.md.
     All,
     /// No region. Every current read takes a barrier, and no answer depends on a clock.
+    ///
+    /// No write then waits for the lease of a region that has failed. It is not the default because the median read takes 70
+    /// ms instead of 1, and a write twice as long. Choose it if clocks may stand still or run at a wrong rate. See
+    /// journal/protocol/readers.md.
     None,
 }
 

@@ -41,9 +41,15 @@ enum Action {
         #[arg(long, conflicts_with = "projects")]
         all_projects: bool,
         /// Let it make snapshot reads at a node that reaches no majority. Such a node cannot hear of its revocation
+        // It keeps snapshot reads going in a region that is cut off for over five seconds. It is off because the token then
+        // reads there even if it has been revoked. Turn it on for a program that needs those reads more than a sure
+        // revocation. See journal/bugs/bug-1202-a-revoked-token-reads-at-a-node-that-is-cut-off.md.
         #[arg(long)]
         reads_without_majority: bool,
         /// Make the reads of its read-write transactions provisional: faster, but meaningless until the commit succeeds
+        // As at a gateway, it takes the p99 of `mail`'s writes from 238 ms to 165. It is off because a program may act on
+        // what it has read before it commits. Turn it on for one that never does. See
+        // journal/transactions/provisional-reads.md.
         #[arg(long)]
         provisional_reads: bool,
     },

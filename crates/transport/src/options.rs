@@ -57,6 +57,9 @@ pub enum Congestion {
     #[default]
     Bbr,
     /// CUBIC, which has the steadier latency on paths that lose nothing.
+    ///
+    /// There it adds 3 ms at p99 to a stream of 1 MB/s, and BBR 52. It is not the default because 1% of loss makes that 27 s.
+    /// Choose it only for links that lose nothing.
     Cubic,
 }
 
@@ -68,8 +71,11 @@ pub enum Copies {
     #[default]
     OnLoss,
     /// At all times, for paths whose losses the kernel cannot see, such as those through a proxy.
+    ///
+    /// At 1% of loss, copies take a commit's p99 from 134 ms over the floor to 44. This is not the default because they add
+    /// 40% to what a node sends, and gain nothing without loss.
     Always,
-    /// At no time.
+    /// At no time, which saves those bytes and gives up that latency. Choose it for links that lose packets because they are full.
     Never,
 }
 

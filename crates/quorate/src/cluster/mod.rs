@@ -35,6 +35,8 @@ pub struct Args {
     no_wait: bool,
     /// Move N of each region's shards at a time. More is faster, and more requests notice
     /// [default: one in 64]
+    // The default is low because read p99 doubled while a tenth of the shards were moving. Raise it in a quiet hour, or
+    // to leave a failing machine. See journal/membership/moving-shards.md.
     #[arg(long, value_name = "N", global = true)]
     at_once: Option<NonZeroU16>,
     /// Print the result as JSON
