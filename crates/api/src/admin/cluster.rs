@@ -24,6 +24,11 @@ pub async fn order(
 ) -> Result<Json<Progress>, Refusal> {
     let before = node.map();
     let retiree = if let Command::Replace { node, .. } = &command { before.named(node) } else { None };
+    // A retired node stops at once, so it could neither answer nor see to it that its peers have heard.
+    if let Some(me) = retiree.filter(|retiree| retiree.id == node.id()) {
+        let why = format!("{} cannot retire itself, so give the order to another node", me.name);
+        return Err(refusal(Error::refusal(why)));
+    }
     let progress =
         node.membership().manage(command, Instant::now() + ORDER_TIMEOUT).await.map_err(refusal)?;
     if let Some((Extension(pass), retiree)) = caller.zip(retiree) {

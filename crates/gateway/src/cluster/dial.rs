@@ -52,6 +52,13 @@ impl Dialer {
     pub fn new(options: &Options) -> Result<Dialer> {
         let dialer = Dialer(options.clone());
         let (token, tls) = (dialer.token()?, dialer.tls()?);
+        if let Some(file) = &options.token_file {
+            ensure!(
+                token.is_some(),
+                "{} is empty. Put a token from `quorate token create` in it",
+                file.display()
+            );
+        }
         ensure!(
             token.is_none() || tls.is_some(),
             "a token is never sent without TLS. Give the cluster's ca.pem with --ca"

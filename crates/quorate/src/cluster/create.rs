@@ -27,7 +27,9 @@ pub fn run(args: &Args) -> Result<()> {
     let report = |obstacle: &str| remark!("waiting, since {obstacle}");
     let creation = create_cluster(&config, Duration::from_secs(args.wait), report);
     match crate::block_on(async { creation.await.map_err(|why| anyhow!(why)) })? {
-        Created::Now => say!("Created cluster {}.", config.cluster.id)?,
+        Created::Now => {
+            say!("Created cluster {}. `quorate status --wait` returns once it serves.", config.cluster.id)?
+        }
         Created::Already(address) => {
             say!("Cluster {} is already created, as {address} says. Nothing changed.", config.cluster.id)?
         }

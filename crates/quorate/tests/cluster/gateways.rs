@@ -130,10 +130,12 @@ async fn a_wrong_token_or_authority_is_explained_and_a_token_can_be_replaced() {
         output.stdout
     };
     run("cert --new-authority node --cluster other --dir other").await;
+    std::fs::write(dir.join("no.token"), "").unwrap();
     for (flags, advice) in [
         ("--region us-east", "needs TLS and a token"),
         ("--token-file root.token", "never sent without TLS"),
         ("--ca certs/ca.pem --token quorate_0", "unknown or revoked"),
+        ("--ca certs/ca.pem --token-file no.token", "no.token is empty"),
         ("--ca other/ca.pem --token-file root.token", "certificate is not trusted"),
         ("--ca root.token --token-file root.token", "holds no certificate"),
         ("--ca certs/ca.pem --token-file root.token --region mars", "Give --region one of us-east"),

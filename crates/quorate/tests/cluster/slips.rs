@@ -196,6 +196,19 @@ async fn a_spare_that_is_switched_off_stays_a_member_until_it_is_retired() {
     assert!(nodes[0].order("cluster replace us-east-2").await.unwrap().contains("retired"));
 }
 
+/// Bug 2500.
+#[tokio::test]
+async fn a_node_leaves_its_own_retirement_to_another() {
+    let nodes = cluster().await;
+    let mut spare = newcomer("us-east-2", &nodes);
+    spare.start();
+    spare.becomes_ready().await;
+    let said = spare.order("cluster replace us-east-2").await.unwrap_err();
+    assert!(said.contains("give the order to another node"), "{said}");
+    assert!(!spare.order("cluster list").await.unwrap().contains("retired"));
+    assert!(nodes[0].order("cluster replace us-east-2").await.unwrap().contains("retired"));
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "mounts a file system: run it under `unshare --map-root-user --mount`"]
 async fn a_node_waits_while_its_counter_dir_is_full() {
