@@ -96,3 +96,9 @@ We did not try fewer moves at a time, which would only make growing longer.
 Each node watches the next in its region's ring. After `rebuild_after_s` it asks a node of another region, which
 tries the suspect itself before it gives the order. Three silent nodes in a row count as an outage, and nothing
 moves. No order may write off a third copy of any shard.
+
+## Details of the design, as of 2027-01-08
+
+A node claims a replica in the map before it moves in. Three replicas that were moving in would wait for each other, so a move or
+a rebuild is claimed only while no other is under way in the shard. A replacement does not move in and waits for nothing,
+and it can never turn into a move, because retirement is permanent. The claim of a node that becomes absent passes to the next.

@@ -73,3 +73,10 @@ again, so claims name the last salvage, and a disk that had no part in it stays 
   waits for it. `cluster replace` of that node ends the wait, unless the map is in that shard.
 - A salvage needs a running node in every seat, so machines that are gone must first be started again under their names.
 - A holder that loses its disk just after it has recorded a move counts as a lost disk, even if the old node still has its copy.
+
+## Details of the design, as of 2027-01-08
+
+The shard map is in a shard too, which may need a retired node's successor before it can recover. In that one shard,
+a successor that cannot read the map takes the retired node's replica on the word of its own copy (`node/membership/mover.rs`).
+
+A salvage has a name, which each surviving disk saves. A survivor that hears of it late may have been sent no votes meanwhile, so it pulls its summaries again.

@@ -31,3 +31,9 @@ BBR kept the links 92% full, and 26 packets were dropped while they were narrow.
 - **Real TCP was slower on wide links too.** The median write took 225 ms, and the emulator's direct calls take about 167. BBR's pacing and the machine's load are both suspects, and they have not been told apart.
 - **A long turn looks like a queue.** With starved cores, pings wait 40 to 60 ms at their two ends, and some commits are refused with `commit/links`.
 - [Bug 892](../bugs/bug-892-a-region-behind-a-narrow-link-holds-up-its-group.md) is only partly ended. One large write now crosses a narrow link once, but its test of a backlog still fails.
+
+## Details of the design, as of 2027-01-08
+
+A worker's links are *full* once its pings queue for 60 ms on the way to every majority. A longer path does not count, and nor do the narrow links of regions that it can do without.
+It then admits only as many commits as keep the queue at 100 ms, and refuses the others with `commit/links`. Large commits and catching up give way first.
+Nothing is hedged to other regions, and leases last twice as long, so reads stay local. A node that is catching up bears the same queue, and takes its region's calls back behind it.

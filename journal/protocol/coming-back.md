@@ -133,3 +133,13 @@ millions of groups would stay stale until their logs had expired at the peers, a
 ## Under a full load
 
 That case gives the region a third of its usual reads. With all of them it failed its clients, for [five other reasons](returning-to-a-full-load.md).
+
+## Details of the design, as of 2027-01-08
+
+Stale groups are fetched from the least busy peers, with what the links have to spare, or at once if a client asks. Beyond 512 of those at a time,
+or if a group needs several replies, its clients go to another region. A peer sends entries if its log still has them, and otherwise the group's state in pages, which become visible together.
+For a large group the replica first sends hashes of its own rows, and the peer leaves those rows out (`group/compare.rs`). The peer's checksum covers the whole page.
+
+A replica goes on voting in a group that it is fetching, and keeps those entries in memory: at most 16 MiB or 1,024 slots
+in one group, and about 256 MiB in all. Beyond that it declines to vote, and fetches those slots too, urgently if the group needs its vote.
+Released entries may take 128 MiB more. A node with some 25,000 groups under way turns its peers' votes into marks, as if it had been away.

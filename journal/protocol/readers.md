@@ -68,3 +68,11 @@ a home write over the floor, from 2 s into a slow region, was 9 ms in the first 
 taken over during one fault were still away from home in the next. And with the link between us-east and us-central cut,
 us-central had no lease for as long as the cut lasted (home reads: 98 ms). Now a returning reader takes its groups back,
 and a cut link costs a reader only the few groups that had to wait it out. `docs/results.md` has the figures since.
+
+## Details of the design, as of 2027-01-08
+
+The region whose client creates a group becomes its leader and its only lease region. Another becomes a lease region with its first plain read, unless it is scanning many groups or the group is hot.
+It is dropped when it falls silent, or when it has cost writes 300 ms more than it has saved reads. A calm group is led by the lease region that writes most, and a
+hot one from where its writers reach a majority soonest.
+
+A peer that answers late gets no grants. One that had to be waited out must first be healthy for 2 s, which doubles up to 32 s, unless it is healthy and short of time.

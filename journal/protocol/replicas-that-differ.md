@@ -77,3 +77,23 @@ had outvoted the replica among themselves, and had no reason to speak again befo
 A report that arrives during a round now causes another round. The script `divergence/a_difference_is_not_lost_in_an_older_round`
 fails without that. Our first thousand attempts at the script passed either way, because they crashed the slow peer, and a round
 does not wait for a peer that is known to be gone.
+
+## Details of the design, as of 2027-01-08
+
+After 200 ms a waiting answer makes its replica ask all peers, and those that are behind fetch the slot at once. Since a copy is no second execution, a replica that has nothing of a group is sent entries instead of an unconfirmed state.
+Likewise, a stale replica in a bare majority votes only once a peer has begun to send it the state from before the new slot.
+A replica that has had to send an unconfirmed state gets it confirmed, and passes that on.
+
+An operator's orders are numbered, so the later of two wins everywhere, and each peer confirms one once its stop is durable. If the chosen copy is lost before
+anybody has taken it, the order lapses and the copies are compared anew (`divergence/orders.rs`).
+
+A replica that hears another digest finds where the copies part. Each replica then rules on its own copy:
+
+| It finds | It does |
+|---|---|
+| A majority of witnesses disagrees with its copy, or with the copy that its own was taken from | It stops serving the group, saves its copy aside, and installs the state of a peer that is sound |
+| It differs from a copy that is not proved wrong, or two rechecks of its unconfirmed slots have failed | It stops serving the group, replaces nothing, rechecks its copy, and asks again every second |
+| Nothing but silence or lag | It goes on asking until a majority has answered |
+
+One that stopped without being outvoted serves again once a majority of witnesses confirms its copy,
+all replicas agree, or an operator chooses.

@@ -88,3 +88,8 @@ The estimate now falls at once, and rises by an eighth. One run then gave 15.4, 
 
 Only a lead that travels with the turn could do much better, since no commit would have to go back to the leader. us-east and us-west could then alternate every 35 ms, and a tenth for each other region would allow 22.7 a second.
 That needs a ballot to be handed on without a Prepare, while the fence of reads rests on every proposal being its leader's vote. It was not built, since it would still be short of MongoDB's 23.8, which [provisional reads](../transactions/provisional-reads.md) already pass.
+
+## Details of the design, as of 2027-01-08
+
+After a conflict over an entity, transactions that read it first wait in a **line** at the leader (`turns.rs`). The one with the **turn** reads after the entity's last write, and other writes
+of it wait until its commit has a slot. The quickest region goes first, but each gets half of an equal share. No outcome rests on a turn, so a line is dropped with its leader.

@@ -46,3 +46,8 @@ were merely in the links' queues. Those time-outs now run on the time that pongs
 A slow node sheds its own clients' commits while it goes on applying everybody else's. During a preload
 that runs flat out, its region therefore gets a small share until the others have finished.
 What it sheds is now [served by the nearest region](the-slowest-of-sixty.md), if that has room.
+
+## Details of the design, as of 2027-01-08
+
+A worker whose peers' messages have waited 50 ms for two seconds, or that was paused for 1.2 s, stops being *well* for six seconds, if a majority of the other regions has room. It goes on voting, but loses its leases and hands its groups over.
+While two regions or more are saturated, that takes nine seconds longer, leases and patience are as on full links, and catching up does not pause.

@@ -42,3 +42,28 @@ We chose the rate and 64. With ten workers on eight cores no variant recovered i
 We removed the rule about short turns for that reason, but did not run that case again. [The results](results-up-to-c64d4c4.md#the-node-with-workers) have the final runs on 16 cores.
 
 We also tried to let catching up ignore full cores. [That ruined the returning region's reads](../testing/the-new-node-on-virtual-machines.md), so full cores still count as pressure.
+
+## Details of the design, as of 2027-01-08
+
+Commits give way first: saturated workers admit only as many as delay their pings by 30 ms, and refuse the others with `commit/turn`. A transaction is admitted or refused at its first read.
+Retries get what new commits leave: 30 ms too, and 10 once no new one has been refused for 3 s.
+A call that has waited 100 ms gives way to newer ones, so what is served is served quickly.
+A refusal costs nearly as much as a read, and brings the client back. So a worker refuses only about 500 calls a second, and *holds* the others until just before their deadlines.
+What a replica refuses for its own lack of room *overflows*: the nearest other region is asked, once.
+A worker's hedges and retries that bring no answer are limited to 5% of its answers.
+
+Twenty times a second each worker looks at the shortest recent wait in three places: its own turns, the pool for the protocol's jobs,
+and the sync of votes. They may take 60, 40 and 100 ms. The *pressure* is the worst of them, as a share
+of what it may take. Full cores count as 0.25 while clients are reading. One control law moves five limits by that figure:
+
+| Above | This gives way | Down to |
+|---|---|---|
+| 0.125 | The rate of `upload` | 2 MB/s, and 1 more for each worker |
+| 0.125 | The rate at which held calls start | 500 a second on each worker |
+| 0.125 | Stale groups that are caught up at a time | 512 |
+| 0.25 | Stale groups that are fetched for clients at a time. Other regions serve the rest | 16 |
+| 1 | The rate of `commit` | 50 a second |
+
+A share of the cores is 1/32 of the workers, counted as four at least, and four times that while the machine is idle. A share of the disk is a quarter of the time.
+While 16 groups or 16 MiB of a project's long applies have waited for a second, or the next must wait for two, commits to those groups are refused. From 512 groups or 64 MiB on, all of the project's are.
+An entry that another replica has applied waits for no share, so no replica falls behind.

@@ -37,3 +37,8 @@ So beyond memory it spares 3 to 8% of the reading, and up to 5% of the CPU. That
 Since then, [only the changed rows are matched](counting-the-steps-of-a-write.md), which halves a patch.
 
 `a_kept_listing_is_never_stale_whatever_changes_the_group` compares every patched answer with a whole query, byte for byte.
+
+## Details of the design, as of 2027-01-08
+
+The answers to a group's last four queries are cached (`memory/listings.rs`). An answer is patched after up to eight entities of its kind have changed, unless
+one that it left out may move up. It is stored only if the group has not changed since it was read. Transactions do not use this cache, and a hit needs the same lease or barrier as any other read.

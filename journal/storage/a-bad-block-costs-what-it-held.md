@@ -105,3 +105,12 @@ All of this was measured on two cores of a busy machine, in single runs, and all
 
 We also broke five safeguards, one at a time: the marks before a skip, the check of old snapshots, the spoiling of staged pages, the deletion of a damaged group's rows, and the
 checkpoint that does not wait for compaction. A test failed or hung without each. The second showed a deleted message that had come back.
+
+## Details of the design, as of 2027-01-08
+
+A repair holds the group's new entries back, so that the arriving state is not older than the head. After 1,024 slots or 32 MiB the replica has no room
+to vote. If the leader needs that vote for four to ten seconds, the repair is put off until the group is calm or another replica is back (`group/give_way.rs`),
+unless only one copy is sound, since no write could then be confirmed.
+
+No gap lies before a row's checksum. Once an apply has made its checksums, it checks its entities against what went into the digest, and works its index rows out again. Whatever else is made
+from rows, such as a page or a step of an index build, is made twice and compared. Requests, read sets, replies and outcomes have checksums while they wait.

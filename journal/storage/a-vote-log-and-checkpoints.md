@@ -94,3 +94,19 @@ cores, once each. Four runs of the *same* settings ranged from 190 to 206 µs, a
 - The bound on a restart counts the time that applies took when they first ran. After a reboot, on a disk with few operations a second, a replay can take longer.
 - A listing is dropped by any change to an entity of its kind. Patching it in place was not built.
 - A blob file is freed only as a whole, so a deleted shard's large values go as garbage collection reaches them.
+
+## Details of the design, as of 2027-01-08
+
+- **A sync does not wait for the file system's journal.** A segment is filled with zeros beforehand, or is an old one under a new name. The
+  exceptions are the first segment after a start, and bursts of large writes, which fill a sparse file.
+- **A synced block is never written again.** Frames begin at multiples of 4 KiB, and only one is in flight at a time.
+- **The log never ends where its files end.** A frame is written only once a segment exists for the beginning of the next, and every segment has its full length
+  before it is written. So the loss of the newest segments shows, and so does a file that has been cut short.
+- **Stale bytes never count.** Every checksum depends on a random number of the store's and on the position. So nothing that is left in a
+  recycled segment, or that a client has put inside an entity, can pass for a frame or a record.
+- **The log has no index.** A group's state points to its newest apply records, and each of those to older ones, in strides of 1, 16, 256
+  and 4,096 slots (`vote_log/history.rs`).
+
+An unconfirmed slot keeps its entry and the rows' earlier values. Up to 64 KB of that lie in the group's record, and more in *undo rows*. If an entry replaces over 16 MiB, the earlier values are written ahead of it, in pieces.
+
+When changes reach one and a half times their limit, applies wait, long ones and catch-up first. Open transactions keep changed rows alive after their checkpoint, and beyond 256 MB of those, the ones that keep most are aborted.

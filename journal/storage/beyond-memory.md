@@ -90,3 +90,10 @@ So a pool mostly does work that somebody must do, and reading without threads wo
 
 Zeros are written only while the log grows, which is for an hour at most, and so in every benchmark. The padding shrinks as the load rises. Compaction grows with the number of levels, but rewrites only tables, which were 124 of 577 MB.
 The rest is bodies, which [are not copied](compaction-gives-way.md) until a tenth is garbage. We changed none of this.
+
+## Details of the design, as of 2027-01-08
+
+An eighth of `cache_mib` holds entities that have lately been read or written, and outlives checkpoints and compactions (`engine/row_cache.rs`).
+A worker reads the blocks that the kernel has cached by itself. Those that it lacks go to the disk together, and a pool repeats the read. New tables have filters in memory.
+
+A group's overflow rows lie outside its record. The record knows their highest key of each kind, so an entity with a higher id is not looked for.

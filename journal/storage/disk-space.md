@@ -59,3 +59,16 @@ It costs about a fifth more CPU in this test, and the log shrinks to its least, 
 behind fetches whole groups. **It is not a bound.** Until the first fall, and when compaction is short of CPU, the folder
 passes 2: we saw 2.3 with the cores overloaded. And a store that is not churning may hold 512 MB of deleted files for a while,
 which made this small one three times its data in its first half minute, and 2.5 as the deletions began.
+
+## Details of the design, as of 2027-01-08
+
+Machines for 420 TB. **This is an extrapolation** from stores of 13 GB. With 200 machines a region, each holds 2.1 TB in 300,000 groups, and at the peak applies 1,250 writes and answers 2,000 reads a second.
+
+| Each machine | Why |
+|---|---|
+| 4 TB of SSD | 1.6 TB of tables, and 3.8 TB if nothing compresses and all of it churns. It writes 30 MB/s, and reads up to 10,000 blocks a second |
+| 32 GB, with `cache_mib = 8192` | About 1.6 billion rows have 2 GB of filters and 2 GB of indexes |
+| 4 cores | With room for three regions to serve the readers of five |
+| 100,000 open files | Tables take a quarter of the limit at most. A node raises its soft limit to the hard one |
+
+Rebuilding such a node takes about 3 hours, by extrapolation. Meanwhile its shards have four copies.

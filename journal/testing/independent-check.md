@@ -129,3 +129,23 @@ kept a cluster from restarting. Its largest commits are 600 KB.
 - That 1% loss would show only in the tail. At 2,000 writes a second it raised the home commit's *median* from 13
   to 34 ms over the floor. A link is one busy TCP stream, so it is nearly always
   waiting for some lost packet, with every group's votes behind it. [Copies](../network/lossy-links.md) have since cured that.
+
+## Details of the design, as of 2027-01-08
+
+**Clients** send open-loop load: lookups, queries with and without an ancestor, reads at a `read_time`, read-modify-writes, write skew, phantoms, blind writes and increments, and commits that
+are abandoned, sent again elsewhere, or raced by `Rollback`. Groups are hot, idle or bulky, and their users stay or move.
+Most calls go through [gateways](../../docs/gateway.md), and the others straight to nodes, as all do with `--direct`. Some use HTTP/1.1.
+Commits without an id are [sent again as Google's libraries would](../../check/client/library.go), and must apply at most once.
+
+**Banks** (`--banks`) have 3 to 25 groups each. Their transactions move money, keep values unique by key and by query, and read all groups at once.
+Each group is judged by itself, and then all must have one serial order, also after a restore. The audit writes them all, so none may stay locked.
+
+With `--provisional-reads`, a gateway's read-write transaction is judged only if it commits, with or without mutations, and hostile clients call the nodes.
+
+**Hostile clients** (`--hostile`) have valid credentials. They damage cursors and transaction ids, make a transaction's calls in any order at any nodes and gateways, change
+what a transaction has queried, reuse cursors, put incomplete keys, allocate and reserve ids, write on stale versions, and send the most expensive requests that are allowed. Each works in a group of its own, so it knows every right answer.
+Two more kinds are not hostile at all. `mirrors` watch a group from node to node, and ask what has changed since a version. `queues` send messages, and delete those that arrive, so a second delivery would show.
+
+**Each round** is a storm, an audit and a judgement. Two storms in three end with a heal. The third hits a minority, and the others are audited while those stay broken.
+`quorate groups` runs throughout, and may miss no written group. At the end every group is read again, `quorate verify` runs, and a backup is restored to the end and to the middle of the run. In a *calm spell* (`--calm`), no ordinary request may be refused or go unanswered for seven seconds.
+A repair would hide a difference between replicas, so the metrics must show none.

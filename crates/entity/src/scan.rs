@@ -1,6 +1,6 @@
 //! `ScanGroups`, which lists the groups of a project: its messages, and what it reads of each group.
 //!
-//! `docs/backup.md` has the messages in protobuf's own language.
+//! `docs/quorate.proto` has the messages in protobuf's own language.
 
 use std::ops::{ControlFlow, RangeInclusive};
 

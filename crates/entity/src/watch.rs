@@ -1,6 +1,6 @@
 //! `Watch`, which tells a client when groups change: its messages, and their limits.
 //!
-//! `docs/watching.md` has the messages in protobuf's own language.
+//! `docs/quorate.proto` has the messages in protobuf's own language.
 
 use bytes::Bytes;
 use prost::Message;

@@ -1,3 +1,9 @@
+# Beside etcd and Cassandra
+
+*The last whole run of the comparison, on code without gateways.*
+
+These are three rounds of [`make compare`](../../compare/README.md) at `3f15637`, on an otherwise idle virtual machine with 32 AMD EPYC cores. No answer was wrong. The baseline is `5637b1b`, and `compare/results` has the runs.
+
 | median (least to most) | Quorate | Quorate at its baseline | etcd | Cassandra |
 |---|---|---|---|---|
 | Read-modify-write at home, p50, ms | **70** (70 to 70) | **70** (69 to 71) | **214** (214 to 217) | **264** (219 to 367) |
@@ -22,3 +28,6 @@
 | CPU of a read, at 10,000 a second, µs | **144** (136 to 151) | **197** (187 to 208) | **1218** (495 to 1282) | not run |
 | p99 at that rate, ms | **1.7** (1.6 to 1.8) | **1.8** (1.7 to 2.0) | **658** (356 to 1923) | not run |
 | The emulator's own error, on its worst link, ms | **0.4** (0.4 to 0.5) | **0.6** (0.5 to 0.7) | **0.4** (0.4 to 0.6) | **0.5** (0.5 to 0.6) |
+
+The machine had to wait for its host's cores, above all in the second round, and Cassandra's writes were unsteady. In an earlier run (`3c931e7`) they had a p50 of 210 ms and a p99 of 302, for 27,542 µs of CPU, which are the fairer figures.
+In another trial, a longer backoff and clients that took turns raised Cassandra's figure for one group from 0 to 4.4 a second.
