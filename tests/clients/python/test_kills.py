@@ -49,7 +49,7 @@ def kill_while_in_use(node):
 
 def start_mail(writes):
     mail = [os.environ["QUORATE"], "bench", "mail", "--dir", DEMO, "--seed", str(os.getpid()), "--writes", writes]
-    mail += ["--users", "100000", "--audit-every", "10"]
+    mail += ["--users", "100000"]
     subprocess.run([*mail, "--stage", "preload"], check=True)
     return subprocess.Popen([*mail, "--stage", "first-run", "--seconds", str(15 + 4 * KILLS)])
 
