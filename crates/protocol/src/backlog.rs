@@ -289,6 +289,10 @@ impl Env {
 
     pub fn send_background_fetches(&mut self) {
         let mut delays = self.link_load(self.now).delays;
+        // A region that says that it is unwell is likely to be late for everybody (bug 2483).
+        for (peer, _) in self.links.all.iter().filter(|(_, link)| link.health().is_some_and(|it| !it.well)) {
+            delays[peer.region.index()] = None;
+        }
         delays.sort_unstable();
         let backlog = &mut self.backlog;
         backlog.shared_delay = delays[delays.len() - 2].unwrap_or_default();
