@@ -45,6 +45,15 @@ These are single runs on four cores of a busy machine, with switches in one bina
 
 Full pages alone gain nothing, since the wait for the lease hides them.
 
+With a million entities, two pairs ran side by side at `d9c92fb3`, on a machine of 32 cores that `mail` kept busy. These are medians.
+
+| | us-east | us-central | us-west | eu-west | eu-east |
+|---|---|---|---|---|---|
+| Before | 139, 135 | 116, 111 | 149, 145 | 110, 162 | 134, 133 |
+| All | 80, 78 | 55, 52 | 82, 82 | **92**, 82 | **118**, 113 |
+
+The two in bold miss the target. The p99s went from 243 to 375 ms to 155 to 280.
+
 ## What is left
 
 **Only the median meets the target.** A query that meets its own region's vacancy still takes a hop and a barrier. The first of each round also has an index read the shard, abroad and then at the new holder.

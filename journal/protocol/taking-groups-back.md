@@ -30,3 +30,16 @@ It costs up to 4,096 campaigns for each partition and outage, some for groups th
 `quorate bench dark --writes 250` on four cores of a busy machine, one run each: us-east's p99 over its floor while us-central was dark, 10 s after its own fault, was 90 ms without this and 26 with it. With no fault those runs had 15 and 21.
 
 A gateway keeps a region's users abroad for 4 to 8 s after the region is back. A fault that comes sooner than that still finds them there.
+
+At `d9c92fb3`, one run each on a quiet machine of 32 cores, with 2,000 writes a second, `--users 120000 --seconds 3`:
+
+| The worst other region's p99 over its floor, while this one is | us-east | us-central | us-west | eu-west | eu-east |
+|---|---|---|---|---|---|
+| dark, with `--rest 10` | 15 | 13 | 13 | 13 | 14 |
+| 500 ms slower, with `--rest 7` | 13 | **31** | **33** | **93** | **67** |
+
+## What is left
+
+**A region that has been slow misses the target afterwards.** Its excess is mostly just what a wait for the farthest region adds: 85 ms in us-west, or 60 while eu-east is slow itself. So we believe that distant regions have become lease regions of its groups.
+A gateway copies a slow node's reads abroad, and such a copy counts as a first read. In a small run with us-east slow for 3 s, each of the three distant regions took about 150 barriers, where we expect 60. We have not traced a group.
+Such a lease region is dropped only after 24 requests or some writes. Either copies should earn no lease, or a replica that takes a group back should drop the other lease regions.

@@ -93,3 +93,5 @@ That needs a ballot to be handed on without a Prepare, while the fence of reads 
 
 After a conflict over an entity, transactions that read it first wait in a **line** at the leader (`turns.rs`). The one with the **turn** reads after the entity's last write, and other writes
 of it wait until its commit has a slot. The quickest region goes first, but each gets half of an equal share. No outcome rests on a turn, so a line is dropped with its leader.
+
+Three pairs then ran side by side, on a machine that other benchmarks kept full. The old estimate gave 12.8, 12.7 and 13.2, and the new one 13.4, 13.6 and 13.7, with 11% for each region but the leader's.

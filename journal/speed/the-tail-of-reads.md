@@ -48,3 +48,26 @@ The only way out is to guess. A new group could begin with all five lease region
 | 2 | 0.27% | 40% |
 
 That would bring the cold p99 near the warm one, but lift the median write far over its limit, and cost each group a slot. It was not built. `readers = "all"` is there for those who want that trade.
+
+## The figures at d9c92fb3
+
+`quorate bench mail` at its 2,000 writes a second, on a quiet machine of 32 cores, with `--release`. No answer was wrong, and no operation failed. The runs did not alternate with older code, and nothing above changed this path.
+
+| In ms | Three runs, from 5 s on | Warm, from 180 s | Target |
+|---|---|---|---|
+| Write p50 | **75.5**, 73.1, 73.2 | 73.0 | 75 |
+| Write p99 | 233, **249**, 225 | 225 | 240 |
+| At home, p50 over the floor, in the worst region | **6.0**, 3.5, 3.7 | 3.2 | 5 |
+| Home read p99 | **6.2**, 1.8, 2.7 | 2.2 | 3 |
+| Any read's p99 | 68, 67, 67 | 24 | 40 when warm, and 10 as the aim |
+| Write p50, `--direct` | 136.7, 136.7, 137.0 | | 140 |
+| Write p99, `--provisional-reads` | 159, 159, 160 | | 175 |
+
+The first run lasted 15 s, had the probe on, and went on to the warm one, with other benchmarks beside its warm-up. The next two lasted 10 s. The last two rows have 120,000 users, and 5 s after 2.
+An earlier run of 30 s on a busy host gave 75.4, 234, 4.7 and 12.1 for the first four rows. With 120,000 users, home reads take 4 to 10 at p99.
+
+The p99 of writes lies on a cliff too. About 0.8% take over 240 ms, mostly deliveries from eu-east to us-west, whose least is 250.
+
+Three warm runs at 250 writes a second, on four cores of a busy machine, gave 14, 15 and 41 for any read's p99. In the third, writes took 510 at p99, and we did not find why.
+
+With provisional reads, one entity took all of 200 read-modify-writes a second from its home, in each of four runs. One run each, of earlier code that day: six conflicting updates a second and bursts of twenty all succeeded, and 80 inserts a second had a p99 of 126.
