@@ -172,7 +172,7 @@ pub fn run(args: &Args) -> Result<()> {
     if let Some((secret, _)) = root {
         let path = out.join("root.token");
         writeln!(fs::File::options().write(true).create_new(true).mode(0o600).open(&path)?, "{secret}")?;
-        say!("Keep {} off them too: it may do anything, such as `quorate token create`.", path.display())?;
+        say!("Keep {} off the nodes: it may do anything, such as `quorate token create`.", path.display())?;
     }
     Ok(())
 }
