@@ -24,3 +24,7 @@ This was one run of the desk's build, with TLS, six partitions, 5 million users 
 
 No operation failed, no answer was wrong, and 171,014 entities were read back. An operation costs what it does on five servers, and a gateway takes 31 µs.
 But the tails have no room. The dark region's users had a write p99 of 2.3 s, and its return slowed everybody. Each of its nodes had 399,000 stale groups, and took up to 45 s over them.
+
+## At `44a16361`
+
+At the peak a node has fifteen gateways in its region, and each link carries too little to share packets. Fifteen generators a region, on two machines, load the servers in the same way. Does that still fit, and have the tails gained room?

@@ -74,3 +74,7 @@ This was the desk's build, so it was offered 9,000 writes a second. No operation
 
 So the store is what grows. A quarter of compaction was LZ4, and in minute 10 RocksDB's gets took a quarter of one node's workers. Clearing fresh pages for the kernel's cache was compaction's second largest part.
 Twice that load for 40 s failed 442,004 operations, and write p99 was still 5.7 s from 5 to 45 s afterwards.
+
+## At `44a16361`
+
+Since then the store rewrites half as much and is paced, partitions fold, and retries no longer sustain an overload. Does the cost now stay flat for ten minutes at 10,000, and how much more do five carry?
