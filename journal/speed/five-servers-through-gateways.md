@@ -78,3 +78,22 @@ Twice that load for 40 s failed 442,004 operations, and write p99 was still 5.7 
 ## At `44a16361`
 
 Since then the store rewrites half as much and is paced, partitions fold, and retries no longer sustain an overload. Does the cost now stay flat for ten minutes at 10,000, and how much more do five carry?
+
+This was one run, built with `make fast` on the profile of `5d864e83`, with default settings and so 16 partitions. Its phases after the tenth minute were `x13:40:1.3,x16:30:1.6,x24:20:2.4,after5:5,after:25`.
+
+| | Writes done a second | Failed operations | Write p50 / p99, ms | Home read p50 / p99 | Nodes, µs an operation | KB to one disk for a write |
+|---|---|---|---|---|---|---|
+| 10,000, minute 1 | 9,994 | 0 | 109 / 289 | 8 / 58 | 144 | 5.1 |
+| Minutes 2 to 4 | 10,003 | 0 | 104 / 287 | 7 / 51 | 148 | 6.6 |
+| Minutes 5 to 7 | 10,009 | 0 | 108 / 287 | 8 / 55 | 158 | 7.6 |
+| Minutes 8 to 10 | 10,002 | 0 | 110 / 301 | 8 / 89 | 164 | 8.5 |
+| 13,000 | 12,998 | 0 | 122 / 306 | 10 / 87 | 151 | 7.7 |
+| 16,000 | 15,980 | 0 | 148 / 1,356 | 11 / 348 | 164 | 8.9 |
+| 24,000 | 21,349 | 22,397 | 486 / failed | 90 / 2,519 | 133 | 7.2 |
+| 10,000 again, for 5 s | 16,398 | 0 | 144 / 1,896 | 10 / 861 | 241 | |
+| The next 25 s | 9,989 | 0 | 110 / 296 | 8 / 65 | 198 | 11.6 |
+
+**They carry 10,000 for ten minutes, with half of their cores idle.** No answer was wrong, and 167,283 entities were read back. Latency was normal 5 s after the overload.
+
+The workers' cost is now flat, at 2.03 and 2.04 cores in minutes 1 and 10, on four threads. Compaction still grows, from 0.19 cores to 0.61. We do not know where it ends, since these disks are full after a quarter of an hour.
+Less time was stolen than in any earlier run. That may be luck, or the host's own work on fresh pages may have counted as stolen.
