@@ -81,7 +81,7 @@ lint-rust:
 	ROCKSDB_LIB_DIR=/usr/lib cargo check --locked --manifest-path fuzz/Cargo.toml --target-dir target/fuzz
 
 lint-scripts: setup-lint
-	shellcheck scripts/dist scripts/train tests/packages deploy/debian/p*
+	shellcheck scripts/dist scripts/train tests/packages tests/fixtures/12/make deploy/debian/p*
 	$(LINTERS)/ruff check
 	$(LINTERS)/mypy --strict --allow-untyped-calls --cache-dir target/mypy --follow-imports silent --ignore-missing-imports \
 		$$($(LINTERS)/ruff check --show-files --extend-exclude tests | grep '\.py$$')

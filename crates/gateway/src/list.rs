@@ -297,6 +297,11 @@ impl CommitList for ListFile {
 
 #[cfg(test)]
 mod tests {
+    use quorate_protocol::GroupId;
+    use quorate_txn::{
+        Ask, Coordinator, Echoes, Ending, Exchange, Handle, Issuer, Next, Primary, Step, Terms, To,
+    };
+
     use super::*;
 
     fn key(number: u64) -> [u8; 16] {
@@ -384,5 +389,59 @@ mod tests {
         std::thread::sleep(2 * CHANGE_TIME_SLACK);
         std::fs::write(file.path(), bytes).unwrap();
         assert_ne!(ListFile::open(file.path()).unwrap().name(), name);
+    }
+
+    /// `tests/fixtures/12/make` has had this test write the list.
+    #[test]
+    fn a_released_list_tells_what_its_gateway_has_sent() {
+        let fixture = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/fixtures/12/commit-list");
+        let (file, name, now) = (tempfile::NamedTempFile::new().unwrap(), *b"released", Instant(1 << 30));
+        let handle = |begun| {
+            let issuer = Issuer::Gateway { list: name };
+            Handle::new(
+                ["mail", ""],
+                Terms { issuer, begun, read_only: false, read_time: None, secret: key(7) },
+            )
+        };
+        let (group, root) = (GroupId(key(8)), || "root".into());
+        if std::env::var("MAKE_FIXTURE").is_ok_and(|it| it == "commit-list") {
+            let mut list = ListFile::open(file.path()).unwrap();
+            list.header.name = name;
+            let mut echoes = Echoes::inherit(&list, Instant(0));
+            echoes.admit(&mut list, key(1), true, now - Duration::from_secs(20)).unwrap();
+            Echoes::expect(&mut list, key(2), now).unwrap();
+            echoes.admit(&mut list, key(3), true, now).unwrap();
+            echoes.stop_in_order(&mut list, now).unwrap();
+            let mut gateway = Coordinator::new(Box::new(list));
+            for (begun, ask) in
+                [(1, Ask::Commit(Primary { group, root: root() })), (2, Ask::CommitNothing(9))]
+            {
+                gateway.begin(handle(begun), Default::default(), now);
+                _ = gateway.start(&mut Exchange::new(handle(begun), ask, now), now);
+            }
+            std::fs::copy(file.path(), fixture).unwrap();
+        }
+
+        // The copy must pass for the original, in the same boot.
+        let (bytes, mut list) = (std::fs::read(fixture).unwrap(), ListFile::open(file.path()).unwrap());
+        let Header { boot, inode, .. } = list.header;
+        list.file.write_all_at(&bytes, 0).unwrap();
+        list.write_header(Header { boot, inode, ..unseal(&bytes, u64::MAX).unwrap().0 }).unwrap();
+        drop(list);
+
+        let (mut list, now) = (ListFile::open(file.path()).unwrap(), now + Duration::from_secs(1));
+        let mut echoes = Echoes::inherit(&list, now);
+        let admitted = [1, 2, 3, 4].map(|it| echoes.admit(&mut list, key(it), true, now).unwrap());
+        assert_eq!(admitted, [false, false, true, true]);
+        let mut gateway = Coordinator::new(Box::new(list));
+        assert_eq!(
+            [1, 2, 3]
+                .map(|it| gateway.start(&mut Exchange::new(handle(it), Ask::CommitNothing(10), now), now)),
+            [
+                Next::Send(Duration::ZERO, To::Group(Some(group)), Step::Settle(root())),
+                Next::End(Ending::CommittedNothing(9)),
+                Next::End(Ending::Aborted),
+            ]
+        );
     }
 }

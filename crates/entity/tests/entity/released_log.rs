@@ -10,6 +10,7 @@ use crate::build::{aggregation, mutation};
 use crate::generate;
 use crate::replica::{Replica, listing, txn_at};
 
+const VERSIONS: [u32; 2] = [11, 12];
 const ADVICE: &str = "A node executes stored entries again at every start, and stops their groups if the result differs. \
     So transactions of a released format keep their rules, limits and error texts for ever. Put the change under a \
     new format of transaction (docs/formats.md), and never make the fixture again";
@@ -32,9 +33,11 @@ struct Step {
     changed_index_rows: u64,
 }
 
-fn histories() -> Vec<History> {
-    let packed = include_bytes!("../../../../tests/fixtures/11/log.lz4");
-    postcard::from_bytes(&lz4_flex::block::decompress_size_prepended(packed).unwrap()).unwrap()
+fn histories(version: u32) -> Vec<History> {
+    let path = format!("{}/../../tests/fixtures/{version}/log.lz4", env!("CARGO_MANIFEST_DIR"));
+    let plain = lz4_flex::block::decompress_size_prepended(&std::fs::read(path).unwrap()).unwrap();
+    let histories = postcard::from_bytes::<Vec<History>>(&plain).unwrap().into_iter();
+    histories.map(|it| History { name: format!("version {version}: {}", it.name), ..it }).collect()
 }
 
 fn hash(changes: &Changes, replicated: bool) -> u64 {
@@ -44,7 +47,7 @@ fn hash(changes: &Changes, replicated: bool) -> u64 {
 
 #[test]
 fn every_entry_has_the_outcomes_the_digest_and_the_rows_that_it_had() {
-    for History { name, catalog, steps, rows: expected } in histories() {
+    for History { name, catalog, steps, rows: expected } in VERSIONS.into_iter().flat_map(histories) {
         let catalog: Catalog = postcard::from_bytes(&catalog).unwrap();
         let (mut rows, mut window) = (MemoryRows::default(), Window::default());
         for (slot, step) in (1..).zip(steps) {
@@ -80,7 +83,7 @@ fn every_entry_has_the_outcomes_the_digest_and_the_rows_that_it_had() {
 
 #[test]
 fn the_rows_pass_a_transfer_and_their_indexes_are_still_right() {
-    for History { name, rows, .. } in histories() {
+    for History { name, rows, .. } in VERSIONS.into_iter().flat_map(histories) {
         rows.iter().for_each(|(key, value)| quorate_entity::validate_row(key, value).unwrap());
         let rows = MemoryRows(rows.into_iter().collect());
         assert_eq!(quorate_entity::wrong_indexes(&rows).unwrap(), [0; 0], "{name}");
@@ -89,8 +92,12 @@ fn the_rows_pass_a_transfer_and_their_indexes_are_still_right() {
 
 #[test]
 fn stored_indexes_go_on_being_written_and_read() {
+    VERSIONS.into_iter().for_each(write_and_read_indexes);
+}
+
+fn write_and_read_indexes(version: u32) {
     let (mut rng, mut with_results) = (fastrand::Rng::with_seed(0), 0);
-    for History { name, catalog, steps, rows } in histories() {
+    for History { name, catalog, steps, rows } in histories(version) {
         let (rows, applied) = (MemoryRows(rows.into_iter().collect()), Slot(steps.len() as u64));
         let mut indexed =
             Replica { rows, applied, catalog: postcard::from_bytes(&catalog).unwrap(), ..Replica::default() };

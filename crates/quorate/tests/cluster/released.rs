@@ -1,4 +1,4 @@
-//! The folders that a released version left when it was killed. `tests/fixtures/11/make_cluster.rs` says what they hold.
+//! The folders that a released version left when it was killed. `tests/fixtures/*/make_cluster.rs` say what they hold.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -12,11 +12,14 @@ use pb::datastore_client::DatastoreClient;
 use pb::query_result_batch::MoreResultsType;
 use pb::value::ValueType;
 use prost::Message;
-use quorate_entity::describe;
+use quorate_entity::{Backlog, Intent, Record, describe, group_of};
 use quorate_lab::{Fault, NodeInfo};
+use quorate_storage::{Options, Reach, Store};
+use quorate_worker::file_identity;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
 use tonic::{Code, Request, Result};
 
+use crate::build::{self, Op};
 use crate::client::{key, pb, upsert};
 use crate::exports::failure;
 use crate::rig::{Rig, eventually};
@@ -58,7 +61,10 @@ impl Caller {
                 ..Default::default()
             }),
         }));
-        let mut query = pb::Query { filter: Some(pb::Filter { filter_type }), ..Default::default() };
+        self.all(pb::Query { filter: Some(pb::Filter { filter_type }), ..Default::default() }).await
+    }
+
+    async fn all(&self, mut query: pb::Query) -> Result<BTreeMap<String, pb::EntityResult>> {
         let mut found = BTreeMap::new();
         loop {
             let query_type = Some(pb::run_query_request::QueryType::Query(query.clone()));
@@ -96,9 +102,11 @@ fn root_of(key: &pb::Key) -> pb::Key {
 }
 
 /// The nodes keep their peer addresses, as they do in a real upgrade. So tests on one machine take turns.
-async fn take_turn() -> UnixDatagram {
+async fn take_turn(version: u32) -> UnixDatagram {
     loop {
-        match UnixDatagram::bind_addr(&SocketAddr::from_abstract_name("quorate-fixture-11").unwrap()) {
+        match UnixDatagram::bind_addr(
+            &SocketAddr::from_abstract_name(format!("quorate-fixture-{version}")).unwrap(),
+        ) {
             Err(error) if error.kind() == std::io::ErrorKind::AddrInUse => {}
             turn => return turn.unwrap(),
         }
@@ -106,9 +114,29 @@ async fn take_turn() -> UnixDatagram {
     }
 }
 
-fn unpack(dir: &Path) {
-    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/fixtures/11/cluster.tar.gz");
+fn unpack(version: u32, dir: &Path) {
+    let archive = &format!("{}/../../tests/fixtures/{version}/cluster.tar.gz", env!("CARGO_MANIFEST_DIR"));
     assert!(Command::new("tar").args(["-xzmf", archive]).current_dir(dir).status().unwrap().success());
+}
+
+fn open_store(data: &Path) -> Store {
+    Store::open(data, &Options { shards: 16, partitions: 2, cache_bytes: 16 << 20 }).unwrap().0
+}
+
+/// From version 12 on, a store notes which folder it is in, and a cluster of copies waits for a salvage. An upgrade
+/// has the originals, so this puts the unpacked folders in those notes. A store of version 11 is not opened.
+fn pass_for_originals(dir: &Path) {
+    let folders = fs::read_dir(dir).unwrap().map(|node| node.unwrap().path().join("data"));
+    for data in folders.filter(|data| data.join("state/VERSION-12").exists()) {
+        let identities = [&data, &data.join("state")].map(|it| file_identity(&it.metadata().unwrap()));
+        let (has_served, volume) = (true, None::<()>);
+        let origin = postcard::to_stdvec(&(identities, has_served, volume)).unwrap();
+        open_store(&data).set_local("origin", &origin).unwrap();
+    }
+}
+
+fn read_acknowledged(dir: &Path) -> Vec<pb::EntityResult> {
+    pb::LookupResponse::decode(&fs::read(dir.join("acknowledged.pb")).unwrap()[..]).unwrap().found
 }
 
 async fn assert_whole(rig: &Rig, acknowledged: &[pb::EntityResult]) {
@@ -137,17 +165,17 @@ async fn assert_whole(rig: &Rig, acknowledged: &[pb::EntityResult]) {
     futures_util::future::join_all(checks).await;
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_killed_cluster_of_version_11_opens_with_all_that_it_had() {
-    let _turn = take_turn().await;
+/// `assert_the_rest` checks what only this version's fixture has, after each of two starts.
+async fn assert_opens(version: u32, groups: usize, assert_the_rest: impl AsyncFn(&Rig)) {
+    let _turn = take_turn(version).await;
     let rig = Rig::start_with(|options| {
-        unpack(&options.dir);
+        unpack(version, &options.dir);
+        pass_for_originals(&options.dir);
         options.partitions = None;
         options.settings.push(format!("counter_dir={}", options.dir.join("counters").display()));
     })
     .await;
-    let acknowledged = fs::read(rig.demo.dir().join("acknowledged.pb")).unwrap();
-    let acknowledged = pb::LookupResponse::decode(&acknowledged[..]).unwrap().found;
+    let acknowledged = read_acknowledged(rig.demo.dir());
     assert_eq!(rig.nodes.len(), 6);
     assert_whole(&rig, &acknowledged).await;
 
@@ -182,7 +210,8 @@ async fn a_killed_cluster_of_version_11_opens_with_all_that_it_had() {
     let chosen = admin.group(&stopped).await.unwrap().remove("Stopped/1").unwrap().entity.unwrap();
     assert_eq!(chosen.properties["count"].value_type, Some(ValueType::IntegerValue(2)));
 
-    assert_eq!(String::from_utf8(scan("mail").stdout).unwrap().lines().count(), 13);
+    assert_the_rest(&rig).await;
+    assert_eq!(String::from_utf8(scan("mail").stdout).unwrap().lines().count(), groups);
 
     let mut incomplete = key(&[("Later", 1), ("Message", 1)]);
     incomplete.path[1].id_type = None;
@@ -198,4 +227,112 @@ async fn a_killed_cluster_of_version_11_opens_with_all_that_it_had() {
     }
     rig.mend().await;
     assert_whole(&rig, &acknowledged).await;
+    assert_the_rest(&rig).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_killed_cluster_of_version_11_opens_with_all_that_it_had() {
+    assert_opens(11, 13, async |_| {}).await;
+}
+
+/// So many clients were noting numbers in a `Sender` and a `Partner` at once, and sending them to a `Receiver`.
+const WRITERS: usize = 8;
+
+async fn assert_settled_and_delivered(rig: &Rig, writer: usize) {
+    let caller = Caller::new(rig, &rig.nodes[writer % rig.nodes.len()], "root");
+    // The numbers and their versions, in the order in which they were written.
+    let notes = async |kind: &str| -> (Vec<String>, Vec<i64>) {
+        let mut found = Vec::from_iter(caller.group(&build::key(&format!("{kind}/{writer}"))).await.unwrap());
+        assert!(found.iter().all(|(_, it)| it.create_time == it.update_time), "written twice: {found:?}");
+        found.sort_by_key(|(_, it)| it.version);
+        found.iter().map(|(key, it)| (key.rsplit('/').next().unwrap().to_owned(), it.version)).unzip()
+    };
+    let acknowledged = fs::read_to_string(rig.demo.dir().join(format!("spanned-{writer}.txt"))).unwrap();
+    assert!(!acknowledged.is_empty());
+    let has_all = |numbers: Vec<String>| acknowledged.lines().all(|it| numbers.contains(&it.into()));
+    eventually("the acknowledged messages arrive", async || has_all(notes("Receiver").await.0)).await;
+
+    // These commit only in a group that is no longer locked.
+    for kind in ["Sender", "Partner"] {
+        caller.commit(vec![build::delete(&format!("{kind}/{writer}"))]).await.unwrap();
+    }
+    let (mut sent, versions) = notes("Sender").await;
+    assert_eq!(notes("Partner").await, (sent.clone(), versions));
+    eventually("all messages arrive", async || notes("Receiver").await.0.len() >= sent.len()).await;
+    let (numbers, versions) = notes("Receiver").await;
+    let arrivals = BTreeMap::from_iter(numbers.into_iter().zip(versions));
+    assert!(sent.is_sorted_by_key(|number| arrivals[number]), "{arrivals:?}");
+    sent.sort();
+    assert!(arrivals.keys().eq(&sent), "{arrivals:?}, not {sent:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_killed_cluster_of_version_12_opens_with_all_that_it_had() {
+    assert_opens(12, 13 + 3 * WRITERS, async |rig| {
+        futures_util::future::join_all((1..=WRITERS).map(|it| assert_settled_and_delivered(rig, it))).await;
+
+        let has_index = |project| {
+            rig.command(&format!("index list --project {project}")).contains("Message(time, folder)")
+        };
+        assert_eq!(["mail", "other"].map(has_index), [true, false]);
+
+        let of_bob = read_acknowledged(rig.demo.dir())
+            .into_iter()
+            .filter(|it| root_of(key_of(it)) == build::key("User/bob"));
+        let first = of_bob.map(|it| it.version).min().unwrap();
+        let since = vec![build::filter("__version__", Op::GreaterThan, build::int(first))];
+        for node in &rig.nodes {
+            let reader = Caller::new(rig, node, "reader");
+            let deleted =
+                reader.all(build::query("User/bob", "__deleted__", since.clone(), &[])).await.unwrap();
+            assert_eq!(
+                Vec::from_iter(deleted.into_keys()),
+                [2, 3, 4].map(|it| format!("User/bob/Draft/{it}"))
+            );
+            let everywhere =
+                pb::Query { filter: None, ..build::query("User/bob", "Message", Vec::new(), &["time"]) };
+            assert_eq!(reader.all(everywhere).await.unwrap().len(), 240, "{}", node.name);
+        }
+    })
+    .await;
+}
+
+#[test]
+fn the_stores_of_version_12_have_locks_records_and_queued_messages() {
+    let dir = tempfile::tempdir().unwrap();
+    unpack(12, dir.path());
+    for node in ["us-central-1", "us-west-1", "eu-west-1"] {
+        let store = open_store(&dir.path().join(node).join("data"));
+        let roots = (1..=WRITERS)
+            .flat_map(|it| ["Sender", "Partner"].map(|kind| build::key(&format!("{kind}/{it}"))));
+        let views =
+            Vec::from_iter(roots.map(|root| store.view(group_of(&root).unwrap(), Reach::Disk).unwrap()));
+        let counts = [
+            views.iter().filter_map(|it| Intent::of(it).unwrap()).count(),
+            views.iter().flat_map(|it| Record::all(it).unwrap()).count(),
+            views.iter().filter_map(|it| Backlog::of(it).unwrap()).count(),
+        ];
+        assert!(!counts.contains(&0), "{node}: {counts:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_export_of_version_12_is_imported_whole() {
+    let (rig, dir) = (
+        Rig::start_with(|options| (options.secure, options.shards) = (true, Some(16))).await,
+        tempfile::tempdir().unwrap(),
+    );
+    unpack(12, dir.path());
+    rig.command(&format!("import {} --project mail", dir.path().join("export.jsonl").display()));
+    let acknowledged = read_acknowledged(dir.path());
+    let content = |it: &pb::EntityResult| (describe(key_of(it)), it.entity.as_ref().unwrap().encode_to_vec());
+    for root in ["User/ada", "User/bob", "K/root"].map(build::key) {
+        let expected =
+            BTreeMap::from_iter(acknowledged.iter().filter(|it| root_of(key_of(it)) == root).map(content));
+        let found = Caller::new(&rig, &rig.nodes[0], "root").group(&root).await.unwrap();
+        assert!(
+            expected.len() > 10 && BTreeMap::from_iter(found.values().map(content)) == expected,
+            "{found:?}"
+        );
+    }
 }
