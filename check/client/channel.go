@@ -115,5 +115,8 @@ func (n *Node) post(ctx context.Context, project, method string, body io.Reader,
 	if request.Header = header; n.access.authorization != "" {
 		header.Set("Authorization", n.access.authorization)
 	}
+	if n.Host.Gateway && header.Get(libraryHeader) == java.header {
+		return n.asJava.RoundTrip(request)
+	}
 	return n.access.web.RoundTrip(request)
 }

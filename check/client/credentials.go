@@ -24,9 +24,11 @@ var (
 	toNodes    = toGateways
 )
 
+const idleConnections, idleFor = 16, 2 * time.Second
+
 // web drops idle connections before the store does, so that no call meets one as it is closed.
 func web(trust *tls.Config) *http.Transport {
-	return &http.Transport{TLSClientConfig: trust, MaxIdleConnsPerHost: 16, IdleConnTimeout: 2 * time.Second}
+	return &http.Transport{TLSClientConfig: trust, MaxIdleConnsPerHost: idleConnections, IdleConnTimeout: idleFor}
 }
 
 // Secure makes every later connection to a node use TLS and show the token. Call it before the first Dial.

@@ -40,6 +40,7 @@ type Address struct {
 type Node struct {
 	Address
 	access access
+	asJava blocking
 	// connections has one more at its end, on which the client passes for ndb.
 	connections []*grpc.ClientConn
 }
@@ -47,7 +48,7 @@ type Node struct {
 // Dial connects lazily, and reconnects eagerly: a node's first moments after a
 // restart are among those most worth examining.
 func Dial(address Address) (*Node, error) {
-	node := &Node{Address: address, access: toNodes}
+	node := &Node{Address: address, access: toNodes, asJava: newBlocking()}
 	if node.Host = cmp.Or(node.Host, &Host{}); node.Host.Gateway || node.Plain {
 		node.access = toGateways
 	}
