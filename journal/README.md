@@ -22,10 +22,12 @@ and [the queue that nobody saw](speed/the-queue-that-nobody-saw.md).
 - [Only what differs](protocol/only-what-differs.md). Without the logs, a replica sends hashes of its rows, and gets pages that leave those rows out.
 - [Who should be a reader](protocol/readers.md). Which regions read locally, given that every write waits for them.
 - [Replicas notice when they differ, and repair themselves](protocol/replicas-that-differ.md). Noticing a wrong execution within seconds, and repairing it without losing a write.
+- [Returning over narrow links](protocol/returning-over-narrow-links.md). A node that comes back takes its region's calls although its pings are late, and catches up in small pieces.
 - [Returning to a full load](protocol/returning-to-a-full-load.md). Five reasons why a region that came back failed its clients.
 - [Seals and hidden slots: tried, measured and left out](protocol/seals-and-hidden-slots.md). Two more ways to shorten a transaction, and why neither was built.
 - [Summaries come from a scan, marks live in memory, and recovery ignores cursors](protocol/summaries-without-an-index.md). How a seat learns which groups it has missed.
 - [A takeover in one round trip](protocol/takeover-in-one-round-trip.md). Skipping Prepare breaks the model, and one for a whole shard does not pay.
+- [Taking groups back](protocol/taking-groups-back.md). After an outage, a region's transactions took detours until each group had been asked for, or longer.
 - [Taking turns](protocol/taking-turns.md). Conflicting transactions wait in a line at the leader, and no region starves.
 - [Three million stale groups](protocol/three-million-stale-groups.md). Reads no longer wait for the summaries. The whole case was run once, and missed every target.
 - [Transactions are decided in the log](protocol/transactions-are-decided-in-the-log.md). The leader only orders; every replica validates.
@@ -33,6 +35,7 @@ and [the queue that nobody saw](speed/the-queue-that-nobody-saw.md).
 - [Watching a group](protocol/watching-a-group.md)
 - [What a deleted group leaves behind](protocol/what-a-deleted-group-leaves.md). Why its small record is never reclaimed.
 - [What coming back costs](protocol/what-coming-back-costs.md). Where a returning or an empty node spends its time, and which of that was taken away.
+- [When the cores are short](protocol/when-the-cores-are-short.md). Why a rolling reboot failed users on nodes of one core, and why a power cut took twenty seconds to get over.
 
 ## Nodes that come and go
 
@@ -46,6 +49,7 @@ and [the queue that nobody saw](speed/the-queue-that-nobody-saw.md).
 - [Following a replica back to its votes](membership/following-a-replica-back-to-its-votes.md). A rebuild that went back and forth forgot where the votes were.
 - [The shard map, and moving shards under load](membership/moving-shards.md). The shard map, with no master, and moves under load.
 - [Only an operator writes a disk off](membership/only-an-operator-writes-a-disk-off.md). The automatic rebuild lost writes, and is now a drain; salvage after three lost disks.
+- [Queries while shards move](membership/queries-while-shards-move.md). A query of all shards waits for the slowest, and one was always between two holders.
 - [Moving a group whole, and proving that copies agree](membership/state-transfer-and-verify.md). Copying a group whole, and proving that copies agree.
 
 ## Transactions and queries
@@ -81,7 +85,9 @@ and [the queue that nobody saw](speed/the-queue-that-nobody-saw.md).
 - [Packages](storage/packages.md). One binary in a wheel, an archive and a Debian package, with hardware checksums in any build.
 - [Queries without an ancestor](storage/queries-without-an-ancestor.md). Indexes in memory that only name groups, and batches that compare instead of keeping a state.
 - [The storage engine, and what its settings are worth](storage/storage-engine.md). Why RocksDB, and how little its settings are worth.
+- [The cache gives way](storage/the-cache-gives-way.md). Half of an overloaded node's memory was the allocator's, so the node now watches what it really takes.
 - [The log waits for its peers](storage/the-log-waits-for-its-peers.md). The log is kept for as long as a peer is away or behind, and the disk has room.
+- [The store in its steady state](storage/the-steady-state.md). Why a write cost more with every minute, and how much of that is left.
 - [What an apply costs](storage/what-an-apply-costs.md). Execute once, keep undo steps in the record, and ask RocksDB less. It gained a fifth, and we had hoped for half.
 
 ## The network and the client port
@@ -105,15 +111,20 @@ and [the queue that nobody saw](speed/the-queue-that-nobody-saw.md).
 - [A list of tokens is trusted only while a majority confirms it](network/tokens-need-a-lease.md). Three ways in which a revoked token lived on, and the one rule that ends them.
 - [Tokens spread by gossip, not through a log](network/tokens.md). Revoking a token without a majority.
 - [Frames, host names, certificates and names on a terminal](network/trusting-what-arrives.md). Checksums on frames, host names, authorities, and names on a terminal.
+- [Waits, and not busy time](network/waits-and-not-busy-time.md). How gateways and workers tell that a node has room, and where a starved node's calls go.
 
 ## CPU and overload
 
+- [A backlog gets what is left](speed/a-backlog-gets-what-is-left.md). Why overload made work dearer, and why that outlasted it.
 - [A slow node that never recovered](speed/a-slow-node-that-never-recovered.md). A collapse that only real machines showed.
 - [A warm read is a plain function](speed/a-warm-read-is-a-plain-function.md)
 - [The baseline](speed/baseline.md). The first full run, which later figures are compared with.
+- [Beside etcd and Cassandra](speed/beside-etcd-and-cassandra.md). The last whole run of the comparison, on code without gateways.
 - [Commits give way first](speed/commits-give-way-first.md). What a cluster does with twice the load that its cores carry, and with the backlog afterwards.
+- [Counting the steps of a write](speed/counting-the-steps-of-a-write.md). Which steps could still be dropped, and what each gave.
 - [Every millisecond of a transaction](speed/every-millisecond-of-a-transaction.md). Nothing waits for a window at a node that has time.
 - [Every read has a budget, and every project a share](speed/expensive-reads.md). Budgets for reads, and what one project may take of a node.
+- [Fifteen servers](speed/fifteen-servers.md). A twelfth of the peak, with its faults.
 - [Five servers through gateways](speed/five-servers-through-gateways.md). What limits five real machines, now that one machine carries 7,000 writes a second?
 - [Large commits, long queries and HTTP/1.1, beside c64d4c4](speed/large-calls-and-http-1.md)
 - [Large requests give way, before they are read](speed/large-requests-give-way.md). A flood of megabytes took small writes down with it.
@@ -121,6 +132,7 @@ and [the queue that nobody saw](speed/the-queue-that-nobody-saw.md).
 - [One admission control](speed/one-admission-control.md). One table in place of eleven limiters, and a backlog that prolonged an overload.
 - [One thread until it is busy, and a beat while CPU is short](speed/one-thread-until-it-is-busy.md). Waking fewer threads.
 - [Overload](speed/overload.md). The first design of admission, partly replaced.
+- [Partitions that fold](speed/partitions-that-fold.md). A node uses only as many workers as its load needs, and their partitions share packets.
 - [Patching a listing](speed/patching-a-listing.md)
 - [Requests and entities are checked without being decoded](speed/requests-are-not-decoded.md). Checking and editing protobuf in its encoded form, with a quarter of the allocations.
 - [Results at 00a692ba, beside c64d4c4, etcd and MongoDB](speed/results-at-00a692ba.md)
@@ -132,10 +144,12 @@ and [the queue that nobody saw](speed/the-queue-that-nobody-saw.md).
 - [The protocol's share of a write](speed/the-protocols-share-of-a-write.md). Fewer packets and bytes, and why its CPU was left nearly as it is.
 - [The queue that nobody saw](speed/the-queue-that-nobody-saw.md). Why overload outlasted its cause.
 - [The slowest of sixty](speed/the-slowest-of-sixty.md). One bad machine set the rate of the whole cluster.
+- [The tail of reads](speed/the-tail-of-reads.md). What the slowest 1% of `mail`'s reads wait for, and why most of that stays.
 - [The write path near its limit](speed/the-write-path-near-its-limit.md). What is left of a write's CPU, and why no redesign of it would give much.
 - [Warm memory](speed/warm-memory.md). Caches that follow the machine, what that put at risk, and two changes to the allocator whose gain we could not show.
 - [What a gateway costs](speed/what-a-gateway-costs.md)
 - [Two packets for each answer, a thread for each cold read, and what is left](speed/what-is-left-of-the-cpu.md). Fewer packets, cheaper cold reads, and why there is no vote log.
+- [What the comparison measured](speed/what-the-comparison-measured.md). Its most reads were of users that do not exist.
 - [What virtual machines charge for](speed/what-virtual-machines-charge-for.md). Why the same load costs more on them.
 - [Where the CPU goes, and what did not help](speed/where-the-cpu-goes.md). A flat profile, and what did not help.
 - [Workers that share nothing, and how long they rest](speed/workers.md). One thread for each core, and why a worker rests between turns.
@@ -147,12 +161,15 @@ and [the queue that nobody saw](speed/the-queue-that-nobody-saw.md).
 - [A quick loop](testing/a-quick-loop.md). Why the tests run under nextest, and why some keep their data in memory.
 - [Bugs found by reading the glue](testing/bugs-found-by-review.md). What reading found: all of it about sizes.
 - [Bugs that the simulator found](testing/bugs-the-simulator-found.md). And one that it missed.
+- [Checking the fixes of known issues](testing/checking-the-fixes-of-known-issues.md). The independent check's runs after bugs 415, 827, 1400, 2283, 2284, 2320 and 2321, and what stays open.
 - [Checking the rebuilt node and its new store](testing/checking-the-rebuilt-node.md). The check with workers that vary, two faults that it and a review of the tests found, and a wrong guess.
 - [Checking version 12](testing/checking-version-12.md). An independent review of gateways, forecasts, the fence for a shard, queries without an ancestor, `read_time` and backups. It found four bugs, and one is open.
 - [Checking watches, queues and banks](testing/checking-watches-queues-and-banks.md). An independent review of `1b74fad2` to `e377e48b`: 36 runs of the check, of which 14 failed, one with a stale read.
 - [Crashing the real store](testing/crashing-the-real-store.md). Images of a power cut before every sync, forty planted bugs, and four real ones.
 - [Do the tests of real processes bite?](testing/do-the-process-tests-bite.md). Planted bugs against the tests of real processes.
+- [Earlier faults, tried again](testing/earlier-faults-tried-again.md). The scripts of earlier faults were run against `b98dc09d`. No fault has returned. The known issues 46 and 261 are still there.
 - [Faults that the check lacked: how we missed thirty](testing/faults-that-the-check-lacked.md). How our checks missed thirty faults of disks, identity, clocks and tokens.
+- [Fixtures of version 12](testing/fixtures-of-version-12.md). Version 12 had fixtures only for backups. It now has a killed cluster, a log, a commit list and an export too, which `tests/fixtures/12/make` writes.
 - [What fuzzing found](testing/fuzzing.md). What spoiled messages did to a node.
 - [Hostile clients: how our checks missed fourteen faults](testing/hostile-clients.md). How our checks missed fourteen faults that need only a request, and what they send now.
 - [The independent check: let the store state its order](testing/independent-check.md). Judging millions of operations from clients' records alone.

@@ -417,3 +417,13 @@ Those that are open are the [known issues](../../docs/known-issues.md). `make jo
 - [Bug 2284: a small query counts as a long scan](bug-2284-a-small-query-counts-as-a-long-scan.md)
 - [Bug 2300: a gap seems to begin before the backup's end](bug-2300-a-gap-seems-to-begin-before-the-backups-end.md)
 - [Bug 2301: a small node holds more calls than fit](bug-2301-a-small-node-holds-more-calls-than-fit.md)
+- [Bug 2320: locks starve distant locks and deliveries](bug-2320-locks-starve-distant-locks-and-deliveries.md)
+- [Bug 2321: a snapshot query without an ancestor has no floors](bug-2321-a-snapshot-query-without-an-ancestor-has-no-floors.md)
+- [Bug 2380: a body that is arriving takes twice its charge](bug-2380-a-body-that-arrives-takes-twice-its-charge.md)
+- [Bug 2400: an overloaded node outgrows its memory](bug-2400-an-overloaded-node-outgrows-its-memory.md)
+- [Bug 2480: a query waits for another project's large entry](bug-2480-a-query-waits-for-another-projects-large-entry.md)
+- [Bug 2481: a `read_time` of over 40 minutes ago can fail](bug-2481-the-log-expires-before-the-oldest-snapshot.md)
+- [Bug 2482: a query at a forgotten time is told to try again](bug-2482-a-query-at-a-forgotten-time-is-told-to-try-again.md)
+- [Bug 2483: two slow regions stop the others' catching up](bug-2483-two-slow-regions-stop-the-others-catching-up.md)
+- [Bug 2484: the check's Java gives up an answer that it has read](bug-2484-the-checks-java-drops-an-answer-that-it-has-read.md)
+- [Bug 2500: a node that retires itself gives no answer](bug-2500-a-node-that-retires-itself-gives-no-answer.md)
