@@ -72,6 +72,8 @@ pub struct Signs {
     pub wait: Duration,
     /// Whether it is in the gateway's own region, and a queue stands before all others.
     pub is_way_abroad_full: bool,
+    /// Whether it is in that region, and a node there has just said that its links are full.
+    pub are_links_full: bool,
 }
 
 /// How long calls wait at one worker, or on the way to it.
@@ -160,7 +162,10 @@ impl Health {
             self.return_ends = now + RETURN;
         }
         let overdue = signs.silence.saturating_sub(self.path().unwrap_or(LAST_PATIENCE));
-        let grade = match signs.condition {
+        // Calls that went abroad would join the queue that makes its peers late, and multiply it.
+        let is_only_queued =
+            signs.condition == Condition::CutOff && signs.are_links_full && signs.wait < QUEUE;
+        let grade = match if is_only_queued { Condition::Well } else { signs.condition } {
             _ if signs.is_down => Grade::Down,
             Condition::Refusing => Grade::Down,
             _ if overdue >= LAST_PATIENCE => Grade::Silent,
@@ -169,7 +174,9 @@ impl Health {
             _ if overdue >= PATIENCE && self.has_room() => Grade::Quiet,
             Condition::Unwell => Grade::Unwell,
             // Answers take several times the bandwidth of votes. Calls that went abroad would keep this node from its peers.
-            Condition::Well if signs.is_way_abroad_full && self.path() < Some(PATIENCE) => {
+            Condition::Well
+                if (signs.is_way_abroad_full || signs.are_links_full) && self.path() < Some(PATIENCE) =>
+            {
                 (self.trouble, self.probation_ends) = (Duration::ZERO, now);
                 return Grade::Healthy;
             }
@@ -261,6 +268,20 @@ mod tests {
                 .map(relieves),
             [false; 4]
         );
+    }
+
+    #[test]
+    fn a_home_whose_peers_are_late_behind_full_links_keeps_its_calls_unless_it_lags_itself() {
+        let grades = [(true, 1), (false, 1), (true, 80)].map(|(are_links_full, wait)| {
+            let signs = Signs {
+                condition: Condition::CutOff,
+                are_links_full,
+                wait: millis(wait),
+                ..Signs::default()
+            };
+            Health::default().judge(Instant(0), millis(1), signs)
+        });
+        assert_eq!(grades, [Grade::Healthy, Grade::CutOff, Grade::CutOff]);
     }
 
     #[test]

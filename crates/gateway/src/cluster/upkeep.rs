@@ -251,8 +251,8 @@ impl Cluster {
         let is_home = self.known.home.get() == Some(peer.id.region);
         let state = &mut *peer.state.borrow_mut();
         let signs = Signs {
-            is_way_abroad_full: is_home
-                && (self.known.is_way_abroad_full.get() || self.known.hedging.are_links_full()),
+            are_links_full: is_home && self.known.hedging.are_links_full(),
+            is_way_abroad_full: is_home && self.known.is_way_abroad_full.get(),
             ..state.signs(now, self.known.attentive_since.get())
         };
         if signs.silence >= MAX_SILENCE {
