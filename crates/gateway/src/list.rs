@@ -430,6 +430,8 @@ mod tests {
         drop(list);
 
         let (mut list, now) = (ListFile::open(file.path()).unwrap(), now + Duration::from_secs(1));
+        // Its records have the uptime of the machine that made them, which may be any time before this one's.
+        list.next_drop = Instant(u64::MAX);
         let mut echoes = Echoes::inherit(&list, now);
         let admitted = [1, 2, 3, 4].map(|it| echoes.admit(&mut list, key(it), true, now).unwrap());
         assert_eq!(admitted, [false, false, true, true]);
