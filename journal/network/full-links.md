@@ -26,6 +26,20 @@ Each is one run on four cores of a very busy machine, with 25 s at 75% of the ne
 The first is `quorate bench links --shares 0.75 --widened 2`. For the second, each node had a network namespace and a TUN device, and a small program delayed the packets and dropped them from queues of 200 ms.
 BBR kept the links 92% full, and 26 packets were dropped while they were narrow.
 
+## A flood as the links narrow
+
+Later runs of the first command showed that its result had been luck. In the first seconds the queue passes 1.4 s, so nodes say that they are cut off. Their gateways then send every call abroad, and the answers need five times the links.
+A gateway now keeps its calls at a home that is cut off, if that has just said that its links are full, and does not lag itself. A region that goes dark while its links are full is therefore left some seconds later, by reasoning.
+
+| `--writes 600`, one run each on a very busy machine | Writes carried, % | Home reads served, % |
+|---|---|---|
+| `5d7bdb52` | 42, 67 | 85, 100 |
+| `1128a265` | 11, 13, 62, 66 | 88, 86, 100, 100 |
+| With that rule, and `--users 20000` | 65, 68, 76 | 100, 100, 100 |
+| The same users and `--seconds 12`: `5d7bdb52`; without the rule; with it | 22; 15, 30; 46 | 91; 99, 100; 100 |
+
+These did not alternate. What fills the links in the very first second was not found.
+
 ## What is open
 
 - **Real TCP was slower on wide links too.** The median write took 225 ms, and the emulator's direct calls take about 167. BBR's pacing and the machine's load are both suspects, and they have not been told apart.

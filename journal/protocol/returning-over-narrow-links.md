@@ -47,4 +47,9 @@ After those runs, the floor was made to fall as the queue to the majority grows,
 
 ## What is left
 
-The region's reads take up to 3.4 s at p99 in its first five seconds, and the others' write p99 rises by 9 to 158% over the first eleven.
+**It can still fail.** Five more runs at `1128a265`, with the falling floor, failed 0, 0, 0, 0 and 104 operations. The last had shown pauses of its processes before the return. Its queue reached 2 s, which is beyond a node's patience, and its calls went abroad for four seconds.
+Gateways have since [stopped believing that](../network/full-links.md#a-flood-as-the-links-narrow) of a home with full links. The return has not been run with that change.
+
+In the runs without failures, the region's reads take up to 3.4 s at p99 in its first five seconds, and the others' write p99 rises by up to 158% over the first eleven.
+
+**The full size has not been shown.** One run with three million users and 750,000 stale groups failed nothing, but it had measured the need while the region was still catching up from an earlier outage. So its links had eleven times the need.

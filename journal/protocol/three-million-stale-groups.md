@@ -1,6 +1,6 @@
 # Three million stale groups
 
-*Reads no longer wait for the summaries. The whole case was run once, and missed every target.*
+*At half of saturation nothing fails, and other regions hardly notice. The first reads are too slow, and catching up takes about 85 s.*
 
 ## The problem
 
@@ -87,6 +87,27 @@ Catching up keeps a queue of 10 to 15 ms before the region. Its gateway took tha
 After an outage, calls now go home as soon as they wait longer at the nearest other region. With `--users 350000 --writes 1500 --link 400 --partitions 4` on 16 busy cores, once each, that took the worst read p99 from 328 to 131 ms.
 Both runs ignored how full the cores were, and filled the link with 44,000 groups a second.
 
+## At half of saturation
+
+The run above had been at less than a third of what the code now carries. At `e343527f`, `quorate bench mail --saturate --users 3000000 --partitions 4 --writes 4000 --seconds 6 --warm-up 3` carried 8,250 writes a second.
+The same folder then had `rejoin --preloaded --writes 4125 --after-seconds 64 --dark-seconds 6`, once, on a quiet machine of 32 cores, with only us-west on a disk. No answer was wrong.
+
+| | Result | Target |
+|---|---|---|
+| Failed operations | 0 | 0 |
+| The others' write p99 | +11.8%, and +33% in the worst region | +15% |
+| Its worst read p99 in 5 s | **1,049 ms.** Each second that we saw from the ninth on had under 200 | 200 |
+| Caught up after | **Not within the 64 s.** 784,000 groups were left, so about 85 s | 60 s |
+
+The restart came 5 s before the stretch that the others' p99 is compared with, which may flatter that figure. That stretch had 269 ms over all regions, where the search had had 250 at much the same load.
+
+A group cost the returning node 92 µs, where it had cost 161. Compaction fell from 2.3 cores to 0.5. The node fetched 36,000 to 54,000 entries in most seconds, and every shard had its lease after 5 s.
+
+**What is left.** For the first ten seconds the marks waited, behind the summaries and then behind full cores. The five nodes and the load share one machine, and that held the window down for much of the next twenty too.
+With the window open, neither the link (5 ms of queue) nor the disk was the limit, and the first worker was 70% busy. All workers together took only 1.3 cores, so four partitions seem to have been folded onto two threads.
+Spreading them while a node comes back is the next thing to try, for the rate and for the first reads. Those all came home within a second, and each made an inquiry and a fetch beside the summaries.
+Whether they would have fared better abroad at this size was not measured.
+
 ## Links of four times the need
 
 The full size ran out of memory ten seconds after the return, and gave no result. Small runs, with 600 writes a second and 30,000 or 40,000 users on four cores of a very busy machine, still fail:
@@ -106,6 +127,9 @@ The second row's change showed no clear gain by itself. [A later entry](returnin
 
 `a_days_outage_is_served_from_the_log` dates the peers' logs back by a day, and writes five times what they would otherwise keep. No group is copied whole. After eight days some are.
 In the large run, the peers held 4.1 GiB of missed writes, and the region had installed 81 states by the end, beside some 700,000 fetched entries. A real day's 150 GB was not run.
+
+`quorate bench outage --partitions 4 --mailboxes 640 --messages 20 --missed 2880`, once at `e343527f` on the quiet machine, missed 6,054 MB in a store of 42 MB. The region fetched 3,459 MB, since entries are compressed,
+and had caught up and been checked after 25 s. That is 4% of a day, which at this rate would take ten minutes. The run did not count how many groups came as states.
 
 ## Known issues 892 and 483
 
