@@ -29,7 +29,7 @@ and [the queue that nobody saw](speed/the-queue-that-nobody-saw.md).
 - [A takeover in one round trip](protocol/takeover-in-one-round-trip.md). Skipping Prepare breaks the model, and one for a whole shard does not pay.
 - [Taking groups back](protocol/taking-groups-back.md). After an outage, a region's transactions took detours until each group had been asked for, or longer.
 - [Taking turns](protocol/taking-turns.md). Conflicting transactions wait in a line at the leader, and no region starves.
-- [Three million stale groups](protocol/three-million-stale-groups.md). Reads no longer wait for the summaries. The whole case was run once, and missed every target.
+- [Three million stale groups](protocol/three-million-stale-groups.md). At half of saturation nothing fails, and other regions hardly notice. The first reads are too slow, and catching up takes about 85 s.
 - [Transactions are decided in the log](protocol/transactions-are-decided-in-the-log.md). The leader only orders; every replica validates.
 - [Turns for distant regions](protocol/turns-for-distant-regions.md). Far regions lost every conflict, and now get a turn.
 - [Watching a group](protocol/watching-a-group.md)
@@ -183,6 +183,7 @@ and [the queue that nobody saw](speed/the-queue-that-nobody-saw.md).
 - [Suspicions about waiting and memory](testing/suspicions-about-waiting-and-memory.md). What became of the suspicions that reviews of the protocol and the workers left.
 - [Tests that were loosened, and tests that fail on a busy machine](testing/tests-that-were-loosened.md). What became of each test that was loosened after a failure, and why some fail on a busy machine.
 - [The new node on virtual machines](testing/the-new-node-on-virtual-machines.md). Why workers and the vote log saved no CPU there, and why catching up is slow.
+- [The review of folding and floors](testing/the-review-of-folding-and-floors.md). What an independent review of the changes since `5d7bdb52` found, and every run that it made.
 - [The review of the fixes at the edges](testing/the-review-of-the-fixes-at-the-edges.md). An independent review tried to break the fixes for the known bugs of `c64d4c4`, and read the tests that they had changed.
 - [The review of the fixes](testing/the-review-of-the-fixes.md). What independent reviews found in the fixes for the outside audit, and in their tests.
 - [Variations on operators' slips and on credentials](testing/variations-on-slips-and-credentials.md). What an independent review tried with real nodes, and the five bugs that it found.
