@@ -62,7 +62,17 @@ These are single runs with `--cores 0.5` at 1,500 writes a second, on four busy 
 | 0.21, 0.17 | After nine seconds | 0, **8** | 795 and 1,972; 6,521 and 4,653 |
 
 So no gain in latency was shown. At 0.17 its health changed every second for 11 s, and then not at all until it had its CPU back. At 0.21 it lagged too seldom to stand aside, and only its calls left.
-Those 11 s are the weak spot. Standing aside at once, if all four peers have room, has not been tried.
+
+**With less slack, operations fail.** On a machine of 32 slower cores, three clusters of `c0dad31b` ran the first command side by side, with `--seconds 3,20,10`. Their nodes used 0.87 to 1.0 of their one core before the fault,
+and in the two runs on a quiet host, write p99 was 293 to 414 ms. So they were close to saturation. The host was busy during the first.
+
+| The starved node's cores | Failed up to its fifth second | In the next 15 s | Afterwards |
+|---|---|---|---|
+| 0.6 | 2,935, 1,934, 1,460 | 2,211, 259, 318 | 0 |
+| 0.4 | 19,859, 4,477, 3,571 | 12,486, 10,949, 1,460 | 0 |
+| 0.25 | 5,199, 3,872, 43 | 12,815, 0, 0 | 503, 0, 0 |
+
+We kept no trace. We suspect those 11 s, in which saturated peers hold their own commits back for the starved node. Standing aside at once, if all four peers have room, has not been tried.
 
 ## When every machine is robbed
 
