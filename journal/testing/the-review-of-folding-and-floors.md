@@ -62,6 +62,8 @@ The rate is 400 unless stated. Up to `f43f5547`, other work shared the cores. "C
 | | 8 | The first of `make test-check` | 682459505 | 48,864 | 18 | 551 | Passed |
 | | 8 | the same | 814168119 | 59,338 | 34 | 227 | Passed |
 | | 8 | the same | 799510146 | 67,865 | 7 | 361 | Passed |
+| `f9eb5f5b` | 8 | `--secure --rate 600` | 85627527 | 158,070 | 56 | 1,150 | Passed |
+| | 8 | `--provisional-reads --nodes-per-region 3` | 593021762 | 80,718 | 27 | 1,265 | Passed |
 
 **The calm spell still needs cores of its own.** The run with eleven failures shared four with other work, at a load average of over 60. Workers were saturated, with turns of up to 170 ms. The seven cases that we read were refusals with `commit/turn`, and deadlines.
 
