@@ -34,7 +34,23 @@ Other changes to catch-up and to the gateways landed between the rows.
 | With 3 too | 2,700 | 0, and 0 |
 
 After a power cut, all shards had their leases again after 18 s or more before, and after about 10 s with 1, 2 and 4. We tried to tell 1, 2 and 4 apart with two clusters side by side, but those starved each other and their generators.
-One of those two failed 190 operations from 10 s after a power cut, and both failed over 15,000 in the reboots.
+At 2,700 to 3,400 writes a second, a single cluster failed nothing from 10 s after it was ready, in four runs.
+One of the two side by side failed 190 operations from 10 s after a power cut, and both failed over 15,000 in the reboots.
+
+## On a quiet machine
+
+`5d7bdb52` and `51c2c049` alternated on 32 cores, with three such clusters side by side, at 3,300 writes a second. We had meant that to be 70% of saturation. **It was 85%,** and beyond the old code's.
+
+| Three runs each | `5d7bdb52` | `51c2c049` |
+|---|---|---|
+| Writes failed in the reboots | 35,387, 20,436, 20,826 | **51,963, 61,055, 24,549** |
+| Reads failed then | 96,769, 77,981, 65,244 | 5,706, 253, 0 |
+| Ready after a power cut, s | 12.6, 9.6, 12.4 | 8.8, 9.0, 8.0 |
+| Failed from 10 s after that, until 24 s after the cut | 0, 0, 0 | 0, **1,029**, 0 |
+| Failed while a region is slow | | 0, 1,097, 0 |
+| Failed as it recovers, or around a stalled disk | | 0, 0, 0 |
+
+The host was busy during the second new run. So a rolling reboot of one-core nodes needs more than 15% to spare, and the shortage now falls on writes. Each group in use pays a takeover, a fence and changes of its lease regions, there and back.
 
 ## What failed
 

@@ -44,6 +44,31 @@ The last step within the limits of `--saturate` was 3,900 before, and 4,800 afte
 
 The third run was not traced. In the first three the nodes were confined only after they had started, so they paced their checkpoints for six cores. In a smaller run, every slow second afterwards was one in which all five took a checkpoint.
 
+## On a quiet machine
+
+`5d7bdb52` and `51c2c049` alternated on 32 cores, with the same command, beside two other such clusters. **That lowered saturation to 3,900 writes a second, and to 3,000 or less for the old code, which we had not foreseen.**
+So the overload was 2.5 times saturation, and the load afterwards 77% of it. Neither target holds at those loads.
+
+| Three runs each | `5d7bdb52` | `51c2c049` |
+|---|---|---|
+| Most writes done a second in a step | 3,879, 4,305, 4,688 | 4,524, 4,084, 4,677 |
+| Writes done in the overload | 2,607, 3,685, 3,512 | 3,326, 2,945, 3,555 |
+| Reads done | 36,530, 51,352, 48,746 | 76,170, 74,892, 74,062 |
+| Reads failed | 343,585, 151,241, 157,004 | 0, 0, 4 |
+| Write p99 before, ms | 1,260, 310, 282 | 265, 272, 265 |
+| Write p99, 5 to 11 s afterwards | 9,470, 8,315, 8,782 | 630, 696, 4,149 |
+| Read p99 then | 6,226, 5,538, 5,702 | 141, 103, 251 |
+
+Reads now go first, so writes fall to 72 to 76% of their best. Each new run was followed by one with changes switched off. The other clusters ended during those, so **compare them only with each other:**
+
+| One run each | Writes done | Reads done | Reads failed | Write p99 afterwards | Read p99 afterwards |
+|---|---|---|---|---|---|
+| Only 3 | 5,583 | 63,639 | 56,851 | 1,876 | 1,384 |
+| Without 1 | 4,024 | 74,678 | 25 | 1,376 | 97 |
+| Without 2 | 6,354 | 75,407 | 81 | 263 | 37 |
+
+So either 1 or 2 keeps nearly all reads from failing, and without either one their p99 in the overload was over 4 s. Whether 2 costs writes is open. What 4 gains alone was not measured.
+
 ## What failed
 
 - **One mark for the whole backlog,** set when any retry had timed out. A write that was refused later then waited behind all of it, for up to ten seconds.
@@ -58,5 +83,7 @@ What is left of a backlog three seconds after an overload is served slowly, and 
 |---|---|---|---|
 | `5d7bdb52` | 66, 76, 69 | All | 3,977, 430, 2,646 |
 | `bae15618` | 60, 66, 71, 64 | All | 360, 706, 373, 410 |
+| `5d7bdb52`, on two cores of the quiet machine | 75, 62, 70 | All | 8,086, 6,292, 8,536 |
+| `51c2c049`, alternating with it | 81, 67, 81 | All | 1,182, 2,634, 520 |
 
-On wide links that p99 is about 260. Held reads can still fill a connection's memory, if reads alone are more than the cores can do.
+On wide links that p99 is about 260, so it is not normal five seconds afterwards. Held reads can still fill a connection's memory, if reads alone are more than the cores can do.
