@@ -71,7 +71,12 @@ impl<N: Nodes> Call<'_, N> {
                 if !pause.is_zero() {
                     tokio::time::sleep(pause).await;
                 }
-                (heard, last) = self.send(to, order, end).await;
+                let result;
+                (heard, result) = self.send(to, order, end).await;
+                let is_in_vain = heard.fate == Fate::Nothing && heard.is_passing && !heard.has_strays;
+                if last.is_ok() || !is_in_vain || Instant::now() + TIME_TO_ANSWER < end {
+                    last = result;
+                }
             }
             if heard.fate == Fate::Deferred {
                 end = self.within(patience);
@@ -127,7 +132,7 @@ impl<N: Nodes> Call<'_, N> {
                 let fate = if is_home_lost { Fate::NoHome } else { Fate::Nothing };
                 let (has_strays, is_passing) = (error.may_take_effect(), !matches!(error, Error::Invalid(_)));
                 // A node that is still at work when the client's time is over may be perfectly well.
-                let is_cut_short = has_strays && Instant::now() + Duration::from_millis(1) >= self.deadline;
+                let is_cut_short = has_strays && Instant::now() + TIME_TO_ANSWER >= self.deadline;
                 let error = if is_cut_short { Error::Deadline { sent: true } } else { error };
                 (Heard { fate, home: None, has_strays, is_passing }, Err(failed_harmlessly(error)))
             }
