@@ -112,6 +112,7 @@ and [the queue that nobody saw](speed/the-queue-that-nobody-saw.md).
 - [Tokens spread by gossip, not through a log](network/tokens.md). Revoking a token without a majority.
 - [Frames, host names, certificates and names on a terminal](network/trusting-what-arrives.md). Checksums on frames, host names, authorities, and names on a terminal.
 - [Waits, and not busy time](network/waits-and-not-busy-time.md). How gateways and workers tell that a node has room, and where a starved node's calls go.
+- [What a gateway has shown](network/what-a-gateway-has-shown.md). Its five targets, with three nodes a region at 3,500 writes a second, which is half of their saturation.
 
 ## CPU and overload
 
