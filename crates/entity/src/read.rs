@@ -1,27 +1,25 @@
-//! A read, from the request to the encoded response.
+//! A read of one group, as it is checked and handed on. `evaluate.rs` makes its [`Reply`].
+
+mod evaluate;
+mod reply;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use prost::Message;
-use quorate_protocol::{Footprint, GroupId, Slot, Tenant};
+use quorate_protocol::{Footprint, GroupId, Tenant};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+pub use self::evaluate::{Unanswered, read, read_metered};
+pub use self::reply::Reply;
 use crate::error::require;
-use crate::head::{HeadSummary, HeadVersion};
-use crate::lookup::{LookupKeys, count_earlier_replies, defer, lookup};
+use crate::lookup::{LookupKeys, count_earlier_replies, defer};
 use crate::mask::Mask;
 use crate::message::{Key, Partition};
-use crate::meter::{Meter, Stopped};
-use crate::ordered::Edge;
-use crate::query::{
-    Aggregation, Continuation, CursorNote, Explain, Extent, Habits, Listing, Overlap, Query, Searcher, Sequel,
-};
+use crate::query::{Aggregation, Continuation, Explain, Extent, Habits, Listing, Overlap, Query, Sequel};
 use crate::scan::ScanGroupsRequest;
-use crate::write::KEPT_DELETIONS;
-use crate::{Check, Heed, Index, IndexRequest, Invalid, ReadSet, Rows, Scope, codec, layout, pb};
+use crate::{Check, Heed, Invalid, Rows, Scope, codec, layout, pb};
 
 const MAX_KEYS: usize = 1000;
 
@@ -287,7 +285,7 @@ impl Read {
         self.with(|options| options.observing = true)
     }
 
-    /// Asks for a [provisional](ReadSet::is_provisional) [`Reply::observed`]. A lookup may then be answered from any rows at all.
+    /// Asks for a [provisional](crate::ReadSet::is_provisional) [`Reply::observed`]. A lookup may then be answered from any rows at all.
     #[must_use]
     pub fn provisional(self) -> Read {
         self.with(|options| (options.observing, options.is_provisional) = (true, true))
@@ -372,251 +370,4 @@ impl Read {
         defer(groups.flat_map(LookupKeys::iter), earlier_replies, &mut response);
         response.into()
     }
-}
-
-/// The answer to a [`Read`].
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Reply {
-    /// An encoded `LookupResponse`, `RunQueryResponse` or `RunAggregationQueryResponse` of at most
-    /// [`Reply::MAX_BYTES`], with no `transaction` or `read_time`. Protobuf merges messages joined end to end.
-    pub body: Bytes,
-    /// What the read saw, for its transaction's commit to check. It is empty unless the read was
-    /// [observing](Read::observing).
-    pub observed: ReadSet,
-    /// If this is set, the body is empty. It would have about this many bytes, which is more than
-    /// a reply may have, or than [`Read::within`] allowed.
-    pub needs_room: Option<usize>,
-    /// If this is set, the body is empty. The query's earlier batches had results that this state does not have.
-    pub is_other_state: bool,
-    /// If this is set, the body is a batch that says `NOT_FINISHED`, and its end cursor has a blank [`CursorNote`] at
-    /// this offset.
-    pub unfinished: Option<usize>,
-    /// What a batch has in common with the state of its query's earlier batches, if it is to be one of them.
-    pub overlap: Option<Box<Overlap>>,
-    /// If this is set, the body is empty. A result lies beyond the end of a query that the request may or may not continue.
-    pub(crate) is_past_unclear_end: bool,
-    /// If this is set, the body is empty. The query asks for the deletions since a version of which the group cannot tell.
-    pub(crate) is_too_far_behind: bool,
-    /// The last slot of the state that it shows.
-    pub slot: Slot,
-    /// The group's version in that state.
-    pub version: u64,
-    /// The group may have an [`Intent`](crate::Intent) in that state, for which a current read may have to wait.
-    pub is_unfinished: bool,
-    /// The work that the read took, as its [`Meter`] counted it.
-    pub work: u64,
-    /// What would have shortened the scan, if it was long.
-    #[serde(skip)]
-    pub wish: Option<IndexRequest>,
-    /// The checksum of the request, as it was when it had been answered.
-    pub(crate) request: u64,
-    /// Of what the client is to be told. A reply may wait for seconds for its confirmation, and for other replies.
-    pub(crate) checksum: u64,
-}
-
-impl Reply {
-    /// Several clients refuse a message of over 4 MiB. This leaves room for the id of a transaction.
-    pub const MAX_BYTES: usize = (4 << 20) - 1024;
-
-    /// Gives it its checksums, once `read` has been answered.
-    pub(crate) fn sealed(self, read: &Read) -> Reply {
-        Reply { request: read.checksum(), checksum: self.checksum(), ..self }
-    }
-
-    fn checksum(&self) -> u64 {
-        let verdicts = (
-            self.needs_room,
-            self.is_other_state,
-            self.is_past_unclear_end,
-            self.is_too_far_behind,
-            &self.overlap,
-        );
-        xxh3_64_with_seed(
-            &self.body,
-            codec::checksum(&(verdicts, self.unfinished, self.slot, self.version, self.is_unfinished)),
-        )
-    }
-
-    /// Fails if the reply to a query has no body, because no answer would surely be right.
-    pub fn check_end(&self) -> Result<(), Invalid> {
-        if self.is_too_far_behind {
-            return Err(Invalid::OutOfRange(format!(
-                "the group cannot tell what has been deleted since that version. It is too far behind, since only the last \
-                 {KEPT_DELETIONS} deletions are kept, or it is not one of this group's. Read all the entities again"
-            )));
-        }
-        require!(
-            !self.is_past_unclear_end,
-            "the start cursor is from an unfinished query that had an end cursor, and this request has none, so it is \
-             unclear whether to stop there. To read that much up to an end cursor, ask for it in pages of under 4 MiB. \
-             To read on beyond it, give the new query a higher limit than the old one had, or any if that had none"
-        );
-        Ok(())
-    }
-
-    /// Whether its query will ask for another batch.
-    pub fn expects_more(&self) -> bool {
-        self.unfinished.is_some() || self.overlap.as_ref().is_some_and(|overlap| overlap.is_unfinished)
-    }
-
-    /// Whether it has not changed since it was made.
-    pub fn is_sound(&self) -> bool {
-        self.checksum == self.checksum()
-    }
-
-    pub(crate) fn is_same_as(&self, other: &Reply) -> bool {
-        let checksums = |it: &Reply| (it.request, it.checksum, it.observed.checksum());
-        checksums(self) == checksums(other)
-    }
-
-    /// Whether it is sound, and the request that it answers was still what `read` was made with.
-    pub fn answers(&self, read: &Read) -> bool {
-        self.request == read.checksum && self.is_sound()
-    }
-
-    /// Fills in the note of an unfinished batch's end cursor, in a `copy` of the body.
-    pub fn write_note(&self, copy: &mut [u8], note: &CursorNote) {
-        let blank = self.unfinished.and_then(|offset| copy.get_mut(offset..)?.first_chunk_mut());
-        blank.into_iter().for_each(|blank| *blank = *note);
-    }
-
-    /// The index that the read asks for, if the group has room for it.
-    pub fn wanted(&self) -> Option<Index> {
-        match &self.wish {
-            Some(IndexRequest::Build(index)) => Some(index.clone()),
-            _ => None,
-        }
-    }
-}
-
-/// A read that its [`Meter`] stopped.
-#[derive(Debug)]
-pub struct Unanswered {
-    /// Why the meter stopped.
-    pub why: Stopped,
-    /// As in [`Reply::work`].
-    pub work: u64,
-    /// As in [`Reply::wish`].
-    pub wish: Option<IndexRequest>,
-}
-
-/// Answers from `rows`, which show the log up to `applied`, however much work that takes. For tests and tools.
-pub fn read<R: Rows>(rows: &R, applied: Slot, read: &Read) -> Result<Reply, R::Error> {
-    answer(rows, applied, read, &Meter::allowing(u64::MAX))
-}
-
-/// Answers from `rows`, which show the log up to `applied`, unless `meter` stops first.
-///
-/// Nothing has a checksum between the rows and the reply, so the read is evaluated twice. If the two replies differ, the
-/// result is one that is not [sound](Reply::is_sound). The meter counts only the first evaluation. If its owner stops the
-/// second, the first reply is returned unchecked, since a check must not fail a read that has been answered in time.
-pub fn read_metered<R: Rows>(
-    rows: &R,
-    applied: Slot,
-    read: &Read,
-    meter: &Meter,
-) -> Result<Result<Reply, Unanswered>, R::Error> {
-    let reply = answer(rows, applied, read, meter)?;
-    if let Some(why) = meter.stopped() {
-        return Ok(Err(Unanswered { why, work: reply.work, wish: reply.wish }));
-    }
-    let again = meter.again();
-    let second = answer(rows, applied, read, &again)?;
-    Ok(match again.stopped() {
-        None if !reply.is_same_as(&second) => Ok(Reply { work: reply.work, ..Reply::default() }),
-        None | Some(Stopped::Abandoned) => Ok(reply),
-        Some(why @ Stopped::Work) => Err(Unanswered { why, work: reply.work, wish: reply.wish }),
-    })
-}
-
-/// The reply is incomplete if `meter` has stopped.
-pub(crate) fn answer<R: Rows>(
-    rows: &R,
-    applied: Slot,
-    read: &Read,
-    meter: &Meter,
-) -> Result<Reply, R::Error> {
-    let listing = match &*read.request {
-        Request::Listing(listing) => Some(&**listing),
-        Request::Aggregation(aggregation) => Some(&aggregation.over),
-        _ => None,
-    };
-    let Some((listing, history)) = listing.and_then(|it| Some((it, it.query.history()?))) else {
-        return answer_from(rows, applied, read, meter);
-    };
-    Ok(match listing.rows_of(history, rows, read.options.may_lag, meter)? {
-        Some(made) => Reply { wish: None, ..answer_from(&made, applied, read, meter)? },
-        None => {
-            let HeadSummary { version, is_unfinished, .. } = HeadSummary::load(rows)?;
-            let (slot, work) = (applied, meter.spent());
-            Reply { is_too_far_behind: true, slot, version, is_unfinished, work, ..Reply::default() }
-                .sealed(read)
-        }
-    })
-}
-
-fn answer_from<R: Rows>(rows: &R, applied: Slot, read: &Read, meter: &Meter) -> Result<Reply, R::Error> {
-    let unread = || if read.options.is_provisional { ReadSet::default() } else { ReadSet::at(applied) };
-    let mut observed = read.options.observing.then(unread);
-    let plain = |body: Vec<u8>| {
-        let HeadVersion { version, is_unfinished, .. } = HeadVersion::load(rows)?;
-        Ok::<_, R::Error>(Reply { body: body.into(), version, is_unfinished, ..Reply::default() })
-    };
-    let reply = match &*read.request {
-        Request::Lookup(keys, mask) => {
-            match lookup(
-                rows,
-                keys,
-                mask.as_ref(),
-                (read.options.room, read.options.in_parts),
-                meter,
-                observed.as_mut(),
-            )? {
-                Ok(body) => plain(body)?,
-                Err(needed) => Reply { needs_room: Some(needed), ..Reply::default() },
-            }
-        }
-        Request::Scan(scan) => plain(scan.answer(rows, read.options.group, read.options.room, meter)?)?,
-        Request::Outbox(first) => plain(crate::queue::read_page(rows, *first, meter)?)?,
-        Request::Check(check) => check.answer(rows, meter)?,
-        Request::Listing(listing) => {
-            search(rows, applied, meter, &mut observed, listing, false, |searcher, version| {
-                listing.answer(searcher, version, &read.options.sequel)
-            })?
-        }
-        Request::Aggregation(aggregation) => {
-            search(rows, applied, meter, &mut observed, &aggregation.over, true, |searcher, _| {
-                let (body, stopped) = aggregation.run(searcher)?;
-                Ok((Reply { body, ..Reply::default() }, stopped))
-            })?
-        }
-    };
-    Ok(Reply { observed: observed.unwrap_or_default(), slot: applied, work: meter.spent(), ..reply }
-        .sealed(read))
-}
-
-/// `run` returns the response, and the edge at which it stopped early, if it did.
-fn search<R: Rows>(
-    rows: &R,
-    applied: Slot,
-    meter: &Meter,
-    observed: &mut Option<ReadSet>,
-    listing: &Listing,
-    is_aggregation: bool,
-    run: impl FnOnce(&mut Searcher<R>, u64) -> Result<(Reply, Option<Edge>), R::Error>,
-) -> Result<Reply, R::Error> {
-    let head = HeadSummary::load(rows)?;
-    let mut searcher = Searcher::new(rows, &head.indexes, meter);
-    searcher.explain = listing.explain;
-    let (reply, stopped) = run(&mut searcher, head.version)?;
-    let reply = searcher.figures.explain(listing.explain, is_aggregation, reply);
-    if let Some(observed) =
-        observed.as_mut().filter(|_| meter.stopped().is_none() && listing.explain != Some(Explain::Plan))
-    {
-        match listing.query.history() {
-            Some(_) => observed.add_all_under(&listing.query, applied),
-            None => observed.add_query(&mut searcher, listing.query.read_up_to(stopped), applied)?,
-        }
-    }
-    Ok(Reply { wish: searcher.wish, version: head.version, is_unfinished: head.is_unfinished, ..reply })
 }
