@@ -5,14 +5,10 @@ use std::{fs, io};
 
 const BYTE_ORDER_MARK: char = '\u{feff}';
 
-/// Reads a text file in UTF-8, or in UTF-16 with a byte order mark. The text has plain line ends and no marks, also
-/// if it was joined from several files, as one with two authorities is.
+/// Reads a file in UTF-8. The text has plain line ends and no byte order marks, also if it was joined from several
+/// files, as one with two authorities is.
 pub fn read_text(path: impl AsRef<Path>) -> io::Result<String> {
-    let bytes = fs::read(path)?;
-    match encoding_rs::UTF_8.decode(&bytes) {
-        (text, _, false) => Ok(text.replace(BYTE_ORDER_MARK, "").replace("\r\n", "\n")),
-        _ => Err(io::Error::new(io::ErrorKind::InvalidData, "it is not text in UTF-8")),
-    }
+    Ok(fs::read_to_string(path)?.replace(BYTE_ORDER_MARK, "").replace("\r\n", "\n"))
 }
 
 /// A token without the mark and the line end that `$(cat FILE)` may have left around it.
@@ -27,8 +23,7 @@ mod tests {
     #[test]
     fn a_file_reads_the_same_however_it_was_saved() {
         let (file, windows) = (tempfile::NamedTempFile::new().unwrap(), "\u{feff}one\r\n\u{feff}two\r\n");
-        let utf16 = |order: fn(u16) -> [u8; 2]| Vec::from_iter(windows.encode_utf16().flat_map(order));
-        for saved in ["one\ntwo\n".into(), windows.into(), utf16(u16::to_le_bytes), utf16(u16::to_be_bytes)] {
+        for saved in ["one\ntwo\n", windows] {
             fs::write(&file, saved).unwrap();
             assert_eq!(read_text(&file).unwrap(), "one\ntwo\n");
         }
