@@ -101,19 +101,23 @@ impl Point {
 
     /// Reads the indexes of all the files that the point needs, and so finds those that are missing or cut short.
     pub fn survey(&self, backup: &Backup) -> Result<Survey> {
+        self.sum_over_shards(16, |shard| Ok(self.stretch(backup, shard, false, &|_| false)?.survey))
+    }
+
+    fn sum_over_shards(
+        &self,
+        threads: usize,
+        survey: impl Fn(Shard) -> Result<Survey> + Sync,
+    ) -> Result<Survey> {
         let all = Mutex::new(Survey::default());
-        in_parallel(self.shards(), 16, |shard| {
-            let one = self.stretch(backup, shard, false, &|_| false)?.survey;
+        in_parallel(self.ends.keys().copied().map(Shard), threads, |shard| {
+            let one = survey(shard)?;
             let mut all = all.lock().expect("no thread panics");
             (all.files, all.bytes, all.earliest) =
                 (all.files + one.files, all.bytes + one.bytes, all.earliest.max(one.earliest));
             Ok(())
         })?;
         Ok(all.into_inner().expect("no thread panics"))
-    }
-
-    fn shards(&self) -> impl Iterator<Item = Shard> + Send {
-        self.ends.keys().copied().map(Shard)
     }
 
     /// Hands each group of these ranges that has entities to `take`, on so many threads. The ranges must not overlap. `read` is told of each
@@ -145,17 +149,12 @@ impl Point {
 
     /// Reads every file that is kept, and executes all their entries. It calls `read` for each shard, and returns what it has read.
     pub fn verify(&self, backup: &Backup, threads: usize, read: &(dyn Fn(usize) + Sync)) -> Result<Survey> {
-        let all = Mutex::new(Survey::default());
-        in_parallel(self.shards(), threads, |shard| {
+        self.sum_over_shards(threads, |shard| {
             let stretch = self.stretch(backup, shard, true, &|_| true)?;
             stretch.rebuild(backup, [u64::MAX; 2], &|_| true, &|_| Ok(()))?;
-            let (mut all, one) = (all.lock().expect("no thread panics"), stretch.survey);
-            (all.files, all.bytes, all.earliest) =
-                (all.files + one.files, all.bytes + one.bytes, all.earliest.max(one.earliest));
             read(self.ends.len());
-            Ok(())
-        })?;
-        Ok(all.into_inner().expect("no thread panics"))
+            Ok(stretch.survey)
+        })
     }
 
     /// The increments from the last base that will do, or from the oldest, with the listings of the wanted groups.

@@ -90,6 +90,7 @@ pub use layout::{
     HEAD as HEAD_ROW, UNDO as UNDO_ROW, is_busy, is_entity, is_never_replaced, is_replicated, kind_of_row,
 };
 pub use limits::MAX_ENCODED_ENTITY_BYTES;
+pub use message::wire::put_bytes;
 pub use meter::{Meter, Signal, Stopped};
 pub use query::{Continuation, CursorNote, Explain, Habits, Overlap, global, with_metrics};
 pub use queue::{Backlog, OutboxPage, Parcel, Position};

@@ -20,7 +20,7 @@ use prost_reflect::{DescriptorPool, DynamicMessage, MessageDescriptor};
 
 thread_local! {
     /// The library counts a reference to this for every field that it looks at, so threads that shared it would mostly wait
-    /// for that count. See `journal/storage/scan-export-and-import.md`.
+    /// for that count.
     static DESCRIPTORS: DescriptorPool =
         DescriptorPool::decode(&include_bytes!("../datastore.fds")[..]).expect("the descriptors are valid");
 }

@@ -13,11 +13,12 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicI64, AtomicU64};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use quorate_protocol::{Instant, PerRegion, Quorum, RegionId};
 use quorate_storage::Store;
+use quorate_transport::micros_since_1970;
 use quorate_worker::{Admission, boot_clock as now};
 use serde::{Deserialize, Serialize};
 
@@ -163,10 +164,6 @@ impl State {
     }
 }
 
-fn system_time() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
-}
-
 impl WallClock {
     /// Reads the system's clock. The result is not confirmed until other regions have been heard.
     pub fn new(quorum: Quorum) -> WallClock {
@@ -180,7 +177,7 @@ impl WallClock {
             ignorant_since: None,
         });
         let (correction, running_offset, confirmed_at) = Default::default();
-        let at_boot = system_time().saturating_sub(now().0);
+        let at_boot = micros_since_1970().saturating_sub(now().0);
         WallClock { at_boot, quorum, state, correction, running_offset, confirmed_at }
     }
 
@@ -212,7 +209,7 @@ impl WallClock {
         let system = (self.at_boot + now().0).saturating_add_signed(self.own_vote(&state));
         Reading {
             system,
-            shown: system_time(),
+            shown: micros_since_1970(),
             confirmed: self.confirmed(),
             running: state.running_time(now()),
         }
@@ -222,7 +219,7 @@ impl WallClock {
     /// to the time that the node goes by. So putting a wrong clock right helps, and a right one that jumps ahead does no harm.
     /// A clock that has been set back always counts, since the time that the node goes by may be ahead, and only that does lasting harm.
     fn own_vote(&self, state: &State) -> i64 {
-        let current = self.offset(system_time(), now());
+        let current = self.offset(micros_since_1970(), now());
         let is_nearer = current.abs_diff(state.correction) < state.correction.unsigned_abs();
         if is_nearer || current < 0 || state.confirmed_at.is_none() { current } else { 0 }
     }
@@ -267,7 +264,7 @@ impl WallClock {
 
     /// Confirms the time, if the samples allow that. `running` is the running time that a peer has told of.
     fn decide(&self, state: &mut State, running: Option<u64>, received: Instant) {
-        let vote = state.vote(self.own_vote(state), self.offset(system_time(), now()), received);
+        let vote = state.vote(self.own_vote(state), self.offset(micros_since_1970(), now()), received);
         let known = state.running_time(received).max(running);
         let Some(running) = known.or_else(|| (vote.is_some() && state.is_cluster_new(received)).then_some(0))
         else {

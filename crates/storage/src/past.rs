@@ -5,7 +5,7 @@
 use std::ops::{ControlFlow, Range};
 
 use bytes::Bytes;
-use quorate_entity::{Applied, Catalog, Changes, Rows, Visit, Window, scan_changed, version_of};
+use quorate_entity::{Applied, Catalog, Changes, Overlay, Rows, Visit, Window, version_of};
 use quorate_protocol::{Digest, Effort, Entry, Head, Slot, Txn};
 use serde::{Deserialize, Serialize};
 
@@ -82,6 +82,10 @@ impl<R: Rows> Replay<R> {
         Milestone { head: self.state.head, log_digest: self.state.log_digest, digest: self.state.digest }
     }
 
+    fn rows(&self) -> Overlay<'_, R, &Changes> {
+        Overlay { base: &self.base, changes: &self.changes }
+    }
+
     pub(crate) fn changes(&self) -> &Changes {
         &self.changes
     }
@@ -134,7 +138,7 @@ impl<R: Rows> Replay<R> {
         let applied = execute_admitted(head, std::slice::from_ref(entry), |entries| {
             Ok(quorate_entity::apply(self, &catalog, head.applied.next(), entries, Effort::Long, window)?)
         })?;
-        let mut after = quorate_entity::Overlay::new(self);
+        let mut after = Overlay::new(self);
         after.changes = applied.changes;
         let is_early = version_of(&after)?.is_none_or(|version| version <= time);
         Ok(is_early.then_some(Applied { changes: after.changes, ..applied }))
@@ -145,12 +149,10 @@ impl<R: Rows> Rows for Replay<R> {
     type Error = R::Error;
 
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, R::Error> {
-        self.changes.get(key).cloned().map_or_else(|| self.base.get(key), Ok)
+        self.rows().get(key)
     }
 
     fn scan(&self, range: Range<&[u8]>, reverse: bool, visit: &mut Visit<'_>) -> Result<(), R::Error> {
-        let changes = quorate_entity::within(&self.changes, range.clone(), reverse);
-        let changes = changes.map(|(key, value)| (&key[..], value.as_deref()));
-        scan_changed(changes, reverse, None, visit, |visit| self.base.scan(range, reverse, visit))
+        self.rows().scan(range, reverse, visit)
     }
 }

@@ -40,5 +40,8 @@ pub use readings::{Reading, Readings};
 pub use resolver::connect_to;
 pub use socket::{Backlog, Parting, connect, read_age, read_backlog, read_parting, read_path, read_silence};
 pub use text::{clean_token, read_text};
-pub use tls::check_certificate;
-pub use uptime::{boot_clock, clock_name, deadline_by_boot_clock, make_up_for, stamp_by_boot_clock, uptime};
+pub use tls::{check_certificate, client_trusting};
+pub use uptime::{
+    boot_clock, clock_name, deadline_by_boot_clock, make_up_for, micros_since_1970, stamp_by_boot_clock,
+    uptime,
+};

@@ -4,13 +4,14 @@ use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use rustls::client::WantsClientCert;
 use rustls::client::WebPkiServerVerifier;
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::short_chains::ShortChains;
@@ -124,6 +125,12 @@ fn authorities(ca: &[u8]) -> Result<RootCertStore, Problem> {
 #[allow(deprecated, reason = "the alternative takes minutes to build, and needs more tools")]
 pub fn provider() -> Arc<CryptoProvider> {
     Arc::new(rustls::crypto::ring::default_provider())
+}
+
+/// The beginning of a TLS client's configuration, which trusts these authorities.
+pub fn client_trusting(roots: RootCertStore) -> ConfigBuilder<ClientConfig, WantsClientCert> {
+    let builder = ClientConfig::builder_with_provider(provider()).with_safe_default_protocol_versions();
+    builder.expect("ring has the default versions").with_root_certificates(roots)
 }
 
 fn server_name(name: String) -> io::Result<ServerName<'static>> {

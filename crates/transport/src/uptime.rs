@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::fs;
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use nix::time::{ClockId, clock_gettime};
 use parking_lot::Mutex;
@@ -40,6 +40,11 @@ pub fn boot_clock() -> Instant {
 /// The clock that the deadlines of writes depend on: the [`boot_clock`], plus the time that it is known to have lost.
 pub fn uptime() -> Instant {
     Instant(boot_clock().0 + AHEAD.load(SeqCst))
+}
+
+/// The machine's time of day, which may be wrong and may jump.
+pub fn micros_since_1970() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
 }
 
 /// A deadline by [`uptime`], as one by the [`boot_clock`].

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use prost::Message as _;
 use quorate_entity::pb::read_options::ConsistencyType;
-use quorate_entity::{Mutation, pb};
+use quorate_entity::{Mutation, pb, put_bytes};
 use quorate_protocol::GroupId;
 use quorate_txn::{Ending, Handle, Primary, Terms};
 use tonic::Status;
@@ -165,17 +165,11 @@ fn split(request: &Bytes, mutations: &[Mutation], transactional: bool) -> Vec<Pa
     }
     let part = |(group, places): (GroupId, Vec<usize>)| {
         let mut request = others.clone();
-        places.iter().for_each(|&place| put_field(&mut request, MUTATIONS_FIELD, encoded[place]));
+        places.iter().for_each(|&place| put_bytes(&mut request, MUTATIONS_FIELD, &[encoded[place]]));
         let places = places.into_iter().map(|place| (place as u32).to_be_bytes()).collect();
         Part { group, request: request.into(), places }
     };
     groups.into_iter().map(part).collect()
-}
-
-fn put_field(out: &mut Vec<u8>, number: u32, content: &[u8]) {
-    prost::encoding::encode_key(number, prost::encoding::WireType::LengthDelimited, out);
-    prost::encoding::encode_varint(content.len() as u64, out);
-    out.extend_from_slice(content);
 }
 
 /// The reply to a whole commit, from the [places](Part::places) and the reply of each part.
@@ -195,7 +189,9 @@ pub fn join(library: Library, mut replies: Vec<(Vec<Place>, Message)>) -> Result
     }
     all.sort_unstable_by_key(|&(place, _)| place);
     let size = replies.iter().map(|(_, reply)| reply.bytes().len()).sum();
-    Ok(Message::build(size, |out| all.iter().for_each(|(_, result)| put_field(out, RESULTS_FIELD, result))))
+    Ok(Message::build(size, |out| {
+        all.iter().for_each(|(_, result)| put_bytes(out, RESULTS_FIELD, &[result]))
+    }))
 }
 
 /// The encoded reply or the error for a call in a transaction that has ended so, after this `last` result of a node.

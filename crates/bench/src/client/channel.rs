@@ -9,12 +9,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use http::{HeaderValue, uri::Authority};
-use quorate_transport::{clean_token, read_text};
+use quorate_transport::{clean_token, client_trusting, read_text};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
-use tokio_rustls::rustls::crypto::ring;
 use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName, pem::PemObject};
 use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 use tonic::Status;
@@ -54,16 +53,13 @@ fn trust(authority: &Path) -> Result<TlsConnector> {
     for certificate in CertificateDer::pem_slice_iter(read_text(authority)?.as_bytes()) {
         roots.add(certificate?)?;
     }
-    Ok(Arc::new(tls_config(roots)?).into())
+    Ok(Arc::new(tls_config(roots)).into())
 }
 
-pub fn tls_config(roots: RootCertStore) -> Result<ClientConfig> {
-    #[allow(deprecated, reason = "the alternative takes minutes to build, and needs more tools")]
-    let builder = ClientConfig::builder_with_provider(Arc::new(ring::default_provider()));
-    let mut config =
-        builder.with_safe_default_protocol_versions()?.with_root_certificates(roots).with_no_client_auth();
+pub fn tls_config(roots: RootCertStore) -> ClientConfig {
+    let mut config = client_trusting(roots).with_no_client_auth();
     config.alpn_protocols = vec![b"h2".to_vec()];
-    Ok(config)
+    config
 }
 
 /// A node's client port.

@@ -116,7 +116,7 @@ fn http2(each: impl Fn(u32) -> Vec<u8>) -> Vec<u8> {
 
 /// It costs nothing to send again, and a node that has TLS answers each with a key exchange and a signature.
 fn tls_hello() -> Result<Vec<u8>> {
-    let (config, mut hello) = (tls_config(RootCertStore::empty())?, Vec::new());
+    let (config, mut hello) = (tls_config(RootCertStore::empty()), Vec::new());
     ClientConnection::new(Arc::new(config), "localhost".try_into()?)?.write_tls(&mut hello)?;
     Ok(hello)
 }

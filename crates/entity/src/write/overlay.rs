@@ -1,5 +1,6 @@
 //! A group's rows as they will be once the changes so far are written.
 
+use std::borrow::Borrow;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -8,11 +9,11 @@ use crate::rows::{scan_changed, within};
 use crate::{Changes, Rows, Visit};
 
 /// Stored rows, with changes on top of them that have not been written yet.
-pub struct Overlay<'a, R> {
+pub struct Overlay<'a, R, C = Changes> {
     /// The rows without the changes.
     pub base: &'a R,
     /// The changes so far.
-    pub changes: Changes,
+    pub changes: C,
 }
 
 impl<'a, R> Overlay<'a, R> {
@@ -22,18 +23,18 @@ impl<'a, R> Overlay<'a, R> {
     }
 }
 
-impl<R: Rows> Rows for Overlay<'_, R> {
+impl<R: Rows, C: Borrow<Changes>> Rows for Overlay<'_, R, C> {
     type Error = R::Error;
 
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, R::Error> {
-        match self.changes.get(key) {
+        match self.changes.borrow().get(key) {
             Some(changed) => Ok(changed.clone()),
             None => self.base.get(key),
         }
     }
 
     fn scan(&self, range: Range<&[u8]>, reverse: bool, visit: &mut Visit<'_>) -> Result<(), R::Error> {
-        let changes = within(&self.changes, range.clone(), reverse);
+        let changes = within(self.changes.borrow(), range.clone(), reverse);
         let changes = changes.map(|(key, value)| (&key[..], value.as_deref()));
         scan_changed(changes, reverse, None, visit, |visit| self.base.scan(range, reverse, visit))
     }

@@ -6,7 +6,7 @@ mod unread;
 
 use std::cell::RefCell;
 use std::sync::Arc;
-use std::time::{Instant, SystemTime};
+use std::time::Instant;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -14,7 +14,7 @@ use quorate_api::relay::{self, Examined, Intent, Part};
 use quorate_api::{Caller, Delivery, Message, Method, Naming, Order};
 use quorate_entity::{pb, tenant_of};
 use quorate_route::WRITE_LIFE;
-use quorate_transport::uptime;
+use quorate_transport::{micros_since_1970, uptime};
 use quorate_txn::{Ask, CommitList, Coordinator, Echoes, Fate, Handle, PATIENCE, Terms, To};
 use tonic::Status;
 
@@ -194,8 +194,4 @@ async fn examine(order: &Order, terms: Option<Terms>) -> Result<Examined, Status
         return relay::examine(method, &request, library, terms);
     }
     relay::off_thread(move || relay::examine(method, &request, library, terms)).await?
-}
-
-fn micros_since_1970() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_micros() as u64)
 }

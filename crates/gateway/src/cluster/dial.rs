@@ -15,7 +15,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName};
-use tokio_rustls::rustls::{self, ClientConfig, RootCertStore};
+use tokio_rustls::rustls::{self, RootCertStore};
 use tonic::{Code, Status};
 
 use crate::Options;
@@ -87,11 +87,7 @@ impl Dialer {
         let mut roots = RootCertStore::empty();
         roots.add_parsable_certificates(CertificateDer::pem_slice_iter(pem.as_bytes()).map_while(Result::ok));
         ensure!(!roots.is_empty(), "{} holds no certificate. Give --ca the cluster's ca.pem", file.display());
-        #[allow(deprecated, reason = "the alternative takes minutes to build, and needs more tools")]
-        let provider = rustls::crypto::ring::default_provider();
-        let config =
-            ClientConfig::builder_with_provider(provider.into()).with_safe_default_protocol_versions()?;
-        Ok(Some(Arc::new(config.with_root_certificates(roots).with_no_client_auth()).into()))
+        Ok(Some(Arc::new(quorate_transport::client_trusting(roots).with_no_client_auth()).into()))
     }
 
     /// Connects to the worker that owns a partition.

@@ -16,6 +16,10 @@ use crate::peer_rpc::ControlRequest;
 pub(super) const SILENT_AFTER: Duration = Duration::from_millis(2500);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
+pub(super) fn unretired(map: &ClusterMap) -> Vec<NodeId> {
+    map.members().map(|member| member.id).filter(|&id| !map.is_retired(id)).collect()
+}
+
 impl Membership {
     /// What this node has of each shard, or `None` if its disk has failed.
     pub(super) async fn holdings(&self) -> Option<Holdings> {
@@ -72,7 +76,6 @@ impl Membership {
 
     /// Asks every member that is not retired.
     pub(super) async fn full_census(&self, map: &ClusterMap) -> Census {
-        let members = map.members().map(|member| member.id).filter(|&id| !map.is_retired(id));
-        self.census(members.collect::<Vec<_>>(), SILENT_AFTER).await
+        self.census(unretired(map), SILENT_AFTER).await
     }
 }

@@ -60,7 +60,7 @@ impl Home {
 
     /// The arrival of a folder that has no past, and is started here and now.
     pub fn new_arrival(config: &Config) -> Arrival {
-        let time = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_micros() as u64);
+        let time = quorate_transport::micros_since_1970();
         let digest = blake3::hash(Home::place(config).as_bytes());
         let place = u64::from_le_bytes(std::array::from_fn(|index| digest.as_bytes()[index]));
         Arrival { place, time, disk: rand::random(), ..Arrival::default() }

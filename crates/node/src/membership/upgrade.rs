@@ -12,7 +12,7 @@ use quorate_protocol::{NodeId, version};
 use serde::{Deserialize, Serialize};
 
 use super::Membership;
-use super::census::SILENT_AFTER;
+use super::census::{SILENT_AFTER, unretired};
 use crate::peer_rpc::ControlRequest;
 use crate::{Error, disk};
 
@@ -48,10 +48,6 @@ pub enum UpgradeStep {
     RaiseStore(u32),
     /// To raise their copies of the map too.
     RunAt(u32),
-}
-
-fn unretired(map: &ClusterMap) -> Vec<NodeId> {
-    map.members().map(|member| member.id).filter(|&id| !map.is_retired(id)).collect()
 }
 
 impl Membership {
