@@ -38,7 +38,7 @@ pub use gateways::GatewayInfo;
 pub use layout::write_secret;
 pub use node_info::{NodeInfo, NodeState};
 pub use options::{DEFAULT_DIR, DemoOptions};
-pub use probe::get;
+pub use probe::{get, metric};
 pub use region::{MAX_REGIONS, Region};
 pub use secrets::Credentials;
 pub use served::{DEFAULT_SERVE_DIR, Served};

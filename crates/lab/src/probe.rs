@@ -28,6 +28,14 @@ pub async fn get(endpoint: &str, path: &str) -> Result<String> {
     Ok(body.to_owned())
 }
 
+/// The count that a node or a gateway shows for a series, which is a name with all its labels, if it shows one.
+pub async fn metric(endpoint: &str, series: &str) -> Result<Option<u64>> {
+    Ok(get(endpoint, "/metrics")
+        .await?
+        .lines()
+        .find_map(|line| line.strip_prefix(series)?.trim().parse().ok()))
+}
+
 /// Says that a node has ended, with its last words.
 pub fn obituary(node: &NodeInfo) -> String {
     let mut tail = Vec::new();

@@ -103,7 +103,7 @@ impl World {
     fn check_results(&self, query: &pb::Query, all: &[pb::Entity]) -> [usize; 3] {
         self.replicas.each_ref().map(|replica| {
             replica.cost.take();
-            assert_same(query, &replica.results(query), window(query, all));
+            assert_same(query, &replica.results(query), naive::window(query, all));
             replica.cost.take().scanned
         })
     }
@@ -167,7 +167,7 @@ impl World {
             paused = paused || body != replica.read(&listing(query)).body;
             pb::RunQueryResponse::decode(body).unwrap().batch.unwrap()
         });
-        assert_same(query, &hurried, window(query, all));
+        assert_same(query, &hurried, naive::window(query, all));
         let (read, work) = (listing(query), replica.read(&listing(query)).work);
         assert!(
             work == 0 || replica.metered(&read, &Meter::allowing(self.rng.u64(..work))).is_err(),
@@ -181,7 +181,7 @@ impl World {
         // Of two values that sort as equal, a projection may show a number or not, so the results come from the engine.
         let results = self.replicas[0].results(query);
         let all = naive::evaluate(self.entities.values(), query);
-        let found = window(query, &all);
+        let found = naive::window(query, &all);
         assert_same(query, &results, &Vec::from_iter(found.iter().map(|(_, shown)| shown.clone())));
         let summed: BTreeMap<_, _> = match naive::projected(query).contains(&"a") {
             true => results
@@ -252,11 +252,6 @@ fn with_position(read: &Read, old: &[u8], new: &[u8]) -> Read {
     let place = encoded.windows(old.len()).rposition(|bytes| bytes == old).unwrap();
     encoded.splice(place..place + old.len(), new);
     postcard::from_bytes(&encoded).unwrap()
-}
-
-fn window<'a, T>(query: &pb::Query, all: &'a [T]) -> &'a [T] {
-    let rest = all.get(query.offset as usize..).unwrap_or_default();
-    &rest[..query.limit.map_or(usize::MAX, |limit| limit as usize).min(rest.len())]
 }
 
 fn assert_same(query: &pb::Query, results: &[pb::EntityResult], expected: &[pb::Entity]) {

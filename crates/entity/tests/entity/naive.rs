@@ -245,3 +245,9 @@ pub fn sum(values: &[ValueType]) -> pb::Value {
         _ => DoubleValue(halves as f64 / 2.0 + beyond),
     })
 }
+
+/// What the query's offset and limit leave of its results.
+pub fn window<'a, T>(query: &pb::Query, all: &'a [T]) -> &'a [T] {
+    let rest = all.get(query.offset as usize..).unwrap_or_default();
+    &rest[..query.limit.map_or(usize::MAX, |limit| limit as usize).min(rest.len())]
+}

@@ -8,9 +8,7 @@ use quorate_entity::pb;
 use quorate_entity::pb::read_options::{ConsistencyType, ReadConsistency};
 use quorate_lab::{Fault, NodeInfo};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use rustls::pki_types::CertificateDer;
-use rustls::pki_types::pem::PemObject;
-use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
+use rustls::{ClientConnection, StreamOwned};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::net::tcp::OwnedWriteHalf;
@@ -22,7 +20,7 @@ use crate::Running;
 use crate::calls::{Client, add, code, key};
 use crate::expensive::{blob, patiently, put};
 use crate::hostile::{HTTP2_PREFACE, frame, grpc_head, waste_time, waste_time_in_bursts};
-use crate::security::Secure;
+use crate::security::{Secure, trusting};
 
 const LOOKUP: &str = "/google.datastore.v1.Datastore/Lookup";
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -105,8 +103,7 @@ fn memory(node: &NodeInfo, name: &str) -> usize {
 }
 
 pub async fn metric(node: &NodeInfo, series: &str) -> Option<u64> {
-    let metrics = quorate_lab::get(&node.endpoint, "/metrics").await.unwrap();
-    metrics.lines().find_map(|line| line.strip_prefix(series)?.trim().parse().ok())
+    quorate_lab::metric(&node.endpoint, series).await.unwrap()
 }
 
 /// One connection may hold 128 MiB. A call that waits for its body has the task and the stream of any waiting call.
@@ -216,12 +213,7 @@ async fn bodies_in_tiny_frames_take_little_memory_while_their_tokens_are_judged(
     while code(secure.client(0, "demo", Some("x")).get(None, "a").await) == Code::Unauthenticated {
         sleep(Duration::from_millis(200)).await;
     }
-    let mut roots = RootCertStore::empty();
-    roots.add_parsable_certificates(CertificateDer::pem_slice_iter(&secure.ca).map(Result::unwrap));
-    #[allow(deprecated, reason = "this is the provider that the nodes use")]
-    let config = ClientConfig::builder_with_provider(rustls::crypto::ring::default_provider().into());
-    let config = config.with_safe_default_protocol_versions().unwrap();
-    let mut config = config.with_root_certificates(roots).with_no_client_auth();
+    let mut config = trusting(&secure.ca).with_no_client_auth();
     config.alpn_protocols = vec![b"h2".into()];
 
     let head = frame(HEADERS, 4, 1, &[&grpc_head(LOOKUP)[..], b"\x0f\x08\x08Bearer x"].concat());

@@ -7,13 +7,11 @@ use std::net::TcpStream;
 use prost::Message;
 use quorate_entity::pb;
 use quorate_lab::Fault;
-use rustls::pki_types::CertificateDer;
-use rustls::pki_types::pem::PemObject;
-use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
+use rustls::{ClientConnection, StreamOwned};
 
 use crate::calls::{add, key};
 use crate::hostile::{HTTP2_PREFACE, frame};
-use crate::security::Secure;
+use crate::security::{Secure, trusting};
 
 const DATA: u8 = 0;
 const HEADERS: u8 = 1;
@@ -48,15 +46,7 @@ fn request(stream: u32, path: &str, kind: &str, token: &str, body: &[u8]) -> Vec
 
 /// Offers both protocols, and returns the first frame of each kind that has come by the end of stream 1.
 fn exchange(secure: &Secure, requests: &[u8]) -> BTreeMap<u8, Vec<u8>> {
-    let mut roots = RootCertStore::empty();
-    roots.add_parsable_certificates(CertificateDer::pem_slice_iter(&secure.ca).map(Result::unwrap));
-    #[allow(deprecated, reason = "this is the provider that the nodes use")]
-    let config = ClientConfig::builder_with_provider(rustls::crypto::ring::default_provider().into());
-    let mut config = config
-        .with_safe_default_protocol_versions()
-        .unwrap()
-        .with_root_certificates(roots)
-        .with_no_client_auth();
+    let mut config = trusting(&secure.ca).with_no_client_auth();
     config.alpn_protocols = vec![b"http/1.1".into(), b"h2".into()];
     let tls = ClientConnection::new(config.into(), "127.0.0.1".try_into().unwrap()).unwrap();
     let mut socket = StreamOwned::new(tls, TcpStream::connect(&secure.running.nodes[0].endpoint).unwrap());

@@ -14,14 +14,12 @@ use quorate_api::Hash;
 use quorate_api::admin::GroupLog;
 use quorate_entity::pb;
 use quorate_lab::{Fault, NodeInfo};
-use rustls::pki_types::CertificateDer;
-use rustls::pki_types::pem::PemObject;
-use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
+use rustls::{ClientConnection, StreamOwned};
 use tonic::Code;
 use ureq::tls::{RootCerts, TlsConfig};
 
 use crate::calls::{add, code};
-use crate::security::Secure;
+use crate::security::{Secure, trusting};
 use crate::stolen_key::{open_store, root_token};
 
 const ADMIN: &str = "--access admin --all-projects";
@@ -37,15 +35,7 @@ struct Held {
 
 impl Held {
     fn open(secure: &Secure, node: usize, token: &str, path: &str, body: &[u8]) -> Held {
-        let mut roots = RootCertStore::empty();
-        roots.add(CertificateDer::from_pem_slice(&secure.ca).unwrap()).unwrap();
-        #[allow(deprecated, reason = "this is the provider that the nodes use")]
-        let config = ClientConfig::builder_with_provider(rustls::crypto::ring::default_provider().into());
-        let config = config
-            .with_safe_default_protocol_versions()
-            .unwrap()
-            .with_root_certificates(roots)
-            .with_no_client_auth();
+        let config = trusting(&secure.ca).with_no_client_auth();
         let tls = ClientConnection::new(Arc::new(config), "localhost".try_into().unwrap()).unwrap();
         let socket = TcpStream::connect(&secure.running.nodes[node].endpoint).unwrap();
         let mut stream = StreamOwned::new(tls, socket);

@@ -6,6 +6,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use quorate_api::admin::GroupLog;
 use quorate_lab::{Fault, NodeInfo};
+use rustls::client::WantsClientCert;
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use rustls::{ClientConfig, ConfigBuilder, RootCertStore};
 use tonic::Code;
 use tonic::transport::{Certificate, ClientTlsConfig, Endpoint};
 use ureq::tls::{RootCerts, TlsConfig};
@@ -15,6 +19,13 @@ use crate::{BINARY, Running};
 
 /// `/nowhere` stands for any path that is added later.
 const PATHS: [&str; 6] = ["/", "/metrics", "/admin/status", "/admin/vouch", "/admin/tokens", "/nowhere"];
+
+/// The beginning of a TLS client's configuration, which trusts the authorities in this PEM text.
+pub fn trusting(authorities: &[u8]) -> ConfigBuilder<ClientConfig, WantsClientCert> {
+    let mut roots = RootCertStore::empty();
+    roots.add_parsable_certificates(CertificateDer::pem_slice_iter(authorities).map(Result::unwrap));
+    quorate_transport::client_trusting(roots)
+}
 
 pub struct Secure {
     pub running: Running,

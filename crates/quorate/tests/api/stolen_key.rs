@@ -13,13 +13,13 @@ use quorate_lab::{Fault, NodeInfo};
 use quorate_storage::{Options, Store};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
+use rustls::{ClientConnection, StreamOwned};
 use tonic::Code;
 
 use crate::BINARY;
 use crate::calls::add;
 use crate::revocation::{NEW_ADMIN, heal, inject, lose_counter, try_post, until, with_few_shards};
-use crate::security::Secure;
+use crate::security::{Secure, trusting};
 
 async fn kill(secure: &Secure, node: &NodeInfo) {
     inject(secure, Fault::Kill { node: node.name.clone() }).await;
@@ -268,13 +268,8 @@ async fn a_certificate_that_expires_soon_shows_in_the_status() {
 
 /// Whether a node's peer port lets the holder of a certificate through the TLS handshake.
 fn accepts(node: &NodeInfo, authorities: &[u8], [cert, key]: &[Vec<u8>; 2]) -> bool {
-    let mut roots = RootCertStore::empty();
-    roots.add_parsable_certificates(CertificateDer::pem_slice_iter(authorities).map(Result::unwrap));
-    #[allow(deprecated, reason = "this is the provider that the nodes use")]
-    let config = ClientConfig::builder_with_provider(rustls::crypto::ring::default_provider().into());
-    let config = config.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots);
     let (cert, key) = (CertificateDer::from_pem_slice(cert), PrivateKeyDer::from_pem_slice(key));
-    let config = config.with_client_auth_cert(vec![cert.unwrap()], key.unwrap()).unwrap();
+    let config = trusting(authorities).with_client_auth_cert(vec![cert.unwrap()], key.unwrap()).unwrap();
     let tls = ClientConnection::new(config.into(), "localhost".try_into().unwrap()).unwrap();
     let mut stream = StreamOwned::new(tls, TcpStream::connect(&node.peer).unwrap());
     // In TLS 1.3 a caller hears of a refusal only when it reads. A node that accepts it hangs up on these words instead.

@@ -70,10 +70,10 @@ async fn transactions_tell_the_truth_through_a_gateway() {
 }
 
 async fn slots_proposed(node: &NodeInfo) -> u64 {
-    let metrics = quorate_lab::get(&node.endpoint, "/metrics").await.unwrap();
-    let count =
-        metrics.lines().find_map(|line| line.strip_prefix("quorate_events_total{event=\"slot_proposed\"} "));
-    count.unwrap().parse().unwrap()
+    quorate_lab::metric(&node.endpoint, "quorate_events_total{event=\"slot_proposed\"}")
+        .await
+        .unwrap()
+        .unwrap()
 }
 
 async fn a_commit_of_many_groups_has_its_results_in_order(client: &Client) {

@@ -60,9 +60,7 @@ impl Desk {
     }
 
     fn try_run(&self, line: &str) -> Result<String, String> {
-        let output = self.shell(line).output().unwrap();
-        let text = |bytes| String::from_utf8(bytes).unwrap();
-        if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
+        crate::serve::output_of(&mut self.shell(line))
     }
 
     #[track_caller]

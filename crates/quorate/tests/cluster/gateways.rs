@@ -51,9 +51,8 @@ async fn post(endpoint: &str, path: &str, headers: &str, body: &str) -> String {
 }
 
 async fn metric(endpoint: &str, name: &str, node: &str) -> u64 {
-    let (metrics, series) =
-        (get(endpoint, "/metrics").await.unwrap(), format!("quorate_gateway_{name}{{node=\"{node}\"}} "));
-    metrics.lines().find_map(|line| line.strip_prefix(&series)).map_or(0, |count| count.parse().unwrap())
+    let series = format!("quorate_gateway_{name}{{node=\"{node}\"}}");
+    quorate_lab::metric(endpoint, &series).await.unwrap().unwrap_or(0)
 }
 
 #[tokio::test]

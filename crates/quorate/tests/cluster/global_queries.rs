@@ -135,18 +135,13 @@ fn scatter_operands(rng: &mut Rng, filter: &mut pb::Filter) {
     }
 }
 
-fn window<'a, T>(query: &pb::Query, all: &'a [T]) -> &'a [T] {
-    let rest = all.get(query.offset as usize..).unwrap_or_default();
-    &rest[..query.limit.map_or(usize::MAX, |limit| limit as usize).min(rest.len())]
-}
-
 /// Checks a query's results, those between two of its cursors, and its totals. Returns whether it has any.
 async fn check(mail: &Mail, entities: &BTreeMap<String, pb::Entity>, query: pb::Query, mut rng: Rng) -> bool {
     let no_filter = build::join(pb::composite_filter::Operator::And, Vec::new());
     let with_filter = pb::Query { filter: query.filter.clone().or(Some(no_filter)), ..query.clone() };
     let all = naive::evaluate(entities.values(), &with_filter);
     let compare = async |query: pb::Query, all: &[(&pb::Entity, pb::Entity)]| {
-        let (results, expected) = (mail.results(&query).await.unwrap(), window(&query, all));
+        let (results, expected) = (mail.results(&query).await.unwrap(), naive::window(&query, all));
         assert_eq!(names(&results), Vec::from_iter(expected.iter().map(|it| name(it.0))), "{query:?}");
         for (found, (_, shown)) in results.iter().zip(expected) {
             let is_projection = !query.projection.is_empty();
@@ -168,7 +163,7 @@ async fn check(mail: &Mail, entities: &BTreeMap<String, pb::Entity>, query: pb::
         )
         .await;
     }
-    let (found, mut totals) = (window(&query, &all), build::aggregation(query.clone(), "a"));
+    let (found, mut totals) = (naive::window(&query, &all), build::aggregation(query.clone(), "a"));
     let mut expected = vec![int(found.len() as i64)];
     if rng.bool() && naive::projected(&query).is_empty() {
         expected.push(naive::sum(&Vec::from_iter(found.iter().flat_map(|it| naive::values(it.0, "a")))));

@@ -102,6 +102,5 @@ pub async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {
 }
 
 pub async fn metric(node: &NodeInfo, series: &str) -> u64 {
-    let metrics = quorate_lab::get(&node.endpoint, "/metrics").await.unwrap();
-    metrics.lines().find_map(|line| line.strip_prefix(series)).unwrap().trim().parse().unwrap()
+    quorate_lab::metric(&node.endpoint, series).await.unwrap().unwrap()
 }

@@ -49,9 +49,13 @@ impl Drop for Server {
     }
 }
 
-/// The output of a command, or its complaint.
 pub fn quorate(folder: &Path, arguments: &str) -> Result<String, String> {
-    let output = Command::new(BINARY).current_dir(folder).args(arguments.split(' ')).output().unwrap();
+    output_of(Command::new(BINARY).current_dir(folder).args(arguments.split(' ')))
+}
+
+/// The output of a command, or its complaint.
+pub fn output_of(command: &mut Command) -> Result<String, String> {
+    let output = command.output().unwrap();
     let text = |bytes| String::from_utf8(bytes).unwrap();
     if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
 }

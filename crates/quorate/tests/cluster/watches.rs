@@ -68,8 +68,7 @@ async fn write(client: &Client, group: i64) -> Result<u64> {
 }
 
 async fn watched_at(node: &quorate_lab::NodeInfo) -> Option<usize> {
-    let metrics = quorate_lab::get(&node.endpoint, "/metrics").await.ok()?;
-    metrics.lines().find_map(|line| line.strip_prefix("quorate_watched_groups ")).unwrap_or("0").parse().ok()
+    Some(quorate_lab::metric(&node.endpoint, "quorate_watched_groups").await.ok()?.unwrap_or(0) as usize)
 }
 
 fn assert_refused<T>(result: Result<T>, code: Code, advice: &str) {
