@@ -3,8 +3,8 @@
 # Everything uses the release profile, so that RocksDB is compiled once. The simulator is kept
 # apart from the rest: it turns on the protocol's planted bugs, which no binary of ours may have.
 
-.PHONY: build fast demo mail mail-server dist quick test soak journal checker check setup-lint setup-test compile-tests install-clients
-.PHONY: lint lint-rust lint-scripts test-go test-rust test-crashes test-floods test-sim test-check test-planted-bugs test-console test-clients test-mail test-chart
+.PHONY: build fast demo mail mail-server dist quick test soak journal checker check setup-lint setup-test compile-tests install-console install-clients
+.PHONY: lint lint-rust lint-scripts lint-js lint-go test-go test-rust test-crashes test-floods test-sim test-check test-planted-bugs test-console test-clients test-mail test-chart
 
 export PATH := $(CURDIR)/target/tools/bin:$(PATH)
 PRODUCT := --release --locked --workspace --exclude quorate-sim
@@ -68,28 +68,41 @@ compile-tests: build
 	cargo test $(PRODUCT) --no-run
 	cargo test $(SIM) --no-run
 
-install-clients:
+install-console: setup-lint
 	npm ci --prefix tests/console --no-audit --no-fund --ignore-scripts
+
+install-clients:
 	ONLY_INSTALL=1 tests/clients/run
 
-lint: lint-rust lint-scripts
+lint: lint-rust lint-scripts lint-js lint-go
 
 lint-rust:
 	cargo fmt --all --check
+	cargo fmt --manifest-path fuzz/Cargo.toml --check
 	cargo clippy --release --locked --workspace --all-targets -- -D warnings
 	@# A check links nothing, so naming any folder for RocksDB saves compiling it again.
-	ROCKSDB_LIB_DIR=/usr/lib cargo check --locked --manifest-path fuzz/Cargo.toml --target-dir target/fuzz
+	ROCKSDB_LIB_DIR=/usr/lib cargo clippy --locked --manifest-path fuzz/Cargo.toml --target-dir target/fuzz -- -D warnings
+
+LAX_SHELL := compare/run.sh tests/clients/run tests/fixtures/11/make
+UNTYPED := ^tests/|^scripts/(tabulate-runs|fleet/(__main__|generator|meter|node|plan|process|report))\.py
 
 lint-scripts: setup-lint
-	shellcheck scripts/dist scripts/train tests/packages tests/fixtures/12/make deploy/debian/p*
+	shellcheck $$(git grep -lE '^#!/(usr/)?bin/(env )?(ba)?sh' -- $(LAX_SHELL:%=':!%'))
+	shellcheck --severity warning --exclude SC2155 $(LAX_SHELL)
 	$(LINTERS)/ruff check
 	$(LINTERS)/mypy --strict --allow-untyped-calls --cache-dir target/mypy --follow-imports silent --ignore-missing-imports \
-		$$($(LINTERS)/ruff check --show-files --extend-exclude tests | grep '\.py$$')
+		$$(git ls-files '*.py' | grep -vE '$(UNTYPED)')
+
+lint-js: install-console
+	tests/console/node_modules/.bin/eslint --config tests/console/eslint.config.js crates tests
+
+lint-go: setup-lint
+	! gofmt -l $$(git ls-files '*.go') | grep .
+	for module in check compare examples/mail tests/clients/go; do go -C $$module vet ./... || exit; done
 
 test-go:
-	cd check && test -z "$$(gofmt -l .)" && go vet ./... && go test ./...
-	cd compare && test -z "$$(gofmt -l *.go */*.go)" && go vet ./... && go test ./...
-	cd examples/mail && test -z "$$(gofmt -l .)" && go vet ./...
+	go -C check test ./...
+	go -C compare test ./...
 
 # A test keeps its data in memory, if there is room, unless it is about disks.
 ABOUT_DISKS := not package(quorate) | test(/^(bad_blocks|copies|decay|disks|identity|restoring|slips)::/)
@@ -139,8 +152,7 @@ test-planted-bugs: checker ## the check catches gateways and queries that break 
 	$(call CATCH,QueriesAwaitLaggingGroups,a current read reflects|once a current read,$(AT_LINKS))
 	rm -r target/sabotage
 
-test-console: build
-	npm ci --prefix tests/console --no-audit --no-fund --ignore-scripts
+test-console: build install-console
 	node --test --test-reporter spec tests/console/console.test.js
 
 test-chart: build ## the Helm chart's commands, in namespaces; needs helm and Python's yaml

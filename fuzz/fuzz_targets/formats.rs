@@ -192,7 +192,11 @@ fn read_damaged_log(damage: &[u8]) {
         }
     }
     let mut replayed = Vec::new();
-    recover::read_from(&log.segments, cut, BadBlocks::Fail, |_, at| Ok(replayed.push(at))).unwrap();
+    recover::read_from(&log.segments, cut, BadBlocks::Fail, |_, at| {
+        replayed.push(at);
+        Ok(())
+    })
+    .unwrap();
     assert!(positions.starts_with(&replayed) && (replayed.len() as u64).is_multiple_of(4 * SLOTS_PER_FRAME));
     assert!(replayed == positions || !damage.is_empty());
 }

@@ -23,7 +23,10 @@ use replica::Replica;
 pub fn replicas() -> [Replica; 2] {
     let mut rng = Rng::with_seed(1);
     let indexes = generate::catalog(&mut rng).indexes.into_iter().step_by(3).collect();
-    let mut replicas = [Replica::default(), Replica { catalog: Catalog { indexes, ..Catalog::default() }, ..Replica::default() }];
+    let mut replicas = [
+        Replica::default(),
+        Replica { catalog: Catalog { indexes, ..Catalog::default() }, ..Replica::default() },
+    ];
     for _ in 0..12 {
         let write = build::mutation(Operation::Upsert(generate::entity(&mut rng)));
         replicas.iter_mut().for_each(|replica| drop(replica.write([write.clone()])));
