@@ -16,26 +16,13 @@ import signal
 import subprocess
 import tempfile
 import time
-from collections.abc import Iterator
-from contextlib import contextmanager
 from pathlib import Path
 
-QUORATE = os.environ.get("QUORATE", str(Path(__file__).resolve().parent.parent / "target/release/quorate"))
+from running import QUORATE, running
 
 
 def quorate(*words: str) -> str:
     return subprocess.run([QUORATE, *words], stdout=subprocess.PIPE, text=True, check=True).stdout
-
-
-@contextmanager
-def running(*words: str) -> Iterator[None]:
-    with subprocess.Popen([QUORATE, *words], stdout=subprocess.PIPE, text=True) as server:
-        try:
-            if not any(line.startswith("Quorate is ready") for line in server.stdout or []):
-                raise SystemExit(f"quorate {words[0]} has failed")
-            yield
-        finally:
-            server.terminate()
 
 
 def export(folder: str, file: str) -> str:

@@ -20,7 +20,7 @@ from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
-from backup_costs import QUORATE, running
+from running import QUORATE, running
 
 PERIOD_MICROS = 10_000
 WARM_UP_SECONDS = 4

@@ -12,7 +12,6 @@ import itertools
 import json
 import os
 import statistics
-import subprocess
 import sys
 import tempfile
 import time
@@ -23,6 +22,7 @@ from typing import Any
 
 import grpc
 from google.cloud.datastore_v1 import types
+from running import running
 
 Call = Callable[[str, bytes], bytes]
 GROUPS = itertools.count(1)
@@ -121,16 +121,10 @@ def measure(endpoint: str) -> dict[str, float]:
 
 def main(quorate: str, way: str, flags: list[str]) -> None:
     with tempfile.TemporaryDirectory() as folder:
-        command = [quorate, "demo", "--dir", folder, *flags] + ["--gateways"] * (way == "gateway")
-        with subprocess.Popen(command, stdout=subprocess.DEVNULL) as demo:
-            try:
-                while not (listing := Path(folder, "cluster.json")).exists():
-                    assert demo.poll() is None, "the demo has ended"
-                    time.sleep(0.1)
-                called = json.loads(listing.read_text())["gateways" if way == "gateway" else "nodes"]
-                times = measure(called[0]["endpoint"])
-            finally:
-                demo.terminate()
+        gateways = ["--gateways"] if way == "gateway" else []
+        with running("demo", "--dir", folder, *flags, *gateways, binary=quorate):
+            called = json.loads(Path(folder, "cluster.json").read_text())["gateways" if gateways else "nodes"]
+            times = measure(called[0]["endpoint"])
     print("; ".join(f"{case}: {1000 * seconds:.4g}" for case, seconds in times.items()))
 
 

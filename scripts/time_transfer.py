@@ -13,6 +13,8 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+from running import running
+
 WORDS = ["".join(random.choices("abcdefghijklmnop", k=random.randint(2, 9))) for _ in range(3000)]
 GROUP_SIZES: dict[str, Callable[[], int]] = {
     "mailboxes": lambda: int(20 * random.paretovariate(1.1)),
@@ -61,12 +63,5 @@ def measure(binary: str, count: int, folder: Path) -> None:
 
 
 if __name__ == "__main__":
-    with tempfile.TemporaryDirectory() as name:
-        demo = subprocess.Popen([sys.argv[1], "demo", "--port", "0", "--dir", name], stdout=subprocess.DEVNULL)
-        try:
-            while demo.poll() is None and not Path(name, "cluster.json").exists():
-                time.sleep(0.1)
-            measure(sys.argv[1], int(sys.argv[2]), Path(name))
-        finally:
-            demo.terminate()
-            demo.wait()
+    with tempfile.TemporaryDirectory() as name, running("demo", "--port", "0", "--dir", name, binary=sys.argv[1]):
+        measure(sys.argv[1], int(sys.argv[2]), Path(name))
