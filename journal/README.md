@@ -1,11 +1,31 @@
 # The journal
 
-One entry for each decision: the problem, the options, and the numbers that settled it. An entry describes
-the code as it was that day. [docs/](../docs) says how things stand now. Older entries say "seat" for a replica, "standing" for its status,
-and "readers" for lease regions. [Bugs](bugs/README.md) have a list of their own.
+One entry for each decision: the problem, the options, the numbers that settled it, and what failed. An entry describes
+the code as it was that day. [docs/](../docs) says how things stand now. A design that lost may lie beside its entry as a patch.
+[Bugs](bugs/README.md) have a list of their own.
 
-Start with [the baseline](speed/baseline.md), [transactions are decided in the log](protocol/transactions-are-decided-in-the-log.md)
-and [the queue that nobody saw](speed/the-queue-that-nobody-saw.md).
+## The key decisions
+
+Read [the architecture](../docs/architecture.md) first, and then these, in order.
+
+| The question | The answer |
+|---|---|
+| Who decides a transaction? | [Every replica](protocol/transactions-are-decided-in-the-log.md), [from the log alone](transactions/verdicts-from-the-log-alone.md). [The first design](transactions/validation-by-value.md) split the replicas |
+| What if one executes it wrongly? | [Replicas compare digests](protocol/replicas-that-differ.md), which [travel with their votes](protocol/forecasts.md) |
+| How does a commit apply once, in one round trip? | [A transaction has one home](transactions/transactions-at-home.md), and [a gateway decides how it ends](transactions/a-gateway-decides-how-a-transaction-ends.md) |
+| Which regions read locally? | [Those that use a group](protocol/readers.md), [from their first read](protocol/lease-regions-on-the-first-read.md) |
+| What about a busy group? | [One proposer batches its writes](protocol/hot-groups.md), and rivals [take turns](protocol/taking-turns.md) |
+| What about several groups? | [Two-phase commit in their own logs](transactions/transactions-over-several-groups.md), or [queues](transactions/queues.md) |
+| Which disks may vote? | [Not a copy](membership/a-copy-counts-as-a-lost-disk.md), and [only an operator writes one off](membership/only-an-operator-writes-a-disk-off.md) |
+| How does a region come back? | [Without hurting clients](protocol/coming-back.md), from [logs that have waited for it](storage/the-log-waits-for-its-peers.md) |
+| How is data stored? | [A vote log, and checkpoints](storage/a-vote-log-and-checkpoints.md) into [RocksDB](storage/storage-engine.md) |
+| How are the cores used? | [Workers share nothing](speed/workers.md), and [a light load takes few](speed/partitions-that-fold.md) |
+| What happens under overload? | [One admission control](speed/one-admission-control.md) lets [commits give way first](speed/commits-give-way-first.md). [An unseen queue](speed/the-queue-that-nobody-saw.md) once made overload last |
+| How is a sick node avoided? | [Gateways ping it](network/routing-by-health.md), and [go by how long calls wait](network/waits-and-not-busy-time.md) |
+| Why believe any of it? | [The simulator fails without each rule](testing/making-the-simulator-bite.md), and [a check judges clients' records](testing/independent-check.md), though [it has missed faults](testing/faults-that-the-check-lacked.md) |
+
+All entries follow, by subject. Older ones say "seat" for a replica, "standing" for its status, and "readers" for lease regions.
+"The brief" is the project's original requirements.
 
 `make journal` writes this page from each entry's title, and from the line in italics that may follow it.
 
@@ -32,7 +52,7 @@ and [the queue that nobody saw](speed/the-queue-that-nobody-saw.md).
 - [Three million stale groups](protocol/three-million-stale-groups.md). At half of saturation nothing fails, and other regions hardly notice. The first reads are too slow, and catching up takes about 85 s.
 - [Transactions are decided in the log](protocol/transactions-are-decided-in-the-log.md). The leader only orders; every replica validates.
 - [Turns for distant regions](protocol/turns-for-distant-regions.md). Far regions lost every conflict, and now get a turn.
-- [Watching a group](protocol/watching-a-group.md)
+- [Watching a group](protocol/watching-a-group.md). Every replica confirms every version anyway, so a watch needs no packet between regions.
 - [What a deleted group leaves behind](protocol/what-a-deleted-group-leaves.md). Why its small record is never reclaimed.
 - [What coming back costs](protocol/what-coming-back-costs.md). Where a returning or an empty node spends its time, and which of that was taken away.
 - [When the cores are short](protocol/when-the-cores-are-short.md). Why a rolling reboot failed users on nodes of one core, and why a power cut took twenty seconds to get over.
@@ -54,11 +74,11 @@ and [the queue that nobody saw](speed/the-queue-that-nobody-saw.md).
 
 ## Transactions and queries
 
-- [A gateway decides how a transaction ends](transactions/a-gateway-decides-how-a-transaction-ends.md)
+- [A gateway decides how a transaction ends](transactions/a-gateway-decides-how-a-transaction-ends.md). A list beside the application replaces a second log, and makes every commit apply at most once.
 - [A mail server on top](transactions/a-mail-server.md). Deliveries take no UID, so they never conflict. Reads of what never changes are snapshot reads, because current ones wait in a busy group.
 - [A transaction takes effect at most once, whatever the clocks say](transactions/at-most-once-without-clocks.md). How long outcomes are kept, without trusting a clock.
-- [What has changed since a version](transactions/changed-since.md)
-- [Crates for routing and transactions](transactions/crates-for-routing-and-transactions.md)
+- [What has changed since a version](transactions/changed-since.md). Queries of `__version__` and `__deleted__` let a device synchronise without a counter that conflicts.
+- [Crates for routing and transactions](transactions/crates-for-routing-and-transactions.md). Nodes, gateways and the simulator share that code.
 - [Provisional reads](transactions/provisional-reads.md). A transaction may read what has only been proposed, and the log checks the bytes that it saw.
 - [Queues](transactions/queues.md). A message waits in its sender's outbox, anybody may deliver it, and the receiver's mark makes that happen once.
 - [Reads at an earlier time](transactions/read-time.md). A `read_time` executes logged entries over a kept checkpoint, so that a write stores nothing for it.
@@ -80,7 +100,7 @@ and [the queue that nobody saw](speed/the-queue-that-nobody-saw.md).
 - [Compaction gives way](storage/compaction-gives-way.md). A lower priority, fewer rewrites, and the limits that only terabytes reach.
 - [Staying under twice the live data](storage/disk-space.md). Staying under twice the live data.
 - [Fewer keys](storage/fewer-keys.md). Cost goes by the key, so a small group is one value.
-- [Indexes that carry search and quotas (bugs 1351, 1352, 1353 and 1355)](storage/indexes-for-search-and-quotas.md)
+- [Indexes that carry search and quotas (bugs 1351, 1352, 1353 and 1355)](storage/indexes-for-search-and-quotas.md). Outsized entities, several equalities, and sums that read only an index.
 - [Limits follow the memory](storage/limits-follow-the-memory.md). What grows in a small node under overload, and what it costs to bound that.
 - [Packages](storage/packages.md). One binary in a wheel, an archive and a Debian package, with hardware checksums in any build.
 - [Queries without an ancestor](storage/queries-without-an-ancestor.md). Indexes in memory that only name groups, and batches that compare instead of keeping a state.
@@ -105,9 +125,9 @@ and [the queue that nobody saw](speed/the-queue-that-nobody-saw.md).
 - [Links and calls between nodes](network/links.md). Noticing a dead node, and reconnecting.
 - [Lossy links: copies instead of waiting](network/lossy-links.md). Sending copies instead of waiting for TCP.
 - [Metrics and the console](network/metrics-and-console.md). What is measured, and what a request pays for it.
-- [Our own HTTP/2](network/our-own-http2.md)
-- [How a gateway routes by health](network/routing-by-health.md)
-- [The wire between a gateway and a node](network/the-gateways-wire.md)
+- [Our own HTTP/2](network/our-own-http2.md). The `h2` crate took a third of a gateway's CPU, and what replacing it gained.
+- [How a gateway routes by health](network/routing-by-health.md). Pings, and not the time of calls, tell a gateway which nodes to avoid.
+- [The wire between a gateway and a node](network/the-gateways-wire.md). Frames of our own reach the worker that owns a group, which gRPC cannot.
 - [A list of tokens is trusted only while a majority confirms it](network/tokens-need-a-lease.md). Three ways in which a revoked token lived on, and the one rule that ends them.
 - [Tokens spread by gossip, not through a log](network/tokens.md). Revoking a token without a majority.
 - [Frames, host names, certificates and names on a terminal](network/trusting-what-arrives.md). Checksums on frames, host names, authorities, and names on a terminal.
@@ -118,7 +138,7 @@ and [the queue that nobody saw](speed/the-queue-that-nobody-saw.md).
 
 - [A backlog gets what is left](speed/a-backlog-gets-what-is-left.md). Why overload made work dearer, and why that outlasted it.
 - [A slow node that never recovered](speed/a-slow-node-that-never-recovered.md). A collapse that only real machines showed.
-- [A warm read is a plain function](speed/a-warm-read-is-a-plain-function.md)
+- [A warm read is a plain function](speed/a-warm-read-is-a-plain-function.md). A read that need not wait does without futures, whose copies topped its profile.
 - [The baseline](speed/baseline.md). The first full run, which later figures are compared with.
 - [Beside etcd and Cassandra](speed/beside-etcd-and-cassandra.md). The last whole run of the comparison, on code without gateways.
 - [Commits give way first](speed/commits-give-way-first.md). What a cluster does with twice the load that its cores carry, and with the backlog afterwards.
@@ -127,19 +147,19 @@ and [the queue that nobody saw](speed/the-queue-that-nobody-saw.md).
 - [Every read has a budget, and every project a share](speed/expensive-reads.md). Budgets for reads, and what one project may take of a node.
 - [Fifteen servers](speed/fifteen-servers.md). A twelfth of the peak, with its faults.
 - [Five servers through gateways](speed/five-servers-through-gateways.md). What limits five real machines, now that one machine carries 7,000 writes a second?
-- [Large commits, long queries and HTTP/1.1, beside c64d4c4](speed/large-calls-and-http-1.md)
+- [Large commits, long queries and HTTP/1.1, beside c64d4c4](speed/large-calls-and-http-1.md). Whether rebuilding the ordinary calls had slowed the others.
 - [Large requests give way, before they are read](speed/large-requests-give-way.md). A flood of megabytes took small writes down with it.
 - [Many partitions](speed/many-partitions.md). Why three nodes a region with eight partitions cost twice as much, and two designs that did not help.
 - [One admission control](speed/one-admission-control.md). One table in place of eleven limiters, and a backlog that prolonged an overload.
 - [One thread until it is busy, and a beat while CPU is short](speed/one-thread-until-it-is-busy.md). Waking fewer threads.
 - [Overload](speed/overload.md). The first design of admission, partly replaced.
 - [Partitions that fold](speed/partitions-that-fold.md). A node uses only as many workers as its load needs, and their partitions share packets.
-- [Patching a listing](speed/patching-a-listing.md)
+- [Patching a listing](speed/patching-a-listing.md). After a write, a cached query runs again over only its old results and the changed rows.
 - [Requests and entities are checked without being decoded](speed/requests-are-not-decoded.md). Checking and editing protobuf in its encoded form, with a quarter of the allocations.
-- [Results at 00a692ba, beside c64d4c4, etcd and MongoDB](speed/results-at-00a692ba.md)
+- [Results at 00a692ba, beside c64d4c4, etcd and MongoDB](speed/results-at-00a692ba.md). Three alternating rounds of plain release builds.
 - [Results up to `c64d4c4`](speed/results-up-to-c64d4c4.md). Every benchmark run from the baseline to that commit, with its misses.
-- [Results with gateways, beside c64d4c4](speed/results-with-gateways.md)
-- [The build for releases](speed/the-build-for-releases.md)
+- [Results with gateways, beside c64d4c4](speed/results-with-gateways.md). Latency under rising load, and part of a comparison with other stores.
+- [The build for releases](speed/the-build-for-releases.md). Link-time optimization and a profile, which help where no one function is hot.
 - [The node that outgrew its memory](speed/the-node-that-outgrew-its-memory.md). Why an overloaded node was killed at 1,400 MiB.
 - [The protocol's CPU](speed/the-protocols-cpu.md). Half the instructions for a vote and a read, and fewer pings when idle.
 - [The protocol's share of a write](speed/the-protocols-share-of-a-write.md). Fewer packets and bytes, and why its CPU was left nearly as it is.
@@ -148,7 +168,7 @@ and [the queue that nobody saw](speed/the-queue-that-nobody-saw.md).
 - [The tail of reads](speed/the-tail-of-reads.md). What the slowest 1% of `mail`'s reads wait for, and why most of that stays.
 - [The write path near its limit](speed/the-write-path-near-its-limit.md). What is left of a write's CPU, and why no redesign of it would give much.
 - [Warm memory](speed/warm-memory.md). Caches that follow the machine, what that put at risk, and two changes to the allocator whose gain we could not show.
-- [What a gateway costs](speed/what-a-gateway-costs.md)
+- [What a gateway costs](speed/what-a-gateway-costs.md). From 170 µs a call to 36, against a target of 30.
 - [Two packets for each answer, a thread for each cold read, and what is left](speed/what-is-left-of-the-cpu.md). Fewer packets, cheaper cold reads, and why there is no vote log.
 - [What the comparison measured](speed/what-the-comparison-measured.md). Its most reads were of users that do not exist.
 - [What virtual machines charge for](speed/what-virtual-machines-charge-for.md). Why the same load costs more on them.
@@ -178,7 +198,7 @@ and [the queue that nobody saw](speed/the-queue-that-nobody-saw.md).
 - [Loose ends of the examination](testing/loose-ends-of-the-examination.md). A verdict on each suspicion and small finding that seven reviews of `ebd6ebc` left without a reproduction.
 - [Making the simulator bite](testing/making-the-simulator-bite.md). Switching off each safety rule, to see if a seed fails.
 - [Measuring without flattering the store](testing/measuring-what-flatters-a-store.md). Full mailboxes beyond memory, two commits under one generator, and a first attempt at a cheap generator.
-- [What Quorate promised at `ebd6ebc`](testing/promises-and-verdicts.md)
+- [What Quorate promised at `ebd6ebc`](testing/promises-and-verdicts.md). Each promise of that commit, with an independent verdict.
 - [Runs of the check up to `ebd6ebc`](testing/runs-of-the-check.md). Seeds, faults and failures, on one machine and on real ones.
 - [Suspicions about the store](testing/suspicions-about-the-store.md). The verdict on each suspicion about bad blocks and the store, and attempts to break six fixes.
 - [Suspicions about waiting and memory](testing/suspicions-about-waiting-and-memory.md). What became of the suspicions that reviews of the protocol and the workers left.

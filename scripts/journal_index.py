@@ -19,12 +19,32 @@ SUBJECTS = {
 INTRODUCTION = """\
 # The journal
 
-One entry for each decision: the problem, the options, and the numbers that settled it. An entry describes
-the code as it was that day. [docs/](../docs) says how things stand now. Older entries say "seat" for a replica, "standing" for its status,
-and "readers" for lease regions. [Bugs](bugs/README.md) have a list of their own.
+One entry for each decision: the problem, the options, the numbers that settled it, and what failed. An entry describes
+the code as it was that day. [docs/](../docs) says how things stand now. A design that lost may lie beside its entry as a patch.
+[Bugs](bugs/README.md) have a list of their own.
 
-Start with [the baseline](speed/baseline.md), [transactions are decided in the log](protocol/transactions-are-decided-in-the-log.md)
-and [the queue that nobody saw](speed/the-queue-that-nobody-saw.md).
+## The key decisions
+
+Read [the architecture](../docs/architecture.md) first, and then these, in order.
+
+| The question | The answer |
+|---|---|
+| Who decides a transaction? | [Every replica](protocol/transactions-are-decided-in-the-log.md), [from the log alone](transactions/verdicts-from-the-log-alone.md). [The first design](transactions/validation-by-value.md) split the replicas |
+| What if one executes it wrongly? | [Replicas compare digests](protocol/replicas-that-differ.md), which [travel with their votes](protocol/forecasts.md) |
+| How does a commit apply once, in one round trip? | [A transaction has one home](transactions/transactions-at-home.md), and [a gateway decides how it ends](transactions/a-gateway-decides-how-a-transaction-ends.md) |
+| Which regions read locally? | [Those that use a group](protocol/readers.md), [from their first read](protocol/lease-regions-on-the-first-read.md) |
+| What about a busy group? | [One proposer batches its writes](protocol/hot-groups.md), and rivals [take turns](protocol/taking-turns.md) |
+| What about several groups? | [Two-phase commit in their own logs](transactions/transactions-over-several-groups.md), or [queues](transactions/queues.md) |
+| Which disks may vote? | [Not a copy](membership/a-copy-counts-as-a-lost-disk.md), and [only an operator writes one off](membership/only-an-operator-writes-a-disk-off.md) |
+| How does a region come back? | [Without hurting clients](protocol/coming-back.md), from [logs that have waited for it](storage/the-log-waits-for-its-peers.md) |
+| How is data stored? | [A vote log, and checkpoints](storage/a-vote-log-and-checkpoints.md) into [RocksDB](storage/storage-engine.md) |
+| How are the cores used? | [Workers share nothing](speed/workers.md), and [a light load takes few](speed/partitions-that-fold.md) |
+| What happens under overload? | [One admission control](speed/one-admission-control.md) lets [commits give way first](speed/commits-give-way-first.md). [An unseen queue](speed/the-queue-that-nobody-saw.md) once made overload last |
+| How is a sick node avoided? | [Gateways ping it](network/routing-by-health.md), and [go by how long calls wait](network/waits-and-not-busy-time.md) |
+| Why believe any of it? | [The simulator fails without each rule](testing/making-the-simulator-bite.md), and [a check judges clients' records](testing/independent-check.md), though [it has missed faults](testing/faults-that-the-check-lacked.md) |
+
+All entries follow, by subject. Older ones say "seat" for a replica, "standing" for its status, and "readers" for lease regions.
+"The brief" is the project's original requirements.
 
 `make journal` writes this page from each entry's title, and from the line in italics that may follow it.
 """

@@ -1,5 +1,7 @@
 # Our own HTTP/2
 
+*The `h2` crate took a third of a gateway's CPU, and what replacing it gained.*
+
 **The problem.** With its copies and allocations, the `h2` crate took a third of a gateway's CPU. For each call it builds a header map, parses a URI, hashes and encodes the answer's
 fields, and queues each frame in a slab. An answer also left only in the connection's next round. Its tables never shrink, which caused bugs 875 to 878, 1011 and 1012.
 

@@ -1,5 +1,7 @@
 # How a gateway routes by health
 
+*Pings, and not the time of calls, tell a gateway which nodes to avoid.*
+
 **The problem.** A node with a quarter of its CPU failed half of its clients' writes, and a dark region's nodes held calls for seconds. A balancer's health check notices neither in time.
 
 **What is measured.** The time of calls says little about a node: a healthy one answers in 0.3 ms or in 140, depending on leases and leaders. So each link with calls is pinged every 40 ms.

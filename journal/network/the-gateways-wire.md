@@ -1,5 +1,7 @@
 # The wire between a gateway and a node
 
+*Frames of our own reach the worker that owns a group, which gRPC cannot.*
+
 **The problem.** A gateway passes on every call of its application, and may cost 30 µs for each. The node must get cheaper too. HTTP/2 alone takes a node 14 µs a call
 at 10,000 calls a second, and 25 at 2,800. A gRPC connection lands on any worker of any node, so nearly every call then takes a hop to the worker that owns its group.
 And gRPC's deadlines are relative, which is why `arrivals.rs` must guess how long a request has lain in its socket.

@@ -1,5 +1,7 @@
 # Watching a group
 
+*Every replica confirms every version anyway, so a watch needs no packet between regions.*
+
 **The problem.** An IMAP server must wake an idle phone when mail comes. Polling a million mailboxes once a second is a million reads a second, and each such read also pulls a lease towards the poller.
 The aim was a million idle watches at one node in 200 bytes each and no measurable CPU, a notice within 20 ms of the region's confirmation, and no miss through failovers and moves.
 

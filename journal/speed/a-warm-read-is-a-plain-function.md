@@ -1,5 +1,7 @@
 # A warm read is a plain function
 
+*A read that need not wait does without futures, whose copies topped its profile.*
+
 **The problem.** A read through a gateway took 47 µs of its node, at 30,000 a second on four shared cores, and the roofline is 8. The largest line of the profile was `memmove`, with 17%.
 A call's futures had 2.3 KB and 6.3 KB, and were moved at each boxing and wrapping. The API's layers, Tokio and the allocator took 6% each, and the protocol, the store and the rows together about a third.
 

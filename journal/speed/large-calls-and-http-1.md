@@ -1,5 +1,7 @@
 # Large commits, long queries and HTTP/1.1, beside c64d4c4
 
+*Whether rebuilding the ordinary calls had slowed the others.*
+
 **The question.** The paths of ordinary calls were rebuilt, and a gateway stores and forwards every message. Had the other calls become slower?
 
 **Measured** with `scripts/time_large_calls.py QUORATE direct|gateway --partitions 2`. The three ran side by side, on five cores each of a busy machine, three times. Times are in ms.

@@ -1,5 +1,7 @@
 # Patching a listing
 
+*After a write, a cached query runs again over only its old results and the changed rows.*
+
 **The problem.** Every change to a message dropped the mailbox's cached listings. The next listing then scanned an index and fetched twenty rows, twice, and with full mailboxes from the disk.
 
 **The options.**

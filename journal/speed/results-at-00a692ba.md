@@ -1,5 +1,7 @@
 # Results at 00a692ba, beside c64d4c4, etcd and MongoDB
 
+*Three alternating rounds of plain release builds.*
+
 Three rounds ran on a fresh virtual machine of 32 AMD EPYC cores. Each took `c64d4c4`, `00a692ba` with two partitions (the default there), the same with four, and then the rivals.
 No run reported a wrong answer. Times are in ms, a cell lists the rounds in order, and a dash is a p99 among the failures.
 

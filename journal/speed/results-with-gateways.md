@@ -1,5 +1,7 @@
 # Results with gateways, beside c64d4c4
 
+*Latency under rising load, and part of a comparison with other stores.*
+
 Each section ran on a fresh virtual machine of 32 AMD EPYC cores, with `--release` builds. No `mail` run had a wrong answer. Times are in ms, and a cell lists the runs in order.
 
 ## Latency, and rising load

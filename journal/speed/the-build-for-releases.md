@@ -1,5 +1,7 @@
 # The build for releases
 
+*Link-time optimization and a profile, which help where no one function is hot.*
+
 **The problem.** Every profile of a node or a gateway is flat, so a better compiler is the one change that touches all of it. On `c64d4c4`, thin link-time optimization, one codegen unit, `panic=abort`,
 `x86-64-v3` and a profile together took an operation from 300–304 µs to 257–269. Such a build takes over ten minutes on 32 cores, and must not be the one for tests.
 

@@ -1,5 +1,7 @@
 # What a gateway costs
 
+*From 170 µs a call to 36, against a target of 30.*
+
 **The problem.** A gateway may take 30 µs of CPU a call under load. The first version took 170 µs at 650 calls a second, and 94 at 4,200, in single runs on badly oversubscribed cores.
 Its profile was flat: the kernel 36%, HTTP/2 15%, Tokio and futures 11%, the allocator and copying 10%, parsing 9%, and routing 3%. At such rates nearly every call has two wake-ups and two packets of its own, and finds the caches cold.
 

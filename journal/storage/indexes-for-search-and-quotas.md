@@ -1,5 +1,7 @@
 # Indexes that carry search and quotas (bugs 1351, 1352, 1353 and 1355)
 
+*Outsized entities, several equalities, and sums that read only an index.*
+
 An independent review built a mail service, and met four faults. Times are single runs of the demo on shared cores, with 20,000 messages.
 
 | Bug | Before | Now |

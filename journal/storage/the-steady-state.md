@@ -41,7 +41,7 @@ A fall in the size of the records no longer counts as [churn](disk-space.md), si
 **We had taken the snapshots for the main cause, and they were not.** Most of the gain is the checkpoints', so a node with a cache of 512 MiB or less gains little. The log held only 12 to 15 snapshots here, where a large store's would hold sixty.
 
 Pacing was also measured at half that rate, in one pair of runs. The store's threads took 0.23 cores on average with it, and 0.24 without. In the busiest twentieth of all half seconds they took 0.62 or more against 0.89, and at most 0.92 against 1.18.
-Inserting a checkpoint into the memtables and reading a new table back are not interrupted, which is probably the rest. One pair of `bench refill --mailboxes 120` gave 188 MB/s after all this round's changes, and 173 before.
+Inserting a checkpoint into the memtables and reading a new table back are not interrupted, which is probably the rest. One pair of `bench refill --mailboxes 120` gave 188 MB/s after all these changes, and 173 before.
 
 One `quorate serve` at full scale, with 1.2 million users and 5,000 writes a second for six minutes, compacted 2.3 KB for a write, against 4.3 before. That is one run each.
 
@@ -68,7 +68,7 @@ Compaction also no longer puts a placeholder into the cache for each block that 
 | Compaction | 0.9 | 2.3 | The least is to merge each table once |
 | All | 3.5 | 6.1 | |
 
-That is the single node above. **The cost is lower, but not flat.** The five real servers, with all of this round's changes and 10,000 writes a second, wrote 5.1 KB in minute 1 and 8.5 in minutes 8 to 10.
+That is the single node above. **The cost is lower, but not flat.** The five real servers, with all these changes and 10,000 writes a second, wrote 5.1 KB in minute 1 and 8.5 in minutes 8 to 10.
 An operation took 144 and then 164 µs, none failed, and the write p99 stayed at about 300 ms. Their folders more than doubled meanwhile, and leveled compaction costs more as a store grows.
 
 ## What is left

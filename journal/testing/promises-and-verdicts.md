@@ -1,5 +1,7 @@
 # What Quorate promised at `ebd6ebc`
 
+*Each promise of that commit, with an independent verdict.*
+
 An independent review made this list, so that the system can be checked against it again after every change. It holds each promise about
 correctness in the customer's requirements (the *brief*), and in README.md, CHANGELOG.md and docs/ at commit `ebd6ebc`. It leaves out promises of speed.
 

@@ -1,5 +1,7 @@
 # A gateway decides how a transaction ends
 
+*A list beside the application replaces a second log, and makes every commit apply at most once.*
+
 ## The problem
 
 Whoever settles a transaction must know which group's log decides it, and the id cannot say, because it is issued before the first read. So a node's home

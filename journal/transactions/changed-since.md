@@ -1,5 +1,7 @@
 # What has changed since a version
 
+*Queries of `__version__` and `__deleted__` let a device synchronise without a counter that conflicts.*
+
 **The problem.** A device that synchronises a mailbox had two bad ways: to read all of it, or to have every write raise one counter, which makes all writes conflict. It also had to keep tombstones of its own.
 The store has such a counter already: a group's version rises with every commit, and each entity has that of its last write. Google's Python client shows neither, and no client may need a change.
 

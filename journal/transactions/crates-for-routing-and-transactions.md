@@ -1,5 +1,7 @@
 # Crates for routing and transactions
 
+*Nodes, gateways and the simulator share that code.*
+
 ## The problem
 
 Transactions were request handlers over a real worker and real clocks, so no seed could replay them, and no process without a store could use them or the search for a replica.
