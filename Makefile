@@ -171,7 +171,7 @@ FUZZ_SECONDS ?= 1200
 fuzz: ## not part of CI; needs cargo-fuzz and a nightly compiler (fuzz/README.md)
 	cargo +nightly fuzz run -s none -a peers fuzz/regressions/peers/*
 	mkdir -p fuzz/corpus && cp -r fuzz/regressions/texts fuzz/corpus/
-	for target in texts requests encodings stored formats peers; do \
+	for target in $(basename $(notdir $(wildcard fuzz/fuzz_targets/*.rs))); do \
 		cargo +nightly fuzz run -s none -a $$target -- -max_total_time=$(FUZZ_SECONDS) -len_control=0 -timeout=20 || exit; \
 	done
 

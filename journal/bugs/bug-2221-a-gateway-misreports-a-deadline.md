@@ -8,4 +8,5 @@ that its 1.5 s had passed, since a node's deadline allows for clocks that run 5%
 **The fix.** A gateway that still has a copy under way at the client's deadline names the deadline. It holds a node's `DEADLINE_EXCEEDED` back until 5 ms before the client's. The check is unchanged, and is the test.
 
 **Once more.** A commit with a deadline of 27 ms was told, at that deadline, that no node had answered. Reading found two ways, and the record cannot tell them apart. A later step can find the time over before it has sent
-anything, and its error replaced that of the step before, which now stands. And a pause can end a write's life over 1 ms early, so the margin is now those 5 ms. No test forces either.
+anything, and its error replaced that of the step before, which now stands. And a pause can end a write's life over 1 ms early, so the margin is now those 5 ms.
+`a_step_that_had_no_time_does_not_hide_the_failure_before_it` and `a_copy_that_is_given_up_just_before_the_deadline_names_the_deadline` force one each, and fail without the fix.

@@ -148,3 +148,84 @@ impl<N: Nodes> Call<'_, N> {
         (heard, result)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+    use std::sync::Arc;
+
+    use quorate_api::Library;
+    use quorate_protocol::{GroupId, NodeId};
+
+    use super::*;
+    use crate::calls::Calls;
+    use crate::list::ListFile;
+
+    /// Nodes that never answer. The first step is sent, and fails at `first_fails`. No other is sent before the `deadline`.
+    struct Silent {
+        first_fails: Cell<Option<Instant>>,
+        deadline: Instant,
+    }
+
+    impl Nodes for Silent {
+        async fn to_group(
+            &self,
+            _: Option<GroupId>,
+            _: &Order,
+            _: bool,
+            _: Limit,
+        ) -> Result<Answered, Error> {
+            let first_fails = self.first_fails.take();
+            tokio::time::sleep_until(first_fails.unwrap_or(self.deadline).into()).await;
+            let sent = first_fails.is_some();
+            Err(Error::Unavailable { why: if sent { "the first step" } else { "a later step" }.into(), sent })
+        }
+
+        async fn to_home(&self, _: NodeId, _: GroupId, _: &Order, _: Limit) -> Result<Answered, Error> {
+            unreachable!("a commit outside a transaction has no home")
+        }
+
+        fn tell(&self, _: NodeId, _: GroupId, _: Order) {}
+
+        async fn running_time(&self, _: Instant) -> Result<u64, Status> {
+            Ok(1)
+        }
+    }
+
+    /// The message for a commit whose first step fails this long before its deadline of 200 ms.
+    async fn failure_with(left: Duration) -> String {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let calls = Arc::new(Calls::new(Box::new(ListFile::open(file.path()).unwrap()), false));
+        let id_type = Some(pb::key::path_element::IdType::Id(1));
+        let key = pb::Key {
+            path: vec![pb::key::PathElement { kind: "User".into(), id_type }],
+            ..Default::default()
+        };
+        let request = pb::CommitRequest {
+            project_id: "mail".into(),
+            mode: pb::commit_request::Mode::NonTransactional.into(),
+            mutations: vec![pb::Mutation {
+                operation: Some(pb::mutation::Operation::Delete(key)),
+                ..Default::default()
+            }],
+            ..Default::default()
+        };
+        let deadline = Instant::now() + Duration::from_millis(200);
+        let nodes = Silent { first_fails: Cell::new(Some(deadline - left)), deadline };
+        let (caller, request) = (Caller::new(Library::None, None), request.encode_to_vec().into());
+        let answer = calls.call(&nodes, Method::Commit, caller, None, request, deadline).await;
+        answer.err().unwrap().message().into()
+    }
+
+    #[tokio::test]
+    async fn a_step_that_had_no_time_does_not_hide_the_failure_before_it() {
+        let told = failure_with(Duration::from_millis(200)).await;
+        assert!(!told.contains("a later step") && told.contains("may still commit"), "{told}");
+    }
+
+    #[tokio::test]
+    async fn a_copy_that_is_given_up_just_before_the_deadline_names_the_deadline() {
+        let told = failure_with(TIME_TO_ANSWER).await;
+        assert!(told.contains("deadline passed"), "{told}");
+    }
+}
