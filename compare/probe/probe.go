@@ -21,6 +21,7 @@ type Config struct {
 	Clients  []backend.Client // one per region
 	Rate     float64          // operations per second, all regions together
 	Duration time.Duration    // of the load, or of the fault
+	Hint     float64          // a rate a little under the most that the store carries, or 0
 }
 
 // Probe is the state of one run.
@@ -113,7 +114,7 @@ func (p *Probe) MostAbsentReads(ctx context.Context) (Result, error) {
 // most raises the rate in steps, until the p99 has twice in a row been over a second.
 // Its figures are those of the last step before that.
 func (p *Probe) most(ctx context.Context, start starter) (Result, error) {
-	const factor, limitMillis = 1.25, 1000
+	const limitMillis = 1000
 	if err := p.seedUsers(ctx); err != nil {
 		return nil, err
 	}
@@ -127,10 +128,21 @@ func (p *Probe) most(ctx context.Context, start starter) (Result, error) {
 			result["p50"], result["p99"], result["cpu"], result["generator_cpu"], result["generator_late"])
 		if misses++; result["p99"] <= limitMillis {
 			result["rate"] = rate
-			best, rate, misses = result, rate*factor, 0
+			best, rate, misses = result, p.nextRate(rate), 0
 		}
 	}
 	return best, nil
+}
+
+// nextRate is a quarter more. With a hint it hurries there, and then has the time for steps of a tenth.
+func (p *Probe) nextRate(rate float64) float64 {
+	switch {
+	case p.Hint == 0:
+		return rate * 1.25
+	case rate < p.Hint:
+		return min(rate*5, p.Hint)
+	}
+	return rate * 1.1
 }
 
 // HotEvents has all regions insert different events into one group, each if absent.
