@@ -45,6 +45,14 @@ pub struct Seed {
     pub project_indexes: ProjectIndexes,
 }
 
+impl Origin {
+    /// Whether both name one moment of one backup, which may have grown in between.
+    pub fn is_same_moment(&self, other: &Origin) -> bool {
+        let moment = |it: &Origin| (it.point.time, it.point.whole_until);
+        self.label == other.label && moment(self) == moment(other)
+    }
+}
+
 impl std::fmt::Debug for Seed {
     fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
         out.write_str(&self.location.url)

@@ -77,7 +77,7 @@ impl Layout {
         let layout = Self { dir, saved, gateways, _lock: lock, _ports: claim };
         layout.withdraw();
         if !layout.saved.has_been_ready {
-            options.seed.as_ref().map(|seed| write_secret(&layout.seed(), seed)).transpose()?;
+            options.seed.as_ref().map(|seed| layout.save_seed(seed)).transpose()?;
             let usual = if layout.seed().exists() { "indexes: []\n" } else { MAIL_INDEXES };
             fs::write(layout.indexes(), indexes.as_deref().unwrap_or(usual))?;
         } else if indexes.is_some() && indexes != fs::read_to_string(layout.indexes()).ok() {
@@ -113,6 +113,16 @@ impl Layout {
 
     pub fn seed(&self) -> PathBuf {
         self.dir.join("restore.json")
+    }
+
+    /// Nodes that have finished an interrupted restore never look at the seed again, so it must not change.
+    fn save_seed(&self, seed: &str) -> Result<()> {
+        ensure!(
+            fs::read_to_string(self.seed()).ok().is_none_or(|begun| begun == seed),
+            "another restore has not ended in {}. Delete that folder, or choose another --dir",
+            self.dir.display()
+        );
+        Ok(write_secret(&self.seed(), seed)?)
     }
 
     /// Makes room for one more node, and returns its index.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use quorate_backup::{Backup, Origin, Restored};
+use quorate_backup::{Backup, Origin, Restored, show_time};
 use quorate_cluster::{ClusterMap, ID_COUNTER_GROUP};
 use quorate_protocol::Shard;
 use quorate_storage::{Founded, Store};
@@ -33,9 +33,14 @@ pub async fn restore_shards(
         );
         return if is_ignored { Err(why.into()) } else { Ok(()) };
     };
-    let location = config.seed()?.filter(|seed| seed.origin.label == origin.label).map(|seed| seed.location);
-    let location = location
-        .ok_or("a restore into this data folder has not ended. Start it with the same backup again")?;
+    let seed = config.seed()?.filter(|seed| seed.origin.is_same_moment(&origin));
+    let location = seed.map(|seed| seed.location).ok_or_else(|| {
+        format!(
+            "a restore to {} has not ended in {}. Start it with the same backup and time again, or begin again with new data folders",
+            show_time(origin.point.whole_until),
+            config.data.display()
+        )
+    })?;
     let ranges = shards.iter().map(|shard| shard.bounds(config.cluster.shards));
     let ranges = Vec::from_iter(ranges.map(|(first, last)| first..=last));
     let (store, progress) = (store.clone(), waiting.clone());

@@ -329,3 +329,37 @@ fn a_backup_goes_on_after_a_crash_and_a_stop_and_is_never_restored_in_part() {
     );
     assert_eq!(desk.run(&export), all);
 }
+
+/// Bug 2660. The restores are interrupted by the loss of the backup, and of the demo's note that it was ready.
+#[test]
+fn an_interrupted_restore_never_passes_for_one_to_another_time() {
+    let (desk, host) = (Desk::new(), crate::machines::new_host());
+    let (url, original) = (desk.url(), desk.serve(""));
+    desk.run(&format!(
+        "quorate put User/ada state=early && quorate backup start --to {url} && quorate backup wait"
+    ));
+    let early = format!("--time {}", now());
+    desk.run("quorate put User/ada state=late && quorate backup wait");
+    drop(original);
+
+    let demo = format!("demo --port 0 --regions 3 --shards 4 --restore-from {url}");
+    drop(desk.start(&format!("{demo} {early}")));
+    desk.run("sed -i '/has_been_ready/s/true/false/' demo-data/demo.json");
+    desk.refuses(&format!("timeout 60 {BINARY} {demo}"), "another restore has not ended");
+
+    let init = format!("quorate cluster init --shards 4 a={host} --restore-from {url}");
+    desk.run(&format!("{init} --out early {early} && {init} --out late"));
+    desk.run(r#"sed -i '1i counter_dir = "."' early/a-1.toml && cp early/restore.json . && mv backup away"#);
+    let node = format!("{BINARY} node --config early/a-1.toml");
+    let create = format!("exec {BINARY} cluster create --config early/a-1.toml");
+    let creating = Running(desk.shell(&create).spawn().unwrap(), Signal::KILL);
+    desk.refuses(&node, "the restore has failed");
+    drop(creating);
+    desk.run("mv away backup && cp late/restore.json early");
+    desk.refuses(&format!("timeout 60 {node}"), "has not ended");
+
+    desk.run("cp restore.json early");
+    let _node = Running(desk.shell(&format!("exec {node}")).spawn().unwrap(), Signal::KILL);
+    let read = format!("export QUORATE_ENDPOINT={host}:8081; quorate status --wait && quorate get User/ada");
+    assert!(desk.run(&read).contains("early"));
+}
