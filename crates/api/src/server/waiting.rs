@@ -31,7 +31,7 @@ const MAX_CONNECTIONS: usize = 256;
 /// too little would be left of the 4.5 s that a read may take.
 const MAX_SILENT_START: Duration = Duration::from_millis(3500);
 
-/// Answers requests from the moment that `why` holds a reason, or that the node's start has taken long. It does so in
+/// Answers requests while `why` holds a reason, or once the node's start has taken long without one. It does so in
 /// a task of its own, since opening a store blocks a thread. Awaiting the result ends that, and returns the listener.
 pub fn explain_wait(
     mut listener: Listener,
@@ -56,11 +56,18 @@ async fn refuse_all(
     tls: Option<TlsAcceptor>,
     mut why: watch::Receiver<Option<String>>,
 ) -> Infallible {
-    let has_reason = async { _ = why.wait_for(Option::is_some).await };
-    _ = listener.idle_until(timeout(MAX_SILENT_START, has_reason)).await;
+    keep_silent(listener, &mut why).await;
     let mut conversations = VecDeque::<AbortOnDropHandle<_>>::new();
     loop {
-        let Ok((socket, _)) = listener.accept().await else {
+        let accepted = tokio::select! {
+            biased;
+            Ok(()) = why.changed() => {
+                keep_silent(listener, &mut why).await;
+                continue;
+            }
+            accepted = listener.accept() => accepted,
+        };
+        let Ok((socket, _)) = accepted else {
             sleep(Duration::from_millis(50)).await;
             continue;
         };
@@ -72,6 +79,12 @@ async fn refuse_all(
         let conversation = timeout(HANDSHAKE, greet(socket, tls.clone(), why));
         conversations.push_back(AbortOnDropHandle::new(tokio::spawn(conversation)));
     }
+}
+
+/// Leaves clients in the backlog while there is no reason to refuse them, since the node is then about to serve.
+async fn keep_silent(listener: &mut Listener, why: &mut watch::Receiver<Option<String>>) {
+    let has_reason = async { _ = why.wait_for(Option::is_some).await };
+    _ = listener.idle_until(timeout(MAX_SILENT_START, has_reason)).await;
 }
 
 async fn greet(mut socket: TcpStream, tls: Option<TlsAcceptor>, why: String) -> std::io::Result<()> {

@@ -65,6 +65,7 @@ pub async fn await_membership(
         admitted = newcomer.run(steps) => admitted?,
         () = transport.listen(listener, serve) => unreachable!("listening never ends"),
     };
+    waiting.send_replace(None);
     let map = ClusterMap::decode(&map, config.cluster.shards)?;
     if map.named(&config.name).is_none_or(|member| member.id.region != region) {
         return Err(format!("the cluster's map has no {} in {}", config.name, config.region).into());

@@ -236,3 +236,17 @@ async fn idle_connections_do_not_fail_the_liveness_of_a_node_that_waits() {
     let _idle: Vec<_> = (0..300).map(|_| std::net::TcpStream::connect(machine.endpoint()).unwrap()).collect();
     assert!(is_alive().await);
 }
+
+/// Bug 2662.
+#[tokio::test]
+async fn no_founder_asks_for_a_creation_once_the_command_has_returned() {
+    let mut nodes = founders();
+    nodes.iter_mut().for_each(Machine::start);
+    for node in &nodes {
+        node.complains(WAITING).await;
+    }
+    nodes[0].create(60).await.unwrap();
+    for answer in futures_util::future::join_all(nodes.iter().map(Machine::readiness)).await {
+        assert!(!answer.as_ref().is_err_and(|why| why.contains(WAITING)), "{answer:?}");
+    }
+}
