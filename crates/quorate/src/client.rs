@@ -15,6 +15,7 @@ use ureq::http::{Method, Request, Response, header};
 use ureq::tls::{PemItem, RootCerts, TlsConfig, parse_pem};
 
 const LISTING: &str = "cluster.json";
+const ENDPOINT: &str = "QUORATE_ENDPOINT";
 const MAX_REPLY_BYTES: u64 = 1 << 30;
 /// For how long [`Client::insist`] tries. It is enough for a node to restart.
 const INSIST_FOR: Duration = Duration::from_secs(30);
@@ -24,7 +25,7 @@ const IDLE_CONNECTIONS: usize = 32;
 #[command(next_help_heading = "Connection")]
 pub struct Target {
     /// Any node's client address [default: a node that runs in --dir]
-    #[arg(long, value_name = "HOST:PORT", env = "QUORATE_ENDPOINT", global = true)]
+    #[arg(long, value_name = "HOST:PORT", env = ENDPOINT, global = true)]
     endpoint: Option<String>,
     /// The folder of a running `quorate demo` or `quorate serve` [default: demo-data, or quorate-data if only that is in use]
     #[arg(long, global = true)]
@@ -59,7 +60,7 @@ impl Target {
 
     /// This node of a demo. An endpoint is left as it is.
     pub fn via(self, node: &str) -> Target {
-        Target { via: Some(node.to_owned()), ..self }
+        Target { via: self.endpoint.is_none().then(|| node.to_owned()), ..self }
     }
 
     /// The flags that name it, but for the token.
@@ -74,7 +75,15 @@ impl Target {
         let (mut token, mut ca) =
             (self.token.as_deref().map(|it| clean_token(it).to_owned()), self.ca.clone());
         let endpoint = match &self.endpoint {
-            Some(endpoint) => endpoint.clone(),
+            Some(endpoint) => {
+                // A variable is easily forgotten, and may name a real cluster.
+                ensure!(
+                    self.dir.is_none() && self.via.is_none()
+                        || std::env::var(ENDPOINT).as_ref() != Ok(endpoint),
+                    "--dir or --via names a node on this machine, but {ENDPOINT} names {endpoint}. Unset that, or leave the flag out"
+                );
+                endpoint.clone()
+            }
             None => {
                 if let Some(demo) = Credentials::of_demo(self.dir()) {
                     token.get_or_insert(demo.token);
@@ -153,6 +162,7 @@ impl Client {
         method: &str,
         request: &impl prost::Message,
     ) -> Result<T> {
+        quorate_entity::Scope::new(project, "")?;
         let path = format!("/v1/projects/{project}:{method}");
         let response = self.send(Method::POST, &path, quorate_api::PROTOBUF, request.encode_to_vec())?;
         self.has_answered.store(true, Relaxed);
@@ -210,7 +220,8 @@ impl Client {
 
 fn from_json<T: DeserializeOwned>(response: Response<Vec<u8>>) -> Result<T> {
     if response.status().is_success() {
-        return serde_json::from_slice(response.body()).context("cannot read the node's answer");
+        return serde_json::from_slice(response.body())
+            .context("cannot read the node's answer, so it may run another release");
     }
     Err(anyhow!("{} ({})", String::from_utf8_lossy(response.body()).trim(), response.status()))
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::ffi::{CString, OsStr, OsString};
 use std::io::IsTerminal;
+use std::net::SocketAddr;
 use std::os::unix::ffi::OsStringExt;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -22,6 +23,8 @@ const REFUSED: &str = "QUORATE_REFUSED";
 /// The same, if the node returns once the other process of its name is gone.
 const STANDBYS: [(Standby, &str); 2] =
     [(Standby::AtHome, "QUORATE_DISPLACED"), (Standby::Newcomer, "QUORATE_DUPLICATE")];
+/// Holds the client address, in a process that has replaced one which served there.
+const SERVED_AT: &str = "QUORATE_SERVED_AT";
 
 /// Run one node of a cluster
 ///
@@ -55,6 +58,11 @@ pub fn run(args: &Args) -> Result<()> {
     let security = Security::of(&config, args.insecure)?;
     let bind = |config: &Config| Listener::bind(config.client_listen).context("cannot listen for clients");
     run_until_stopped(config, security, bind, || ())
+}
+
+/// Where this process served clients before it restarted itself, if it did.
+pub fn served_at() -> Option<SocketAddr> {
+    std::env::var(SERVED_AT).ok()?.parse().ok()
 }
 
 /// Runs the node, and ends the process when it has stopped. `announce` is called once clients are served.
@@ -156,17 +164,17 @@ async fn serve(
             },
             Some((standby, why)) => match quorate_node::await_vacancy(&config, *standby, why, &waiting).await
             {
-                Ok(()) => return Err(restart(None).into()),
+                Ok(()) => return Err(restart(None, None).into()),
                 Err(error) => error,
             },
         };
         let has_waited = quorate_node::outwait_disk(&data, &error.to_string(), &waiting).await;
         let refused = displaced.map(|(standby, why)| Refused { why, standby: Some(standby) });
-        Err(if has_waited { restart(refused).into() } else { error })
+        Err(if has_waited { restart(refused, None).into() } else { error })
     };
     let (started, listener) = (start.await, explaining.await);
     let (node, protection) = started.map_err(|error| match error.downcast::<Refused>() {
-        Ok(refused) => restart(Some(*refused)),
+        Ok(refused) => restart(Some(*refused), None),
         Err(error) => anyhow!(error),
     })?;
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
@@ -201,7 +209,7 @@ async fn serve(
     if refused.is_none() {
         tracing::warn!("restarting, to open the store again");
     }
-    Err(restart(refused))
+    Err(restart(refused, Some(*client_listen)))
 }
 
 async fn start_node(
@@ -217,7 +225,7 @@ async fn start_node(
 
 /// Replaces this process with a fresh one of the same id, so no supervisor is needed. After a
 /// refusal the new process opens no peer port and serves nobody, and says why.
-fn restart(refused: Option<Refused>) -> anyhow::Error {
+fn restart(refused: Option<Refused>, served_at: Option<SocketAddr>) -> anyhow::Error {
     let program =
         std::env::current_exe().ok().filter(|path| path.exists()).unwrap_or("/proc/self/exe".into());
     let arguments = std::iter::once(program.clone().into()).chain(std::env::args_os().skip(1));
@@ -227,6 +235,7 @@ fn restart(refused: Option<Refused>) -> anyhow::Error {
         let name = STANDBYS.iter().find(|it| Some(it.0) == standby).map_or(REFUSED, |it| it.1);
         variables.insert(name.into(), why.into());
     }
+    variables.extend(served_at.map(|address| (SERVED_AT.into(), address.to_string().into())));
     let Err(error) = execute(program, arguments, variables);
     error.context("cannot restart")
 }

@@ -61,7 +61,11 @@ pub fn run(args: Args) -> Result<()> {
         "listening on {listen}, beyond loopback, needs TLS and tokens: give --cert, --key and --root-token-hash. If all \
          who can reach the port may read and change all data, as in a test's own container, pass --insecure"
     );
-    let seed = restore.seed()?;
+    // A node restarts itself with the same flags, as after a full disk. By then its port is chosen, and its restore is done.
+    let (listen, seed) = match crate::node::served_at() {
+        Some(address) => (address, None),
+        None => (listen, restore.seed()?),
+    };
     crate::node::log_from("warn", false);
     let (socket, bound) = (bind(listen)?, Instant::now());
     let (listen, dir) = (socket.local_addr()?, (!memory).then_some(&*dir));

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use indicatif::ProgressBar;
 
-use crate::output::remark;
+use crate::output::{printable, remark};
 
 const LOG_EVERY: Duration = Duration::from_secs(5);
 
@@ -29,7 +29,7 @@ impl Progress {
             self.logged = Instant::now();
             remark!("{message}");
         }
-        self.line.set_message(message);
+        self.line.set_message(printable(&message));
     }
 }
 

@@ -8,6 +8,7 @@ use indicatif::{DecimalBytes, HumanDuration};
 use quorate_api::admin::{ClusterStatus, Health, Link, Member, NodeStatus, RegionStatus};
 
 use crate::client::Target;
+use crate::data::progress::Progress;
 use crate::output::{print_json, print_table};
 
 const POLL_EVERY: Duration = Duration::from_millis(500);
@@ -32,14 +33,18 @@ pub struct Args {
 
 pub fn run(args: &Args) -> Result<ExitCode> {
     let (began, patience) = (Instant::now(), Duration::from_secs(args.wait.unwrap_or(0)));
+    let mut progress = Progress::new();
     let cluster = loop {
         // The node that is asked may be the one that is restarting.
         let found: Result<ClusterStatus> = args.target.connect().and_then(|it| it.get("/admin/status"));
         if began.elapsed() >= patience || found.as_ref().is_ok_and(|it| it.health == Health::Healthy) {
             break found?;
         }
+        let why = found.map_or_else(|error| format!("{error:#}"), |it| it.summary);
+        progress.say(format!("still waiting: {why}"));
         std::thread::sleep(POLL_EVERY);
     };
+    drop(progress);
     if args.json { print_json(&cluster) } else { print(&cluster) }?;
     Ok(ExitCode::from(match cluster.health {
         Health::Unavailable => 3,
@@ -56,7 +61,7 @@ fn print(cluster: &ClusterStatus) -> Result<()> {
             cluster.shards, cluster.via, cluster.version
         ),
         String::new(),
-        "REGION, NODE\tSTATUS\tGOOD REGIONS\tLEASED\tSTALE GROUPS\tCATCH-UP\tDISK\tROUND TRIPS".into(),
+        "REGION, NODE\tSTATUS\tGOOD REPLICAS\tLEASED\tSTALE GROUPS\tCATCH-UP\tDISK\tROUND TRIPS".into(),
     ];
     for region in &cluster.regions {
         lines.push(region_line(region, cluster.shards));

@@ -1,5 +1,6 @@
 //! What an operator's scripts and monitors rely on.
 
+use std::io::{BufRead, BufReader};
 use std::process::Command;
 use std::time::Duration;
 
@@ -86,4 +87,15 @@ async fn a_new_nodes_files_let_it_join() {
     let at_new = format!("--endpoint {new}:8081 --ca quorate-cluster/certs/ca.pem --token {}", token.trim());
     eventually("it takes its share", async || works(format!("cluster add a-2 {at_new}"))).await;
     assert!(works(format!("status --wait 60 {at_new}")));
+}
+
+/// Bug 2664.
+#[test]
+fn a_status_that_waits_says_why() {
+    let mut command = Command::new(BINARY);
+    command.args("status --wait --endpoint 127.0.0.1:1 --ca missing.pem".split(' '));
+    let mut waiting = command.stderr(std::process::Stdio::piped()).spawn().unwrap();
+    let said = BufReader::new(waiting.stderr.take().unwrap()).lines().next().unwrap().unwrap();
+    waiting.kill().and_then(|()| waiting.wait()).unwrap();
+    assert!(said.starts_with("still waiting: cannot read missing.pem"), "{said}");
 }

@@ -7,6 +7,7 @@ use std::process::{Child, Command, Stdio};
 use std::sync::Mutex;
 
 use futures_util::future::join_all;
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use tempfile::TempDir;
 
 use crate::client::pb::read_options::{ConsistencyType, ReadConsistency};
@@ -211,4 +212,46 @@ fn bad_input_says_what_to_do_and_changes_nothing() {
         assert!(complaint.contains(advice), "{flags}: {complaint}");
         assert_eq!(listing(), before, "{flags}");
     }
+}
+
+/// Bug 2663.
+#[test]
+fn a_command_for_a_folder_never_goes_to_the_endpoint_in_a_variable() {
+    let folder = TempDir::new().unwrap();
+    let other = Server::start(folder.path(), &["--memory"]);
+    let run = |arguments: &str| {
+        let mut command = Command::new(BINARY);
+        output_of(
+            command.current_dir(&folder).env("QUORATE_ENDPOINT", &other.address).args(arguments.split(' ')),
+        )
+    };
+    run("put User/ada name=Lovelace").unwrap();
+    for flag in ["--dir quorate-data", "--via us-east"] {
+        let complaint = run(&format!("delete --recursive User/ada {flag}")).unwrap_err();
+        assert!(complaint.contains("QUORATE_ENDPOINT"), "{complaint}");
+    }
+    assert!(run("get User/ada").unwrap().contains("Lovelace"));
+    assert!(run("export --project a#b").unwrap_err().contains("is not a project id"));
+}
+
+/// Bug 2661.
+#[tokio::test]
+async fn a_restored_node_returns_at_its_port_after_a_full_disk() {
+    let folder = TempDir::new().unwrap();
+    let (folder, url) = (folder.path(), format!("file://{}/backup", folder.path().display()));
+    let original = Server::start(folder, &[]);
+    original.client().mark(1, 1).await.unwrap();
+    quorate(folder, &format!("backup start --to {url}")).unwrap();
+    quorate(folder, "backup wait").unwrap();
+
+    let server = Server::start(folder, &["--dir", "restored", "--restore-from", &url]);
+    assert_eq!(server.client().mark(1, 2).await.unwrap(), 2);
+    let limit_files = |current| {
+        prlimit(Some(Pid::from_child(&server.process)), Resource::Fsize, Rlimit { current, maximum: None })
+    };
+    limit_files(Some(0)).unwrap();
+    assert!(server.client().mark(2, 1).await.is_err());
+    limit_files(None).unwrap();
+    eventually("it takes writes again", async || server.client().mark(3, 1).await.is_ok()).await;
+    assert_eq!(server.client().count(1).await.unwrap(), 2);
 }
