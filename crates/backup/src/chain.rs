@@ -16,7 +16,7 @@ use rustc_hash::FxHashMap;
 use crate::bucket::block_on;
 use crate::format::{Base, Chapter, Index, Listing, Piece, Sweep};
 use crate::increment::{self, BLOCK_BYTES, Filling, Increment};
-use crate::{Backup, Error, Result};
+use crate::{Backup, Error, Result, TallyFile};
 
 /// A file is made in memory, because only a single request can create it on condition that it is absent.
 const MAX_FILE_BYTES: usize = 32 << 20;
@@ -123,7 +123,8 @@ impl Chain {
             && !self.tips.contains_key(&group)
     }
 
-    /// Begins a sweep if one is due, and deletes the increments that only times before `horizon` need.
+    /// Begins a sweep if one is due, and deletes the increments that only times before `horizon` need. The backup's end stays
+    /// readable, however far another shard holds it back.
     pub fn tidy(&mut self, horizon: u64) -> Result<()> {
         let Chapter { bases, sweep, later_bytes, .. } = &self.chapter;
         if let (None, Some(last)) = (sweep, bases.last()) {
@@ -134,8 +135,11 @@ impl Chain {
                 self.begin_sweep(false);
             }
         }
-        let expired = self.chapter.bases.iter().rposition(|base| base.time <= horizon).unwrap_or(0);
-        if expired > 0 {
+        let before = |time: u64| self.chapter.bases.iter().rposition(|base| base.time <= time).unwrap_or(0);
+        if before(horizon) > 0
+            && let Ok(tally) = self.backup.tally_in(TallyFile::Latest)
+            && let expired @ 1.. = before(horizon.min(tally.time))
+        {
             // Readers go by the last increment's list, so that must lose the bases before their files go.
             self.chapter.bases.drain(..expired);
             self.put(self.next_file())?;

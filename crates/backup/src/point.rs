@@ -158,11 +158,28 @@ impl Point {
     /// Reads every file that is kept, and executes all their entries. It calls `read` for each shard, and returns what it has read.
     pub fn verify(&self, backup: &Backup, threads: usize, read: &(dyn Fn(usize) + Sync)) -> Result<Survey> {
         self.sum_over_shards(threads, |shard| {
-            let stretch = self.stretch(backup, shard, true, &|_| true)?;
-            stretch.rebuild(backup, [u64::MAX; 2], &|_| true, &|_| Ok(()))?;
-            read(self.ends.len());
-            Ok(stretch.survey)
+            self.verify_shard(backup, shard).inspect(|_| read(self.ends.len()))
         })
+    }
+
+    /// A running backup deletes the files that expire. If it has meanwhile, the shard is verified as it is by then.
+    fn verify_shard(&self, backup: &Backup, shard: Shard) -> Result<Survey> {
+        let verdict = self.stretch(backup, shard, true, &|_| true).and_then(|stretch| {
+            stretch.rebuild(backup, [u64::MAX; 2], &|_| true, &|_| Ok(())).map(|()| stretch.survey)
+        });
+        let first_kept = |point: &Point| {
+            let sizes = backup.bucket.list(&increment::folder(shard)).ok()?;
+            let last = block_on(Increment::read(backup, shard, point.ends[&shard.0], &sizes)).ok()?;
+            Some(last.index.chapter.bases.first()?.first)
+        };
+        if verdict.is_err()
+            && let Ok(later) = Point::choose(backup, None, Some(shard.bounds(backup.label().shards).0))
+            && later.ends[&shard.0] > self.ends[&shard.0]
+            && first_kept(&later) > first_kept(self)
+        {
+            return later.verify_shard(backup, shard);
+        }
+        verdict
     }
 
     /// The increments from the last base that will do, or from the oldest, with the listings of the wanted groups.

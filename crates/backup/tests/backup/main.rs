@@ -126,6 +126,43 @@ fn retention_deletes_only_what_no_time_after_the_horizon_needs() {
     world.verify().unwrap();
 }
 
+/// Bug 2665.
+#[test]
+fn retention_spares_the_end_of_a_backup_that_one_shard_holds_back() {
+    let mut world = World::new(8, None);
+    world.write(40);
+    let end = world.complete();
+    for _ in 0..30 {
+        world.write(20);
+        world.round_in(0..1, world.now);
+    }
+    assert!(world.read(Some(end)).unwrap() == world.model_at(end));
+    world.verify().unwrap();
+
+    // The shard has a later base, and lets the first go as soon as the others have caught up.
+    world.round_in(1..u16::MAX, 0);
+    world.round_in(0..1, world.now);
+    assert!(!world.folder().join("shards/00000/0000000001").exists());
+}
+
+/// Bug 2666.
+#[test]
+fn a_file_that_expires_while_a_backup_is_verified_is_not_missed() {
+    let mut world = World::new(9, None);
+    world.write(40);
+    world.complete();
+    let point = quorate_backup::Point::choose(&world.backup, None, None).unwrap();
+    while world.folder().join("shards/00000/0000000001").exists() {
+        world.write(20);
+        let now = world.complete();
+        world.round(now);
+    }
+    point.verify(&world.backup, 2, &drop).unwrap();
+    let oldest = files(&world.folder().join("shards/00000")).into_iter().min().unwrap();
+    fs::remove_file(oldest).unwrap();
+    assert!(point.verify(&world.backup, 2, &drop).is_err_and(|it| it.to_string().contains("is missing")));
+}
+
 #[test]
 fn entries_that_no_replica_has_leave_a_gap_that_is_never_read_through() {
     let mut world = World::new(1, None);

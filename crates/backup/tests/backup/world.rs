@@ -34,7 +34,7 @@ pub struct World {
     store: Store,
     chains: BTreeMap<Shard, Chain>,
     /// Each transaction is stamped one later than the one before.
-    now: u64,
+    pub now: u64,
     log: Vec<(u64, GroupId, Txn)>,
 }
 
