@@ -180,19 +180,11 @@ impl Client {
         method: &str,
         request: &impl prost::Message,
     ) -> Result<T> {
-        let (began, mut pause) = (Instant::now(), Duration::from_millis(200));
         let may_pass = |error: &anyhow::Error| match error.downcast_ref::<quorate_api::RpcStatus>() {
             Some(status) => status.may_pass(),
             None => self.has_answered.load(Relaxed),
         };
-        loop {
-            match self.datastore(project, method, request) {
-                Err(error) if may_pass(&error) && began.elapsed() < INSIST_FOR => {}
-                result => return result,
-            }
-            std::thread::sleep(pause.mul_f64(rand::random_range(0.5..1.0)));
-            pause = (pause * 2).min(INSIST_FOR / 10);
-        }
+        repeat(INSIST_FOR, may_pass, || self.datastore(project, method, request))
     }
 
     /// Posts JSON, and returns the answer as it arrives, whatever its status.
@@ -218,10 +210,41 @@ impl Client {
     }
 }
 
+/// The `patience` counts from the first failure, since one call that waits for its project's share can outlast it.
+fn repeat<T>(
+    patience: Duration,
+    may_pass: impl Fn(&anyhow::Error) -> bool,
+    mut call: impl FnMut() -> Result<T>,
+) -> Result<T> {
+    let (mut failed, mut pause) = (None, Duration::from_millis(200));
+    loop {
+        match call() {
+            Err(error) if may_pass(&error) && failed.is_none_or(|it: Instant| it.elapsed() < patience) => {}
+            result => return result,
+        }
+        failed.get_or_insert_with(Instant::now);
+        std::thread::sleep(pause.mul_f64(rand::random_range(0.5..1.0)));
+        pause = (pause * 2).min(patience / 10);
+    }
+}
+
 fn from_json<T: DeserializeOwned>(response: Response<Vec<u8>>) -> Result<T> {
     if response.status().is_success() {
         return serde_json::from_slice(response.body())
             .context("cannot read the node's answer, so it may run another release");
     }
     Err(anyhow!("{} ({})", String::from_utf8_lossy(response.body()).trim(), response.status()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 2667.
+    #[test]
+    fn a_call_that_has_outlasted_the_patience_is_repeated_once() {
+        let mut answers = [Err(anyhow!("first")), Err(anyhow!("second")), Ok(())].into_iter();
+        let answer = repeat(Duration::ZERO, |_| true, || answers.next().unwrap());
+        assert_eq!(answer.unwrap_err().to_string(), "second");
+    }
 }
