@@ -38,7 +38,7 @@ pub enum WorkerRequest {
     /// Lets the session of such a query go. It gets no answer.
     DropSession(u64),
     /// Has the answer to a transaction's query stayed the same, by the guard with this number?
-    CheckGuard(u64, quorate_entity::Heed),
+    CheckGuard(u64, quorate_entity::Heed, quorate_entity::global::Cutoff),
     /// A question of a watch.
     Feed(FeedRequest),
     /// Lets the feed with this number go. It gets no answer.
@@ -107,12 +107,12 @@ impl WorkerRequest {
             WorkerRequest::Survey { request, .. } => request.read.size(),
             WorkerRequest::Transaction(bytes) => bytes.len(),
             WorkerRequest::Gather(request) => request.query.size(),
+            WorkerRequest::CheckGuard(.., cutoff) => cutoff.size(),
             WorkerRequest::Feed(FeedRequest::Open(.., groups)) => size_of_val(&**groups),
             WorkerRequest::DropSession(_)
             | WorkerRequest::Feed(FeedRequest::Next(_))
             | WorkerRequest::CloseFeed(_)
             | WorkerRequest::DropSnapshot(_)
-            | WorkerRequest::CheckGuard(..)
             | WorkerRequest::TakeSnapshot(_) => 0,
         }
     }

@@ -92,6 +92,8 @@ impl Reads {
     /// The most memory that it holds.
     pub fn memory(&self) -> usize {
         let of_groups = self.groups.iter().map(|seen| 2 * size_of::<Seen>() + seen.observed.memory());
-        of_groups.chain(self.watches.iter().map(|watch| size_of_val(&watch.parts[..]))).sum()
+        of_groups
+            .chain(self.watches.iter().map(|watch| size_of_val(&watch.parts[..]) + watch.cutoff.size()))
+            .sum()
     }
 }

@@ -9,7 +9,7 @@ use futures_util::future::{LocalBoxFuture, join_all, try_join_all};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use quorate_admission::{Class, Request};
-use quorate_entity::global::{GlobalQuery, Part, Unmerged};
+use quorate_entity::global::{Cutoff, GlobalQuery, Part, Unmerged};
 use quorate_entity::{Heed, Reply};
 use quorate_protocol::{NodeId, RegionSet, Shard};
 use quorate_route::{ROUTE_TIMEOUT, Settler, Vantage};
@@ -75,18 +75,19 @@ impl Router {
         earlier: Option<Watch>,
         deadline: Instant,
     ) -> Result<(Reply, Watch), Error> {
-        let mut watch = earlier.unwrap_or(Watch { parts: Vec::new(), scope: query.scope() });
+        let mut watch =
+            earlier.unwrap_or(Watch { parts: Vec::new(), scope: query.scope(), cutoff: Cutoff::default() });
         let gathering =
-            timeout_at(deadline.into(), self.gather_batch(query, false, Some(&mut watch.parts), deadline));
+            timeout_at(deadline.into(), self.gather_batch(query, false, Some(&mut watch), deadline));
         Ok((gathering.await.unwrap_or(Err(Error::Deadline { sent: false }))?, watch))
     }
 
-    /// The new `guards` replace the given ones, which answer if there are any.
+    /// New guards replace those of the `watch`, which answer if there are any.
     async fn gather_batch(
         &self,
         query: GlobalQuery,
         may_lag: bool,
-        guards: Option<&mut Sessions>,
+        watch: Option<&mut Watch>,
         deadline: Instant,
     ) -> Result<Reply, Error> {
         let shards = self.replicas().config.cluster.shards;
@@ -102,7 +103,7 @@ impl Router {
                 parts,
                 permits: Vec::new(),
                 sessions,
-                guards: guards.is_some().then(Vec::new),
+                guards: watch.is_some().then(Vec::new),
             }
         };
         let earlier = query.note().map(|note| {
@@ -113,7 +114,7 @@ impl Router {
         });
         let bytes = if query.is_batch() { BATCH_BYTES } else { WHOLE_BYTES };
         let mut gather = begin(query, bytes);
-        if let Some(frozen) = guards.as_deref().filter(|guards| !guards.is_empty()) {
+        if let Some(frozen) = watch.as_ref().map(|watch| &watch.parts).filter(|guards| !guards.is_empty()) {
             gather.resume(frozen, Shards::OfGuard).await?;
             gather.missing.is_empty().then_some(()).ok_or(Error::SnapshotLost)?;
         } else if let Some(earlier) = &earlier {
@@ -137,10 +138,12 @@ impl Router {
             self.worker().continue_in_background(merge).await
         };
         match reply {
-            Ok(Reply { is_other_state: true, .. }) => Err(Error::SnapshotLost),
-            Ok(reply) => {
+            Ok((Reply { is_other_state: true, .. }, _)) => Err(Error::SnapshotLost),
+            Ok((reply, cutoff)) => {
                 gather.sessions.retain(|_| reply.unfinished.is_none());
-                guards.into_iter().for_each(|guards| *guards = gather.guards.take().unwrap_or_default());
+                if let Some(watch) = watch {
+                    (watch.parts, watch.cutoff) = (gather.guards.take().unwrap_or_default(), cutoff);
+                }
                 Ok(reply)
             }
             Err(Unmerged::TooLarge) => Err(Error::refusal(format!(
@@ -160,8 +163,12 @@ impl Router {
         let (peers, give_up) = (self.replicas(), deadline.min(Instant::now() + ROUTE_TIMEOUT));
         let check_once = async |&(node, number): &(NodeId, u64)| {
             let answer = match node == peers.me {
-                true => peers.worker.check_guard(number, heed, give_up).await,
-                false => WorkerRequest::CheckGuard(number, heed).ask(&peers.client, node, give_up).await,
+                true => peers.worker.check_guard(number, heed, &watch.cutoff, give_up).await,
+                false => {
+                    WorkerRequest::CheckGuard(number, heed, watch.cutoff.clone())
+                        .ask(&peers.client, node, give_up)
+                        .await
+                }
             };
             match answer {
                 Err(AttemptError::Refused(why)) => Err(self.refusal_by(node, why, false)),

@@ -96,8 +96,8 @@ impl Router {
                     responder.send_when_drained(bytes, answer, || Err(no_room())).await;
                 }
             }
-            WorkerRequest::CheckGuard(number, heed) => {
-                let checking = Box::pin(self.worker().check_guard(number, heed, deadline));
+            WorkerRequest::CheckGuard(number, heed, cutoff) => {
+                let checking = Box::pin(self.worker().check_guard(number, heed, &cutoff, deadline));
                 if let Some(answer) = responder.unless_abandoned(checking).await {
                     responder.send(answer);
                 }

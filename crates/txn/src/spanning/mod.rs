@@ -73,6 +73,8 @@ pub struct Watch {
     pub parts: Vec<(NodeId, u64)>,
     /// The query's [scope](quorate_entity::global::GlobalQuery::scope).
     pub scope: u64,
+    /// No node can tell this from its own part.
+    pub cutoff: quorate_entity::global::Cutoff,
 }
 
 /// What has come of a [`Claim`].

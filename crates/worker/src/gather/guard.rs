@@ -12,7 +12,7 @@ use std::time::Instant;
 
 use futures_util::future::join_all;
 use quorate_admission::{Class, Request};
-use quorate_entity::global::GlobalQuery;
+use quorate_entity::global::{Cutoff, GlobalQuery};
 use quorate_entity::{Heed, Holder, Intent};
 use quorate_protocol::{GroupId, Shard, Slot};
 use quorate_storage::{Error, Reach, Store, View};
@@ -82,6 +82,7 @@ impl Worker {
         &self,
         number: u64,
         heed: Heed,
+        cutoff: &Cutoff,
         deadline: Instant,
     ) -> Result<Checked, AttemptError> {
         self.check_in_service()?;
@@ -89,7 +90,8 @@ impl Worker {
         let Some((guard, session)) = session.and_then(|it| Some((it.guard.clone()?, it))) else {
             return Ok(Checked::Changed);
         };
-        let (query, shards) = (&guard.query, Vec::from_iter(session.shards.keys().copied()));
+        let query = &Arc::new(guard.query.up_to(cutoff));
+        let shards = Vec::from_iter(session.shards.keys().copied());
         let Ok(held) = self.hold_all(&shards, false).await else { return Ok(Checked::Changed) };
         if super::deletions(&held) != session.shards
             || self.make_all_current(&held, query, false).await.is_err()
@@ -98,7 +100,7 @@ impl Worker {
         }
         let intents = self.intents_for(query, &session.shards, heed).await?;
         let (bearing, mut examined) = self
-            .sift(&guard, intents, deadline, |store, query, &(group, holder)| {
+            .sift(&guard, query, intents, deadline, |store, query, &(group, holder)| {
                 let view = store.view(group, Reach::Disk)?;
                 let intent = Intent::of(&view)?.filter(|intent| intent.holder == holder);
                 Ok((
@@ -115,7 +117,7 @@ impl Worker {
         let Some(mut changed) = session.watch.changed() else { return Ok(Checked::Changed) };
         changed.retain(|it| session.shards.contains_key(&it.shard(self.options().protocol.shards)));
         let (bearing, more) = self
-            .sift(&guard, changed, deadline, move |store, query, &group| {
+            .sift(&guard, query, changed, deadline, move |store, query, &group| {
                 let (earlier, present) =
                     (session.watch.earlier_state(group, Reach::Disk)?, store.view(group, Reach::Disk)?);
                 let slot = present.head().applied;
@@ -130,10 +132,11 @@ impl Worker {
         Ok(if holds { Checked::QUERY_HOLDS } else { Checked::Changed })
     }
 
-    /// Returns those of some changes that bear on a guard's query. `examine` says whether one does, and by which state of which group.
+    /// Returns those of some changes that bear on `query`, which is a guard's up to its cutoff. `examine` says whether one does, and by which state of which group.
     async fn sift<T: Send + 'static>(
         &self,
         guard: &Arc<Guard>,
+        query: &Arc<GlobalQuery>,
         changes: Vec<T>,
         deadline: Instant,
         examine: impl Fn(&Store, &GlobalQuery, &T) -> Result<(bool, GroupId, Slot), Error> + Send + 'static,
@@ -142,17 +145,17 @@ impl Worker {
             return Ok(Default::default());
         }
         let class = if changes.len() > FEW_GROUPS { Class::LongRead } else { Class::MediumRead };
-        let (store, guard) = (self.shared.store.clone(), guard.clone());
-        let asked = Request::new(class, guard.query.tenant()).by(deadline);
+        let (store, guard, query) = (self.shared.store.clone(), guard.clone(), query.clone());
+        let asked = Request::new(class, query.tenant()).by(deadline);
         let sifting = self.run_in_background(asked, move |is_abandoned| {
             let (mut bearing, mut examined) = (Vec::new(), Vec::new());
             for change in changes {
                 if is_abandoned() {
                     return Ok((vec![change], examined));
                 }
-                let (bears, group, slot) = examine(&store, &guard.query, &change)?;
+                let (bears, group, slot) = examine(&store, &query, &change)?;
                 // Another project's group must neither abort the transaction nor hold it up.
-                if !guard.query.rules_out(&store.view(group, Reach::Disk)?, group)? {
+                if !query.rules_out(&store.view(group, Reach::Disk)?, group)? {
                     guard.is_touched.store(true, SeqCst);
                     bearing.extend(bears.then_some(change));
                     examined.push((group, slot));

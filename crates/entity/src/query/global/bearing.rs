@@ -1,9 +1,11 @@
 //! Whether a change in one group bears on a global query that a transaction has run.
 
 use quorate_protocol::{Effort, GroupId, Slot};
+use serde::{Deserialize, Serialize};
 
 use super::{Collector, GlobalQuery, Part};
 use crate::head::Head;
+use crate::ordered::Edge;
 use crate::stored::Stored;
 use crate::write::{Budget, Interrupt};
 use crate::{Changes, Intent, MemoryRows, Meter, Overlay, Rows, codec, layout};
@@ -11,7 +13,28 @@ use crate::{Changes, Intent, MemoryRows, Meter, Overlay, Rows, codec, layout};
 /// A change of more than this is taken to bear on any query of its kind.
 const MAX_COMPARED_BYTES: usize = 8 << 20;
 
+/// Where the answer to a query with a limit has ended, if it has ended early. No result beyond that bears on it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cutoff(pub(super) Option<Edge>);
+
+impl Cutoff {
+    /// How many bytes it holds.
+    pub fn size(&self) -> usize {
+        self.0.as_ref().map_or(0, |edge| edge.at.len())
+    }
+}
+
 impl GlobalQuery {
+    /// The query that has only the results on which an answer with this cutoff rests.
+    #[must_use]
+    pub fn up_to(&self, cutoff: &Cutoff) -> GlobalQuery {
+        let mut query = self.clone();
+        if let Cutoff(Some(end)) = cutoff {
+            query.listing_mut().query.end = end.clone();
+        }
+        query
+    }
+
     /// What it has in common with the queries that look at the same entities.
     pub fn scope(&self) -> u64 {
         u64::from_le_bytes(codec::with_encoded(&(&self.namespace, &self.query().kind), codec::strong_hash))

@@ -11,6 +11,7 @@ mod merge;
 mod metadata;
 mod within;
 
+pub use bearing::Cutoff;
 pub use collect::{Collector, Part, Step};
 use compact_str::CompactString;
 pub use index::{GlobalIndex, IndexRange};
@@ -102,10 +103,7 @@ impl GlobalQuery {
     /// Makes it explain itself.
     #[must_use]
     pub fn explaining(mut self, explain: Explain) -> GlobalQuery {
-        match &mut self.asked {
-            Asked::Listing(listing) => listing.explain = Some(explain),
-            Asked::Aggregation(aggregation) => aggregation.over.explain = Some(explain),
-        }
+        self.listing_mut().explain = Some(explain);
         self
     }
 
@@ -130,6 +128,13 @@ impl GlobalQuery {
         match &self.asked {
             Asked::Listing(listing) => listing,
             Asked::Aggregation(aggregation) => &aggregation.over,
+        }
+    }
+
+    fn listing_mut(&mut self) -> &mut Listing {
+        match &mut self.asked {
+            Asked::Listing(listing) => listing,
+            Asked::Aggregation(aggregation) => &mut aggregation.over,
         }
     }
 
