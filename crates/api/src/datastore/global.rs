@@ -1,7 +1,7 @@
 //! Queries and aggregations without an ancestor.
 
 use quorate_entity::global::GlobalQuery;
-use quorate_entity::{Invalid, Read, pb};
+use quorate_entity::{Invalid, Read, Reply, pb};
 use quorate_node::Error;
 use quorate_protocol::GroupId;
 use quorate_worker::Consistency;
@@ -62,8 +62,13 @@ impl Call<'_> {
         let reply = self.router.gather(query, how == Consistency::Snapshot, self.deadline).await;
         let reply = reply.map_err(failed)?;
         reply.check_end().map_err(invalid)?;
+        Ok(self.global_message(&reply, time))
+    }
+
+    /// The message for the reply to a query that has asked for this `read_time`, or for none.
+    pub(super) fn global_message(&self, reply: &Reply, time: Option<u64>) -> Message {
         let mut body = reply.body.to_vec();
         read_time::put(self.method, time.unwrap_or_else(|| self.node.stamp()), &mut body, 0);
-        Ok(splice(&body, None))
+        splice(&body, None)
     }
 }

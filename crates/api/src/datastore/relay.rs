@@ -204,7 +204,10 @@ pub fn conclude(method: Method, ending: Ending, last: Result<Message, Status>) -
                 Results::default().into_message(true, time).expect("it has no parts that could change");
             return Ok(reply);
         }
-        Ending::Aborted => errors::not_open(),
+        // A home that has ended the transaction has said why.
+        Ending::Aborted => {
+            last.err().filter(|why| why.code() == tonic::Code::Aborted).unwrap_or_else(errors::not_open)
+        }
         Ending::InDoubt => errors::left_in_doubt(last.err(), errors::MAY_STILL_COMMIT),
         Ending::AfterRollback => errors::ended("rolled back"),
         Ending::AfterCommit => errors::ended("asked to commit"),

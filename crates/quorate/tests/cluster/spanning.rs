@@ -152,6 +152,42 @@ async fn a_read_only_transaction_keeps_its_kind(client: &Client, other: &Client,
     client.commit(Some(transaction), Vec::new()).await.unwrap();
 }
 
+/// Bugs 2630, 2631 and 2633.
+#[tokio::test]
+async fn a_query_with_a_limit_conflicts_only_with_changes_up_to_its_last_result() {
+    let (_rig, [direct, gateway]) = &start().await;
+    let cases = [
+        ((9, 99), false),
+        ((3, 21), false),
+        ((9, 20), false),
+        ((9, 19), true),
+        ((3, 5), true),
+        ((2, 99), true),
+        ((1, 99), true),
+    ];
+    let run = async |client: &Client, kind: String, ((group, count), conflicts): (_, bool)| {
+        client.commit(None, Vec::from_iter((1..=3).map(|it| set(&kind, it, 10 * it)))).await.unwrap();
+        let by_count = crate::build::query("K/1", &kind, Vec::new(), &["count"]);
+        let second = pb::Query { filter: None, offset: 1, limit: Some(1), ..by_count };
+        let [writer, reader] = [client.begin().await.unwrap(), begin_read_only(client).await.unwrap()];
+        for transaction in [&writer, &reader] {
+            let batch = client.query(Some(within(transaction)), second.clone()).await.unwrap();
+            assert_eq!((batch.entity_results.len(), batch.read_time.is_some()), (1, true));
+        }
+        client.commit(None, vec![set(&kind, group, count)]).await.unwrap();
+        let other = format!("Other{kind}");
+        let read = sum(client, within(&reader), &other, [1]).await.err();
+        assert!(read.iter().all(|why| why.message().contains("contention")), "{read:?}");
+        for refusal in [read, client.commit(Some(writer), vec![set(&other, 1, 0)]).await.err()] {
+            assert_eq!(refusal.map(|why| why.code()), conflicts.then_some(Code::Aborted), "{kind}");
+        }
+    };
+    let all = [(direct, "Direct"), (gateway, "Gateway")]
+        .into_iter()
+        .flat_map(|(client, name)| cases.map(|case| run(client, format!("{name}{case:?}"), case)));
+    join_all(all).await;
+}
+
 /// The home is slow, so it goes dark before any other region has heard of its Resolves.
 #[tokio::test]
 async fn every_sort_of_read_shows_a_commit_whose_home_has_died_before_it_could_resolve() {

@@ -12,7 +12,7 @@ use quorate_worker::{Consistency, ReadRequest, SnapshotId, SnapshotUse, uptime};
 use tonic::Status;
 
 use super::Kept;
-use crate::datastore::read::{join, splice};
+use crate::datastore::read::join;
 use crate::datastore::{Call, errors, global, read_time};
 use crate::message::{HEADER, Message};
 use crate::transaction::{Handle, Open, TxnStatus};
@@ -130,7 +130,10 @@ impl Call<'_> {
             let mut kept = Kept::new(self.router);
             kept.guards.clone_from(&watch.parts);
             reply.check_end()?;
-            Ok(((splice(&reply.body, None), kept), Reads { groups: Vec::new(), watches: vec![watch] }))
+            Ok((
+                (self.global_message(&reply, None), kept),
+                Reads { groups: Vec::new(), watches: vec![watch] },
+            ))
         };
         // A transaction that writes nothing may stay at the instant of its last check, if a snapshot shows the kind as it was then.
         let stay = async |claims: &[Claim]| {
