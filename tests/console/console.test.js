@@ -133,6 +133,8 @@ test("data is browsed page by page, and stored text stays text", async () => {
   await see("#data tbody", /^Book\/1\/Page\/1010.*Page\/11$/);
   await run(`SELECT SUM(n) ${pages}`);
   await see("#data td", /^1830$/);
+  await run("SELECT * FROM __property__");
+  await see("#data th", /^Page\.n$/);
   await run("SELECT FROM");
   await see("#data .bad", "column 8");
 });

@@ -29,6 +29,9 @@ pub fn value(input: &mut Input) -> Result<pb::Value, Error> {
     if let Some(values) = input.call("ARRAY", |input| input.list(",", value))? {
         return Ok(of(ValueType::ArrayValue(pb::ArrayValue { values })));
     }
+    if input.sees(&["("]) {
+        return Err(input.error("a list of values is written as ARRAY(1, 2)"));
+    }
     input.check_literal()?;
     let blob = |text: &str| BASE64_URL_SAFE_NO_PAD.decode(text).ok();
     if let Some(blob) = input.call("BLOB", |input| text(input, "URL-safe base 64 without padding", blob))? {

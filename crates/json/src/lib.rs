@@ -54,11 +54,35 @@ impl Form {
 
     /// Encodes the message that `json` stands for. That takes about as much memory as [`weight`] says.
     pub fn to_protobuf(&self, json: &[u8]) -> Result<Vec<u8>, Error> {
+        self.encode(json).or_else(|why| match spell_out_nulls(json) {
+            spelled if spelled.len() > json.len() => self.encode(&spelled),
+            _ => Err(why),
+        })
+    }
+
+    fn encode(&self, json: &[u8]) -> Result<Vec<u8>, Error> {
         let mut parser = serde_json::Deserializer::from_slice(json);
         let message = DynamicMessage::deserialize(self.0.clone(), &mut parser)?;
         parser.end()?;
         Ok(message.encode_to_vec())
     }
+}
+
+/// Replaces each `"nullValue": 0`. Google's generated clients send every enum as a number, but the library takes none for this one.
+fn spell_out_nulls(json: &[u8]) -> Vec<u8> {
+    // No string has such an ending, since its quotes would be escaped.
+    let is_of_null = |before: &[u8]| {
+        let name = before.trim_ascii_end().strip_suffix(b":").unwrap_or_default().trim_ascii_end();
+        name.ends_with(br#""nullValue""#) || name.ends_with(br#""null_value""#)
+    };
+    let mut spelled = Vec::with_capacity(json.len());
+    for &byte in json {
+        match byte {
+            b'0' if is_of_null(&spelled) => spelled.extend_from_slice(b"null"),
+            _ => spelled.push(byte),
+        }
+    }
+    spelled
 }
 
 /// About how many bytes of memory it takes to parse `json`. Finding that out takes none, and little time.

@@ -48,6 +48,20 @@ fn a_message_comes_back_the_same_whole_and_in_pieces() {
     }
 }
 
+/// Bug 2632.
+#[test]
+fn null_may_be_given_by_its_number() {
+    let encode = |null: &str| {
+        let text = json!({"stringValue": r#"{"nullValue": 0}"#});
+        let json = format!(r#"{{"values": [{null}, {text}, {{"integerValue": 0}}]}}"#);
+        Form::of("ArrayValue").unwrap().to_protobuf(json.as_bytes())
+    };
+    for null in [r#"{"nullValue":0}"#, "{\"null_value\" :\n 0 }"] {
+        assert_eq!(encode(null).unwrap(), encode(r#"{"nullValue":null}"#).unwrap());
+    }
+    assert!(encode(r#"{"nullValue":0.5}"#).is_err());
+}
+
 #[test]
 fn deep_json_is_refused() {
     let deep = r#"{"arrayValue":{"values":["#.repeat(100_000);

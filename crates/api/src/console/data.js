@@ -46,7 +46,7 @@ export function results({ entities, next }) {
 function link(key) {
   const [{ kind, name: named }] = key.path;
   const gql = kind === "__kind__" ? `SELECT * FROM ${name(named)}` : `SELECT * WHERE __key__ HAS ANCESTOR KEY(${key.path.map(step).join(", ")})`;
-  return el("button", { class: "key", "data-gql": gql }, kind === "__kind__" ? named : path(key));
+  return el("button", { class: "key", "data-gql": gql }, kind === "__kind__" ? key.path.map(({ name }) => name).join(".") : path(key));
 }
 
 function cell(value) {

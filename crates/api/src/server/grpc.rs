@@ -10,6 +10,8 @@ use tonic::Status;
 use crate::fields::Fields;
 use crate::message::HEADER;
 
+pub const COMPRESSED: &str = "compressed requests are not supported. Turn compression off.";
+
 /// `:status: 200` and `content-type: application/grpc`, in HPACK.
 pub const HEAD: &[u8] = b"\x88\x0f\x10\x10application/grpc";
 const TRAILERS_OF_SUCCESS: &[u8] = b"\x00\x0bgrpc-status\x010";
@@ -49,9 +51,7 @@ pub fn framed_length(beginning: &[u8]) -> Option<usize> {
 pub fn unframe(mut body: Bytes) -> Result<Bytes, Status> {
     match (body.try_get_u8(), body.try_get_u32()) {
         (Ok(0), Ok(length)) if length as usize == body.len() => Ok(body),
-        (Ok(1), _) => {
-            Err(Status::unimplemented("compressed requests are not supported. Turn compression off."))
-        }
+        (Ok(1), _) => Err(Status::unimplemented(COMPRESSED)),
         _ => Err(Status::invalid_argument("the request is not exactly one gRPC message.")),
     }
 }

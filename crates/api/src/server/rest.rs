@@ -3,7 +3,7 @@
 use axum::body::Body;
 use axum::extract::Query;
 use bytes::Bytes;
-use http::header::CONTENT_TYPE;
+use http::header::{CONTENT_ENCODING, CONTENT_TYPE};
 use http::request::Parts;
 use http::{HeaderMap, HeaderValue, Response, StatusCode};
 use prost::Message;
@@ -79,6 +79,9 @@ pub fn parse(head: &Parts) -> Result<(String, Method), Status> {
             "a call must be a POST with the Content-Type {JSON} or {PROTOBUF}. Nothing was done."
         )));
     }
+    if head.headers.get(CONTENT_ENCODING).is_some_and(|it| it == "gzip" || it == "deflate") {
+        return Err(Status::invalid_argument(super::grpc::COMPRESSED));
+    }
     Ok((unescaped(project), method))
 }
 
@@ -96,8 +99,7 @@ pub fn names_indexes(head: &Parts) -> bool {
 pub fn index_request(head: &Parts, method: Method, body: &[u8]) -> Result<Bytes, Status> {
     let fields = match method {
         Method::CreateIndex => {
-            let index = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
-            return Ok([br#"{"index":"#, index, b"}"].concat().into());
+            return Ok([br#"{"index":"#, without_byte_order_mark(body), b"}"].concat().into());
         }
         Method::ListIndexes => {
             let Query::<Map<_, _>>(mut fields) =
@@ -109,6 +111,11 @@ pub fn index_request(head: &Parts, method: Method, body: &[u8]) -> Result<Bytes,
         _ => serde_json::json!({ "indexId": head.uri.path().splitn(6, '/').last() }),
     };
     Ok(fields.to_string().into())
+}
+
+/// Editors on Windows put one at the start of a file.
+pub fn without_byte_order_mark(json: &[u8]) -> &[u8] {
+    json.strip_prefix("\u{feff}".as_bytes()).unwrap_or(json)
 }
 
 /// A request of no known `encoding` is answered in JSON, which a person can read.

@@ -109,7 +109,7 @@ pub async fn from_json(
 ) -> Result<Vec<u8>, Status> {
     let size = (json.len(), json.len() * WEIGHT_OF_A_BYTE);
     let parse = move || {
-        let json = json.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&json).trim_ascii_end();
+        let json = super::rest::without_byte_order_mark(&json).trim_ascii_end();
         if quorate_json::weight(json) > MAX_JSON_WEIGHT {
             return Err(Status::invalid_argument(
                 "the JSON has too many values: the limit is about 120,000. Nothing was written. Split it up.",

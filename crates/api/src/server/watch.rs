@@ -153,8 +153,11 @@ fn from_json(project_id: String, json: &[u8]) -> Result<Bytes, Status> {
     #[derive(Deserialize)]
     #[serde(deny_unknown_fields)]
     struct Whole<'a> {
-        #[serde(default, alias = "databaseId")]
-        database_id: String,
+        /// The path's counts, as in every other call.
+        #[serde(rename = "project_id", alias = "projectId")]
+        _project_id: Option<String>,
+        #[serde(alias = "databaseId")]
+        database_id: Option<String>,
         #[serde(default, borrow)]
         groups: Vec<Group<'a>>,
     }
@@ -167,7 +170,8 @@ fn from_json(project_id: String, json: &[u8]) -> Result<Bytes, Status> {
         version: Option<&'a RawValue>,
     }
 
-    let Whole { database_id, groups } = serde_json::from_slice(json).map_err(malformed)?;
+    let Whole { database_id, groups, .. } =
+        serde_json::from_slice(rest::without_byte_order_mark(json)).map_err(malformed)?;
     let form = Form::of("Key").expect("Datastore has keys");
     let encode = |Group { key, version }: Group| {
         let key = Some(key.get()).filter(|it| it.len() <= watch::MAX_KEY_BYTES);
@@ -177,5 +181,22 @@ fn from_json(project_id: String, json: &[u8]) -> Result<Bytes, Status> {
         Ok(WatchedGroup { key: key.map_err(malformed)?.into(), version })
     };
     let groups = groups.into_iter().map(encode).collect::<Result<_, Status>>()?;
-    Ok(WatchRequest { groups, project_id, database_id }.encode_to_vec().into())
+    Ok(WatchRequest { groups, project_id, database_id: database_id.unwrap_or_default() }
+        .encode_to_vec()
+        .into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 2632.
+    #[test]
+    fn a_watch_takes_the_json_that_other_calls_take() {
+        let groups = r#""groups": [{"key": {"path": [{"kind": "User", "id": 1}]}}]}"#;
+        let parse = |start: &str| from_json("p".into(), [start, groups].concat().as_bytes()).unwrap();
+        for start in ["\u{feff}{", r#"{"projectId": "p","#, r#"{"databaseId": null,"#] {
+            assert_eq!(parse(start), parse("{"));
+        }
+    }
 }

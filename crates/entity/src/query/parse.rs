@@ -18,6 +18,7 @@ use crate::mask::Mask;
 use crate::message::{Key, Nesting, Partition};
 use crate::ordered::Edge;
 use crate::pb::property_order::Direction;
+use crate::queue::OUTBOX_KIND;
 use crate::{Invalid, Scope, codec, layout};
 
 const MAX_COLUMNS: usize = 100;
@@ -138,6 +139,7 @@ fn kind(kinds: &[&str], extent: Extent) -> Result<Option<CompactString>, Invalid
     require!(kinds.len() <= 1, "a query can name at most one kind");
     let Some(&name) = kinds.first() else { return Ok(None) };
     check_name("a kind", name)?;
+    require!(name.as_bytes() != OUTBOX_KIND, "queued messages cannot be read: query what they write instead");
     match Metadata::named(name) {
         Some(_) if extent == Extent::Group => Err(filter::not_in_one_group()),
         None if is_reserved(name.as_bytes()) && History::named(name).is_none() => Err(Invalid::Unsupported(

@@ -290,15 +290,18 @@ impl Query {
     fn build(&self) -> Result<pb::Query> {
         let partition = self.common.partition();
         let (mut filters, mut kind) = (Vec::new(), self.kind.clone());
-        match parse_key(&self.ancestor, &partition)? {
-            pb::Key { path, .. } if kind.is_none() && path[0].id_type.is_none() => {
-                kind = Some(path[0].kind.clone())
-            }
-            key => {
-                let ancestor =
-                    pb::Value { value_type: Some(pb::value::ValueType::KeyValue(key)), ..Default::default() };
-                filters.push(filter("__key__", pb::property_filter::Operator::HasAncestor, ancestor));
-            }
+        let mut key = parse_key(&self.ancestor, &partition)?;
+        if let Some(last) = key.path.pop_if(|last| last.id_type.is_none()) {
+            ensure!(
+                kind.replace(last.kind).is_none(),
+                "{:?} needs an id or a name, as in User/ada",
+                self.ancestor
+            );
+        }
+        if !key.path.is_empty() {
+            let ancestor =
+                pb::Value { value_type: Some(pb::value::ValueType::KeyValue(key)), ..Default::default() };
+            filters.push(filter("__key__", pb::property_filter::Operator::HasAncestor, ancestor));
         }
         for text in &self.filters {
             filters.push(parse_filter(text, &partition)?);

@@ -60,11 +60,30 @@ fn use_everything(endpoint: &str, user: &str) {
     let expected = json!({"n": {"integerValue": "1000"}, "bytes": {"integerValue": "7000"}});
     assert_eq!(reply["batch"]["aggregationResults"][0]["aggregateProperties"], expected);
 
+    let compressed =
+        agent().post(format!("http://{endpoint}/v1/projects/demo:lookup")).header("content-encoding", "gzip");
+    let mut refusal = compressed.content_type("application/json").send(b"\x1f\x8b").unwrap();
+    assert!(refusal.body_mut().read_to_string().unwrap().contains("Turn compression off"));
+
     let again = json!({"mode": "NON_TRANSACTIONAL", "mutations": [insert(1)]});
     for (method, body, code, status, words) in [
         ("commit", again.to_string(), 409, "ALREADY_EXISTS", "Mail/1"),
         ("runQuery", sums.to_string(), 400, "INVALID_ARGUMENT", "as an aggregation query"),
         ("runQuery", gql("SELECT * FROM".into()).to_string(), 400, "INVALID_ARGUMENT", "column 14"),
+        (
+            "runQuery",
+            gql("SELECT * FROM K WHERE a IN (@1)".into()).to_string(),
+            400,
+            "INVALID_ARGUMENT",
+            "ARRAY(",
+        ),
+        (
+            "runQuery",
+            gql("SELECT * FROM __outbox__ LIMIT @1".into()).to_string(),
+            400,
+            "INVALID_ARGUMENT",
+            "queued",
+        ),
         ("lookup", r#"{"kyes": []}"#.into(), 400, "INVALID_ARGUMENT", "kyes"),
         (
             "lookup",
