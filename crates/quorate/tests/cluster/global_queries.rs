@@ -279,8 +279,16 @@ async fn the_batches_of_a_query_show_one_state_of_each_group_or_fail() {
 
     // Results that do not fit in one reply come in several.
     for ids in [1..=6, 7..=12] {
-        first.write(ids.map(|id| upsert(&format!("Large/{id}"), &[("body", filler(900_000))]))).await;
+        first
+            .write(
+                ids.map(|id| upsert(&format!("Large/{id}"), &[("body", filler(900_000)), ("rank", int(id))])),
+            )
+            .await;
     }
+    // Only what is projected counts (bug 2635).
+    let projection = vec![pb::Projection { property: Some(build::property("rank")) }];
+    let mut only_ranks = pb::Query { projection, ..all("Large", Vec::new(), &[]) };
+    assert!(!second.advance(&mut only_ranks, &mut Vec::new()).await.unwrap());
     assert_eq!(
         second.keys(&all("Large", Vec::new(), &[])).await,
         Vec::from_iter((1..=12).map(|id| format!("Large/{id}")))
@@ -329,6 +337,7 @@ async fn metadata_lists_the_namespaces_kinds_and_indexed_properties() {
     mail.ask(&of("User"), inside).await.unwrap();
     let listed = rig.command("query User --where age=1 --project mail");
     assert!(listed.contains("User/1") && !listed.contains("User/2"), "{listed}");
+    assert!(rig.command("query User/2/Message --project mail").starts_with("User/2/Message/1"));
     assert!(rig.command("query __kind__ --project mail").contains("__kind__/Message"));
 }
 
@@ -387,6 +396,14 @@ async fn explain_names_the_projects_own_index_and_counts_what_was_read() {
     assert_eq!(explain(&global, false).await, (vec!["(rank ASC, __name__ ASC)".into()], None));
     // Each of three nodes searches one group.
     assert!(matches!(explain(&global, true).await.1, Some((2, 9..=12))));
+
+    // No group is searched for a value that the query excludes (bug 2634).
+    let state = |id: usize| text(["d", "done\0", "open", "done"][id.min(3)]);
+    mail.write((0..200).map(|id| upsert(&format!("Task/t{id}"), &[("state", state(id))]))).await;
+    for order in ["state", "-state"] {
+        let undone = all("Task", vec![filter("state", Op::NotEqual, text("done"))], &[order]);
+        assert_eq!(explain(&undone, true).await.1, Some((3, 3)));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -222,7 +222,7 @@ impl Run<'_> {
     fn follow(&mut self, index: &Index, range: &IndexRange) -> Result<(), Ending> {
         let mut from = range.entries.start.clone();
         while let Some(entry) = index.first_in(&from, &range.entries.end)? {
-            from = match self.collector.step(&entry.columns()[range.fixed..]) {
+            from = match self.collector.step(range, entry.columns()) {
                 Step::Stop => break,
                 Step::SkipTo(position) => [&entry.columns()[..range.fixed], &position].concat(),
                 Step::Search => {

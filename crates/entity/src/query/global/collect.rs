@@ -5,12 +5,13 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
+use prost::Message;
 use quorate_protocol::GroupId;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::metadata::Names;
-use super::{Asked, GlobalQuery};
+use super::{Asked, GlobalQuery, IndexRange};
 use crate::head::HeadSummary;
 use crate::ordered::Edge;
 use crate::pb::entity_result::ResultType;
@@ -149,11 +150,18 @@ impl<'a> Collector<'a> {
             && self.best.last_key_value().is_none_or(|(_, last)| position > &last.position[..])
     }
 
-    /// The step for an index entry, with which the positions that it stands for begin.
-    pub fn step(&mut self, entry: &[u8]) -> Step {
+    /// The step for the columns of an entry in this range.
+    pub fn step(&mut self, range: &IndexRange, columns: &[u8]) -> Step {
+        let entry = &columns[range.fixed..];
         self.steps += 1;
         if self.is_done() || self.excludes(entry) {
             return Step::Stop;
+        }
+        if !range.excluded.is_empty() {
+            let first = self.query.split(entry).0[0];
+            if range.excluded.iter().any(|excluded| excluded[..] == *first) {
+                return Step::SkipTo(Edge::past(first).under(&[]).to_vec());
+            }
         }
         let distinct = self.query.distinct;
         if distinct > 0 && distinct <= self.query.key_column() {
@@ -181,7 +189,7 @@ impl<'a> Collector<'a> {
         };
         let (head, local) = (HeadSummary::load(rows)?, self.query.within(&root));
         let (mut searcher, listing) = (Searcher::new(rows, &head.indexes, meter), global.listing());
-        let (names, mut is_for_keys) = (global.aggregated(), false);
+        let (names, mut kept) = (global.aggregated(), ResultType::Full);
         let detail = match &global.asked {
             Asked::Aggregation(aggregation) if aggregation.is_additive() => {
                 aggregation.add_group(&mut searcher, &local, &mut self.part.totals)?;
@@ -190,7 +198,7 @@ impl<'a> Collector<'a> {
             }
             Asked::Aggregation(aggregation) => aggregation.detail(&names),
             Asked::Listing(_) => {
-                is_for_keys = listing.shape.result_type() == ResultType::KeyOnly;
+                kept = listing.shape.result_type();
                 listing.shape.detail()
             }
         };
@@ -200,12 +208,18 @@ impl<'a> Collector<'a> {
             if self.excludes(&place.0) {
                 return Ok(ControlFlow::Break(()));
             }
-            self.offer(match is_for_keys {
-                true => {
+            self.offer(match kept {
+                ResultType::KeyOnly => {
                     let key = stored::key_only(Stored::parse(hit.row)?.encoded_key()?);
                     Found::new(place, &Stored::encode(&key, 0, 0))
                 }
-                false => Found::new(place, hit.row),
+                ResultType::Projection => {
+                    let beyond = Hit { position: &place.0, ..hit };
+                    let entity = listing.project(listing.shape.projected(), &beyond, meter)?.encode_to_vec();
+                    let version = Stored::parse(hit.row)?.version;
+                    Found::new(place, &Stored::encode(&entity, version, version))
+                }
+                _ => Found::new(place, hit.row),
             });
             taken += 1;
             Ok(continue_if(taken < self.capacity))

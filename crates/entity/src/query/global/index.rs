@@ -42,6 +42,8 @@ pub struct IndexRange {
     pub entries: Range<Vec<u8>>,
     /// Positions begin after so many bytes of an entry.
     pub fixed: usize,
+    /// No result's position has one of these as its first column.
+    pub(super) excluded: Vec<ShortBytes>,
 }
 
 impl GlobalIndex {
@@ -119,7 +121,12 @@ impl GlobalQuery {
         let (namespace, kind) = (self.namespace.clone(), self.query().kind.clone());
         let index =
             GlobalIndex { namespace, kind, columns: Vec::new(), roots_descend: false, is_by_version: true };
-        Some(IndexRange { index, entries: (self.time? + 1).to_be_bytes().to_vec()..vec![0xff; 9], fixed: 0 })
+        Some(IndexRange {
+            index,
+            entries: (self.time? + 1).to_be_bytes().to_vec()..vec![0xff; 9],
+            fixed: 0,
+            excluded: Vec::new(),
+        })
     }
 }
 
@@ -166,12 +173,19 @@ impl Query {
         // An array sorts by a value in its range, which need not be the one that is equal.
         let sorts_by_equal =
             !has_inequality(clause, property) && conditions_on(clause, property).count() == 1;
+        let mut excluded = Vec::new();
         for Condition { test, value, .. } in conditions_on(clause, property) {
             let (test, value) = match (test, key_column) {
                 (Test::Below, 0) => (Test::AtMost, up_to_root(value)),
                 (Test::Above, 0) => (Test::AtLeast, up_to_root(value)),
                 (_, 0) => (*test, up_to_root(value)),
                 (Test::Equal, _) if !sorts_by_equal => continue,
+                (Test::NotEqual, _) => {
+                    let mut column = ShortBytes::new();
+                    ordered::directed(&mut column, value, *descending);
+                    excluded.push(column);
+                    continue;
+                }
                 _ => (*test, &value[..]),
             };
             span.restrict(&Condition { property: property.clone(), test, value: value.into() }, *descending);
@@ -186,6 +200,7 @@ impl Query {
             },
             entries: span.range.start.to_vec()..span.range.end.to_vec(),
             fixed: fixed.len(),
+            excluded,
         }
     }
 }
