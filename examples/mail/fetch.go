@@ -6,6 +6,8 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
+	"regexp"
+	"slices"
 
 	"github.com/emersion/go-imap/v2"
 	"github.com/emersion/go-imap/v2/imapserver"
@@ -70,7 +72,7 @@ func writeEntry(w *imapserver.FetchResponseWriter, e *entry, raw []byte, options
 		w.WriteEnvelope(imapserver.ExtractEnvelope(header))
 	}
 	if options.BodyStructure != nil {
-		structure := imapserver.ExtractBodyStructure(bytes.NewReader(raw))
+		structure := imapserver.ExtractBodyStructure(parsable(raw))
 		fillEmptyMultiparts(structure)
 		w.WriteBodyStructure(structure)
 	}
@@ -83,10 +85,26 @@ func writeEntry(w *imapserver.FetchResponseWriter, e *entry, raw []byte, options
 	return cmp.Or(err, w.Close())
 }
 
+var headerLine = regexp.MustCompile(`^([!-9;-~]*[ \t]*:|[ \t])`)
+
+// parsable begins the body at the first line that is no part of a header. go-imap would show nothing of such a message.
+func parsable(raw []byte) *bytes.Reader {
+	end := 0
+	for line := range bytes.Lines(raw) {
+		if len(bytes.TrimRight(line, "\r\n")) == 0 {
+			break
+		} else if !headerLine.Match(line) {
+			return bytes.NewReader(slices.Concat(raw[:end], []byte("\r\n"), raw[end:]))
+		}
+		end += len(line)
+	}
+	return bytes.NewReader(raw)
+}
+
 // extract does not parse a message that is wanted whole, so even a malformed one comes back as it was sent.
 func extract(raw []byte, section *imap.FetchItemBodySection) []byte {
 	if section.Specifier != imap.PartSpecifierNone || len(section.Part) > 0 {
-		return imapserver.ExtractBodySection(bytes.NewReader(raw), section)
+		return imapserver.ExtractBodySection(parsable(raw), section)
 	}
 	if part := section.Partial; part != nil {
 		raw = raw[min(part.Offset, int64(len(raw))):]

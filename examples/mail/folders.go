@@ -64,7 +64,10 @@ func (u *user) find(name string) int {
 }
 
 func (u *user) checkNewName(name string) error {
-	if slices.Contains(strings.Split(name, "/"), "") || strings.ContainsAny(name, "*%") || len(name) > 1000 {
+	parts := strings.Split(name, "/")
+	if parts[0] != inbox && strings.EqualFold(parts[0], inbox) { // Its parent would be listed as a second inbox.
+		return refusal(imap.ResponseCodeCannot, "Write INBOX in capitals")
+	} else if slices.Contains(parts, "") || strings.ContainsAny(name, "*%") || len(name) > 1000 {
 		return errBadName
 	} else if u.find(name) >= 0 {
 		return errFolderExists
@@ -191,7 +194,12 @@ func (a account) List(w *imapserver.ListWriter, reference string, patterns []str
 		return w.WriteList(&imap.ListData{Delim: '/', Attrs: []imap.MailboxAttr{imap.MailboxAttrNoSelect}})
 	}
 	matches := func(name string) bool {
-		return slices.ContainsFunc(patterns, func(p string) bool { return imapserver.MatchList(name, '/', reference, p) })
+		return slices.ContainsFunc(patterns, func(pattern string) bool {
+			if name == inbox {
+				pattern = strings.ToUpper(pattern)
+			}
+			return imapserver.MatchList(name, '/', reference, pattern)
+		})
 	}
 	u, err := a.user()
 	if err != nil {

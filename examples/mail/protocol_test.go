@@ -138,6 +138,26 @@ JVBERg==
 	}
 }
 
+// Bug 2636.
+func TestMailWithoutAnEmptyLineHasAHeaderAndAText(t *testing.T) {
+	address, c := withNotes(t, 0)
+	if err := send(0, "Subject: Lunch\r\n at one\r\nSee you: Ada\r\n", address); err != nil {
+		t.Fatal(err)
+	}
+	c.is("NOOP", "* 1 EXISTS")
+	c.has("FETCH 1 BODY.PEEK[HEADER.FIELDS (subject)]", "}Subject: Lunch\r\n at one\r\n\r\n)")
+	c.has("FETCH 1 BODY.PEEK[TEXT]", "}See you: Ada\r\n)")
+	c.is("SEARCH SUBJECT lunch BODY ada", "* SEARCH 1")
+}
+
+// Bug 2636.
+func TestThereIsOneInboxInAnySpelling(t *testing.T) {
+	_, c := withNotes(t, 0)
+	c.has("CREATE Inbox/Work", "t NO [CANNOT]")
+	c.is("CREATE INBOX/Work")
+	c.is(`LIST "" Inbox`, `* LIST (\HasChildren) "/" INBOX`)
+}
+
 func TestTheLargestMessage(t *testing.T) {
 	address, c := withNotes(t, 0)
 	var text strings.Builder

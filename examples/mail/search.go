@@ -3,7 +3,6 @@
 package main
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/emersion/go-imap/v2"
@@ -66,7 +65,7 @@ func matchesContent(e *entry, raw []byte, c imap.SearchCriteria) bool {
 	c.SeqNum, c.UID, c.Larger, c.Smaller, c.Not, c.Or = nil, nil, 0, 0, nil, nil
 	scratch := imapmemserver.NewUserSession(imapmemserver.NewUser("", ""))
 	scratch.Create(inbox, nil)
-	scratch.Append(inbox, bytes.NewReader(raw), &imap.AppendOptions{Flags: e.Flags, Time: e.date()})
+	scratch.Append(inbox, parsable(raw), &imap.AppendOptions{Flags: e.Flags, Time: e.date()})
 	scratch.Select(inbox, nil)
 	found, _ := scratch.Search(imapserver.NumKindSeq, &c, &imap.SearchOptions{})
 	return found.Count > 0
