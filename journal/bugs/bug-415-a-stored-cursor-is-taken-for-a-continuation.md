@@ -53,6 +53,9 @@ Python drops the end cursor after its first request. A query that could suffer f
 - *Comparing two whole batches at the calling node*, as the first fix did, sends megabytes twice, and aborts for nothing if the two replicas pause at different places.
 - *Refusing every Python query with an end cursor and a second batch* would have broken those of 1,001 small results.
 
+- *Serving the later batches from the first one's snapshot, as in a read-only transaction,* was weighed once more by an independent review, and is not safe. A transaction's requests name it. With Python 2.27 and 3,000 entities of 2 kB,
+  the second request of `fetch(limit=1_000_000)` and the first of `fetch(limit=998_006, start_cursor=next_page_token)` were captured, and are the same bytes. A larger batch is no way out either, since gRPC clients take 4 MiB by default.
+
 ## The cost
 
 A later batch that may be new needs a majority. In a group that has been written meanwhile, it is also evaluated in the snapshot. An iterator without a limit gets `ABORTED` if
