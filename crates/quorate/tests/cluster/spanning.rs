@@ -188,6 +188,28 @@ async fn a_query_with_a_limit_conflicts_only_with_changes_up_to_its_last_result(
     join_all(all).await;
 }
 
+/// Bug 2638.
+#[tokio::test]
+async fn no_order_of_reads_aborts_a_transaction_while_nothing_is_written() {
+    let (_rig, [_, client]) = &start().await;
+    client.commit(None, vec![set("A", 1, 1), set("B", 1, 1)]).await.unwrap();
+    let read = async |transaction: &Bytes, choice: u8| match choice % 4 {
+        0 => having(client, within(transaction), "A", 1).await,
+        1 => having(client, within(transaction), "B", 1).await,
+        2 => sum(client, within(transaction), "A", [1]).await.map(|it| it as usize),
+        _ => sum(client, within(transaction), "B", [1, 2]).await.map(|it| it as usize),
+    };
+    join_all((0..16).map(async |first_two| {
+        for transaction in [client.begin().await.unwrap(), begin_read_only(client).await.unwrap()] {
+            for choice in [first_two / 4, first_two, 0, 1, 2, 3] {
+                assert_eq!(read(&transaction, choice).await.unwrap(), 1, "{first_two}");
+            }
+            client.commit(Some(transaction), Vec::new()).await.unwrap();
+        }
+    }))
+    .await;
+}
+
 /// The home is slow, so it goes dark before any other region has heard of its Resolves.
 #[tokio::test]
 async fn every_sort_of_read_shows_a_commit_whose_home_has_died_before_it_could_resolve() {

@@ -195,7 +195,8 @@ impl Worker {
             }
         }
 
-        let begin = || Session::begin(&self.shared.store, query, deletions, earlier.as_deref());
+        let before = if let Shards::OfSession(number) = request.shards { Some(number) } else { None };
+        let begin = || Session::begin(&self.shared.store, query, deletions, before);
         let session = frozen.map_or_else(begin, Arc::unwrap_or_clone);
         let search =
             Arc::new(Search { shared: self.shared.clone(), query: query.clone(), room, session, earlier });

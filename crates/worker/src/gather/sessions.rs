@@ -38,7 +38,6 @@ pub struct Session {
     pub watch: Arc<Watch>,
     /// The exceptions to that.
     pub carried: Arc<Carried>,
-    number: u64,
     /// The number of the session of the batch before.
     before: Option<u64>,
     /// Set if it is kept for a transaction.
@@ -46,20 +45,19 @@ pub struct Session {
 }
 
 impl Session {
-    /// Takes the snapshot for a batch.
+    /// Takes the snapshot for a batch. The one `before` has left a session with this number.
     pub fn begin(
         store: &Store,
         query: &GlobalQuery,
         shards: BTreeMap<Shard, u32>,
-        earlier: Option<&Session>,
+        before: Option<u64>,
     ) -> Session {
         Session {
             query: query.identity(),
             shards,
             watch: store.watch(&query.row_prefix(), Keeps::States(MAX_STATES)),
             carried: Arc::default(),
-            number: rand::random(),
-            before: earlier.map(|earlier| earlier.number),
+            before,
             guard: None,
         }
     }
@@ -72,7 +70,7 @@ impl Session {
     /// A session with the same snapshot, for a transaction that has run this query.
     pub fn guarding(&self, query: &Arc<GlobalQuery>) -> Session {
         let guard = Some(Arc::new(Guard { query: query.clone(), is_touched: false.into() }));
-        Session { number: rand::random(), guard, ..self.clone() }
+        Session { guard, ..self.clone() }
     }
 
     /// About how many states it holds, unless it must be dropped.
@@ -88,9 +86,9 @@ impl Session {
 pub struct Sessions(Mutex<FxHashMap<u64, (Arc<Session>, Instant)>>);
 
 impl Sessions {
-    /// Keeps a session, and returns its number.
+    /// Keeps a session under a new number, which it returns. So dropping one never drops another that it was made from.
     pub fn keep(&self, session: Session) -> u64 {
-        let (number, mut all) = (session.number, self.0.lock());
+        let (number, mut all) = (rand::random(), self.0.lock());
         let oldest = all.iter().min_by_key(|(_, (_, end))| *end).map(|(&number, _)| number);
         oldest.filter(|_| all.len() >= MAX_SESSIONS).map(|oldest| all.remove(&oldest));
         all.insert(number, (Arc::new(session), Instant::now() + KEPT_FOR));
@@ -117,13 +115,13 @@ impl Sessions {
 
     /// Drops those that are old, and the oldest of those that hold states while all hold too many.
     pub fn expire(&self, now: Instant) {
-        let mut newest_first = Vec::from_iter(self.0.lock().values().cloned());
-        newest_first.sort_unstable_by_key(|(_, end)| std::cmp::Reverse(*end));
+        let mut newest_first = Vec::from_iter(self.0.lock().clone());
+        newest_first.sort_unstable_by_key(|(_, (_, end))| std::cmp::Reverse(*end));
         let mut left = MAX_STATES;
-        for (session, end) in newest_first {
+        for (number, (session, end)) in newest_first {
             match session.weight().and_then(|weight| left.checked_sub(weight)) {
                 Some(rest) if now < end => left = rest,
-                _ => self.remove(session.number),
+                _ => self.remove(number),
             }
         }
     }
