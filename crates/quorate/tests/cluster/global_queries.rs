@@ -339,6 +339,12 @@ async fn metadata_lists_the_namespaces_kinds_and_indexed_properties() {
     assert!(listed.contains("User/1") && !listed.contains("User/2"), "{listed}");
     assert!(rig.command("query User/2/Message --project mail").starts_with("User/2/Message/1"));
     assert!(rig.command("query __kind__ --project mail").contains("__kind__/Message"));
+
+    // Bug 2639.
+    mail.write((0..1500).map(|number| upsert(&format!("User/1/Kind{number}/1"), &[]))).await;
+    let mut kinds = Vec::new();
+    assert!(!mail.advance(&mut of("__kind__"), &mut kinds).await.unwrap());
+    assert_eq!(kinds.len(), 1502);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -78,6 +78,8 @@ impl GlobalQuery {
             Asked::Listing(listing) => {
                 let mut listing = listing.clone();
                 listing.trailer = [note, &(note.len() as u32).to_le_bytes()].concat();
+                // A further batch of metadata reads every group again, and is aborted by any new name behind its cursor.
+                listing.may_lose_its_rest |= self.metadata().is_some();
                 // Many groups have no common version, so no state is known to be that of the earlier batches.
                 listing.continuation.iter_mut().for_each(|rest| rest.version = u64::MAX);
                 listing.answer(search, 0, sequel)
