@@ -112,9 +112,9 @@ impl Chain {
         self.tips.keys().copied()
     }
 
-    /// Whether it has the group at this slot, or leaves the group to its first sweep.
-    pub fn has(&self, group: GroupId, slot: Slot) -> bool {
-        self.awaits_sweep(group) || self.tips.get(&group).map_or(Slot(0), |tip| tip.0) == slot
+    /// Whether it has the group at this slot and digest, or leaves the group to its first sweep.
+    pub fn has(&self, group: GroupId, state: (Slot, Digest)) -> bool {
+        self.awaits_sweep(group) || self.tips.get(&group).copied().unwrap_or_default() == state
     }
 
     /// Whether the group is left to a first sweep, which has yet to reach it.

@@ -13,9 +13,10 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use quorate_backup::{Chain, Draft, Error, Result, Saving, Settings};
 use quorate_cluster::SYSTEM_GROUP;
-use quorate_protocol::{Disk, GroupId, Shard, Slot};
+use quorate_protocol::{AcceptorState, Disk, GroupId, Shard};
 use quorate_storage::{Reach, View};
 use quorate_worker::Worker;
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
@@ -192,17 +193,7 @@ impl Round<'_> {
             .extend(unfinished.into_iter().filter(|it| it.shard(self.node.config().cluster.shards) == shard));
         match store.take_moved(shard) {
             Some(moved) => groups.extend(moved),
-            None => {
-                // A salvage may have lost groups that the backup has.
-                let mut unseen = rustc_hash::FxHashSet::from_iter(chain.groups());
-                let (first, last) = shard.bounds(self.node.config().cluster.shards);
-                store.scan(first, last, &mut |group, _, head| {
-                    unseen.remove(&group);
-                    groups.extend((!chain.has(group, head.applied)).then_some(group));
-                    ControlFlow::Continue(())
-                })?;
-                groups.extend(unseen.into_iter().filter(|&group| !chain.has(group, Slot(0))));
-            }
+            None => groups.extend(self.differing_groups()?),
         }
         let groups = Vec::from_iter(groups.into_iter().filter(|&group| !chain.awaits_sweep(group)));
         for groups in groups.chunks(GROUPS_AT_ONCE) {
@@ -211,6 +202,27 @@ impl Round<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Compares the whole shard with the chain. After a salvage, or in an older copy of a single node's folder, a group may be
+    /// missing, or have other writes in the slots that the backup has.
+    fn differing_groups(&self) -> Result<FxHashSet<GroupId>> {
+        let (store, chain) = (self.node.store(), self.draft.chain());
+        let mut groups = FxHashSet::from_iter(chain.groups());
+        let (first, last) = self.ask.shard.bounds(self.node.config().cluster.shards);
+        store.scan(first, last, &mut |group, AcceptorState { confirmed, .. }, head| {
+            match confirmed.slot == head.applied && chain.has(group, (confirmed.slot, confirmed.digest)) {
+                true => groups.remove(&group),
+                false => groups.insert(group),
+            };
+            ControlFlow::Continue(())
+        })?;
+        // A scan shows only the digests that have been confirmed.
+        groups.retain(|&group| {
+            let milestone = store.view(group, Reach::Sweep).map(|view| view.milestone());
+            !milestone.is_ok_and(|it| chain.has(group, (it.head.applied, it.digest)))
+        });
+        Ok(groups)
     }
 
     /// Takes the next images, and returns their size. It stops at a group that it cannot save.

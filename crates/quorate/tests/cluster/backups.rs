@@ -363,3 +363,28 @@ fn an_interrupted_restore_never_passes_for_one_to_another_time() {
     let read = format!("export QUORATE_ENDPOINT={host}:8081; quorate status --wait && quorate get User/ada");
     assert!(desk.run(&read).contains("early"));
 }
+
+/// Bug 2668.
+#[test]
+fn a_backup_takes_the_writes_that_have_replaced_lost_ones() {
+    let desk = Desk::new();
+    let (url, server) = (desk.url(), desk.serve(""));
+    desk.run(&format!("quorate put User/old && quorate backup start --to {url}"));
+    drop(server);
+    desk.run("cp -r quorate-data copy");
+    let write = |state| format!("quorate put User/old state={state} && quorate put User/new state={state}");
+    let server = desk.serve("");
+    desk.run(&format!("{} && quorate put User/gone && quorate backup wait", write("lost")));
+    drop(server);
+
+    // The copy writes nothing to the backup until it is in the original's place.
+    let server = desk.serve("--dir copy");
+    desk.run(&write("kept --dir copy"));
+    let all = desk.run("quorate export --dir copy");
+    drop(server);
+    desk.run("rm -r quorate-data && mv copy quorate-data");
+    let _server = desk.serve("");
+    desk.run("quorate backup wait && quorate backup verify");
+    let _restored = desk.serve(&format!("--dir restored --restore-from {url}"));
+    assert_eq!((desk.run("quorate export --dir restored"), all.matches("kept").count()), (all.clone(), 2));
+}
