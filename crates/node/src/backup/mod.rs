@@ -165,7 +165,8 @@ impl Backups {
     }
 
     fn check_owner(&self, settings: &Settings) -> Answer<()> {
-        let why = "the data has been copied or moved since the backup was started. Run `quorate backup start` again";
+        let why = "the data has been copied or moved since the backup was started. Run `quorate backup start` again, \
+                   with another URL if the original is still in use";
         (settings.owner == self.owner()).then_some(()).ok_or(why.into())
     }
 
