@@ -53,3 +53,7 @@ Gateways have since [stopped believing that](../network/full-links.md#a-flood-as
 In the runs without failures, the region's reads take up to 3.4 s at p99 in its first five seconds, and the others' write p99 rises by up to 158% over the first eleven.
 
 **The full size has not been shown.** One run with three million users and 750,000 stale groups failed nothing, but it had measured the need while the region was still catching up from an earlier outage. So its links had eleven times the need.
+
+## On starved cores
+
+Pauses were the clue: see [bug 2590](../bugs/bug-2590-short-cores-hide-a-full-link-from-catching-up.md). On four very busy cores, three alternating pairs of runs failed 1,558, 131 and 754 operations before its fix, and none after.

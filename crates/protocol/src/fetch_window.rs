@@ -20,6 +20,8 @@ const BOLD_AFTER: Duration = Duration::from_secs(8);
 const LATE_AFTER: Duration = Duration::from_millis(500);
 /// Fetching may delay the link's votes by this much. It is less than what makes commits give way.
 pub(crate) const MAX_DELAY: Duration = Duration::from_millis(25);
+/// Commits give way well before full cores delay a link by this much, so a longer queue is the link's own (bug 2590).
+const LONG_QUEUE: Duration = Duration::from_millis(150);
 /// Where nothing is spare, the pause after a reply is this many times as long as the reply took, and the votes are delayed.
 const PAUSE_FACTOR: u32 = 3;
 const MAX_PAUSE: Duration = Duration::from_secs(8);
@@ -37,11 +39,12 @@ pub(crate) struct Way {
 impl Way {
     /// It is taken to have the `shared` delay at least.
     pub fn of(pressure: &Pressure, round_trip: Duration, shared: Duration) -> Way {
+        let delay = pressure.delay().max(shared);
         Way {
             round_trip,
-            delay: pressure.delay().max(shared),
+            delay,
             last_delay: pressure.last_delay().max(shared),
-            is_of_cores: pressure.is_of_cores,
+            is_of_cores: pressure.is_of_cores && delay <= LONG_QUEUE,
         }
     }
 }
@@ -193,11 +196,11 @@ mod tests {
     }
 
     #[test]
-    fn a_delay_makes_no_pause_while_the_cores_are_short() {
-        let goes_on = [false, true].map(|is_of_cores| {
+    fn only_a_long_delay_makes_a_pause_while_the_cores_are_short() {
+        let goes_on = [(false, 200), (true, 200), (true, 400)].map(|(is_of_cores, trip)| {
             let (mut window, mut pressure) = (FetchWindow::default(), Pressure::default());
             pressure.is_of_cores = is_of_cores;
-            for (period, millis) in (0..).zip([60, 200, 200, 200]) {
+            for (period, millis) in (0..).zip([60, trip, trip, trip]) {
                 pressure.observe(Instant(period * 50_000), Duration::from_millis(millis));
             }
             let (now, link) =
@@ -206,7 +209,7 @@ mod tests {
             window.end(now, link, MIN_BYTES, true);
             window.has_room(now, link)
         });
-        assert_eq!(goes_on, [false, true]);
+        assert_eq!(goes_on, [false, true, false]);
     }
 
     /// As two partitions with four peers each do, on 20 Mbit/s.
