@@ -92,6 +92,8 @@ and restored all 108,851 entities alike. `quorate-check --length 70s --storm 15s
 A backup of 200,000 small mailboxes (243 MB) was restored in 1.9, 2.0 and 2.5 s on sixteen busy cores, with the check and the start. One thread's flush of the tables took 1.05 s of that,
 so only tables written side by side would reach 200 MB/s. Real mailboxes are a thousand times larger, so we left it.
 
+An [operator's review](../testing/an-operators-review.md) timed this again, and the import of one-entity groups.
+
 A review found two faults after the first version. Indexes of single projects were left out, and a node whose folder had lost its mount began a fresh copy beneath it, and reported success.
 
 ## What is left
