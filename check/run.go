@@ -140,6 +140,7 @@ func (r run) examineDemo(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	storms.Indexes = indexes
 	storms.NodesChanged = clients.use
 	if r.backup {
 		if err := cluster.StartBackup(r.backupTo); err != nil {

@@ -145,14 +145,17 @@ func (d *Demo) pid(name string) (int, error) {
 	return nodes[i].Pid, nil
 }
 
-// terminate asks a running node to stop, and waits until it has.
-func (d *Demo) terminate(name string) error {
+// terminate asks a running node to stop, after any signals that say why, and waits until it has.
+func (d *Demo) terminate(name string, why ...syscall.Signal) error {
 	pid, err := d.pid(name)
 	if err != nil {
 		return err
 	}
-	if err := syscall.Kill(pid, syscall.SIGTERM); err != nil {
-		return fmt.Errorf("%s has died by itself: %w", name, err)
+	for i, signal := range append(why, syscall.SIGTERM) {
+		// A node that has only just started ends at the first.
+		if err := syscall.Kill(pid, signal); err != nil && i == 0 {
+			return fmt.Errorf("%s has died by itself: %w", name, err)
+		}
 	}
 	for deadline := time.Now().Add(commandLimit); syscall.Kill(pid, 0) == nil; {
 		if time.Now().After(deadline) {

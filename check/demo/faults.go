@@ -3,7 +3,11 @@ package demo
 import (
 	"math"
 	"slices"
+	"strings"
+	"syscall"
 	"time"
+
+	"quorate/check/client"
 )
 
 // fault is a kind of harm. Those to the network last until the next heal, and
@@ -31,6 +35,8 @@ var faults = []fault{
 	{"kill-all", 1, func(s *Storms) bool { return s.onNodes(len(s.members), s.crash) }},
 	{"reboot", 2, func(s *Storms) bool { return s.onNodes(1, s.reboot) }},
 	{"reboot-all", 1, func(s *Storms) bool { return s.onNodes(len(s.members), s.reboot) }},
+	{"shutdown", 3, func(s *Storms) bool { return s.onNodes(1, s.shutDown) }},
+	{"indexes", 3, (*Storms).changeIndexes},
 	{"damage", 3, (*Storms).damage},
 	{"wipe", 2, (*Storms).wipe},
 	{"old-disk", 4, (*Storms).oldDisk},
@@ -108,6 +114,23 @@ func (s *Storms) loss() bool {
 	return true
 }
 
+// changeIndexes declares or drops the clients' indexes, for all projects or for theirs alone. That must change no answer.
+func (s *Storms) changeIndexes() bool {
+	nodes := s.idle(func(*member) bool { return true })
+	if len(nodes) == 0 {
+		return false
+	}
+	arguments := []string{"--via", nodes[0].Name, pick(s.random, []string{"apply", "drop"}), s.Indexes}
+	if s.random.IntN(2) == 0 {
+		arguments = append(arguments, "--project", client.Project(""))
+	}
+	// The storm may well keep it from succeeding.
+	s.episodes.Go(func() {
+		s.note("index %s: succeeded %t", strings.Join(arguments, " "), s.demo.Command("index", arguments...) == nil)
+	})
+	return true
+}
+
 // harm is done to one node, and undone after a time or when the storm is calmed.
 type harm func(m *member, lasts time.Duration)
 
@@ -147,6 +170,14 @@ func (s *Storms) stopGracefully(m *member, lasts time.Duration) {
 
 func (s *Storms) reboot(m *member, lasts time.Duration) {
 	s.inject("kill", m.Name)
+	s.clearMemory(m)
+	s.startAfter(m, lasts)
+}
+
+// shutDown is a reboot that is announced, as by the systemd unit.
+func (s *Storms) shutDown(m *member, lasts time.Duration) {
+	s.note("SIGPWR and SIGTERM %s", m.Name)
+	s.fail(s.demo.terminate(m.Name, syscall.SIGPWR))
 	s.clearMemory(m)
 	s.startAfter(m, lasts)
 }

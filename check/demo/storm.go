@@ -61,6 +61,8 @@ type Storms struct {
 	rebuilds bool
 	// NodesChanged is told the new Nodes, and must be set.
 	NodesChanged func([]Node) error
+	// Indexes is the file of the clients' indexes, and must be set.
+	Indexes string
 	// Faults counts what was injected, by kind. Undoing one is not counted.
 	Faults map[string]int
 	// Effects counts how often the faults of disks reached the store.
