@@ -13,8 +13,8 @@ use crate::replica::Replica;
 use crate::report::{Counts, Event};
 use crate::writer::Writer;
 use crate::{
-    Answer, GroupId, GroupMessage, Instant, Lane, LinkState, Message, NodeId, Output, Quorum, RegionId,
-    RegionSet, Settings, Ticket,
+    Answer, Ballot, GroupId, GroupMessage, Instant, Lane, LinkState, Message, NodeId, Output, Quorum,
+    RegionId, RegionSet, Settings, Ticket,
 };
 
 /// The node-wide state, and the time of the call that is being handled.
@@ -36,8 +36,8 @@ pub(crate) struct Env {
     /// How many more groups may change their lease regions in this second.
     pub changes_left: u32,
     pub applications: Applications,
-    /// Groups whose lead this host lost while it was away.
-    pub ousted: VecDeque<GroupId>,
+    /// Groups whose lead this host lost while it was away, and the ballots under which it had led.
+    pub ousted: VecDeque<(GroupId, Ballot)>,
     pub owners: crate::owners::Owners,
     /// Whether the groups that are catching up held too many entries between them, when that was last measured.
     pub is_short_of_memory: bool,

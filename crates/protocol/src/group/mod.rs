@@ -100,7 +100,7 @@ pub(crate) enum Input {
         is_to_here: bool,
     },
     /// This replica lost the lead while it was away, and has time now to take it back.
-    TakeBack,
+    TakeBack(Ballot),
     /// Time has passed, or a barrier has been passed, so something may have become possible.
     Poll,
 }
@@ -392,10 +392,10 @@ impl Group {
             Input::Proved(after, entries) => self.take_released(cx, after, entries, Event::ProvedByDigest),
             Input::Written(change) => self.on_written(cx, change),
             Input::Sending { is_to_here } => self.transit.note(cx.now(), is_to_here),
-            Input::TakeBack if is_good => self.on_take_back(cx),
+            Input::TakeBack(lost) if is_good => self.on_take_back(cx, lost),
             Input::Message(..)
             | Input::Copy(_)
-            | Input::TakeBack
+            | Input::TakeBack(_)
             | Input::Exported
             | Input::Undecided
             | Input::Poll => {}

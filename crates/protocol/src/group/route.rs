@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::Group;
 use crate::context::Cx;
-use crate::{NodeId, RegionId};
+use crate::{Ballot, NodeId, RegionId};
 
 /// A group that gets nowhere for this long is taken over, whatever its leader's health seems to be.
 const STALLED: Duration = Duration::from_secs(2);
@@ -64,22 +64,27 @@ impl Group {
         }
     }
 
-    /// Called as another replica takes over. One that is present for that has not been ousted, so no two take turns at leading.
+    /// Called as another replica takes over. One that is present for that has not been ousted.
     /// Script: placement/a_region_takes_back_what_it_lost_before_anybody_asks
     pub(super) fn note_if_ousted(&mut self, cx: &mut Cx) {
         let (leader, usage) = (self.state.leader, &mut self.state.usage);
         let has_led = leader.round > 0 && leader.region == cx.region() && !usage.has_just_invited(cx.now());
         if has_led && (cx.env.backlog.admitted.contains_key(&self.id) || !cx.replica.is_leased(cx.env)) {
             usage.is_ousted = true;
-            cx.env.ousted.push_back(self.id);
+            cx.env.ousted.push_back((self.id, leader));
             cx.env.ousted.truncate(cx.env.settings.ousted_groups);
         }
     }
 
-    /// The group may have left memory since this replica was ousted.
-    pub(super) fn on_take_back(&mut self, cx: &mut Cx) {
+    /// The group may have left memory since this replica was ousted. If the log has no entry of a later ballot than
+    /// the `lost` one, the leader may only have taken it back too. It keeps it until a client asks here, or the two could take
+    /// turns for ever.
+    /// Script: placement/taking_a_group_back_makes_nobody_else_take_it_back
+    pub(super) fn on_take_back(&mut self, cx: &mut Cx, lost: Ballot) {
         self.state.usage.is_ousted = self.state.leader.region != cx.region();
-        self.lead_again(cx);
+        if self.state.head.ballot > lost {
+            self.lead_again(cx);
+        }
     }
 
     /// Takes back the lead of a group that this replica lost while its region was away.
