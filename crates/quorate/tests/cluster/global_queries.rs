@@ -295,6 +295,23 @@ async fn the_batches_of_a_query_show_one_state_of_each_group_or_fail() {
     );
 }
 
+/// Bug 2635. The group has more than one node's share of the memory for a query.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_aggregation_needs_no_room_for_what_it_does_not_look_at() {
+    let rig = three_nodes().await;
+    let mail = Mail::at(&rig.nodes[0].endpoint);
+    for id in 1..=14 {
+        mail.write([upsert(&format!("G/1/K/{id}"), &[("body", filler(1_000_000)), ("a", int(id))])]).await;
+    }
+    let mut totals = build::aggregation(
+        pb::Query { distinct_on: vec![build::property("a")], ..all("K", Vec::new(), &[]) },
+        "a",
+    );
+    assert_eq!(mail.aggregate(totals.clone()).await[..2], [int(14), int(105)]);
+    totals.aggregations.truncate(1);
+    assert_eq!(mail.aggregate(totals).await, [int(14)]);
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn metadata_lists_the_namespaces_kinds_and_indexed_properties() {
     let rig = three_nodes().await;

@@ -13,14 +13,17 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use super::metadata::Names;
 use super::{Asked, GlobalQuery, IndexRange};
 use crate::head::HeadSummary;
+use crate::indexed::each_indexed;
 use crate::ordered::Edge;
 use crate::pb::entity_result::ResultType;
+use crate::pb::value::ValueType;
 use crate::query::aggregation::Total;
 use crate::query::search::Hit;
 use crate::query::{Figures, Order, Query, Search, Searcher};
 use crate::rows::continue_if;
 use crate::stored::{self, Stored};
-use crate::{IndexRequest, Meter, Rows};
+use crate::value::plain;
+use crate::{Corrupt, IndexRequest, Meter, Rows, pb};
 
 /// What a result takes beside its position and its row.
 const RESULT_BYTES: usize = 96;
@@ -50,9 +53,9 @@ pub(super) struct Found {
 }
 
 impl Found {
-    fn new((position, identity): (Vec<u8>, usize), row: &[u8]) -> Found {
-        let checksum = xxh3_64_with_seed(row, xxh3_64(&position));
-        Found { position: position.into(), identity, row: Bytes::copy_from_slice(row), checksum }
+    fn new((position, identity): (Vec<u8>, usize), row: Bytes) -> Found {
+        let checksum = xxh3_64_with_seed(&row, xxh3_64(&position));
+        Found { position: position.into(), identity, row, checksum }
     }
 
     /// Whether it has not changed since it was made.
@@ -189,7 +192,7 @@ impl<'a> Collector<'a> {
         };
         let (head, local) = (HeadSummary::load(rows)?, self.query.within(&root));
         let (mut searcher, listing) = (Searcher::new(rows, &head.indexes, meter), global.listing());
-        let (names, mut kept) = (global.aggregated(), ResultType::Full);
+        let names = global.aggregated();
         let detail = match &global.asked {
             Asked::Aggregation(aggregation) if aggregation.is_additive() => {
                 aggregation.add_group(&mut searcher, &local, &mut self.part.totals)?;
@@ -197,10 +200,7 @@ impl<'a> Collector<'a> {
                 return Ok(searcher.wish);
             }
             Asked::Aggregation(aggregation) => aggregation.detail(&names),
-            Asked::Listing(_) => {
-                kept = listing.shape.result_type();
-                listing.shape.detail()
-            }
+            Asked::Listing(_) => listing.shape.detail(),
         };
         let mut taken = 0;
         searcher.each(&local, Order::Kept, detail, self.capacity, &mut |hit| {
@@ -208,19 +208,8 @@ impl<'a> Collector<'a> {
             if self.excludes(&place.0) {
                 return Ok(ControlFlow::Break(()));
             }
-            self.offer(match kept {
-                ResultType::KeyOnly => {
-                    let key = stored::key_only(Stored::parse(hit.row)?.encoded_key()?);
-                    Found::new(place, &Stored::encode(&key, 0, 0))
-                }
-                ResultType::Projection => {
-                    let beyond = Hit { position: &place.0, ..hit };
-                    let entity = listing.project(listing.shape.projected(), &beyond, meter)?.encode_to_vec();
-                    let version = Stored::parse(hit.row)?.version;
-                    Found::new(place, &Stored::encode(&entity, version, version))
-                }
-                _ => Found::new(place, hit.row),
-            });
+            let row = global.needed_of(&Hit { position: &place.0, ..hit }, meter)?;
+            self.offer(Found::new(place, row));
             taken += 1;
             Ok(continue_if(taken < self.capacity))
         })?;
@@ -259,6 +248,25 @@ impl<'a> Collector<'a> {
 }
 
 impl GlobalQuery {
+    /// As much of a result's row as the answer needs.
+    fn needed_of(&self, hit: &Hit, meter: &Meter) -> Result<Bytes, Corrupt> {
+        let (shape, mut names) = (&self.listing().shape, self.aggregated());
+        let stored = || Stored::parse(hit.row);
+        let (entity, version) = match (&self.asked, shape.result_type()) {
+            (Asked::Listing(_), ResultType::KeyOnly) => (stored::key_only(stored()?.encoded_key()?), 0),
+            (Asked::Listing(listing), ResultType::Projection) => {
+                (listing.project(shape.projected(), hit, meter)?.encode_to_vec(), stored()?.version)
+            }
+            (Asked::Listing(_), _) => return Ok(Bytes::copy_from_slice(hit.row)),
+            (Asked::Aggregation(_), _) if names.is_empty() => return Ok(Bytes::new()),
+            (Asked::Aggregation(_), _) => {
+                names.extend(shape.projected().iter().map(|name| name.as_str()));
+                (with_only(stored()?, names, meter)?.encode_to_vec(), stored()?.version)
+            }
+        };
+        Ok(Stored::encode(&entity, version, version))
+    }
+
     /// The properties that it sums or averages.
     fn aggregated(&self) -> Vec<&str> {
         match &self.asked {
@@ -266,4 +274,17 @@ impl GlobalQuery {
             Asked::Listing(_) => Vec::new(),
         }
     }
+}
+
+/// An entity's key, and its indexed values of these properties.
+fn with_only(stored: Stored, mut names: Vec<&str>, meter: &Meter) -> Result<pb::Entity, Corrupt> {
+    names.sort_unstable();
+    names.dedup();
+    let mut arrays = vec![pb::ArrayValue::default(); names.len()];
+    each_indexed(stored.entity, &names, meter, &mut |found| {
+        arrays[found.place].values.extend(pb::Value::decode(found.encoded))
+    })?;
+    let values = arrays.into_iter().map(|array| plain(ValueType::ArrayValue(array)));
+    let properties = names.into_iter().map(String::from).zip(values).collect();
+    Ok(pb::Entity { key: Some(pb::Key::from(&stored.key()?)), properties })
 }
