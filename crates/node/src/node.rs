@@ -221,9 +221,9 @@ impl Node {
             (&Purpose::Bulk { partition, session }, Some(peer)) => {
                 self.workers.accept_link(partition, peer, Some(session), accepted.connection)
             }
-            (&Purpose::Requests(partition), Some(_)) => {
+            (&Purpose::Requests(partition), Some(peer)) => {
                 let worker = self.workers.options().worker_named(partition);
-                self.routers.post(worker, |router| router.accept(accepted.connection))
+                self.routers.post(worker, move |router| router.accept(peer, accepted.connection))
             }
             (Purpose::Control, Some(peer)) => {
                 let answer = move |request, responder| {

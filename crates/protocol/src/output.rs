@@ -34,6 +34,9 @@ pub enum Freshness {
     Current,
     /// The same as `Current`, for a backup or a query of all groups. Such a read says nothing about where the user is.
     Survey,
+    /// The same as `Current`, for a client of another region, whose own replica is busy, slow or absent. While a lease region
+    /// is healthy, it says as little about where the user is as a read for update does.
+    Visiting,
     /// The same as `Current`, for a transaction that means to write. Such a read says less about where the
     /// user is.
     ForUpdate,

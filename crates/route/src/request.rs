@@ -64,6 +64,9 @@ pub struct ReadRequest {
     /// A snapshot read with this must show every slot that was chosen longer ago. A replica that cannot tell makes it a
     /// [`Consistency::Newest`] one.
     pub max_lag: Option<Duration>,
+    /// Whether its client is in another region than the node that has it. It only guides the placement of the group.
+    #[serde(skip)]
+    pub is_visiting: bool,
     /// The stamp of the first gateway or node that has passed it on, and the node whose clock that has read.
     stamp: Option<(NodeId, ReadStamp)>,
     /// The transaction whose intent the read has found at an earlier attempt.
@@ -82,6 +85,7 @@ impl ReadRequest {
             read,
             stamp: None,
             max_lag: None,
+            is_visiting: false,
             behind: None,
             checksum: 0,
         };

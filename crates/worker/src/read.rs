@@ -104,7 +104,9 @@ impl Worker {
             admission.admit(Request::new(Class::Commit, tenant).costing(crate::commit::FIXED_COST)).await?;
         }
         let freshness = match consistency {
-            Consistency::Current | Consistency::Newest | Consistency::At(_) => Some(Freshness::Current),
+            Consistency::Current | Consistency::Newest | Consistency::At(_) => {
+                Some(if request.is_visiting { Freshness::Visiting } else { Freshness::Current })
+            }
             Consistency::ForUpdate(_) => Some(Freshness::ForUpdate),
             Consistency::Provisional(_) => Some(Freshness::Provisional),
             Consistency::Snapshot => None,

@@ -62,7 +62,9 @@ impl Call<'_> {
     }
 
     /// Gives a read the stamp of whoever has passed its call on, if anybody has, for the node that is asked first.
-    pub(super) fn stamped(&self, request: ReadRequest) -> ReadRequest {
+    /// It also marks a read whose client is in another region.
+    pub(super) fn stamped(&self, mut request: ReadRequest) -> ReadRequest {
+        request.is_visiting = self.origin() != Some(self.node.id().region);
         let Some(stamps) = &self.caller.stamps else { return request };
         let first = self.router.replicas().first_choice(self.node.shard_of(request.group));
         let stamp =

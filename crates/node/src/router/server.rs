@@ -6,6 +6,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use quorate_admission::{Class, Limit, Priority, Rejected, Request};
+use quorate_protocol::NodeId;
 use quorate_route::WriteLife;
 use quorate_transport::frame::Connection;
 use quorate_transport::rpc::{self, Responder};
@@ -22,16 +23,16 @@ fn no_room() -> AttemptError {
 
 impl Router {
     /// Takes over a connection from another node's worker.
-    pub(crate) fn accept(self: Rc<Self>, connection: Connection) {
+    pub(crate) fn accept(self: Rc<Self>, peer: NodeId, connection: Connection) {
         spawn_local(rpc::serve(connection, move |request, responder| match request {
             WorkerRequest::DropSnapshot(snapshot) => self.worker().drop_snapshot(snapshot),
             WorkerRequest::DropSession(number) => self.worker().drop_session(number),
             WorkerRequest::CloseFeed(number) => self.worker().close_feed(number),
-            request => drop(spawn_local(self.clone().answer(request, responder))),
+            request => drop(spawn_local(self.clone().answer(peer, request, responder))),
         }));
     }
 
-    async fn answer(self: Rc<Self>, request: WorkerRequest, mut responder: Responder) {
+    async fn answer(self: Rc<Self>, peer: NodeId, request: WorkerRequest, mut responder: Responder) {
         let Responder { deadline, expires, size, stamp, .. } = responder;
         if Instant::now() >= deadline {
             return responder.send(failure(AttemptError::Elsewhere));
@@ -42,8 +43,9 @@ impl Router {
             |tenant| Request::new(Class::Forwarded, tenant).holding(holds).costing(1).by(deadline);
         match request {
             WorkerRequest::Read { request, is_overflow } => {
-                let request = Arc::new(Arc::unwrap_or_clone(request).stamped(self.replicas().me, stamp));
-                let mut _permit = None;
+                let mut request = Arc::unwrap_or_clone(request).stamped(self.replicas().me, stamp);
+                request.is_visiting = peer.region != self.replicas().me.region;
+                let (request, mut _permit) = (Arc::new(request), None);
                 let reading = async {
                     _permit = Some(self.admit(forwarded(request.read.tenant()), is_overflow).await?);
                     self.worker().read(&request, deadline).await

@@ -173,7 +173,9 @@ impl IdleGroup {
     /// under a lease, and the last votes and testimony on a slot that needs no more.
     pub fn try_handle(&mut self, cx: &mut Cx, input: &Input) -> bool {
         match *input {
-            Input::Read(ticket, Freshness::Current, _, stamp) => self.try_read(cx, ticket, stamp),
+            Input::Read(ticket, Freshness::Current | Freshness::Visiting, _, stamp) => {
+                self.try_read(cx, ticket, stamp)
+            }
             Input::Message(_, GroupMessage::Vote { slot, ballot, entry: None, forecast, .. }) => {
                 let is_news = forecast.is_some() && slot > self.acceptor.confirmed.slot;
                 slot <= self.head.applied && ballot <= self.leader && !is_news

@@ -212,11 +212,16 @@ impl Group {
         if !counts || leader.round == 0 {
             return;
         }
-        let is_lease_region = self.learner.released.lease_regions.contains(cx.region());
+        let lease_regions = self.learner.released.lease_regions;
+        let is_lease_region = lease_regions.contains(cx.region());
+        // A visitor whose home is healthy will soon be back there, and its writes would then wait for this region.
+        // Script: placement/a_visitor_earns_no_lease_while_its_home_is_healthy
+        let may_stay = || is_lease_region || lease_regions.iter().all(|it| cx.healthy_peer(it).is_none());
+        let is_at_home = freshness == Freshness::Current || (freshness == Freshness::Visiting && may_stay());
         // A lease saves little to a read that must wait for a write, and in a hot group the next read will have to as well.
         // Script: placement/a_hot_group_keeps_no_lease_region_for_reads_that_wait_anyway
         let must_wait = || self.learner.last_relevant(self.applied(), cx.region(), reads) > self.applied();
-        let is_plain = freshness == Freshness::Current && !(self.state.usage.is_hot(cx.now()) && must_wait());
+        let is_plain = is_at_home && !(self.state.usage.is_hot(cx.now()) && must_wait());
         let Habits { unreported: (reads, for_update), has_applied, .. } = &mut self.state.usage.habits;
         *(if is_plain { &mut *reads } else { &mut *for_update }) += 1;
         let applies = is_plain && !is_lease_region && !*has_applied && cx.env.applications.try_spend();

@@ -133,7 +133,7 @@ impl Group {
             return cx.env.answer(ticket, Answer::Elsewhere);
         }
         self.note_read(cx, freshness, &footprint);
-        let is_current = matches!(freshness, Freshness::Current | Freshness::Survey);
+        let is_current = matches!(freshness, Freshness::Current | Freshness::Survey | Freshness::Visiting);
         let doubt = if is_current { Doubt::Open } else { Doubt::None };
         let read = Read { ticket, footprint, began: cx.now(), doubt };
         if matches!(freshness, Freshness::ForUpdate | Freshness::Provisional) {

@@ -51,6 +51,8 @@ pub enum Command {
     AskForUpdate(Node, Keys),
     /// A backup's read, which waits for the answer.
     Survey(Node, Keys),
+    /// A current read for a client of another region, which waits for the answer.
+    Visit(Node, Keys),
     /// A provisional read, which waits for the answer.
     ReadProvisionally(Node, Keys),
     /// A snapshot read, which waits for the answer.
@@ -252,6 +254,7 @@ impl Stage {
             }
             Command::Read(node, keys) => self.request(node, Ask::Read(keys, Freshness::Current), true)?,
             Command::Survey(node, keys) => self.request(node, Ask::Read(keys, Freshness::Survey), true)?,
+            Command::Visit(node, keys) => self.request(node, Ask::Read(keys, Freshness::Visiting), true)?,
             Command::Glance(node, keys) => self.request(node, Ask::Glance(keys), true)?,
             Command::ReadForUpdate(node, keys) => {
                 self.request(node, Ask::Read(keys, Freshness::ForUpdate), true)?
