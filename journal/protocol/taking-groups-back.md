@@ -44,3 +44,4 @@ At `d9c92fb3`, one run each on a quiet machine of 32 cores, with 2,000 writes a 
 A gateway copies a slow node's reads abroad, and such a copy counts as a first read. In a small run with us-east slow for 3 s, each of the three distant regions took about 150 barriers, where we expect 60. We have not traced a group.
 Such a lease region is dropped only after 24 requests or some writes. Either copies should earn no lease, or a replica that takes a group back should drop the other lease regions.
 The second is [a patch](taking-groups-back-drops-stand-ins.patch), which works in the simulator and has not been timed. It also drops real second devices, and costs each group a slot, so we prefer the first.
+Both have [since been tried](visitors-earn-no-lease.md).

@@ -52,6 +52,26 @@ One of the two side by side failed 190 operations from 10 s after a power cut, a
 
 The host was busy during the second new run. So a rolling reboot of one-core nodes needs more than 15% to spare, and the shortage now falls on writes. Each group in use pays a takeover, a fence and changes of its lease regions, there and back.
 
+## At 70% of saturation
+
+`1a5813f6` with [visitors that earn no lease](visitors-earn-no-lease.md) ran in the same way at 2,700 of 3,900 writes a second: `quorate bench comeback --writes 2700 --users 60000 --threads 5 --reboot-every 12 --seconds 10`,
+with `--fault reboots --rest 8`, and with `--fault slow,stall,power --rest 13`. No answer was wrong.
+
+| Three runs | |
+|---|---|
+| Failed while a region is slow or a disk stalls, or as either recovers | 0, 0, 0 |
+| Writes failed in the reboots | **36,280**, 0, **26,302** |
+| Reads failed then | **2,452**, 0, **18** |
+| Ready after a power cut, s | 8.1, 6.8, 7.5 |
+| Failed from 10 s after that, until 26 s after the cut | 0, **586**, 0 |
+
+**So the rolling reboot is missed in two runs of three, and the power cut in one.** The host was busy in the first run. In the third it was not, but an operation took 170 µs before the fault, against 155 in the second.
+A tenth of the speed thus decides between no failure and thousands.
+
+A trace on a busy machine shows why writes bear it. From 2 to 6 s after a reboot, the cluster proposed about 2,600 slots a second, as it had before. But 1,300 to 1,500 were fences for the absent leader's readers, each after a takeover,
+and about 750 changed lease regions. The window of commits holds neither back, so they displace writes. The old code shed the reads instead, and failed more operations in all: 86,000 to 132,000 at 85%, against 25,000 to 61,000.
+These reboots are unannounced, and 12 s apart, so each begins while calls are still abroad from the last. Fewer changes of placement [spare a fifth](visitors-earn-no-lease.md#what-is-left). The rest needs one fence for all of an absent leader's groups.
+
 ## What failed
 
 **Fewer calls in a turn while pings wait for over 60 ms** (`a` in [the patch](when-the-cores-are-short-trials.patch), which has the other switches too). It showed no gain beyond the noise, and when the delay had another cause, it cut the reads after a power cut to a third.

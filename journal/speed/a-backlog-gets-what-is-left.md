@@ -87,3 +87,33 @@ What is left of a backlog three seconds after an overload is served slowly, and 
 | `51c2c049`, alternating with it | 81, 67, 81 | All | 1,182, 2,634, 520 |
 
 On wide links that p99 is about 260, so it is not normal five seconds afterwards. Held reads can still fill a connection's memory, if reads alone are more than the cores can do.
+
+## At twice saturation
+
+`1a5813f6` with [visitors that earn no lease](../protocol/visitors-earn-no-lease.md) ran on a quiet machine of 32 cores, with one core for each node, beside two other clusters under the same load. The host was busy in the first two rounds.
+
+    quorate bench mail --writes 1500 --users 60000 --threads 5 --warm-up 3 --phases b:5:1.53,c:3:2.6,d:3:3.2,e:3:3.8,o:15:5.2,_r:5:1.53,z:6:1.53
+
+At 3,900 writes a second their p99 was 403, 284 and 449 ms, so that is about saturation. The overload was 7,800 writes and 62,400 reads for 15 s, and the load before and afterwards 2,300 writes.
+
+| Three runs each | As it is | Without 2 |
+|---|---|---|
+| Most writes done a second in a step | 4,215, 4,901, 4,028 | 4,055, 4,753, 4,388 |
+| Writes done in the overload | 2,226, 3,574, 2,719 | 2,645, 3,771, 3,299 |
+| Reads done | 60,703, 62,008, 62,226 | 56,638, 60,097, 58,851 |
+| Reads failed | 0, 0, 0 | 3,582, 433, 1,234 |
+| Read p99, ms | 2,122, 564, 614 | 8,897, 4,579, 8,667 |
+| Write p50 / p99 before | 89 / 267, 81 / 260, 83 / 259 | 90 / 269, 79 / 249, 82 / 264 |
+| The same, 5 to 11 s afterwards | 137 / 478, 128 / 402, 127 / 478 | 181 / 717, 128 / 562, 154 / 983 |
+| Writes done a second then | 3,619, 3,427, 3,322 | 3,721, 3,634, 3,457 |
+
+**Both targets are missed.** Writes fall to 53, 73 and 68% of their best, against a target of 85, because twice the reads go first. Reads and writes together are 28 to 32% above the best step's.
+So 2 does cost writes, 5 to 18% of them. It stays, since without it reads fail.
+
+Nothing fails from 5 s afterwards, but latency is not normal. The last row says why: the backlog is still being served, at 1,000 to 1,300 writes a second, and its window lets pings wait for 10 ms.
+
+**The slow writes after narrow links came from the measurement.** The nodes alone take 2.2 cores while they serve that backlog, and we had given two to the whole demo and its generator. With ten, and `--users 10000`:
+
+| Writes carried, % | Home reads served | Write p99 on wide links, ms | From 5 s after the widening | Failed then |
+|---|---|---|---|---|
+| 67, 62, 61 | All | 253, 250, 253 | 265, 259, 307 | None |
