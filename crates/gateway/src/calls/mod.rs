@@ -2,6 +2,8 @@
 
 mod nodes;
 mod send;
+#[cfg(test)]
+mod tests;
 mod unread;
 
 use std::cell::RefCell;
@@ -18,7 +20,7 @@ use quorate_transport::{micros_since_1970, uptime};
 use quorate_txn::{Ask, CommitList, Coordinator, Echoes, Fate, Handle, PATIENCE, Terms, To};
 use tonic::Status;
 
-pub use nodes::{Answered, Limit, Nodes};
+pub use nodes::{Answered, Limit, Nodes, TOO_SLOW};
 use send::Call;
 use unread::{AllUnread, Unread};
 

@@ -1,16 +1,21 @@
 //! What calls need of the way to the nodes.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use quorate_api::{Answer, Order};
 use quorate_protocol::{GroupId, NodeId};
 use quorate_route::{Error, WriteLife};
 use tonic::Status;
 
+/// Why a call has failed, if its time has run out while nodes could serve.
+pub const TOO_SLOW: &str = "no node has answered in time: `quorate status` shows what they wait for";
+
 /// Sends orders to nodes.
 ///
 /// Every promise rests on one rule. If any copy of an order has left this process, and no answer says that it did nothing,
 /// then either its answer is the one that is returned, or [`Answered::has_strays`] or [`Error::may_take_effect`] is true.
+///
+/// An order that reaches its [`Limit`] among nodes that can serve fails with [`Error::Deadline`], whether or not a copy has left.
 pub trait Nodes {
     /// Asks the replicas of a group, or with `None` any node. It may fail over, but hedges only if it `may_hedge`.
     async fn to_group(
@@ -35,6 +40,16 @@ pub trait Nodes {
 
     /// The cluster's running time, as a node has given it within the last five seconds.
     async fn running_time(&self, deadline: Instant) -> Result<u64, Status>;
+
+    /// The clock by which a call's steps are timed. Tests pause it.
+    fn now(&self) -> Instant {
+        Instant::now()
+    }
+
+    /// Waits by that clock.
+    async fn sleep(&self, span: Duration) {
+        tokio::time::sleep(span).await
+    }
 }
 
 /// How long an order may take.

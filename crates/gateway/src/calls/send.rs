@@ -13,11 +13,11 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout_at;
 use tonic::{Code, Status};
 
-use super::{Answered, Limit, Nodes};
+use super::{Answered, Limit, Nodes, TOO_SLOW};
 
 /// A larger request is slow by nature, and each hedge of a commit puts another copy of it on every link and every disk.
 const MAX_HEDGED_BYTES: usize = 64 << 10;
-/// A node's deadline is a little earlier than the gateway's, since their clocks may run apart.
+/// A step's time can run out so long before the client's. A node allows for clocks that run apart, and a pause shortens a write's life.
 const DEADLINE_SLACK: Duration = Duration::from_millis(300);
 /// A client is told this long before its deadline that it has passed, so that it still hears what the call has done.
 const TIME_TO_ANSWER: Duration = Duration::from_millis(5);
@@ -67,16 +67,11 @@ impl<N: Nodes> Call<'_, N> {
             };
             // With no time for another step, the last one's failure says more than that the time is over.
             let mut heard = Heard { fate: Fate::Nothing, home: None, has_strays: false, is_passing: false };
-            if last.is_ok() || Instant::now() + pause < end {
+            if last.is_ok() || self.nodes.now() + pause < end {
                 if !pause.is_zero() {
-                    tokio::time::sleep(pause).await;
+                    self.nodes.sleep(pause).await;
                 }
-                let result;
-                (heard, result) = self.send(to, order, end).await;
-                let is_in_vain = heard.fate == Fate::Nothing && heard.is_passing && !heard.has_strays;
-                if last.is_ok() || !is_in_vain || Instant::now() + TIME_TO_ANSWER < end {
-                    last = result;
-                }
+                (heard, last) = self.send(to, order, end).await;
             }
             if heard.fate == Fate::Deferred {
                 end = self.within(patience);
@@ -87,7 +82,7 @@ impl<N: Nodes> Call<'_, N> {
 
     /// The end of a wait of so long that begins now, unless the call ends sooner.
     pub fn within(&self, patience: Duration) -> Instant {
-        self.end.min(Instant::now() + patience)
+        self.end.min(self.nodes.now() + patience)
     }
 
     /// Waits until a large commit may be sent. If the call ends first, nothing is sent anyway.
@@ -120,112 +115,37 @@ impl<N: Nodes> Call<'_, N> {
                 (Some(home.group), self.nodes.to_home(home.node, home.group, order, limit).await)
             }
         };
+        // A step whose time has run out, here or at a node, is put down to the client's deadline if that is near. Nothing else
+        // makes a call fail with that code, after which most libraries do not try again.
+        let left = || self.deadline.saturating_duration_since(self.nodes.now());
+        let is_early = || left() > DEADLINE_SLACK;
         let (heard, result) = match sent {
             Ok(Answered { node, answer, has_strays }) => {
                 let Report { fate, ticket } = answer.report;
                 let home = ticket.zip(group).map(|(ticket, group)| Home { node, group, ticket });
                 let heard = Heard { fate, home, has_strays, is_passing: answer.may_differ_elsewhere() };
-                (heard, answer.result.map_err(|(code, why)| Status::new(code.into(), why)))
+                let result = answer.result.map_err(|(code, why)| match code.into() {
+                    Code::DeadlineExceeded if is_early() => Status::unavailable(why),
+                    code => Status::new(code, why),
+                });
+                (heard, result)
             }
             Err(error) => {
+                let error = match error {
+                    Error::Deadline { sent } if is_early() => {
+                        Error::Unavailable { why: TOO_SLOW.into(), sent }
+                    }
+                    error => error,
+                };
                 let is_home_lost = matches!((to, &error), (To::Home(_), Error::Unavailable { .. }));
                 let fate = if is_home_lost { Fate::NoHome } else { Fate::Nothing };
                 let (has_strays, is_passing) = (error.may_take_effect(), !matches!(error, Error::Invalid(_)));
-                // A node that is still at work when the client's time is over may be perfectly well.
-                let is_cut_short = has_strays && Instant::now() + TIME_TO_ANSWER >= self.deadline;
-                let error = if is_cut_short { Error::Deadline { sent: true } } else { error };
                 (Heard { fate, home: None, has_strays, is_passing }, Err(failed_harmlessly(error)))
             }
         };
-        // Only the client's own deadline makes a call fail with that code, after which most libraries do not try again.
-        if let Some(why) = result.as_ref().err().filter(|why| why.code() == Code::DeadlineExceeded) {
-            let left = self.deadline.saturating_duration_since(Instant::now());
-            if left > DEADLINE_SLACK {
-                return (heard, Err(Status::unavailable(why.message())));
-            }
-            Box::pin(tokio::time::sleep(left.saturating_sub(TIME_TO_ANSWER))).await;
+        if result.as_ref().is_err_and(|why| why.code() == Code::DeadlineExceeded) {
+            Box::pin(self.nodes.sleep(left().saturating_sub(TIME_TO_ANSWER))).await;
         }
         (heard, result)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::cell::Cell;
-    use std::sync::Arc;
-
-    use quorate_api::Library;
-    use quorate_protocol::{GroupId, NodeId};
-
-    use super::*;
-    use crate::calls::Calls;
-    use crate::list::ListFile;
-
-    /// Nodes that never answer. The first step is sent, and fails at `first_fails`. No other is sent before the `deadline`.
-    struct Silent {
-        first_fails: Cell<Option<Instant>>,
-        deadline: Instant,
-    }
-
-    impl Nodes for Silent {
-        async fn to_group(
-            &self,
-            _: Option<GroupId>,
-            _: &Order,
-            _: bool,
-            _: Limit,
-        ) -> Result<Answered, Error> {
-            let first_fails = self.first_fails.take();
-            tokio::time::sleep_until(first_fails.unwrap_or(self.deadline).into()).await;
-            let sent = first_fails.is_some();
-            Err(Error::Unavailable { why: if sent { "the first step" } else { "a later step" }.into(), sent })
-        }
-
-        async fn to_home(&self, _: NodeId, _: GroupId, _: &Order, _: Limit) -> Result<Answered, Error> {
-            unreachable!("a commit outside a transaction has no home")
-        }
-
-        fn tell(&self, _: NodeId, _: GroupId, _: Order) {}
-
-        async fn running_time(&self, _: Instant) -> Result<u64, Status> {
-            Ok(1)
-        }
-    }
-
-    /// The message for a commit whose first step fails this long before its deadline of 200 ms.
-    async fn failure_with(left: Duration) -> String {
-        let file = tempfile::NamedTempFile::new().unwrap();
-        let calls = Arc::new(Calls::new(Box::new(ListFile::open(file.path()).unwrap()), false));
-        let id_type = Some(pb::key::path_element::IdType::Id(1));
-        let key = pb::Key {
-            path: vec![pb::key::PathElement { kind: "User".into(), id_type }],
-            ..Default::default()
-        };
-        let request = pb::CommitRequest {
-            project_id: "mail".into(),
-            mode: pb::commit_request::Mode::NonTransactional.into(),
-            mutations: vec![pb::Mutation {
-                operation: Some(pb::mutation::Operation::Delete(key)),
-                ..Default::default()
-            }],
-            ..Default::default()
-        };
-        let deadline = Instant::now() + Duration::from_millis(200);
-        let nodes = Silent { first_fails: Cell::new(Some(deadline - left)), deadline };
-        let (caller, request) = (Caller::new(Library::None, None), request.encode_to_vec().into());
-        let answer = calls.call(&nodes, Method::Commit, caller, None, request, deadline).await;
-        answer.err().unwrap().message().into()
-    }
-
-    #[tokio::test]
-    async fn a_step_that_had_no_time_does_not_hide_the_failure_before_it() {
-        let told = failure_with(Duration::from_millis(200)).await;
-        assert!(!told.contains("a later step") && told.contains("may still commit"), "{told}");
-    }
-
-    #[tokio::test]
-    async fn a_copy_that_is_given_up_just_before_the_deadline_names_the_deadline() {
-        let told = failure_with(TIME_TO_ANSWER).await;
-        assert!(told.contains("deadline passed"), "{told}");
     }
 }

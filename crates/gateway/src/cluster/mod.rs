@@ -29,6 +29,7 @@ use tokio::sync::Notify;
 use tonic::Status;
 
 use crate::Options;
+use crate::calls::TOO_SLOW;
 pub use dial::Dialer;
 use health::Grade;
 use peer::Peer;
@@ -230,8 +231,7 @@ impl Cluster {
 
     /// The error of a call that no node has answered in time.
     pub fn unavailable(&self, sent: bool) -> Error {
-        let too_slow = || "no node has answered in time: `quorate status` shows what they wait for".into();
-        Error::Unavailable { why: self.readiness().err().unwrap_or_else(too_slow), sent }
+        Error::Unavailable { why: self.readiness().err().unwrap_or_else(|| TOO_SLOW.into()), sent }
     }
 
     /// The name of each node that is watched, and whether it is healthy.

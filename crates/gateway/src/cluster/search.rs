@@ -200,9 +200,11 @@ impl Nodes for Rc<Cluster> {
                 None => {}
             }
         }
-        refused
-            .map(|(node, answer)| copies.conclude(node, answer))
-            .ok_or_else(|| self.unavailable(copies.has_strays()))
+        let sent = copies.has_strays();
+        refused.map(|(node, answer)| copies.conclude(node, answer)).ok_or_else(|| match self.readiness() {
+            Ok(()) => Error::Deadline { sent },
+            Err(why) => Error::Unavailable { why, sent },
+        })
     }
 
     async fn to_home(
@@ -240,8 +242,13 @@ impl Nodes for Rc<Cluster> {
                 return Ok(copies.conclude(node, answer));
             }
         }
-        let trouble =
-            if home.grade.get() == Grade::CutOff { "has no majority in reach" } else { "does not answer" };
+        let trouble = match home.grade.get() {
+            grade if grade < Grade::CutOff && now >= copies.expires => {
+                return Err(Error::Deadline { sent: copies.has_strays() });
+            }
+            Grade::CutOff => "has no majority in reach",
+            _ => "does not answer",
+        };
         Err(Error::Unavailable {
             why: format!("{} holds the transaction, and {trouble}", home.name),
             sent: copies.has_strays(),

@@ -177,6 +177,19 @@ async fn every_copy_that_may_have_had_an_effect_is_reported() {
     }
 }
 
+/// Bug 2221.
+#[tokio::test]
+async fn nodes_that_can_serve_are_not_blamed_for_a_call_that_has_no_time() {
+    let test = async |cluster: &Rc<Cluster>| {
+        let order = Order::plain(Method::Commit, Library::None, Default::default());
+        let (group, limit) = (GroupId([1; 16]), Limit::Read(Instant::now()));
+        let at_any = cluster.to_group(Some(group), &order, true, limit).await;
+        let at_home = cluster.to_home(node(0), group, &order, limit).await;
+        assert!([at_any, at_home].iter().all(|it| matches!(it, Err(Error::Deadline { sent: false }))));
+    };
+    LocalSet::new().run_until(among([Habit::Commits; 2], test)).await;
+}
+
 #[test]
 fn a_node_that_struggles_gets_copies_only_of_calls_that_cannot_be_answered_where_they_are() {
     let stands_in = |(grade, is_overloaded)| {
