@@ -12,8 +12,6 @@ const MAX_WAIT: Duration = Duration::from_secs(1);
 
 pub struct Hedging {
     budget: RetryBudget,
-    /// Nothing is spent before this.
-    paused_until: Cell<Instant>,
     /// The recent 95th percentiles of reads and of writes.
     percentiles: [Cell<Option<Duration>>; 2],
     /// The round trip from the gateway to a majority of the regions.
@@ -24,7 +22,6 @@ impl Default for Hedging {
     fn default() -> Hedging {
         Hedging {
             budget: RetryBudget::new(Instant::now()),
-            paused_until: Cell::new(Instant::now()),
             percentiles: Default::default(),
             round: Cell::default(),
         }
@@ -50,17 +47,7 @@ impl Hedging {
 
     /// Takes one further copy from the budget, if it has that much.
     pub fn spend(&self) -> bool {
-        !self.are_links_full() && self.budget.try_spend(Instant::now())
-    }
-
-    /// The way to other regions is full, so further copies would slow every call.
-    pub fn note_full_links(&self) {
-        self.paused_until.set(Instant::now() + MAX_WAIT);
-    }
-
-    /// Whether a node of this region has said so lately.
-    pub fn are_links_full(&self) -> bool {
-        Instant::now() < self.paused_until.get()
+        self.budget.try_spend(Instant::now())
     }
 }
 

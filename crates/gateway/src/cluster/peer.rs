@@ -51,6 +51,9 @@ pub struct State {
     pub failed_dials: u32,
     /// When a call last wanted it.
     pub wanted: Instant,
+    /// Until then, it counts as holding calls back for full links or for a backlog. That says nothing of the other nodes of its
+    /// region: of dozens, one is always short of processor time, and links that they share are found full by each.
+    pub spares_until: Instant,
     /// Whether it has ever been connected and healthy.
     pub has_served: bool,
     process: u64,

@@ -164,7 +164,7 @@ impl Nodes for Rc<Cluster> {
             } else if is_hedge_due
                 && let Some(next) = self.choose(group, &asked).filter(|it| it.grade.get() < Grade::Unwell)
                 && next.state.borrow().health.has_room()
-                && hedging.spend()
+                && self.pay_for_a_copy(group, copies.running[0].0.id, now)
                 && copies.send(&next, now)
             {
                 asked.push(next.id);
@@ -187,7 +187,9 @@ impl Nodes for Rc<Cluster> {
                     let is_worth_another = || match peer.grade.get() {
                         _ if copies.expires.since(now) < now.since(began) => false,
                         grade if !has_stand_in(grade) => false,
-                        Grade::Healthy => may_hedge && refused.is_none() && hedging.spend(),
+                        Grade::Healthy => {
+                            may_hedge && refused.is_none() && self.pay_for_a_copy(group, peer.id, now)
+                        }
                         _ => true,
                     };
                     if copies.running.is_empty() && !is_worth_another() {
@@ -279,6 +281,13 @@ impl Nodes for Rc<Cluster> {
 }
 
 impl Cluster {
+    /// Takes a further copy of a call that has been `at` a node from the budget, unless the group's node in the gateway's region is
+    /// holding calls back. The copy would fill that node's links further, or pass its backlog by.
+    fn pay_for_a_copy(&self, group: Option<GroupId>, at: NodeId, now: Instant) -> bool {
+        let own = group.and_then(|group| self.holder(group, self.known.home.get()?)).unwrap_or(at);
+        self.peer(own).is_some_and(|it| now >= it.state.borrow().spares_until) && self.known.hedging.spend()
+    }
+
     /// The request that carries an order to this node. The node has the others of its region read their own groups.
     fn wrap<'a>(&self, order: &'a Order, peer: &Peer, now: Instant, expires: Instant) -> Request<'a> {
         let mut others =

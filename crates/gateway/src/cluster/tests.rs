@@ -177,6 +177,21 @@ async fn every_copy_that_may_have_had_an_effect_is_reported() {
     }
 }
 
+/// Bug 2551.
+#[tokio::test]
+async fn a_node_that_holds_calls_back_stops_further_copies_only_of_its_own_groups() {
+    for (number, answers) in [(0, 0), (1, 1)] {
+        let test = async |cluster: &Rc<Cluster>| {
+            let id = NodeId { number, ..node(0) };
+            let peer = cluster.peer(id).unwrap_or_else(|| Rc::new(Peer::new(id, "neighbour".into())));
+            let pong = Pong { has_backlog: true, ..Pong::default() };
+            cluster.learn(&peer, &Rc::default(), &pong, quorate_transport::uptime());
+            ask(cluster, true).await.0
+        };
+        assert_eq!(LocalSet::new().run_until(among([Habit::Refuses, Habit::Commits], test)).await, answers);
+    }
+}
+
 /// Bug 2221.
 #[tokio::test]
 async fn nodes_that_can_serve_are_not_blamed_for_a_call_that_has_no_time() {

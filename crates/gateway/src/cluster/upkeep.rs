@@ -34,6 +34,8 @@ const MAX_SILENCE: Duration = Duration::from_secs(5);
 const MAX_IDLE: Duration = Duration::from_secs(60);
 /// The gateway watches all nodes of its own region, and so many of each other.
 const WATCHED_ABROAD: usize = 3;
+/// A node's word that it has full links or a backlog holds for this long.
+const SPARES_FOR: Duration = Duration::from_secs(1);
 const FIRST_REDIAL: Duration = Duration::from_millis(50);
 const LAST_REDIAL: Duration = Duration::from_millis(500);
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
@@ -251,7 +253,7 @@ impl Cluster {
         let is_home = self.known.home.get() == Some(peer.id.region);
         let state = &mut *peer.state.borrow_mut();
         let signs = Signs {
-            are_links_full: is_home && self.known.hedging.are_links_full(),
+            are_links_full: is_home && now < state.spares_until,
             is_way_abroad_full: is_home && self.known.is_way_abroad_full.get(),
             ..state.signs(now, self.known.attentive_since.get())
         };
@@ -320,7 +322,7 @@ impl Cluster {
     }
 
     /// Takes in what a pong says of the node's speed, and of the cluster.
-    fn learn(self: &Rc<Self>, peer: &Peer, link: &Rc<Link>, pong: &Pong, asked: Instant) {
+    pub(super) fn learn(self: &Rc<Self>, peer: &Peer, link: &Rc<Link>, pong: &Pong, asked: Instant) {
         let (known, now) = (&self.known, uptime());
         let is_sparing = pong.are_links_full || pong.has_backlog;
         peer.state.borrow_mut().health.note_load(pong.is_overloaded || is_sparing);
@@ -328,8 +330,8 @@ impl Cluster {
         if asked >= known.attentive_since.get() && now.since(known.ticked.get()) < HELD_UP {
             peer.state.borrow_mut().measure(link, pong, now);
         }
-        if is_sparing && known.home.get() == Some(peer.id.region) {
-            known.hedging.note_full_links();
+        if is_sparing {
+            peer.state.borrow_mut().spares_until = now + SPARES_FOR;
         }
         if let Some(time) = pong.running_time
             && known.running_time.get().is_none_or(|(_, last)| last <= asked)
