@@ -389,7 +389,10 @@ impl Cluster {
             state.next_dial = uptime() + LAST_REDIAL.min(FIRST_REDIAL * (1 << state.failed_dials));
             (state.trouble, state.failed_dials) = (Some(trouble), (state.failed_dials + 1).min(8));
         }
-        self.grade(&peer, uptime(), Duration::ZERO);
+        // A node that was let go as idle is not down.
+        if self.known.peers.borrow().get(&peer.id).is_some_and(|it| Rc::ptr_eq(it, &peer)) {
+            self.grade(&peer, uptime(), Duration::ZERO);
+        }
     }
 
     /// Dials the node's last address, and if that fails, the one that other nodes know.
