@@ -19,6 +19,8 @@ const PING_SPACING: Duration = Duration::from_millis(2);
 const SILENCE: Duration = Duration::from_secs(1);
 /// Saturation comes and goes with each checkpoint, and its queues outlast it. So it counts for this much longer.
 const SATURATED_FOR: Duration = Duration::from_secs(2);
+/// After a node has left or returned, its groups, leases and calls move for about so long.
+const SETTLES_IN: Duration = Duration::from_secs(20);
 const UNLINKED_AFTER: Duration = Duration::from_secs(10);
 /// If the link to a lease region is cut, one in this many of a node's slots may wait for it before its grants
 /// are suspended.
@@ -132,6 +134,8 @@ pub(crate) struct Links {
     pub is_saturated: bool,
     /// Until then the cluster is short of cores, since several regions are saturated.
     short_until: Instant,
+    /// Until then, work may be moving because a session has begun or ended.
+    pub unsettled_until: Instant,
     pub silences: Silences,
     /// Until then, large entries go to all peers.
     pub next_sparing: Instant,
@@ -177,11 +181,14 @@ impl Links {
         let link = self.all.get_or_insert_with(peer, Link::default);
         (link.since, link.named_proposals) = (Some(now), 0);
         (link.next_ping, self.next_ping) = (now, now);
+        self.unsettled_until = now + SETTLES_IN;
     }
 
     pub fn down(&mut self, now: Instant, peer: NodeId) {
         if let Some(link) = self.all.get_mut(peer) {
-            link.since = None;
+            if link.since.take().is_some() {
+                self.unsettled_until = now + SETTLES_IN;
+            }
             (link.pong, link.clock) = (None, None);
             link.lease.end_session();
         }

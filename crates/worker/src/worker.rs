@@ -151,9 +151,10 @@ impl Worker {
         self.meters.borrow().lag
     }
 
-    /// Whether a majority of the regions could take on this worker's work.
+    /// Whether a majority of the regions could take on the commits that this worker refuses.
     pub fn do_others_have_room(&self) -> bool {
-        self.drivers().any(|driver| driver.look(|host, _| host.do_others_have_room()))
+        self.drivers()
+            .any(|driver| driver.look(|host, _| host.do_others_have_room() && !host.are_cores_short()))
     }
 
     /// The drivers of the partitions that this worker owns now. None may be used after a wait.
@@ -411,7 +412,8 @@ impl Worker {
         }
         let is_overloaded = self.admission.is_overloaded();
         meters.lag = vigour::lag(&load.links);
-        let vigour = meters.stamina.judge(now, now - then, &load, self.do_others_have_room());
+        let has_stand_ins = self.drivers().any(|driver| driver.look(|host, _| host.do_others_have_room()));
+        let vigour = meters.stamina.judge(now, now - then, &load, has_stand_ins);
         if std::mem::replace(&mut meters.vigour, vigour) != vigour {
             self.drivers().for_each(|driver| driver.act(|host, _| host.set_vigour(vigour)));
         }

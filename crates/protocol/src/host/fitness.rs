@@ -63,16 +63,25 @@ impl Env {
     }
 
     fn can_others_stand_in(&self, need_room: bool) -> bool {
-        // Short waits do not show that they could also bear a takeover and a fence in each of this node's groups.
-        // But a node that goes on failing delays every write to them. Script: health/a_node_that_keeps_failing_stands_aside
-        let is_hopeless = self.links.failing_since.is_some_and(|it| self.now.since(it) > HOPELESS_AFTER);
-        if need_room && self.are_cores_short() && !is_hopeless {
+        if need_room && self.must_sit_overload_out() {
             return false;
         }
-        let fit = self.links.all.iter().filter(|&(peer, link)| {
-            self.is_healthy(peer) && link.health().is_some_and(|health| health.has_room || !need_room)
+        // To a node that lags, every peer seems late. So it takes their word.
+        // Script: health/a_node_stays_aside_when_the_others_have_filled_up
+        let fit = self.links.all.iter().filter(|(_, link)| {
+            link.is_reachable(self.now)
+                && link.health().is_some_and(|it| it.well && (it.has_room || !need_room))
         });
         fit.map(|(peer, _)| peer.region).collect::<RegionSet>().count() >= self.quorum().majority()
+    }
+
+    /// Whether a shortage of cores is put down to a node that has just left or returned. That passes by itself, and short waits do
+    /// not show that the others could also bear a takeover and a fence in each of this node's groups.
+    /// Script: health/a_node_that_keeps_failing_stands_aside
+    fn must_sit_overload_out(&self) -> bool {
+        // A node that goes on failing delays every write to them.
+        let is_hopeless = self.links.failing_since.is_some_and(|it| self.now.since(it) > HOPELESS_AFTER);
+        self.are_cores_short() && self.now < self.links.unsettled_until && !is_hopeless
     }
 }
 
@@ -93,6 +102,11 @@ impl Host {
     /// Whether a majority of the regions could take on this host's work.
     pub fn do_others_have_room(&self) -> bool {
         self.env.can_others_stand_in(true)
+    }
+
+    /// Whether several regions have been saturated lately.
+    pub fn are_cores_short(&self) -> bool {
+        self.env.are_cores_short()
     }
 
     /// The silent regions, if neither this host nor any peer that it hears is in touch with a majority.
