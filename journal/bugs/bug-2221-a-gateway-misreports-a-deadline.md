@@ -9,4 +9,13 @@ that its 1.5 s had passed, since a node's deadline allows for clocks that run 5%
 
 **Once more.** A commit with a deadline of 27 ms was told, at that deadline, that no node had answered. Reading found two ways, and the record cannot tell them apart. A later step can find the time over before it has sent
 anything, and its error replaced that of the step before, which now stands. And a pause can end a write's life over 1 ms early, so the margin is now those 5 ms.
-`a_step_that_had_no_time_does_not_hide_the_failure_before_it` and `a_copy_that_is_given_up_just_before_the_deadline_names_the_deadline` force one each, and fail without the fix.
+
+**The review of those guards** found three more ways. A *first* step that had no time was still told that no node had answered. So was a write whose life a pause had shortened by over 5 ms.
+And a read that ran out of a short deadline at a healthy home gave that home up, which aborted its transaction.
+
+All five have one cause: the search called its own lack of time "unavailable", and the caller guessed from the clock what was meant. It now says which it is, and one rule replaces the guards.
+**A step whose time runs out, at a node or at the gateway, within 300 ms of the client's deadline, is told at that deadline that it has passed. Earlier, or with no node that can serve, it is `UNAVAILABLE`.**
+
+`calls/tests.rs` forces each way on a paused clock. That clock is the stand-in's own, since Tokio's would build every crate a second time.
+
+**Left as it is.** For Java's commit without id and with a deadline under 1.2 s, holding the answer back uses up the margin by which it should come early. A copy that Java then sends is still refused as an echo.

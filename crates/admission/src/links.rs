@@ -137,7 +137,6 @@ impl LinkWindow {
     pub fn adjust(&mut self, load: &LinkLoad, held: usize, is_binding: bool, elapsed: Duration) {
         let (seconds, mut queues) = (elapsed.as_secs_f64().min(0.25), vec![0.0]);
         let window = self.episode.as_ref().map(|episode| episode.bytes);
-        let mut of_saturated = 0.0;
         for ((path, delay), is_saturated) in self.paths.iter_mut().zip(load.delays).zip(load.are_saturated) {
             let Some(delay) = delay else { continue };
             path.follow(delay.as_secs_f64(), self.episode.is_none() && !is_saturated, is_binding, seconds);
@@ -145,14 +144,10 @@ impl LinkWindow {
                 episode.bytes = episode.bytes.max(before);
             }
             queues.push(path.queue());
-            if is_saturated && load.is_saturated {
-                of_saturated = path.queue().max(of_saturated);
-            }
         }
         queues.sort_by(f64::total_cmp);
-        // The slowest of several saturated nodes cannot stand aside. If the others did without it, their commits would leave it
-        // no time for its own clients.
-        let of_majority = queues.get(load.needed).map_or(0.0, |queue| queue.max(of_saturated / 2.0));
+        // Nobody waits for a slower minority, which stands aside instead (bug 2550).
+        let of_majority = queues.get(load.needed).copied().unwrap_or(0.0);
         let is_saturated =
             load.is_saturated || load.are_saturated.iter().filter(|&&it| it).count() > load.needed;
         self.of_majority = of_majority;

@@ -169,12 +169,21 @@ fn full_cores_are_kept_busy_behind_a_shorter_queue_and_are_not_called_full_links
     }
 }
 
+/// Bug 2550.
 #[test]
-fn one_slow_peer_holds_commits_back_only_among_saturated_nodes() {
+fn one_slow_peer_holds_no_commits_back_even_among_saturated_nodes() {
     for is_of_cores in [false, true] {
         let mut wan = Wan { is_of_cores, ..Wan::new() };
-        assert_eq!(wan.run(2000, 100.0, |peer, _| if peer == 3 { 90 } else { 0 }).held > 0, is_of_cores);
+        assert_eq!(wan.run(2000, 100.0, |peer, _| if peer == 3 { 90 } else { 0 }).held, 0);
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue 2552:")]
+fn known_issue_2552_machines_that_are_all_stopped_in_fits_hold_no_commits_back() {
+    let mut wan = Wan { is_of_cores: true, ..Wan::new() };
+    let tally = wan.run(10_000, 100.0, |_, time| if time % 400 < 100 { 5 } else { 55 });
+    assert_eq!(tally.held, 0, "known issue 2552: commits wait for a delay that they do not cause");
 }
 
 /// A transaction asks when it first reads, and holds nothing until it commits.

@@ -7,8 +7,7 @@ use std::time::{Duration, Instant};
 use quorate_admission::Load;
 use quorate_protocol::{LinkLoad, Vigour};
 
-/// A worker with this [`lag`] cannot keep up. Gateways have begun to spare it at less, and at a little more, saturated peers would hold
-/// their own commits back for it.
+/// A worker with this [`lag`] cannot keep up. Gateways have begun to spare it at less.
 const MOST_LAG: Duration = Duration::from_millis(50);
 /// A shorter overload is cheaper to sit out than to hand every group over for. Gateways take a second to spare a worker.
 const OVERLOAD_TOLERATED: Duration = Duration::from_secs(2);
