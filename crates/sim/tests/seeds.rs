@@ -46,6 +46,17 @@ fn scripts_keep_the_promises_when_they_are_shaken() {
 }
 
 #[test]
+#[should_panic(expected = "known issue 2554: repair: b was right")]
+fn known_issue_2554_a_choice_outvotes_no_witness_by_way_of_another_copy() {
+    let script = include_str!(
+        "scripts/divergence/a_replica_that_has_missed_the_second_of_two_orders_keeps_its_copy_aside"
+    );
+    if let Some(broken) = quorate_sim::script::Shaken::play(script, 541) {
+        panic!("known issue 2554: {broken}");
+    }
+}
+
+#[test]
 fn a_seed_replays_its_run() {
     for seed in 0..10 {
         let elsewhere = thread::spawn(move || Plan::draw(seed).run(true));

@@ -212,6 +212,14 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue 2553:")]
+    fn known_issue_2553_the_second_of_two_starved_holders_gives_groups_away_too() {
+        let nodes = [150.0, 0.0, 0.0, 0.0, 100.0].map(serving);
+        let kept = run(&mut Shares::default(), 100, |region, _| nodes[region])[0];
+        assert!(kept < 100, "known issue 2553: it keeps all its groups beside three idle nodes");
+    }
+
+    #[test]
     fn a_home_keeps_its_groups_unless_it_is_by_far_the_slowest() {
         let (overloaded, idle) = (serving(100.0), serving(0.0));
         for nodes in [
