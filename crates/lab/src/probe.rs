@@ -30,10 +30,9 @@ pub async fn get(endpoint: &str, path: &str) -> Result<String> {
 
 /// The count that a node or a gateway shows for a series, which is a name with all its labels, if it shows one.
 pub async fn metric(endpoint: &str, series: &str) -> Result<Option<u64>> {
-    Ok(get(endpoint, "/metrics")
-        .await?
-        .lines()
-        .find_map(|line| line.strip_prefix(series)?.trim().parse().ok()))
+    let metrics = get(endpoint, "/metrics").await?;
+    let count = metrics.lines().find_map(|line| line.strip_prefix(series.trim_end())?.strip_prefix(' '));
+    count.map(|it| it.parse().with_context(|| format!("{series} is {it}, which is no count"))).transpose()
 }
 
 /// Says that a node has ended, with its last words.
