@@ -1,6 +1,6 @@
 # An operator's review: the guides from a fresh clone, and inputs that nobody had tuned to
 
-*Odd values and damaged files broke nothing. The nine bugs came from doing two things in a row, such as a backup after a rollback.*
+*Damaged files gave no wrong answer. The worst of the nine bugs came from doing two things in a row, such as a backup after a rollback.*
 
 The review began at `bea1be27`, and had no part in the code.
 
@@ -15,17 +15,18 @@ or that `restore` needs an admin's token. The operations guide retired the very 
 | Feature | Trial | Result |
 |---|---|---|
 | Export and import | 89 odd entities: all of Unicode, 5,000 random doubles, years 1 and 9999, 20 levels, 1 MB, 15,000 properties | The same bytes, except that JSON keeps no NaN's payload |
-| | 107 ways to save an import, an index file or a node's file; 19 bad inputs | Read rightly, or refused with the cause. An unquoted integer with a fraction, or just below the least, is read as a double and rounded |
+| | 107 ways to save an import, an index file or a node's file; 19 odd or bad inputs | Read rightly, or refused with the cause. An unquoted integer with a fraction, or just below the least, is read as a double and rounded |
 | | An export killed, or on a full disk, and resumed; seven parts; six `kill -9` of the node in one import | The same lines |
 | Backup | 30 damaged files; a full disk under the backup, and under a restore | Each named, or waited out |
 | | 22 moments of 2,895 transactions over up to 60 groups, each with a queued message, through a kill, a dark region and a `stop` | None torn, lost or early. Up to 7 messages were still queued after 2.5 s. In the one restore that was watched longer, all had arrived after 6 s |
 | | A short retention; an older copy put back; a restore killed and run again | Bugs 2665, 2666, 2668 and 2660 |
 | | After those fixes, a salvage, and founders killed while they restored | Right, both before and after the loss |
 | `serve` | A full disk; TLS; `/reset` | Bug 2661 |
+| | Seven damaged or missing files, and `restore-store` | Three open whole, and a bad `MANIFEST` is refused. A bad table costs its groups, and an export of the project then fails at the first of them, after 40 s |
 | Clusters | Create, add, drain under an import, replace, an empty disk, a new address | Bugs 2662 to 2664 |
 | From `c64d4c4` | Six nodes with TLS, tokens and indexes, stopped or killed in mid-drain, and one upgraded late; a demo with killed nodes | Whole. Every command and flag is still there |
 
-Not tried: `make dist` and the packages, systemd, a rolling upgrade, `restore-store`, and the change of authorities on running nodes. S3 got only its test and bad settings.
+Not tried: `make dist` and the packages, systemd, a rolling upgrade, and the change of authorities on running nodes. S3 got only its test and bad settings.
 
 ## Speed
 
