@@ -45,14 +45,16 @@ fn scripts_keep_the_promises_when_they_are_shaken() {
     assert!(findings.failures.is_empty(), "{:#?}", findings.failures);
 }
 
+/// Bug 2554.
 #[test]
-#[should_panic(expected = "known issue 2554: repair: b was right")]
-fn known_issue_2554_a_choice_outvotes_no_witness_by_way_of_another_copy() {
-    let script = include_str!(
-        "scripts/divergence/a_replica_that_has_missed_the_second_of_two_orders_keeps_its_copy_aside"
-    );
-    if let Some(broken) = quorate_sim::script::Shaken::play(script, 541) {
-        panic!("known issue 2554: {broken}");
+fn a_choice_outvotes_no_witness_by_way_of_another_copy() {
+    for (script, seed) in [
+        ("a_replica_that_has_missed_the_second_of_two_orders_keeps_its_copy_aside", 541),
+        ("an_operators_choice_outvotes_no_witness", 5207),
+        ("an_operators_choice_outvotes_no_witness", 1_799_446_161_013_833),
+    ] {
+        let script = std::fs::read_to_string(format!("tests/scripts/divergence/{script}")).unwrap();
+        assert_eq!(quorate_sim::script::Shaken::play(&script, seed), None);
     }
 }
 

@@ -173,6 +173,14 @@ impl Accounts {
     /// The slot from which a copy is proved wrong, by witnesses or by being a copy of one that is.
     pub fn refute(&self, copy: &History) -> Option<Slot> {
         self.outvote(copy).or_else(|| {
+            // The verdict on an equal copy may rest on an operator's choice, which must not outvote a witness (bug 2554).
+            let is_chosen_rival = |it: &Account| {
+                let fork = it.history.fork(copy).filter(|_| !it.stop.is_some_and(Stop::is_condemned));
+                fork.is_some_and(|fork| it.assumed > fork.agreed && self.is_witness(copy, fork))
+            };
+            if self.all().any(|(_, it)| is_chosen_rival(it)) {
+                return None;
+            }
             self.all().find_map(|(_, Account { history, stop, .. })| {
                 let wrong_from = match *stop {
                     Some(Stop::Outvoted(slot, digest)) if copy.after(slot) == Some(digest) => {
@@ -195,14 +203,18 @@ impl Accounts {
     /// A confirmation may rest on an operator's choice alone, which an order that is on its way may be about to change. So a
     /// witness is outvoted only by two executions, unless it has failed to repeat its own execution.
     /// Scripts: divergence/an_operators_choice_outvotes_no_witness, divergence/a_witness_that_fails_its_recheck_is_outvoted
-    fn outvote(&self, copy: &History) -> Option<Slot> {
+    pub fn outvote(&self, copy: &History) -> Option<Slot> {
         self.all().find_map(|(_, Account { history, .. })| {
             let fork = history.fork(copy)?;
-            let has_failed = |it: &Account| it.failed_recheck >= Some(fork.differed) && it.history == *copy;
-            let is_witness = copy.installed <= fork.agreed && !self.all().any(|(_, it)| has_failed(it));
-            let is_outweighed = !is_witness || self.is_executed_twice(history, fork);
+            let is_outweighed = !self.is_witness(copy, fork) || self.is_executed_twice(history, fork);
             (is_outweighed && self.confirm(history, fork)).then_some(fork.differed)
         })
+    }
+
+    /// Whether the copy's replica has executed the slots of the fork itself, and has not failed to repeat that.
+    fn is_witness(&self, copy: &History, fork: Fork) -> bool {
+        let has_failed = |it: &Account| it.failed_recheck >= Some(fork.differed) && it.history == *copy;
+        copy.installed <= fork.agreed && !self.all().any(|(_, it)| has_failed(it))
     }
 
     /// The earliest fork between `own` and a copy that is not known to be wrong.

@@ -425,8 +425,10 @@ impl Env {
         if is_over && let Some(stop) = orders::revise(replica, self.me.region, dispute.stop, accounts) {
             return self.set_stop(group, Some(stop));
         }
-        let outvoted =
-            accounts.refute(own).map(|slot| Stop::Outvoted(slot, own.after(slot).unwrap_or_default()));
+        // A copy that is stopped anyway shares another's verdict only when all have had their say on what that rests on.
+        let refuted =
+            if is_over || dispute.stop.is_none() { accounts.refute(own) } else { accounts.outvote(own) };
+        let outvoted = refuted.map(|slot| Stop::Outvoted(slot, own.after(slot).unwrap_or_default()));
         let open_fork = || accounts.open_fork(own).or_else(|| accounts.doubt(account));
         let stop = match (dispute.reason(), outvoted) {
             (Some(stop), _) if stop.is_condemned() => {
