@@ -220,6 +220,77 @@ async fn random_queries_match_the_naive_evaluator_while_entities_change() {
     assert!(with_results > 20 * rounds, "{with_results}");
 }
 
+/// Only changes up to a query's last result conflict with it (bug 2630). `QUORATE_SEEDS=200` runs more rounds than the default.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_transaction_commits_whose_random_query_with_a_limit_has_another_answer() {
+    let (rig, mut keys, mut counts) = (three_nodes().await, Vec::new(), [0; 2]);
+    let mail = &Mail::at(&rig.nodes[0].endpoint);
+    let answer = async |mail: &Mail, turn: usize, query: &pb::Query| match turn % 4 {
+        0 => mail
+            .aggregate(build::aggregation(query.clone(), "a"))
+            .await
+            .iter()
+            .map(Message::encode_to_vec)
+            .collect(),
+        _ => Vec::from_iter(
+            mail.results(query).await.unwrap().into_iter().map(|it| it.entity.unwrap().encode_to_vec()),
+        ),
+    };
+    let rounds = std::env::var("QUORATE_SEEDS").map_or(8, |seeds| seeds.parse().unwrap());
+    for round in 0..rounds {
+        let (rng, mut writes) = (&mut Rng::with_seed(round), BTreeMap::new());
+        let asking = (0..80).map(|turn| {
+            let mut query =
+                pb::Query { limit: Some(rng.i32(0..6)), ..without_ancestor(generate::query(rng)) };
+            query.filter.iter_mut().for_each(|filter| scatter_operands(rng, filter));
+            async move {
+                let begin = pb::BeginTransactionRequest { project_id: "mail".into(), ..Default::default() };
+                let transaction =
+                    mail.0.clone().begin_transaction(begin).await.unwrap().into_inner().transaction;
+                let consistency_type =
+                    Some(pb::read_options::ConsistencyType::Transaction(transaction.clone()));
+                let seen =
+                    answer(&Mail(mail.0.clone(), Some(pb::ReadOptions { consistency_type })), turn, &query)
+                        .await;
+                (turn, query, transaction, seen)
+            }
+        });
+        let asked = join_all(asking).await;
+        for _ in 0..if round == 0 { 60 } else { 2 } {
+            let mut entity = generate::entity(rng);
+            scatter(rng, entity.key.as_mut().unwrap());
+            if round > 0 {
+                let old: pb::Key = keys.swap_remove(rng.usize(..keys.len()));
+                entity.key = entity.key.filter(|_| rng.bool()).or(Some(old.clone()));
+                writes.insert(describe(&old), pb::mutation::Operation::Delete(old));
+            }
+            keys.extend(entity.key.clone());
+            writes.insert(name(&entity), pb::mutation::Operation::Upsert(entity));
+        }
+        mail.write(writes.into_values().map(build::mutation)).await;
+        let ending = asked.into_iter().map(async |(turn, query, transaction, seen)| {
+            let has_changed = answer(mail, turn, &query).await != seen;
+            let commit = pb::CommitRequest {
+                project_id: "mail".into(),
+                mode: pb::commit_request::Mode::Transactional.into(),
+                transaction_selector: Some(pb::commit_request::TransactionSelector::Transaction(transaction)),
+                mutations: vec![delete(&format!("Absent/{}", turn + 1))],
+                ..Default::default()
+            };
+            let refusal = mail.0.clone().commit(commit).await.err();
+            assert!(
+                refusal.as_ref().map_or(!has_changed, |why| why.code() == Code::Aborted),
+                "{refusal:?}: {query:?}"
+            );
+            [has_changed, refusal.is_none() && turn % 4 != 0 && query.limit == Some(seen.len().max(1) as i32)]
+        });
+        for [has_changed, was_full_and_committed] in join_all(ending).await {
+            counts = [counts[0] + u64::from(has_changed), counts[1] + u64::from(was_full_and_committed)];
+        }
+    }
+    assert!(counts.iter().all(|&count| count > 2 * rounds), "{counts:?}");
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_batches_of_a_query_show_one_state_of_each_group_or_fail() {
     let rig = three_nodes().await;
