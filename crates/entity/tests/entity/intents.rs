@@ -91,22 +91,40 @@ fn no_state_in_which_a_global_query_had_another_answer_goes_unnoticed() {
     assert!(spared > 250, "{spared}");
 }
 
+fn holder(number: u64) -> Holder {
+    let primary = quorate_entity::group_of(&key("U/1")).unwrap();
+    Holder { txn: id(number), begun: START, primary, tenant: Default::default() }
+}
+
+fn locks_at(replica: &mut Replica, number: u64, now: u64) -> bool {
+    let mutations = vec![Mutation::new(scope(), upsert("U/1", &[]), || 0).unwrap()];
+    let lock = Commit::lock(holder(number), Some(Vec::new()), now, ReadSet::default(), mutations);
+    matches!(replica.apply(&[lock.into_checked_txn(holder(number).primary).unwrap()])[0], Outcome::Locked(_))
+}
+
+fn write(number: u64) -> quorate_protocol::Txn {
+    txn_at(number, START + number, ReadSet::default(), vec![upsert("U/1/M/1", &[])])
+}
+
+/// A group whose intent has kept out the writes 10 to 12, and is gone.
+fn freed() -> Replica {
+    let mut freed = Replica::default();
+    assert!(locks_at(&mut freed, 1, START));
+    assert_eq!(freed.apply(&[11, 10, 12].map(write)), [1; 3].map(|it| Outcome::Blocked(holder(it))));
+    freed.apply(&[Commit::cancel(id(1), START).into_txn()]);
+    freed
+}
+
+#[test]
+#[should_panic(expected = "known issue 2531:")]
+fn known_issue_2531_a_lock_gives_no_way_to_a_write_that_is_long_gone() {
+    assert!(locks_at(&mut freed(), 2, START + 11_000_000), "known issue 2531: the Lock is refused");
+}
+
 /// Bug 2280.
 #[test]
 fn locks_give_way_to_the_oldest_write_that_was_kept_out_but_not_for_ever() {
-    let primary = quorate_entity::group_of(&key("U/1")).unwrap();
-    let holder = |number| Holder { txn: id(number), begun: START, primary, tenant: Default::default() };
-    let locks = |replica: &mut Replica, number| {
-        let mutations = vec![Mutation::new(scope(), upsert("U/1", &[]), || 0).unwrap()];
-        let lock = Commit::lock(holder(number), Some(Vec::new()), START, ReadSet::default(), mutations);
-        matches!(replica.apply(&[lock.into_checked_txn(primary).unwrap()])[0], Outcome::Locked(_))
-    };
-    let write = |number| txn_at(number, START + number, ReadSet::default(), vec![upsert("U/1/M/1", &[])]);
-    let mut freed = Replica::default();
-    assert!(locks(&mut freed, 1));
-    assert_eq!(freed.apply(&[11, 10, 12].map(write)), [1; 3].map(|it| Outcome::Blocked(holder(it))));
-    freed.apply(&[Commit::cancel(id(1), START).into_txn()]);
-
+    let (mut freed, locks) = (freed(), |replica: &mut Replica, number| locks_at(replica, number, START));
     let given_up = Commit::cancel(id(10), START).into_txn();
     for (next, refusals) in [(write(11), 4), (write(10), 0), (given_up, 0), (write(20_000_000), 0)] {
         let mut replica = freed.clone();
