@@ -50,9 +50,11 @@ impl Load {
             .fold(of_cores, f64::max)
     }
 
-    /// Catching up comes in small, even pieces, so it may fill the cores further than large requests may.
+    /// Catching up comes in small, even pieces, so it may fill the cores further than large requests may. They count only
+    /// once this worker is saturated, since they may be full of work that delays no client.
     pub fn pressure_on_catch_up(&self) -> f64 {
-        Load { cpu: (3.0 * self.cpu - 2.0).max(0.0), ..*self }.pressure()
+        let cpu = if self.links.is_saturated { (3.0 * self.cpu - 2.0).max(0.0) } else { 0.0 };
+        Load { cpu, ..*self }.pressure()
     }
 
     /// The worse of two workers' loads, in each respect.

@@ -422,6 +422,18 @@ fn catching_up_gives_way_first_and_neither_window_closes() {
 }
 
 #[test]
+fn full_cores_hold_catching_up_back_only_at_a_saturated_worker() {
+    let windows = [false, true].map(|is_saturated| {
+        let mut rig = Rig::new(Settings::default());
+        let mut load = Load { cpu: 1.0, has_readers: true, is_catching_up: true, ..Load::default() };
+        load.links.is_saturated = is_saturated;
+        rig.pass(millis(5000), load);
+        rig.controller.catch_up_windows().catch_up
+    });
+    assert_eq!(windows, [16_384, 512]);
+}
+
+#[test]
 fn one_long_delay_is_no_overload() {
     let mut rig = Rig::new(Settings::default());
     for sync in [500, 0, 500] {
