@@ -7,7 +7,7 @@ One group's log had four copies of each attempt's Lock.
 So however much later a Lock came, it was refused four times. If that used up its 3 s, the next transaction began again, and so on for 32 refusals.
 We inferred the waiter from the log, and did not look at the group's head.
 
-**Why it is open.** [One line](bug-2531-fix.patch) lets a Lock's stamp end the turn as a write's does, and the test then holds. But that changes an outcome in the fixture of version 12, whose formats were final by then.
-It belongs in the next format of transactions.
+**The fix.** A Lock's stamp ends the turn as a write's does. That changes a rule of format 5, which no release has had, so version 12's fixture of the log was made again.
+A folder of an earlier build of version 12 may replay such a Lock differently.
 
-**The test** is `known_issue_2531_a_lock_gives_no_way_to_a_write_that_is_long_gone`, which is expected to fail.
+**The test** is `a_lock_gives_no_way_to_a_write_that_is_long_gone`, which fails without the fix.

@@ -148,6 +148,7 @@ impl Unfinished {
 
     /// What a Lock with this stamp is told has kept it out, if the group has no intent, and it must give way to a waiter.
     pub fn give_way(&mut self, txn: TxnId, now: u64) -> Option<Holder> {
+        self.waiting_write.take_if(|it| it.ends_with(txn, now));
         self.waiting_lock.take_if(|it| it.ends_with(txn, now));
         let is_younger = self.waiting_lock.as_ref().is_some_and(|it| it.since <= now);
         let to_write = Waiter::refuse(&mut self.waiting_write, txn);

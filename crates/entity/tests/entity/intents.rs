@@ -115,10 +115,10 @@ fn freed() -> Replica {
     freed
 }
 
+/// Bug 2531.
 #[test]
-#[should_panic(expected = "known issue 2531:")]
-fn known_issue_2531_a_lock_gives_no_way_to_a_write_that_is_long_gone() {
-    assert!(locks_at(&mut freed(), 2, START + 11_000_000), "known issue 2531: the Lock is refused");
+fn a_lock_gives_no_way_to_a_write_that_is_long_gone() {
+    assert_eq!([9, 11].map(|seconds| locks_at(&mut freed(), 2, START + seconds * 1_000_000)), [false, true]);
 }
 
 /// Bug 2280.
