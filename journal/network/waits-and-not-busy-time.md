@@ -72,7 +72,8 @@ and in the two runs on a quiet host, write p99 was 293 to 414 ms. So they were c
 | 0.4 | 19,859, 4,477, 3,571 | 12,486, 10,949, 1,460 | 0 |
 | 0.25 | 5,199, 3,872, 43 | 12,815, 0, 0 | 503, 0, 0 |
 
-We kept no trace. We suspect those 11 s, in which saturated peers hold their own commits back for the starved node. Standing aside at once, if all four peers have room, has not been tried.
+We kept no trace. We suspect those 11 s, in which saturated peers hold their own commits back for the starved node. Standing aside at once, if all four peers have room, had not been tried.
+[Bug 2550](../bugs/bug-2550-a-starved-node-never-stands-aside.md) has the causes, and the fix.
 
 ## When every machine is robbed
 
@@ -87,7 +88,7 @@ With 60%, pings are late in fits, and the [window of commits](../speed/commits-g
 | With each path's least delay of half a second | 560, 712, 998 | 0 |
 | [With the majority's least delay](waits-and-not-busy-time-fits.patch), beside the later two | 3,699, failed | 370 in one |
 
-None was kept. The last gained nothing, the one before it let retries delay new calls, and a higher target was not tried under overload. So this is open.
+None was kept. The last gained nothing, the one before it let retries delay new calls, and a higher target was not tried under overload. So this is [open](../bugs/bug-2552-machines-that-are-all-robbed-refuse-commits.md).
 
 ## What grows with the cluster
 
