@@ -48,7 +48,7 @@ After those runs, the floor was made to fall as the queue to the majority grows,
 ## What is left
 
 **It can still fail.** Five more runs at `1128a265`, with the falling floor, failed 0, 0, 0, 0 and 104 operations. The last had shown pauses of its processes before the return. Its queue reached 2 s, which is beyond a node's patience, and its calls went abroad for four seconds.
-Gateways have since [stopped believing that](../network/full-links.md#a-flood-as-the-links-narrow) of a home with full links. The return has not been run with that change.
+Gateways have since [stopped believing that](../network/full-links.md#a-flood-as-the-links-narrow) of a home with full links.
 
 In the runs without failures, the region's reads take up to 3.4 s at p99 in its first five seconds, and the others' write p99 rises by up to 158% over the first eleven.
 
@@ -56,4 +56,24 @@ In the runs without failures, the region's reads take up to 3.4 s at p99 in its 
 
 ## On starved cores
 
-Pauses were the clue: see [bug 2590](../bugs/bug-2590-short-cores-hide-a-full-link-from-catching-up.md). On four very busy cores, three alternating pairs of runs failed 1,558, 131 and 754 operations before its fix, and none after.
+The pauses were the clue. On four cores that other programs kept busy, most runs failed: see [bug 2590](../bugs/bug-2590-short-cores-hide-a-full-link-from-catching-up.md). We take that for the cause of the one failure above too, but have not shown it.
+How starved a run was varied by the minute, so the runs are sorted by whether the returning worker was saturated for more than half of its first nine seconds.
+
+| Failed operations | Starved | Less so, or not at all | Not recorded |
+|---|---|---|---|
+| Before | 754, 1,558, 1,576, 2,000 | 0, 0, 131 | 0, 0, 0, 490, 1,330, 2,163, 2,456 |
+| **The fix** | | None in six runs | |
+| With it, a node that comes back reports no lag | 32 | 0, 0 | |
+| With it, readers wait longer before they ask for a fence or a filled slot | 62 | 0 | |
+| With both of those | 149 | | |
+| With [the three remedies](three-million-stale-groups.md#three-small-remedies) for wide links | 0, 112 | 0, 0, 1 | |
+
+By chance the fix alone met no starved run. But it is all that the last four rows have in common, and none of their additions stood out, so those are only in [the trials' patch](three-million-stale-groups-trials.patch).
+Before, the starved runs failed over 1% of the region's reads in some 5 s. With the fix, their read p99 was 1.8 to 3.7 s. **They can still fail some operations,** while the nodes refuse commits for want of cores.
+
+On a quiet machine of 32 cores, `--users 773076 --writes 4125 --links 4 --partitions 4 --after-seconds 35` **failed nothing** in its one run, with the fix and the three remedies. That is a quarter of the full size, on links of 175 Mbit/s.
+606 refused calls were sent again, and the slowest write took 4.4 s. The queue reached 1.5 s and had drained after four seconds. The worst read p99 was 1,704 ms, and the others' write p99 rose by 6%.
+The summaries took 24 s. It caught up on 11,500 groups a second, and had 570,000 left after 32 s.
+
+Two things are left. The peers send the digests of the 15 s before the break all at once, which took an eighth of the small runs' link in the first two seconds.
+And at 100 writes a second, where the links have 5 Mbit/s and one large body fills them for seconds, one run with the fix failed 94 operations.

@@ -1,6 +1,6 @@
 # Three million stale groups
 
-*At half of saturation nothing fails, and other regions hardly notice. The first reads are too slow, and catching up takes about 85 s.*
+*At half of saturation nothing fails, and the others' write p99 rises by 12 to 18%. The first reads are too slow, and catching up takes 85 to 100 s.*
 
 ## The problem
 
@@ -105,8 +105,61 @@ A group cost the returning node 92 µs, where it had cost 161. Compaction fell f
 
 **What is left.** For the first ten seconds the marks waited, behind the summaries and then behind full cores. The five nodes and the load share one machine, and that held the window down for much of the next twenty too.
 With the window open, neither the link (5 ms of queue) nor the disk was the limit, and the first worker was 70% busy. All workers together took only 1.3 cores, so four partitions seem to have been folded onto two threads.
-Spreading them while a node comes back is the next thing to try, for the rate and for the first reads. Those all came home within a second, and each made an inquiry and a fetch beside the summaries.
+We guessed that spreading them would mend the rate and the first reads. Those all came home within a second, and each made an inquiry and a fetch beside the summaries.
 Whether they would have fared better abroad at this size was not measured.
+
+## Three small remedies
+
+| Change | Why it might help | Kept |
+|---|---|---|
+| *Cores:* a full machine cuts the window only at a worker that is itself saturated | Other work held the window at its floor of 512 groups, which gives under 10,000 a second | Yes |
+| *Workers:* [no fold while a node comes back](three-million-stale-groups-all-workers.patch) | Its log showed that it folded a second after it was well | No |
+| *Stream:* [a reader's fetch leaves the stream at a delay of 60 ms](three-million-stale-groups-readers-in-the-stream.patch), and not at 25 | Catching up itself keeps about 25 ms, and its replies took 500 ms on the bulk lane | No |
+
+[One patch](three-million-stale-groups-trials.patch) has all the trials' switches, and the timers and counters behind the figures below. No run in this section failed an operation or gave a wrong answer.
+
+With `--users 600000 --writes 2062 --partitions 4 --after-seconds 22`, each on one half of a quiet machine of 32 cores, there was time for only one run each:
+
+| | Caught up after, s | Worst read p99, ms | The others' write p99 |
+|---|---|---|---|
+| Before | Over 22 | 295 | +6% |
+| Cores | 13 | 164 | +17% |
+| Workers | Over 22 | 172 | +17% |
+| All three | 20 | 262 | +17% |
+
+With `--users 150000 --writes 900 --partitions 2`, in three alternating rounds on four cores of a shared machine. The stream's limit was 150 ms in these:
+
+| | Caught up after, s | Worst read p99, ms | The others' write p99, % |
+|---|---|---|---|
+| Before | 11, over 22, over 22 | 279, 426, 213 | +6, +38, +6 |
+| **Cores** | 11, 18, 15 | 279, 229, 156 | +13, +6, +10 |
+| All three | 9, 11, 11 | 344, 442, 279 | +69, +159, +6 |
+
+So more workers catch up sooner there, but every client pays, since the five nodes share their cores. A node with a machine to itself might gain, which was not measured.
+The stream's change was not run by itself. In the run at full size, which had it, reads stayed slow for other reasons.
+
+### At full size
+
+`quorate bench rejoin --users 3000000 --writes 4125 --partitions 4 --audit-every 200`, once, on the whole quiet machine, **with all three changes**. The kept one alone has not been run at this size.
+Unlike the run above, it began straight after its preload. The nodes took 15 cores before the fault, where 773,000 users take 6, presumably for compaction. Saturation was not measured again. So the two runs are no pair.
+
+| | Result | Target |
+|---|---|---|
+| Failed operations | 0, after 115 refused calls were sent again | 0 |
+| The others' write p99 | **+17.6%**, and +50% in the worst region | +15% |
+| Its worst read p99 in 5 s | **508 ms.** Single seconds still had up to 294 after 48 s | 200 |
+| Caught up after | **About 100 s.** A million groups were left after 68 s, at 35,000 a second | 60 s |
+
+**The guess was wrong: folding was not the limit.** Four workers took 2.9 cores for less than two had done with 1.3, and a group cost the node 125 µs. The first worker was again 70% busy, and waited for a core for another 20%.
+The nearest peer's waited for 30%. The link carried a third of its capacity. When the load ended, the rate doubled at once to 72,000 a second. So the shared cores are the limit, and with them the four threads of the pool for catching up, before which jobs waited 50 to 260 ms.
+
+**Why the first reads are slow.** In the first four seconds, 4,000 to 7,000 reads a second had to wait, for 170 ms on average:
+
+- Such a read takes three round trips in a row, by mean times since its start: its inquiry ends at 95 ms, its fetch at 140, and its doubt about old proposals at 195. Even on idle nodes that leaves little of the 200.
+- Up to one fetch in seven went to Europe, and took 160 to 190 ms. A delay of 60 ms on any link spreads them over all peers for 3 s, and short cores cause such delays too. Seconds without any had a p99 under 200 ms, or near it.
+- Jobs waited up to 1.9 s for the pool while the summaries came. Some dozen reads a second found their group being loaded there, and waited as long.
+
+The patch has switches that ask for the proposals beside the fetch, and that spread fetches only if the nearest link has the queue. Their turn on the quiet machine did not come. A client's load should also overtake the one in the background.
 
 ## Links of four times the need
 
