@@ -374,10 +374,12 @@ impl<'a> Conversation<'a> {
         match request {
             Request::Watch(number, request) => {
                 let changes = self.dispatcher.backend.watch(request, pass);
-                self.next_changes(number, self.dispatcher.carry(changes, self.charge(0)?)).await
+                self.next_changes(number, self.dispatcher.carry(changes, self.charge(0)?)?).await
             }
             Request::MoreChanges(number) => {
                 let watch = self.watches.borrow_mut().remove(&number).ok_or_else(no_such_watch)?;
+                // The watch's own charge covers the one request that waits for it.
+                *charge = charge.beside(0)?;
                 self.next_changes(number, watch).await
             }
             Request::Locate(node) => self.dispatcher.backend.atlas.locate(node).await.map(Reply::Address),

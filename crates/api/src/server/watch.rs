@@ -89,20 +89,22 @@ impl<B: Backend> Dispatcher<B> {
             }
             None => grpc::unframe(request)?,
         };
-        let mut changes = self.carry(backend.watch(request, pass), charge);
+        let mut changes = self.carry(backend.watch(request, pass), charge)?;
         let first = changes.try_next().await.inspect_err(|why| self.note_outcome(why.code()))?;
         Ok(stream::iter(first.map(Ok)).chain(changes).boxed_local())
     }
 
     /// Has each message count as a good call of this connection, and ends the watch when the connection is to end.
-    pub(super) fn carry(&self, changes: Changes, charge: Charge) -> Changes {
-        let credit = self.credit.clone();
+    pub(super) fn carry(&self, changes: Changes, charge: Charge) -> Result<Changes, Status> {
+        // It would otherwise count as a stranger's for life. Its token could buy as much with one read.
+        charge.succeeded();
+        let (charge, credit) = (charge.for_watch()?, self.credit.clone());
         let count = move |_: &WatchResponse| {
             charge.succeeded();
             credit.note_success();
         };
         let farewell = stream::once(async { Err(interrupted("the server is closing this connection")) });
-        changes.inspect_ok(count).take_until(self.connection.asked_to_end()).chain(farewell).boxed_local()
+        Ok(changes.inspect_ok(count).take_until(self.connection.asked_to_end()).chain(farewell).boxed_local())
     }
 
     /// Answers a request that is not gRPC, whether or not it is for a watch.

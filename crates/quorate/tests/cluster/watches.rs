@@ -35,7 +35,11 @@ impl Watch {
     async fn of(endpoint: &str, groups: Vec<WatchedGroup>) -> Result<Watch> {
         // Most messages have to wait for this window.
         let endpoint = tonic::transport::Endpoint::new(format!("http://{endpoint}")).unwrap();
-        let mut grpc = tonic::client::Grpc::new(endpoint.initial_stream_window_size(100).connect_lazy());
+        Watch::over(endpoint.initial_stream_window_size(100).connect_lazy(), groups).await
+    }
+
+    async fn over(channel: tonic::transport::Channel, groups: Vec<WatchedGroup>) -> Result<Watch> {
+        let mut grpc = tonic::client::Grpc::new(channel);
         grpc.ready().await.unwrap();
         let request =
             tonic::Request::new(WatchRequest { groups, project_id: "test".into(), ..Default::default() });
@@ -122,6 +126,23 @@ async fn a_watch_misses_nothing_while_its_partitions_move_between_workers() {
     }
     drop(watch);
     eventually("its feed is gone", async || watched_at(node).await == Some(0)).await;
+}
+
+/// Bug 2640. They are more than the gateway's link to its own region has room for.
+#[tokio::test]
+async fn many_watches_leave_a_gateway_room_for_other_calls() {
+    let rig = Rig::start_with(|options| options.gateways = true).await;
+    let gateway = &rig.demo.gateways().await.unwrap()[0].endpoint;
+    let (client, mut watches) = (Client::new(gateway), Vec::new());
+    let group = WatchedGroup { key: key(&[("Box", 1)]).encode_to_vec().into(), version: 0 };
+    for _ in 0..28 {
+        let channel = tonic::transport::Endpoint::new(format!("http://{gateway}")).unwrap().connect_lazy();
+        let opened = join_all((0..500).map(|_| Watch::over(channel.clone(), vec![group.clone()]))).await;
+        watches.extend(opened.into_iter().map(Result::unwrap));
+    }
+    let counts = Vec::from_iter(join_all(rig.nodes.iter().map(watched_at)).await.into_iter().flatten());
+    assert!(counts.iter().sum::<usize>() > 13_000 && counts.iter().all(|&it| it < 10_500), "{counts:?}");
+    write(&client, 2).await.unwrap();
 }
 
 #[tokio::test]

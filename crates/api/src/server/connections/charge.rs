@@ -65,6 +65,17 @@ impl Connection {
 impl Charge {
     /// The bytes are charged even if it says that they are too many: they are already in memory.
     pub fn add(&mut self, bytes: usize) -> Result<(), Full> {
+        self.add_with_margin(bytes, |held| held)
+    }
+
+    /// From now on it is for a watch, which holds twice as much as a call. Watches do not end by themselves, so they leave
+    /// a quarter of each limit to other calls, and have an account apart from their project's.
+    pub fn for_watch(mut self) -> Result<Charge, Full> {
+        self.bill(Tenant(!self.tenant.unwrap_or_default().0));
+        self.add_with_margin(CALL_BYTES, |held| held + held / 3).map(|()| self)
+    }
+
+    fn add_with_margin(&mut self, bytes: usize, with_margin: impl Fn(usize) -> usize) -> Result<(), Full> {
         self.bytes += bytes;
         let own = self.connection.held.fetch_add(bytes, Relaxed) + bytes;
         if own <= RESERVED_BYTES {
@@ -76,6 +87,7 @@ impl Charge {
         let counted =
             [true, is_large || is_a_strangers, is_a_strangers].map(|counts| shared * usize::from(counts));
         let [project, large, strangers] = self.recount(counted);
+        let [own, all, project] = [own, all, project].map(with_margin);
         let fits_in = |held: usize, most: usize| {
             let is_within_share =
                 self.tenant.is_none() || project <= SHARE_OF_FREE * most.saturating_sub(held);

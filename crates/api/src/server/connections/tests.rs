@@ -76,6 +76,24 @@ fn small_calls_go_on_when_large_ones_are_refused_but_only_up_to_a_gibibyte() {
     assert!(small(&clients[0]).is_some() && clients[0].clone().charge((64 << 10) + 1).is_err());
 }
 
+/// Bug 2640.
+#[test]
+fn watches_leave_room_for_other_calls() {
+    for connections in [1, 16] {
+        let all = Connections::new(32, 1, Memory::AMPLE);
+        let clients = Vec::from_iter((0..connections).map(|_| connect(&all)));
+        let call = |client: &Arc<Connection>| {
+            let mut call = client.clone().admit_call().unwrap();
+            call.succeeded();
+            call.bill(Default::default());
+            call
+        };
+        let watches = Vec::from_iter(clients.iter().cycle().map_while(|it| call(it).for_watch().ok()));
+        assert_eq!(watches.len() / 1000, if connections == 1 { 9 } else { 59 });
+        assert!(call(&clients[0]).add(10 << 20).is_ok());
+    }
+}
+
 /// Bug 548. The shared part is taken first, and then all reserves.
 #[test]
 fn the_reserves_and_the_shared_part_stay_within_one_limit() {
