@@ -39,3 +39,25 @@ These are single runs on three busy cores. None was changed.
 | A transaction that reads 100 groups one by one, in three regions | 7.2 s, against 0.6 s for 500 in one lookup |
 
 One entity that is written twice still aborts every transaction that has queried its kind without an ancestor, as [the limits](../../docs/limits.md#what-one-transaction-may-cost) say.
+
+## Tokens, watches and gateways
+
+A second reviewer used `quorate demo --secure`, with three regions of two nodes, at `4340f702` and a little later. That found [bug 2640](../bugs/bug-2640-watches-fill-a-gateways-link.md), and no leak or wrong answer. Each trial ran once.
+
+| Tried | Result |
+|---|---|
+| 23 sorts of call with read, write and root tokens, also provisional, over gRPC and JSON, at nodes and gateways. Another project's keys, partitions, cursors, transaction ids, index ids and receivers. The commands, and the data browser's requests | Each token could do what it should, and no more. A gateway lets a transaction that neither reads nor writes succeed in any project, since it asks no node |
+| Eight watches, by gRPC, HTTP and `quorate watch`, while a gateway and a node were stopped and killed, a region was dark, and the token was revoked. 14 odd requests | None missed a change. Those through a gateway heard within 0.4 s. The revocation ended its six at once |
+| Python's client counting through gateways that were stopped and killed; idle transactions; 150 calls with short deadlines, sent again; a transaction taken to another gateway | As the manual says, and every count was right |
+| 32,000 watches at one gateway | Bug 2640. The gateway grew from 21 to 404 MB, and was at 87 within a minute of their end |
+| Three clients that each asked for 117 MB and read nothing | Their project's other large reads were refused for some seconds, until those connections were closed |
+| 31,500 calls that began a transaction and left it, and 3,600 that left a cursor | Other calls went on. The gateway grew by 12 MB, and a node by 52 at most |
+| About 5,200 random transactions and calls against a model, at any node, some beside writers of another kind | The only aborts that were looked at had queried `__entity_group__` or `__deleted__` of a group that was being written. No client without such a writer had any |
+| About 3,100 more, while every region grew by a node | No wrong answer, but the two sorts of failure below |
+
+These were not changed, and have no test:
+
+- **A shard that moves aborts the transactions that have queried without an ancestor:** 98 in the 28 s of the growth. The error blames another transaction, since a guard that cannot be checked counts as changed.
+- **Earlier states do not move with a shard.** Once it has moved in every region, a `read_time` from before gets `FAILED_PRECONDITION`, as 145 did.
+- If one of a transaction's parallel reads is aborted, the others can be told that it has expired.
+- Python code that is generated from `quorate.proto` defines Datastore's messages a second time, so it cannot be imported beside Google's client.
