@@ -63,7 +63,7 @@ func measure(ctx context.Context, name, path string, words []string) error {
 	case "5637b1b":
 		system = launch.FirstQuorate(path)
 	case "mongodb":
-		system, s.open = launch.MongoDB(path, wan.N), backend.OpenMongoDB
+		system, s = launch.MongoDB(path, wan.N), suite{open: backend.OpenMongoDB, stages: onSets}
 	case "mongodb-one-set":
 		system, s = launch.MongoDB(path, 1), suite{open: backend.OpenOneMongoDB, stages: onlyCapacity}
 	case "etcd":

@@ -34,7 +34,9 @@ var (
 		{"", (*probe.Probe).Write, 500, 35},
 		{"", (*probe.Probe).Read, 1000, 12},
 	}
-	steady = []step{
+	// New replica sets change their primaries under their first load.
+	warmUpSets = []step{{"", (*probe.Probe).Write, 300, 30}}
+	steady     = []step{
 		{"write", (*probe.Probe).Write, 300, 8},
 		{"read", (*probe.Probe).Read, 1000, 8},
 		{"write_away", (*probe.Probe).WriteAway, 300, 6},
@@ -56,6 +58,7 @@ var (
 	// Each of those leaves a backlog, so it gets servers of its own.
 	onlyCapacity = apart(most)
 	everything   = append([]stage{slices.Concat(warmUp, steady, stressed)}, onlyCapacity...)
+	onSets       = append([]stage{slices.Concat(warmUpSets, steady, stressed)}, onlyCapacity...)
 	// Five Cassandras on one machine collapse at the first of those rates.
 	onJVM = []stage{slices.Concat(warmUpJVM, steady, stressed)}
 )
