@@ -169,8 +169,7 @@ test-mail: build mail-server
 FUZZ_SECONDS ?= 1200
 .PHONY: fuzz
 fuzz: ## not part of CI; needs cargo-fuzz and a nightly compiler (fuzz/README.md)
-	cargo +nightly fuzz run -s none -a peers fuzz/regressions/peers/*
-	mkdir -p fuzz/corpus && cp -r fuzz/regressions/texts fuzz/corpus/
+	mkdir -p fuzz/corpus && cp -r fuzz/regressions/* fuzz/corpus/
 	for target in $(basename $(notdir $(wildcard fuzz/fuzz_targets/*.rs))); do \
 		cargo +nightly fuzz run -s none -a $$target -- -max_total_time=$(FUZZ_SECONDS) -len_control=0 -timeout=20 || exit; \
 	done

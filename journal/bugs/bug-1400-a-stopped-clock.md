@@ -69,3 +69,7 @@ A connection's reads take barriers for its first half second, and so does a read
 The test is `a_node_whose_clocks_stood_still_gives_no_stale_read_through_its_neighbour`.
 
 We looked again for a rule for those who call the paused node itself, and found none. A Datastore request carries no time, and the node's kernel stamps arriving packets with the clock that stood still.
+
+**The stale reads can last 1 s.** In the check's run of seed 777135728 at `1380228e`, a node answered two direct reads stale, 0.69 and 0.73 s after it woke. The known issue said 0.5 s.
+But `on_ping` doubles a grant while links or cores are full. That is the only way to such a lease that we found by reading, since the record shows no grants.
+The known issue now says so. The check still excuses only 0.5 s, and so can fail on this again. To mend it, a read without a stamp could use only the first half of such a grant.

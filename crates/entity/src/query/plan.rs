@@ -255,7 +255,7 @@ impl Query {
             others.push(prefix);
             outsized.extend(number);
         }
-        let is_single = (fixed(held)..held.index.columns.len() - 1)
+        let is_single = (fixed(held)..held.index.columns.len().saturating_sub(1))
             .all(|column| profile.arrays & Profile::bit(column) == 0);
         let source = Source {
             range: span.range,

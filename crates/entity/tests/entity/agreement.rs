@@ -8,6 +8,12 @@ use quorate_entity::{Commit, Mutation, Outcome, ParseError, Read, ReadSet, pb, v
 use crate::build::scope;
 use crate::replica::{Replica, START, id};
 
+/// An error can quote its input, and fuzzers copy the strings that they see compared.
+fn says_irregular(error: &str, input: &[u8]) -> bool {
+    let words = "a message is malformed";
+    error.contains(words) && !String::from_utf8_lossy(input).contains(words)
+}
+
 /// A mutation must be refused or accepted as its decoded form is. If it is accepted, no replica may take it
 /// for garbage, and it must leave entities whose bytes are those that `prost` would write.
 pub fn check_mutation(replica: &mut Replica, bytes: &[u8]) -> bool {
@@ -16,10 +22,7 @@ pub fn check_mutation(replica: &mut Replica, bytes: &[u8]) -> bool {
     let expected = decoded.and_then(|decoded| Ok(vec![Mutation::new(scope(), decoded, || 7)?]));
     assert_eq!(format!("{direct:?}"), format!("{expected:?}"), "{bytes:?}");
     let Ok(mutations) = direct else {
-        assert!(
-            !format!("{direct:?}").contains("a message is malformed"),
-            "prost's own bytes were irregular"
-        );
+        assert!(!says_irregular(&format!("{direct:?}"), bytes), "prost's own bytes were irregular");
         return false;
     };
     let before = replica.rows.clone();
@@ -53,7 +56,7 @@ pub fn check_query(bytes: &[u8]) -> bool {
         }
         _ => None,
     };
-    assert!(!matches!(&expected, Some(Err(why)) if why.to_string().contains("a message is malformed")));
+    assert!(!matches!(&expected, Some(Err(why)) if says_irregular(&why.to_string(), bytes)));
     let Ok(direct) = Read::parse_query(scope(), None, bytes, None, Default::default()) else { return false };
     assert_eq!(expected, Some(Ok(direct)), "{bytes:?}");
     true

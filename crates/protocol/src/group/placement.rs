@@ -187,7 +187,8 @@ fn round_trips_of(cx: &Cx, region: RegionId) -> Option<PerRegion<u16>> {
     if region == cx.region() {
         return Some(cx.env.round_trips_ms());
     }
-    Some(cx.env.links.get(cx.healthy_peer(region)?)?.health()?.round_trips_ms)
+    let told = cx.env.links.get(cx.healthy_peer(region)?)?.health()?.round_trips_ms;
+    (told.quorum() == cx.quorum()).then_some(told)
 }
 
 /// How much later a write from `origin` is released there if it waits for each region's vote. A vote gets there by way of the
