@@ -83,3 +83,32 @@ async fn a_read_at_a_replys_time_gives_that_reply_again_in_any_region() {
         assert_eq!(refusal.code(), code);
     }
 }
+
+/// A distant commit has its stamp well before it reaches the leader, beside which the reader is.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue 2533:")]
+async fn known_issue_2533_a_transaction_at_a_recent_time_reads_the_same_twice() {
+    let rig = Rig::start().await;
+    let (near, far) = (rig.client(UsWest), rig.client(EuWest));
+    for tally in 1..30 {
+        near.mark(tally, 1).await.unwrap();
+        let read = async |transaction| {
+            near.lookup(
+                ConsistencyType::Transaction(transaction),
+                vec![key(&[("Tally", tally)]), key(&[("Other", 1)])],
+            )
+            .await
+            .unwrap()
+        };
+        let reading = async {
+            tokio::time::sleep(Duration::from_millis(10 * tally as u64)).await;
+            let at = pb::transaction_options::ReadOnly { read_time: Some(SystemTime::now().into()) };
+            let mode = Some(pb::transaction_options::Mode::ReadOnly(at));
+            let transaction = near.begin_with(pb::TransactionOptions { mode }).await.unwrap();
+            (transaction.clone(), read(transaction).await)
+        };
+        let (written, (transaction, first)) = tokio::join!(far.mark(tally, 2), reading);
+        written.unwrap();
+        assert!(read(transaction).await == first, "known issue 2533: the second read differs");
+    }
+}
