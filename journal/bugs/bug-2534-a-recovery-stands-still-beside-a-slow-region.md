@@ -8,3 +8,5 @@
 It then waits "for a copy of its peers' votes, and old leases to run out" until the limit of 30 s, and asks for nothing more. The next step is to see whether a fetch of its first copy still waits for the slow region.
 
 **The test** is `known_issue_2534_a_rebooted_node_recovers_beside_a_slow_region`.
+
+Seed 1799448972009464 fails with the same words in seven regions. In three, seed 1799448879022268 waits for "a first copy from the nearest peer" after all faults have ended. Neither was traced.
