@@ -15,7 +15,7 @@
 | 1400: stale reads for longer than was stated | The check, twice | **Open, a wrong answer.** The check's limit is unchanged |
 | 2534: a recovery stands still | Up to four seeds | **Open** |
 | Queries without an ancestor are refused for their project's share | The check, three times | **Not diagnosed, and it has no test.** It showed after five minutes or more, in calm spells, and twice for 20 s in an audit |
-| A failure of the fuzzer `formats` | Its last run | See below |
+| A failure of the fuzzer `formats` | Its last run | **Open, with no test** |
 
 The promises were compared with `check/coverage.tsv`, which gained seven rows. The check now also announces reboots, and changes indexes, so an earlier seed draws other faults. `make fuzz` had left out `http2`.
 
@@ -68,6 +68,9 @@ All seven ran side by side at idle priority, so each had only part of a core.
 | `bea1be27` | 20 | Passed |
 | `1380228e` | 20 | **`peers` and `stored`:** bug 2532. **`encodings`:** a key quoted the error that its check looks for |
 | `52453a03` with 2532 | 18 | **`formats` failed** |
+
+[Its input](the-last-check-of-version-12-formats.input) is a record that decodes, but no longer does once it has been revised and encoded. By reading, its malformed rows begin with the mark of recent steps, and the target does not ask whether the rows are sound.
+The result is an error, and no wrong row. It is not fixed.
 
 ## The outside audit's scripts
 
