@@ -2,7 +2,7 @@
 
 *The last whole run of the comparison, on code without gateways.*
 
-These are three rounds of [`make compare`](../../compare/README.md) at `3f15637`, on an otherwise idle virtual machine with 32 AMD EPYC cores. No answer was wrong. The baseline is `5637b1b`, and `compare/results` has the runs.
+These are three rounds of [`make compare`](../../compare/README.md) at `3f15637`, on an otherwise idle virtual machine with 32 AMD EPYC cores. No answer was wrong. The baseline is `5637b1b`, and `compare/results` had the runs until `8258018c`.
 
 | median (least to most) | Quorate | Quorate at its baseline | etcd | Cassandra |
 |---|---|---|---|---|
