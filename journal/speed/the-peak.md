@@ -19,3 +19,7 @@ This was one run of `44a16361`, at 16,667 writes a second for 4 million users, w
 
 We had expected 67 µs, as fifteen light gateways took. One busy gateway shares its wake-ups, even when it cannot share packets. The narrowest place is the tunnel's one thread, which was 65 to 73% busy.
 us-west's generator lost 28% of its time to other tenants, and its gateway went to three threads.
+
+## The whole
+
+Only the whole can say whether 36 sets of five servers add up, when the slowest of 255 shared machines is part of every percentile.
