@@ -20,6 +20,10 @@ This was one run of `44a16361`, at 16,667 writes a second for 4 million users, w
 We had expected 67 µs, as fifteen light gateways took. One busy gateway shares its wake-ups, even when it cannot share packets. The narrowest place is the tunnel's one thread, which was 65 to 73% busy.
 us-west's generator lost 28% of its time to other tenants, and its gateway went to three threads.
 
+## The very binary
+
+The rules for a starved node have changed since the fifteen ran, and only shared hosts starve nodes as the peak will. Also, the peak is to read back everything, and not one user in fifty. So fifteen servers rehearse once more.
+
 ## The whole
 
 Only the whole can say whether 36 sets of five servers add up, when the slowest of 255 shared machines is part of every percentile.
