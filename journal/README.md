@@ -49,9 +49,10 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [A takeover in one round trip](protocol/takeover-in-one-round-trip.md). Skipping Prepare breaks the model, and one for a whole shard does not pay.
 - [Taking groups back](protocol/taking-groups-back.md). After an outage, a region's transactions took detours until each group had been asked for, or longer.
 - [Taking turns](protocol/taking-turns.md). Conflicting transactions wait in a line at the leader, and no region starves.
-- [Three million stale groups](protocol/three-million-stale-groups.md). At half of saturation nothing fails, and other regions hardly notice. The first reads are too slow, and catching up takes about 85 s.
+- [Three million stale groups](protocol/three-million-stale-groups.md). At half of saturation nothing fails, and the others' write p99 rises by 12 to 18%. The first reads are too slow, and catching up takes 85 to 100 s.
 - [Transactions are decided in the log](protocol/transactions-are-decided-in-the-log.md). The leader only orders; every replica validates.
 - [Turns for distant regions](protocol/turns-for-distant-regions.md). Far regions lost every conflict, and now get a turn.
+- [Visitors earn no lease](protocol/visitors-earn-no-lease.md). Why the median write stayed at 100 ms after reboots, and what a read that was sent abroad should count for.
 - [Watching a group](protocol/watching-a-group.md). Every replica confirms every version anyway, so a watch needs no packet between regions.
 - [What a deleted group leaves behind](protocol/what-a-deleted-group-leaves.md). Why its small record is never reclaimed.
 - [What coming back costs](protocol/what-coming-back-costs.md). Where a returning or an empty node spends its time, and which of that was taken away.
@@ -137,6 +138,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 ## CPU and overload
 
 - [A backlog gets what is left](speed/a-backlog-gets-what-is-left.md). Why overload made work dearer, and why that outlasted it.
+- [A share beside a nearly idle project](speed/a-share-beside-an-idle-project.md). Not fixed. One variant was fast and harmed the neighbour, and another spared it and was slow. The last is [a patch](a-share-beside-an-idle-project.patch), and was never run.
 - [A slow node that never recovered](speed/a-slow-node-that-never-recovered.md). A collapse that only real machines showed.
 - [A warm read is a plain function](speed/a-warm-read-is-a-plain-function.md). A read that need not wait does without futures, whose copies topped its profile.
 - [The baseline](speed/baseline.md). The first full run, which later figures are compared with.
@@ -157,10 +159,12 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Patching a listing](speed/patching-a-listing.md). After a write, a cached query runs again over only its old results and the changed rows.
 - [Requests and entities are checked without being decoded](speed/requests-are-not-decoded.md). Checking and editing protobuf in its encoded form, with a quarter of the allocations.
 - [Results at 00a692ba, beside c64d4c4, etcd and MongoDB](speed/results-at-00a692ba.md). Three alternating rounds of plain release builds.
+- [Results at 1380228e, beside older versions, MongoDB and etcd](speed/results-at-1380228e.md). The runs behind the manual's one table.
 - [Results up to `c64d4c4`](speed/results-up-to-c64d4c4.md). Every benchmark run from the baseline to that commit, with its misses.
 - [Results with gateways, beside c64d4c4](speed/results-with-gateways.md). Latency under rising load, and part of a comparison with other stores.
 - [The build for releases](speed/the-build-for-releases.md). Link-time optimization and a profile, which help where no one function is hot.
 - [The node that outgrew its memory](speed/the-node-that-outgrew-its-memory.md). Why an overloaded node was killed at 1,400 MiB.
+- [The peak](speed/the-peak.md). 250,000 writes and 2 million reads a second, for 60 million users.
 - [The protocol's CPU](speed/the-protocols-cpu.md). Half the instructions for a vote and a read, and fewer pings when idle.
 - [The protocol's share of a write](speed/the-protocols-share-of-a-write.md). Fewer packets and bytes, and why its CPU was left nearly as it is.
 - [The queue that nobody saw](speed/the-queue-that-nobody-saw.md). Why overload outlasted its cause.
@@ -171,6 +175,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [What a gateway costs](speed/what-a-gateway-costs.md). From 170 µs a call to 36, against a target of 30.
 - [Two packets for each answer, a thread for each cold read, and what is left](speed/what-is-left-of-the-cpu.md). Fewer packets, cheaper cold reads, and why there is no vote log.
 - [What the comparison measured](speed/what-the-comparison-measured.md). Its most reads were of users that do not exist.
+- [What the new features cost those who do not use them](speed/what-the-features-cost-mail.md). `mail` before and after each of them.
 - [What virtual machines charge for](speed/what-virtual-machines-charge-for.md). Why the same load costs more on them.
 - [Where the CPU goes, and what did not help](speed/where-the-cpu-goes.md). A flat profile, and what did not help.
 - [Workers that share nothing, and how long they rest](speed/workers.md). One thread for each core, and why a worker rests between turns.
@@ -180,6 +185,8 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [A load generator with an HTTP/2 client of its own](testing/a-cheaper-load-generator.md). Why the load generator has an HTTP/2 client of its own, and what that saves.
 - [A load generator that can be believed](testing/a-load-generator-that-can-be-believed.md). Pacing, checking every answer, and how it misled us.
 - [A quick loop](testing/a-quick-loop.md). Why the tests run under nextest, and why some keep their data in memory.
+- [A review by applications](testing/a-review-by-applications.md). Other libraries' suites found no fault. Random orders of reads, and writers in the background, did.
+- [An operator's review: the guides from a fresh clone, and inputs that nobody had tuned to](testing/an-operators-review.md). Damaged files gave no wrong answer. The worst of the nine bugs came from doing two things in a row, such as a backup after a rollback.
 - [Bugs found by reading the glue](testing/bugs-found-by-review.md). What reading found: all of it about sizes.
 - [Bugs that the simulator found](testing/bugs-the-simulator-found.md). And one that it missed.
 - [Checking the fixes of known issues](testing/checking-the-fixes-of-known-issues.md). The independent check's runs after bugs 415, 827, 1400, 2283, 2284, 2320 and 2321, and what stays open.
@@ -203,6 +210,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Suspicions about the store](testing/suspicions-about-the-store.md). The verdict on each suspicion about bad blocks and the store, and attempts to break six fixes.
 - [Suspicions about waiting and memory](testing/suspicions-about-waiting-and-memory.md). What became of the suspicions that reviews of the protocol and the workers left.
 - [Tests that were loosened, and tests that fail on a busy machine](testing/tests-that-were-loosened.md). What became of each test that was loosened after a failure, and why some fail on a busy machine.
+- [The last check of version 12](testing/the-last-check-of-version-12.md). Every run of the independent review from `bea1be27` to `52453a03`, and what it found. The last code did not pass.
 - [The new node on virtual machines](testing/the-new-node-on-virtual-machines.md). Why workers and the vote log saved no CPU there, and why catching up is slow.
 - [The review of folding and floors](testing/the-review-of-folding-and-floors.md). What an independent review of the changes since `5d7bdb52` found, and every run that it made.
 - [The review of the fixes at the edges](testing/the-review-of-the-fixes-at-the-edges.md). An independent review tried to break the fixes for the known bugs of `c64d4c4`, and read the tests that they had changed.

@@ -427,3 +427,35 @@ Those that are open are the [known issues](../../docs/known-issues.md). `make jo
 - [Bug 2483: two slow regions stop the others' catching up](bug-2483-two-slow-regions-stop-the-others-catching-up.md)
 - [Bug 2484: the check's Java gives up an answer that it has read](bug-2484-the-checks-java-drops-an-answer-that-it-has-read.md)
 - [Bug 2500: a node that retires itself gives no answer](bug-2500-a-node-that-retires-itself-gives-no-answer.md)
+- [Bug 2530: two regions take a group back from each other for ever](bug-2530-two-regions-take-a-group-back-for-ever.md)
+- [Bug 2531: a write that is long gone keeps its turn](bug-2531-a-write-that-is-long-gone-keeps-its-turn.md)
+- [Bug 2532: two malformed values make a node panic](bug-2532-malformed-values-make-a-node-panic.md)
+- [Bug 2533: a transaction at a recent time reads two states](bug-2533-a-transaction-at-a-recent-time-reads-two-states.md)
+- [Bug 2534: a recovery stands still beside a slow region](bug-2534-a-recovery-stands-still-beside-a-slow-region.md)
+- [Bug 2550: a starved node never stands aside](bug-2550-a-starved-node-never-stands-aside.md)
+- [Bug 2551: one node stops a region's hedges](bug-2551-one-node-stops-a-regions-hedges.md)
+- [Bug 2552: machines that are all robbed refuse commits](bug-2552-machines-that-are-all-robbed-refuse-commits.md)
+- [Bug 2553: the second starved holder keeps its calls](bug-2553-the-second-starved-holder-keeps-its-calls.md)
+- [Bug 2554: a choice outvotes a witness by way of a copy](bug-2554-a-choice-outvotes-a-witness-by-way-of-a-copy.md)
+- [Bug 2590: short cores hide a full link from catching up](bug-2590-short-cores-hide-a-full-link-from-catching-up.md)
+- [Bug 2630: a query conflicts with changes beyond its limit](bug-2630-a-query-conflicts-beyond-its-limit.md)
+- [Bug 2631: a gateway calls a conflict a lost node](bug-2631-a-gateway-calls-a-conflict-a-lost-node.md)
+- [Bug 2632: JSON that Google's clients send is refused](bug-2632-json-that-datastore-takes-is-refused.md)
+- [Bug 2633: a transaction's query without an ancestor has no `read_time`](bug-2633-a-reply-lacks-its-read-time.md)
+- [Bug 2634: `!=` and `NOT_IN` search the groups that they exclude](bug-2634-a-query-searches-the-groups-that-it-excludes.md)
+- [Bug 2635: a projection without an ancestor carries whole entities](bug-2635-a-projection-carries-whole-entities.md)
+- [Bug 2636: the mail server shows some mail as empty, and two inboxes](bug-2636-the-mail-server-shows-empty-mail.md)
+- [Bug 2637: errors and a listing that mislead](bug-2637-errors-and-a-listing-that-mislead.md)
+- [Bug 2638: a second query aborts a read-only transaction](bug-2638-a-second-query-aborts-a-read-only-transaction.md)
+- [Bug 2639: a loop over more than 1,000 namespaces is aborted](bug-2639-listing-namespaces-is-aborted.md)
+- [Bug 2640: watches fill a gateway's link](bug-2640-watches-fill-a-gateways-link.md)
+- [Bug 2660: an interrupted restore passes for one to another time](bug-2660-an-interrupted-restore-passes-for-one-to-another-time.md)
+- [Bug 2661: `serve` does not survive its own restart](bug-2661-serve-does-not-survive-its-own-restart.md)
+- [Bug 2662: founders ask for a creation that is done](bug-2662-founders-ask-for-a-creation-that-is-done.md)
+- [Bug 2663: a variable outranks the folder that a command names](bug-2663-a-variable-outranks-the-folder-that-a-command-names.md)
+- [Bug 2664: `status` waits ten minutes without a word](bug-2664-status-waits-ten-minutes-without-a-word.md)
+- [Bug 2665: retention deletes the only state that can be restored](bug-2665-retention-deletes-the-only-state-that-can-be-restored.md)
+- [Bug 2666: a verification misses files that have expired](bug-2666-a-verification-misses-files-that-have-expired.md)
+- [Bug 2667: a slow import rides out no failure](bug-2667-a-slow-import-rides-out-no-failure.md)
+- [Bug 2668: a backup misses a write in a slot that was lost](bug-2668-a-backup-misses-a-write-in-a-slot-that-was-lost.md)
+- [Bug 2700: a gateway blames the nodes for its own machine](bug-2700-a-gateway-blames-the-nodes.md)
