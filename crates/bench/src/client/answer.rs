@@ -153,6 +153,11 @@ impl Found {
         self.rows().find(|row| row.is(kind))
     }
 
+    /// The keys that must be asked for again.
+    pub(super) fn deferred(&self) -> Vec<super::pb::Key> {
+        all(&self.0, 3).filter_map(|key| prost::Message::decode(key).ok()).collect()
+    }
+
     /// The keys that were found or said to be missing, rather than deferred.
     pub(super) fn answered(&self) -> usize {
         fields(&self.0).filter(|(tag, _)| matches!(tag, 1 | 2)).count()
@@ -198,8 +203,9 @@ mod tests {
             [("n", request::integer(-3)), ("t", request::text("hello")), ("b", request::boolean(true))];
         let result =
             pb::EntityResult { entity: Some(request::entity(key, properties)), ..Default::default() };
-        let transaction = Bytes::from_static(b"id");
-        pb::LookupResponse { found: vec![result], transaction, ..Default::default() }.encode_to_vec()
+        let (transaction, deferred) = (Bytes::from_static(b"id"), vec![request::root("space", "User", 8)]);
+        pb::LookupResponse { found: vec![result], deferred, transaction, ..Default::default() }
+            .encode_to_vec()
     }
 
     #[test]
@@ -208,7 +214,7 @@ mod tests {
         let row = found.of_kind("Message").unwrap();
         assert_eq!((row.root, row.id, row.integer("n"), row.integer("absent")), (7, 9, -3, 0));
         assert_eq!((row.value("t").text(), row.value("b").boolean()), (&b"hello"[..], true));
-        assert_eq!(found.answered(), 1);
+        assert_eq!((found.answered(), found.deferred()), (1, vec![request::root("space", "User", 8)]));
     }
 
     #[test]

@@ -103,19 +103,35 @@ impl<'a> Session<'a> {
     }
 
     pub async fn lookup<K: Key>(&mut self, keys: impl AsRef<[K]>, reading: Reading) -> Result<Found, Status> {
-        let asked = keys.as_ref().len();
+        let (mut found, mut deferred) = self.lookup_once(keys.as_ref(), reading.clone()).await?;
+        while !deferred.is_empty() {
+            let more;
+            (more, deferred) = Box::pin(self.lookup_once(&deferred, reading.clone())).await?;
+            found = Found([found.0, more.0].concat().into());
+        }
+        Ok(found)
+    }
+
+    /// Also returns the keys that have been deferred.
+    async fn lookup_once(
+        &mut self,
+        keys: &[impl Key],
+        reading: Reading,
+    ) -> Result<(Found, Vec<pb::Key>), Status> {
+        let asked = keys.len();
         let request = Wire::frame(32 + 64 * asked, |request| {
             if let Some(options) = reading.options() {
                 request.message(1, &options);
             }
-            keys.as_ref().iter().for_each(|key| key.write(3, request));
+            keys.iter().for_each(|key| key.write(3, request));
             request.text(8, PROJECT);
         });
         let found = Found(self.call(Method::Lookup, request).await?);
-        if found.answered() != asked {
-            return Err(self.failed(Status::data_loss("a small lookup left keys unanswered")));
+        let (answered, deferred) = (found.answered(), found.deferred());
+        if answered + deferred.len() != asked || answered == 0 && asked > 0 {
+            return Err(self.failed(Status::data_loss("a lookup left keys unanswered")));
         }
-        Ok(found)
+        Ok((found, deferred))
     }
 
     pub async fn query(&mut self, query: Query, reading: Reading) -> Result<Page, Status> {
