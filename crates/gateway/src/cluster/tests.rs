@@ -177,6 +177,15 @@ async fn every_copy_that_may_have_had_an_effect_is_reported() {
     }
 }
 
+#[test]
+#[should_panic(expected = "known issue 2700:")]
+fn known_issue_2700_a_call_is_not_copied_to_a_node_that_is_late_too() {
+    let other = Peer::new(node(1), "n".into());
+    other.grade.set(Grade::Quiet);
+    other.state.borrow_mut().health.note_load(true);
+    assert!(!other.may_stand_in_for(Grade::Silent), "known issue 2700: the copy joins the same queue");
+}
+
 /// Bug 2551.
 #[tokio::test]
 async fn a_node_that_holds_calls_back_stops_further_copies_only_of_its_own_groups() {
