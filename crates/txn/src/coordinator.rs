@@ -231,7 +231,7 @@ impl Coordinator {
         if !all.is_empty() {
             all.extend(open.group);
             // A group that is left out only costs its check a barrier.
-            _ = self.table.observe(id, Reads { groups, watches: Vec::new() });
+            _ = self.table.observe(id, Reads { groups, ..Reads::default() });
         }
         all
     }

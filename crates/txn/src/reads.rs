@@ -1,5 +1,7 @@
 //! What an open transaction has been shown.
 
+use std::collections::BTreeMap;
+
 use quorate_entity::{Basis, Invalid, ReadSet};
 use quorate_protocol::{Footprint, GroupId, Slot};
 
@@ -15,6 +17,8 @@ pub struct Reads {
     pub groups: Vec<Seen>,
     /// One for each batch of a query without an ancestor.
     pub watches: Vec<Watch>,
+    /// With a `read_time`, the version at which each group has been read. A commit that was under way then may have applied since.
+    pub versions: BTreeMap<GroupId, u64>,
 }
 
 /// What a transaction has read of one group.
@@ -32,11 +36,16 @@ pub struct Seen {
 
 impl From<Seen> for Reads {
     fn from(seen: Seen) -> Reads {
-        Reads { groups: vec![seen], watches: Vec::new() }
+        Reads { groups: vec![seen], ..Reads::default() }
     }
 }
 
 impl Reads {
+    /// A read with a `read_time`, which has shown this version of a group.
+    pub fn of_the_past(group: GroupId, version: u64) -> Reads {
+        Reads { versions: [(group, version)].into(), ..Reads::default() }
+    }
+
     /// Adds later reads. It fails if the transaction has read too much.
     pub fn merge(&mut self, later: Reads) -> Result<(), Invalid> {
         let is_new = |new: &&Seen| self.groups.iter().all(|old| old.group != new.group);
@@ -47,6 +56,7 @@ impl Reads {
             )));
         }
         self.watches.extend(later.watches);
+        self.versions.extend(later.versions);
         for Seen { group, slot, footprint, observed } in later.groups {
             let place = self.groups.iter().position(|old| old.group == group).unwrap_or_else(|| {
                 // Nearly every transaction has one group.
@@ -94,6 +104,7 @@ impl Reads {
         let of_groups = self.groups.iter().map(|seen| 2 * size_of::<Seen>() + seen.observed.memory());
         of_groups
             .chain(self.watches.iter().map(|watch| size_of_val(&watch.parts[..]) + watch.cutoff.size()))
+            .chain([2 * self.versions.len() * size_of::<(GroupId, u64)>()])
             .sum()
     }
 }

@@ -151,10 +151,12 @@ impl Call<'_> {
                 let time = self.time_of(std::slice::from_ref(&reply), how, age);
                 let (slot, footprint) = ((!is_provisional).then_some(reply.slot), reads[0].1.footprint());
                 // The past needs no check.
-                let seen = Some(Seen { group, slot, footprint, observed: reply.observed })
-                    .filter(|_| handle.read_time.is_none());
+                let seen = match handle.read_time {
+                    Some(_) => quorate_txn::Reads::of_the_past(group, reply.version),
+                    None => Seen { group, slot, footprint, observed: reply.observed }.into(),
+                };
                 transactions
-                    .observe(key, seen.map(Into::into).unwrap_or_default())
+                    .observe(key, seen)
                     .map_err(|_| errors::table_full())?
                     .map_err(errors::invalid)?;
                 let mut body = Vec::with_capacity(reply.body.len() + read_time::MAX_BYTES);

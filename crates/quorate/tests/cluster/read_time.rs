@@ -84,31 +84,48 @@ async fn a_read_at_a_replys_time_gives_that_reply_again_in_any_region() {
     }
 }
 
-/// A distant commit has its stamp well before it reaches the leader, beside which the reader is.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue 2533:")]
-async fn known_issue_2533_a_transaction_at_a_recent_time_reads_the_same_twice() {
+/// Whether transactions read the same before and after a commit that was under way at their `read_time`. A distant commit has its stamp
+/// well before it reaches the leader, beside which the reader is. `read` is told the tally, and whether it is the second read.
+async fn reads_repeat<T: PartialEq>(read: impl AsyncFn(&Client, ConsistencyType, i64, bool) -> T) -> bool {
     let rig = Rig::start().await;
     let (near, far) = (rig.client(UsWest), rig.client(EuWest));
     for tally in 1..30 {
         near.mark(tally, 1).await.unwrap();
-        let read = async |transaction| {
-            near.lookup(
-                ConsistencyType::Transaction(transaction),
-                vec![key(&[("Tally", tally)]), key(&[("Other", 1)])],
-            )
-            .await
-            .unwrap()
-        };
         let reading = async {
             tokio::time::sleep(Duration::from_millis(10 * tally as u64)).await;
             let at = pb::transaction_options::ReadOnly { read_time: Some(SystemTime::now().into()) };
             let mode = Some(pb::transaction_options::Mode::ReadOnly(at));
-            let transaction = near.begin_with(pb::TransactionOptions { mode }).await.unwrap();
-            (transaction.clone(), read(transaction).await)
+            let within =
+                ConsistencyType::Transaction(near.begin_with(pb::TransactionOptions { mode }).await.unwrap());
+            (within.clone(), read(&near, within, tally, false).await)
         };
-        let (written, (transaction, first)) = tokio::join!(far.mark(tally, 2), reading);
+        let (written, (within, first)) = tokio::join!(far.mark(tally, 2), reading);
         written.unwrap();
-        assert!(read(transaction).await == first, "known issue 2533: the second read differs");
+        if read(&near, within, tally, true).await != first {
+            return false;
+        }
     }
+    true
+}
+
+/// Bug 2533. Every other transaction begins in one group.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_transaction_at_a_recent_time_reads_each_group_in_one_state() {
+    let read = async |client: &Client, within, tally, is_second| {
+        let mut keys = vec![key(&[("Tally", tally)])];
+        keys.extend((is_second || tally % 2 == 0).then(|| key(&[("Other", 1)])));
+        Vec::from_iter(client.lookup(within, keys).await.unwrap().into_iter().take(1))
+    };
+    assert!(reads_repeat(read).await);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue 2533:")]
+async fn known_issue_2533_a_query_without_an_ancestor_at_a_recent_time_gives_the_same_twice() {
+    let read = async |client: &Client, within, _, _| {
+        let kind = vec![pb::KindExpression { name: "Tally".into() }];
+        let batch = client.query(Some(within), pb::Query { kind, ..Default::default() }).await.unwrap();
+        Vec::from_iter(batch.entity_results.into_iter().map(|it| it.entity))
+    };
+    assert!(reads_repeat(read).await, "known issue 2533: the second query differs");
 }

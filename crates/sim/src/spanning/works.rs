@@ -106,7 +106,7 @@ impl Node {
             ))
         };
         let (shown, groups) = try_join_all(groups.iter().map(look_up)).await?.into_iter().unzip();
-        Ok((shown, Reads { groups, watches: Vec::new() }))
+        Ok((shown, Reads { groups, ..Reads::default() }))
     }
 
     /// Only a gateway sends a commit to two nodes.

@@ -79,6 +79,7 @@ impl Call<'_> {
                     None if is_new => SnapshotUse::Keep,
                     None => SnapshotUse::None,
                 };
+                let how = self.version_shown(handle, group).map_or(how, Consistency::At);
                 let request = self.stamped(ReadRequest::new(group, how, snapshot, read));
                 let (mut reply, taken) =
                     self.router.read(request, self.deadline).await.map_err(errors::failed_harmlessly)?;
@@ -89,6 +90,8 @@ impl Call<'_> {
                     let (slot, observed) = (Some(reply.slot), std::mem::take(&mut reply.observed));
                     let one = Seen { group, slot, footprint, observed };
                     seen.borrow_mut().merge(one.into()).map_err(errors::invalid)?;
+                } else if handle.read_time.is_some() && reply.needs_room.is_none() {
+                    seen.borrow_mut().versions.insert(group, reply.version);
                 }
                 Ok(reply)
             };
@@ -112,6 +115,11 @@ impl Call<'_> {
         self.read_and_check(handle, stay, async |is_provisional| make(is_provisional, &[]).await).await
     }
 
+    /// The version at which a transaction with a `read_time` has read a group before.
+    fn version_shown(&self, handle: Handle, group: GroupId) -> Option<u64> {
+        self.transactions.borrow_mut().touch(self.key(handle), uptime())?.reads.versions.get(&group).copied()
+    }
+
     /// Runs a query without an ancestor in a transaction.
     pub(in crate::datastore) async fn query_across(
         &self,
@@ -132,7 +140,7 @@ impl Call<'_> {
             reply.check_end()?;
             Ok((
                 (self.global_message(&reply, None), kept),
-                Reads { groups: Vec::new(), watches: vec![watch] },
+                Reads { watches: vec![watch], ..Reads::default() },
             ))
         };
         // A transaction that writes nothing may stay at the instant of its last check, if a snapshot shows the kind as it was then.
