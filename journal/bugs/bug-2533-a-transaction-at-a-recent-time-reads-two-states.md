@@ -11,4 +11,4 @@ A transaction in one group keeps its snapshot, and is safe. The manual said so o
 
 **What is fixed.** The transaction notes the version that each group first showed, and reads the group at that version from then on. A query without an ancestor neither notes nor heeds them.
 
-**The tests** are `a_transaction_at_a_recent_time_reads_each_group_in_one_state` and `known_issue_2533_a_query_without_an_ancestor_at_a_recent_time_gives_the_same_twice`.
+**The tests** are `a_transaction_at_a_recent_time_reads_each_group_in_one_state` and `known_issue_2533_a_query_without_an_ancestor_at_a_recent_time_fits_a_lookup`.

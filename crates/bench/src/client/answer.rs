@@ -203,9 +203,8 @@ mod tests {
             [("n", request::integer(-3)), ("t", request::text("hello")), ("b", request::boolean(true))];
         let result =
             pb::EntityResult { entity: Some(request::entity(key, properties)), ..Default::default() };
-        let (transaction, deferred) = (Bytes::from_static(b"id"), vec![request::root("space", "User", 8)]);
-        pb::LookupResponse { found: vec![result], deferred, transaction, ..Default::default() }
-            .encode_to_vec()
+        let transaction = Bytes::from_static(b"id");
+        pb::LookupResponse { found: vec![result], transaction, ..Default::default() }.encode_to_vec()
     }
 
     #[test]
@@ -214,7 +213,15 @@ mod tests {
         let row = found.of_kind("Message").unwrap();
         assert_eq!((row.root, row.id, row.integer("n"), row.integer("absent")), (7, 9, -3, 0));
         assert_eq!((row.value("t").text(), row.value("b").boolean()), (&b"hello"[..], true));
-        assert_eq!((found.answered(), found.deferred()), (1, vec![request::root("space", "User", 8)]));
+        assert_eq!(found.answered(), 1);
+    }
+
+    #[test]
+    fn deferred_keys_are_told_from_answered_ones() {
+        let rest =
+            pb::LookupResponse { deferred: vec![request::root("space", "User", 8)], ..Default::default() };
+        let found = Found([response(), rest.encode_to_vec()].concat().into());
+        assert_eq!((found.answered(), found.deferred()), (1, rest.deferred));
     }
 
     #[test]

@@ -121,11 +121,15 @@ async fn a_transaction_at_a_recent_time_reads_each_group_in_one_state() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "known issue 2533:")]
-async fn known_issue_2533_a_query_without_an_ancestor_at_a_recent_time_gives_the_same_twice() {
-    let read = async |client: &Client, within, _, _| {
+async fn known_issue_2533_a_query_without_an_ancestor_at_a_recent_time_fits_a_lookup() {
+    let read = async |client: &Client, within, tally, is_second: bool| {
+        let root = key(&[("Tally", tally)]);
+        if !is_second {
+            return client.lookup(within, vec![root]).await.unwrap();
+        }
         let kind = vec![pb::KindExpression { name: "Tally".into() }];
-        let batch = client.query(Some(within), pb::Query { kind, ..Default::default() }).await.unwrap();
-        Vec::from_iter(batch.entity_results.into_iter().map(|it| it.entity))
+        let mut batch = client.query(Some(within), pb::Query { kind, ..Default::default() }).await.unwrap();
+        Vec::from_iter(batch.entity_results.pop().and_then(|newest| newest.entity))
     };
-    assert!(reads_repeat(read).await, "known issue 2533: the second query differs");
+    assert!(reads_repeat(read).await, "known issue 2533: the query shows another state");
 }
