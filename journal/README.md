@@ -138,7 +138,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 ## CPU and overload
 
 - [A backlog gets what is left](speed/a-backlog-gets-what-is-left.md). Why overload made work dearer, and why that outlasted it.
-- [A share beside a nearly idle project](speed/a-share-beside-an-idle-project.md). Not fixed. One variant was fast and harmed the neighbour, and another spared it and was slow. The last is [a patch](a-share-beside-an-idle-project.patch), and was never run.
+- [A share beside a nearly idle project](speed/a-share-beside-an-idle-project.md). Not fixed. One variant was fast and harmed the neighbour, and another spared it and was slow. The last is a patch, and was never run.
 - [A slow node that never recovered](speed/a-slow-node-that-never-recovered.md). A collapse that only real machines showed.
 - [A warm read is a plain function](speed/a-warm-read-is-a-plain-function.md). A read that need not wait does without futures, whose copies topped its profile.
 - [The baseline](speed/baseline.md). The first full run, which later figures are compared with.

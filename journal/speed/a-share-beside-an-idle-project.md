@@ -1,6 +1,6 @@
 # A share beside a nearly idle project
 
-*Not fixed. One variant was fast and harmed the neighbour, and another spared it and was slow. The last is [a patch](a-share-beside-an-idle-project.patch), and was never run.*
+*Not fixed. One variant was fast and harmed the neighbour, and another spared it and was slow. The last is a patch, and was never run.*
 
 ## The problem
 
