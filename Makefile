@@ -75,6 +75,7 @@ install-clients:
 	ONLY_INSTALL=1 tests/clients/run
 
 lint: lint-rust lint-scripts lint-js lint-go
+	cd tests/fixtures && sha256sum --check --quiet SHA256SUMS
 
 lint-rust:
 	cargo fmt --all --check

@@ -5,12 +5,14 @@ use quorate_protocol::PerRegion;
 use serde::{Deserialize, Serialize};
 
 use crate::creation::{Creation, FounderTicket};
-use crate::map::{ClusterMap, FIRST_CLUSTER_VERSION, Member, Place};
+use crate::map::{ClusterMap, Member, Place};
 
 /// A [`FiveRegions`] follows.
 const FIVE_REGIONS: u8 = 2;
 /// A [`ClusterMap`] follows.
 const CURRENT: u8 = 3;
+/// The cluster version of a map whose format has none.
+const FIRST_CLUSTER_VERSION: u32 = 12;
 
 /// The map as format 2 has it, which stores no number of regions. It must never change.
 #[derive(Serialize, Deserialize)]

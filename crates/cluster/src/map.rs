@@ -14,8 +14,6 @@ use crate::{Epochs, format};
 pub const SYSTEM_GROUP: GroupId = GroupId([0; 16]);
 /// The group that counts the blocks of ids that have been allocated. No key hashes to it either.
 pub const ID_COUNTER_GROUP: GroupId = GroupId(*b"quorate id count");
-/// The cluster version of a map whose format has none.
-pub(crate) const FIRST_CLUSTER_VERSION: u32 = 12;
 /// A replica moves by copying from the other regions, so in one region no second node could ever get a shard.
 pub const ONE_NODE_ONLY: &str =
     "a cluster of one region has only one node. For more, create one of 3, 5 or 7 regions";
@@ -126,7 +124,7 @@ impl ClusterMap {
         ClusterMap {
             version: 0,
             epochs: Epochs::default(),
-            cluster_version: FIRST_CLUSTER_VERSION,
+            cluster_version: *quorate_protocol::version::supported().end(),
             sections: BTreeMap::new(),
             creation,
             catalog,

@@ -6,6 +6,7 @@
 //! |---|---|
 //! | 11 | The formats of the first release |
 //! | 12 | The cluster version itself, format 3 of the map, and format 5 of transactions |
+//! | 13 | See `docs/formats.md` |
 
 use std::ops::RangeInclusive;
 use std::sync::LazyLock;
@@ -15,7 +16,7 @@ pub const FIRST: u32 = 11;
 /// The oldest version at which this release can run. It raises an older store to this when it opens it.
 pub const OLDEST: u32 = 12;
 /// The version of this release.
-const NEWEST: u32 = 12;
+const NEWEST: u32 = 13;
 
 /// With this variable in its environment, a process stands in for the next release, so that tests can upgrade a cluster.
 /// Only such a process opens the stores of that cluster afterwards.

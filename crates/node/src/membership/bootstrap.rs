@@ -33,7 +33,7 @@ pub fn draw_ticket(store: &Store) -> Result<FounderTicket, Error> {
 /// The cluster that a configuration file proposes. It is nobody's map until the founders have agreed on it.
 pub(super) struct Plan {
     pub map: ClusterMap,
-    /// Covers the founders' names, regions and order, the indexes and the backup to begin with. Addresses may differ between files.
+    /// Covers the founders' names, regions and order, the indexes, the backup to begin with, and the release. Addresses may differ between files.
     pub digest: [u8; 32],
 }
 
@@ -64,7 +64,7 @@ impl Plan {
         }
         map.check_catalog()?;
         let founders: Vec<_> = map.members().map(|member| (member.id, &member.name)).collect();
-        let agreed = postcard::to_stdvec(&(founders, &map.catalog, &map.sections))
+        let agreed = postcard::to_stdvec(&(founders, &map.catalog, &map.sections, map.cluster_version))
             .expect("names and indexes serialize");
         Ok(Plan { digest: blake3::hash(&agreed).into(), map })
     }

@@ -130,8 +130,8 @@ impl Newcomer<'_> {
         let (plan, me) = (Plan::of(self.config)?, &self.config.name);
         if plan.digest != digest {
             return Err(format!(
-                "{me} and {caller} were given different `founders`, `indexes` or `restore_from`. Give every founder the \
-                 same ones, in the same order, and restart those whose files you change"
+                "{me} and {caller} were given different `founders`, `indexes` or `restore_from`, or run different releases. \
+                 Give every founder the same ones, in the same order, and restart those whose files you change"
             ));
         }
         if !quorate_storage::kept_stores(&self.config.data).is_empty() {
