@@ -64,6 +64,12 @@ impl Intent {
 }
 
 impl Check {
+    /// The check that claims nothing, and so only heeds any intent and tells the group's version. Versions only rise, so one that
+    /// is as it was has been so all along.
+    pub fn of_version(heed: Heed) -> Check {
+        Check { reads: Footprint::Everything, basis: Basis::Slot(Slot(u64::MAX)), heed }
+    }
+
     pub(crate) fn answer<R: Rows>(&self, rows: &R, meter: &Meter) -> Result<Reply, R::Error> {
         let head = Head::load(rows)?.unwrap_or_else(Head::unwritten);
         let is_other_state = match self.holds(&Metered(rows, meter), &head) {

@@ -102,6 +102,6 @@ pub use stored::{keys_of, root_of};
 pub use validate::validate_row;
 pub use value::timestamp;
 pub use write::{
-    Applied, Commit, Committed, Fingerprint, Holder, Intent, Mutation, Outcome, Overlay, Record, Window,
-    apply, is_sealed, later_format, proposed_entities, seal, shared_version, unseal,
+    Applied, Commit, Committed, Fingerprint, Holder, Intent, Mutation, Observer, Outcome, Overlay, Record,
+    Window, apply, apply_observed, is_sealed, later_format, proposed_entities, seal, shared_version, unseal,
 };

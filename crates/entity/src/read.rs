@@ -17,7 +17,9 @@ use crate::error::require;
 use crate::lookup::{LookupKeys, count_earlier_replies, defer};
 use crate::mask::Mask;
 use crate::message::{Key, Partition};
-use crate::query::{Aggregation, Continuation, Explain, Extent, Habits, Listing, Overlap, Query, Sequel};
+use crate::query::{
+    Aggregation, Continuation, Explain, Extent, Habits, History, Listing, Overlap, Query, Sequel,
+};
 use crate::scan::ScanGroupsRequest;
 use crate::{Check, Heed, Invalid, Rows, Scope, codec, layout, pb};
 
@@ -308,6 +310,17 @@ impl Read {
             Request::Listing(listing) => of_query(&listing.query),
             Request::Aggregation(aggregation) => of_query(&aggregation.over.query),
         }
+    }
+
+    /// The group's version in this reply, if the answer is made of that. It also rises when no entity changes, as when a
+    /// message is sent, so no footprint covers it.
+    pub fn version_in(&self, reply: &Reply) -> Option<u64> {
+        let listing = match &*self.request {
+            Request::Listing(listing) => listing,
+            Request::Aggregation(aggregation) => &aggregation.over,
+            _ => return None,
+        };
+        (listing.query.history() == Some(History::Version)).then_some(reply.version)
     }
 
     /// Whether its answer may be kept as a [`CachedListing`](crate::CachedListing).

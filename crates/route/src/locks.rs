@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use quorate_entity::{Basis, Check, Heed, Holder, Outcome, Read};
-use quorate_protocol::{Footprint, GroupId, Slot, Txn};
+use quorate_entity::{Check, Heed, Holder, Outcome, Read};
+use quorate_protocol::{GroupId, Txn};
 use quorate_txn::spanning::{Logs, settle};
 
 use crate::{
@@ -52,8 +52,7 @@ impl<R: Replicas> Router<R> {
         holder: Holder,
         deadline: Instant,
     ) -> Result<bool, Error> {
-        let (basis, heed) = (Basis::Slot(Slot(u64::MAX)), Heed::WaitFor(holder.txn));
-        let read = Read::check(holder.tenant, group, Check { reads: Footprint::Everything, basis, heed });
+        let read = Read::check(holder.tenant, group, Check::of_version(Heed::WaitFor(holder.txn)));
         match self
             .read(ReadRequest::new(group, Consistency::Current, SnapshotUse::None, read), deadline)
             .await

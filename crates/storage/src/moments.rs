@@ -4,11 +4,13 @@
 //! group from one of those to the wanted time by executing its logged entries in memory. A write stores nothing for this.
 
 use std::collections::VecDeque;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
-use quorate_entity::{memory_of_change, version_of};
+use quorate_entity::{Observer, memory_of_change, version_of};
+use quorate_protocol::{Entry, Slot};
 
 use crate::engine::reader::Tables;
 use crate::group::view::Captured;
@@ -119,27 +121,58 @@ impl Store {
         let mut old = old.filter_map(|view| view.unless_damaged().ok());
         let base = old.find(|view| is_early(view) == Ok(true)).unwrap_or_else(|| View::empty(group));
 
-        let mut replay = Replay::new(base.clone(), base.milestone());
-        'log: loop {
-            let Some((entries, digest)) =
-                self.entries_towards(&present, replay.position(), ENTRY_BYTES_AT_ONCE)
-            else {
-                return Ok(None);
-            };
-            for entry in &entries {
-                if replay.advance(entry, time)?.is_break() {
-                    break 'log;
-                }
-            }
-            let bytes: usize = replay.changes().iter().map(|(key, row)| memory_of_change(key, row)).sum();
-            if replay.position().1 != digest || bytes > MAX_CHANGED_BYTES || must_stop() {
-                return Ok(None);
-            }
-        }
+        let Some(replay) =
+            self.replay([&base, &present], must_stop, |replay, entry| replay.advance(entry, time))?
+        else {
+            return Ok(None);
+        };
         let (head, changes) = (replay.milestone().head, replay.into_parts().1);
         let mut write = GroupWrite::derived(&base, || Ok(Some(changes.clone())))?.expect("there are changes");
         write.record.iter_mut().for_each(|record| record.state.head = head);
         Ok(Some(base.taken_back(&self.parts, write)))
+    }
+
+    /// Tells the `observer` of every write by which a group has come from an `earlier` state to its state after the slot `last`.
+    /// It is false unless digests prove that those were all, and that they lie on the way to the `present` state.
+    pub fn retrace(
+        &self,
+        [earlier, present]: [&View; 2],
+        last: Slot,
+        must_stop: &dyn Fn() -> bool,
+        observer: &mut Observer,
+    ) -> Result<bool> {
+        let replay = self.replay([earlier, present], must_stop, |replay, entry| {
+            _ = replay.advance_observed(entry, u64::MAX, observer)?;
+            let goes_on = replay.position().0 < last && !must_stop();
+            Ok(if goes_on { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
+        })?;
+        let logged = self.parts.history(present.group(), present.record().state).digests(last).next();
+        Ok(replay.zip(logged).is_some_and(|(replay, digest)| replay.position() == (last, digest)))
+    }
+
+    /// Has `advance` execute the logged entries that lead from `base` towards `present`, until it breaks. There is no result if the
+    /// log lacks any of them, if their changes take too much memory, or if `must_stop` says so.
+    fn replay(
+        &self,
+        [base, present]: [&View; 2],
+        must_stop: &dyn Fn() -> bool,
+        mut advance: impl FnMut(&mut Replay<View>, &Entry) -> Result<ControlFlow<()>>,
+    ) -> Result<Option<Replay<View>>> {
+        let mut replay = Replay::new(base.clone(), base.milestone());
+        while let Some((entries, digest)) =
+            self.entries_towards(present, replay.position(), ENTRY_BYTES_AT_ONCE)
+        {
+            for entry in &entries {
+                if advance(&mut replay, entry)?.is_break() {
+                    return Ok(Some(replay));
+                }
+            }
+            let bytes: usize = replay.changes().iter().map(|(key, row)| memory_of_change(key, row)).sum();
+            if replay.position().1 != digest || bytes > MAX_CHANGED_BYTES || must_stop() {
+                break;
+            }
+        }
+        Ok(None)
     }
 }
 

@@ -5,7 +5,9 @@
 use std::ops::{ControlFlow, Range};
 
 use bytes::Bytes;
-use quorate_entity::{Applied, Catalog, Changes, Overlay, Rows, Visit, Window, version_of};
+use quorate_entity::{
+    Applied, Catalog, Changes, Observer, Overlay, Rows, Visit, Window, apply_observed, version_of,
+};
 use quorate_protocol::{Digest, Effort, Entry, Head, Slot, Txn};
 use serde::{Deserialize, Serialize};
 
@@ -101,13 +103,26 @@ impl<R: Rows> Replay<R> {
     where
         crate::Error: From<R::Error>,
     {
+        self.advance_observed(entry, time, &mut |_, _| {})
+    }
+
+    /// The same, and it tells the `observer` what the whole entry writes.
+    pub(crate) fn advance_observed(
+        &mut self,
+        entry: &Entry,
+        time: u64,
+        observer: &mut Observer,
+    ) -> crate::Result<ControlFlow<()>>
+    where
+        crate::Error: From<R::Error>,
+    {
         if let Some(format) = later_format(std::slice::from_ref(entry)) {
             return Err(crate::Error::UnknownFormat(format!(
                 "it has a transaction of a newer release, in format {format}"
             )));
         }
         let mut window = std::mem::take(&mut self.window);
-        if let Some(applied) = self.execute(entry, time, &mut window)? {
+        if let Some(applied) = self.execute(entry, time, &mut window, observer)? {
             follow(&mut self.state, entry, applied.effects[0]);
             self.changes.extend(applied.changes);
             self.window = window;
@@ -120,7 +135,7 @@ impl<R: Rows> Replay<R> {
             // An entry's budget depends on its length. So the others stay in it, with bodies that decide nothing.
             let blanks = entry.txns[middle..].iter().map(|txn| Txn { body: Bytes::new(), ..txn.clone() });
             let part = Entry { txns: entry.txns[..middle].iter().cloned().chain(blanks).collect(), ..*entry };
-            match self.execute(&part, time, &mut Window::default())? {
+            match self.execute(&part, time, &mut Window::default(), &mut |_, _| {})? {
                 Some(applied) => (early, changes) = (middle, applied.changes),
                 None => late = middle,
             }
@@ -130,13 +145,19 @@ impl<R: Rows> Replay<R> {
     }
 
     /// What the entry does, unless it takes the group past `time`.
-    fn execute(&self, entry: &Entry, time: u64, window: &mut Window) -> crate::Result<Option<Applied>>
+    fn execute(
+        &self,
+        entry: &Entry,
+        time: u64,
+        window: &mut Window,
+        observer: &mut Observer,
+    ) -> crate::Result<Option<Applied>>
     where
         crate::Error: From<R::Error>,
     {
         let (head, catalog) = (self.state.head, Catalog::default());
         let applied = execute_admitted(head, std::slice::from_ref(entry), |entries| {
-            Ok(quorate_entity::apply(self, &catalog, head.applied.next(), entries, Effort::Long, window)?)
+            Ok(apply_observed(self, &catalog, head.applied.next(), entries, Effort::Long, window, observer)?)
         })?;
         let mut after = Overlay::new(self);
         after.changes = applied.changes;

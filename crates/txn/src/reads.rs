@@ -1,6 +1,6 @@
 //! What an open transaction has been shown.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use quorate_entity::{Basis, Invalid, ReadSet};
 use quorate_protocol::{Footprint, GroupId, Slot};
@@ -19,6 +19,8 @@ pub struct Reads {
     pub watches: Vec<Watch>,
     /// With a `read_time`, the version at which each group has been read. A commit that was under way then may have applied since.
     pub versions: BTreeMap<GroupId, u64>,
+    /// The groups whose present versions have been read as data, each with that version.
+    pub claimed_versions: BTreeSet<(GroupId, u64)>,
 }
 
 /// What a transaction has read of one group.
@@ -46,6 +48,11 @@ impl Reads {
         Reads { versions: [(group, version)].into(), ..Reads::default() }
     }
 
+    /// A read of the present, with the [version](quorate_entity::Read::version_in) that its answer is made of, if any.
+    pub fn of_the_present(seen: Seen, version: Option<u64>) -> Reads {
+        Reads { claimed_versions: version.map(|it| (seen.group, it)).into_iter().collect(), ..seen.into() }
+    }
+
     /// Adds later reads. It fails if the transaction has read too much.
     pub fn merge(&mut self, later: Reads) -> Result<(), Invalid> {
         let is_new = |new: &&Seen| self.groups.iter().all(|old| old.group != new.group);
@@ -57,6 +64,7 @@ impl Reads {
         }
         self.watches.extend(later.watches);
         self.versions.extend(later.versions);
+        self.claimed_versions.extend(later.claimed_versions);
         for Seen { group, slot, footprint, observed } in later.groups {
             let place = self.groups.iter().position(|old| old.group == group).unwrap_or_else(|| {
                 // Nearly every transaction has one group.
@@ -90,7 +98,13 @@ impl Reads {
             let basis = seen.slot.map_or_else(|| Basis::provisional(&seen.observed), Basis::Slot);
             Claim::Group(seen.group, seen.footprint.clone(), basis)
         };
-        self.groups.iter().map(of_group).chain(self.watches.iter().cloned().map(Claim::Query)).collect()
+        let versions = self.claimed_versions.iter().map(|&(group, version)| Claim::Version(group, version));
+        self.groups
+            .iter()
+            .map(of_group)
+            .chain(versions)
+            .chain(self.watches.iter().cloned().map(Claim::Query))
+            .collect()
     }
 
     /// Takes out what the log of this group is to check.
@@ -104,7 +118,7 @@ impl Reads {
         let of_groups = self.groups.iter().map(|seen| 2 * size_of::<Seen>() + seen.observed.memory());
         of_groups
             .chain(self.watches.iter().map(|watch| size_of_val(&watch.parts[..]) + watch.cutoff.size()))
-            .chain([2 * self.versions.len() * size_of::<(GroupId, u64)>()])
+            .chain([2 * (self.versions.len() + self.claimed_versions.len()) * size_of::<(GroupId, u64)>()])
             .sum()
     }
 }

@@ -150,10 +150,14 @@ impl Call<'_> {
                 let age = self.node.running_time().saturating_sub(handle.begun);
                 let time = self.time_of(std::slice::from_ref(&reply), how, age);
                 let (slot, footprint) = ((!is_provisional).then_some(reply.slot), reads[0].1.footprint());
+                let version = reads[0].1.version_in(&reply);
                 // The past needs no check.
                 let seen = match handle.read_time {
                     Some(_) => quorate_txn::Reads::of_the_past(group, reply.version),
-                    None => Seen { group, slot, footprint, observed: reply.observed }.into(),
+                    None => quorate_txn::Reads::of_the_present(
+                        Seen { group, slot, footprint, observed: reply.observed },
+                        version,
+                    ),
                 };
                 transactions
                     .observe(key, seen)

@@ -293,6 +293,11 @@ pub(super) struct Total {
 }
 
 impl Total {
+    /// Whether nothing has been added to it.
+    pub fn is_empty(&self) -> bool {
+        self.count == 0
+    }
+
     /// Adds the numbers that an encoded `Entity` has in a property.
     fn add(&mut self, entity: &[u8], property: &str, meter: &Meter) -> Result<(), Corrupt> {
         each_indexed(entity, &[property], meter, &mut |found| {

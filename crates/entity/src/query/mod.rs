@@ -28,7 +28,7 @@ pub use aggregation::Aggregation;
 use compact_str::CompactString;
 pub use cursor::{Continuation, CursorNote, Habits};
 pub use explain::{Explain, Figures, with_metrics};
-use history::History;
+pub use history::History;
 pub use listing::Listing;
 pub use parse::Extent;
 pub use probe::{Probe, UNITS_PER_WORK, ValueRange};

@@ -64,9 +64,25 @@ pub fn apply<R: Rows>(
     rows: &R,
     catalog: &Catalog,
     first: Slot,
+    entries: &[Entry],
+    effort: Effort,
+    window: &mut Window,
+) -> Result<Applied, R::Error> {
+    apply_observed(rows, catalog, first, entries, effort, window, &mut |_, _| {})
+}
+
+/// Is told of each entity that a commit writes or deletes: the key of its row, and what the row becomes.
+pub type Observer<'a> = dyn FnMut(&[u8], Option<&Bytes>) + 'a;
+
+/// Does the same as [`apply`]. The `observer` also hears of the writes that a later commit replaces, even in the same slot.
+pub fn apply_observed<R: Rows>(
+    rows: &R,
+    catalog: &Catalog,
+    first: Slot,
     mut entries: &[Entry],
     effort: Effort,
     window: &mut Window,
+    observer: &mut Observer,
 ) -> Result<Applied, R::Error> {
     // A slice that turns out too long is begun again, without the entry that made it so.
     while entries.iter().any(|entry| !entry.txns.is_empty()) {
@@ -75,7 +91,7 @@ pub fn apply<R: Rows>(
         let (budget, taken) = (Budget::new(effort), std::mem::take(window));
         let rows = Overlay::new(rows);
         let mut group =
-            Group { rows, catalog, head, slot: first, budget, window: taken, hash: 0, digested: 0 };
+            Group { rows, catalog, head, slot: first, budget, window: taken, hash: 0, digested: 0, observer };
         let mut applied = Applied::default();
         match group.apply(entries, &mut applied) {
             Ok(()) => {
@@ -102,6 +118,7 @@ struct Group<'a, R> {
     hash: u64,
     /// As in [`Applied::digested`].
     digested: u64,
+    observer: &'a mut Observer<'a>,
 }
 
 type Step<T, R> = Result<T, Interrupt<<R as Rows>::Error>>;
@@ -263,6 +280,7 @@ impl<R: Rows> Group<'_, R> {
                     &mut self.budget,
                 )?;
             }
+            (self.observer)(row, revision.after.as_ref());
             self.digest_and_add(hash_of(row, revision.after.as_deref()));
             if let Some(replaced) = self.rows.changes.insert(row.to_vec(), revision.after) {
                 self.digested = self.digested.wrapping_sub(hash_of(row, replaced.as_deref()));

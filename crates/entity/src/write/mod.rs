@@ -17,7 +17,7 @@ mod refusal;
 mod transform;
 mod window;
 
-pub use apply::{Applied, apply};
+pub use apply::{Applied, Observer, apply, apply_observed};
 pub use budget::{Budget, Interrupt, Work};
 pub use commit::{Commit, Format, proposed_entities, shared_version};
 pub use dedup::DedupTable;

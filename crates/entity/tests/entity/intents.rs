@@ -1,12 +1,10 @@
 //! One group's part of a transaction over several. The simulator tests the whole.
 
-use prost::Message;
-use quorate_entity::global::GlobalQuery;
 use quorate_entity::{
     Basis, Check, Commit, Committed, Heed, Holder, Intent, Mutation, Outcome, Read, ReadSet, pb,
 };
 
-use crate::build::{Op, delete, filter, increment, insert, int, key, query, scope, upsert};
+use crate::build::{delete, increment, insert, int, key, query, scope, upsert};
 use crate::replica::{Replica, START, id, listing, lookup, txn_at};
 
 const INDEX: &str = "indexes:\n- kind: M\n  ancestor: yes\n  properties:\n  - name: a\n";
@@ -63,32 +61,6 @@ fn a_check_notices_an_entity_that_has_come_and_gone_and_no_other_change() {
     replica.write([upsert("U/1/M/1", &[])]);
     replica.write([delete("U/1/M/1")]);
     assert_eq!(changed(&replica), [true, true]);
-}
-
-#[test]
-fn no_state_in_which_a_global_query_had_another_answer_goes_unnoticed() {
-    let (kind, filter) = (vec![pb::KindExpression { name: "M".into() }], filter("a", Op::Equal, int(0)));
-    let within = query("U/1", "M", vec![filter.clone()], &[]);
-    let asked = pb::Query { kind, filter: Some(filter), ..Default::default() }.encode_to_vec();
-    let global = GlobalQuery::parse_query(scope(), None, &asked, None, Default::default()).unwrap();
-    let group = Read::query(scope(), None, within.clone(), None).unwrap().0;
-    let (mut rng, mut replica, mut spared) = (fastrand::Rng::with_seed(0), Replica::default(), 0);
-    for _ in 0..1000 {
-        let (earlier, mut has_differed) = (replica.clone(), false);
-        for _ in 0..rng.u8(1..4) {
-            let path = &format!("U/1/{}/{}", rng.choice(["M", "M", "N"]).unwrap(), rng.u8(1..3));
-            replica.write([if rng.u8(..3) == 0 {
-                delete(path)
-            } else {
-                upsert(path, &[("a", int(rng.i64(0..2)))])
-            }]);
-            has_differed |= replica.results(&within) != earlier.results(&within);
-        }
-        let is_noticed = global.may_have_changed(group, (&earlier, earlier.applied), &replica).unwrap();
-        assert!(is_noticed || !has_differed);
-        spared += usize::from(!is_noticed);
-    }
-    assert!(spared > 250, "{spared}");
 }
 
 fn holder(number: u64) -> Holder {

@@ -5,6 +5,7 @@ mod bad_memory;
 mod budgets;
 mod build;
 mod changed_since;
+mod checks;
 mod collisions;
 mod cost;
 mod differential;

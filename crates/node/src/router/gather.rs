@@ -187,6 +187,11 @@ impl Router {
         Ok(answers.into_iter().find(|it| *it != Checked::QUERY_HOLDS).unwrap_or(Checked::QUERY_HOLDS))
     }
 
+    /// The logs, for a query with this deadline to settle the transactions that hold it up.
+    pub(super) fn settler(&self, deadline: Instant) -> Settler<'_, super::Peers> {
+        Settler(&self.routes, deadline.min(Instant::now() + ROUTE_TIMEOUT))
+    }
+
     /// Lets sessions or guards go before they expire.
     pub fn drop_sessions(&self, sessions: &Sessions) {
         for &(node, number) in sessions {
@@ -214,26 +219,25 @@ impl<'a> Gather<'a> {
             }
             _ => None,
         };
-        let mut request = GatherRequest {
+        let request = GatherRequest {
             max_lag,
             query: self.query.clone(),
             shards,
             may_lag: self.may_lag,
             room,
             is_guarded: self.guards.is_some(),
-            has_settled: false,
+            reserved: false,
         };
-        let logs = Settler(&self.router.routes, deadline.min(Instant::now() + ROUTE_TIMEOUT));
+        let logs = self.router.settler(deadline);
         async move {
             loop {
                 let answer = match node == peers.me {
-                    true => peers.worker.gather(&request, deadline).await,
+                    true => peers.worker.gather(&request, &logs, deadline).await,
                     false => WorkerRequest::Gather(request.clone()).ask(&peers.client, node, deadline).await,
                 };
                 let Ok(Gathering::Locked(intents)) = answer else { return answer };
                 let settling = intents.into_iter().map(|(group, holder)| settle(&logs, holder, group));
                 try_join_all(settling).await.map_err(|_| AttemptError::Elsewhere)?;
-                request.has_settled = true;
             }
         }
         .boxed_local()

@@ -70,7 +70,7 @@ impl Router {
                 let mut _permit = None;
                 let gathering = async {
                     _permit = Some(self.admit(forwarded(request.query.tenant()), false).await?);
-                    Box::pin(self.worker().gather(&request, deadline)).await
+                    Box::pin(self.worker().gather(&request, &self.settler(deadline), deadline)).await
                 };
                 if let Some(answer) = responder.unless_abandoned(gathering).await {
                     let bytes = if let Ok(Gathering::Done { part, .. }) = &answer { part.size() } else { 0 };

@@ -49,18 +49,24 @@ impl Host {
     }
 
     /// The same with the groups whose copies may lack a slot that the replica knows of, and that could change a read of
-    /// `footprint`. It lists at least the first `most` stale groups.
-    pub fn lagging(&self, shards: &[Shard], footprint: &Footprint, most: usize) -> BTreeMap<GroupId, Lag> {
+    /// `footprint`. There is no list if more than `most` are stale, so that a part of it cannot pass for the whole.
+    pub fn lagging(
+        &self,
+        shards: &[Shard],
+        footprint: &Footprint,
+        most: usize,
+    ) -> Option<BTreeMap<GroupId, Lag>> {
         let count = self.env.settings.shards;
         let stale =
             shards.iter().filter_map(|&shard| Some((self.replicas.get(shard)?, shard.bounds(count).0)));
         let stale =
             stale.flat_map(|(it, first)| it.marks.starting_at(first).chain(it.left_behind.iter().copied()));
-        let unserved = stale.take(most).chain(self.unserved(shards)).map(|group| (group, Lag::Unserved));
+        let stale = Some(Vec::from_iter(stale.take(most + 1))).filter(|stale| stale.len() <= most)?;
+        let unserved = stale.into_iter().chain(self.unserved(shards)).map(|group| (group, Lag::Unserved));
         let active =
             self.groups.heard().filter(|(group, _)| shards.binary_search(&group.shard(count)).is_ok());
         let active = active.filter_map(|(group, _)| Some((group, self.lag_in_memory(group, footprint)?)));
-        active.chain(unserved).collect()
+        Some(active.chain(unserved).collect())
     }
 
     fn lag_in_memory(&self, id: GroupId, footprint: &Footprint) -> Option<Lag> {
@@ -96,7 +102,9 @@ impl Host {
 
     /// The same for all groups of a shard.
     pub fn shard_lags_at_most(&self, now: Instant, shard: Shard, lag: Duration) -> bool {
-        self.is_within(now, shard, lag, || self.lagging(&[shard], &Footprint::Everything, 1).is_empty())
+        self.is_within(now, shard, lag, || {
+            self.lagging(&[shard], &Footprint::Everything, 0).is_some_and(|it| it.is_empty())
+        })
     }
 
     fn is_within(&self, now: Instant, shard: Shard, lag: Duration, is_level: impl Fn() -> bool) -> bool {

@@ -1,5 +1,8 @@
 //! Queries without an ancestor: what they find, how fresh that is, and what their batches have in common.
 
+mod checks;
+mod freshness;
+
 use std::collections::BTreeMap;
 
 use fastrand::Rng;
@@ -30,6 +33,27 @@ impl Mail {
     fn as_of(&self, version: i64) -> Mail {
         let time = pb::read_options::ConsistencyType::ReadTime(quorate_entity::timestamp(version as u64));
         Mail(self.0.clone(), Some(pb::ReadOptions { consistency_type: Some(time) }))
+    }
+
+    /// A client whose calls belong to a new transaction.
+    async fn begin(&self) -> Mail {
+        let begin = pb::BeginTransactionRequest { project_id: "mail".into(), ..Default::default() };
+        let transaction = self.0.clone().begin_transaction(begin).await.unwrap().into_inner().transaction;
+        let consistency_type = Some(pb::read_options::ConsistencyType::Transaction(transaction));
+        Mail(self.0.clone(), Some(pb::ReadOptions { consistency_type }))
+    }
+
+    /// Commits its transaction, or else one that has only these mutations.
+    async fn commit(&self, mutations: Vec<pb::Mutation>) -> Result<()> {
+        use pb::commit_request::TransactionSelector::{SingleUseTransaction, Transaction};
+        let transaction_selector = Some(match self.1.clone().and_then(|it| it.consistency_type) {
+            Some(pb::read_options::ConsistencyType::Transaction(id)) => Transaction(id),
+            _ => SingleUseTransaction(Default::default()),
+        });
+        let (project_id, mode) = ("mail".into(), pb::commit_request::Mode::Transactional.into());
+        let request =
+            pb::CommitRequest { project_id, mode, transaction_selector, mutations, ..Default::default() };
+        self.0.clone().commit(request).await.map(drop)
     }
 
     /// Returns the highest version.
@@ -244,14 +268,8 @@ async fn no_transaction_commits_whose_random_query_with_a_limit_has_another_answ
                 pb::Query { limit: Some(rng.i32(0..6)), ..without_ancestor(generate::query(rng)) };
             query.filter.iter_mut().for_each(|filter| scatter_operands(rng, filter));
             async move {
-                let begin = pb::BeginTransactionRequest { project_id: "mail".into(), ..Default::default() };
-                let transaction =
-                    mail.0.clone().begin_transaction(begin).await.unwrap().into_inner().transaction;
-                let consistency_type =
-                    Some(pb::read_options::ConsistencyType::Transaction(transaction.clone()));
-                let seen =
-                    answer(&Mail(mail.0.clone(), Some(pb::ReadOptions { consistency_type })), turn, &query)
-                        .await;
+                let transaction = mail.begin().await;
+                let seen = answer(&transaction, turn, &query).await;
                 (turn, query, transaction, seen)
             }
         });
@@ -270,14 +288,7 @@ async fn no_transaction_commits_whose_random_query_with_a_limit_has_another_answ
         mail.write(writes.into_values().map(build::mutation)).await;
         let ending = asked.into_iter().map(async |(turn, query, transaction, seen)| {
             let has_changed = answer(mail, turn, &query).await != seen;
-            let commit = pb::CommitRequest {
-                project_id: "mail".into(),
-                mode: pb::commit_request::Mode::Transactional.into(),
-                transaction_selector: Some(pb::commit_request::TransactionSelector::Transaction(transaction)),
-                mutations: vec![delete(&format!("Absent/{}", turn + 1))],
-                ..Default::default()
-            };
-            let refusal = mail.0.clone().commit(commit).await.err();
+            let refusal = transaction.commit(vec![delete(&format!("Absent/{}", turn + 1))]).await.err();
             assert!(
                 refusal.as_ref().map_or(!has_changed, |why| why.code() == Code::Aborted),
                 "{refusal:?}: {query:?}"

@@ -300,7 +300,8 @@ impl Stage {
             }
             Command::Awaited(nodes, project) => {
                 let waits = |host: &Host| {
-                    host.lagging(&[Shard(0)], &Footprint::Everything, 1).contains_key(&self.group)
+                    host.lagging(&[Shard(0)], &Footprint::Everything, 1)
+                        .is_none_or(|it| it.contains_key(&self.group))
                         && !host.is_foreign(self.group, Tenant(project.into()))
                 };
                 return Ok(self.those(&format!("project {project} waits at"), nodes, waits));

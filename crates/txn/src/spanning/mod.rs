@@ -62,6 +62,8 @@ pub trait States {
 pub enum Claim {
     /// These things in this group.
     Group(GroupId, Footprint, Basis),
+    /// This version of this group, which a query of `__entity_group__` has shown.
+    Version(GroupId, u64),
     /// The results of a query without an ancestor.
     Query(Watch),
 }

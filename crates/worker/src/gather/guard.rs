@@ -11,18 +11,15 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Instant;
 
 use futures_util::future::join_all;
-use quorate_admission::{Class, Request};
-use quorate_entity::global::{Cutoff, GlobalQuery};
+use quorate_entity::global::{Bearing, Cutoff, GlobalQuery};
 use quorate_entity::{Heed, Holder, Intent};
 use quorate_protocol::{GroupId, Shard, Slot};
 use quorate_storage::{Error, Reach, Store, View};
 use quorate_txn::spanning::Checked;
 
+use super::search::Ending;
 use super::sessions::Session;
 use crate::{AttemptError, Worker};
-
-/// A check that looks at more groups than this is a long read.
-const FEW_GROUPS: usize = 256;
 
 /// What a session that is kept for a transaction has beside its snapshot.
 pub struct Guard {
@@ -31,8 +28,14 @@ pub struct Guard {
     pub is_touched: AtomicBool,
 }
 
-/// The groups that have been looked at, each with its last slot.
-type Examined = Vec<(GroupId, Slot)>;
+/// What some changes mean for a guard's query.
+#[derive(Default)]
+struct Sifted {
+    /// The groups whose changes are not harmless.
+    bearing: BTreeMap<GroupId, Bearing>,
+    /// The states on which that rests: each group that has been looked at, with its last slot.
+    examined: Vec<(GroupId, Slot)>,
+}
 
 impl super::Gatherer {
     /// The session of a guard, if its snapshot shows this query's kind as it was when its transaction last checked.
@@ -78,6 +81,7 @@ impl Worker {
     }
 
     /// Tells whether the answer to a transaction's query has stayed the same in the shards of the guard with this number.
+    /// It fails with [`AttemptError::SnapshotLost`] if this node has not kept enough to tell.
     pub async fn check_guard(
         &self,
         number: u64,
@@ -86,83 +90,105 @@ impl Worker {
         deadline: Instant,
     ) -> Result<Checked, AttemptError> {
         self.check_in_service()?;
-        let session = self.shared.gatherer.guards.get(number);
-        let Some((guard, session)) = session.and_then(|it| Some((it.guard.clone()?, it))) else {
-            return Ok(Checked::Changed);
-        };
-        let query = &Arc::new(guard.query.up_to(cutoff));
+        let session = self.shared.gatherer.guards.get(number).ok_or(AttemptError::SnapshotLost)?;
+        let guard = session.guard.clone().ok_or(AttemptError::SnapshotLost)?;
+        let query = Arc::new(guard.query.up_to(cutoff));
         let shards = Vec::from_iter(session.shards.keys().copied());
-        let Ok(held) = self.hold_all(&shards, false).await else { return Ok(Checked::Changed) };
-        if super::deletions(&held) != session.shards
-            || self.make_all_current(&held, query, false).await.is_err()
-        {
-            return Ok(Checked::Changed);
-        }
-        let intents = self.intents_for(query, &session.shards, heed).await?;
-        let (bearing, mut examined) = self
-            .sift(&guard, query, intents, deadline, |store, query, &(group, holder)| {
-                let view = store.view(group, Reach::Disk)?;
-                let intent = Intent::of(&view)?.filter(|intent| intent.holder == holder);
-                Ok((
-                    intent.map_or(Ok(false), |it| query.may_change(group, &view, &it))?,
-                    group,
-                    view.head().applied,
-                ))
-            })
-            .await?;
-        if let Some(&(group, holder)) = self.outwait_all(bearing, heed).await.first() {
+        let held =
+            self.hold_all(&shards, false).await.ok().filter(|it| super::deletions(it) == session.shards);
+        let held = held.ok_or(AttemptError::Elsewhere)?;
+        self.make_all_current(&held, &query, false).await.map_err(|_| AttemptError::Elsewhere)?;
+
+        let mut intents = self.intents_for(&query, &session.shards, heed).await?;
+        let (holders, asked) = (BTreeMap::from_iter(intents.clone()), query.clone());
+        let locked = self.sift(&guard, holders.keys().copied().collect(), deadline, move |_, view, _| {
+            let intent = Intent::of(view)?.filter(|intent| intent.holder == holders[&view.group()]);
+            intent.map(|it| asked.bearing_of_intent(view.group(), view, &it)).transpose()
+        });
+        let locked = locked.await?;
+        intents.retain(|(group, _)| locked.bearing.contains_key(group));
+        if let Some(&(group, holder)) = self.outwait_all(intents, heed).await.first() {
             return Ok(Checked::Blocked(group, holder));
         }
+
         // An intent that has committed meanwhile is among these.
-        let Some(mut changed) = session.watch.changed() else { return Ok(Checked::Changed) };
+        let mut changed = session.watch.changed().ok_or(AttemptError::SnapshotLost)?;
         changed.retain(|it| session.shards.contains_key(&it.shard(self.options().protocol.shards)));
-        let (bearing, more) = self
-            .sift(&guard, query, changed, deadline, move |store, query, &group| {
-                let (earlier, present) =
-                    (session.watch.earlier_state(group, Reach::Disk)?, store.view(group, Reach::Disk)?);
-                let slot = present.head().applied;
-                // A copy that has been replaced in the same slot has no record of what that has changed.
-                let earlier = earlier.filter(|earlier| earlier.head().applied < slot);
-                let compare = |it: View| query.may_have_changed(group, (&it, it.head().applied), &present);
-                Ok((earlier.map_or(Ok(true), compare)?, group, slot))
-            })
-            .await?;
-        examined.extend(more);
-        let holds = bearing.is_empty() && self.confirm_in_all(held, &examined).await.is_ok();
-        Ok(if holds { Checked::QUERY_HOLDS } else { Checked::Changed })
+        let written = self.sift(&guard, changed, deadline, move |store, present, is_over| {
+            bearing_since(&session, &query, store, present, is_over)
+        });
+        let written = written.await?;
+        if written.bearing.values().any(|&it| it == Bearing::Conflicting) {
+            return Ok(Checked::Changed);
+        }
+        written.bearing.is_empty().then_some(()).ok_or(AttemptError::SnapshotLost)?;
+        let examined = [locked.examined, written.examined].concat();
+        self.confirm_in_all(held, &examined).await.map_err(|_| AttemptError::Elsewhere)?;
+        Ok(Checked::QUERY_HOLDS)
     }
 
-    /// Returns those of some changes that bear on `query`, which is a guard's up to its cutoff. `examine` says whether one does, and by which state of which group.
-    async fn sift<T: Send + 'static>(
+    /// Has `examine` tell from the present state of each of these groups how its change bears on a guard's query. It returns
+    /// `None` if there turns out to be no change of the query's kind.
+    async fn sift(
         &self,
         guard: &Arc<Guard>,
-        query: &Arc<GlobalQuery>,
-        changes: Vec<T>,
+        groups: Vec<GroupId>,
         deadline: Instant,
-        examine: impl Fn(&Store, &GlobalQuery, &T) -> Result<(bool, GroupId, Slot), Error> + Send + 'static,
-    ) -> Result<(Vec<T>, Examined), AttemptError> {
-        if changes.is_empty() {
-            return Ok(Default::default());
+        examine: impl Fn(&Store, &View, &dyn Fn() -> bool) -> Result<Option<Bearing>, Error>
+        + Send
+        + Sync
+        + 'static,
+    ) -> Result<Sifted, AttemptError> {
+        if groups.is_empty() {
+            return Ok(Sifted::default());
         }
-        let class = if changes.len() > FEW_GROUPS { Class::LongRead } else { Class::MediumRead };
-        let (store, guard, query) = (self.shared.store.clone(), guard.clone(), query.clone());
-        let asked = Request::new(class, query.tenant()).by(deadline);
-        let sifting = self.run_in_background(asked, move |is_abandoned| {
-            let (mut bearing, mut examined) = (Vec::new(), Vec::new());
-            for change in changes {
-                if is_abandoned() {
-                    return Ok((vec![change], examined));
-                }
-                let (bears, group, slot) = examine(&store, &query, &change)?;
+        let (store, guard) = (self.shared.store.clone(), guard.clone());
+        let sifting = self.read_in_background(guard.query.tenant(), deadline, move |is_over| {
+            let mut sifted = Sifted::default();
+            for &group in &groups {
+                let ending = &Ending::of(group);
+                let view = store.view(group, Reach::Disk).map_err(ending)?;
                 // Another project's group must neither abort the transaction nor hold it up.
-                if !query.rules_out(&store.view(group, Reach::Disk)?, group)? {
+                if !guard.query.rules_out(&view, group).map_err(ending)?
+                    && let Some(bearing) = examine(&store, &view, is_over).map_err(ending)?
+                {
                     guard.is_touched.store(true, SeqCst);
-                    bearing.extend(bears.then_some(change));
-                    examined.push((group, slot));
+                    sifted.bearing.extend((bearing != Bearing::Harmless).then_some((group, bearing)));
+                    sifted.examined.push((group, view.head().applied));
+                }
+                if is_over() {
+                    return Err(Ending::Abandoned);
                 }
             }
-            Ok((bearing, examined))
+            Ok(sifted)
         });
-        self.or_fail(sifting.await?)
+        match sifting.await? {
+            Err(Ending::Failed(error)) => self.or_fail(Err(error)),
+            sifted => sifted.map_err(|_| AttemptError::Elsewhere),
+        }
     }
+}
+
+/// The bearing of all commits by which a group has come from a session's snapshot to its `present` state, unless it is another project's.
+fn bearing_since(
+    session: &Session,
+    query: &GlobalQuery,
+    store: &Store,
+    present: &View,
+    is_over: &dyn Fn() -> bool,
+) -> Result<Option<Bearing>, Error> {
+    let group = present.group();
+    // A copy that has been replaced in the same slot has no record of what that has changed.
+    let is_earlier = |earlier: &View| earlier.head().applied < present.head().applied;
+    let Some(earlier) = session.watch.earlier_state(group, Reach::Disk)?.filter(is_earlier) else {
+        return Ok(Some(Bearing::Unknown));
+    };
+    if query.rules_out(&earlier, group)? {
+        return Ok(None);
+    }
+    let bearing =
+        query.bearing_since(group, (&earlier, earlier.head().applied), present, |last, observer| {
+            store.retrace([&earlier, present], last, is_over, observer)
+        });
+    bearing.map(Some)
 }

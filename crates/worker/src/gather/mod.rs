@@ -21,14 +21,15 @@ use std::time::{Duration, Instant};
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use quorate_admission::{Class, Limit, Rejected, Request};
-use quorate_entity::Heed;
 use quorate_entity::global::{GlobalQuery, Part};
+use quorate_entity::{Heed, Holder};
 use quorate_protocol::{
-    Answer, Freshness, GroupId, IfAlone, Partition, ReadStamp, ReplicaStatus, Shard, Slot,
+    Answer, Freshness, GroupId, IfAlone, Partition, ReadStamp, ReplicaStatus, Shard, Slot, Tenant,
 };
 use quorate_storage::Reach;
+use quorate_txn::spanning::{Logs, settle};
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout_at};
+use tokio::time::{sleep, timeout, timeout_at};
 
 use crate::{AttemptError, Driver, Worker};
 use allowance::Allowance;
@@ -43,6 +44,8 @@ const MAX_WAIT: Duration = Duration::from_millis(1500);
 const READ_AFTER: Duration = Duration::from_millis(400);
 /// That read gets only this long. A minority may be without a chosen entry for seconds, and the query needs time to ask a third region.
 const MAX_READ: Duration = Duration::from_millis(600);
+/// A node that has not applied the end of a settled transaction by then leaves the query to another region.
+const APPLIED_WITHIN: Duration = Duration::from_millis(200);
 /// So many of a partition's groups are read or confirmed at once. If more need a read, another region is quicker.
 const GROUPS_AT_ONCE: usize = 256;
 
@@ -61,8 +64,8 @@ pub struct GatherRequest {
     pub room: usize,
     /// It is a transaction's, so the node is to keep a guard.
     pub is_guarded: bool,
-    /// The intents that an earlier attempt has found are gone. Any others were not there when the query began.
-    pub has_settled: bool,
+    /// This only keeps its place on the wire. It must be false, or a node of `729cc945` would look at no intents.
+    pub reserved: bool,
 }
 
 /// The shards of a [`GatherRequest`].
@@ -96,8 +99,9 @@ pub enum Gathering {
     Forgotten,
     /// A group has changed on both sides of the cursor.
     Broken,
-    /// It has waited in vain for the intents of these transactions in these groups.
-    Locked(Vec<(GroupId, quorate_entity::Holder)>),
+    /// It has waited in vain for the intents of these transactions in these groups. Only a node of `729cc945` leaves it to the
+    /// asker to settle them.
+    Locked(Vec<(GroupId, Holder)>),
 }
 
 /// What a node keeps for queries without an ancestor.
@@ -139,14 +143,15 @@ fn unless_any(declined: impl IntoIterator<Item = Shard>) -> Declining<()> {
 }
 
 impl Worker {
-    /// Gathers this node's part of a query. It may be dropped at any time.
+    /// Gathers this node's part of a query. It may be dropped at any time. Transactions that hold it up are settled in `logs`.
     pub async fn gather(
         &self,
         request: &GatherRequest,
+        logs: &impl Logs,
         deadline: Instant,
     ) -> Result<Gathering, AttemptError> {
         self.check_in_service()?;
-        Ok(self.try_gather(request, deadline).await?.unwrap_or_else(Gathering::Declined))
+        Ok(self.try_gather(request, logs, deadline).await?.unwrap_or_else(Gathering::Declined))
     }
 
     /// Lets a session go before it expires.
@@ -158,6 +163,7 @@ impl Worker {
     async fn try_gather(
         &self,
         request: &GatherRequest,
+        logs: &impl Logs,
         deadline: Instant,
     ) -> Result<Declining<Gathering>, AttemptError> {
         macro_rules! or_decline {
@@ -187,12 +193,9 @@ impl Worker {
         }
         let may_lag = frozen.is_some() || (may_lag && self.all_lag_at_most(&held, request.max_lag).await);
         or_decline!(self.make_all_current(&held, query, may_lag).await);
-        if !may_lag && !request.has_settled {
-            let left =
-                self.outwait_all(self.intents_for(query, &deletions, Heed::Wait).await?, Heed::Wait).await;
-            if !left.is_empty() {
-                return Ok(Ok(Gathering::Locked(left)));
-            }
+        if !may_lag {
+            let intents = self.intents_for(query, &deletions, Heed::Wait).await?;
+            or_decline!(self.outlast(intents, logs).await);
         }
 
         let before = if let Shards::OfSession(number) = request.shards { Some(number) } else { None };
@@ -200,7 +203,11 @@ impl Worker {
         let session = frozen.map_or_else(begin, Arc::unwrap_or_clone);
         let search =
             Arc::new(Search { shared: self.shared.clone(), query: query.clone(), room, session, earlier });
-        let found = match self.search(&search, deadline).await? {
+        let searched = search.clone();
+        let found = match self
+            .read_in_background(query.tenant(), deadline, move |it| searched.run(it))
+            .await?
+        {
             Ok(found) => found,
             Err(Ending::Breaking) => return Ok(Ok(Gathering::Broken)),
             Err(Ending::Forgotten) => return Ok(Ok(Gathering::Forgotten)),
@@ -214,6 +221,19 @@ impl Worker {
             query.is_batch().then(|| gatherer.sessions.keep(search.session.carrying(found.carried)));
         let guard = request.is_guarded.then(|| gatherer.guards.keep(search.session.guarding(query)));
         Ok(Ok(Gathering::Done { part: found.part, shards, session, guard }))
+    }
+
+    /// Ends when this node's own copies have none of these intents. That a transaction has been settled does not prove that,
+    /// since another region may have answered. Later intents do not count, so they cannot starve the query.
+    async fn outlast(&self, intents: Vec<(GroupId, Holder)>, logs: &impl Logs) -> Declining<()> {
+        let overdue = self.outwait_all(intents, Heed::Wait).await.into_iter();
+        let freeing = overdue.map(async |(group, holder)| {
+            // Somebody else may have settled it, even if this fails.
+            _ = settle(logs, holder, group).await;
+            let release = timeout(APPLIED_WITHIN, self.await_release(group, holder, Heed::Wait)).await;
+            (release != Ok(Ok(()))).then(|| group.shard(self.options().protocol.shards))
+        });
+        unless_any(join_all(freeing).await.into_iter().flatten())
     }
 
     /// This takes no round trip, so a shard that has moved costs its query none.
@@ -290,19 +310,23 @@ impl Worker {
         results.into_iter().collect()
     }
 
-    async fn search(
+    /// Does a project's `work` in the background: as a medium read, and if that is too short, again as a long one. The work is
+    /// given a function that says when it is to end as [`Ending::Abandoned`].
+    async fn read_in_background<T: Send + 'static>(
         &self,
-        search: &Arc<Search>,
+        tenant: Tenant,
         deadline: Instant,
-    ) -> Result<Result<search::Found, Ending>, AttemptError> {
+        work: impl Fn(&dyn Fn() -> bool) -> Result<T, Ending> + Send + Sync + 'static,
+    ) -> Result<Result<T, Ending>, AttemptError> {
+        let work = Arc::new(work);
         for class in [Class::MediumRead, Class::LongRead] {
-            let (asked, search) = (Request::new(class, search.query.tenant()).by(deadline), search.clone());
-            let searching = self.run_in_background(asked, move |is_abandoned| {
+            let (asked, work) = (Request::new(class, tenant).by(deadline), work.clone());
+            let working = self.run_in_background(asked, move |is_abandoned| {
                 let medium = (class == Class::MediumRead).then(|| Allowance::begin(Instant::now()));
                 let is_over = |now| medium.as_ref().map_or(now >= deadline, |it| it.is_used_up(now));
-                search.run(&|| is_abandoned() || is_over(Instant::now()))
+                work(&|| is_abandoned() || is_over(Instant::now()))
             });
-            match searching.await? {
+            match working.await? {
                 Err(Ending::Abandoned) => {}
                 result => return Ok(result),
             }
@@ -326,10 +350,11 @@ impl Worker {
                 pass_barrier(driver, &shards).await?;
             }
             let began = Instant::now();
-            let mut lagging = driver.look(|host, _| host.lagging(&shards, &footprint, GROUPS_AT_ONCE + 1));
-            if is_off("QueriesAwaitLaggingGroups") {
-                lagging.clear();
-            }
+            let lagging = driver.look(|host, _| host.lagging(&shards, &footprint, GROUPS_AT_ONCE));
+            let Some(mut lagging) = is_off("QueriesAwaitLaggingGroups").then(BTreeMap::new).or(lagging)
+            else {
+                return Err(shards);
+            };
             loop {
                 // A new group has no rows that could rule it out, and its first apply may wait for its project's share (bug 2281).
                 driver.look(|host, _| lagging.retain(|&group, _| !host.is_foreign(group, query.tenant())));

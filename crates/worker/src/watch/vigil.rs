@@ -273,11 +273,10 @@ impl Worker {
             sleep(POLL_EVERY).await;
         }
         let lagging = driver.look(|host, _| host.lagging(&shards, &Footprint::Everything, MAX_STALE));
-        if lagging.values().filter(|lag| !lag.is_under_way()).count() < MAX_STALE {
-            return lagging;
-        }
-        shards.into_iter().for_each(give_up);
-        BTreeMap::new()
+        lagging.unwrap_or_else(|| {
+            shards.into_iter().for_each(give_up);
+            BTreeMap::new()
+        })
     }
 
     /// Waits until a group of this worker's has every acknowledged write.

@@ -56,12 +56,16 @@ impl Call<'_> {
     async fn check_claim(&self, claim: &Claim, heed: Heed, deadline: Instant) -> Result<Checked, Error> {
         let (group, check) = match claim.clone() {
             Claim::Group(group, reads, basis) => (group, Check { reads, basis, heed }),
+            Claim::Version(group, _) => (group, Check::of_version(heed)),
             Claim::Query(watch) => return Box::pin(self.router.check_watch(&watch, heed, deadline)).await,
         };
         let read = Read::check(self.tenant, group, check);
         let request = self.stamped(ReadRequest::new(group, Consistency::Current, SnapshotUse::None, read));
         match self.router.read(request, deadline).await {
             Ok((Reply { is_other_state: true, .. }, _)) => Ok(Checked::Changed),
+            Ok((reply, _)) if matches!(*claim, Claim::Version(_, read) if read != reply.version) => {
+                Ok(Checked::Changed)
+            }
             Ok((Reply { slot, version, .. }, _)) => Ok(Checked::Holds { slot, version }),
             Err(Error::Locked(holder)) => Ok(Checked::Blocked(group, holder)),
             Err(error) => Err(error),

@@ -80,7 +80,7 @@ impl Call<'_> {
                     None => SnapshotUse::None,
                 };
                 let how = self.version_shown(handle, group).map_or(how, Consistency::At);
-                let request = self.stamped(ReadRequest::new(group, how, snapshot, read));
+                let request = self.stamped(ReadRequest::new(group, how, snapshot, read.clone()));
                 let (mut reply, taken) =
                     self.router.read(request, self.deadline).await.map_err(errors::failed_harmlessly)?;
                 if is_new && reply.needs_room.is_some() {
@@ -88,8 +88,11 @@ impl Call<'_> {
                 } else if is_new {
                     kept.borrow_mut().snapshots.extend(taken.map(|snapshot| (group, snapshot)));
                     let (slot, observed) = (Some(reply.slot), std::mem::take(&mut reply.observed));
-                    let one = Seen { group, slot, footprint, observed };
-                    seen.borrow_mut().merge(one.into()).map_err(errors::invalid)?;
+                    let one = Reads::of_the_present(
+                        Seen { group, slot, footprint, observed },
+                        read.version_in(&reply),
+                    );
+                    seen.borrow_mut().merge(one).map_err(errors::invalid)?;
                 } else if handle.read_time.is_some() && reply.needs_room.is_none() {
                     seen.borrow_mut().versions.insert(group, reply.version);
                 }

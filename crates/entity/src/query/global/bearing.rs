@@ -1,17 +1,31 @@
 //! Whether a change in one group bears on a global query that a transaction has run.
+//!
+//! There is one rule: **every write of every commit must leave its entity's own part of the answer as it was.** That the first
+//! state and the last have the same answer proves nothing, since the transaction may have read something else in between.
 
+use bytes::Bytes;
 use quorate_protocol::{Effort, GroupId, Slot};
 use serde::{Deserialize, Serialize};
 
-use super::{Collector, GlobalQuery, Part};
+use super::{Collector, GlobalQuery};
 use crate::head::Head;
 use crate::ordered::Edge;
-use crate::stored::Stored;
 use crate::write::{Budget, Interrupt};
-use crate::{Changes, Intent, MemoryRows, Meter, Overlay, Rows, codec, layout};
+use crate::{Changes, Corrupt, Intent, MemoryRows, Meter, Observer, Rows, codec};
 
-/// A change of more than this is taken to bear on any query of its kind.
+/// An entity whose part of an answer is larger than this is taken to have changed it.
 const MAX_COMPARED_BYTES: usize = 8 << 20;
+
+/// What some writes mean for a query's answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bearing {
+    /// None of them has changed it.
+    Harmless,
+    /// One has changed its entity's part of it.
+    Conflicting,
+    /// They can no longer be found, or are too much to compare.
+    Unknown,
+}
 
 /// Where the answer to a query with a limit has ended, if it has ended early. No result beyond that bears on it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,66 +54,75 @@ impl GlobalQuery {
         u64::from_le_bytes(codec::with_encoded(&(&self.namespace, &self.query().kind), codec::strong_hash))
     }
 
-    /// Whether its answer may have differed in any state from the `earlier` one, which is that after this slot, to the `present`.
-    pub fn may_have_changed<R: Rows>(
+    /// The bearing of all commits between the `earlier` state of a group, which is that after this slot, and the `present` one.
+    /// `retrace` is to tell its observer of all their writes up to the slot that it is given, and to return whether it could.
+    pub fn bearing_since<R: Rows>(
         &self,
         group: GroupId,
         (earlier, slot): (&R, Slot),
         present: &R,
-    ) -> Result<bool, R::Error> {
-        let recent = Head::load(present)?.unwrap_or_else(Head::unwritten).recent;
-        if slot < recent.floor() {
-            return Ok(true);
-        }
-        let (prefix, mut changed) = match recent.since(present, slot, &mut Budget::new(Effort::Long)) {
-            Ok(changed) => (self.row_prefix(), changed),
-            Err(Interrupt::Failed(error)) => return Err(error),
-            Err(_) => return Ok(true),
-        };
-        changed.retain(|(_, row)| row.starts_with(&prefix));
-        // An entity may have entered the results in one slot and left them in the next, unless it has only been inserted.
-        let has_deleted = earlier.get(layout::DELETIONS)? != present.get(layout::DELETIONS)?;
-        for (_, row) in changed.iter().filter(|&&(written, _)| written > slot.next()) {
-            let Some(entity) = present.get(row)?.filter(|_| !has_deleted) else { return Ok(true) };
-            let stored = Stored::parse(&entity)?;
-            if stored.created()? != stored.version {
-                return Ok(true);
+        retrace: impl FnOnce(Slot, &mut Observer) -> Result<bool, R::Error>,
+    ) -> Result<Bearing, R::Error> {
+        let Some(last) = self.last_write(present, slot)? else { return Ok(Bearing::Harmless) };
+        let (meter, mut bearing) = (Meter::allowing(Meter::BATCH_WORK), Ok(Bearing::Harmless));
+        let is_whole = retrace(last, &mut |row, entity| {
+            if let Ok(Bearing::Harmless) = bearing {
+                bearing = self.bearing_of_write(group, earlier, (row, entity.cloned()), &meter);
             }
-        }
-        self.differs(group, changed.iter().map(|(_, row)| row), earlier, present)
+        })?;
+        bearing.map(|it| if it == Bearing::Harmless && !is_whole { Bearing::Unknown } else { it })
     }
 
-    /// Whether its answer may change if this intent commits.
-    pub fn may_change<R: Rows>(&self, group: GroupId, rows: &R, intent: &Intent) -> Result<bool, R::Error> {
-        let after = Overlay { base: rows, changes: intent.changes(rows, intent.version)? };
-        self.differs(group, after.changes.keys(), rows, &after)
-    }
-
-    /// Whether it has another answer after than before, if there were no entities but those with these `keys`.
-    fn differs<'a, R: Rows>(
+    /// The bearing that an intent has if it commits.
+    pub fn bearing_of_intent<R: Rows>(
         &self,
         group: GroupId,
-        keys: impl Iterator<Item = &'a Vec<u8>>,
-        before: &R,
-        after: &impl Rows<Error = R::Error>,
-    ) -> Result<bool, R::Error> {
-        let (mut sides, mut bytes) = ([(); 2].map(|()| MemoryRows::default()), 0);
-        for key in keys {
-            for (side, entity) in sides.iter_mut().zip([before.get(key)?, after.get(key)?]) {
-                bytes += entity.as_ref().map_or(0, |entity| entity.len());
-                side.write(Changes::from([(key.clone(), entity)]));
+        rows: &R,
+        intent: &Intent,
+    ) -> Result<Bearing, R::Error> {
+        let (meter, changes) = (Meter::allowing(Meter::BATCH_WORK), intent.changes(rows, intent.version)?);
+        let mut each = changes
+            .into_iter()
+            .map(|(row, entity)| self.bearing_of_write(group, rows, (&row, entity), &meter));
+        each.find(|it| !matches!(it, Ok(Bearing::Harmless))).unwrap_or(Ok(Bearing::Harmless))
+    }
+
+    /// The last slot after `since` that may have written an entity of its kind.
+    fn last_write<R: Rows>(&self, rows: &R, since: Slot) -> Result<Option<Slot>, R::Error> {
+        let (Head { recent, written, .. }, prefix) =
+            (Head::load(rows)?.unwrap_or_else(Head::unwritten), self.row_prefix());
+        match (since >= recent.floor()).then(|| recent.since(rows, since, &mut Budget::new(Effort::Long))) {
+            Some(Ok(changed)) => {
+                Ok(changed.iter().filter(|(_, row)| row.starts_with(&prefix)).map(|it| it.0).max())
             }
-            if bytes > MAX_COMPARED_BYTES {
-                return Ok(true);
-            }
+            Some(Err(Interrupt::Failed(error))) => Err(error),
+            _ => Ok(Some(written).filter(|&written| written > since)),
         }
-        let meter = Meter::allowing(Meter::BATCH_WORK);
-        let [before, after] = sides.map(|side| {
-            let mut collector = Collector::new(self, usize::MAX);
-            collector.add(group, &side, &meter)?;
-            let Part { results, totals, names, .. } = collector.finish();
-            Ok::<[u8; 16], crate::Corrupt>(codec::with_encoded(&(results, totals, names), codec::strong_hash))
+    }
+
+    /// Compares what a write makes of an entity's row with what that was `earlier`.
+    fn bearing_of_write<R: Rows>(
+        &self,
+        group: GroupId,
+        earlier: &R,
+        (row, entity): (&[u8], Option<Bytes>),
+        meter: &Meter,
+    ) -> Result<Bearing, R::Error> {
+        if !row.starts_with(&self.row_prefix()) {
+            return Ok(Bearing::Harmless);
+        }
+        let [before, after] = [earlier.get(row)?, entity].map(|entity| {
+            meter.note(self.size() + entity.as_ref().map_or(0, Bytes::len));
+            let (mut alone, mut collector) =
+                (MemoryRows::default(), Collector::new(self, MAX_COMPARED_BYTES));
+            alone.write(Changes::from([(row.to_vec(), entity)]));
+            collector.add(group, &alone, meter)?;
+            Ok::<_, Corrupt>(collector.fingerprint())
         });
-        Ok(before? != after? || meter.stopped().is_some())
+        Ok(match before?.zip(after?).filter(|_| meter.stopped().is_none()) {
+            Some((before, after)) if before == after => Bearing::Harmless,
+            Some(_) => Bearing::Conflicting,
+            None => Bearing::Unknown,
+        })
     }
 }

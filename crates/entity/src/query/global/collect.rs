@@ -23,7 +23,7 @@ use crate::query::{Figures, Order, Query, Search, Searcher};
 use crate::rows::continue_if;
 use crate::stored::{self, Stored};
 use crate::value::plain;
-use crate::{Corrupt, IndexRequest, Meter, Rows, pb};
+use crate::{Corrupt, IndexRequest, Meter, Rows, codec, pb};
 
 /// What a result takes beside its position and its row.
 const RESULT_BYTES: usize = 96;
@@ -103,6 +103,8 @@ pub struct Collector<'a> {
     capacity: usize,
     bytes: usize,
     room: usize,
+    /// It has let a result go for want of room.
+    is_cramped: bool,
     part: Part,
     steps: u64,
     /// No index has led to the groups.
@@ -128,6 +130,7 @@ impl<'a> Collector<'a> {
             capacity,
             bytes: 0,
             room,
+            is_cramped: false,
             part: Part::default(),
             steps: 0,
             is_scanning: false,
@@ -225,9 +228,19 @@ impl<'a> Collector<'a> {
         self.bytes += found.size();
         self.bytes -= self.best.insert(identity, found).map_or(0, |rival| rival.size());
         while self.best.len() > self.capacity || (self.bytes > self.room && self.best.len() > 1) {
+            self.is_cramped |= self.best.len() <= self.capacity;
             self.bytes -= self.best.pop_last().map_or(0, |(_, last)| last.size());
             self.capacity = self.best.len();
         }
+    }
+
+    /// A hash of all that the groups so far give to the answer, unless that has outgrown the room.
+    pub(super) fn fingerprint(self) -> Option<[u8; 16]> {
+        let Part { totals, names, .. } = &self.part;
+        // A group without results may have totals of zero, or none.
+        let totals = if totals.iter().all(Total::is_empty) { &[][..] } else { totals };
+        (!self.is_cramped && names.size() <= self.room)
+            .then(|| codec::with_encoded(&(&self.best, totals, names), codec::strong_hash))
     }
 
     /// The part that the groups so far make.

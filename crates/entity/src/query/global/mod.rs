@@ -11,7 +11,7 @@ mod merge;
 mod metadata;
 mod within;
 
-pub use bearing::Cutoff;
+pub use bearing::{Bearing, Cutoff};
 pub use collect::{Collector, Part, Step};
 use compact_str::CompactString;
 pub use index::{GlobalIndex, IndexRange};

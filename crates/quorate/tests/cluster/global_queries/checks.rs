@@ -1,0 +1,63 @@
+//! What a transaction has read outside the groups that it writes must have held all along.
+
+use super::*;
+use crate::build::{insert, key, send};
+
+/// Bugs 3200, 3652 and 3653.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_change_that_is_undone_aborts_a_query_and_changes_beside_its_results_do_not() {
+    let rig = three_nodes().await;
+    let mail = &Mail::at(&rig.nodes[0].endpoint);
+    let task = |id: u8, open| upsert(&format!("Team/1/Task/{id}"), &[("open", int(open)), ("a", int(5))]);
+    let open = || all("Task", vec![filter("open", Op::Equal, int(1))], &[]);
+    let replaced = vec![delete("Team/1/Task/2"), insert("Team/1/Task/2", &[])];
+    let beside = || vec![vec![task(2, 2)], vec![task(3, 0)], replaced.clone(), vec![delete("Team/1/Task/3")]];
+    let cases = [
+        (true, open(), vec![vec![task(1, 0)], vec![task(3, 1)]]),
+        (false, open(), vec![vec![task(2, 1)], replaced.clone()]),
+        (
+            false,
+            all("__property__", Vec::new(), &[]),
+            vec![[1, 2].map(|id| upsert(&format!("Team/1/Task/{id}"), &[])).into(), vec![task(3, 0)]],
+        ),
+        (true, open(), beside()),
+        (false, open(), beside()),
+    ];
+    let mut outcomes = Vec::new();
+    for (is_aggregated, query, commits) in cases {
+        mail.commit(vec![task(1, 1), task(2, 0), delete("Team/1/Task/3")]).await.unwrap();
+        let reader = mail.begin().await;
+        match is_aggregated {
+            true => drop(reader.aggregate(build::aggregation(query, "a")).await),
+            false => drop(reader.keys(&query).await),
+        }
+        for mutations in commits {
+            mail.commit(mutations).await.unwrap();
+        }
+        outcomes.push(reader.commit(vec![delete("Report/1")]).await.err().map(|why| why.code()));
+    }
+    assert_eq!(outcomes, [Some(Code::Aborted), Some(Code::Aborted), Some(Code::Aborted), None, None]);
+}
+
+/// Bug 3655, outside the log.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_message_that_raises_a_groups_version_aborts_whoever_has_read_that_version() {
+    let rig = Rig::start_with(|options| options.regions = Some(3)).await;
+    let (mail, mut outcomes) = (&Mail::at(&rig.nodes[0].endpoint), Vec::new());
+    for (root, kind, sends) in
+        [("U/1", "__entity_group__", true), ("U/2", "__entity_group__", false), ("U/3", "", true)]
+    {
+        mail.write([upsert(root, &[])]).await;
+        let (query, other) =
+            (build::query(root, kind, Vec::new(), &[]), build::query("Other/1", "K", Vec::new(), &[]));
+        let (reader, writer) = tokio::join!(mail.begin(), mail.begin());
+        reader.keys(&other).await;
+        tokio::join!(reader.keys(&query), writer.keys(&query));
+        if sends {
+            mail.commit(vec![send(key(root), upsert("Log/1", &[]))]).await.unwrap();
+        }
+        let ends = [reader.results(&query).await.err(), writer.commit(vec![delete("Report/1")]).await.err()];
+        outcomes.push(ends.map(|it| it.map(|why| why.code())));
+    }
+    assert_eq!(outcomes, [[Some(Code::Aborted); 2], [None; 2], [None; 2]]);
+}
