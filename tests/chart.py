@@ -23,6 +23,7 @@ REGIONS = ["us-east", "us-central", "us-west", "eu-west", "eu-east"]
 HOSTS = {region: f"{region}-1.{region}.quorate.svc" for region in REGIONS}
 # The pods share one network here, so each region has ports of its own.
 PORTS = {region: (9081 + n, 8081 + n) for n, region in enumerate(REGIONS)}
+VALUES = {1: ["counter.durable=true"]}
 
 
 def run(*words):
@@ -54,10 +55,10 @@ def start(pod, spec, container):
     return processes[-1]
 
 
-def start_node(region, address):
+def start_node(region, address, *values):
     addresses[region] = address
     Path("/etc/hosts").write_text("".join(f"{at} {HOSTS[it]}\n" for it, at in addresses.items()))
-    spec = render(region, "StatefulSet", "settings=cache_mib = 16")
+    spec = render(region, "StatefulSet", "settings=cache_mib = 16", *values)
     return start(f"{region}-1", spec, spec["containers"][0])
 
 
@@ -79,7 +80,7 @@ def main():
         for file in [*files.glob(f"{region}-*"), *files.glob(f"certs/{region}-*"), files / "certs/ca.pem"]:
             shutil.copy(file, region)
     shutil.copy(files / "root.token", "app/token")
-    nodes = [start_node(region, f"127.0.1.{n + 1}") for n, region in enumerate(REGIONS)]
+    nodes = [start_node(region, f"127.0.1.{n + 1}", *VALUES.get(n, [])) for n, region in enumerate(REGIONS)]
     until("the liveness probe", "http://127.0.0.1:8081/livez")
     in_pod = ["nsenter", "--mount", f"--target={nodes[0].pid}", "quorate"]
     run(*in_pod, "cluster", "create", "--config", "/run/quorate/node.toml")
@@ -94,13 +95,19 @@ def main():
     for _, client in PORTS.values():
         until("the readiness probe", f"http://127.0.0.1:{client}/readyz")
 
-    for n, how in enumerate([signal.SIGKILL, signal.SIGTERM]):
-        for dark in nodes[3:]:
-            dark.kill()
-        nodes[0].send_signal(how)
-        nodes[0].wait(render("us-east", "StatefulSet")["terminationGracePeriodSeconds"])
-        nodes[0] = start_node("us-east", f"127.0.2.{n + 1}")
-        until("a new pod beside two dark regions", "http://127.0.0.1:8081/readyz")
+    for dark in nodes[3:]:
+        dark.kill()
+    # The first pod has the default values, and is deleted in order. The second has a durable counter.
+    for n, (pod, how) in enumerate([(0, signal.SIGTERM), (1, signal.SIGKILL), (1, signal.SIGTERM)]):
+        spec = render(REGIONS[pod], "StatefulSet")
+        if how == signal.SIGTERM:
+            # The node is process 1 only in a real pod.
+            *shell, hook = spec["containers"][0]["lifecycle"]["preStop"]["exec"]["command"]
+            run(*shell, f"{hook.removesuffix(' 1')} {nodes[pod].pid}")
+        nodes[pod].send_signal(how)
+        nodes[pod].wait(spec["terminationGracePeriodSeconds"])
+        nodes[pod] = start_node(REGIONS[pod], f"127.0.2.{n + 1}", *VALUES.get(pod, []))
+        until("a new pod beside two dark regions", f"http://127.0.0.1:{8081 + pod}/readyz")
         until("a commit", f"{api}:commit", {"mode": "NON_TRANSACTIONAL", "mutations": [{"upsert": {"key": keys[1]}}]})
         assert len(json.loads(until("a read", f"{api}:lookup", {"keys": keys}))["found"]) == 2
     print("A new pod, with a new address and an empty /dev/shm, serves beside two dark regions.")

@@ -14,8 +14,10 @@ ports: { client: 8081, peer: 9081 }
 settings: ""
 
 data: { size: 100Gi, storageClass: null }
-# The freshness counter, by which a new pod knows its disk to be the latest. Never restore this volume from a snapshot.
-counter: { size: 1Gi, storageClass: null }
+# With `durable`, this volume holds the freshness counter, so that a pod returns from a crash of its machine beside dark regions.
+# It is off because acknowledged writes can be lost if both volumes are ever restored from snapshots. See docs/kubernetes.md, and
+# journal/membership/a-counter-that-moves.md.
+counter: { durable: false, size: 1Gi, storageClass: null }
 
 # A node sizes its cache by its limit of memory. It cannot see a request, so without a limit it gets `cache_mib = 1024`.
 resources:

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use quorate_cluster::{ClusterMap, Directory};
-use quorate_protocol::{NodeId, Partition, Quorum, Saved};
+use quorate_protocol::{NodeId, Quorum};
 use quorate_storage::{IDENTITY, Store};
 use quorate_transport::handshake::Transport;
 use quorate_transport::identity;
@@ -16,7 +16,7 @@ use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::{Builder, Runtime};
 
 use crate::clock::Clock;
-use crate::membership::{self, Home, Origin, Parts, Provenance, RETIRED};
+use crate::membership::{self, Home, Origin, Parts, Presumption, Provenance, RETIRED};
 use crate::reachability::Reachability;
 use crate::{ClusterConfig, Config, Membership, Node, Refused, Router, StartError, Waiting, disk, notices};
 
@@ -50,7 +50,7 @@ impl Node {
         check_label(&config)?;
         let (store, mut saved) = disk::open(&config).await?;
         let (config, store) = (Arc::new(config), Arc::new(store));
-        read_counter(&mut counter, &mut saved)?;
+        let verdicts = counter.judge(&mut saved)?;
         check_owner(store.local(OWNER)?.as_deref(), &config)?;
         membership::heed_departure(&store, &config, &mut saved)?;
         let origin = Origin::load(&store, &config)?;
@@ -81,9 +81,10 @@ impl Node {
         let shards = membership::shards_to_found(&map, id, ticket, &saved);
         crate::backup::restore_shards(&store, &config, &map, shards, waiting).await?;
         membership::found_replicas(&store, &mut counter, &map, id, ticket, &mut saved)?;
-        let has_served = origin.judge(&store, &config, &mut saved)?;
+        let has_served = origin.judge(&store, &config, &mut saved, &verdicts)?;
         store.keep_history(Duration::from_secs(config.history_s.min(3600) as u64));
-        let provenance = Provenance::load(&store, &saved)?;
+        let presumption = Presumption::load(&store, id.region, &saved, &verdicts)?;
+        let provenance = Provenance::load(&store, &saved, &presumption)?;
         let mut known = membership::load_addresses(&store)?;
         let home = Home::load(&store, &config, &saved, known.1.remove(&id), arrival, has_served)?;
 
@@ -135,6 +136,7 @@ impl Node {
             transport: transport.clone(),
             directory,
             reachability,
+            presumption,
             provenance,
             peers,
         };
@@ -158,20 +160,6 @@ impl Node {
             _ = async { tokio::join!(await_confirmed_time(clock), await_verdicts(peers, self.id())) } => Ok(()),
         }
     }
-}
-
-/// Adds the freshness counter to what each partition has saved.
-fn read_counter(counter: &mut Counter, saved: &mut [Saved]) -> io::Result<()> {
-    for (partition, saved) in Partition::all(saved.len() as u16).zip(saved) {
-        let trail = counter.trail(partition);
-        (saved.counter, saved.is_old) = (trail.last(), trail.proves_old(saved.stamp));
-        trail.start_on(saved.stamp);
-        // A crash between a sync and its raise leaves the counter behind votes that may now be sent.
-        if saved.counter.is_some_and(|old| saved.stamp.is_ahead_of(old)) {
-            counter.raise(&[(partition, saved.stamp)])?;
-        }
-    }
-    Ok(())
 }
 
 /// Stores the map and whose store this is, and returns this node's number, unless the node has been retired.

@@ -8,7 +8,7 @@ use crate::{Seq, Stamp};
 /// How many earlier lives are remembered one by one.
 const MAX_LIVES: usize = 16;
 
-/// The stamps that have been durable on this machine since the counter began.
+/// The stamps that have been durable since this place of the counter began.
 ///
 /// A node that starts on an old or an empty disk begins a new life there. The trail keeps the end of the
 /// earlier ones, so that no such start erases the proof that a disk is old.
@@ -48,6 +48,16 @@ impl Trail {
             self.remember(Stamp { seq: Seq(found.seq.0 + 1), ..found });
             self.floor = self.floor.max(found.seq);
         }
+    }
+
+    /// The node may have gone on without this trail. It still proves disks old, but none fresh until it is raised again.
+    pub fn break_off(&mut self) {
+        self.last.take().into_iter().for_each(|last| self.remember(last));
+    }
+
+    /// Whether a disk with this stamp has all that the trail has seen.
+    pub fn proves_fresh(&self, disk: Stamp) -> bool {
+        self.last.is_some_and(|last| disk.has_reached(last))
     }
 
     fn remember(&mut self, stamp: Stamp) {

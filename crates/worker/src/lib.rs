@@ -56,7 +56,7 @@ mod workers;
 
 pub use admission::{Admission, Permit, count_refusal, in_own_task};
 pub use commit::FREE_GROUPS;
-pub use counter::{Counter, file_identity};
+pub use counter::{Counter, Verdict, file_identity};
 pub use cpu::thread_time;
 pub use driver::Driver;
 pub use evaluate::LARGE_REPLY;

@@ -60,7 +60,7 @@ spec:
               ln -sfn /var/lib/quorate data
               ln -sfn /etc/quorate certs
               ln -sf /etc/quorate/* .
-              printf '%s\n' 'durable_counter_dir = "/var/lib/quorate-counter"' "$SETTINGS" | cat - "/etc/quorate/$POD.toml" > node.toml
+              printf '%s\n' "$SETTINGS" | cat - "/etc/quorate/$POD.toml" > node.toml
               exec quorate node --config /run/quorate/node.toml --log-json
           env:
             - { name: POD, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
@@ -68,10 +68,15 @@ spec:
             {{- if not (or (dig "limits" "memory" "" (default dict .Values.resources)) (contains "cache_mib" $settings)) }}
             {{- $settings = print "cache_mib = 1024\n" $settings }}
             {{- end }}
+            {{- if .Values.counter.durable }}
+            {{- $settings = print "durable_counter_dir = '/var/lib/quorate-counter'\n" $settings }}
+            {{- end }}
             - { name: SETTINGS, value: {{ quote $settings }} }
           ports:
             - { name: client, containerPort: {{ .Values.ports.client }} }
             - { name: peer, containerPort: {{ .Values.ports.peer }} }
+          # The next pod has an empty /dev/shm, so this stop is a reboot.
+          lifecycle: { preStop: { exec: { command: [sh, -c, kill -s PWR 1] } } }
           readinessProbe: { httpGet: { path: /readyz, port: client }, periodSeconds: 2, timeoutSeconds: 2 }
           # A restart helps neither a node that recovers nor one that has no majority, and both pass this.
           livenessProbe: { httpGet: { path: /livez, port: client }, periodSeconds: 10, timeoutSeconds: 5, failureThreshold: 6 }

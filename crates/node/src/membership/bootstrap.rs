@@ -156,7 +156,7 @@ pub fn found_replicas(
     let stamps = store.sync()?;
     if *enlisted == ticket && !stamps.is_empty() {
         // What the counter knows is of an earlier cluster of the same name.
-        stamps.iter().for_each(|&(partition, _)| *counter.trail(partition) = Default::default());
+        stamps.iter().for_each(|&(partition, _)| counter.forget(partition));
         counter.raise(&stamps)?;
     }
     if founded > 0 {

@@ -159,6 +159,12 @@ impl HomeKeeper {
         Ok(self.node.workers.on_all(|driver| driver.act(|host, now| host.vouch(now))).await.into_iter().sum())
     }
 
+    /// Whether the counter or a peer has shown, in any shard, that the node has gone on without this disk.
+    pub async fn is_old(&self) -> bool {
+        self.note_if_doubled().await;
+        self.home.lock().is_old
+    }
+
     /// Marks the folder as old if the peers show that the node has served from another disk since.
     async fn note_if_doubled(&self) {
         let Parts { workers, provenance, store, .. } = &*self.node;

@@ -18,6 +18,7 @@ mod kept_stores;
 mod mover;
 mod newcomer;
 mod origin;
+mod presumption;
 mod provenance;
 mod readiness;
 mod salvage;
@@ -37,6 +38,7 @@ pub use epochs::load_salvage_order;
 pub use home::Home;
 pub use newcomer::await_membership;
 pub use origin::Origin;
+pub use presumption::Presumption;
 pub use provenance::Provenance;
 use quorate_cluster::{ClusterMap, CreationAnswer, Directory};
 use quorate_entity::{Catalog, ProjectIndex};
@@ -75,6 +77,7 @@ pub struct Parts {
     pub routers: PerWorker<Router>,
     pub directory: Arc<Directory>,
     pub reachability: Arc<Reachability>,
+    pub presumption: Presumption,
     pub provenance: Provenance,
     pub transport: Arc<Transport>,
     pub peers: Arc<Peers>,
@@ -120,6 +123,7 @@ impl Membership {
         let membership = Arc::new(Membership { node, client, copy, changing, readiness, home });
         tokio::spawn(membership.clone().keep_replicas());
         tokio::spawn(membership.clone().await_first_service());
+        tokio::spawn(membership.clone().settle_presumption());
         tokio::spawn(membership.clone().gossip());
         tokio::spawn(membership.clone().seek_readings());
         tokio::spawn(membership.clone().delete_kept_stores_when_recovered());

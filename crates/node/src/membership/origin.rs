@@ -5,11 +5,11 @@
 //!
 //! - The file system says that it is the very folder, on whatever machine and under whatever path, and its volume has no other name.
 //! - It bears the mark of `quorate prepare-move`, which keeps its original from starting.
-//! - The freshness counter shows that it has everything, and will show the original to be old.
+//! - The freshness counter shows that it has everything. It will show the original to be old, and without it the original must recover.
 
 use quorate_protocol::{Quorum, Saved};
 use quorate_storage::{Result, Store};
-use quorate_worker::file_identity;
+use quorate_worker::{Verdict, file_identity};
 use serde::{Deserialize, Serialize};
 
 use super::load_map;
@@ -91,14 +91,21 @@ impl Origin {
     }
 
     /// Counts the replicas of a copy as lost. Returns whether the folder has served.
-    pub fn judge(self, store: &Store, config: &Config, saved: &mut [Saved]) -> Result<bool> {
+    pub fn judge(
+        self,
+        store: &Store,
+        config: &Config,
+        saved: &mut [Saved],
+        verdicts: &[Verdict],
+    ) -> Result<bool> {
         if !self.is_elsewhere(config)? {
             if Origin::here(config, true)?.volume.is_some_and(|here| Some(here) != self.volume) {
                 Origin::settle(store, config, self.has_served)?;
             }
             return Ok(self.has_served);
         }
-        let is_proved = saved.iter().all(Saved::is_fresh);
+        let is_proved =
+            saved.iter().zip(verdicts).all(|(it, &verdict)| it.is_fresh() || verdict == Verdict::Presumed);
         if !is_proved {
             tracing::warn!("{IS_A_COPY}");
             demote(store, saved, |_, record| {

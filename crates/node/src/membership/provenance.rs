@@ -11,13 +11,15 @@ use quorate_protocol::Saved;
 use quorate_storage::{Result, Store};
 use serde::{Deserialize, Serialize};
 
+use super::Presumption;
+
 const STORED_AS: &str = "doubts";
 
 /// What a node knows of its disk's past.
 pub struct Provenance {
     doubts: AtomicU64,
     /// Whether a farewell was open at this start. An orderly stop can leave one, which keeps its replica out of good
-    /// standing until the witnesses have answered.
+    /// standing until the witnesses have answered. A `Presumption` counts as a farewell whose witness is the durable counter.
     pub has_bidden_farewell: bool,
     /// The latest doubts as of this start, if witnesses can end them or have done so.
     pub reboots: Option<Reboots>,
@@ -36,12 +38,12 @@ pub struct Reboots {
 
 impl Provenance {
     /// Reads the count, and adds this start unless the freshness counter proves the disk current.
-    pub(crate) fn load(store: &Store, saved: &[Saved]) -> Result<Provenance> {
+    pub(crate) fn load(store: &Store, saved: &[Saved], presumption: &Presumption) -> Result<Provenance> {
         let stored = store.local_value(STORED_AS)?;
         let (mut doubts, mut reboots): (u64, Option<Reboots>) = stored.unwrap_or_default();
         let replicas = saved.iter().flat_map(|saved| &saved.replicas);
-        let marks: BTreeSet<u64> =
-            replicas.filter_map(|(_, replica)| Some(replica.farewell?.token)).collect();
+        let farewells = replicas.filter_map(|(_, replica)| Some(replica.farewell?.token));
+        let marks = BTreeSet::from_iter(farewells.chain(presumption.is_open().then_some(presumption.mark)));
         let has_bidden_farewell = !marks.is_empty();
         if !saved.iter().any(|saved| saved.is_fresh() && saved.stamp.life != 0) {
             let at_stop =

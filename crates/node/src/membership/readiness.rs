@@ -10,6 +10,7 @@ use quorate_worker::Driver;
 
 use super::Parts;
 use super::origin::IS_A_COPY;
+use super::presumption::AWAITS_PEERS;
 use crate::reachability::NO_MAJORITY;
 
 /// Anybody may ask, and the answer takes every worker some time, so it is kept for this long.
@@ -76,6 +77,7 @@ impl Readiness {
             let Some(replica) = replicas.get(&shard).filter(|replica| replica.status == ReplicaStatus::Good)
             else {
                 let why = replicas.get(&shard).and_then(|replica| replica.waiting_for.as_deref());
+                let why = if self.node.presumption.covers(shard) { Some(AWAITS_PEERS) } else { why };
                 let why = format!("shard {} is recovering: {}", shard.0, why.unwrap_or("copying"));
                 let has_data = replicas
                     .get(&shard)

@@ -141,8 +141,9 @@ pub async fn await_vacancy(
                 let gone_for = vacant_since.get_or_insert_with(Instant::now).elapsed();
                 let holds_shards = !shards.is_empty();
                 // A copy has the incarnations of the folder that it was made from, so they tell it nothing.
-                let own =
-                    |shard| own_incarnation(&saved, shard, own_region).filter(|_| standby == Standby::AtHome);
+                let own = |shard| {
+                    own_incarnation(config, &saved, shard, own_region).filter(|_| standby == Standby::AtHome)
+                };
                 shards.retain(|it| !it.shows_no_votes(config.cluster.quorum(), own(it.shard)));
                 let has_never_served = holds_shards && shards.is_empty();
                 let courtesy = if standby == Standby::AtHome { Duration::ZERO } else { COURTESY };
@@ -266,6 +267,10 @@ pub(super) fn demote(
     store.sync().map(drop)
 }
 
-fn own_incarnation(saved: &[Saved], shard: Shard, region: RegionId) -> Option<Holder> {
-    saved.iter().flat_map(|it| &it.replicas).find(|(it, _)| *it == shard)?.1.table[region.index()]
+/// The incarnation on this disk, unless another process may have voted under it too. One that has the durable counter
+/// can, and only a replica that has started in good standing shows that the counter is here.
+fn own_incarnation(config: &Config, saved: &[Saved], shard: Shard, region: RegionId) -> Option<Holder> {
+    let (_, record) = saved.iter().flat_map(|it| &it.replicas).find(|(it, _)| *it == shard)?;
+    let is_sole = config.durable_counter_dir.is_none() || record.status == ReplicaStatus::Good;
+    record.table[region.index()].filter(|_| is_sole)
 }

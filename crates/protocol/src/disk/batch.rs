@@ -40,6 +40,10 @@ impl Stamp {
     pub fn is_ahead_of(self, earlier: Stamp) -> bool {
         earlier.seq < self.seq && [earlier.life, earlier.life | Stamp::HAS_SERVED].contains(&self.life)
     }
+
+    pub(crate) fn has_reached(self, earlier: Stamp) -> bool {
+        self == earlier || self.is_ahead_of(earlier)
+    }
 }
 
 /// Records that must become durable together.
@@ -80,6 +84,6 @@ pub struct Saved {
 impl Saved {
     /// Whether the freshness counter shows that the disk has lost nothing.
     pub fn is_fresh(&self) -> bool {
-        self.counter.is_some_and(|counter| self.stamp == counter || self.stamp.is_ahead_of(counter))
+        self.counter.is_some_and(|counter| self.stamp.has_reached(counter))
     }
 }

@@ -120,7 +120,8 @@ pub struct ReplicaRecord {
     pub enlisted: Vec<u64>,
     /// The replica's last orderly stop, if it has not been in good standing since.
     pub farewell: Option<Farewell>,
-    /// The token of the last farewell whose witnesses have shown that this disk was the one that was stopped.
+    /// The token of the last farewell whose witnesses have shown that this disk was the one that was stopped, or
+    /// the one with which the durable counter has last [vouched](crate::Host::bear_out) for it.
     pub borne_out: Option<u64>,
     /// How far each peer's stream has been followed. A cursor never passes a slot that has not been applied
     /// here. That of the replica's own region is where its own stream had ended when it started out of good standing.

@@ -188,6 +188,25 @@ impl Host {
         self.replicas.values_mut().map(|replica| usize::from(replica.vouch(&mut self.env))).sum()
     }
 
+    /// The shards that could be vouched for, each with whether too few peers answer for a recovery.
+    pub fn open_to_vouching(&self) -> Vec<(Shard, bool)> {
+        let open = self.replicas.values().filter(|replica| replica.is_open_to_vouching(self.env.me));
+        open.map(|replica| (replica.shard, replica.lacks_peers(&self.env))).collect()
+    }
+
+    /// The durable counter vouches for these shards. [`Host::borne_out`] then lists them under the `token`.
+    pub fn bear_out(&mut self, now: Instant, shards: &[Shard], token: u64) {
+        self.begin(now);
+        for &shard in shards {
+            self.with_replica(shard, |replica, env| {
+                if !replica.has_been_doubled && replica.vouch(env) {
+                    replica.borne_out = Some(token);
+                }
+            });
+        }
+        self.finish();
+    }
+
     /// Whether a wide window would be of use now. Until a shard has two summaries, each of its reads must
     /// ask other regions, so catching up should leave the link and the cores to those.
     pub fn is_catching_up(&self) -> bool {

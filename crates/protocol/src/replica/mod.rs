@@ -69,7 +69,7 @@ pub(crate) struct Replica {
     witnessed: PerRegion<Option<Witnessed>>,
     /// A peer has told of a salvage that this copy had no part in. After a restart, a peer will do so again.
     is_obsolete: bool,
-    /// As in [`ReplicaRecord::has_been_doubled`]. No rule of the protocol depends on it.
+    /// As in [`ReplicaRecord::has_been_doubled`].
     pub has_been_doubled: bool,
     life: u64,
     /// The last incarnation that this process has drawn, unless it has been in good standing since.

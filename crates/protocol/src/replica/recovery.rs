@@ -172,13 +172,23 @@ impl Replica {
         self.stand(env, ReplicaStatus::Recovering { blank }, handover);
     }
 
-    /// The operator says that the disk has lost nothing, so there is nothing to copy.
-    pub fn vouch(&mut self, env: &mut Env) -> bool {
-        let is_own = self.status == ReplicaStatus::Recovering { blank: false }
-            && self.holder(env.me.region) == Some(env.me)
-            && self.was_last_to_serve(env.me)
+    /// Whether the replica recovers on a disk that nothing shows to lack a vote.
+    pub fn is_open_to_vouching(&self, me: NodeId) -> bool {
+        self.status == ReplicaStatus::Recovering { blank: false }
+            && self.holder(me.region) == Some(me)
+            && self.was_last_to_serve(me)
             && !self.has_lost_writes
-            && !self.is_new_holder;
+            && !self.is_new_holder
+    }
+
+    /// Whether a recovery cannot end with the peers that are in reach.
+    pub fn lacks_peers(&self, env: &Env) -> bool {
+        self.recovery.as_ref().is_some_and(|it| !it.is_ending() && self.choose_counted(env, it).is_err())
+    }
+
+    /// The operator or the durable counter says that the disk has lost nothing, so there is nothing to copy.
+    pub fn vouch(&mut self, env: &mut Env) -> bool {
+        let is_own = self.is_open_to_vouching(env.me);
         let holder = self.table[env.me.region.index()];
         if let Some((farewell, holder)) = self.farewell.as_mut().zip(holder).filter(|_| is_own) {
             // The witnesses must still forget the token, or they would bear out a copy of this disk later.

@@ -1,5 +1,6 @@
 //! Copies of nodes, old disks and vouching: the guards against an operator's slips.
 
+mod counters;
 mod forks;
 mod moves;
 mod rollbacks;
@@ -95,6 +96,13 @@ async fn roll_back(nodes: &mut [Machine], snapshots: &[Machine]) {
         assert!(empty.arg(&store).args(["-mindepth", "1", "-delete"]).status().unwrap().success());
         crate::machines::copy_folder(&snapshot.data().join("state/."), &store);
     }
+}
+
+async fn cluster_with_durable_counters() -> Vec<Machine> {
+    let mut nodes = founders();
+    nodes.iter_mut().for_each(|node| node.settings = "durable_counter_dir = '.'".into());
+    create(&mut nodes).await;
+    nodes
 }
 
 /// A new node, which has been given its share of the shards.

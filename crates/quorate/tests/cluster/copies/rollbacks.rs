@@ -143,13 +143,6 @@ async fn an_announced_reboot_beside_two_dark_regions_needs_no_operator_and_lets_
     assert!(ends_up_saying(&nodes[0], "2 answer, 2 in good standing").await);
 }
 
-async fn cluster_with_durable_counters() -> Vec<Machine> {
-    let mut nodes = founders();
-    nodes.iter_mut().for_each(|node| node.settings = "durable_counter_dir = '.'".into());
-    create(&mut nodes).await;
-    nodes
-}
-
 /// Bugs 130 and 261.
 #[tokio::test]
 async fn with_durable_counters_a_reboot_beside_dark_regions_needs_no_operator() {
