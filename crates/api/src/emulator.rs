@@ -18,7 +18,7 @@ use prost::Message;
 use quorate_admission::Priority;
 use quorate_entity::{group_of, keys_of, pb};
 use quorate_node::Node;
-use quorate_protocol::{Disk, GroupId, Slot};
+use quorate_protocol::{Disk, GroupId, Partition, Slot};
 use quorate_storage::{Reach, Store};
 use quorate_worker::PerWorker;
 use rustix::process::{Signal, getpid, kill_process};
@@ -31,6 +31,8 @@ use crate::datastore::{Caller, Datastore, Library, Method};
 const COMMITS_AT_ONCE: usize = 4;
 const KEYS_PER_COMMIT: usize = 100;
 const CALL_TIME: Duration = Duration::from_secs(30);
+/// What a commit's home has left unfinished is taken up within half of this.
+const FINISHING_TIME: Duration = Duration::from_secs(10);
 
 /// The slot at which each group was last found to have nothing to delete. A group stays when it has been emptied, and
 /// reading all of them again would make each reset slower than the one before.
@@ -79,18 +81,41 @@ async fn reset(
         (StatusCode::SERVICE_UNAVAILABLE, format!("some entities may be left, so reset again: {why}\n"))
     };
     let mut emptied = emptied.lock_owned().await;
-    let listing = tokio::task::spawn_blocking(move || (deletions(node.store(), &mut emptied), emptied));
-    let (commits, _turn) = listing.await.map_err(|error| failed(&error))?;
+    let listing = tokio::task::spawn_blocking(move || {
+        let is_finished = await_acknowledged_writes(&node);
+        (is_finished, deletions(node.store(), &mut emptied), emptied)
+    });
+    let (is_finished, commits, _turn) = listing.await.map_err(|error| failed(&error))?;
     let commits = commits.map_err(|error| failed(&error))?;
     let commit_all = move |datastore: Rc<Datastore>| async move {
         let commits = stream::iter(commits.into_iter().map(Ok));
         commits.try_for_each_concurrent(COMMITS_AT_ONCE, |request| commit(&datastore, request)).await
     };
     datastores.call(0, commit_all).await.map_err(|status| failed(&status.message()))?;
+    // The deletions are made even so, since a message may be waiting for the room.
+    if !is_finished.map_err(|error| failed(&error))? {
+        return Err(failed(&"earlier transactions or queued messages are still being applied"));
+    }
     Ok("Resetting...\n")
 }
 
-/// The commits that delete all the clients' entities. The only node has applied every acknowledged write.
+/// A commit is acknowledged before its other groups apply it, and before its messages arrive. This blocks until each group that
+/// has such work now has been seen without any, and returns whether that was in time.
+fn await_acknowledged_writes(node: &Node) -> quorate_storage::Result<bool> {
+    let (store, give_up) = (node.store(), Instant::now() + FINISHING_TIME);
+    let partitions = Partition::all(node.config().cluster.partitions);
+    for group in Vec::from_iter(partitions.flat_map(|partition| store.unfinished_groups(partition))) {
+        while store.view_if_unfinished(group)?.is_some() {
+            if Instant::now() >= give_up {
+                return Ok(false);
+            }
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    }
+    Ok(true)
+}
+
+/// The commits that delete all the clients' stored entities.
 fn deletions(store: &Store, emptied: &mut Emptied) -> quorate_storage::Result<Vec<pb::CommitRequest>> {
     let (mut changed, mut by_database) = (Vec::new(), HashMap::<_, Vec<_>>::new());
     store.scan(GroupId([0; 16]), GroupId([u8::MAX; 16]), &mut |group, _, head| {

@@ -33,12 +33,8 @@ impl Served {
             anyhow!("cannot use {}: {error}. {advice} another --dir", dir.display())
         };
         fs::create_dir_all(dir).map_err(unusable)?;
-        let names = fs::read_dir(dir).map_err(unusable)?.flatten().map(|file| file.file_name());
-        let names = Vec::from_iter(
-            names.filter(|name| name != "lost+found" && !name.as_encoded_bytes().starts_with(b".")),
-        );
         ensure!(
-            has_store || names.is_empty() || names.contains(&ADDRESS.into()),
+            has_store || !Served::is_foreign(dir),
             "{} has other files in it, and no data of `quorate serve`. Nothing was changed. Choose a new or empty --dir",
             dir.display()
         );
@@ -59,6 +55,13 @@ impl Served {
         }
         file.set_len(0).and_then(|()| file.write_all(format!("{address}\n").as_bytes())).map_err(unusable)?;
         Ok(Served { _address: file })
+    }
+
+    /// Whether the folder has files in it, and has never been served.
+    pub fn is_foreign(dir: &Path) -> bool {
+        let mut names = fs::read_dir(dir).into_iter().flatten().flatten().map(|file| file.file_name());
+        !dir.join(ADDRESS).exists()
+            && names.any(|name| name != "lost+found" && !name.as_encoded_bytes().starts_with(b"."))
     }
 
     /// The address of the `quorate serve` that runs in this folder, if one does.

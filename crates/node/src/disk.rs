@@ -54,12 +54,24 @@ fn refuse_damage(config: &Config, error: Error) -> Error {
     ))
 }
 
-/// Opens the store for an operator's command. It makes no data folder, and sets nothing aside.
+/// Opens the store for an operator's command. It makes no store, sets nothing aside, and opens no other node's.
 pub fn open_existing(config: &Config) -> Result<Store, Error> {
     if !config.data.is_dir() {
         return Err(Error::Incompatible(format!("there is no data folder at {}", config.data.display())));
     }
+    check_owner(config)?;
+    quorate_storage::check_store(&quorate_storage::store_folder(&config.data))?;
     Ok(Store::open(&config.data, &options(config))?.0)
+}
+
+/// Whether a data folder has a store, in use or set aside.
+pub fn has_any_store(dir: &Path) -> bool {
+    quorate_storage::check_store(&quorate_storage::store_folder(dir)).is_ok()
+        || !quorate_storage::kept_stores(dir).is_empty()
+}
+
+fn check_owner(config: &Config) -> Result<bool, Error> {
+    crate::check_folder(config).map_err(|error| Error::Incompatible(error.to_string()))
 }
 
 /// If a node could not start because its disk is full or failing, waits until that can be written, and returns true.
@@ -82,6 +94,8 @@ pub async fn outwait_disk(data: &Path, why: &str, waiting: &Waiting) -> bool {
 /// Puts back all the stores that are set aside in the data folder, and the one in `kept` too. The node must not be
 /// running.
 pub fn restore_store(config: &Config, kept: Option<&Path>) -> Result<Restored, Error> {
+    check_owner(config)?;
+    kept.map(quorate_storage::check_store).transpose()?;
     // The only node of a cluster leaves a damaged store where it is.
     if config.cluster.quorum() == Quorum::ONE && matches!(open_existing(config), Err(Error::Damaged(_))) {
         quorate_storage::set_aside(&config.data)?;

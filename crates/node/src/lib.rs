@@ -27,7 +27,7 @@ mod start;
 
 pub use backup::{BackupOrder, BackupStatus, Backups, RunningBackup};
 pub use config::{ClientSecurity, ClusterConfig, Config, ConfigError, Founder};
-pub use disk::{Space, outwait_disk, restore_store};
+pub use disk::{Space, has_any_store, outwait_disk, restore_store};
 pub use error::{Refused, Standby, StartError, Waiting};
 pub use membership::{
     Created, Membership, Provenance, Upgrade, Versions, await_vacancy, create_cluster, prepare_move,

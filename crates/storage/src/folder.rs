@@ -6,9 +6,12 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use rocksdb::DB;
 use rustix::fs::{Advice, fadvise};
 use rustix::io::Errno;
 
+use crate::engine::layout::Family;
+use crate::vote_log::segments;
 use crate::{Error, Result};
 
 const STATE: &str = "state";
@@ -56,9 +59,13 @@ impl Folder {
         self.0 == Path::new(NOWHERE)
     }
 
-    /// Creates the folder if need be, and keeps other processes out until the result is dropped.
+    /// Creates the folder if need be, and keeps other processes out until the result is dropped. It refuses a folder
+    /// whose `state` is somebody else's, which would otherwise be set aside as damaged, and deleted in the end.
     pub fn lock(&self) -> Result<File> {
         check_user(&self.0)?;
+        if self.has_store()? {
+            check_store(&self.state())?;
+        }
         fs::create_dir_all(&self.0)?;
         let folder = File::open(&self.0)?;
         let began = Instant::now();
@@ -79,10 +86,7 @@ impl Folder {
 
     /// Whether there is a store. One is never seen half made, so any file at all means that there is.
     pub fn has_store(&self) -> Result<bool> {
-        match fs::read_dir(self.state()) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
-            files => Ok(files?.next().is_some()),
-        }
+        Ok(!names_in(&self.state())?.is_empty())
     }
 
     /// A data folder inside this one, in which to build a store.
@@ -92,8 +96,19 @@ impl Folder {
         Ok(folder)
     }
 
+    /// Deletes what [`Folder::scratch`] has made. Anything else there is somebody else's.
     pub fn clear_scratch(&self) -> Result<()> {
-        Ok(remove_if_present(&self.0.join(SCRATCH))?)
+        let scratch = self.0.join(SCRATCH);
+        for name in names_in(&scratch)? {
+            let is_named = ["new", "old-", "deleted"].contains(&name.trim_end_matches(char::is_numeric));
+            let folder = scratch.join(name);
+            if is_named && [STATE, KEPT].iter().any(|it| folder.join(it).symlink_metadata().is_ok()) {
+                fs::remove_dir_all(folder)?;
+            }
+        }
+        // This fails unless it is empty.
+        _ = fs::remove_dir(scratch);
+        Ok(())
     }
 
     /// Moves a finished store, which must be closed, into this folder, which must have none.
@@ -255,11 +270,26 @@ fn bytes_in(folder: &Path) -> u64 {
     files.flat_map(|file| file.metadata()).map(|file| file.len().min(file.blocks() * 512)).sum()
 }
 
-fn remove_if_present(folder: &Path) -> io::Result<()> {
-    match fs::remove_dir_all(folder) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-        result => result,
+/// A folder that is missing has none.
+fn names_in(folder: &Path) -> io::Result<Vec<String>> {
+    match fs::read_dir(folder) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        files => files?.map(|file| Ok(file?.file_name().to_string_lossy().into_owned())).collect(),
     }
+}
+
+/// Fails unless the folder has a file that only a store has, however damaged that is. It changes nothing.
+pub fn check_store(store: &Path) -> Result<()> {
+    let is_ours = |name: &String| [LABEL, VERDICT].contains(&name.as_str()) || segments::is_segment(name);
+    let has_our_tables =
+        || DB::list_cf(&Default::default(), store).is_ok_and(|it| it == Family::ALL.map(Family::name));
+    if names_in(store)?.iter().any(is_ours) || has_our_tables() {
+        return Ok(());
+    }
+    Err(Error::Incompatible(format!(
+        "{} is no store of Quorate, so check the name of the folder",
+        store.display()
+    )))
 }
 
 /// Moves a damaged store, which must be closed, out of the way, so that the folder opens as an empty
@@ -319,7 +349,10 @@ pub struct KeptStore {
 
 /// The stores that have been set aside in a data folder, oldest first. It looks at each file, so it may block.
 pub fn kept_stores(dir: &Path) -> Vec<KeptStore> {
-    kept_by_number(dir).into_iter().map(|(_, path)| KeptStore { bytes: bytes_in(&path), path }).collect()
+    let stores = kept_by_number(dir)
+        .into_iter()
+        .filter(|(_, path)| !matches!(check_store(path), Err(Error::Incompatible(_))) && !path.is_file());
+    stores.map(|(_, path)| KeptStore { bytes: bytes_in(&path), path }).collect()
 }
 
 fn kept_by_number(dir: &Path) -> Vec<(u64, PathBuf)> {
@@ -336,7 +369,7 @@ fn kept_by_number(dir: &Path) -> Vec<(u64, PathBuf)> {
 
 /// Exempts the stores that are set aside now from [`delete_kept_stores`], and leaves the reason in each.
 pub fn preserve_kept_stores(dir: &Path, why: &str) -> Result<()> {
-    for (_, kept) in kept_by_number(dir) {
+    for KeptStore { path: kept, .. } in kept_stores(dir) {
         fs::write(kept.join(PRESERVED), why)?;
         sync_folder(&kept)?;
     }
@@ -347,7 +380,7 @@ pub fn preserve_kept_stores(dir: &Path, why: &str) -> Result<()> {
 /// folder's store open, and must know that none of them can hold the last copy of anything.
 pub fn delete_kept_stores(dir: &Path) -> Result<()> {
     let folder = Folder(dir.to_owned());
-    for (_, kept) in kept_by_number(dir).into_iter().filter(|(_, kept)| !kept.join(PRESERVED).exists()) {
+    for kept in kept_stores(dir).into_iter().map(|it| it.path).filter(|kept| !kept.join(PRESERVED).exists()) {
         // Renamed first, so that a crash leaves no half of a store that looks as if it could be restored.
         let doomed = folder.scratch("deleted")?.0.join(KEPT);
         fs::rename(kept, &doomed)?;

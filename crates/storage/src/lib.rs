@@ -45,8 +45,8 @@ pub use engine::Sizes;
 pub use engine::reader::Reach;
 pub use error::{Error, Result};
 pub use folder::{
-    KeptStore, NOWHERE, check_user, delete_kept_stores, kept_stores, preserve_kept_stores, read_label,
-    set_aside, store_folder, unprivileged_owner, write_label,
+    KeptStore, NOWHERE, check_store, check_user, delete_kept_stores, kept_stores, preserve_kept_stores,
+    read_label, set_aside, store_folder, unprivileged_owner, write_label,
 };
 pub use group::view::{Checksum, View};
 pub use limits::Options;

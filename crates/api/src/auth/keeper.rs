@@ -103,9 +103,21 @@ impl Known {
     }
 }
 
-fn load<T: serde::de::DeserializeOwned + Default>(node: &Node, key: &str) -> io::Result<T> {
-    let Some(stored) = node.store().local(key).map_err(io::Error::other)? else { return Ok(T::default()) };
-    postcard::from_bytes(&stored).map_err(|_| io::Error::other("cannot read the stored tokens"))
+/// The stored ledger, and those of the stores from which this one has been restored.
+fn load(node: &Node) -> io::Result<(Ledger, Vec<Ledger>)> {
+    fn decode<T: serde::de::DeserializeOwned + Default>(stored: Option<Vec<u8>>) -> io::Result<T> {
+        let Some(stored) = stored else { return Ok(T::default()) };
+        postcard::from_bytes(&stored).map_err(|_| io::Error::other("cannot read the stored tokens"))
+    }
+    let join = |ledger, sponsors| {
+        let mut ledger: Ledger = decode(ledger)?;
+        ledger.sponsors = decode(sponsors)?;
+        io::Result::Ok(ledger)
+    };
+    let local = |name| node.store().local(name).map_err(io::Error::other);
+    let former = node.store().former_values().map_err(io::Error::other)?.into_iter();
+    let former = former.map(|mut values| join(values.remove(STORED_AS), values.remove(SPONSORS_STORED_AS)));
+    Ok((join(local(STORED_AS)?, local(SPONSORS_STORED_AS)?)?, former.collect::<io::Result<_>>()?))
 }
 
 fn is_recent(moment: Option<protocol::Instant>) -> bool {
@@ -119,8 +131,9 @@ impl Keeper {
     pub async fn start(node: Arc<Node>, configured: Option<Configured>) -> io::Result<Arc<Keeper>> {
         let provenance = node.membership().provenance();
         let is_in_place = provenance.has_bidden_farewell || node.is_in_good_standing_anywhere().await;
-        let mut ledger: Ledger = load(&node, STORED_AS)?;
-        ledger.sponsors = load(&node, SPONSORS_STORED_AS)?;
+        let (mut ledger, former) = load(&node)?;
+        let is_restored = !former.is_empty();
+        former.into_iter().for_each(|former| ledger.take_in(former, &node.map()));
         // The witnesses say nothing about the doubts that came before the farewell.
         let is_awaited = provenance.reboots.as_ref().is_some_and(|it| it.doubts.start == ledger.doubts);
         let has_doubts = !is_awaited && ledger.doubts != provenance.doubts();
@@ -147,7 +160,7 @@ impl Keeper {
             askers,
             machine_code,
         });
-        if lost_standing.is_some() {
+        if lost_standing.is_some() || is_restored {
             // Otherwise a recovery and a restart would make an old book pass for a good one.
             let keeper = keeper.clone();
             tokio::spawn(async move { keeper.amend(|_| {}).await });

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use quorate_node::ClusterMap;
 use quorate_protocol::{NodeId, Shard};
 use serde::{Deserialize, Serialize};
 
@@ -47,6 +48,23 @@ impl Ledger {
         let excused = Vec::from_iter(self.awaited.extract_if(.., |shard| shards.contains(shard)));
         if let Some(speaks_for) = &mut self.speaks_for {
             speaks_for.extend(excused);
+        }
+    }
+
+    /// Adds what another of this node's stores knew. A book that rests on retired nodes is never mixed with a good one.
+    pub fn take_in(&mut self, other: Ledger, map: &ClusterMap) {
+        if other.sponsors.are_discredited(map) {
+            return;
+        }
+        if self.sponsors.are_discredited(map) {
+            *self = Ledger::default();
+        }
+        if self.sponsors.0.is_empty() {
+            self.sponsors = other.sponsors;
+        }
+        self.book.merge(other.book.tokens().cloned().collect());
+        for (from, heard) in other.hearsay {
+            self.hear(from, heard.tokens().cloned().collect());
         }
     }
 
@@ -139,6 +157,28 @@ mod tests {
         ledger.settle(|_| false);
         ledger.book.merge(vec![leaked.to_revoked()]);
         assert!(ledger.in_force().grant(honest.hash).is_some());
+    }
+
+    #[test]
+    fn a_restored_store_takes_in_no_book_that_only_retired_nodes_have_confirmed() {
+        use quorate_cluster::testing::{cluster, name};
+
+        let mut map = cluster(2, 1);
+        let holders = map.holders(Shard(0));
+        map.obey(&quorate_cluster::Command::Replace {
+            node: name(holders[0].region, 0),
+            with: Some(name(holders[0].region, 1)),
+        })
+        .unwrap();
+        let [planted, honest] = [0, 1].map(|sponsor| {
+            let mut ledger = Ledger { sponsors: Sponsors(vec![holders[sponsor]]), ..Ledger::default() };
+            ledger.book.merge(vec![Token::new(Hash::draw().1, "", Grant::EVERYTHING, None)]);
+            ledger
+        });
+        for (mut ledger, former) in [(planted.clone(), honest.clone()), (honest.clone(), planted)] {
+            ledger.take_in(former, &map);
+            assert!(ledger.book.digest() == honest.book.digest() && ledger.sponsors == honest.sponsors);
+        }
     }
 
     #[test]

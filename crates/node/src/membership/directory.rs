@@ -12,10 +12,19 @@ use crate::disk;
 
 const STORED_AS: &str = "map";
 
-/// The map that [`save_map`] last stored.
+/// The map that [`save_map`] last stored, or a later one of the same history that a store had before it was restored.
 pub fn load_map(store: &Store, shards: u16) -> Result<Option<ClusterMap>, Error> {
-    let decode = |bytes: Vec<u8>| ClusterMap::decode(&bytes, shards).map_err(Error::Incompatible);
-    store.local(STORED_AS)?.map(decode).transpose()
+    let decode = |bytes: &Vec<u8>| ClusterMap::decode(bytes, shards).map_err(Error::Incompatible);
+    let Some(mut map) = store.local(STORED_AS)?.as_ref().map(decode).transpose()? else { return Ok(None) };
+    for former in store.former_values()?.iter().filter_map(|values| values.get(STORED_AS)) {
+        let former = decode(former)?;
+        let cluster_version = map.cluster_version.max(former.cluster_version);
+        if former.full_version() > map.full_version() && former.can_follow(&map) {
+            map = former;
+        }
+        map.cluster_version = cluster_version;
+    }
+    Ok(Some(map))
 }
 
 /// Stores the map, and tells the store about its version and its indexes.

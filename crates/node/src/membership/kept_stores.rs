@@ -1,7 +1,7 @@
 //! The damaged stores that a node has set aside, which it deletes once it has recovered.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use quorate_cluster::Holdings;
 use quorate_protocol::ReplicaStatus;
@@ -32,8 +32,15 @@ impl Membership {
         if block_in_place(|| self.kept_stores().is_empty() && !self.is_restored()) {
             return;
         }
+        // A damaged store may have lost its node's copy of the map, and kept a newer one in the map's own group.
+        while self.current_map(Instant::now() + 5 * LOOK_EVERY).await.is_err() {
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
         self.await_recovery(false).await;
-        if let Err(error) = block_in_place(|| self.node.store.set_local(RESTORED, &[])) {
+        let store = &self.node.store;
+        if let Err(error) =
+            block_in_place(|| store.forget_former_values().and_then(|()| store.set_local(RESTORED, &[])))
+        {
             return tracing::warn!(%error, "could not note that the restored store has recovered");
         }
         if !self.has_every_group().await {

@@ -2,7 +2,8 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
+use quorate_lab::Served;
 
 use crate::output::say;
 
@@ -32,6 +33,13 @@ pub fn run(args: &Args) -> Result<()> {
         Some(file) => super::load_as_owner(file)?,
         None => quorate_node::Config::standalone(args.dir.as_deref(), None),
     };
+    if let Some(dir) = args.dir.as_deref().filter(|dir| Served::is_foreign(dir)) {
+        ensure!(
+            quorate_node::has_any_store(dir),
+            "{} has no data of `quorate serve`. Nothing was changed. Give the --dir that it ran with",
+            dir.display()
+        );
+    }
     let restored = quorate_node::restore_store(&config, args.from.as_deref()).map_err(|error| {
         anyhow!(
             "{}.\nNo store was restored, and none was deleted. If this one cannot be read, run the \
@@ -52,8 +60,11 @@ pub fn run(args: &Args) -> Result<()> {
         say!("  and {} more", restored.losses.len() - MAX_LOSSES_SHOWN)?;
     }
     if config.cluster.regions.len() == 1 {
-        let loss =
-            if restored.shards_with_lost_writes > 0 { "Acknowledged writes may be missing. " } else { "" };
+        let loss = if restored.shards_with_lost_writes > 0 {
+            "Acknowledged writes may be missing, and so may revocations of tokens. "
+        } else {
+            ""
+        };
         return say!("{loss}The node serves this store when it is next started.");
     }
     if restored.shards_with_lost_writes > 0 {

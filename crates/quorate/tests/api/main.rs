@@ -13,6 +13,7 @@ mod long_reads;
 mod over_http;
 mod provisional;
 mod proxies;
+mod restoring;
 mod revocation;
 mod security;
 mod stolen_key;

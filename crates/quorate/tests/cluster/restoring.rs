@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use crate::copies::{LOST, cluster_and_spare, kill, mark, start};
 use crate::machines::{all_become_ready, cluster, copy_folder};
 use crate::rig::eventually;
 
@@ -77,4 +78,37 @@ async fn three_disks_that_have_lost_synced_writes_wait_for_a_salvage() {
     eventually("the shards are salvaged", is_salvaged).await;
     all_become_ready(&nodes).await;
     assert_eq!(nodes[0].count(1).await, 1);
+}
+
+/// Bug 3861. It follows "A damaged store" in recovery.md.
+#[tokio::test]
+async fn three_restored_stores_keep_a_retirement_that_only_they_knew() {
+    let (mut nodes, mut spare) = cluster_and_spare().await;
+    kill(&mut nodes[3..]).await;
+    for node in &nodes[..3] {
+        let has_retired_it = async || {
+            // Beside dark regions it asks to be run again, but is in force.
+            _ = node.order("cluster replace us-east-2 --no-wait").await;
+            node.order("cluster list").await.is_ok_and(|list| list.contains("retired"))
+        };
+        eventually("the spare is retired", has_retired_it).await;
+    }
+    mark(&nodes[0], 2).await;
+    kill(&mut nodes).await;
+    nodes[..3].iter().for_each(|it| std::fs::write(it.data().join("state/DAMAGED"), "a bad bit").unwrap());
+    start(&mut nodes);
+    for node in &nodes[..3] {
+        node.complains(LOST).await;
+    }
+
+    kill(&mut nodes[..3]).await;
+    for node in &nodes[..3] {
+        node.restore_store(&node.data().join("damaged")).await.unwrap();
+    }
+    start(&mut nodes[..3]);
+    all_become_ready(&nodes).await;
+    assert_eq!(nodes[4].count(1).await, 2);
+    // No command may be given before this, since it would read the stored map.
+    spare.start();
+    spare.complains("retired").await;
 }

@@ -10,6 +10,7 @@ use futures_util::future::join_all;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use tempfile::TempDir;
 
+use crate::build::send;
 use crate::client::pb::read_options::{ConsistencyType, ReadConsistency};
 use crate::client::{Client, key, put_noise, upsert};
 use crate::rig::{BINARY, eventually};
@@ -188,6 +189,46 @@ async fn a_damaged_store_is_refused_until_it_has_been_restored() {
     }
     quorate(folder, "restore-store --dir quorate-data").unwrap();
     assert_eq!(Server::start(folder, &[]).client().mark(1, 2).await.unwrap(), 2);
+}
+
+/// Bug 3351.
+#[test]
+fn restore_store_changes_nothing_in_a_wrong_folder() {
+    let folder = TempDir::new().unwrap();
+    let folder = folder.path();
+    drop(Server::start(folder, &[]));
+    for own in ["scratch", "damaged", "state"] {
+        fs::create_dir(folder.join(own)).unwrap();
+        fs::write(folder.join(own).join("notes.txt"), "the only copy").unwrap();
+        let listing = || Command::new("ls").arg("-lR").arg(folder).output().unwrap().stdout;
+        let before = listing();
+        for flags in [
+            "--dir .",
+            "--dir . --from quorate-data/state",
+            "--dir nowhere",
+            "--dir quorate-data --from scratch",
+        ] {
+            quorate(folder, &format!("restore-store {flags}")).unwrap_err();
+            assert!(listing() == before, "{flags} has changed a folder that has `{own}`");
+        }
+    }
+}
+
+/// Bug 3850.
+#[tokio::test]
+async fn a_reset_leaves_nothing_of_a_transaction_over_several_groups_or_of_its_messages() {
+    let folder = TempDir::new().unwrap();
+    let server = Server::start(folder.path(), &["--memory"]);
+    let client = server.client();
+    for round in 1..=30 {
+        let keys = Vec::from_iter((1..=100).map(|user| key(&[("User", user), ("Note", round)])));
+        let queue = |write| if round % 2 == 0 { send(key(&[("Sender", 1)]), write) } else { write };
+        let writes = keys.iter().cloned().map(upsert).map(queue).collect();
+        client.commit(Some(client.begin().await.unwrap()), writes).await.unwrap();
+        assert_eq!(server.ask("POST", "/reset", &[]).0, 200);
+        let strong = ConsistencyType::ReadConsistency(ReadConsistency::Strong.into());
+        assert_eq!(client.lookup(strong, keys).await.unwrap().len(), 0, "round {round}");
+    }
 }
 
 #[test]

@@ -6,6 +6,7 @@
 //! - A group whose rows cannot be read becomes a damaged copy, with its head, its promise and its votes.
 //! - If promises or votes may be missing, the shard's replica says that it has lost writes.
 
+mod former;
 mod groups;
 mod source;
 
@@ -18,7 +19,7 @@ use source::Source;
 
 use crate::engine::layout;
 use crate::engine::tuning::Tuning;
-use crate::folder::{Folder, kept_stores};
+use crate::folder::{Folder, check_store, kept_stores};
 use crate::{Error, Options, Result, checkpoint, open, version};
 
 /// The name under which a restored store says so to its node, through [`Store::local`](crate::Store::local).
@@ -47,6 +48,7 @@ pub struct Restored {
 /// The result matches no freshness counter, so all its replicas recover before they vote.
 pub fn restore(dir: &Path, kept: &Path, options: &Options) -> Result<Restored> {
     let folder = Folder(dir.to_owned());
+    check_store(kept)?;
     let _lock = folder.lock()?;
     folder.clear_scratch()?;
     let restored = build(&folder, kept, options).and_then(|(built, mut restored)| {
@@ -74,7 +76,9 @@ fn build(folder: &Folder, kept: &Path, options: &Options) -> Result<(Folder, Res
         }
     }
     let mark = (layout::local_key(RESTORED).into(), Bytes::from_static(&[1]));
-    parts.memory(Partition(0)).metadata.node_values.extend([mark]);
+    let values =
+        (layout::local_key(former::STORED_AS).into(), former::gather(stores.iter().flatten())?.into());
+    parts.memory(Partition(0)).metadata.node_values.extend([mark, values]);
     for (shard, Chosen { mut replica, sources }) in choose_replicas(&stores) {
         replica.has_lost_writes |= !groups::merge_shard(&sources, shard, &parts, &mut restored)?;
         restored.shards_with_lost_writes += usize::from(replica.has_lost_writes);

@@ -44,6 +44,11 @@ pub struct Segment {
     file: Arc<File>,
 }
 
+/// Whether a segment can have this name.
+pub fn is_segment(name: &str) -> bool {
+    Segment::parse(name).is_some()
+}
+
 impl Segment {
     fn name(start: u64, end: u64, is_old: bool) -> String {
         format!("votes-{start:018}-{end:018}.{}", if is_old { "old" } else { "log" })

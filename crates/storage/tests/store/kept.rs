@@ -190,3 +190,21 @@ fn a_store_of_another_node_or_cluster_is_not_put_back() {
     assert!(matches!(restore(ours.path(), &kept, &OPTIONS), Err(Error::Incompatible(_))));
     assert!(read_files(ours.path()) == before);
 }
+
+/// Bug 3351.
+#[test]
+fn folders_that_only_have_the_names_of_ours_are_left_alone() {
+    let dir = tempfile::tempdir().unwrap();
+    let notes =
+        ["state", "damaged", "scratch", "scratch/new"].map(|it| dir.path().join(it).join("notes.txt"));
+    for file in &notes {
+        std::fs::create_dir(file.parent().unwrap()).unwrap();
+        std::fs::write(file, "the only copy").unwrap();
+    }
+    let open = || quorate_storage::Store::open(dir.path(), &OPTIONS).map(drop);
+    assert!(matches!(open(), Err(Error::Incompatible(_))) && set_aside(dir.path()).is_err());
+    std::fs::remove_file(&notes[0]).unwrap();
+    open().unwrap();
+    quorate_storage::delete_kept_stores(dir.path()).unwrap();
+    assert!(notes[1..].iter().all(|file| file.exists()));
+}
