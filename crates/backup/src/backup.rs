@@ -8,9 +8,11 @@ use crate::seal::{self, Seal};
 use crate::{Error, Label, Location, Result, Tally};
 
 const LABEL: &str = "label";
+/// The folder of the tallies of `quorate backup wait`.
+const WAITS: &str = "waits";
 
-/// Each tally is overwritten without a lock. There are two, so that a periodic one which began before
-/// `quorate backup wait` cannot take back what that has promised.
+/// A tally is overwritten without a lock, and a request can reach the store late. So `quorate backup wait` has tallies of its own,
+/// and keeps each under a new name too, where nothing can take its promise back.
 #[derive(Clone, Copy)]
 pub enum TallyFile {
     /// Written every few seconds.
@@ -20,7 +22,8 @@ pub enum TallyFile {
 }
 
 impl TallyFile {
-    const BOTH: [TallyFile; 2] = [TallyFile::Latest, TallyFile::Awaited];
+    /// All that there are.
+    pub const BOTH: [TallyFile; 2] = [TallyFile::Latest, TallyFile::Awaited];
 
     fn name(self) -> &'static str {
         match self {
@@ -44,6 +47,12 @@ impl Tally {
         newer.ends.iter_mut().zip(older.ends).for_each(|(end, other)| *end = other.max(*end));
         newer
     }
+
+    /// The same for a tally that is known to follow the other, whatever the clocks have shown.
+    #[must_use]
+    pub fn after(self, earlier: Tally) -> Tally {
+        Tally { written: 0, ..earlier }.merged(self)
+    }
 }
 
 /// A backup whose label has been read.
@@ -62,7 +71,15 @@ fn read<T: DeserializeOwned>(bucket: &Bucket, name: &str, seal: &Seal) -> Result
         Ok(_) if seal::end_of_first_part(&bytes) != Ok(bytes.len()) => Err(seal::BROKEN),
         value => value,
     };
-    bucket.get(name)?.map(decode).transpose().map_err(|problem| bucket.damaged(name, problem))
+    bucket.get(name)?.map(decode).transpose().map_err(|problem| bucket.unreadable(name, problem))
+}
+
+/// For those who can do without a file that is missing or damaged.
+pub(crate) fn unless_damaged<T>(read: Result<T>) -> Result<Option<T>> {
+    match read {
+        Err(Error::Damaged { .. }) => Ok(None),
+        read => read.map(Some),
+    }
 }
 
 fn read_label(bucket: &Bucket) -> Result<Option<Label>> {
@@ -119,7 +136,7 @@ impl Backup {
         for file in TallyFile::BOTH {
             // A tally is only a summary, which the next rounds make again.
             if matches!(backup.tally_in(file), Err(Error::Damaged { .. })) {
-                backup.put_tally(file, &Tally { ends: vec![0; shards.into()], ..Tally::default() })?;
+                backup.put_tally(file, &backup.empty_tally())?;
             }
         }
         Ok(backup)
@@ -151,10 +168,30 @@ impl Backup {
         Seal::new(self.label.id, self.key.as_ref(), name)
     }
 
+    fn empty_tally(&self) -> Tally {
+        Tally { ends: vec![0; self.label.shards.into()], ..Tally::default() }
+    }
+
+    fn read_tally(&self, name: &str) -> Result<Tally> {
+        read(&self.bucket, name, &self.seal(name))?.ok_or_else(|| self.bucket.damaged(name, "is missing"))
+    }
+
+    fn waits(&self) -> Result<Vec<String>> {
+        Ok(self.bucket.list(WAITS)?.into_keys().map(|number| format!("{WAITS}/{number}")).collect())
+    }
+
     /// One of the tallies.
     pub fn tally_in(&self, file: TallyFile) -> Result<Tally> {
-        let tally = read(&self.bucket, file.name(), &self.seal(file.name()))?;
-        tally.ok_or_else(|| self.bucket.damaged(file.name(), "is missing"))
+        let tally = self.read_tally(file.name())?;
+        let TallyFile::Awaited = file else { return Ok(tally) };
+        loop {
+            let waits = self.waits()?;
+            match waits.iter().try_fold(tally.clone(), |all, name| Ok(all.merged(self.read_tally(name)?))) {
+                // A later one has taken its place.
+                Err(Error::Damaged { .. }) if self.waits()? != waits => {}
+                all => return all,
+            }
+        }
     }
 
     /// What both tallies say.
@@ -162,8 +199,32 @@ impl Backup {
         Ok(self.tally_in(TallyFile::Latest)?.merged(self.tally_in(TallyFile::Awaited)?))
     }
 
-    /// Overwrites a tally.
+    /// What these tallies say. One that is damaged counts as empty, since the next is made from the shards.
+    pub fn sound_tallies(&self, files: &[TallyFile]) -> Result<Tally> {
+        files.iter().try_fold(self.empty_tally(), |all, &file| match unless_damaged(self.tally_in(file))? {
+            Some(tally) => Ok(all.merged(tally)),
+            None => self.check_id(self.label.id).map(|()| all),
+        })
+    }
+
+    /// Writes a tally.
     pub fn put_tally(&self, file: TallyFile, tally: &Tally) -> Result<()> {
-        self.bucket.put(file.name(), vec![self.seal(file.name()).begin(tally).into()], PutMode::Overwrite)
+        let put = |name: &str, tally: &Tally| {
+            self.bucket.put(name, vec![self.seal(name).begin(tally).into()], PutMode::Overwrite)
+        };
+        let TallyFile::Awaited = file else { return put(file.name(), tally) };
+        let (earlier, mut all) = (self.waits()?, tally.clone());
+        for name in &earlier {
+            if let Some(other) = unless_damaged(self.read_tally(name))? {
+                all = all.after(other);
+            }
+        }
+        put(&format!("{WAITS}/{}", rand::random::<u64>()), &all)?;
+        put(file.name(), &all)?;
+        // The store may forbid deleting, and the promise is kept all the same.
+        if let Err(error) = self.bucket.delete(WAITS, earlier.into_iter()) {
+            tracing::warn!(%error, "the backup's old tallies stay");
+        }
+        Ok(())
     }
 }

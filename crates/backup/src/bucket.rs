@@ -143,6 +143,12 @@ impl Bucket {
         Error::Damaged { file: format!("{}/{name}", self.url), problem: problem.into() }
     }
 
+    /// A file of a newer release must not count as damaged, since writers give those up.
+    pub fn unreadable(&self, name: &str, problem: &str) -> Error {
+        let error = self.damaged(name, problem);
+        if problem == crate::seal::NEWER { Error::Refused(error.to_string()) } else { error }
+    }
+
     fn explain(&self, name: &str, error: object_store::Error) -> Error {
         let file = format!("{}/{name}", self.url);
         match error {

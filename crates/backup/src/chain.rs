@@ -3,20 +3,22 @@
 //! A [`Chain`] knows how far the backup has each group: its *tip*. A [`Draft`] brings groups from their tips to the views
 //! that it is given. It uses their entries if the log has them and they continue the tip, and otherwise an image.
 
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use object_store::PutMode;
-use quorate_entity::{Rows, is_replicated, version_of, without_indexes};
+use quorate_entity::{Rows, is_replicated, shared_version, version_of, without_indexes};
 use quorate_protocol::{Digest, GroupId, Shard, Slot};
 use quorate_storage::{Reach, Store, View};
 use rustc_hash::FxHashMap;
 
+use crate::backup::unless_damaged;
 use crate::bucket::block_on;
 use crate::format::{Base, Chapter, Index, Listing, Piece, Sweep};
 use crate::increment::{self, BLOCK_BYTES, Filling, Increment};
-use crate::{Backup, Error, Result, TallyFile};
+use crate::{Backup, Error, MAX_SKEW_MICROS, Result, TallyFile};
 
 /// A file is made in memory, because only a single request can create it on condition that it is absent.
 const MAX_FILE_BYTES: usize = 32 << 20;
@@ -33,36 +35,73 @@ pub struct Chain {
     end: u64,
     chapter: Chapter,
     tips: FxHashMap<GroupId, (Slot, Digest)>,
+    newest: u64,
+    /// Why the next increment will be a break.
+    damage: Option<Error>,
 }
 
 impl Chain {
-    /// Reads the indexes since the last base. If one of those files is damaged, or the chain ends before `least_end`, a
-    /// sweep begins afresh after them.
+    /// Reads the tallies, and the indexes since the last base. If one of those is damaged, or the chain ends before `least_end`
+    /// or before a tally's end, it [has damage](Chain::damage).
     pub fn load(backup: Arc<Backup>, shard: Shard, least_end: u64) -> Result<Chain> {
+        let tally = backup.sound_tallies(&TallyFile::BOTH)?;
         let sizes = backup.bucket.list(&increment::folder(shard))?;
         // A folder that has lost its mount is empty too, and must not be filled.
         backup.check_id(backup.label().id)?;
-        let end = sizes.last_key_value().map_or(0, |(&number, _)| number).max(least_end);
-        let mut chain = Chain { backup, shard, end, chapter: Chapter::default(), tips: FxHashMap::default() };
-        let mut read = || {
-            chain.chapter = block_on(Increment::read(&chain.backup, shard, end, &sizes))?.index.chapter;
-            let Chapter { bases, sweep, .. } = &chain.chapter;
-            let afresh = sweep.filter(|sweep| sweep.is_first).map(|sweep| sweep.base);
-            let first = afresh.or(bases.last().copied()).map_or(1, |base| base.first);
-            Increment::read_each(&chain.backup, shard, first..=end, &sizes, |increment| {
-                note_tips(&mut chain.tips, &increment.index.listings);
-                true
-            })
-        };
-        match (end > 0).then(&mut read) {
-            Some(Ok(())) => return Ok(chain),
-            Some(Err(error @ Error::Damaged { .. })) => tracing::error!(%error, "copying this shard afresh"),
+        let listed = sizes.last_key_value().map_or(0, |(&number, _)| number);
+        let end = listed.max(least_end).max(tally.ends[usize::from(shard.0)]);
+        let (chapter, tips) = Default::default();
+        let mut chain = Chain { backup, shard, end, chapter, tips, newest: 0, damage: None };
+        match (end > 0).then(|| chain.read_indexes(&sizes)) {
+            Some(Ok(())) => {}
+            Some(Err(error @ Error::Damaged { .. })) => chain.prepare_break(error, &sizes)?,
             Some(Err(error)) => return Err(error),
-            None => {}
+            None => chain.begin_sweep(true),
         }
-        chain.tips.clear();
-        chain.begin_sweep(true);
+        // A round without news writes no increment, so a tally may know a later time.
+        chain.chapter.time = chain.chapter.time.max(tally.time);
         Ok(chain)
+    }
+
+    fn read_chapter(&mut self, number: u64, sizes: &BTreeMap<u64, u64>) -> Result<()> {
+        let increment = block_on(Increment::read(&self.backup, self.shard, number, sizes))?;
+        (self.chapter, self.newest) = (increment.index.chapter, increment.newest);
+        Ok(())
+    }
+
+    fn read_indexes(&mut self, sizes: &BTreeMap<u64, u64>) -> Result<()> {
+        self.read_chapter(self.end, sizes)?;
+        let Chapter { bases, sweep, .. } = &self.chapter;
+        let afresh = sweep.filter(|sweep| sweep.is_first).map(|sweep| sweep.base);
+        let first = afresh.or(bases.last().copied()).map_or(1, |base| base.first);
+        Increment::read_each(&self.backup, self.shard, first..=self.end, sizes, |increment| {
+            note_tips(&mut self.tips, &increment.index.listings);
+            self.newest = self.newest.max(increment.newest);
+            true
+        })
+    }
+
+    /// The bases of the newest file that can be read stay listed, since the others may come back.
+    fn prepare_break(&mut self, damage: Error, sizes: &BTreeMap<u64, u64>) -> Result<()> {
+        for &number in sizes.keys().rev() {
+            if unless_damaged(self.read_chapter(number, sizes))?.is_some() {
+                break;
+            }
+        }
+        (self.chapter.id, self.damage) = (0, Some(damage));
+        self.tips.clear();
+        self.begin_sweep(true);
+        Ok(())
+    }
+
+    /// Why the chain cannot be continued. A draft then makes a break, which leaves a gap until its sweep has ended.
+    pub fn damage(&self) -> Option<&Error> {
+        self.damage.as_ref()
+    }
+
+    /// Whether the sweep after a break is under way.
+    fn is_broken(&self) -> bool {
+        self.chapter.sweep.is_some_and(|it| it.is_first && it.base.first > 1)
     }
 
     fn begin_sweep(&mut self, is_first: bool) {
@@ -97,7 +136,12 @@ impl Chain {
             .map(|it| it.time)
     }
 
-    /// The highest version of an image that stands in for entries.
+    /// The highest version that has been saved, which a restore must reach to have all of it. Increments that version 12 wrote do not count.
+    pub fn newest(&self) -> u64 {
+        self.newest
+    }
+
+    /// The time at which the last gap has ended.
     pub fn gap_end(&self) -> u64 {
         self.chapter.gap_end
     }
@@ -137,6 +181,7 @@ impl Chain {
         }
         let before = |time: u64| self.chapter.bases.iter().rposition(|base| base.time <= time).unwrap_or(0);
         if before(horizon) > 0
+            && self.damage.is_none()
             && let Ok(tally) = self.backup.tally_in(TallyFile::Latest)
             && let expired @ 1.. = before(horizon.min(tally.time))
         {
@@ -151,11 +196,16 @@ impl Chain {
         Ok(())
     }
 
-    /// Begins a round. The backup is known to have every write that was acknowledged before `covered`.
-    pub fn draft(&mut self, covered: u64) -> Draft<'_> {
+    /// Begins the round of this `time`. The backup is known to have every write that was acknowledged before `covered`.
+    pub fn draft(&mut self, covered: u64, time: u64) -> Result<Draft<'_>> {
         self.chapter.time = self.chapter.time.max(covered);
+        if let Some(error) = self.damage.take() {
+            tracing::error!(%error, "copying this shard afresh");
+            // The break has no pieces, so its time tells readers how far the increments before it are complete.
+            self.put(self.next_file())?;
+        }
         let has_news = self.chapter.sweep.is_some_and(|sweep| sweep.base.first > self.end);
-        Draft { file: self.next_file(), chain: self, has_news, whole_until: u64::MAX, bytes: 0 }
+        Ok(Draft { file: self.next_file(), chain: self, time, has_news, whole_until: u64::MAX, bytes: 0 })
     }
 
     fn next_file(&self) -> Filling {
@@ -165,7 +215,7 @@ impl Chain {
     fn put(&mut self, file: Filling) -> Result<()> {
         let mut index =
             Index { chapter: self.chapter.clone(), previous: self.chapter.id, ..Index::default() };
-        let parts = file.finish(&mut index);
+        let parts = file.finish(&mut index, self.newest);
         self.backup.bucket.put(&increment::name(self.shard, self.end + 1), parts, PutMode::Create)?;
         // A rival may have gone on for so long that its file of this number has expired. Then so has the one before.
         let is_afresh = self.chapter.sweep.is_some_and(|it| it.is_first && it.base.first > self.end);
@@ -196,6 +246,8 @@ pub struct Saving {
 pub struct Draft<'a> {
     chain: &'a mut Chain,
     file: Filling,
+    /// When the round has begun.
+    time: u64,
     /// The chapter has changed in more than its time.
     has_news: bool,
     /// Every intent that has been seen commits at a higher version, if at all.
@@ -223,33 +275,43 @@ impl Draft<'_> {
         if let Some(intent) = quorate_entity::Intent::of(view)? {
             self.whole_until = self.whole_until.min(intent.version - 1);
         }
-        // The groups of referrals are busy, and never have anything to restore.
-        if version.is_none() && tip.is_none() {
+        if state == Default::default() && tip.is_none() {
             return Ok(true);
         }
+        // A group that nobody has written has no history to lose. Its slots are saved so that its first write has a tip to continue.
+        let has_history = version.is_some() || tip.is_some();
+        // Nobody can wait for a version from a wrong date, and a restore to the end has that write anyway.
+        self.note_versions(version.filter(|&version| version <= self.time + MAX_SKEW_MICROS));
         let mut tip = if self.chain.awaits_sweep(group) { state } else { tip.unwrap_or_default() };
         while tip != state
             && let Some((entries, digest)) = store.entries_towards(view, tip, BLOCK_BYTES)
         {
             let first = tip.0.next();
             tip = (Slot(tip.0.0 + entries.len() as u64), digest);
+            self.note_versions(entries.iter().flat_map(|entry| entry.txns.iter()).filter_map(shared_version));
             self.add(group, &Piece::Run { first, entries, digest }, Some(tip))?;
         }
-        if tip != state {
+        let (is_gap, chapter) = (tip != state && has_history, &mut self.chain.chapter);
+        if is_gap {
             if !how.may_leave_gap {
                 return Ok(false);
             }
-            self.chain.chapter.gap_end = self.chain.chapter.gap_end.max(version.unwrap_or(0));
+            // After a salvage, an image's version does not say since when the group has been like that.
+            chapter.gap_end = chapter.gap_end.max(version.unwrap_or(0)).max(self.time).max(chapter.time + 1);
         }
         if let Some(sweep) = self.chain.chapter.sweep.as_mut().filter(|_| how.is_swept) {
             sweep.base.time = sweep.base.time.max(version.unwrap_or(0));
         }
         if tip != state || how.is_swept {
             self.add_image(&view.reaching(Reach::Sweep))?;
-            let gap_after = if tip == state { 0 } else { self.chain.chapter.time.max(1) };
+            let gap_after = if is_gap { self.chain.chapter.time.max(1) } else { 0 };
             self.add(group, &Piece::ImageEnd { milestone, gap_after }, Some(state))?;
         }
         Ok(true)
+    }
+
+    fn note_versions(&mut self, versions: impl IntoIterator<Item = u64>) {
+        self.chain.newest = versions.into_iter().fold(self.chain.newest, u64::max);
     }
 
     fn add_image(&mut self, view: &View) -> Result<()> {
@@ -298,25 +360,37 @@ impl Draft<'_> {
         self.chain.put(std::mem::replace(&mut self.file, Filling::new(self.chain.backup.seal(&name))))
     }
 
-    /// Says that the sweep has saved every group before `next`, or with `None` all. `time` is the round's.
-    pub fn swept_to(&mut self, next: Option<GroupId>, time: u64) {
+    /// Says that the sweep has saved every group before `next`, or with `None` all.
+    pub fn swept_to(&mut self, next: Option<GroupId>) {
         self.count_file();
-        let chapter = &mut self.chain.chapter;
+        let (is_broken, chapter) = (self.chain.is_broken(), &mut self.chain.chapter);
         let sweep = chapter.sweep.take().expect("a sweep is under way");
         self.has_news |= next != Some(sweep.next);
         match next {
             Some(next) => chapter.sweep = Some(Sweep { next, ..sweep }),
             None => {
-                chapter.bases.push(Base { time: sweep.base.time.max(time), ..sweep.base });
+                let time = sweep.base.time.max(self.time).max(chapter.gap_end);
+                if is_broken {
+                    chapter.gap_end = time;
+                }
+                chapter.bases.push(Base { time, ..sweep.base });
                 chapter.later_bytes = 0;
             }
         }
     }
 
+    /// Up to when a complete round has brought the shard. Nothing else moves a shard's time on.
+    fn complete_until(&self) -> u64 {
+        // The old bases are still listed, and lack what has happened to the groups that the sweep has yet to reach.
+        if self.chain.is_broken() { 0 } else { self.time.min(self.whole_until) }
+    }
+
     /// Writes the last increment, if there is anything to write. If the round is complete, every write that was acknowledged
-    /// before `time` has been saved, and so has every group that had an intent then.
-    pub fn finish(mut self, time: Option<u64>) -> Result<()> {
-        self.chain.chapter.time = self.chain.chapter.time.max(time.unwrap_or(0).min(self.whole_until));
+    /// before its time has been saved, and so has every group that had an intent then.
+    pub fn finish(mut self, is_complete: bool) -> Result<()> {
+        if is_complete {
+            self.chain.chapter.time = self.chain.chapter.time.max(self.complete_until());
+        }
         self.count_file();
         if self.has_news || !self.file.listings.is_empty() { self.put() } else { Ok(()) }
     }

@@ -8,6 +8,17 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Location, Point};
 
+/// A value that may follow another one. A release that does not know it passes over it, and what that release has
+/// written reads as the default.
+#[derive(Clone, Copy, Default, Serialize)]
+pub struct Appended<T>(pub T);
+
+impl<'de, T: Deserialize<'de> + Default> Deserialize<'de> for Appended<T> {
+    fn deserialize<D: serde::Deserializer<'de>>(rest: D) -> Result<Self, D::Error> {
+        Ok(Appended(T::deserialize(rest).unwrap_or_default()))
+    }
+}
+
 /// Says which backup this is. It is the only file that is never encrypted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Label {
@@ -45,10 +56,11 @@ pub struct Tally {
 }
 
 /// The first part of an increment. It has a seal of its own, and so has each block after it.
+/// [`Chain::newest`](crate::Chain::newest) is [`Appended`] to it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Index {
     pub chapter: Chapter,
-    /// The [`Chapter::id`] of the increment before.
+    /// The [`Chapter::id`] of the increment before, or zero if this one does not continue that.
     pub previous: u64,
     /// The length of each block. A block is some pairs of a group and a [`Piece`], compressed.
     pub blocks: Vec<u32>,
@@ -69,7 +81,7 @@ pub struct Chapter {
     pub sweep: Option<Sweep>,
     /// The bytes of the increments since the last base.
     pub later_bytes: u64,
-    /// The highest version of an image that stands in for entries. The backup's end passes it in one step, or not at all.
+    /// The time at which the last gap has ended. The backup's end passes it in one step, or not at all.
     pub gap_end: u64,
 }
 

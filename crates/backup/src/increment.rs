@@ -8,7 +8,7 @@ use futures_util::{StreamExt, stream};
 use quorate_protocol::{Digest, GroupId, Shard, Slot};
 
 use crate::bucket::block_on;
-use crate::format::{Index, Listing, Piece};
+use crate::format::{Appended, Index, Listing, Piece};
 use crate::seal::{self, Seal};
 use crate::{Backup, Error, Result};
 
@@ -76,18 +76,21 @@ impl Filling {
     }
 
     /// Completes the index, and returns the parts of the file.
-    pub fn finish(mut self, index: &mut Index) -> Vec<Bytes> {
+    pub fn finish(mut self, index: &mut Index, newest: u64) -> Vec<Bytes> {
         self.close_block();
         (index.chapter.id, index.listings) = (self.id, self.listings);
         index.blocks = self.blocks.iter().map(|block| block.len() as u32).collect();
-        [self.seal.begin(index).into()].into_iter().chain(self.blocks).collect()
+        [self.seal.begin(&(index, Appended(newest))).into()].into_iter().chain(self.blocks).collect()
     }
 }
 
 /// An increment whose index has been read.
 pub struct Increment {
     pub name: String,
+    pub number: u64,
     pub index: Index,
+    /// As in [`Chain::newest`](crate::Chain::newest).
+    pub newest: u64,
     /// Where each block begins, and then where the file ends.
     offsets: Vec<u64>,
 }
@@ -101,7 +104,7 @@ impl Increment {
         sizes: &BTreeMap<u64, u64>,
     ) -> Result<Increment> {
         let name = name(shard, number);
-        let damaged = |problem| backup.bucket.damaged(&name, problem);
+        let damaged = |problem| backup.bucket.unreadable(&name, problem);
         let size = *sizes.get(&number).ok_or_else(|| damaged("is missing"))?;
         let read = async |end: u64| match end.min(size) {
             0 => Ok::<_, Error>(Bytes::new()),
@@ -112,18 +115,24 @@ impl Increment {
         if end > bytes.len() {
             bytes = read(end as u64).await?;
         }
-        let index: Index = backup.seal(&name).first_part(&bytes).map_err(damaged)?;
+        let (index, Appended(newest)): (Index, _) = backup.seal(&name).first_part(&bytes).map_err(damaged)?;
         let mut offsets = vec![end as u64];
         index.blocks.iter().for_each(|&length| offsets.push(offsets[offsets.len() - 1] + u64::from(length)));
         match offsets[offsets.len() - 1] {
-            written if written == size => Ok(Increment { name, index, offsets }),
+            written if written == size => Ok(Increment { name, number, index, newest, offsets }),
             written => {
                 Err(backup.bucket.damaged(&name, format!("has {size} bytes, and was written with {written}")))
             }
         }
     }
 
-    /// Hands these increments to `take` in order, until it returns false. Each must continue the one before.
+    /// Whether it begins a first sweep, and so says nothing of what has happened since the increment before.
+    pub fn is_break(&self) -> bool {
+        self.index.previous == 0
+            || self.index.chapter.sweep.is_some_and(|it| it.is_first && it.base.first == self.number)
+    }
+
+    /// Hands these increments to `take` in order, until it returns false. Each must continue the one before, or be a break.
     pub fn read_each(
         backup: &Backup,
         shard: Shard,
@@ -134,7 +143,9 @@ impl Increment {
         let reading = stream::iter(numbers).map(|number| Increment::read(backup, shard, number, sizes));
         let (mut reading, mut previous) = (reading.buffered(READS_AT_ONCE), None);
         while let Some(increment) = block_on(reading.next()).transpose()? {
-            if previous.replace(increment.index.chapter.id).is_some_and(|id| id != increment.index.previous) {
+            if previous.replace(increment.index.chapter.id).is_some_and(|id| id != increment.index.previous)
+                && !increment.is_break()
+            {
                 return Err(backup.bucket.damaged(&increment.name, "does not continue the file before it"));
             }
             if !take(increment) {
@@ -150,14 +161,13 @@ impl Increment {
 
     /// The pieces in the bytes of one of its blocks.
     pub fn decode(&self, backup: &Backup, block: u32, sealed: &[u8]) -> Result<Vec<(GroupId, Piece)>> {
-        let damaged = |problem| backup.bucket.damaged(&self.name, problem);
+        let damaged = |problem| backup.bucket.unreadable(&self.name, problem);
         let packed = backup.seal(&self.name).open(part(self.index.chapter.id, block as usize), sealed);
         let plain = packed.and_then(|packed| lz4_flex::block::decompress_size_prepended(&packed).ok());
         let plain = plain.ok_or_else(|| damaged(seal::BROKEN))?;
         let (mut rest, mut pieces) = (&plain[..], Vec::new());
         while !rest.is_empty() {
-            let (piece, after) =
-                postcard::take_from_bytes(rest).map_err(|_| damaged("is from a newer release"))?;
+            let (piece, after) = postcard::take_from_bytes(rest).map_err(|_| damaged(seal::NEWER))?;
             pieces.push(piece);
             rest = after;
         }

@@ -4,11 +4,11 @@
 //! |---|---|
 //! | `label` | Which backup this is, and of which cluster. It never changes |
 //! | `shards/S/N` | The Nth *increment* of shard S: the entries that its groups have had since the one before, and *images* of some groups |
-//! | `latest`, `awaited` | *Tallies*: up to which time the backup is complete, and which increments must exist |
+//! | `latest`, `awaited`, `waits/N` | *Tallies*: up to which time the backup is complete, and which increments must exist |
 //!
 //! An increment is created only if it is absent, so any replica of a shard may write the next one, and a rival loses. A *sweep*
 //! adds an image of every group, a few in each increment. The increments of a finished sweep are a *base*, and nothing
-//! before a base is needed to read a time after it.
+//! before a base is needed to read a time after it. A writer that cannot read the chain makes a *break*: it begins again with a first sweep.
 //!
 //! `format` has the stored types, `seal` their checksums and encryption, and `bucket` the I/O. A [`Chain`] writes a shard's
 //! increments, and a [`Point`] reads them. Everything here blocks, and knows nothing of nodes.
@@ -24,11 +24,16 @@ mod increment;
 mod point;
 mod rebuild;
 mod seal;
+mod stretch;
 
 pub use backup::{Backup, TallyFile};
 pub use bucket::Location;
 pub use chain::{Chain, Draft, Saving};
 pub use error::{Error, Result, parse_time, show_time};
-pub use format::{Label, Origin, Settings, Tally};
+pub use format::{Appended, Label, Origin, Settings, Tally};
 pub use point::{Point, Seed, Survey};
 pub use rebuild::Restored;
+
+/// Clocks that the cluster takes to agree are at most two minutes apart, and a write gets its slot within seconds of its stamp.
+/// So only a wrong date gives a time that is further ahead than this.
+pub const MAX_SKEW_MICROS: u64 = 150_000_000;

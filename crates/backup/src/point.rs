@@ -4,20 +4,15 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Mutex;
 
-use futures_util::future::try_join_all;
 use quorate_entity::{Catalog, ProjectIndexes};
 use quorate_protocol::{GroupId, Shard};
 use serde::{Deserialize, Serialize};
 
 use crate::bucket::block_on;
-use crate::format::Piece;
 use crate::increment::{self, Increment};
-use crate::rebuild::{Flaw, Rebuild};
+use crate::stretch::{LATEST, Stretch};
 use crate::{Backup, Error, Location, Origin, Restored, Result, show_time};
 
-/// A write gets its slot within seconds of its stamp. So an increment that is this much later than a time has all that was stamped by then.
-const STAMP_TO_SLOT_MICROS: u64 = 30_000_000;
-const BLOCKS_AT_ONCE: usize = 64;
 /// The ids of the cluster's own groups begin so. No key hashes to such an id.
 const OWN_GROUPS: &[u8] = b"quorate ";
 
@@ -70,15 +65,6 @@ pub struct Survey {
     pub earliest: u64,
 }
 
-/// One shard's increments from a base on.
-struct Stretch {
-    increments: Vec<Increment>,
-    survey: Survey,
-}
-
-/// Where a piece is: its increment's place in the stretch, its block, and its place in that.
-type Place = (usize, u32, usize);
-
 impl Point {
     /// The point at `time`, or else the latest, for all groups or for one.
     pub fn choose(backup: &Backup, time: Option<u64>, only: Option<GroupId>) -> Result<Point> {
@@ -109,7 +95,7 @@ impl Point {
 
     /// Reads the indexes of all the files that the point needs, and so finds those that are missing or cut short.
     pub fn survey(&self, backup: &Backup) -> Result<Survey> {
-        self.sum_over_shards(16, |shard| Ok(self.stretch(backup, shard, false, &|_| false)?.survey))
+        self.sum_over_shards(16, |shard| Ok(self.stretches(backup, shard, &[])?[0].survey))
     }
 
     fn sum_over_shards(
@@ -147,9 +133,9 @@ impl Point {
             touched.for_each(|shard| wanted.entry(Shard(shard)).or_default().push(range));
         }
         in_parallel(wanted.keys().copied(), threads, |shard| {
-            let is_wanted = |group: GroupId| wanted[&shard].iter().any(|range| range.contains(&group));
-            let stretch = self.stretch(backup, shard, false, &is_wanted)?;
-            stretch.rebuild(backup, [self.time.unwrap_or(u64::MAX), self.whole_until], &is_wanted, take)?;
+            for stretch in self.stretches(backup, shard, &wanted[&shard])? {
+                stretch.rebuild(backup, take)?;
+            }
             read(wanted.len());
             Ok(())
         })
@@ -164,8 +150,10 @@ impl Point {
 
     /// A running backup deletes the files that expire. If it has meanwhile, the shard is verified as it is by then.
     fn verify_shard(&self, backup: &Backup, shard: Shard) -> Result<Survey> {
-        let verdict = self.stretch(backup, shard, true, &|_| true).and_then(|stretch| {
-            stretch.rebuild(backup, [u64::MAX; 2], &|_| true, &|_| Ok(())).map(|()| stretch.survey)
+        let verdict = Stretch::find(backup, shard, self.ends[&shard.0], None, &|_| true).and_then(|all| {
+            // The backup's end must not lie behind a break.
+            self.stretches(backup, shard, &[])?;
+            all.rebuild(backup, &|_| Ok(())).map(|()| all.survey)
         });
         let first_kept = |point: &Point| {
             let sizes = backup.bucket.list(&increment::folder(shard)).ok()?;
@@ -182,108 +170,27 @@ impl Point {
         verdict
     }
 
-    /// The increments from the last base that will do, or from the oldest, with the listings of the wanted groups.
-    fn stretch(
+    /// What gives the groups of a shard in these ranges.
+    fn stretches(
         &self,
         backup: &Backup,
         shard: Shard,
-        is_all: bool,
-        is_wanted: &dyn Fn(GroupId) -> bool,
-    ) -> Result<Stretch> {
-        let (end, time) = (self.ends[&shard.0], self.time.unwrap_or(u64::MAX));
-        let sizes = backup.bucket.list(&increment::folder(shard))?;
-        let last = block_on(Increment::read(backup, shard, end, &sizes))?;
-        let incomplete =
-            || backup.bucket.damaged(&last.name, "is the last of its shard, whose first copy has not ended");
-        let bases = &last.index.chapter.bases;
-        let oldest = bases.first().ok_or_else(incomplete)?;
-        let base = bases.iter().rfind(|base| base.time <= self.whole_until).ok_or_else(|| {
-            let (url, begin, asked) =
-                (&backup.bucket.url, show_time(oldest.time), show_time(self.whole_until));
-            Error::Refused(format!("the backup at {url} begins at {begin}, which is after {asked}"))
-        })?;
-        let (first, mut increments) = (if is_all { oldest.first } else { base.first }, Vec::new());
-        let (start, stop) = shard.bounds(backup.label().shards);
-        let has_own_groups =
-            start.0[..OWN_GROUPS.len()] <= *OWN_GROUPS && *OWN_GROUPS <= stop.0[..OWN_GROUPS.len()];
-        Increment::read_each(backup, shard, first..=end, &sizes, |mut increment| {
-            increment.index.listings.retain(|listing| is_wanted(listing.group));
-            increment.index.listings.shrink_to_fit();
-            let is_early = increment.index.chapter.time <= time.saturating_add(STAMP_TO_SLOT_MICROS);
-            increments.push(increment);
-            is_early || has_own_groups
-        })?;
-        let bytes = sizes.range(first..).take(increments.len()).map(|(_, size)| size).sum();
-        Ok(Stretch {
-            survey: Survey { files: increments.len() as u64, bytes, earliest: oldest.time },
-            increments,
-        })
-    }
-}
-
-impl Stretch {
-    /// Reads the blocks in the order of their least groups, so that it holds about one block of each increment at a time.
-    fn rebuild(
-        &self,
-        backup: &Backup,
-        times: [u64; 2],
-        is_wanted: &dyn Fn(GroupId) -> bool,
-        take: &dyn Fn(Vec<Restored>) -> Result<()>,
-    ) -> Result<()> {
-        let mut blocks = Vec::new();
-        for (file, increment) in self.increments.iter().enumerate() {
-            for listings in increment.index.listings.chunk_by(|a, b| a.block == b.block) {
-                blocks.extend(listings.iter().map(|it| (it.group, file, it.block)).min());
-            }
-        }
-        blocks.sort_unstable();
-        let (mut waiting, mut rest) = (BTreeMap::<GroupId, Vec<(Place, Piece)>>::new(), &blocks[..]);
-        while let Some(batch) = rest.split_off(..BLOCKS_AT_ONCE.min(rest.len())).filter(|it| !it.is_empty()) {
-            let mut by_file = BTreeMap::<usize, Vec<u32>>::new();
-            batch.iter().for_each(|&(_, file, block)| by_file.entry(file).or_default().push(block));
-            let fetch = async |(&file, blocks): (&usize, &Vec<u32>)| {
-                let increment: &Increment = &self.increments[file];
-                let ranges = Vec::from_iter(blocks.iter().map(|&block| increment.range_of(block)));
-                backup.bucket.get_ranges(&increment.name, &ranges).await
-            };
-            for ((&file, blocks), bytes) in
-                by_file.iter().zip(block_on(try_join_all(by_file.iter().map(fetch)))?)
-            {
-                for (&block, bytes) in blocks.iter().zip(bytes) {
-                    let pieces = self.increments[file].decode(backup, block, &bytes)?.into_iter().enumerate();
-                    for (number, (group, piece)) in pieces.filter(|(_, (group, _))| is_wanted(*group)) {
-                        waiting.entry(group).or_default().push(((file, block, number), piece));
-                    }
-                }
-            }
-            let later = rest.first().map(|(least, ..)| waiting.split_off(least)).unwrap_or_default();
-            let complete = std::mem::replace(&mut waiting, later).into_iter();
-            let groups = complete
-                .filter_map(|(group, pieces)| self.rebuild_one(backup, group, pieces, times).transpose());
-            take(groups.collect::<Result<_>>()?)?;
-        }
-        Ok(())
-    }
-
-    fn rebuild_one(
-        &self,
-        backup: &Backup,
-        group: GroupId,
-        mut pieces: Vec<(Place, Piece)>,
-        times: [u64; 2],
-    ) -> Result<Option<Restored>> {
-        let explain = |file: usize, flaw| match flaw {
-            Flaw::Wrong(problem) => backup.bucket.damaged(&self.increments[file].name, problem),
-            Flaw::Gap(why) => Error::Refused(why),
+        ranges: &[&RangeInclusive<GroupId>],
+    ) -> Result<Vec<Stretch>> {
+        let is_own = |group: GroupId| group.0.starts_with(OWN_GROUPS);
+        let may_have_own = |range: &&RangeInclusive<GroupId>| {
+            (&range.start().0[..OWN_GROUPS.len()]..=&range.end().0[..OWN_GROUPS.len()]).contains(&OWN_GROUPS)
         };
-        pieces.sort_unstable_by_key(|(place, _)| *place);
-        let first = pieces[0].0.0;
-        let mut rebuild =
-            Rebuild::new(group, if group.0.starts_with(OWN_GROUPS) { [u64::MAX; 2] } else { times });
-        for ((file, ..), piece) in pieces {
-            rebuild.add(piece).map_err(|flaw| explain(file, flaw))?;
-        }
-        rebuild.finish().map_err(|flaw| explain(first, flaw))
+        let own = ranges.iter().any(may_have_own).then_some((true, LATEST));
+        let find = |(are_own, times)| {
+            let is_wanted = |group| is_own(group) == are_own && ranges.iter().any(|it| it.contains(&group));
+            Stretch::find(backup, shard, self.ends[&shard.0], Some(times), &is_wanted)
+        };
+        [(false, [self.time.unwrap_or(u64::MAX), self.whole_until])]
+            .into_iter()
+            .chain(own)
+            .map(find)
+            .collect()
     }
 }
 

@@ -28,6 +28,15 @@ pub enum Flaw {
     Gap(String),
 }
 
+/// What the indexes say of the increment that a piece is from.
+#[derive(Clone, Copy)]
+pub struct Span {
+    /// The increments before it are complete up to this time.
+    pub after: u64,
+    /// Its images had been taken by this time.
+    pub until: u64,
+}
+
 /// Is given a group's pieces in order, from the beginning of a base on.
 pub struct Rebuild {
     group: GroupId,
@@ -56,7 +65,7 @@ impl Rebuild {
         }
     }
 
-    pub fn add(&mut self, piece: Piece) -> Result<(), Flaw> {
+    pub fn add(&mut self, piece: Piece, span: Span) -> Result<(), Flaw> {
         let group = self.group;
         let wrong =
             |what: &dyn std::fmt::Display| Flaw::Wrong(format!("cannot be used for group {group}: {what}"));
@@ -67,13 +76,19 @@ impl Rebuild {
             Piece::ImageEnd { milestone, gap_after } => {
                 let rows = MemoryRows(self.image.drain(..).collect());
                 let version = version_of(&rows).map_err(|error| wrong(&error))?.unwrap_or(0);
+                // Version 12 did not mark the images after a break.
+                let gap_after = if gap_after == 0 && version > self.time { span.after } else { gap_after };
                 // The backup's end never moves into a gap. One that is there was reached before the image was written, although
                 // its writer had not heard so.
                 let is_past_the_end = self.time == u64::MAX && gap_after > 0 && version > self.whole_until;
-                // After a salvage, a later image may have an earlier version.
                 self.is_done = (is_past_the_end || gap_after >= self.whole_until) && !self.lacks_image;
-                if !self.is_done && version > self.time {
-                    let (before, after) = (show_time(gap_after), show_time(version));
+                let former = self.state.as_ref().map(version_of).transpose();
+                let former = former.map_err(|error| wrong(&error))?.flatten().unwrap_or(0);
+                // The group has gone back or aside, as in a salvage, at some moment that its version does not tell.
+                let has_turned = gap_after > 0 && version != former && version <= former.max(gap_after);
+                let known_from = if has_turned { span.until.max(version) } else { version };
+                if !self.is_done && known_from > self.time {
+                    let (before, after) = (show_time(gap_after), show_time(known_from));
                     return Err(Flaw::Gap(format!(
                         "the backup lacks the history of group {group} between {before} and {after}. Choose a --time outside that"
                     )));
@@ -84,6 +99,8 @@ impl Rebuild {
             }
             Piece::Run { first, .. } if self.state.is_none() && first != Slot(1) => self.lacks_image = true,
             Piece::Run { first, entries, digest } => {
+                // After a break, a log can begin again.
+                self.state.take_if(|_| first == Slot(1));
                 let state = self
                     .state
                     .get_or_insert_with(|| Replay::new(MemoryRows::default(), Milestone::default()));

@@ -14,6 +14,8 @@ pub const FORMAT: u8 = 1;
 pub const PREAMBLE_BYTES: usize = MAGIC.len() + 5;
 /// What is said of a file whose seal is broken.
 pub const BROKEN: &str = "is damaged, or belongs to another backup";
+/// What is said of a file in a format that this release does not know.
+pub const NEWER: &str = "is from a newer release, or damaged";
 
 /// The seal of one file.
 pub enum Seal {
@@ -69,7 +71,7 @@ impl Seal {
     /// The value in the first part of a file, which `bytes` must hold whole.
     pub fn first_part<T: serde::de::DeserializeOwned>(&self, bytes: &[u8]) -> Result<T, &'static str> {
         let part = bytes.get(PREAMBLE_BYTES..end_of_first_part(bytes)?).ok_or("is cut short, or damaged")?;
-        postcard::from_bytes(&self.open(0, part).ok_or(BROKEN)?).map_err(|_| "is from a newer release")
+        postcard::from_bytes(&self.open(0, part).ok_or(BROKEN)?).map_err(|_| NEWER)
     }
 }
 
@@ -77,7 +79,7 @@ impl Seal {
 pub fn end_of_first_part(bytes: &[u8]) -> Result<usize, &'static str> {
     match bytes.strip_prefix(MAGIC) {
         Some(&[FORMAT, a, b, c, d, ..]) => Ok(PREAMBLE_BYTES + u32::from_le_bytes([a, b, c, d]) as usize),
-        Some([format, ..]) if *format > FORMAT => Err("is from a newer release, or damaged"),
+        Some([format, ..]) if *format > FORMAT => Err(NEWER),
         _ => Err("is damaged, or was not written by Quorate"),
     }
 }

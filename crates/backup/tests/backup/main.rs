@@ -1,5 +1,6 @@
 //! A store that is filled by hand, its backup in a folder, and a model of every state that it has had.
 
+mod faults;
 mod world;
 
 use std::fs;
@@ -91,17 +92,17 @@ fn the_next_writer_finds_the_end_of_a_gap_in_the_files() {
     assert_eq!(gap_end(&world), Some(end));
 }
 
-/// Bug 2300. A round without news writes no file, so the next writer takes the gap to begin before the backup's end.
+/// Bug 2300. A round without news writes no file, so a writer that has loaded the chain before it takes the gap to begin before the backup's end.
 #[test]
 fn an_image_whose_writer_has_not_heard_of_the_backups_end_brings_no_part_of_a_transaction() {
     let mut world = World::new(3, None);
     world.write(30);
     world.complete();
+    let mut chain = Chain::load(world.backup.clone(), Shard(0), 0).unwrap();
     world.pass_time();
     let end = world.complete();
     (101..=110).for_each(|message| world.write_across(message, |_| {}));
     world.move_to_a_replica_without_the_log();
-    let mut chain = Chain::load(world.backup.clone(), Shard(0), 0).unwrap();
     assert!(chain.time() < end);
     world.round_of(&mut chain, Shard(0), 0).unwrap();
     assert!(chain.gap_end() > end);

@@ -35,6 +35,8 @@ pub struct World {
     chains: BTreeMap<Shard, Chain>,
     /// Each transaction is stamped one later than the one before.
     pub now: u64,
+    /// By how much the clock that times the rounds is fast.
+    pub ahead: u64,
     log: Vec<(u64, GroupId, Txn)>,
 }
 
@@ -60,7 +62,7 @@ impl World {
         let location = Location::new(&format!("file://{}", dir.path().display()), key).unwrap();
         let backup = Arc::new(Backup::open_or_begin(&location, 1, "test", SHARDS).unwrap());
         let (rng, chains, log) = (fastrand::Rng::with_seed(seed), BTreeMap::new(), Vec::new());
-        World { rng, location, backup, dir, store: new_store(), chains, now: 1000, log }
+        World { rng, location, backup, dir, store: new_store(), chains, now: 1000, ahead: 0, log }
     }
 
     pub fn folder(&self) -> &Path {
@@ -166,7 +168,11 @@ impl World {
             rows.write(applied.unwrap().changes);
         }
         let entities = |rows: MemoryRows| rows.0.into_iter().filter(|(key, _)| is_entity(key)).collect();
-        groups.into_iter().map(|(group, rows)| (group, entities(rows))).collect()
+        groups
+            .into_iter()
+            .map(|(group, rows)| (group, entities(rows)))
+            .filter(|it: &(_, Vec<_>)| !it.1.is_empty())
+            .collect()
     }
 
     fn groups(&self, shard: Shard) -> Vec<GroupId> {
@@ -187,6 +193,23 @@ impl World {
         self.store = other;
     }
 
+    /// Gives up the writes after that time, as a salvage does. The model forgets them too.
+    pub fn go_back_to(&mut self, time: u64) {
+        self.store = new_store();
+        self.log.retain(|(stamp, ..)| *stamp <= time);
+        self.log.iter().for_each(|(_, group, txn)| self.apply(*group, [txn.clone()]));
+        self.forget_chains();
+    }
+
+    /// Gives each user's log a slot that writes nothing.
+    pub fn cancel_in_every_group(&mut self) {
+        for user in 1..=USERS {
+            let (group, txn) = self.transaction(user);
+            self.log.pop();
+            self.apply(group, [Commit::cancel(txn.id, self.now).into_txn()]);
+        }
+    }
+
     pub fn pass_time(&mut self) {
         self.now += 10;
     }
@@ -197,7 +220,7 @@ impl World {
 
     pub fn round_of(&self, chain: &mut Chain, shard: Shard, horizon: u64) -> Result<()> {
         chain.tidy(horizon)?;
-        let (mut draft, groups) = (chain.draft(0), self.groups(shard));
+        let (mut draft, groups) = (chain.draft(0, self.now + self.ahead)?, self.groups(shard));
         let swept =
             draft.chain().sweep().map(|next| &groups[groups.partition_point(|&group| group < next)..]);
         let turns = groups
@@ -209,9 +232,9 @@ impl World {
             assert!(draft.save(&self.store, &view, Saving { may_leave_gap: true, is_swept })?);
         }
         if let Some(swept) = swept {
-            draft.swept_to(swept.get(SWEPT_IN_A_ROUND).copied(), self.now);
+            draft.swept_to(swept.get(SWEPT_IN_A_ROUND).copied());
         }
-        draft.finish(Some(self.now))
+        draft.finish(true)
     }
 
     /// One round in each shard, and then the tallies.
@@ -220,7 +243,7 @@ impl World {
     }
 
     pub fn round_in(&mut self, shards: std::ops::Range<u16>, horizon: u64) {
-        let ends = self.backup.tally().unwrap().ends;
+        let Tally { ends, time: before, .. } = self.backup.tally().unwrap();
         for (shard, end) in (0..SHARDS).map(Shard).zip(ends).filter(|(shard, _)| shards.contains(&shard.0)) {
             let mut chain = self
                 .chains
@@ -230,13 +253,14 @@ impl World {
             self.chains.insert(shard, chain);
         }
         let earliest = self.chains.values().try_fold(0, |latest, chain| Some(chain.earliest()?.max(latest)));
+        let is_past_gaps = |time: &u64| self.chains.values().all(|chain| chain.gap_end() <= *time);
         let tally = Tally {
-            time: self.chains.values().map(Chain::time).min().unwrap(),
+            time: self.chains.values().map(Chain::time).min().filter(is_past_gaps).unwrap_or(before),
             earliest,
             ends: self.chains.values().map(Chain::end).collect(),
             ..Tally::default()
         };
-        self.backup.put_tally(TallyFile::Latest, &tally).unwrap();
+        self.backup.put_tally(TallyFile::Latest, &self.backup.tally().unwrap().merged(tally)).unwrap();
     }
 
     /// Makes rounds until no sweep is under way, and returns the time.

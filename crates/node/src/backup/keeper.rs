@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use quorate_backup::{Error, Settings, Tally, TallyFile};
+use quorate_backup::{MAX_SKEW_MICROS, Settings, Tally, TallyFile};
 use quorate_protocol::Shard;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -45,16 +45,27 @@ impl Backups {
         loop {
             sleep(LOOK_EVERY).await;
             let map = self.node.map();
-            let settings = Settings::find(&map.sections).ok().flatten();
-            self.node.store().keep_log_for(if settings.is_some() { KEEP_LOG_FOR } else { Duration::ZERO });
+            let is_wanted = map.sections.contains_key(Settings::SECTION);
+            self.node.store().keep_log_for(if is_wanted { KEEP_LOG_FOR } else { Duration::ZERO });
             self.forget_idle_shards();
             let rank = map.holders(Shard(0)).iter().position(|&holder| holder == self.node.id());
-            let Some((settings, rank)) = settings.zip(rank) else {
-                (keeping, *self.covered.lock()) = (None, None);
-                continue;
+            let trouble = match Settings::find(&map.sections).transpose().zip(rank) {
+                Some((Ok(settings), rank)) => {
+                    self.covered.lock().get_or_insert(settings.started);
+                    self.look(settings, rank as u32, &mut keeping).await.unwrap_or_else(Some)
+                }
+                // A backup is wanted, and this node cannot tell that it gets on.
+                Some((Err(unknown), _)) => {
+                    keeping = None;
+                    self.covered.lock().get_or_insert(self.node.stamp());
+                    Some(text(unknown))
+                }
+                None => {
+                    (keeping, *self.covered.lock()) = (None, None);
+                    None
+                }
             };
-            self.covered.lock().get_or_insert(settings.started);
-            let trouble = self.look(settings, rank as u32, &mut keeping).await.unwrap_or_else(Some);
+            self.trouble.lock().clone_from(&trouble);
             if let Some(lag) = self.lag().filter(|&lag| lag > WARN_AT_LAG && warned.elapsed() > WARN_AT_LAG) {
                 tracing::warn!(lag_s = lag.as_secs(), trouble, "the backup lags");
                 warned = Instant::now();
@@ -178,24 +189,26 @@ impl Backups {
                 }
             }
         };
-        let (mut table, mut goal) = (table_of(&latest), Some(self.node.stamp()));
-        while let Some(time) = goal {
-            let rounds = stream::iter((0..).zip(table)).map(|shard| complete(shard, time));
-            table = rounds.buffered(AWAITED_AT_ONCE).try_collect().await?;
-            goal = next_goal(&table);
+        let reach = |table: Vec<Progress>, goal| {
+            let rounds = stream::iter((0..).zip(table)).map(move |shard| complete(shard, goal));
+            rounds.buffered(AWAITED_AT_ONCE).try_collect::<Vec<_>>()
+        };
+        let mut table = reach(table_of(&latest), self.node.stamp()).await?;
+        // All that was acknowledged is saved now. But a faster clock may have stamped it, and a restore ends at the tally's time.
+        let newest = table.iter().map(|it| it.newest.0).max().unwrap_or(0);
+        while let Some(goal) = next_goal(&table, newest) {
+            let ahead = goal.saturating_sub(self.node.stamp());
+            if ahead <= MAX_SKEW_MICROS {
+                sleep(Duration::from_micros(ahead)).await;
+            }
+            table = reach(table, goal).await?;
         }
         let before = self.read_tally(settings, TallyFile::Awaited).await?;
         self.write_tally(settings, TallyFile::Awaited, before, &table).await.map(drop)
     }
 
-    /// A tally that is damaged counts as empty, since the next is made from the shards.
     async fn read_tally(&self, settings: &Settings, file: TallyFile) -> Answer<Tally> {
-        let ends = vec![0; self.node.config().cluster.shards.into()];
-        let reading = self.with_backup(settings, move |backup, id| match backup.tally_in(file) {
-            Err(Error::Damaged { .. }) => backup.check_id(id).map(|()| Tally { ends, ..Tally::default() }),
-            tally => tally,
-        });
-        reading.await
+        self.with_backup(settings, move |backup, _| backup.sound_tallies(&[file])).await
     }
 
     async fn write_tally(
@@ -205,7 +218,10 @@ impl Backups {
         before: Tally,
         table: &[Progress],
     ) -> Answer<Option<String>> {
-        let trouble = table.iter().find_map(|it| it.trouble.clone());
+        let trouble = table.iter().find_map(|it| it.trouble.clone()).or_else(|| {
+            let shard = before.earliest.and(table.iter().position(|it| it.earliest.is_none()))?;
+            Some(format!("shard {shard} is being copied afresh, since one of its files could not be read"))
+        });
         let tally = Tally {
             time: end_of(table).unwrap_or(before.time),
             earliest: table.iter().try_fold(0, |latest, it| Some(it.earliest?.max(latest))),
@@ -216,7 +232,7 @@ impl Backups {
             author: self.node.config().name.clone(),
             trouble: trouble.clone(),
         };
-        let tally = Tally { written: 0, ..before }.merged(tally);
+        let tally = tally.after(before);
         self.with_backup(settings, move |backup, id| {
             backup.check_id(id).and_then(|()| backup.put_tally(file, &tally))
         })
@@ -231,9 +247,9 @@ fn end_of(table: &[Progress]) -> Option<u64> {
     table.iter().map(|it| it.time).min().filter(|&time| table.iter().all(|it| it.gap_end <= time))
 }
 
-/// The time that some shard must yet reach for the end to be restorable: that of the last base, or of the last gap's end.
-fn next_goal(table: &[Progress]) -> Option<u64> {
-    let last = table.iter().map(|it| it.gap_end.max(it.earliest.unwrap_or(0))).max();
+/// The time that some shard must yet reach for the end to be restorable: that of the last base or of the last gap's end, or `newest`.
+fn next_goal(table: &[Progress], newest: u64) -> Option<u64> {
+    let last = table.iter().map(|it| it.gap_end.max(it.earliest.unwrap_or(0)).max(newest)).max();
     last.filter(|&last| table.iter().any(|it| it.time < last))
 }
 
@@ -258,7 +274,7 @@ mod tests {
             ([shard(60, 50), shard(50, 0)], Some(50), None),
             ([shard(60, 50), shard(70, 65)], None, Some(65)),
         ] {
-            assert_eq!((end_of(&table), next_goal(&table)), (end, goal));
+            assert_eq!((end_of(&table), next_goal(&table, 0)), (end, goal));
         }
     }
 }

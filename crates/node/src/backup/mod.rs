@@ -5,6 +5,7 @@
 
 mod founding;
 mod keeper;
+mod owner;
 mod round;
 
 use std::sync::Arc;
@@ -12,7 +13,7 @@ use std::time::{Duration, Instant};
 
 pub(crate) use founding::restore_shards;
 use parking_lot::Mutex;
-use quorate_backup::{Backup, Location, Origin, Settings, Tally};
+use quorate_backup::{Backup, Location, MAX_SKEW_MICROS, Origin, Settings, Tally, show_time};
 use quorate_protocol::Shard;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -23,6 +24,8 @@ use crate::{Node, Service};
 const MAP_TIMEOUT: Duration = Duration::from_secs(10);
 /// How many of the control plane's threads the backup may keep waiting for disks and buckets.
 const THREADS: usize = 8;
+/// The keeper writes a tally every few seconds. One that is this old says nothing about the backup's health.
+const MAX_TALLY_AGE: Duration = Duration::from_secs(30);
 
 /// Why something failed, in words for the operator.
 type Answer<T> = Result<T, String>;
@@ -77,14 +80,17 @@ pub struct Backups {
     sweeping: Arc<Semaphore>,
     /// Up to when the backup is complete, if this node is one of those that may keep it.
     covered: Mutex<Option<u64>>,
+    /// What such a node has found wrong at its last look. A store that takes no tally cannot say so itself.
+    trouble: Mutex<Option<String>>,
 }
 
 impl Backups {
     /// From now on the node follows the map's settings, and makes the rounds that it is asked for.
     pub fn start(node: &Arc<Node>) -> Arc<Backups> {
-        let (opened, followed, covered) = Default::default();
+        let (opened, followed, covered, trouble) = Default::default();
         let (threads, sweeping) = (Semaphore::new(THREADS), Arc::new(Semaphore::new(1)));
-        let backups = Arc::new(Backups { node: node.clone(), opened, followed, threads, sweeping, covered });
+        let backups =
+            Arc::new(Backups { node: node.clone(), opened, followed, threads, sweeping, covered, trouble });
         let this = backups.clone();
         node.handle(Service::Backup, move |ask, _| {
             // A round must run to its end, even if the node that has asked for it is gone.
@@ -102,14 +108,17 @@ impl Backups {
 
     /// Starts a backup, or changes the settings of the one that runs at the same URL.
     pub async fn begin(&self, BackupOrder { location, retention_s, pace }: BackupOrder) -> Answer<()> {
-        let url = location.url.clone();
+        let (url, map) = (location.url.clone(), self.current_map().await?);
+        let is_own = match Settings::find(&map.sections).map_err(text)? {
+            Some(running) => self.check_owner(&running).await.is_ok(),
+            None => true,
+        };
         let check = |sections: &_| match Settings::find(sections).map_err(text)? {
-            Some(other) if other.location.url != url && self.check_owner(&other).is_ok() => {
+            Some(other) if other.location.url != url && is_own => {
                 Err(format!("a backup to {} is running. Run `quorate backup stop` first", other.location.url))
             }
             _ => Ok(()),
         };
-        let map = self.current_map().await?;
         check(&map.sections)?;
         let (cluster, to) = (self.node.config().cluster.clone(), location.clone());
         let open = move || Backup::open_or_begin(&to, map.identity(), &cluster.id, cluster.shards);
@@ -119,7 +128,10 @@ impl Backups {
         self.change_sections(|sections| {
             check(sections).map(|()| drop(sections.insert(Settings::SECTION.into(), settings.encode())))
         })
-        .await
+        .await?;
+        // This claims the folder, before anybody can copy it.
+        _ = self.check_owner(&settings).await;
+        Ok(())
     }
 
     /// Ends the backup, and leaves its files. Returns its URL, unless none was running.
@@ -148,9 +160,9 @@ impl Backups {
             let tally =
                 self.with_backup(&settings, |backup, id| backup.check_id(id).and_then(|()| backup.tally()));
             let tally = tally.await.unwrap_or_else(|why| Tally { trouble: Some(why), ..Tally::default() });
-            let Settings { location, id, retention_s, .. } = settings;
-            let (covers, trouble) =
-                (tally.earliest.map(|first| (first, tally.time.max(first))), tally.trouble);
+            let Settings { location, id, retention_s, started, .. } = settings;
+            let covers = tally.earliest.filter(|_| tally.is_whole()).map(|first| (first, tally.time));
+            let trouble = self.trouble_with(tally, started);
             let is_encrypted = location.key.is_some();
             running =
                 Some(RunningBackup { url: location.url, id, is_encrypted, retention_s, covers, trouble });
@@ -158,16 +170,17 @@ impl Backups {
         Ok(BackupStatus { clusters, now: self.node.stamp(), running })
     }
 
-    fn owner(&self) -> (u128, String) {
-        let config = self.node.config();
-        let folder = config.is_standalone.then(|| config.data.canonicalize().ok()).flatten();
-        (self.node.map().identity(), folder.unwrap_or_default().display().to_string())
-    }
-
-    fn check_owner(&self, settings: &Settings) -> Answer<()> {
-        let why = "the data has been copied or moved since the backup was started. Run `quorate backup start` again, \
-                   with another URL if the original is still in use";
-        (settings.owner == self.owner()).then_some(()).ok_or(why.into())
+    fn trouble_with(&self, tally: Tally, started: u64) -> Option<String> {
+        let now = self.node.stamp();
+        let age = Duration::from_micros(now.saturating_sub(tally.written.max(started)));
+        let silence = (age > MAX_TALLY_AGE).then(|| {
+            let why = self.trouble.lock().clone().unwrap_or("see the nodes' logs".into());
+            format!("no node has recorded its progress for {} s: {why}", age.as_secs())
+        });
+        let future = tally.earliest.filter(|&first| first > now + MAX_SKEW_MICROS).map(|first| {
+            format!("it begins only at {}, since some node has had a wrong date", show_time(first))
+        });
+        tally.trouble.or(silence).or(future)
     }
 
     async fn current_map(&self) -> Answer<Arc<quorate_cluster::ClusterMap>> {
@@ -194,7 +207,7 @@ impl Backups {
         settings: &Settings,
         work: impl FnOnce(Arc<Backup>, u64) -> quorate_backup::Result<T> + Send + 'static,
     ) -> Answer<T> {
-        self.check_owner(settings)?;
+        self.check_owner(settings).await?;
         let (id, location) = (settings.id, settings.location.clone());
         let known = self.opened.lock().as_ref().filter(|(of, _)| of == settings).map(|(_, it)| it.clone());
         let backup = match known {

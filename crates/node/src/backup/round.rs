@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::future::join_all;
-use quorate_backup::{Chain, Draft, Error, Result, Saving, Settings};
+use quorate_backup::{Appended, Chain, Draft, Error, Result, Saving, Settings, TallyFile};
 use quorate_cluster::SYSTEM_GROUP;
 use quorate_protocol::{AcceptorState, Disk, GroupId, Shard};
 use quorate_storage::{Reach, View};
@@ -34,6 +34,8 @@ const SWEEP_STEP_BYTES: usize = 16 << 20;
 const MAX_WAIT_FOR_SWEEP: Duration = Duration::from_secs(5);
 /// A replica that has not been asked for this long forgets the chain, and stops noting which groups move.
 const MAX_IDLE: Duration = Duration::from_secs(60);
+/// A file that cannot be read gets this long to come back, since a break leaves a gap.
+const AWAIT_FILE_FOR: Duration = Duration::from_secs(20);
 
 /// Asks for a round.
 #[derive(Clone, Serialize, Deserialize)]
@@ -44,7 +46,7 @@ pub struct Ask {
     pub least_end: u64,
     /// They have every write that was acknowledged before this time.
     pub covered: u64,
-    /// As in [`Saving::may_leave_gap`].
+    /// As in [`Saving::may_leave_gap`]. A break needs it too.
     pub may_leave_gap: bool,
 }
 
@@ -58,6 +60,7 @@ pub struct Progress {
     pub is_sweeping: bool,
     /// Why the round has had to leave out some group.
     pub trouble: Option<String>,
+    pub newest: Appended<u64>,
 }
 
 /// What a replica keeps between rounds.
@@ -66,6 +69,29 @@ pub struct Followed {
     /// With the settings that it was loaded under, and the groups that the last round has left out.
     chain: Option<(Settings, Chain, BTreeSet<GroupId>)>,
     asked: Option<Instant>,
+    /// What has kept the chain from being loaded, and since when.
+    damage: Option<(String, Instant)>,
+}
+
+impl Followed {
+    fn has_awaited(&mut self, damage: &str) -> bool {
+        self.damage.take_if(|(known, _)| known != damage);
+        self.damage.get_or_insert_with(|| (damage.into(), Instant::now())).1.elapsed() > AWAIT_FILE_FOR
+    }
+}
+
+impl Progress {
+    fn of(chain: &Chain, trouble: Option<String>) -> Progress {
+        Progress {
+            end: chain.end(),
+            time: chain.time(),
+            earliest: chain.earliest(),
+            gap_end: chain.gap_end(),
+            is_sweeping: chain.sweep().is_some(),
+            trouble,
+            newest: Appended(chain.newest()),
+        }
+    }
 }
 
 impl Backups {
@@ -87,7 +113,7 @@ impl Backups {
 
     /// An error drops the chain, so the next round begins with what the files say.
     async fn round(&self, ask: Ask) -> Answer<Progress> {
-        let (&Ask { shard, least_end, .. }, node) = (&ask, self.node.clone());
+        let (&Ask { shard, mut least_end, mut covered, may_leave_gap, .. }, node) = (&ask, self.node.clone());
         let followed = self.followed.lock().entry(shard).or_default().clone();
         let mut followed = followed.lock().await;
         followed.asked = Some(Instant::now());
@@ -102,6 +128,12 @@ impl Backups {
             (node.store().clone(), time.saturating_sub(ask.settings.retention_s.saturating_mul(1_000_000)));
         let thread = self.threads.acquire().await;
         let loading = self.with_backup(&ask.settings, move |backup, _| {
+            // A gap must not seem to begin before a time that somebody else has been promised.
+            if may_leave_gap {
+                let tally = backup.sound_tallies(&TallyFile::BOTH)?;
+                (least_end, covered) =
+                    (least_end.max(tally.ends[usize::from(shard.0)]), covered.max(tally.time));
+            }
             let (mut chain, left_out) = match kept {
                 Some((_, chain, left_out)) if chain.end() >= least_end && !chain.has_been_continued()? => {
                     (chain, left_out)
@@ -111,10 +143,15 @@ impl Backups {
                     (Chain::load(backup, shard, least_end)?, BTreeSet::new())
                 }
             };
-            chain.tidy(horizon).map(|()| (chain, left_out))
+            chain.tidy(horizon).map(|()| (chain, left_out, covered))
         });
-        let (mut chain, left_out) = loading.await?;
+        let (mut chain, left_out, covered) = loading.await?;
         drop(thread);
+        if let Some(damage) = chain.damage().map(text)
+            && !(followed.has_awaited(&damage) && may_leave_gap)
+        {
+            return Ok(Progress { time: chain.time().max(covered), ..Progress::of(&chain, Some(damage)) });
+        }
 
         let unsettled = match pass_barrier(&node, shard).await {
             Ok(unsettled) => unsettled,
@@ -129,23 +166,23 @@ impl Backups {
         };
         let (_thread, settings) = (self.threads.acquire().await, ask.settings.clone());
         let working = self.blocking(move || {
-            let draft = chain.draft(ask.covered);
+            let draft = chain.draft(covered, time)?;
             let mut round = Round { node: &node, ask: &ask, draft, unsettled, left_out, trouble: None };
             round.save_changes()?;
             if let Some(turn) = turn {
-                let (began, bytes) = (tokio::time::Instant::now(), round.sweep(time)?);
+                let (began, bytes) = (tokio::time::Instant::now(), round.sweep()?);
                 let rested = began + Duration::from_secs_f64(bytes as f64 / ask.settings.pace.max(1) as f64);
                 node.control().spawn(async move { (tokio::time::sleep_until(rested).await, turn) });
             }
             let Round { draft, left_out, trouble, .. } = round;
-            draft.finish(trouble.is_none().then_some(time))?;
+            draft.finish(trouble.is_none())?;
             Ok((chain, left_out, trouble))
         });
         let (chain, left_out, trouble) = working.await?;
-        let (end, time, earliest, gap_end, is_sweeping) =
-            (chain.end(), chain.time(), chain.earliest(), chain.gap_end(), chain.sweep().is_some());
-        *followed = Followed { chain: Some((settings, chain, left_out)), asked: Some(Instant::now()) };
-        Ok(Progress { end, time, earliest, gap_end, is_sweeping, trouble })
+        let progress = Progress::of(&chain, trouble);
+        *followed =
+            Followed { chain: Some((settings, chain, left_out)), asked: Some(Instant::now()), damage: None };
+        Ok(progress)
     }
 }
 
@@ -226,7 +263,7 @@ impl Round<'_> {
     }
 
     /// Takes the next images, and returns their size. It stops at a group that it cannot save.
-    fn sweep(&mut self, time: u64) -> Result<usize> {
+    fn sweep(&mut self) -> Result<usize> {
         let (_, last) = self.ask.shard.bounds(self.node.config().cluster.shards);
         let (mut next, before) = (self.draft.chain().sweep(), self.draft.bytes());
         'sweep: while let Some(first) = next.take() {
@@ -246,7 +283,7 @@ impl Round<'_> {
                 }
             }
         }
-        self.draft.swept_to(next, time);
+        self.draft.swept_to(next);
         Ok(self.draft.bytes() - before)
     }
 

@@ -384,7 +384,10 @@ fn a_backup_takes_the_writes_that_have_replaced_lost_ones() {
     drop(server);
     desk.run("rm -r quorate-data && mv copy quorate-data");
     let _server = desk.serve("");
-    desk.run("quorate backup wait && quorate backup verify");
+    // Bug 3602. It cannot tell that from a container beside a running original, so the operator must say which it is.
+    desk.refuses("quorate backup wait", "has been copied or moved");
+    desk.refuses("quorate backup status", "has been copied or moved");
+    desk.run(&format!("quorate backup start --to {url} && quorate backup wait && quorate backup verify"));
     let _restored = desk.serve(&format!("--dir restored --restore-from {url}"));
     assert_eq!((desk.run("quorate export --dir restored"), all.matches("kept").count()), (all.clone(), 2));
 }

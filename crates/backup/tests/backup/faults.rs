@@ -1,0 +1,195 @@
+//! Files that are missed, clocks that are wrong, and writes that are given up.
+
+use std::fs;
+use std::path::PathBuf;
+
+use quorate_backup::{Tally, TallyFile};
+
+use crate::world::World;
+
+const HOUR: u64 = 3_600_000_000;
+
+impl World {
+    fn file(&self, shard: usize, number: u64) -> PathBuf {
+        self.folder().join(format!("shards/{shard:05}/{number:010}"))
+    }
+
+    fn newest_file(&self, shard: usize) -> PathBuf {
+        self.file(shard, self.backup.tally().unwrap().ends[shard])
+    }
+
+    /// A new writer makes a round while it cannot see this file.
+    fn round_without(&mut self, file: &PathBuf) {
+        let aside = self.folder().join("aside");
+        fs::rename(file, &aside).unwrap();
+        self.forget_chains();
+        self.round(0);
+        fs::rename(aside, file).unwrap();
+    }
+
+    /// Returns the time.
+    fn write_and_save(&mut self) -> u64 {
+        self.write(30);
+        self.complete()
+    }
+
+    #[track_caller]
+    fn assert_restores(&self, time: u64) {
+        assert!(self.read(Some(time)).unwrap() == self.model_at(time), "time {time}");
+    }
+
+    #[track_caller]
+    fn assert_refuses(&self, time: u64, words: &str) {
+        let said = self.read(Some(time)).map(drop).unwrap_err().to_string();
+        assert!(said.contains(words), "{said}");
+    }
+}
+
+/// Bug 3614.
+#[test]
+fn the_end_stays_restorable_while_a_shard_is_copied_afresh() {
+    for shard in 0..2 {
+        let mut world = World::new(1, None);
+        world.write_and_save();
+        let before = world.write_and_save();
+        world.write(30);
+        world.round_without(&world.file(shard, 2));
+        for _ in 0..5 {
+            world.assert_restores(world.backup.tally().unwrap().time);
+            world.write(30);
+            world.round(0);
+        }
+        assert_eq!(world.backup.tally().unwrap().time, world.now);
+        world.assert_restores(before);
+        world.assert_refuses(before + 1, "lacks the history");
+    }
+}
+
+/// Bug 3603.
+#[test]
+fn the_history_outlasts_a_newest_file_that_is_missed_once() {
+    for shard in 0..2 {
+        let mut world = World::new(2, None);
+        let times = [(); 3].map(|()| world.write_and_save());
+        let newest = world.newest_file(shard);
+        world.round_without(&newest);
+        let last = world.write_and_save();
+        times.into_iter().chain([last]).for_each(|time| world.assert_restores(time));
+        world.verify().unwrap();
+
+        fs::remove_file(&newest).unwrap();
+        assert!(world.verify().unwrap_err().to_string().contains(newest.to_str().unwrap()));
+        world.assert_refuses(times[2], "is missing");
+        world.assert_restores(last);
+    }
+}
+
+/// Bug 3603.
+#[test]
+fn the_history_is_found_again_after_a_writer_has_seen_no_file_of_a_shard() {
+    let mut world = World::new(2, None);
+    let times = [(); 3].map(|()| world.write_and_save());
+    let files = crate::files(&world.folder().join("shards/00001"));
+    let contents = Vec::from_iter(files.iter().map(|file| fs::read(file).unwrap()));
+    files.iter().for_each(|file| fs::remove_file(file).unwrap());
+    world.forget_chains();
+    let last = world.write_and_save();
+    files.iter().zip(contents).for_each(|(file, bytes)| fs::write(file, bytes).unwrap());
+    times.into_iter().chain([last]).for_each(|time| world.assert_restores(time));
+    world.assert_refuses(times[2] + 1, "lacks the history");
+}
+
+/// Bug 3606.
+#[test]
+fn a_time_before_a_salvage_never_gives_the_salvaged_state() {
+    let mut world = World::new(3, None);
+    let kept = world.write_and_save();
+    world.write_and_save();
+    // This round writes no increment, so only the tally has its time.
+    world.pass_time();
+    let promised = world.complete();
+    let whole = world.model_at(promised);
+    world.pass_time();
+    world.go_back_to(kept);
+    let after = world.complete();
+    assert!(world.read(Some(promised)).unwrap() == whole);
+    world.assert_refuses(promised + 1, "lacks the history");
+    world.assert_restores(after);
+    assert!(world.read(None).unwrap() == world.model_at(kept));
+}
+
+/// Bug 3601.
+#[test]
+fn writes_are_found_behind_an_increment_that_a_fast_clock_has_timed() {
+    let mut world = World::new(4, None);
+    world.write_and_save();
+    world.ahead = HOUR;
+    world.write_and_save();
+    world.ahead = 0;
+    for time in [(); 3].map(|()| world.write_and_save()) {
+        world.assert_restores(time);
+    }
+}
+
+#[test]
+fn damage_to_a_much_later_file_does_not_stop_a_restore() {
+    let mut world = World::new(4, None);
+    let early = world.write_and_save();
+    world.now += HOUR;
+    let late = world.write_and_save();
+    world.write_and_save();
+    let file = world.newest_file(1);
+    world.write_and_save();
+    let mut bytes = fs::read(&file).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    for spoiled in [bytes, Vec::new()] {
+        fs::write(&file, spoiled).unwrap();
+        world.assert_restores(early);
+        world.assert_refuses(late, file.to_str().unwrap());
+    }
+}
+
+/// Bug 3604.
+#[test]
+fn the_first_write_of_a_group_with_older_slots_leaves_no_gap() {
+    for is_running in [false, true] {
+        let mut world = World::new(5, None);
+        if is_running {
+            world.complete();
+        }
+        world.cancel_in_every_group();
+        world.move_to_a_replica_without_the_log();
+        let first = world.complete();
+        (first..=world.write_and_save()).step_by(5).for_each(|time| world.assert_restores(time));
+        world.verify().unwrap();
+    }
+}
+
+/// Bug 2300.
+#[test]
+fn a_gap_begins_no_earlier_than_the_backups_end() {
+    let mut world = World::new(3, None);
+    world.write_and_save();
+    world.pass_time();
+    let end = world.complete();
+    world.write(30);
+    world.move_to_a_replica_without_the_log();
+    world.forget_chains();
+    world.complete();
+    world.assert_restores(end);
+}
+
+/// Bug 3610.
+#[test]
+fn an_awaited_tally_that_arrives_late_takes_nothing_back() {
+    let world = World::new(6, None);
+    for time in [10, 30, 20, 15] {
+        let tally = Tally { time, written: time, ends: vec![time; 2], ..Tally::default() };
+        let before = fs::read(world.folder().join("awaited")).unwrap();
+        world.backup.put_tally(TallyFile::Awaited, &tally).unwrap();
+        fs::write(world.folder().join("awaited"), before).unwrap();
+    }
+    let tally = world.backup.tally().unwrap();
+    assert_eq!((tally.time, tally.ends), (30, vec![30; 2]));
+    assert_eq!(crate::files(&world.folder().join("waits")).len(), 1);
+}
