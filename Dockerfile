@@ -6,6 +6,8 @@ ARG QUORATE_COMMIT
 RUN make build
 
 FROM debian:bookworm-slim
+# A backup to S3 needs certificate authorities.
+RUN apt-get update && apt-get install --yes --no-install-recommends ca-certificates && rm -r /var/lib/apt/lists/*
 RUN useradd --system --uid 999 --user-group --create-home --home-dir /var/lib/quorate quorate
 COPY --from=build /source/target/release/quorate /usr/local/bin/
 USER 999

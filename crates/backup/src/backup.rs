@@ -5,7 +5,7 @@ use serde::de::DeserializeOwned;
 
 use crate::bucket::Bucket;
 use crate::seal::{self, Seal};
-use crate::{Error, Label, Location, Result, Tally};
+use crate::{Appended, Error, Label, Location, Result, Tally};
 
 const LABEL: &str = "label";
 /// The folder of the tallies of `quorate backup wait`.
@@ -39,11 +39,23 @@ impl Tally {
         self.earliest.is_some_and(|earliest| earliest <= self.time)
     }
 
+    /// The last time that can be restored.
+    pub fn end(&self) -> u64 {
+        self.exceptions.reached.unwrap_or(self.time)
+    }
+
     /// All that two tallies of one backup say.
     #[must_use]
     pub fn merged(self, other: Tally) -> Tally {
         let (older, mut newer) = if self.written <= other.written { (self, other) } else { (other, self) };
-        (newer.time, newer.earliest) = (newer.time.max(older.time), newer.earliest.max(older.earliest));
+        (newer.time, newer.exceptions.reached) =
+            (newer.time, newer.exceptions.reached).max((older.time, older.exceptions.reached));
+        newer.earliest = newer.earliest.max(older.earliest);
+        let gaps = &mut newer.exceptions.gaps;
+        gaps.extend(older.exceptions.gaps);
+        gaps.retain(|&(_, end)| Some(end) > newer.earliest);
+        gaps.sort_unstable();
+        gaps.dedup_by(|later, gap| (later.0 < gap.1).then(|| gap.1 = gap.1.max(later.1)).is_some());
         newer.ends.iter_mut().zip(older.ends).for_each(|(end, other)| *end = other.max(*end));
         newer
     }
@@ -173,7 +185,10 @@ impl Backup {
     }
 
     fn read_tally(&self, name: &str) -> Result<Tally> {
-        read(&self.bucket, name, &self.seal(name))?.ok_or_else(|| self.bucket.damaged(name, "is missing"))
+        let missing = || self.bucket.damaged(name, "is missing");
+        let (tally, Appended(exceptions)) =
+            read(&self.bucket, name, &self.seal(name))?.ok_or_else(missing)?;
+        Ok(Tally { exceptions, ..tally })
     }
 
     fn waits(&self) -> Result<Vec<String>> {
@@ -210,7 +225,8 @@ impl Backup {
     /// Writes a tally.
     pub fn put_tally(&self, file: TallyFile, tally: &Tally) -> Result<()> {
         let put = |name: &str, tally: &Tally| {
-            self.bucket.put(name, vec![self.seal(name).begin(tally).into()], PutMode::Overwrite)
+            let file = self.seal(name).begin(&(tally, Appended(&tally.exceptions)));
+            self.bucket.put(name, vec![file.into()], PutMode::Overwrite)
         };
         let TallyFile::Awaited = file else { return put(file.name(), tally) };
         let (earlier, mut all) = (self.waits()?, tally.clone());
@@ -219,7 +235,9 @@ impl Backup {
                 all = all.after(other);
             }
         }
-        put(&format!("{WAITS}/{}", rand::random::<u64>()), &all)?;
+        if all.time > 0 {
+            put(&format!("{WAITS}/{}", rand::random::<u64>()), &all)?;
+        }
         put(file.name(), &all)?;
         // The store may forbid deleting, and the promise is kept all the same.
         if let Err(error) = self.bucket.delete(WAITS, earlier.into_iter()) {

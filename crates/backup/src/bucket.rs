@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,28 +10,16 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutPayload, RetryConfig};
+use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, PutMode, PutPayload, RetryConfig};
 use serde::{Deserialize, Serialize};
-use tokio::runtime::{Builder, Runtime};
 use url::Url;
 
+use crate::link::{Link, block_on};
 use crate::{Error, Result};
 
 const MIN_KEY_BYTES: usize = 16;
 /// After that, the next round or another node tries again.
 const RETRY_FOR: Duration = Duration::from_secs(10);
-
-/// It starts with the first use of a backup, so a node that has none has no threads for it.
-static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
-    let mut builder = Builder::new_multi_thread();
-    builder.worker_threads(2).max_blocking_threads(16).thread_name("quorate-backup");
-    builder.enable_all().build().expect("threads can be started")
-});
-
-/// Waits for I/O. It must not be called on a thread that runs tasks.
-pub fn block_on<T>(io: impl Future<Output = T>) -> T {
-    RUNTIME.block_on(io)
-}
 
 /// Where a backup is, and the secrets that reach and open it.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -113,12 +101,26 @@ fn s3(location: &Location, url: &Url) -> Result<impl ObjectStore> {
     // Only an endpoint that the operator has written with http:// is reached without TLS.
     let builder =
         builder.with_bucket_name(url.host_str().unwrap_or_default()).with_allow_http(true).with_retry(retry);
-    builder.build().map_err(|error| Error::Refused(format!("cannot use {url}: {error}")))
+    // The library would end every request after 30 s, however large it is. The link has the deadlines.
+    let timeout = Client(ClientConfigKey::Timeout);
+    let mut names =
+        location.variables.keys().cloned().chain(std::env::vars_os().flat_map(|it| it.0.into_string()));
+    let is_chosen = names.any(|name| name.starts_with("AWS_") && config_key(&name) == Some(timeout));
+    let builder = if is_chosen { builder } else { builder.with_config(timeout, "1 day") };
+    builder.build().map_err(|error| Error::Refused(format!("cannot use {url}: {}", with_cause(&error))))
+}
+
+/// The library's message leaves out the first cause, such as that the machine has no certificate authorities.
+fn with_cause(error: &dyn std::error::Error) -> String {
+    let cause = std::iter::successors(error.source(), |it| it.source()).last().map(ToString::to_string);
+    let said = error.to_string();
+    cause.filter(|cause| !said.contains(cause)).map_or(said.clone(), |cause| format!("{said}: {cause}"))
 }
 
 /// The files under one URL.
 pub struct Bucket {
     store: Arc<dyn ObjectStore>,
+    link: Arc<Link>,
     root: Path,
     pub url: String,
 }
@@ -132,7 +134,7 @@ impl Bucket {
             "file" => Arc::new(LocalFileSystem::new().with_fsync(true)),
             _ => Arc::new(s3(location, &url)?),
         };
-        Ok(Bucket { store, root, url: location.url.clone() })
+        Ok(Bucket { store, link: Link::to(&location.url), root, url: location.url.clone() })
     }
 
     fn path(&self, name: &str) -> Path {
@@ -153,7 +155,7 @@ impl Bucket {
         let file = format!("{}/{name}", self.url);
         match error {
             object_store::Error::AlreadyExists { .. } => Error::Rival(file),
-            error => Error::Unreachable { file, why: error.to_string() },
+            error => Error::Unreachable { file, why: with_cause(&error) },
         }
     }
 
@@ -164,16 +166,24 @@ impl Bucket {
         }
     }
 
+    fn call<T>(
+        &self,
+        bytes: u64,
+        request: impl Future<Output = object_store::Result<T>>,
+    ) -> object_store::Result<T> {
+        block_on(self.link.carry(bytes, request))
+    }
+
     /// A whole file, unless it is missing.
     pub fn get(&self, name: &str) -> Result<Option<Bytes>> {
-        match block_on(async { self.store.get(&self.path(name)).await?.bytes().await }) {
+        match self.call(0, async { self.store.get(&self.path(name)).await?.bytes().await }) {
             Err(object_store::Error::NotFound { .. }) => Ok(None),
             bytes => bytes.map(Some).map_err(|error| self.explain(name, error)),
         }
     }
 
     pub fn exists(&self, name: &str) -> Result<bool> {
-        match block_on(self.store.head(&self.path(name))) {
+        match self.call(0, self.store.head(&self.path(name))) {
             Err(object_store::Error::NotFound { .. }) => Ok(false),
             found => found.map(|_| true).map_err(|error| self.explain(name, error)),
         }
@@ -181,30 +191,45 @@ impl Bucket {
 
     /// Parts of a file, all of which it must have.
     pub async fn get_ranges(&self, name: &str, ranges: &[Range<u64>]) -> Result<Vec<Bytes>> {
-        self.store.get_ranges(&self.path(name), ranges).await.map_err(|error| self.explain_read(name, error))
+        let (path, bytes) = (self.path(name), ranges.iter().map(|it| it.end - it.start).sum());
+        self.link
+            .carry(bytes, self.store.get_ranges(&path, ranges))
+            .await
+            .map_err(|error| self.explain_read(name, error))
     }
 
     pub fn put(&self, name: &str, parts: Vec<Bytes>, mode: PutMode) -> Result<()> {
         let (path, payload) = (self.path(name), PutPayload::from_iter(parts));
-        block_on(self.store.put_opts(&path, payload, mode.into()))
+        self.call(payload.content_length() as u64, self.store.put_opts(&path, payload, mode.into()))
             .map(drop)
             .map_err(|it| self.explain(name, it))
     }
 
     /// The size of each file in a folder whose name is a number.
     pub fn list(&self, folder: &str) -> Result<BTreeMap<u64, u64>> {
-        let listed = block_on(self.store.list_with_delimiter(Some(&self.path(folder))));
-        let files = listed.map_err(|error| self.explain(folder, error))?.objects.into_iter();
-        Ok(files.filter_map(|file| Some((file.location.filename()?.parse().ok()?, file.size))).collect())
+        let explain = |error| self.explain(folder, error);
+        // A long list takes many requests, so each step has a deadline of its own.
+        let mut files =
+            self.call(0, async { Ok(self.store.list(Some(&self.path(folder)))) }).map_err(explain)?;
+        let mut sizes = BTreeMap::new();
+        while let Some(file) = self.call(0, files.try_next()).map_err(explain)? {
+            sizes.extend(
+                file.location.filename().and_then(|name| Some((name.parse::<u64>().ok()?, file.size))),
+            );
+        }
+        Ok(sizes)
     }
 
     /// Deletes files of a folder. It is no error if they are gone already.
     pub fn delete(&self, folder: &str, names: impl Iterator<Item = String>) -> Result<()> {
         let paths = stream::iter(Vec::from_iter(names.map(|name| Ok(self.path(&name))))).boxed();
-        let is_gone = |error| async move {
-            if matches!(error, object_store::Error::NotFound { .. }) { Ok(()) } else { Err(error) }
-        };
-        let deleting = self.store.delete_stream(paths).map_ok(drop).or_else(is_gone).try_collect::<()>();
-        block_on(deleting).map_err(|error| self.explain(folder, error))
+        let explain = |error| self.explain(folder, error);
+        let mut deleting = self.call(0, async { Ok(self.store.delete_stream(paths)) }).map_err(explain)?;
+        loop {
+            match self.call(0, deleting.try_next()) {
+                Ok(Some(_)) | Err(object_store::Error::NotFound { .. }) => {}
+                end => return end.map(drop).map_err(explain),
+            }
+        }
     }
 }

@@ -15,9 +15,9 @@ use quorate_storage::{Reach, Store, View};
 use rustc_hash::FxHashMap;
 
 use crate::backup::unless_damaged;
-use crate::bucket::block_on;
 use crate::format::{Base, Chapter, Index, Listing, Piece, Sweep};
 use crate::increment::{self, BLOCK_BYTES, Filling, Increment};
+use crate::link::block_on;
 use crate::{Backup, Error, MAX_SKEW_MICROS, Result, TallyFile};
 
 /// A file is made in memory, because only a single request can create it on condition that it is absent.
@@ -65,7 +65,7 @@ impl Chain {
 
     fn read_chapter(&mut self, number: u64, sizes: &BTreeMap<u64, u64>) -> Result<()> {
         let increment = block_on(Increment::read(&self.backup, self.shard, number, sizes))?;
-        (self.chapter, self.newest) = (increment.index.chapter, increment.newest);
+        (self.chapter, self.newest) = (increment.index.chapter, increment.newest.unwrap_or(0));
         Ok(())
     }
 
@@ -76,7 +76,7 @@ impl Chain {
         let first = afresh.or(bases.last().copied()).map_or(1, |base| base.first);
         Increment::read_each(&self.backup, self.shard, first..=self.end, sizes, |increment| {
             note_tips(&mut self.tips, &increment.index.listings);
-            self.newest = self.newest.max(increment.newest);
+            self.newest = self.newest.max(increment.newest.unwrap_or(0));
             true
         })
     }

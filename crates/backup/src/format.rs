@@ -53,6 +53,19 @@ pub struct Tally {
     pub author: String,
     /// Why some shard is not getting on.
     pub trouble: Option<String>,
+    /// They are [`Appended`] to the stored tally.
+    #[serde(skip)]
+    pub exceptions: Exceptions,
+}
+
+/// The times within a tally's span that cannot be restored.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Exceptions {
+    /// Between the two times of each pair, some group's history may be missing. They are in order, and do not overlap.
+    pub gaps: Vec<(u64, u64)>,
+    /// How far the backup has really got, if a wrong date has put [`Tally::time`] in the future. That cannot be lowered,
+    /// since a restore to the end must not cut off the versions from that date.
+    pub reached: Option<u64>,
 }
 
 /// The first part of an increment. It has a seal of its own, and so has each block after it.

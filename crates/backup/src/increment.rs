@@ -7,8 +7,8 @@ use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use quorate_protocol::{Digest, GroupId, Shard, Slot};
 
-use crate::bucket::block_on;
 use crate::format::{Appended, Index, Listing, Piece};
+use crate::link::block_on;
 use crate::seal::{self, Seal};
 use crate::{Backup, Error, Result};
 
@@ -80,7 +80,7 @@ impl Filling {
         self.close_block();
         (index.chapter.id, index.listings) = (self.id, self.listings);
         index.blocks = self.blocks.iter().map(|block| block.len() as u32).collect();
-        [self.seal.begin(&(index, Appended(newest))).into()].into_iter().chain(self.blocks).collect()
+        [self.seal.begin(&(index, Appended(Some(newest)))).into()].into_iter().chain(self.blocks).collect()
     }
 }
 
@@ -89,8 +89,8 @@ pub struct Increment {
     pub name: String,
     pub number: u64,
     pub index: Index,
-    /// As in [`Chain::newest`](crate::Chain::newest).
-    pub newest: u64,
+    /// As in [`Chain::newest`](crate::Chain::newest). Version 12 wrote none.
+    pub newest: Option<u64>,
     /// Where each block begins, and then where the file ends.
     offsets: Vec<u64>,
 }

@@ -10,7 +10,7 @@
 //! adds an image of every group, a few in each increment. The increments of a finished sweep are a *base*, and nothing
 //! before a base is needed to read a time after it. A writer that cannot read the chain makes a *break*: it begins again with a first sweep.
 //!
-//! `format` has the stored types, `seal` their checksums and encryption, and `bucket` the I/O. A [`Chain`] writes a shard's
+//! `format` has the stored types, `seal` their checksums and encryption, and `bucket` and `link` the I/O. A [`Chain`] writes a shard's
 //! increments, and a [`Point`] reads them. Everything here blocks, and knows nothing of nodes.
 
 #![warn(missing_docs)]
@@ -21,6 +21,7 @@ mod chain;
 mod error;
 mod format;
 mod increment;
+mod link;
 mod point;
 mod rebuild;
 mod seal;
@@ -30,7 +31,7 @@ pub use backup::{Backup, TallyFile};
 pub use bucket::Location;
 pub use chain::{Chain, Draft, Saving};
 pub use error::{Error, Result, parse_time, show_time};
-pub use format::{Appended, Label, Origin, Settings, Tally};
+pub use format::{Appended, Exceptions, Label, Origin, Settings, Tally};
 pub use point::{Point, Seed, Survey};
 pub use rebuild::Restored;
 

@@ -8,8 +8,8 @@ use quorate_entity::{Catalog, ProjectIndexes};
 use quorate_protocol::{GroupId, Shard};
 use serde::{Deserialize, Serialize};
 
-use crate::bucket::block_on;
 use crate::increment::{self, Increment};
+use crate::link::block_on;
 use crate::stretch::{LATEST, Stretch};
 use crate::{Backup, Error, Location, Origin, Restored, Result, show_time};
 
@@ -75,8 +75,8 @@ impl Point {
             );
             return Err(Error::Refused(why));
         }
-        if let Some(time) = time.filter(|&time| time > tally.time) {
-            let (asked, end) = (show_time(time), show_time(tally.time));
+        if let Some(time) = time.filter(|&time| time > tally.end()) {
+            let (asked, end) = (show_time(time), show_time(tally.end()));
             return Err(Error::Refused(format!(
                 "the backup at {url} ends at {end}, which is before {asked}"
             )));
@@ -181,7 +181,9 @@ impl Point {
         let may_have_own = |range: &&RangeInclusive<GroupId>| {
             (&range.start().0[..OWN_GROUPS.len()]..=&range.end().0[..OWN_GROUPS.len()]).contains(&OWN_GROUPS)
         };
-        let own = ranges.iter().any(may_have_own).then_some((true, LATEST));
+        let (first, last) = shard.bounds(backup.label().shards);
+        let own =
+            (may_have_own(&&(first..=last)) && ranges.iter().any(may_have_own)).then_some((true, LATEST));
         let find = |(are_own, times)| {
             let is_wanted = |group| is_own(group) == are_own && ranges.iter().any(|it| it.contains(&group));
             Stretch::find(backup, shard, self.ends[&shard.0], Some(times), &is_wanted)

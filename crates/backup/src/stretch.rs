@@ -6,9 +6,9 @@ use futures_util::future::try_join_all;
 use quorate_protocol::{GroupId, Shard};
 use rustc_hash::FxHashSet;
 
-use crate::bucket::block_on;
 use crate::format::{Base, Chapter, Listing, Piece};
 use crate::increment::{self, Increment};
+use crate::link::block_on;
 use crate::rebuild::{Flaw, Rebuild, Span};
 use crate::{Backup, Error, MAX_SKEW_MICROS, Restored, Result, Survey, show_time};
 
@@ -65,7 +65,7 @@ impl Stretch {
     ) -> Result<Stretch> {
         let ([time, whole_until], url) = (times.unwrap_or(LATEST), &backup.bucket.url);
         let sizes = backup.bucket.list(&increment::folder(shard))?;
-        let bases = find_bases(backup, shard, end, whole_until, &sizes)?;
+        let bases = find_bases(backup, shard, end, times.map_or(0, |_| whole_until), &sizes)?;
         let oldest = bases.first().ok_or_else(|| {
             let problem = "is the last of its shard, whose first copy has not ended";
             backup.bucket.damaged(&increment::name(shard, end), problem)
@@ -90,9 +90,8 @@ impl Stretch {
         let spare = increments.iter().position(is_late).map_or(usize::MAX, |late| late + 1);
         pass_over_damage(reading, increments.len() >= spare)?;
         if let Some((next, last)) = after_break.as_ref().zip(increments.last()) {
-            // Version 12 let the time run on in a break. It either continued the file before, or listed no bases.
-            let has_held_time = next.index.previous == 0 && !next.index.chapter.bases.is_empty();
-            let complete = if has_held_time { next } else { last }.index.chapter.time;
+            // Version 12 let the time run on in a break.
+            let complete = if next.newest.is_some() { next } else { last }.index.chapter.time;
             if complete < whole_until {
                 let again = bases.iter().find(|base| base.first >= next.number);
                 let again = again.map_or("the end of a new copy".into(), |base| show_time(base.time));

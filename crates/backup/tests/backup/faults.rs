@@ -3,7 +3,8 @@
 use std::fs;
 use std::path::PathBuf;
 
-use quorate_backup::{Tally, TallyFile};
+use quorate_backup::{Chain, Tally, TallyFile};
+use quorate_protocol::Shard;
 
 use crate::world::World;
 
@@ -192,4 +193,56 @@ fn an_awaited_tally_that_arrives_late_takes_nothing_back() {
     let tally = world.backup.tally().unwrap();
     assert_eq!((tally.time, tally.ends), (30, vec![30; 2]));
     assert_eq!(crate::files(&world.folder().join("waits")).len(), 1);
+}
+
+/// Writers change, wake up late and lack the log, while files are hidden or lost.
+#[test]
+fn whatever_befalls_the_files_a_time_is_restored_exactly_or_refused() {
+    let mut outcomes = [0; 3];
+    for seed in 0..12 {
+        let mut world = World::new(seed, None);
+        let (first, mut gaps, mut has_lost) = (world.write_and_save(), Vec::new(), false);
+        for _ in 0..16 {
+            let (shard, before) = (world.rng.usize(..2), world.backup.tally().unwrap());
+            let number = before.ends[shard].saturating_sub(world.rng.u64(..4)).max(1);
+            let (file, shard) = (world.file(shard, number), Shard(shard as u16));
+            let mut sleeper = Chain::load(world.backup.clone(), shard, 0).unwrap();
+            world.write(5);
+            match world.rng.u8(..10) {
+                0 | 1 if file.exists() => world.round_without(&file),
+                2 if seed % 2 == 0 => {
+                    has_lost |= fs::remove_file(file).is_ok();
+                    world.forget_chains();
+                }
+                3 => world.move_to_a_replica_without_the_log(),
+                4 => {
+                    world.round(0);
+                    _ = world.round_of(&mut sleeper, shard, 0);
+                    world.forget_chains();
+                }
+                _ => {}
+            }
+            world.round(0);
+            let gap_end = |shard| Chain::load(world.backup.clone(), Shard(shard), 0).unwrap().gap_end();
+            gaps.push(before.time + 1..gap_end(0).max(gap_end(1)));
+            if !has_lost {
+                world.assert_restores(world.backup.tally().unwrap().time);
+            }
+        }
+        assert_eq!(world.verify().is_err(), has_lost, "seed {seed}");
+        for time in (first..=world.backup.tally().unwrap().time).step_by(7) {
+            let outcome = match world.read(Some(time)).map_err(|it| it.to_string()) {
+                Ok(groups) if groups == world.model_at(time) => 0,
+                Err(why) if why.contains("lacks the history") && gaps.iter().any(|it| it.contains(&time)) => {
+                    1
+                }
+                Err(why) if why.contains("is missing") && has_lost => 2,
+                wrong => panic!("seed {seed}, time {time}: {:?}", wrong.map(|_| "another state")),
+            };
+            outcomes[outcome] += 1;
+        }
+        let last = world.write_and_save();
+        world.assert_restores(last);
+    }
+    assert!(outcomes.iter().all(|&count| count > 0), "{outcomes:?}");
 }

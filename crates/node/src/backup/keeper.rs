@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use quorate_backup::{MAX_SKEW_MICROS, Settings, Tally, TallyFile};
+use quorate_backup::{Exceptions, MAX_SKEW_MICROS, Settings, Tally, TallyFile};
 use quorate_protocol::Shard;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -22,11 +22,13 @@ const ROUND_EVERY: Duration = Duration::from_secs(10);
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 /// The age of the latest tally at which the first region takes over. Each later region waits one more look.
 const TAKE_OVER_AFTER: Duration = Duration::from_secs(5);
-/// A dead or paused node fails a call at once, so this is only for one whose disk or folder hangs.
+/// A dead or paused node fails a call at once, so this is only for one whose disk hangs.
 const ROUND_TIMEOUT: Duration = Duration::from_secs(600);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// For how long `wait` lets one shard fail.
 const MAX_TROUBLE: Duration = Duration::from_secs(45);
+/// A region that does not answer, or cannot read a group just now, may have the entries that the others lack.
+const AWAIT_ENTRIES_FOR: Duration = Duration::from_secs(30);
 const AWAITED_AT_ONCE: usize = 256;
 /// Every replica keeps its entries for this long, so that another can take over without a gap.
 const KEEP_LOG_FOR: Duration = Duration::from_secs(300);
@@ -83,7 +85,7 @@ impl Backups {
         // An error leaves this node no keeper.
         let kept = keeping.take().filter(|kept| kept.settings == settings);
         let latest = self.read_tally(&settings, TallyFile::Latest).await?;
-        *self.covered.lock() = Some(latest.time.max(settings.started));
+        *self.covered.lock() = Some(latest.end().max(settings.started));
         let age = Duration::from_micros(self.node.stamp().abs_diff(latest.written.max(settings.started)));
         let is_vacant = latest.author == self.node.config().name || age > TAKE_OVER_AFTER + LOOK_EVERY * rank;
         if !is_vacant || self.node.membership().is_cut_off() {
@@ -121,14 +123,14 @@ impl Backups {
         Keeping { settings, table, _tasks: tasks }
     }
 
-    /// Has one region after another make a round, until one has left out no group. A gap is left only once all have tried.
+    /// Has one region after another make a round, until one has left out no group. A gap is left only once [`is_gap_due`].
     async fn advance(&self, settings: &Settings, shard: Shard, mut known: Progress) -> Progress {
         let mut holders = self.node.map().holders(shard).to_vec();
         let first = usize::from(shard.0) % holders.len();
         holders.rotate_left(first);
-        let mut trouble = None;
+        let (mut trouble, asked) = (None, self.node.stamp());
         for may_leave_gap in [false, true] {
-            let mut have_left_out = Vec::new();
+            let (mut have_left_out, mut reasons) = (Vec::new(), Vec::new());
             for &holder in &holders {
                 let ask = Ask {
                     settings: settings.clone(),
@@ -144,10 +146,11 @@ impl Backups {
                     .map_err(text)
                     .and_then(|it| postcard::from_bytes::<Answer<Progress>>(&it).map_err(text)?);
                 let why = match answer {
-                    Ok(progress @ Progress { trouble: None, .. }) => return progress,
+                    Ok(progress @ Progress { trouble: None, .. }) => return Progress { asked, ..progress },
                     Ok(progress) => {
                         have_left_out.push(holder);
-                        known = progress;
+                        reasons.extend(progress.trouble.clone());
+                        known = Progress { asked: known.asked, lacks_since: known.lacks_since, ..progress };
                         trouble = None;
                         known.trouble.take().unwrap_or_default()
                     }
@@ -155,6 +158,10 @@ impl Backups {
                 };
                 let name = self.node.membership().name_of(holder);
                 trouble.get_or_insert_with(|| format!("shard {} at {name}: {why}", shard.0));
+            }
+            known.lacks_since = (!reasons.is_empty()).then(|| known.lacks_since.unwrap_or_else(Instant::now));
+            if !known.lacks_since.is_some_and(|since| is_gap_due(&reasons, holders.len(), since.elapsed())) {
+                break;
             }
             holders = have_left_out;
         }
@@ -222,6 +229,12 @@ impl Backups {
             let shard = before.earliest.and(table.iter().position(|it| it.earliest.is_none()))?;
             Some(format!("shard {shard} is being copied afresh, since one of its files could not be read"))
         });
+        let mut gaps = Vec::new();
+        if let Some(gap_end) = table.iter().map(|it| it.gap_end).max().filter(|&end| end > before.time) {
+            let both = self.with_backup(settings, |backup, _| backup.sound_tallies(&TallyFile::BOTH)).await?;
+            gaps = both.exceptions.gaps;
+            gaps.extend((both.time < gap_end).then_some((both.time, gap_end)));
+        }
         let tally = Tally {
             time: end_of(table).unwrap_or(before.time),
             earliest: table.iter().try_fold(0, |latest, it| Some(it.earliest?.max(latest))),
@@ -231,14 +244,29 @@ impl Backups {
             written: self.node.stamp(),
             author: self.node.config().name.clone(),
             trouble: trouble.clone(),
+            exceptions: Exceptions { gaps, reached: None },
         };
-        let tally = tally.after(before);
+        let (doubted, mut tally) = (before.exceptions.reached, tally.after(before));
+        tally.exceptions.reached = really_reached(&tally, doubted, table);
         self.with_backup(settings, move |backup, id| {
             backup.check_id(id).and_then(|()| backup.put_tally(file, &tally))
         })
         .await?;
         Ok(trouble)
     }
+}
+
+/// Whether to give up on entries, after some of the `asked` regions have left out groups for these reasons.
+fn is_gap_due(reasons: &[String], asked: usize, lacked_for: Duration) -> bool {
+    let is_unanimous = reasons.len() == asked && reasons.iter().all(|reason| *reason == reasons[0]);
+    is_unanimous || lacked_for > AWAIT_ENTRIES_FOR
+}
+
+/// As in [`Exceptions::reached`]. `before` is what the last tally had there.
+fn really_reached(tally: &Tally, before: Option<u64>, table: &[Progress]) -> Option<u64> {
+    let before = before.or((tally.time > tally.written + MAX_SKEW_MICROS).then_some(tally.written))?;
+    let asked = table.iter().map(|it| it.asked).min().unwrap_or(0);
+    Some(before.max(asked)).filter(|&reached| reached < tally.time)
 }
 
 /// The time that all shards have reached, unless that is within a gap. The image after it may have one part of a transaction that
@@ -262,6 +290,18 @@ fn table_of(tally: &Tally) -> Vec<Progress> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Bug 3502.
+    #[test]
+    fn a_region_that_fails_in_passing_gets_time_to_close_a_gap() {
+        let is_due = |reasons: &[&str], seconds| {
+            is_gap_due(&Vec::from_iter(reasons.iter().map(text)), 3, Duration::from_secs(seconds))
+        };
+        assert!(is_due(&["trimmed"; 3], 0));
+        for reasons in [&["trimmed"; 2][..], &["trimmed", "trimmed", "cannot be read"]] {
+            assert!(!is_due(reasons, 10) && is_due(reasons, 40));
+        }
+    }
 
     /// Bug 2222.
     #[test]

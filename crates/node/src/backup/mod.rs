@@ -17,13 +17,18 @@ use quorate_backup::{Backup, Location, MAX_SKEW_MICROS, Origin, Settings, Tally,
 use quorate_protocol::Shard;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
+use tokio::time::{sleep, timeout};
 
 use crate::{Node, Service};
 
 const MAP_TIMEOUT: Duration = Duration::from_secs(10);
 /// How many of the control plane's threads the backup may keep waiting for disks and buckets.
-const THREADS: usize = 8;
+const THREADS: usize = 12;
+/// How many of those the rounds may have. The others are for tallies and for the operator.
+const ROUND_THREADS: usize = 8;
+/// A store that takes this long over a small file counts as silent.
+const MAX_SILENCE: Duration = Duration::from_secs(10);
 /// The keeper writes a tally every few seconds. One that is this old says nothing about the backup's health.
 const MAX_TALLY_AGE: Duration = Duration::from_secs(30);
 
@@ -65,6 +70,9 @@ pub struct RunningBackup {
     pub retention_s: u64,
     /// The first and the last time that can be restored, once it has every group.
     pub covers: Option<(u64, u64)>,
+    /// The times between those of each pair are excepted.
+    #[serde(default)]
+    pub gaps: Vec<(u64, u64)>,
     /// Why it is not getting on.
     pub trouble: Option<String>,
 }
@@ -75,7 +83,10 @@ pub struct Backups {
     opened: Mutex<Option<(Settings, Arc<Backup>)>>,
     /// The shards in which this node has made a round lately.
     followed: Mutex<FxHashMap<Shard, Arc<tokio::sync::Mutex<round::Followed>>>>,
-    threads: Semaphore,
+    threads: Arc<Semaphore>,
+    round_threads: Semaphore,
+    /// The id of a backup whose store does not answer this node, which therefore leaves the rounds to others.
+    silent: watch::Sender<Option<u64>>,
     /// One shard at a time takes images.
     sweeping: Arc<Semaphore>,
     /// Up to when the backup is complete, if this node is one of those that may keep it.
@@ -87,23 +98,49 @@ pub struct Backups {
 impl Backups {
     /// From now on the node follows the map's settings, and makes the rounds that it is asked for.
     pub fn start(node: &Arc<Node>) -> Arc<Backups> {
-        let (opened, followed, covered, trouble) = Default::default();
-        let (threads, sweeping) = (Semaphore::new(THREADS), Arc::new(Semaphore::new(1)));
-        let backups =
-            Arc::new(Backups { node: node.clone(), opened, followed, threads, sweeping, covered, trouble });
-        let this = backups.clone();
-        node.handle(Service::Backup, move |ask, _| {
-            // A round must run to its end, even if the node that has asked for it is gone.
-            let round = this.node.control().spawn(this.clone().answer(ask));
-            async move { round.await.unwrap_or_default() }
+        let (opened, followed, covered, trouble, silent) = Default::default();
+        let [threads, sweeping] = [THREADS, 1].map(Semaphore::new).map(Arc::new);
+        let round_threads = Semaphore::new(ROUND_THREADS);
+        let backups = Arc::new(Backups {
+            node: node.clone(),
+            opened,
+            followed,
+            threads,
+            round_threads,
+            silent,
+            sweeping,
+            covered,
+            trouble,
         });
+        let this = backups.clone();
+        node.handle(Service::Backup, move |ask, _| this.clone().answer(ask));
+        node.control().spawn(backups.clone().probe_store());
         node.control().spawn(backups.clone().keep());
         backups
     }
 
+    /// A round may rightly take minutes, so its length does not show that the store is silent. Reading the label does.
+    async fn probe_store(self: Arc<Self>) {
+        loop {
+            sleep(MAX_SILENCE / 4).await;
+            let is_used = !self.followed.lock().is_empty() || self.silent.borrow().is_some();
+            if is_used && let Ok(Some(settings)) = Settings::find(&self.node.map().sections) {
+                let mut probe = std::pin::pin!(self.with_backup(&settings, |backup, id| backup.check_id(id)));
+                let is_silent = timeout(MAX_SILENCE, &mut probe).await.is_err();
+                self.silent.send_replace(is_silent.then_some(settings.id));
+                if is_silent {
+                    _ = probe.await;
+                }
+            }
+        }
+    }
+
     /// For how long the backup has lacked acknowledged writes. Only the holders of the first shard know.
     pub fn lag(&self) -> Option<Duration> {
-        self.covered.lock().map(|time| Duration::from_micros(self.node.stamp().saturating_sub(time)))
+        let (covered, now) = ((*self.covered.lock())?, self.node.stamp());
+        // A time from a wrong date proves nothing, and must not silence the alert.
+        let is_plausible = covered <= now + MAX_SKEW_MICROS;
+        Some(Duration::from_micros(if is_plausible { now.saturating_sub(covered) } else { covered - now }))
     }
 
     /// Starts a backup, or changes the settings of the one that runs at the same URL.
@@ -159,13 +196,24 @@ impl Backups {
         if let Some(settings) = Settings::find(&map.sections).map_err(text)? {
             let tally =
                 self.with_backup(&settings, |backup, id| backup.check_id(id).and_then(|()| backup.tally()));
-            let tally = tally.await.unwrap_or_else(|why| Tally { trouble: Some(why), ..Tally::default() });
+            let tally =
+                timeout(MAX_SILENCE, tally).await.unwrap_or_else(|_| Err(silence_of(&settings.location.url)));
+            let tally = tally.unwrap_or_else(|why| Tally { trouble: Some(why), ..Tally::default() });
             let Settings { location, id, retention_s, started, .. } = settings;
-            let covers = tally.earliest.filter(|_| tally.is_whole()).map(|first| (first, tally.time));
-            let trouble = self.trouble_with(tally, started);
+            let covers = tally.earliest.map(|first| (first, tally.end()));
+            let covers =
+                covers.filter(|&(first, last)| first <= last && last <= self.node.stamp() + MAX_SKEW_MICROS);
+            let (gaps, trouble) = (tally.exceptions.gaps.clone(), self.trouble_with(tally, started));
             let is_encrypted = location.key.is_some();
-            running =
-                Some(RunningBackup { url: location.url, id, is_encrypted, retention_s, covers, trouble });
+            running = Some(RunningBackup {
+                url: location.url,
+                id,
+                is_encrypted,
+                retention_s,
+                covers,
+                gaps,
+                trouble,
+            });
         }
         Ok(BackupStatus { clusters, now: self.node.stamp(), running })
     }
@@ -177,8 +225,12 @@ impl Backups {
             let why = self.trouble.lock().clone().unwrap_or("see the nodes' logs".into());
             format!("no node has recorded its progress for {} s: {why}", age.as_secs())
         });
-        let future = tally.earliest.filter(|&first| first > now + MAX_SKEW_MICROS).map(|first| {
-            format!("it begins only at {}, since some node has had a wrong date", show_time(first))
+        let last = tally.end().max(tally.earliest.unwrap_or(0));
+        let future = (last > now + MAX_SKEW_MICROS).then(|| {
+            format!(
+                "a wrong date has put it at {}. If this lasts, start a backup at a new URL",
+                show_time(last)
+            )
         });
         tally.trouble.or(silence).or(future)
     }
@@ -198,6 +250,9 @@ impl Backups {
         &self,
         work: impl FnOnce() -> quorate_backup::Result<T> + Send + 'static,
     ) -> Answer<T> {
+        // The caller may give up, while the thread cannot.
+        let thread = self.threads.clone().acquire_owned().await;
+        let work = move || (work(), thread).0;
         self.node.control().spawn_blocking(work).await.map_err(text)?.map_err(text)
     }
 
@@ -222,6 +277,10 @@ impl Backups {
         };
         self.blocking(move || work(backup, id)).await
     }
+}
+
+fn silence_of(url: &str) -> String {
+    format!("{url} has not answered for {} s", MAX_SILENCE.as_secs())
 }
 
 fn text(error: impl ToString) -> String {

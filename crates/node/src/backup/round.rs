@@ -61,6 +61,12 @@ pub struct Progress {
     /// Why the round has had to leave out some group.
     pub trouble: Option<String>,
     pub newest: Appended<u64>,
+    /// When the last round that left out nothing was asked for, by the clock of the node that asks.
+    #[serde(skip)]
+    pub asked: u64,
+    /// Since when that node has seen every round leave out some group.
+    #[serde(skip)]
+    pub lacks_since: Option<Instant>,
 }
 
 /// What a replica keeps between rounds.
@@ -90,13 +96,25 @@ impl Progress {
             is_sweeping: chain.sweep().is_some(),
             trouble,
             newest: Appended(chain.newest()),
+            ..Progress::default()
         }
     }
 }
 
 impl Backups {
     pub(super) async fn answer(self: Arc<Self>, ask: Bytes) -> Bytes {
-        let answer = async { self.round(postcard::from_bytes(&ask).map_err(text)?).await };
+        let answer = async {
+            let (ask, mut silent): (Ask, _) =
+                (postcard::from_bytes(&ask).map_err(text)?, self.silent.subscribe());
+            let (id, url, this) = (ask.settings.id, ask.settings.location.url.clone(), self.clone());
+            // A round must run to its end, even if nobody waits for it any more.
+            let round = async { self.node.control().spawn(async move { this.round(ask).await }).await };
+            tokio::select! {
+                biased;
+                _ = silent.wait_for(|it| *it == Some(id)) => Err(super::silence_of(&url)),
+                progress = round => progress.map_err(text)?,
+            }
+        };
         postcard::to_stdvec(&answer.await).expect("an answer is plain data").into()
     }
 
@@ -126,7 +144,7 @@ impl Backups {
         let kept = followed.chain.take().filter(|(settings, ..)| *settings == ask.settings);
         let (store, horizon) =
             (node.store().clone(), time.saturating_sub(ask.settings.retention_s.saturating_mul(1_000_000)));
-        let thread = self.threads.acquire().await;
+        let thread = self.round_threads.acquire().await;
         let loading = self.with_backup(&ask.settings, move |backup, _| {
             // A gap must not seem to begin before a time that somebody else has been promised.
             if may_leave_gap {
@@ -164,7 +182,7 @@ impl Backups {
             Some(_) => timeout(MAX_WAIT_FOR_SWEEP, self.sweeping.clone().acquire_owned()).await.ok(),
             None => None,
         };
-        let (_thread, settings) = (self.threads.acquire().await, ask.settings.clone());
+        let (_thread, settings) = (self.round_threads.acquire().await, ask.settings.clone());
         let working = self.blocking(move || {
             let draft = chain.draft(covered, time)?;
             let mut round = Round { node: &node, ask: &ask, draft, unsettled, left_out, trouble: None };

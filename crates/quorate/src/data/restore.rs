@@ -171,7 +171,7 @@ fn read_past(args: &Args, root: &pb::Key) -> Result<(Entities, String)> {
     if !status.clusters.contains(&label.cluster.to_string()) {
         bail!(backup.foreign("To get at its data, run `quorate serve --restore-from`, and export from that"));
     }
-    let covered = backup.tally()?.time;
+    let covered = backup.tally()?.end();
     let is_running = status.running.is_some_and(|running| running.id == label.id);
     if is_running && args.time.is_some_and(|time| covered < time && time <= status.now) {
         backup::wait(target, Duration::MAX)?;

@@ -118,7 +118,7 @@ impl RestoreFrom {
                 let all = [Default::default()..=quorate_protocol::GroupId([u8::MAX; 16])];
                 point.read(&backup, &all, threads(), &|_| Ok(()), &shard_counter("checked"))?;
             }
-            let time = self.time.map_or(format!("{} or a little later", show_time(tally.time)), show_time);
+            let time = self.time.map_or(format!("{} or a little later", show_time(tally.end())), show_time);
             remark!("Restoring {} of {url} as of {time}, into a new cluster.", megabytes(bytes));
             let origin = Origin { label: backup.label().clone(), point };
             anyhow::Ok(Seed {
@@ -235,6 +235,7 @@ fn show(status: &BackupStatus, json: bool) -> Result<Option<String>> {
         let status = json!({
             "running": true, "url": running.url, "encrypted": running.is_encrypted, "retention_seconds": running.retention_s,
             "earliest": earliest, "latest": latest, "lag_seconds": lag.map(|it| it.as_secs_f64()), "trouble": running.trouble,
+            "gaps": in_words(&running.gaps),
         });
         say!("{status}")?;
     } else {
@@ -253,23 +254,34 @@ fn show(status: &BackupStatus, json: bool) -> Result<Option<String>> {
             }
             None => {}
         }
+        show_gaps(&running.gaps)?;
     }
     let is_late = lag.map_or(running.trouble.is_some(), |lag| lag > HEALTHY_LAG);
     Ok(is_late
         .then(|| format!("the backup lags: {}", running.trouble.as_deref().unwrap_or("see the nodes' logs"))))
 }
 
+fn in_words(gaps: &[(u64, u64)]) -> Vec<[String; 2]> {
+    gaps.iter().map(|&(after, before)| [after, before].map(show_time)).collect()
+}
+
+fn show_gaps(gaps: &[(u64, u64)]) -> Result<()> {
+    in_words(gaps).iter().try_for_each(|[after, before]| say!("It has a gap between {after} and {before}."))
+}
+
 fn verify(location: &Location, json: bool) -> Result<()> {
     let backup = Backup::open(location)?;
-    let latest = show_time(backup.tally()?.time);
+    let tally = backup.tally()?;
+    let (latest, gaps) = (show_time(tally.end()), tally.exceptions.gaps);
     let found = Point::choose(&backup, None, None)?.verify(&backup, threads(), &shard_counter("verified"))?;
     let (files, earliest) = (found.files, show_time(found.earliest));
     if json {
         return say!(
             "{}",
-            json!({ "files": files, "bytes": found.bytes, "earliest": earliest, "latest": latest })
+            json!({ "files": files, "bytes": found.bytes, "earliest": earliest, "latest": latest, "gaps": in_words(&gaps) })
         );
     }
     let size = megabytes(found.bytes);
-    say!("The backup at {} is sound: {files} files, {size}, from {earliest} to {latest}.", location.url)
+    say!("The backup at {} is sound: {files} files, {size}, from {earliest} to {latest}.", location.url)?;
+    show_gaps(&gaps)
 }

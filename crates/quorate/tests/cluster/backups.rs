@@ -1,5 +1,8 @@
 //! `quorate backup`, `quorate restore` and `--restore-from`, to a folder and to SeaweedFS's S3 server.
 
+mod faults;
+mod store;
+
 use std::collections::BTreeSet;
 use std::fs;
 use std::io::{BufRead, BufReader};

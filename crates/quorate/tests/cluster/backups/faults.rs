@@ -1,0 +1,220 @@
+//! Backups beside stores that fail and clocks that are wrong.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use quorate_backup::{parse_time, show_time};
+use quorate_lab::Region::{EuWest, UsEast};
+use serde_json::Value;
+
+use super::store::{Fate, Store};
+use super::{Desk, now};
+use crate::client::{key, upsert};
+use crate::leases::{FakeClock, libfaketime};
+use crate::rig::{BINARY, Rig, eventually};
+
+const URL: &str = "s3://mail/backup";
+
+impl Desk {
+    fn with_store() -> (Desk, Arc<Store>) {
+        let store = Store::start();
+        let secrets = ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"].map(|name| (name, "made-up".into()));
+        let variables = secrets.into_iter().chain([("AWS_ENDPOINT_URL", store.endpoint.clone())]).collect();
+        (Desk { variables, ..Desk::new() }, store)
+    }
+
+    fn status(&self, flags: &str) -> Value {
+        serde_json::from_str(&self.run(&format!("quorate backup status --json {flags} 2> /dev/null || true")))
+            .unwrap()
+    }
+
+    fn latest(&self, flags: &str) -> u64 {
+        self.status(flags)["latest"].as_str().map_or(0, |time| parse_time(time).unwrap())
+    }
+
+    /// The export of a node that is restored with these flags.
+    fn restored(&self, flags: &str) -> String {
+        self.run("rm -rf restored");
+        let _server = self.serve(&format!("--dir restored --restore-from {flags}"));
+        self.run("quorate export --dir restored")
+    }
+}
+
+fn micros_now() -> u64 {
+    parse_time(&now()).unwrap()
+}
+
+/// Bug 3600.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn wait_covers_the_versions_that_a_fast_clock_has_given() {
+    let (desk, clock) = (Desk::new(), FakeClock::new());
+    clock.set("+0.45");
+    let rig = Rig::start_with(|options| {
+        options.shards = Some(1);
+        clock.give_to("us-central-1", options);
+    })
+    .await;
+    let at = format!("--endpoint {}", rig.node(UsEast).endpoint);
+    desk.run(&format!("quorate backup start --to {} {at}", desk.url()));
+    let client = rig.client(quorate_lab::Region::UsCentral);
+    for _ in 0..5 {
+        let pair = [1, 2].map(|id| upsert(key(&[("Account", id)])));
+        let version = client.commit(None, pair.into()).await.unwrap().mutation_results[0].version;
+        desk.run(&format!("quorate backup wait {at}"));
+        assert!(desk.latest(&at) >= version as u64);
+    }
+}
+
+/// Bug 3606.
+#[test]
+fn an_older_folder_leaves_the_times_before_it_as_they_were_and_its_gap_is_shown() {
+    let desk = Desk::new();
+    let (url, server) = (desk.url(), desk.serve(""));
+    desk.run(&format!("quorate put User/ada && quorate backup start --to {url}"));
+    drop(server);
+    desk.run("cp -r quorate-data older");
+    let server = desk.serve("");
+    desk.run("quorate put User/ada/Message/1 && quorate backup wait");
+    let (promised, all) = (show_time(desk.latest("")), desk.run("quorate export"));
+    drop(server);
+    let _older = desk.serve("--dir older");
+    let said =
+        desk.run(&format!("quorate backup start --to {url} --dir older && quorate backup wait --dir older"));
+    assert_eq!(desk.restored(&format!("{url} --time {promised}")), all);
+    assert_eq!(desk.restored(&url).lines().count(), 1);
+    assert!(
+        said.contains("has a gap between")
+            && desk.run("quorate backup verify --dir older").contains("has a gap")
+    );
+}
+
+/// Bug 3608.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn status_fails_if_the_store_fills_during_the_first_copy() {
+    let ((desk, store), mut room) = (Desk::with_store(), 10);
+    store.decide_by(move |request| {
+        room -= i32::from(request.method == "PUT");
+        if request.method == "PUT" && room < 0 { Fate::Status(403) } else { Fate::Served }
+    });
+    let _server = desk.serve("");
+    _ = desk.try_run(&format!("quorate backup start --to {URL}"));
+    let fails = async || desk.try_run("quorate backup status").is_err_and(|said| said.contains("403"));
+    eventually("status fails, and says why", fails).await;
+    store.decide_by(|_| Fate::Served);
+    desk.run("quorate backup wait && quorate backup status && quorate backup verify");
+}
+
+/// Bug 3612.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn after_a_wrong_date_the_backup_claims_only_what_it_has() {
+    let (mut desk, store) = Desk::with_store();
+    let server = desk.serve("");
+    desk.run(&format!("quorate put User/ada n=1 && quorate backup start --to {URL} && quorate backup wait"));
+    drop(server);
+    let usual = desk.variables.clone();
+    let wrong = [("FAKETIME", "+2d".into()), ("FAKETIME_DONT_FAKE_MONOTONIC", "1".into())];
+    desk.variables.extend(wrong.into_iter().chain([("LD_PRELOAD", libfaketime().display().to_string())]));
+    let server = desk.serve("");
+    desk.variables = usual;
+    desk.run("quorate put User/bob && quorate backup wait");
+    drop(server);
+
+    let _server = desk.serve("");
+    let began = micros_now();
+    eventually("the backup is at the present", async || (began..micros_now()).contains(&desk.latest("")))
+        .await;
+    store.decide_by(|it| {
+        if it.method == "PUT" && it.target.contains("shards") { Fate::Status(403) } else { Fate::Served }
+    });
+    desk.run("quorate put User/ada n=2");
+    let (written, tally) = (micros_now(), || store.files.lock().unwrap()["backup/latest"].clone());
+    for _ in 0..2 {
+        let last = tally();
+        eventually("there is another tally", async || tally() != last).await;
+    }
+    assert!(desk.latest("") < written);
+    let restore = format!("timeout 60 {BINARY} serve --memory --listen 127.0.0.1:0 --restore-from {URL}");
+    desk.refuses(&format!("{restore} --time {}", show_time(written)), "ends at");
+    store.decide_by(|_| Fate::Served);
+    desk.run("quorate backup wait");
+    assert!(desk.latest("") > written);
+    assert_eq!(desk.restored(URL), desk.run("quorate export"));
+}
+
+/// Bug 3613. A FIFO stands for a file on a server that is gone.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_folder_that_hangs_holds_up_neither_the_node_nor_a_new_backup() {
+    let desk = Desk::new();
+    let (url, _server) = (desk.url(), desk.serve(""));
+    desk.run(&format!(
+        "quorate put User/ada && quorate backup start --to {url} && mkfifo fifo && mv fifo backup/label"
+    ));
+    let said =
+        desk.run(&format!("for i in $(seq 40); do timeout 60 {BINARY} backup status 2>&1 & done; wait"));
+    assert_eq!(said.matches("has not answered").count(), 40, "{said}");
+    let address = quorate_lab::Served::address(&desk.path().join("quorate-data")).unwrap();
+    quorate_lab::get(&address, "/metrics").await.unwrap();
+    desk.run(&format!("quorate backup stop && quorate backup start --to {url}2 && quorate backup wait"));
+}
+
+/// Bug 3605.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_others_carry_on_if_the_store_does_not_answer_one_node() {
+    let (desk, store) = Desk::with_store();
+    let rig = Rig::start_with(|options| {
+        options.shards = Some(160);
+        options.environment.push((format!("{EuWest}-1"), "AWS_USER_AGENT".into(), "odd".into()));
+    })
+    .await;
+    let at = format!("--endpoint {}", rig.node(UsEast).endpoint);
+    desk.run(&format!("quorate backup start --to {URL} {at} && quorate backup wait {at}"));
+    let (ignored, silence) = (Arc::new(std::sync::OnceLock::new()), Fate::Delayed(Duration::from_secs(600)));
+    let note = ignored.clone();
+    store.decide_by(move |request| match &*request.headers["user-agent"] {
+        "odd" => (silence, note.get_or_init(micros_now)).0,
+        _ => Fate::Served,
+    });
+    let has_gone_on = async || ignored.get().is_some_and(|since| desk.latest(&at) > since + 10_000_000);
+    eventually("the backup goes on", has_gone_on).await;
+    desk.run(&format!("quorate backup status {at}"));
+}
+
+/// The store fails, delays, hides files and fills up, and the node is killed. In the end the store loses a file.
+#[test]
+fn every_time_that_was_called_restorable_has_exactly_the_acknowledged_writes() {
+    let (desk, store) = Desk::with_store();
+    let (mut server, mut states) = (desk.serve(""), Vec::new());
+    desk.run(&format!("quorate backup start --to {URL} && quorate backup wait"));
+    for step in 0..8_u64 {
+        let mut rng = fastrand::Rng::with_seed(step);
+        let [kept, deleted] = [(); 2].map(|()| rng.u8(1..5));
+        store.decide_by(move |request| match rng.u8(..40) {
+            _ if step == 3 && request.method == "PUT" => Fate::Status(507),
+            0 => Fate::Status(500),
+            1 => Fate::Status(403),
+            2 => Fate::Unanswered,
+            3 => Fate::Delayed(Duration::from_millis(rng.u64(..1500))),
+            4..12 => Fate::Stale,
+            _ => Fate::Served,
+        });
+        desk.run(&format!(
+            "quorate put User/{kept} step={step} && quorate put Step/s{step} && quorate delete User/{deleted}"
+        ));
+        states.push((micros_now(), desk.run("quorate export")));
+        let has_waited = step != 3 && desk.try_run("quorate backup wait").is_ok();
+        let claimed = desk.latest("").max(if has_waited { states[states.len() - 1].0 } else { 0 });
+        drop(server);
+        store.decide_by(|_| Fate::Served);
+        if let Some((time, state)) = states.iter().rfind(|(time, _)| *time <= claimed) {
+            assert_eq!(&desk.restored(&format!("{URL} --time {}", show_time(*time))), state, "step {step}");
+        }
+        server = desk.serve("");
+    }
+    desk.run("quorate backup wait && quorate backup verify");
+    for (time, state) in &states {
+        assert_eq!(&desk.restored(&format!("{URL} --time {}", show_time(*time))), state);
+    }
+    let lost = store.files.lock().unwrap().keys().find(|name| name.ends_with("/0000000002")).unwrap().clone();
+    store.files.lock().unwrap().remove(&lost);
+    desk.refuses("quorate backup verify", &format!("{lost} is missing"));
+}
