@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"strconv"
 
@@ -17,9 +16,7 @@ func (r run) examineBackup(e *exam.Exam, cluster *demo.Demo, storms *demo.Storms
 	}
 	cluster.Stop()
 	for _, at := range []int64{0, e.Moment} {
-		if err := r.examineRestored(e, cluster, at); errors.Is(err, demo.ErrGap) {
-			fmt.Println("WARNING:", err)
-		} else if err != nil {
+		if err := r.examineRestored(e, cluster, at); err != nil {
 			return err
 		}
 	}

@@ -1,16 +1,11 @@
 package demo
 
 import (
-	"bytes"
 	"cmp"
-	"errors"
+	"encoding/json"
 	"fmt"
-	"os"
 	"time"
 )
-
-// ErrGap says that a restore was refused because the backup lacks that time, as it may if every replica has trimmed its log.
-var ErrGap = errors.New("the backup has a gap at that time")
 
 // StartBackup begins a continuous backup to a URL, or else to a folder beside the demo's.
 func (d *Demo) StartBackup(url string) error {
@@ -19,14 +14,27 @@ func (d *Demo) StartBackup(url string) error {
 }
 
 // FinishBackup waits until the backup has all that was acknowledged, and has the store verify it. The cluster must be calm.
+// No run loses a majority's logs or keeps the backup from them for minutes, so any gap is needless.
 func (s *Storms) FinishBackup() error {
 	for _, command := range []string{"wait", "verify"} {
 		s.note("backup %s", command)
-		if err := s.demo.Command("backup", command, "--via", s.running().Name); err != nil {
+		said, err := s.demo.Output("backup", command, "--json", "--via", s.running().Name)
+		if err != nil {
+			return err
+		}
+		if err := checkGaps(said); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func checkGaps(said []byte) error {
+	var status struct{ Gaps [][2]string }
+	if err := json.Unmarshal(said, &status); err != nil || len(status.Gaps) == 0 {
+		return err
+	}
+	return fmt.Errorf("the backup was never stopped, but has gaps between %v", status.Gaps)
 }
 
 // Restore starts a new demo from the backup, as of a time in microseconds, or else of its end.
@@ -36,9 +44,5 @@ func (d *Demo) Restore(at int64, flags ...string) (*Demo, error) {
 	if at != 0 {
 		flags = append(flags, "--time", time.UnixMicro(at).UTC().Format(time.RFC3339Nano))
 	}
-	restored, err := Start(d.binary, dir, flags)
-	if log, _ := os.ReadFile(dir + ".log"); err != nil && at != 0 && bytes.Contains(log, []byte("lacks the history")) {
-		return nil, ErrGap
-	}
-	return restored, err
+	return Start(d.binary, dir, flags)
 }

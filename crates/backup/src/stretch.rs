@@ -32,60 +32,63 @@ type Place = (usize, u32, usize);
 /// A group's pieces. `None` stands for those of a spare block that is damaged.
 type Pieces = Vec<(Place, Option<Piece>)>;
 
-/// The bases that the increment `end` lists. If `time` is before them, so are those from before a break whose writer could not read them.
-fn find_bases(
-    backup: &Backup,
+/// The files of a shard up to `end`.
+struct Search<'a> {
+    backup: &'a Backup,
     shard: Shard,
     end: u64,
-    time: u64,
-    sizes: &BTreeMap<u64, u64>,
-) -> Result<Vec<Base>> {
-    let read = |number| block_on(Increment::read(backup, shard, number, sizes));
-    let Chapter { bases, sweep, .. } = read(end)?.index.chapter;
-    let first = bases.first().copied().or(sweep.map(|it| it.base)).map_or(0, |base| base.first);
-    if bases.iter().all(|base| base.time > time)
-        && let Some((&before, _)) = sizes.range(..first).next_back()
-        && read(first)?.is_break()
-    {
-        return Ok([find_bases(backup, shard, before, time, sizes)?, bases].concat());
-    }
-    Ok(bases)
+    sizes: BTreeMap<u64, u64>,
 }
 
-impl Stretch {
-    /// The increments up to `end` from the last base that will do for these times, or without any from the oldest.
-    ///
+impl Search<'_> {
+    /// The bases that an increment lists. If `time` is before them, so are those from before a break whose writer could not read them.
+    fn bases(&self, number: u64, time: u64) -> Result<Vec<Base>> {
+        let read = |number| block_on(Increment::read(self.backup, self.shard, number, &self.sizes));
+        let Chapter { bases, sweep, .. } = read(number)?.index.chapter;
+        let first = bases.first().copied().or(sweep.map(|it| it.base)).map_or(0, |base| base.first);
+        if bases.iter().all(|base| base.time > time)
+            && let Some((&before, _)) = self.sizes.range(..first).next_back()
+            && read(first)?.is_break()
+        {
+            return Ok([self.bases(before, time)?, bases].concat());
+        }
+        Ok(bases)
+    }
+
+    /// The first base after a break. The last increment need not list it, since a later break may have missed the one file that did.
+    fn base_after(&self, number: u64) -> Result<Option<Base>> {
+        let mut found = None;
+        Increment::read_each(self.backup, self.shard, number..=self.end, &self.sizes, |increment| {
+            found = increment.index.chapter.bases.last().copied().filter(|base| base.first >= number);
+            found.is_none()
+        })?;
+        Ok(found)
+    }
+
     /// An increment's time comes from one clock, so any later one may still have a write of an earlier version. Only a break ends the search.
-    pub fn find(
-        backup: &Backup,
-        shard: Shard,
-        end: u64,
-        times: Option<[u64; 2]>,
+    fn stretch_from(
+        &self,
+        base: Base,
+        times: [u64; 2],
         is_wanted: &dyn Fn(GroupId) -> bool,
     ) -> Result<Stretch> {
-        let ([time, whole_until], url) = (times.unwrap_or(LATEST), &backup.bucket.url);
-        let sizes = backup.bucket.list(&increment::folder(shard))?;
-        let bases = find_bases(backup, shard, end, times.map_or(0, |_| whole_until), &sizes)?;
-        let oldest = bases.first().ok_or_else(|| {
-            let problem = "is the last of its shard, whose first copy has not ended";
-            backup.bucket.damaged(&increment::name(shard, end), problem)
-        })?;
-        let base = bases.iter().rfind(|base| base.time <= whole_until).ok_or_else(|| {
-            let (begin, asked) = (show_time(oldest.time), show_time(whole_until));
-            Error::Refused(format!("the backup at {url} begins at {begin}, which is after {asked}"))
-        })?;
-        let first = if times.is_some() { base.first } else { oldest.first };
-        let (mut increments, mut after_break) = (Vec::new(), None);
-        let reading = Increment::read_each(backup, shard, first..=end, &sizes, |mut increment| {
-            if increment.number > first && increment.is_break() && whole_until < u64::MAX {
-                after_break = Some(increment);
-                return false;
-            }
-            increment.index.listings.retain(|listing| is_wanted(listing.group));
-            increment.index.listings.shrink_to_fit();
-            increments.push(increment);
-            true
-        });
+        let ([time, whole_until], mut increments, mut after_break) = (times, Vec::new(), None);
+        let reading = Increment::read_each(
+            self.backup,
+            self.shard,
+            base.first..=self.end,
+            &self.sizes,
+            |mut increment| {
+                if increment.number > base.first && increment.is_break() && whole_until < u64::MAX {
+                    after_break = Some(increment);
+                    return false;
+                }
+                increment.index.listings.retain(|listing| is_wanted(listing.group));
+                increment.index.listings.shrink_to_fit();
+                increments.push(increment);
+                true
+            },
+        );
         let is_late = |it: &Increment| it.index.chapter.time > time.saturating_add(MAX_SKEW_MICROS);
         let spare = increments.iter().position(is_late).map_or(usize::MAX, |late| late + 1);
         pass_over_damage(reading, increments.len() >= spare)?;
@@ -93,19 +96,48 @@ impl Stretch {
             // Version 12 let the time run on in a break.
             let complete = if next.newest.is_some() { next } else { last }.index.chapter.time;
             if complete < whole_until {
-                let again = bases.iter().find(|base| base.first >= next.number);
-                let again = again.map_or("the end of a new copy".into(), |base| show_time(base.time));
-                return Err(Error::Refused(format!(
-                    "the backup lacks the history of shard {} between {} and {again}, since one of its files could not be read. \
-                     Choose a --time outside that",
-                    shard.0,
-                    show_time(complete)
-                )));
+                return match self.base_after(next.number)? {
+                    Some(base) if base.time <= whole_until => self.stretch_from(base, times, is_wanted),
+                    again => Err(Error::Refused(format!(
+                        "the backup lacks the history of shard {} between {} and {}, since one of its files could not be read. \
+                         Choose a --time outside that",
+                        self.shard.0,
+                        show_time(complete),
+                        again.map_or("the end of a new copy".into(), |base| show_time(base.time))
+                    ))),
+                };
             }
         }
-        let bytes = sizes.range(first..).take(increments.len()).map(|(_, size)| size).sum();
-        let survey = Survey { files: increments.len() as u64, bytes, earliest: oldest.time };
-        Ok(Stretch { increments, times: [time, whole_until], spare, survey })
+        let bytes = self.sizes.range(base.first..).take(increments.len()).map(|(_, size)| size).sum();
+        let survey = Survey { files: increments.len() as u64, bytes, earliest: base.time };
+        Ok(Stretch { increments, times, spare, survey })
+    }
+}
+
+impl Stretch {
+    /// The increments up to `end` from the last base that will do for these times, or without any from the oldest.
+    pub fn find(
+        backup: &Backup,
+        shard: Shard,
+        end: u64,
+        times: Option<[u64; 2]>,
+        is_wanted: &dyn Fn(GroupId) -> bool,
+    ) -> Result<Stretch> {
+        let search = Search { backup, shard, end, sizes: backup.bucket.list(&increment::folder(shard))? };
+        let wanted = times.map(|[_, whole_until]| whole_until);
+        let bases = search.bases(end, wanted.unwrap_or(0))?;
+        let oldest = bases.first().ok_or_else(|| {
+            let problem = "is the last of its shard, whose first copy has not ended";
+            backup.bucket.damaged(&increment::name(shard, end), problem)
+        })?;
+        let base = wanted.map_or(Ok(oldest), |time| {
+            bases.iter().rfind(|base| base.time <= time).ok_or_else(|| {
+                let (url, begin, asked) = (&backup.bucket.url, show_time(oldest.time), show_time(time));
+                Error::Refused(format!("the backup at {url} begins at {begin}, which is after {asked}"))
+            })
+        })?;
+        let stretch = search.stretch_from(*base, times.unwrap_or(LATEST), is_wanted)?;
+        Ok(Stretch { survey: Survey { earliest: oldest.time, ..stretch.survey }, ..stretch })
     }
 
     /// Reads the blocks in the order of their least groups, so that it holds about one block of each increment at a time.
