@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"strconv"
 
@@ -11,12 +12,15 @@ import (
 
 // examineBackup stops the cluster, and restores it twice in another shape: to its end, and to the middle of the run.
 func (r run) examineBackup(e *exam.Exam, cluster *demo.Demo, storms *demo.Storms) error {
-	if err := storms.FinishBackup(); err != nil {
+	gaps, err := storms.FinishBackup()
+	if err != nil {
 		return err
 	}
 	cluster.Stop()
 	for _, at := range []int64{0, e.Moment} {
-		if err := r.examineRestored(e, cluster, at); err != nil {
+		if err := r.examineRestored(e, cluster, at); errors.Is(err, demo.ErrGap) && gaps.Include(at) {
+			fmt.Println("the middle of the run cannot be restored, since the logs were emptied then")
+		} else if err != nil {
 			return err
 		}
 	}

@@ -1,11 +1,43 @@
 package demo
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"os"
+	"slices"
 	"time"
 )
+
+// ErrGap says that a restore was refused because the backup lacks that time.
+var ErrGap = errors.New("the backup has a gap at that time")
+
+// period is the time between two moments.
+type period [2]time.Time
+
+func (p period) overlaps(other period) bool {
+	return p[0].Before(other[1]) && other[0].Before(p[1])
+}
+
+// Gaps are the periods that a backup cannot restore.
+type Gaps []period
+
+// Include says whether a time in microseconds is in a gap.
+func (g Gaps) Include(at int64) bool {
+	return slices.ContainsFunc(g, period{time.UnixMicro(at), time.UnixMicro(at)}.overlaps)
+}
+
+// check fails unless the logs were emptied during each gap, give or take the slack. Otherwise some replica had the entries.
+func (g Gaps) check(trims []period, slack time.Duration) error {
+	for _, gap := range g {
+		if !slices.ContainsFunc(trims, period{gap[0].Add(-slack), gap[1].Add(slack)}.overlaps) {
+			return fmt.Errorf("the backup has a needless gap between %v and %v", gap[0], gap[1])
+		}
+	}
+	return nil
+}
 
 // StartBackup begins a continuous backup to a URL, or else to a folder beside the demo's.
 func (d *Demo) StartBackup(url string) error {
@@ -14,27 +46,25 @@ func (d *Demo) StartBackup(url string) error {
 }
 
 // FinishBackup waits until the backup has all that was acknowledged, and has the store verify it. The cluster must be calm.
-// No run loses a majority's logs or keeps the backup from them for minutes, so any gap is needless.
-func (s *Storms) FinishBackup() error {
+// It returns the gaps that the faults have forced, and fails on any other.
+func (s *Storms) FinishBackup() (Gaps, error) {
+	var status struct{ Gaps Gaps }
 	for _, command := range []string{"wait", "verify"} {
 		s.note("backup %s", command)
 		said, err := s.demo.Output("backup", command, "--json", "--via", s.running().Name)
+		if err == nil {
+			err = json.Unmarshal(said, &status)
+		}
 		if err != nil {
-			return err
-		}
-		if err := checkGaps(said); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return nil
-}
-
-func checkGaps(said []byte) error {
-	var status struct{ Gaps [][2]string }
-	if err := json.Unmarshal(said, &status); err != nil || len(status.Gaps) == 0 {
-		return err
+	// A gap's ends are by the nodes' clocks.
+	slack := time.Second
+	if s.Faults["clock"]+s.Faults["standstill"] > 0 {
+		slack = 2 * time.Minute
 	}
-	return fmt.Errorf("the backup was never stopped, but has gaps between %v", status.Gaps)
+	return status.Gaps, status.Gaps.check(s.trims, slack)
 }
 
 // Restore starts a new demo from the backup, as of a time in microseconds, or else of its end.
@@ -44,5 +74,9 @@ func (d *Demo) Restore(at int64, flags ...string) (*Demo, error) {
 	if at != 0 {
 		flags = append(flags, "--time", time.UnixMicro(at).UTC().Format(time.RFC3339Nano))
 	}
-	return Start(d.binary, dir, flags)
+	restored, err := Start(d.binary, dir, flags)
+	if log, _ := os.ReadFile(dir + ".log"); err != nil && at != 0 && bytes.Contains(log, []byte("lacks the history")) {
+		return nil, ErrGap
+	}
+	return restored, err
 }

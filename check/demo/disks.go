@@ -123,7 +123,7 @@ func (s *Storms) trim() bool {
 	if len(s.targets) < len(s.regions) {
 		return false
 	}
-	away := pick(s.random, s.regions)
+	away, began := pick(s.random, s.regions), time.Now()
 	s.inject("dark", away)
 	time.Sleep(time.Second + s.within(4*time.Second))
 	s.note("empty the logs of all but %s", away)
@@ -133,6 +133,7 @@ func (s *Storms) trim() bool {
 		_ = m.awaitReady(time.Now().Add(2 * time.Second)) // Other faults may keep it from being ready.
 		s.fail(emptyLog(m.Data))
 	}
+	s.trims = append(s.trims, period{began, time.Now()})
 	s.inject("heal")
 	return true
 }

@@ -43,6 +43,8 @@ type Storms struct {
 	audienceMutex sync.Mutex
 	// clockErrors has the regions whose wall clocks are wrong.
 	clockErrors map[string]time.Duration
+	// trims has the beginning and the end of each fault that has emptied logs.
+	trims []period
 	// stampsInDoubt means that a clock has been set since timestamps were last checked.
 	stampsInDoubt bool
 	// tokens is nil unless the demo is a secure one.

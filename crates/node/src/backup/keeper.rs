@@ -246,8 +246,8 @@ impl Backups {
             trouble: trouble.clone(),
             exceptions: Exceptions { gaps, reached: None },
         };
-        let (doubted, mut tally) = (before.exceptions.reached, tally.after(before));
-        tally.exceptions.reached = really_reached(&tally, doubted, table);
+        let mut tally = tally.after(before.clone());
+        tally.exceptions.reached = really_reached(&tally, &before, table);
         self.with_backup(settings, move |backup, id| {
             backup.check_id(id).and_then(|()| backup.put_tally(file, &tally))
         })
@@ -262,11 +262,14 @@ fn is_gap_due(reasons: &[String], asked: usize, lacked_for: Duration) -> bool {
     is_unanimous || lacked_for > AWAIT_ENTRIES_FOR
 }
 
-/// As in [`Exceptions::reached`]. `before` is what the last tally had there.
-fn really_reached(tally: &Tally, before: Option<u64>, table: &[Progress]) -> Option<u64> {
-    let before = before.or((tally.time > tally.written + MAX_SKEW_MICROS).then_some(tally.written))?;
+/// As in [`Exceptions::reached`]. The doubt lasts until a round passes the time from the wrong date.
+fn really_reached(tally: &Tally, before: &Tally, table: &[Progress]) -> Option<u64> {
+    // A date before the backup's beginning is itself the wrong one.
+    let is_ahead = tally.time > tally.written + MAX_SKEW_MICROS && tally.earliest <= Some(tally.written);
+    let known = before.exceptions.reached.filter(|_| is_ahead || tally.time == before.time);
+    let known = known.or(is_ahead.then_some(tally.written))?;
     let asked = table.iter().map(|it| it.asked).min().unwrap_or(0);
-    Some(before.max(asked)).filter(|&reached| reached < tally.time)
+    Some(known.max(asked)).filter(|&reached| reached < tally.time)
 }
 
 /// The time that all shards have reached, unless that is within a gap. The image after it may have one part of a transaction that

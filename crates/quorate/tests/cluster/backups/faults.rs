@@ -157,6 +157,20 @@ async fn a_folder_that_hangs_holds_up_neither_the_node_nor_a_new_backup() {
     desk.run(&format!("quorate backup stop && quorate backup start --to {url}2 && quorate backup wait"));
 }
 
+/// Bug 3853.
+#[test]
+fn a_machine_without_certificate_authorities_is_told_so_and_our_packages_bring_them() {
+    let (mut desk, _store) = Desk::with_store();
+    desk.run("mkdir none && touch none.pem");
+    desk.variables.extend([("SSL_CERT_DIR", "none".into()), ("SSL_CERT_FILE", "none.pem".into())]);
+    let _server = desk.serve("");
+    desk.refuses(&format!("quorate backup start --to {URL}"), "certificates");
+    let read =
+        |name| std::fs::read_to_string(format!("{}/../../{name}", env!("CARGO_MANIFEST_DIR"))).unwrap();
+    assert!(read("Dockerfile").rsplit("\nFROM ").next().unwrap().contains("ca-certificates"));
+    assert!(read("deploy/debian/control").contains("ca-certificates"));
+}
+
 /// Bug 3605.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_others_carry_on_if_the_store_does_not_answer_one_node() {

@@ -1,0 +1,15 @@
+# Bug 3602: a copy of a served folder writes into the original's backup
+
+**Who found it.** An independent test of backups.
+
+**How it showed.** A copy of the folder of `quorate serve` ran at the same path in another container. Ten of twelve restores had the copy's data, while `status` and `verify` passed.
+
+**The cause.** The settings name their owner only by the folder's path.
+
+**The fix.** The folder that first uses a backup's settings records its own inode and time of birth in its store. A copy finds another folder's record, and refuses until the operator runs `backup start` there. The settings are unchanged, so version 12 still takes them for its own after a rollback.
+
+A clone of the whole volume has the same inode and time, and still passes for the original. So does a copy that was made before the upgrade. Telling clones apart would need each process to prove that it wrote the last tally, which was not built.
+
+**The test** is `a_backup_takes_the_writes_that_have_replaced_lost_ones`. It used to expect a copy in the original's place to go on unasked, and now expects the refusal first.
+
+**The price.** A folder that is put back from an archive needs `backup start` again. `status` and the alert say so.
