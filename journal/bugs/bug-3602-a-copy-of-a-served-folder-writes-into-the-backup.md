@@ -8,8 +8,8 @@
 
 **The fix.** The folder that first uses a backup's settings records its own inode and time of birth in its store. A copy finds another folder's record, and refuses until the operator runs `backup start` there. The settings are unchanged, so version 12 still takes them for its own after a rollback.
 
-A clone of the whole volume has the same inode and time, and still passes for the original. So does a copy that was made before the upgrade. Telling clones apart would need each process to prove that it wrote the last tally, which was not built.
+A clone of the whole volume has the same inode and time. So each tally also has a rising number, which the folder stores first, and a folder that finds a higher one stops. If a clone writes a tally before its original writes the next, nothing tells them apart, and it is the original that stops and says so. The same holds for a copy from before the upgrade. Two that start within the same moment may each make a round first.
 
-**The test** is `a_backup_takes_the_writes_that_have_replaced_lost_ones`. It used to expect a copy in the original's place to go on unasked, and now expects the refusal first.
+**The tests** are `a_snapshot_of_the_volume_writes_nothing_once_its_original_has_gone_on` and `a_backup_takes_the_writes_that_have_replaced_lost_ones`. It used to expect a copy in the original's place to go on unasked, and now expects the refusal first.
 
-**The price.** A folder that is put back from an archive needs `backup start` again. `status` and the alert say so.
+**The price.** A folder that is put back from an archive needs `backup start` again. `status` and the alert say so. A single node with a backup syncs its disk every 2 s.

@@ -186,9 +186,9 @@ impl Backup {
 
     fn read_tally(&self, name: &str) -> Result<Tally> {
         let missing = || self.bucket.damaged(name, "is missing");
-        let (tally, Appended(exceptions)) =
+        let (tally, Appended((exceptions, serial))) =
             read(&self.bucket, name, &self.seal(name))?.ok_or_else(missing)?;
-        Ok(Tally { exceptions, ..tally })
+        Ok(Tally { exceptions, serial, ..tally })
     }
 
     fn waits(&self) -> Result<Vec<String>> {
@@ -225,7 +225,7 @@ impl Backup {
     /// Writes a tally.
     pub fn put_tally(&self, file: TallyFile, tally: &Tally) -> Result<()> {
         let put = |name: &str, tally: &Tally| {
-            let file = self.seal(name).begin(&(tally, Appended(&tally.exceptions)));
+            let file = self.seal(name).begin(&(tally, Appended((&tally.exceptions, tally.serial))));
             self.bucket.put(name, vec![file.into()], PutMode::Overwrite)
         };
         let TallyFile::Awaited = file else { return put(file.name(), tally) };

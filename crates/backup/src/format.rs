@@ -56,6 +56,9 @@ pub struct Tally {
     /// They are [`Appended`] to the stored tally.
     #[serde(skip)]
     pub exceptions: Exceptions,
+    /// The [`Settings::started`] of a single node's backup, and a number that rises with each tally of its folder. It is appended too.
+    #[serde(skip)]
+    pub serial: (u64, u64),
 }
 
 /// The times within a tally's span that cannot be restored.

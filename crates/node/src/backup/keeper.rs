@@ -215,7 +215,8 @@ impl Backups {
     }
 
     async fn read_tally(&self, settings: &Settings, file: TallyFile) -> Answer<Tally> {
-        self.with_backup(settings, move |backup, _| backup.sound_tallies(&[file])).await
+        let tally = self.with_backup(settings, move |backup, _| backup.sound_tallies(&[file])).await?;
+        self.check_author(settings, tally).await
     }
 
     async fn write_tally(
@@ -245,6 +246,7 @@ impl Backups {
             author: self.node.config().name.clone(),
             trouble: trouble.clone(),
             exceptions: Exceptions { gaps, reached: None },
+            serial: self.next_serial(settings).await?,
         };
         let mut tally = tally.after(before.clone());
         tally.exceptions.reached = really_reached(&tally, &before, table);

@@ -196,6 +196,7 @@ impl Backups {
         if let Some(settings) = Settings::find(&map.sections).map_err(text)? {
             let tally =
                 self.with_backup(&settings, |backup, id| backup.check_id(id).and_then(|()| backup.tally()));
+            let tally = async { self.check_author(&settings, tally.await?).await };
             let tally =
                 timeout(MAX_SILENCE, tally).await.unwrap_or_else(|_| Err(silence_of(&settings.location.url)));
             let tally = tally.unwrap_or_else(|why| Tally { trouble: Some(why), ..Tally::default() });

@@ -3,16 +3,26 @@
 use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, UNIX_EPOCH};
 
-use quorate_backup::{Error, Result, Settings};
+use quorate_backup::{Error, Result, Settings, Tally};
+use serde::{Deserialize, Serialize};
 
 use super::{Answer, Backups};
 use crate::Node;
 
-/// The node's value that has a [`Settings::started`], and the [`Folder`] in which those settings were first used.
-const STORED_AS: &str = "folder of the backup's owner";
+const STORED_AS: &str = "claim to the backup";
+const COPIED: &str = "the data has been copied or moved since the backup was started. Run `quorate backup start` again, \
+                      with another URL if the original is still in use";
 
-/// A data folder's inode and time of birth. Containers give a copy the original's path, but not these.
-type Folder = (u64, Option<Duration>);
+/// What the folder of a single node remembers of its backup.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct BackupClaim {
+    /// As in [`Settings::started`].
+    started: u64,
+    /// The inode and the time of birth of the folder that first used those settings. Containers give a copy the original's path, but not these.
+    folder: (u64, Option<Duration>),
+    /// No tally of this folder has a higher [`Tally::serial`]. A clone of the whole volume falls behind its original in this.
+    serial: u64,
+}
 
 impl Backups {
     /// As in [`Settings::owner`].
@@ -23,28 +33,49 @@ impl Backups {
     }
 
     pub(super) async fn check_owner(&self, settings: &Settings) -> Answer<()> {
-        let why = "the data has been copied or moved since the backup was started. Run `quorate backup start` again, \
-                   with another URL if the original is still in use";
+        self.raise_serial(settings, 0).await.map(drop)
+    }
+
+    /// Fails if another folder has written this tally, and so has gone on without this one.
+    pub(super) async fn check_author(&self, settings: &Settings, tally: Tally) -> Answer<Tally> {
+        let ((started, serial), own) = (tally.serial, self.raise_serial(settings, 0).await?);
+        (started != settings.started || serial <= own).then_some(tally).ok_or(COPIED.into())
+    }
+
+    /// The step is random, so that two clones cannot stay level.
+    pub(super) async fn next_serial(&self, settings: &Settings) -> Answer<(u64, u64)> {
+        Ok((settings.started, self.raise_serial(settings, 1 + u64::from(rand::random::<u16>())).await?))
+    }
+
+    /// Fails unless this node owns the backup. Without a folder of its own, the serial stays zero.
+    async fn raise_serial(&self, settings: &Settings, step: u64) -> Answer<u64> {
         let (node, started) = (self.node.clone(), settings.started);
-        let is_owner = settings.owner == self.owner()
-            && (settings.owner.1.is_empty() || self.blocking(move || claim_folder(&node, started)).await?);
-        is_owner.then_some(()).ok_or(why.into())
+        let serial = match &settings.owner {
+            owner if *owner != self.owner() => None,
+            (_, folder) if folder.is_empty() => Some(0),
+            _ => self.blocking(move || claim(&node, started, step)).await?,
+        };
+        serial.ok_or(COPIED.into())
     }
 }
 
-/// Whether the backup that was started at that time belongs to this very folder. It does if no folder has claimed it yet.
-fn claim_folder(node: &Node, started: u64) -> Result<bool> {
-    let data = &node.config().data;
+/// Raises the serial of the backup that was started at that time, unless another folder has claimed that.
+fn claim(node: &Node, started: u64, step: u64) -> Result<Option<u64>> {
+    static ONE_AT_A_TIME: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
+    let (_turn, data) = (ONE_AT_A_TIME.lock(), &node.config().data);
     let about =
         data.metadata().map_err(|it| Error::Refused(format!("cannot read {}: {it}", data.display())))?;
-    let here: Folder = (about.ino(), about.created().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok()));
-    match node.store().local_value::<(u64, Folder)>(STORED_AS)? {
-        Some((of, folder)) if of == started => Ok(folder == here),
+    let folder = (about.ino(), about.created().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok()));
+    let stored: Option<BackupClaim> = node.store().local_value(STORED_AS)?;
+    let serial = match stored.filter(|it| it.started == started) {
+        Some(claim) if claim.folder == folder => claim.serial + step,
         // A round may still be asked for under settings that a copy has just replaced.
-        Some(_) if Settings::find(&node.map().sections)?.is_none_or(|it| it.started != started) => Ok(false),
-        _ => {
-            let claim = postcard::to_stdvec(&(started, here)).expect("numbers serialize");
-            Ok(node.store().set_local(STORED_AS, &claim).map(|()| true)?)
-        }
+        None if Settings::find(&node.map().sections)?.is_some_and(|it| it.started == started) => step,
+        _ => return Ok(None),
+    };
+    let claim = BackupClaim { started, folder, serial };
+    if stored != Some(claim) {
+        node.store().set_local(STORED_AS, &postcard::to_stdvec(&claim).expect("numbers serialize"))?;
     }
+    Ok(Some(serial))
 }

@@ -88,6 +88,24 @@ fn an_older_folder_leaves_the_times_before_it_as_they_were_and_its_gap_is_shown(
     );
 }
 
+/// Bug 3602. As on a cloned volume, the folder itself stays the same.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_snapshot_of_the_volume_writes_nothing_once_its_original_has_gone_on() {
+    let desk = Desk::new();
+    let (url, server) = (desk.url(), desk.serve(""));
+    desk.run(&format!("quorate put User/ada && quorate backup start --to {url}"));
+    drop(server);
+    desk.run("cp -r quorate-data snapshot");
+    let (original, since) = (desk.serve(""), micros_now());
+    eventually("the original goes on", async || desk.latest("") > since).await;
+    drop(original);
+    desk.run("rm -r quorate-data/* && cp -r snapshot/* quorate-data");
+    let _clone = desk.serve("");
+    desk.refuses("quorate delete User/ada && quorate backup wait", "has been copied or moved");
+    desk.refuses("quorate backup status", "has been copied or moved");
+    assert!(desk.restored(&url).contains("ada"));
+}
+
 /// Bug 3608.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn status_fails_if_the_store_fills_during_the_first_copy() {
