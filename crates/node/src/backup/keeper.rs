@@ -13,7 +13,7 @@ use quorate_protocol::Shard;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use super::round::{Ask, Progress};
+use super::round::{Ask, Progress, writers};
 use super::{Answer, Backups, text};
 use crate::Service;
 
@@ -125,9 +125,7 @@ impl Backups {
 
     /// Has one region after another make a round, until one has left out no group. A gap is left only once [`is_gap_due`].
     async fn advance(&self, settings: &Settings, shard: Shard, mut known: Progress) -> Progress {
-        let mut holders = self.node.map().holders(shard).to_vec();
-        let first = usize::from(shard.0) % holders.len();
-        holders.rotate_left(first);
+        let mut holders = writers(&self.node.map(), shard);
         let (mut trouble, asked) = (None, self.node.stamp());
         for may_leave_gap in [false, true] {
             let (mut have_left_out, mut reasons) = (Vec::new(), Vec::new());
@@ -139,13 +137,11 @@ impl Backups {
                     covered: known.time,
                     may_leave_gap,
                 };
-                let ask = postcard::to_stdvec(&ask).expect("a question is plain data").into();
-                let reply =
-                    self.node.call(holder, Service::Backup, ask, Instant::now() + ROUND_TIMEOUT).await;
-                let answer = reply
-                    .map_err(text)
-                    .and_then(|it| postcard::from_bytes::<Answer<Progress>>(&it).map_err(text)?);
-                let why = match answer {
+                let reply = self
+                    .node
+                    .call(holder, Service::Backup, ask.encode(), Instant::now() + ROUND_TIMEOUT)
+                    .await;
+                let why = match reply.map_err(text).and_then(|it| Progress::decode(&it)) {
                     Ok(progress @ Progress { trouble: None, .. }) => return Progress { asked, ..progress },
                     Ok(progress) => {
                         have_left_out.push(holder);

@@ -5,6 +5,7 @@
 
 mod founding;
 mod keeper;
+mod moves;
 mod owner;
 mod round;
 
@@ -12,6 +13,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 pub(crate) use founding::restore_shards;
+pub(crate) use moves::BeforeMoves;
 use parking_lot::Mutex;
 use quorate_backup::{Backup, Location, MAX_SKEW_MICROS, Origin, Settings, Tally, show_time};
 use quorate_protocol::Shard;

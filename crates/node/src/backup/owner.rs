@@ -4,6 +4,7 @@ use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, UNIX_EPOCH};
 
 use quorate_backup::{Error, Result, Settings, Tally};
+use quorate_protocol::Quorum;
 use serde::{Deserialize, Serialize};
 
 use super::{Answer, Backups};
@@ -13,7 +14,7 @@ const STORED_AS: &str = "claim to the backup";
 const COPIED: &str = "the data has been copied or moved since the backup was started. Run `quorate backup start` again, \
                       with another URL if the original is still in use";
 
-/// What the folder of a single node remembers of its backup.
+/// What a folder remembers of its backup, in a cluster of one region.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 struct BackupClaim {
     /// As in [`Settings::started`].
@@ -39,7 +40,9 @@ impl Backups {
     /// Fails if another folder has written this tally, and so has gone on without this one.
     pub(super) async fn check_author(&self, settings: &Settings, tally: Tally) -> Answer<Tally> {
         let ((started, serial), own) = (tally.serial, self.raise_serial(settings, 0).await?);
-        (started != settings.started || serial <= own).then_some(tally).ok_or(COPIED.into())
+        (started != settings.started || tally.author != self.node.config().name || serial <= own)
+            .then_some(tally)
+            .ok_or(COPIED.into())
     }
 
     /// The step is random, so that two clones cannot stay level.
@@ -47,12 +50,12 @@ impl Backups {
         Ok((settings.started, self.raise_serial(settings, 1 + u64::from(rand::random::<u16>())).await?))
     }
 
-    /// Fails unless this node owns the backup. Without a folder of its own, the serial stays zero.
+    /// Fails unless this node owns the backup. With several regions, a copy serves only as a cluster of another identity, and needs no serial.
     async fn raise_serial(&self, settings: &Settings, step: u64) -> Answer<u64> {
         let (node, started) = (self.node.clone(), settings.started);
         let serial = match &settings.owner {
             owner if *owner != self.owner() => None,
-            (_, folder) if folder.is_empty() => Some(0),
+            _ if node.config().is_in_memory() || node.config().cluster.quorum() != Quorum::ONE => Some(0),
             _ => self.blocking(move || claim(&node, started, step)).await?,
         };
         serial.ok_or(COPIED.into())

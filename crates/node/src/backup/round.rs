@@ -12,8 +12,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures_util::future::join_all;
 use quorate_backup::{Appended, Chain, Draft, Error, Result, Saving, Settings, TallyFile};
-use quorate_cluster::SYSTEM_GROUP;
-use quorate_protocol::{AcceptorState, Disk, GroupId, Shard};
+use quorate_cluster::{ClusterMap, SYSTEM_GROUP};
+use quorate_protocol::{AcceptorState, Disk, GroupId, NodeId, Shard};
 use quorate_storage::{Reach, View};
 use quorate_worker::Worker;
 use rustc_hash::FxHashSet;
@@ -86,7 +86,25 @@ impl Followed {
     }
 }
 
+impl Ask {
+    pub fn encode(&self) -> Bytes {
+        postcard::to_stdvec(self).expect("a question is plain data").into()
+    }
+}
+
+/// A shard's holders in the order in which they are asked. It is fixed, since each new writer must load the chain.
+pub fn writers(map: &ClusterMap, shard: Shard) -> Vec<NodeId> {
+    let mut holders = map.holders(shard).to_vec();
+    let first = usize::from(shard.0) % holders.len();
+    holders.rotate_left(first);
+    holders
+}
+
 impl Progress {
+    pub fn decode(reply: &[u8]) -> Answer<Progress> {
+        postcard::from_bytes(reply).map_err(text)?
+    }
+
     fn of(chain: &Chain, trouble: Option<String>) -> Progress {
         Progress {
             end: chain.end(),

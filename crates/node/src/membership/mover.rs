@@ -10,6 +10,7 @@ use quorate_worker::Driver;
 
 use super::Membership;
 use crate::Error;
+use crate::backup::BeforeMoves;
 
 const STEP_EVERY: Duration = Duration::from_millis(200);
 const MAP_CHANGE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -43,10 +44,10 @@ fn is_moving_in(due: &[(Shard, Step)]) -> bool {
 
 impl Membership {
     pub(super) async fn keep_replicas(self: Arc<Self>) {
-        let mut round = None;
+        let (mut round, mut backup) = (None, BeforeMoves::default());
         while !self.node.workers.failure().has_happened() {
             let map = self.map();
-            if let Err(error) = self.follow(&map, &mut round).await {
+            if let Err(error) = self.follow(&map, &mut round, &mut backup).await {
                 tracing::debug!(%error, "cannot change the map now");
                 self.help_the_map_back().await;
             }
@@ -59,7 +60,12 @@ impl Membership {
         }
     }
 
-    async fn follow(&self, map: &Arc<ClusterMap>, round: &mut Option<Round>) -> Result<(), Error> {
+    async fn follow(
+        &self,
+        map: &Arc<ClusterMap>,
+        round: &mut Option<Round>,
+        backup: &mut BeforeMoves,
+    ) -> Result<(), Error> {
         let (me, own_map) = (self.node.id, map.clone());
         let steps = self.node.workers.on_all(move |driver| take_easy_steps(driver, &own_map, me)).await;
         let (leaving, due): (Vec<_>, Vec<_>) =
@@ -72,11 +78,16 @@ impl Membership {
             return Ok(());
         }
 
-        self.change_map(Instant::now() + MAP_CHANGE_TIMEOUT, |map| {
-            map.advance(me, &due);
-            Ok(())
-        })
-        .await?;
+        loop {
+            self.change_map(Instant::now() + MAP_CHANGE_TIMEOUT, |map| {
+                map.advance(me, &due);
+                Ok(())
+            })
+            .await?;
+            if !backup.save(self, me).await {
+                break;
+            }
+        }
         // Only a map that was current a moment ago may send us after another node's replica.
         let map = self.map();
         let take = move |driver: &Driver| {

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use quorate_backup::{parse_time, show_time};
+use quorate_backup::{Backup, Chain, Location, parse_time, show_time};
 use quorate_lab::Region::{EuWest, UsEast};
 use serde_json::Value;
 
 use super::store::{Fate, Store};
-use super::{Desk, now};
+use super::{Desk, Running, Signal, now};
 use crate::client::{key, upsert};
 use crate::leases::{FakeClock, libfaketime};
 use crate::rig::{BINARY, Rig, eventually};
@@ -104,6 +104,55 @@ async fn a_snapshot_of_the_volume_writes_nothing_once_its_original_has_gone_on()
     desk.refuses("quorate delete User/ada && quorate backup wait", "has been copied or moved");
     desk.refuses("quorate backup status", "has been copied or moved");
     assert!(desk.restored(&url).contains("ada"));
+}
+
+/// Bug 4105.
+#[test]
+fn a_copy_of_a_cluster_of_one_node_writes_nothing() {
+    let (desk, host) = (Desk::new(), crate::machines::new_host());
+    let start = || {
+        Running(
+            desk.shell(&format!("exec {BINARY} node --config live/a-1.toml")).spawn().unwrap(),
+            Signal::KILL,
+        )
+    };
+    let ready = format!("export QUORATE_ENDPOINT={host}:8081; quorate status --wait");
+    desk.run(&format!(r#"quorate cluster init --shards 1 a={host} --out live && sed -i '1i counter_dir = "."' live/a-1.toml"#));
+    let original = start();
+    desk.run("quorate cluster create --config live/a-1.toml");
+    desk.run(&format!("{ready} && quorate put User/ada && quorate backup start --to {}", desk.url()));
+    drop(original);
+    desk.run("mv live original && cp -r original live");
+    let _copy = start();
+    desk.refuses(
+        &format!("{ready} && quorate delete User/ada && quorate backup wait"),
+        "has been copied or moved",
+    );
+    assert!(desk.restored(&desk.url()).contains("ada"));
+}
+
+/// Bug 4109.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn growing_in_all_regions_at_once_leaves_no_gap() {
+    let (desk, rig) = (Desk::new(), Rig::start_with(|it| (it.regions, it.shards) = (Some(3), Some(3))).await);
+    let at = format!("--dir {}", rig.demo.dir().display());
+    desk.run(&format!("quorate backup start --to {} {at} && quorate backup wait {at}", desk.url()));
+    let client = crate::client::Client::new(&rig.nodes[0].endpoint);
+    let writing = tokio::spawn(async move {
+        loop {
+            let commits = (1..=12).map(|id| client.commit(None, vec![upsert(key(&[("Account", id)]))]));
+            futures_util::future::join_all(commits).await;
+        }
+    });
+    desk.run(&format!("quorate cluster add --new 1 {at}"));
+    writing.abort();
+    desk.run(&format!("quorate backup wait {at}"));
+    let gap_ends = tokio::task::block_in_place(|| {
+        let backup = Arc::new(Backup::open(&Location::new(&desk.url(), None).unwrap()).unwrap());
+        [0, 1, 2]
+            .map(|shard| Chain::load(backup.clone(), quorate_protocol::Shard(shard), 0).unwrap().gap_end())
+    });
+    assert_eq!(gap_ends, [0; 3]);
 }
 
 /// Bug 3608.
