@@ -327,22 +327,22 @@ async fn a_transactions_later_reads_are_as_current_as_its_first() {
 }
 
 /// libfaketime, told the offset through a file.
-pub struct FakeClock(TempDir);
+struct FakeClock(TempDir);
 
 impl FakeClock {
-    pub fn new() -> Self {
+    fn new() -> Self {
         let clock = Self(TempDir::new().unwrap());
         clock.set("+0");
         clock
     }
 
-    pub fn set(&self, offset: &str) {
+    fn set(&self, offset: &str) {
         let draft = self.0.path().join("draft");
         std::fs::write(&draft, format!("{offset}\n")).unwrap();
         std::fs::rename(draft, self.0.path().join("offset")).unwrap();
     }
 
-    pub fn give_to(&self, node: &str, options: &mut DemoOptions) {
+    fn give_to(&self, node: &str, options: &mut DemoOptions) {
         let variables = [
             ("LD_PRELOAD", libfaketime()),
             ("FAKETIME_TIMESTAMP_FILE", self.0.path().join("offset")),
@@ -353,7 +353,7 @@ impl FakeClock {
     }
 }
 
-pub fn libfaketime() -> PathBuf {
+fn libfaketime() -> PathBuf {
     let multiarch = format!("/usr/lib/{}-linux-gnu", std::env::consts::ARCH);
     let places = [&multiarch, "/usr/lib64", "/usr/lib"];
     let mut libraries = places.iter().map(|place| Path::new(place).join("faketime/libfaketimeMT.so.1"));
