@@ -98,6 +98,29 @@ fn read_label(bucket: &Bucket) -> Result<Option<Label>> {
     read(bucket, LABEL, &Seal::new(0, None, LABEL))
 }
 
+/// Returns whether the file was absent.
+fn create(bucket: &Bucket, name: &str, file: Vec<u8>) -> Result<bool> {
+    match bucket.put(name, vec![file.into()], PutMode::Create) {
+        Err(Error::Rival(_)) => Ok(false),
+        created => created.map(|()| true),
+    }
+}
+
+/// Fails unless the server and the credentials can do what a backup needs. Some buckets forbid deleting on purpose.
+fn try_out(bucket: &Bucket) -> Result<()> {
+    let name = format!("probe-{}", rand::random::<u64>());
+    let overwrites = create(bucket, &name, vec![0])? && create(bucket, &name, vec![0])?;
+    if let Err(error) = bucket.delete("", [name].into_iter()) {
+        tracing::warn!(%error, "nothing will expire from this backup");
+    }
+    if overwrites {
+        let why =
+            "overwrites a file although it was told not to (If-None-Match), so a backup is not safe there";
+        return Err(Error::Refused(format!("the server of {} {why}", bucket.url)));
+    }
+    bucket.list(WAITS).map(drop)
+}
+
 impl Backup {
     /// Opens the backup at a location, which must have the right key.
     pub fn open(location: &Location) -> Result<Backup> {
@@ -116,12 +139,14 @@ impl Backup {
     /// Begins a cluster's backup at a location, or opens the one that this cluster has begun there before.
     pub fn open_or_begin(location: &Location, cluster: u128, name: &str, shards: u16) -> Result<Backup> {
         let bucket = Bucket::open(location)?;
-        if read_label(&bucket)?.is_none() {
+        let is_new = read_label(&bucket)?.is_none();
+        if is_new {
             if bucket.get(TallyFile::Latest.name())?.is_some() {
                 return Err(
                     bucket.damaged(LABEL, "is missing, but other files are there. Choose another URL")
                 );
             }
+            try_out(&bucket)?;
             let id = rand::random();
             let label = Label {
                 id,
@@ -130,20 +155,14 @@ impl Backup {
                 shards,
                 key_check: key_check(id, location.key.as_ref()),
             };
-            let file = bytes::Bytes::from(Seal::new(0, None, LABEL).begin(&label));
-            let create = || match bucket.put(LABEL, vec![file.clone()], PutMode::Create) {
-                Err(Error::Rival(_)) => Ok(false),
-                created => created.map(|()| true),
-            };
-            if create()? && create()? {
-                bucket.delete("", [LABEL.into()].into_iter())?;
-                let why = "overwrites a file although it was told not to (If-None-Match), so a backup is not safe there";
-                return Err(Error::Refused(format!("the server of {} {why}", bucket.url)));
-            }
+            create(&bucket, LABEL, Seal::new(0, None, LABEL).begin(&label))?;
         }
         let backup = Backup::open(location)?;
         if backup.label.cluster != cluster {
             return Err(backup.foreign("Choose another URL"));
+        }
+        if !is_new {
+            try_out(&bucket)?;
         }
         for file in TallyFile::BOTH {
             // A tally is only a summary, which the next rounds make again.

@@ -112,25 +112,42 @@ fn a_copy_of_a_cluster_of_one_node_writes_nothing() {
 /// Bug 4109.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn growing_in_all_regions_at_once_leaves_no_gap() {
-    let (desk, rig) = (Desk::new(), Rig::start_with(|it| (it.regions, it.shards) = (Some(3), Some(3))).await);
+    let (desk, rig) =
+        (Desk::new(), Rig::start_with(|it| (it.regions, it.shards) = (Some(3), Some(16))).await);
     let at = format!("--dir {}", rig.demo.dir().display());
     desk.run(&format!("quorate backup start --to {} {at} && quorate backup wait {at}", desk.url()));
     let client = crate::client::Client::new(&rig.nodes[0].endpoint);
     let writing = tokio::spawn(async move {
         loop {
-            let commits = (1..=12).map(|id| client.commit(None, vec![upsert(key(&[("Account", id)]))]));
+            let commits = (1..=100).map(|id| client.commit(None, vec![upsert(key(&[("Account", id)]))]));
             futures_util::future::join_all(commits).await;
         }
     });
-    desk.run(&format!("quorate cluster add --new 1 {at}"));
+    desk.run(&format!("quorate backup wait {at} && quorate cluster add --new 1 --at-once 16 {at}"));
     writing.abort();
     desk.run(&format!("quorate backup wait {at}"));
     let gap_ends = tokio::task::block_in_place(|| {
         let backup = Arc::new(Backup::open(&Location::new(&desk.url(), None).unwrap()).unwrap());
-        [0, 1, 2]
-            .map(|shard| Chain::load(backup.clone(), quorate_protocol::Shard(shard), 0).unwrap().gap_end())
+        let gap_end =
+            |shard| Chain::load(backup.clone(), quorate_protocol::Shard(shard), 0).unwrap().gap_end();
+        Vec::from_iter((0..16).map(gap_end))
     });
-    assert_eq!(gap_ends, [0; 3]);
+    assert_eq!(gap_ends, [0; 16]);
+}
+
+/// Bug 4110.
+#[test]
+fn credentials_that_cannot_write_do_not_replace_working_ones() {
+    let (desk, store) = Desk::with_store();
+    store.decide_by(|it| match it.method == "PUT" && it.headers["authorization"].contains("=reader/") {
+        true => Fate::Status(403),
+        false => Fate::Served,
+    });
+    let (_server, start) = (desk.serve(""), format!("quorate backup start --to {URL}"));
+    desk.run(&start);
+    desk.refuses(&format!("export AWS_ACCESS_KEY_ID=reader; {start}"), "the backup was not started");
+    desk.run("quorate put User/ada && quorate backup wait");
+    assert!(desk.restored(URL).contains("ada"));
 }
 
 /// Bug 3608.
