@@ -118,12 +118,13 @@ async fn growing_in_all_regions_at_once_leaves_no_gap() {
     desk.run(&format!("quorate backup start --to {} {at} && quorate backup wait {at}", desk.url()));
     let client = crate::client::Client::new(&rig.nodes[0].endpoint);
     let writing = tokio::spawn(async move {
-        loop {
-            let commits = (1..=100).map(|id| client.commit(None, vec![upsert(key(&[("Account", id)]))]));
+        for first in (1..).step_by(5) {
+            let commits =
+                (first..first + 5).map(|id| client.commit(None, vec![upsert(key(&[("Account", id)]))]));
             futures_util::future::join_all(commits).await;
         }
     });
-    desk.run(&format!("quorate backup wait {at} && quorate cluster add --new 1 --at-once 16 {at}"));
+    desk.run(&format!("quorate cluster add --new 1 --at-once 16 {at}"));
     writing.abort();
     desk.run(&format!("quorate backup wait {at}"));
     let gap_ends = tokio::task::block_in_place(|| {
