@@ -123,7 +123,10 @@ impl Host {
             record.farewell.take_if(|_| saved.stamp.life == 0);
             record.farewell.iter_mut().for_each(|farewell| farewell.is_fresh &= is_fresh);
             if is_lone {
-                record = ReplicaRecord::founding(Quorum::ONE.each(|_| me));
+                record = ReplicaRecord {
+                    salvage: record.salvage,
+                    ..ReplicaRecord::founding(Quorum::ONE.each(|_| me))
+                };
             }
             host.replicas.get_or_insert_with(shard, || Replica::new(&mut host.env, shard, record));
             host.unfinished.insert(shard);

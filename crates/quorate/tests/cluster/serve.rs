@@ -191,6 +191,34 @@ async fn a_damaged_store_is_refused_until_it_has_been_restored() {
     assert_eq!(Server::start(folder, &[]).client().mark(1, 2).await.unwrap(), 2);
 }
 
+/// Bug 3851. Each round loses the blocks of the log in which the node took its stock of ids.
+#[tokio::test]
+async fn no_id_comes_twice_after_a_restore_that_has_lost_the_counter_of_ids() {
+    let (folder, mut ids) = (TempDir::new().unwrap(), Vec::new());
+    let folder = folder.path();
+    for round in 1..=3 {
+        let server = Server::start(folder, &[]);
+        for mark in 1..=20 {
+            let id = server.client().allocate_id().await.unwrap();
+            assert!(!ids.contains(&id), "{id:?} has come twice");
+            ids.push(id);
+            server.client().mark(round, mark).await.unwrap();
+        }
+        drop(server);
+        for file in fs::read_dir(folder.join("quorate-data/state")).unwrap().map(|it| it.unwrap().path()) {
+            let mut log = fs::read(&file).unwrap();
+            let block = |word: &[u8]| Some(log.windows(word.len()).position(|it| it == word)? / 4096);
+            if let Some((first, last)) = block(b"salted").zip(block(b"claims"))
+                && file.extension().is_some_and(|it| it == "log")
+            {
+                log[first.min(last) * 4096..(first.max(last) + 1) * 4096].fill(0);
+                fs::write(file, log).unwrap();
+            }
+        }
+        assert!(quorate(folder, "restore-store --dir quorate-data").unwrap().contains("may be missing"));
+    }
+}
+
 /// Bug 3351.
 #[test]
 fn restore_store_changes_nothing_in_a_wrong_folder() {

@@ -14,13 +14,13 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use quorate_protocol::{Partition, ReplicaRecord, ReplicaStatus, Shard};
+use quorate_protocol::{Partition, Quorum, ReplicaRecord, ReplicaStatus, Salvage, Shard};
 use source::Source;
 
 use crate::engine::layout;
 use crate::engine::tuning::Tuning;
 use crate::folder::{Folder, check_store, kept_stores};
-use crate::{Error, Options, Result, checkpoint, open, version};
+use crate::{Error, Options, Result, checkpoint, open, version, vote_log};
 
 /// The name under which a restored store says so to its node, through [`Store::local`](crate::Store::local).
 pub const RESTORED: &str = "restored";
@@ -79,9 +79,14 @@ fn build(folder: &Folder, kept: &Path, options: &Options) -> Result<(Folder, Res
     let values =
         (layout::local_key(former::STORED_AS).into(), former::gather(stores.iter().flatten())?.into());
     parts.memory(Partition(0)).metadata.node_values.extend([mark, values]);
+    let name = vote_log::draw();
     for (shard, Chosen { mut replica, sources }) in choose_replicas(&stores) {
         replica.has_lost_writes |= !groups::merge_shard(&sources, shard, &parts, &mut restored)?;
         restored.shards_with_lost_writes += usize::from(replica.has_lost_writes);
+        // A lone replica goes on without what it has lost, and uses those slots again. That is a salvage.
+        if replica.has_lost_writes && replica.table.quorum() == Quorum::ONE {
+            replica.salvage = Some(Salvage { number: replica.salvage.map_or(1, |it| it.number + 1), name });
+        }
         parts.memory(shard.partition(options.partitions)).metadata.replicas.insert(shard, replica);
     }
     checkpoint::take(&parts)?;
@@ -179,7 +184,10 @@ fn choose_replicas(stores: &[Option<Source>]) -> BTreeMap<Shard, Chosen<'_>> {
             let older = chosen.replica.clone();
             // A copy from before a salvage has another history, which the newer table would disguise.
             let salvages = |replica: &ReplicaRecord| replica.salvage.map(|salvage| salvage.number);
-            if salvages(&newer) > salvages(&older) {
+            // Version 12 drops a lone replica's salvage when it runs.
+            let has_dropped_it =
+                newer.table.quorum() == Quorum::ONE && source.is_in_order && newer.salvage != older.salvage;
+            if salvages(&newer) > salvages(&older) || has_dropped_it {
                 *chosen = Chosen { replica: newer.clone(), sources: Vec::new() };
             } else if newer.salvage == older.salvage && !is_blank {
                 // Only a store that has recovered the shard since makes up for what an older one lacks.
