@@ -171,6 +171,18 @@ impl ClusterMap {
         }
     }
 
+    /// Refuses to retire a node that is running, and holds shards.
+    pub fn check_drained(&self, id: NodeId, is_running: bool) -> Result<(), String> {
+        let holds_shards = self.shards().any(|shard| self.occupants(shard, id.region).any(|node| node == id));
+        match self.member(id).filter(|_| is_running && holds_shards) {
+            Some(member) => Err(format!(
+                "{} is still running, and holds shards; drain it first, which never weakens a shard",
+                member.name
+            )),
+            None => Ok(()),
+        }
+    }
+
     /// An acknowledged write is on a majority of the disks. So a node can have the last copy of one only if it
     /// still counts as its region's replica, and fewer than a majority of the other replicas are known to be in good standing
     /// and free of damage.
@@ -180,11 +192,7 @@ impl ClusterMap {
             return Ok(());
         }
         let is_named = |shard| self.occupants(shard, id.region).any(|node| node == id);
-        if census.has_answered(id) && self.shards().any(is_named) {
-            return Err(format!(
-                "{name} is still running, and holds shards; drain it first, which never weakens a shard"
-            ));
-        }
+        self.check_drained(id, census.has_answered(id))?;
         for shard in self.shards() {
             let is_relied_on = |(_, replica): (NodeId, &ReplicaState)| {
                 replica.handover.and_then(Handover::predecessor) == Some(id)

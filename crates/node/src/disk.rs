@@ -70,7 +70,7 @@ pub fn has_any_store(dir: &Path) -> bool {
         || !quorate_storage::kept_stores(dir).is_empty()
 }
 
-fn check_owner(config: &Config) -> Result<bool, Error> {
+fn check_owner(config: &Config) -> Result<(), Error> {
     crate::check_folder(config).map_err(|error| Error::Incompatible(error.to_string()))
 }
 
@@ -96,10 +96,11 @@ pub async fn outwait_disk(data: &Path, why: &str, waiting: &Waiting) -> bool {
 pub fn restore_store(config: &Config, kept: Option<&Path>) -> Result<Restored, Error> {
     check_owner(config)?;
     kept.map(quorate_storage::check_store).transpose()?;
+    let preserve = || quorate_storage::preserve_kept_stores(&config.data, "no other region has its data");
     // The only node of a cluster leaves a damaged store where it is.
     if config.cluster.quorum() == Quorum::ONE && matches!(open_existing(config), Err(Error::Damaged(_))) {
         quorate_storage::set_aside(&config.data)?;
-        quorate_storage::preserve_kept_stores(&config.data, "no other region has its data")?;
+        preserve()?;
     }
     let newest = quorate_storage::kept_stores(&config.data).pop().map(|store| store.path);
     let none = || Error::Incompatible(format!("no store has been set aside in {}", config.data.display()));
@@ -108,6 +109,9 @@ pub fn restore_store(config: &Config, kept: Option<&Path>) -> Result<Restored, E
         kept.or(newest.as_deref()).ok_or_else(none)?,
         &options(config),
     )?;
+    if config.cluster.quorum() == Quorum::ONE {
+        preserve()?;
+    }
     crate::membership::Origin::note_restored(&open_existing(config)?, config)?;
     Ok(restored)
 }

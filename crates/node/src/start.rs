@@ -251,11 +251,11 @@ fn outwait<T>(take: impl Fn() -> io::Result<T>) -> io::Result<T> {
     }
 }
 
-/// Refuses a data folder of another user or another node, and says whether it has this node's store. It changes nothing.
-pub fn check_folder(config: &Config) -> Result<bool, StartError> {
+/// Refuses a data folder of another user or another node. It changes nothing.
+pub fn check_folder(config: &Config) -> Result<(), StartError> {
     quorate_storage::check_user(&config.data)?;
     let label = quorate_storage::read_label(&config.data);
-    check_owner(label.as_deref(), config).map(|()| label.is_some())
+    check_owner(label.as_deref(), config)
 }
 
 /// A folder that another process has locked is left to the store, which says so and changes nothing either.

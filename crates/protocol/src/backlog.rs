@@ -72,6 +72,9 @@ struct Source {
     window: FetchWindow,
     /// When the peer last replied, or when it was sent a fetch while none was in flight.
     replied: Instant,
+    /// Whether fetches were taken out of the window while the peer was silent, and it has sent no reply since. Their groups
+    /// may have missed the silence, and still wait (bug 2534).
+    owes_forgotten: bool,
     given_up: Option<Instant>,
     lateness: u32,
     /// When it was left for being slow. That happens only once, so a copy ends even if all sources are slow.
@@ -117,7 +120,7 @@ impl Source {
 
     /// Returns the budget that was reserved for their replies.
     fn drop_fetches(&mut self) -> i64 {
-        (self.items, self.lateness) = (VecDeque::new(), 0);
+        (self.items, self.lateness, self.owes_forgotten) = (VecDeque::new(), 0, false);
         self.window.forget() as i64
     }
 }
@@ -200,7 +203,8 @@ impl Backlog {
         let are_idle = self.sources.values().all(is_idle);
         for (&peer, source) in &mut self.sources {
             source.left.take_if(|_| are_idle);
-            let owed = if source.window.in_flight() > 0 { now.since(source.replied) } else { Duration::ZERO };
+            let owes = source.window.in_flight() > 0 || source.owes_forgotten;
+            let owed = if owes { now.since(source.replied) } else { Duration::ZERO };
             source.lateness = source.lateness.saturating_add_signed(if owed > LATE_REPLY { 1 } else { -1 });
             let is_coming =
                 links.get(peer).is_some_and(|it| it.pressure.may_be_bringing(now, source.replied));
@@ -270,6 +274,7 @@ impl Env {
         let is_room_needed = background && self.do_clients_need_the_links();
         let backlog = &mut self.backlog;
         backlog.fetched_bytes += bytes as u64;
+        backlog.sources.entry(peer).and_modify(|source| source.owes_forgotten &= !background);
         if let Some(source) =
             backlog.sources.get_mut(&peer).filter(|it| background && it.window.in_flight() > 0)
             && let Some(link) = self.links.get(peer)
@@ -307,6 +312,7 @@ impl Env {
             let Some(link) = self.links.get(peer).filter(|link| link.is_reachable(self.now)) else {
                 // The budget that is reserved for a silent peer's replies is given back, so that the others
                 // can use it.
+                source.owes_forgotten |= source.window.in_flight() > 0;
                 backlog.allowance += source.window.forget() as i64;
                 continue;
             };

@@ -102,8 +102,8 @@ fn bind(address: SocketAddr) -> Result<TcpListener> {
 }
 
 fn claim(dir: &Path, config: &Config) -> Result<Served> {
-    let has_store = quorate_node::check_folder(config).map_err(|error| anyhow!(error))?;
-    Served::claim(dir, has_store, reachable_at(config.client_listen))
+    quorate_node::check_folder(config).map_err(|error| anyhow!(error))?;
+    Served::claim(dir, quorate_node::has_any_store(dir), reachable_at(config.client_listen))
 }
 
 /// An address at which this machine reaches a socket that listens at `address`.

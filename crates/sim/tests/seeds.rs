@@ -46,12 +46,11 @@ fn scripts_keep_the_promises_when_they_are_shaken() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 2534: no recovery beside broken regions")]
-fn known_issue_2534_a_rebooted_node_recovers_beside_a_slow_region() {
+fn a_rebooted_node_recovers_beside_a_slow_region() {
     for seed in [1_799_448_261_054_743, 1_799_448_261_357_066] {
         let sweep = Sweep { seeds: seed..seed + 1, threads: 1, without: None, most_failures: 1 };
         if let Some((_, failure)) = sweep.random_runs().failures.into_iter().next() {
-            panic!("known issue 2534: {failure}");
+            panic!("seed {seed}: {failure}");
         }
     }
 }

@@ -16,8 +16,10 @@ pub enum Health {
     Unavailable,
 }
 
-/// A replica that has fewer stale groups than this is only a moment behind, as all are under load.
+/// A node with so many stale groups is behind, however quickly each is fetched.
 const FAR_BEHIND: usize = 1000;
+/// What a replica in good standing is said to be doing while a group of it stays stale.
+pub const CATCHING_UP: &str = "catching up";
 
 /// The verdict, and a sentence that explains it.
 pub fn judge(shards: u16, regions: &[RegionStatus]) -> (Health, String) {
@@ -63,7 +65,7 @@ fn trouble(member: &Member) -> Option<&'static str> {
         (status.not_ready.is_some(), "is not ready"),
         (status.stopped_groups.count > 0, "has stopped groups"),
         (status.damage.damaged_groups > 0, "has damaged groups"),
-        (status.stale_groups >= FAR_BEHIND, "is catching up"),
+        (status.stale_groups >= FAR_BEHIND || status.waiting_for.contains_key(CATCHING_UP), "is catching up"),
     ];
     troubles.into_iter().find_map(|(applies, trouble)| applies.then_some(trouble))
 }

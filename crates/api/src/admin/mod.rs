@@ -7,6 +7,7 @@ mod group;
 mod health;
 mod index;
 mod status;
+pub(crate) mod symptoms;
 mod tokens;
 mod verify;
 
@@ -18,7 +19,7 @@ use axum::routing::{get, post};
 use bytes::Bytes;
 use http::StatusCode;
 use quorate_node::{Node, Service};
-use quorate_protocol::{GroupId, NodeId, ReplicaStatus};
+use quorate_protocol::{GroupId, Host, NodeId, ReplicaStatus};
 use quorate_storage::Store;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -39,7 +40,7 @@ pub(crate) const VOUCH: &str = "/admin/vouch";
 /// The time allowed for a question that the disk need not work hard for.
 const QUICK_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a node catches up before it answers a survey. The rest of the asker's time is for the checksums.
-const MAX_CATCH_UP_TIME: Duration = Duration::from_secs(120);
+const MAX_CATCH_UP_TIME: Duration = Duration::from_secs(60);
 
 /// Why a node has no answer, in words for the operator.
 type Answer<T> = Result<T, String>;
@@ -93,13 +94,31 @@ async fn answer(node: &Arc<Node>, question: Question) -> Bytes {
         }
         Question::Overrule { group } => encode(diverged::overrule(node, group).await),
         Question::Survey { first, last } => {
-            // What is still stale after that is reported as behind.
-            let _ = timeout(MAX_CATCH_UP_TIME, node.use_stale_groups(node.shard_of(first))).await;
-            encode(from_store(node, first, move |store| verify::survey(store, first, last)).await)
+            let survey = async {
+                // What is still stale after that is reported as behind.
+                let _ = timeout(MAX_CATCH_UP_TIME, node.use_stale_groups(node.shard_of(first))).await;
+                let missing = symptoms::groups(node, Host::missing_groups).await;
+                from_store(node, first, move |store| verify::survey(store, first, last, &missing)).await
+            };
+            encode(while_disk_works(node, survey).await)
         }
-        Question::Watch { groups, length } => {
+        Question::Watch { mut groups, length } => {
             let any = groups.first().copied().unwrap_or_default();
-            encode(from_store(node, any, move |store| verify::watch(store, &groups, length)).await)
+            let missing = symptoms::groups(node, Host::missing_groups).await;
+            groups.retain(|group| !missing.contains(group));
+            let watch = from_store(node, any, move |store| verify::watch(store, &groups, length));
+            encode(while_disk_works(node, watch).await)
+        }
+    }
+}
+
+/// Gives the work up once the disk hangs, so that the other replicas can be compared.
+async fn while_disk_works<T>(node: &Node, work: impl Future<Output = Answer<T>>) -> Answer<T> {
+    let mut work = std::pin::pin!(work);
+    loop {
+        symptoms::disk_trouble(node).await.map_or(Ok(()), Err)?;
+        if let Ok(answer) = timeout(Duration::from_secs(1), &mut work).await {
+            return answer;
         }
     }
 }

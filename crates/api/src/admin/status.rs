@@ -9,11 +9,12 @@ use axum::{Extension, Json};
 use futures_util::{StreamExt, stream};
 use http::StatusCode;
 use quorate_node::{Node, Role, Versions};
-use quorate_protocol::{HotGroup, RegionId, ReplicaStatus, Report};
+use quorate_protocol::{Host, HotGroup, RegionId, ReplicaStatus, Report};
 use quorate_storage::{DamageReport, Reach};
 use serde::{Deserialize, Serialize};
 
-use super::{QUICK_TIMEOUT, Question, Refusal, ask, bad_request, region_of};
+use super::health::CATCHING_UP;
+use super::{QUICK_TIMEOUT, Question, Refusal, ask, bad_request, region_of, symptoms};
 use crate::auth::Pass;
 use crate::metrics::{BUCKETS_MS, Calls};
 
@@ -79,7 +80,7 @@ pub struct NodeStatus {
     pub expiring: Option<String>,
     /// Its replicas that are in good standing, and so vote.
     pub good_replicas: usize,
-    /// The shards of those.
+    /// The shards in which those can have a write chosen: the disk works, and they are linked with a majority.
     pub good_shards: BTreeSet<u16>,
     /// Its replicas that are comparing or copying data before they vote.
     pub recovering_replicas: usize,
@@ -87,7 +88,7 @@ pub struct NodeStatus {
     pub superseded_replicas: usize,
     /// Its replicas that may answer current reads without a message to another region.
     pub leased_replicas: usize,
-    /// What its recovering replicas are doing or waiting for, and how many of them.
+    /// What its replicas that recover or stay behind are doing or waiting for, and how many of them.
     pub waiting_for: BTreeMap<String, usize>,
     /// The groups that it knows itself to be behind on.
     pub stale_groups: usize,
@@ -197,16 +198,25 @@ pub async fn of_cluster(State(node): State<Arc<Node>>) -> Json<ClusterStatus> {
 pub async fn of_node(node: &Arc<Node>) -> NodeStatus {
     let mut report = node.workers().report().await;
     let mut catch_up = CatchUp { fetched_bytes: report.fetched_bytes, ..CatchUp::default() };
+    let mut waiting_for = BTreeMap::new();
     if stale_groups(&report) > 0
         || report.replicas.iter().any(|replica| replica.status != ReplicaStatus::Good)
     {
+        let stale = symptoms::groups(node, Host::next_stale_groups).await;
         tokio::time::sleep(SAMPLE).await;
+        // Under load some group is always a moment behind, but not the same one.
+        let still_stale = &stale & &symptoms::groups(node, Host::next_stale_groups).await;
+        let shards = BTreeSet::from_iter(still_stale.into_iter().map(|group| node.shard_of(group)));
+        let behind = report
+            .replicas
+            .iter()
+            .filter(|it| it.status == ReplicaStatus::Good && shards.contains(&it.shard));
+        waiting_for.extend(Some((CATCHING_UP.to_owned(), behind.count())).filter(|it| it.1 > 0));
         let earlier = std::mem::replace(&mut report, node.workers().report().await);
         catch_up = CatchUp::between(&earlier, &report);
     }
     let count =
         |of: fn(ReplicaStatus) -> bool| report.replicas.iter().filter(|replica| of(replica.status)).count();
-    let mut waiting_for = BTreeMap::new();
     for what in report.replicas.iter().filter_map(|replica| replica.waiting_for.clone()) {
         *waiting_for.entry(what).or_default() += 1;
     }
@@ -221,15 +231,17 @@ pub async fn of_node(node: &Arc<Node>) -> NodeStatus {
         .flat_map(|(project, own)| own.iter().map(move |own| (format!("{project}/{}", own.index), swept)));
     let indexes =
         catalog.indexes.iter().map(|index| (index.to_string(), built(index))).chain(of_projects).collect();
+    let disk_trouble = symptoms::disk_trouble(node).await;
     NodeStatus {
-        not_ready: node.membership().readiness().await.err(),
+        not_ready: node.membership().readiness().await.err().or(disk_trouble.clone()),
         versions: node.membership().versions(),
         expiring: crate::tls::expiry_warning(node.config()),
         good_replicas: count(|status| status == ReplicaStatus::Good),
         good_shards: report
             .replicas
             .iter()
-            .filter(|it| it.status == ReplicaStatus::Good)
+            .filter(|it| it.status == ReplicaStatus::Good && disk_trouble.is_none())
+            .filter(|it| it.good_peers.with(node.id().region).count() >= node.quorum().majority())
             .map(|it| it.shard.0)
             .collect(),
         recovering_replicas: count(|status| matches!(status, ReplicaStatus::Recovering { .. })),
@@ -238,7 +250,7 @@ pub async fn of_node(node: &Arc<Node>) -> NodeStatus {
         waiting_for,
         stale_groups: stale_groups(&report),
         stopped_groups: super::diverged::stopped_groups(node, &report),
-        damage: store.damage(),
+        damage: symptoms::damage(node).await,
         catch_up,
         links: node.quorum().others(node.id().region).map(|region| link(node, &report, region)).collect(),
         disk_bytes: tokio::task::spawn_blocking(move || store.folder_bytes()).await.unwrap_or_default(),

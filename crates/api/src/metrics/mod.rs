@@ -36,7 +36,7 @@ pub async fn scrape(
     page.replicas(&report);
     page.work(&report);
     page.divergence(&report);
-    page.damage(node.store().damage(), &report);
+    page.damage(crate::admin::symptoms::damage(&node).await, &report);
     page.links(&node, &report);
     let _ = prometheus::TextEncoder::new().encode_utf8(&prometheus::gather(), &mut page.0);
     ([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], page.0)

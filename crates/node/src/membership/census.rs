@@ -58,6 +58,16 @@ impl Membership {
         Census(join_all(nodes.into_iter().map(ask)).await.into_iter().flatten().collect())
     }
 
+    /// Whether a member answers at all. One whose disk is full does, although no census counts it.
+    pub(super) async fn is_running(&self, node: NodeId) -> bool {
+        let asking = self.keep_asking::<Option<Holdings>>(
+            node,
+            || ControlRequest::Holdings,
+            Instant::now() + SILENT_AFTER,
+        );
+        node == self.node.id || (!self.map().is_retired(node) && asking.await.is_some())
+    }
+
     /// Asks another node until it answers, or until the deadline.
     pub(super) async fn keep_asking<A: DeserializeOwned>(
         &self,

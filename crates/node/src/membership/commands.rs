@@ -23,7 +23,12 @@ impl Membership {
                 self.census(map.find_all(nodes).map_err(Error::refusal)?, SILENT_AFTER).await
             }
             Command::Rebuild { node } => self.census(map.find(node).ok(), SILENT_AFTER).await,
-            Command::Replace { .. } => self.full_census(&map).await,
+            Command::Replace { node, .. } => {
+                let id = map.find(node).map_err(Error::refusal)?;
+                let (census, is_running) = tokio::join!(self.full_census(&map), self.is_running(id));
+                map.check_drained(id, is_running).map_err(Error::refusal)?;
+                census
+            }
             Command::Drain { .. } | Command::Rebalance | Command::Pace { .. } => Census::default(),
         };
         self.change_map(deadline, |map| {

@@ -1,6 +1,7 @@
 //! What a host does for each of its replicas: taking and leaving them, barriers, cursors and the backlog.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use super::Host;
 use crate::context::Env;
@@ -227,6 +228,23 @@ impl Host {
     /// How many groups are known to be behind, in all of this host's shards.
     pub fn stale_groups(&self) -> usize {
         self.replicas.values().map(|replica| replica.stale_groups(&self.env)).sum()
+    }
+
+    /// The stale groups that are being fetched, and the next of each shard.
+    pub fn next_stale_groups(&self) -> Vec<GroupId> {
+        let next = self.replicas.values().filter_map(|replica| replica.marks.first());
+        self.env.backlog.admitted.keys().copied().chain(next).collect()
+    }
+
+    /// The groups that lack decided slots which no peer has been able to send.
+    pub fn missing_groups(&self) -> Vec<GroupId> {
+        let held = self.replicas.values().filter(|replica| replica.status != ReplicaStatus::Superseded);
+        held.flat_map(|replica| &replica.left_behind).chain(&self.env.backlog.stranded).copied().collect()
+    }
+
+    /// How long a sync, a load or an apply has been waiting for the disk.
+    pub fn wait_for_disk(&self, now: Instant) -> Duration {
+        self.env.writer.delay(now).max(self.env.jobs.delay)
     }
 
     /// Whether a peer is away or behind, and is going to ask for entries however old they are by then.

@@ -1,5 +1,7 @@
 //! `quorate verify`.
 
+use std::collections::BTreeSet;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use anyhow::{Result, anyhow, ensure};
@@ -50,12 +52,22 @@ pub fn run(args: &Args) -> Result<()> {
 fn compare(client: &Client, parallel: u16) -> Result<Verdict> {
     let shards = u32::from(client.get::<ClusterStatus>("/admin/status")?.shards);
     let (next, progress) = (AtomicU32::new(0), ProgressBar::new(shards.into()));
+    let hung = Mutex::new(BTreeSet::<String>::new());
+    let hung = || hung.lock().expect("nothing panics under this lock");
     let work = || -> Result<Verdict> {
         let mut verdict = Verdict::default();
         for shard in
             std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed)).take_while(|&it| it < shards)
         {
-            verdict.merge(client.post(&format!("/admin/verify/{shard}"), &())?);
+            let mut next = Some("0".to_owned());
+            while let Some(from) = next {
+                let without = Vec::from_iter(hung().iter().cloned()).join(",");
+                let mut part: Verdict =
+                    client.post(&format!("/admin/verify/{shard}?from={from}&without={without}"), &())?;
+                hung().extend(part.hung.drain(..));
+                next = part.next.take();
+                verdict.merge(part);
+            }
             progress.inc(1);
         }
         Ok(verdict)
@@ -71,7 +83,7 @@ fn compare(client: &Client, parallel: u16) -> Result<Verdict> {
     verdict
 }
 
-fn print(Verdict { same, different, behind, damaged, findings, absent }: &Verdict) -> Result<()> {
+fn print(Verdict { same, different, behind, damaged, findings, absent, .. }: &Verdict) -> Result<()> {
     let found = findings.iter().map(|Finding { group, key, different, detail }| {
         format!(
             "{}\t{group}\t{}\t{detail}",

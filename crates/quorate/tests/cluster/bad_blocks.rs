@@ -232,3 +232,18 @@ async fn a_kept_store_that_has_the_last_copy_of_a_group_stays_and_can_be_put_bac
     rig.mend().await;
     eventually("the group is served", async || read_part(&rig, UsWest, 1).await == entity).await;
 }
+
+/// Bug 3860.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn verify_and_status_report_a_group_of_which_no_disk_has_anything_left() {
+    let rig = with_idle_groups(1, 5000, |_| {}).await;
+    keep_one_copy(&rig, &sample(&rig, 1).await).await;
+    for region in Region::ALL {
+        rig.inject(Fault::Wipe { node: rig.name(region) }).await;
+        rig.mend().await;
+    }
+    let output = rig.try_command("verify --json");
+    let verdict: Verdict = serde_json::from_slice(&output.stdout).unwrap();
+    assert!(!output.status.success() && verdict.findings.len() == 1, "{verdict:#?}");
+    assert!(String::from_utf8(rig.try_command("status").stdout).unwrap().contains("has damaged groups"));
+}

@@ -178,8 +178,12 @@ impl Machine {
         Some(said.split_once("REGION, NODE")?.1.to_owned())
     }
 
+    pub fn pid(&self) -> u32 {
+        self.process.as_ref().unwrap().id().unwrap()
+    }
+
     pub fn signal(&self, signal: Signal) {
-        kill(Pid::from_raw(self.process.as_ref().unwrap().id().unwrap() as i32), signal).unwrap();
+        kill(Pid::from_raw(self.pid() as i32), signal).unwrap();
     }
 
     /// Whether `SIGSTOP` has reached every thread.

@@ -5,9 +5,11 @@ use std::process::Command;
 use std::time::Duration;
 
 use nix::sys::signal::Signal;
+use quorate_api::admin::Verdict;
 use quorate_lab::Fault;
-use quorate_lab::Region::{EuEast, EuWest, UsWest};
+use quorate_lab::Region::{EuEast, EuWest, UsEast, UsWest};
 
+use crate::client::{key, upsert};
 use crate::machines::{self, new_host};
 use crate::rig::{BINARY, Rig, eventually, metric};
 
@@ -34,6 +36,98 @@ async fn status_gives_a_verdict_and_an_exit_code() {
     .await;
     rig.mend().await;
     assert!(says("status --wait", 0, "Healthy"));
+}
+
+/// Bug 3350.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn status_counts_no_replica_whose_disk_is_full_or_hangs() {
+    let rig = Rig::with_few_shards().await;
+    let says = async |words: &str| {
+        _ = tokio::time::timeout(Duration::from_secs(1), rig.client(UsEast).mark(1, 1)).await;
+        String::from_utf8(rig.try_command("status").stdout).unwrap().contains(words)
+    };
+    fill_disk(rig.node(EuEast).pid.unwrap());
+    eventually("a full disk is missed", async || says("can lose 1 more").await).await;
+    for region in [EuWest, UsWest] {
+        rig.inject(Fault::Stall { node: rig.name(region) }).await;
+    }
+    eventually("two hung disks are missed", async || says("Unavailable: 8 of 8 shards").await).await;
+}
+
+fn fill_disk(pid: u32) {
+    use rustix::process::{Pid, Resource, Rlimit, prlimit};
+    let node = Pid::from_raw(pid as i32).unwrap();
+    prlimit(Some(node), Resource::Fsize, Rlimit { current: Some(0), maximum: None }).unwrap();
+}
+
+/// Bug 3858.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_running_node_whose_disk_is_full_is_not_retired() {
+    let nodes = machines::cluster().await;
+    let mut heir = machines::newcomer("eu-east-2", &nodes);
+    heir.start();
+    heir.becomes_ready().await;
+    fill_disk(nodes[4].pid());
+    eventually("its disk has failed", async || {
+        _ = nodes[0].client().mark(1, 2).await;
+        nodes[4].readiness().await.is_err()
+    })
+    .await;
+    let said = nodes[0].order("cluster replace eu-east-1 --with eu-east-2 --no-wait").await;
+    assert!(said.as_ref().is_err_and(|why| why.contains("still running")), "{said:?}");
+}
+
+/// Bug 3352.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_with_a_few_stale_groups_has_not_caught_up() {
+    let mut nodes = machines::cluster().await;
+    nodes[4].kill().await;
+    for tally in 2..12 {
+        eventually("a write succeeds", async || nodes[0].client().mark(tally, 1).await.is_ok()).await;
+    }
+    nodes[4].settings = "catch_up_window = 0".into();
+    nodes[4].start();
+    let says_so =
+        async || nodes[0].order("status").await.is_ok_and(|it| it.contains("eu-east-1 is catching up"));
+    eventually("status says that it is behind", says_so).await;
+    eventually("it has fetched them", async || nodes[0].order("verify").await.is_ok()).await;
+    nodes[0].order("status --wait 60").await.unwrap();
+}
+
+/// Bug 3852.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn verify_leaves_out_a_node_whose_disk_hangs() {
+    let rig = Rig::with_few_shards().await;
+    rig.inject(Fault::Stall { node: rig.name(EuEast) }).await;
+    eventually("a write succeeds", async || rig.client(UsEast).mark(1, 1).await.is_ok()).await;
+    eventually("verify names the node", async || {
+        let said = String::from_utf8(rig.try_command("verify").stdout).unwrap();
+        said.contains("eu-east-1 was left out: the disk has not answered")
+            && said.contains("0 differ, 0 have")
+    })
+    .await;
+}
+
+/// Bug 3857. A survey ends after 10,000 groups, as it does after two seconds on a slow disk.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn verify_compares_a_large_shard_in_parts_and_each_group_once() {
+    let rig = Rig::start_with(|options| (options.shards, options.partitions) = (Some(1), Some(1))).await;
+    for first in (1..10_500).step_by(500) {
+        let users = || (first..first + 500).map(|user| upsert(key(&[("User", user)]))).collect();
+        eventually("they are written", async || rig.client(UsEast).commit(None, users()).await.is_ok()).await;
+    }
+    let ask = |query: &str| -> Verdict {
+        let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
+        let url = format!("http://{}/admin/verify/0{query}", rig.node(UsEast).endpoint);
+        serde_json::from_reader(agent.post(url).send_empty().unwrap().into_body().into_reader()).unwrap()
+    };
+    eventually("the parts add up to the whole", async || {
+        let parts: Verdict = serde_json::from_slice(&rig.try_command("verify --json").stdout).unwrap();
+        parts.same >= 10_500 && parts.same == ask("").same
+    })
+    .await;
+    let part = ask("?from=0");
+    assert!(part.next.is_some() && part.same <= 10_000, "{part:?}");
 }
 
 /// Bug 1405.

@@ -13,6 +13,7 @@ use tempfile::TempDir;
 use crate::build::send;
 use crate::client::pb::read_options::{ConsistencyType, ReadConsistency};
 use crate::client::{Client, key, put_noise, upsert};
+use crate::machines::copy_folder;
 use crate::rig::{BINARY, eventually};
 
 struct Server {
@@ -217,6 +218,30 @@ async fn no_id_comes_twice_after_a_restore_that_has_lost_the_counter_of_ids() {
         }
         assert!(quorate(folder, "restore-store --dir quorate-data").unwrap().contains("may be missing"));
     }
+}
+
+/// Bug 4300. An older copy has been put in the folder's place, and has been written to.
+#[test]
+fn restore_store_does_not_mix_two_histories_of_one_folder() {
+    let folder = TempDir::new().unwrap();
+    let (folder, run) = (folder.path(), |arguments: &str| quorate(folder.path(), arguments));
+    let put = |dir: &str, names: &[&str]| {
+        let _server = Server::start(folder, &["--dir", dir]);
+        names.iter().for_each(|name| drop(run(&format!("put --dir {dir} User/ada name={name}")).unwrap()));
+        run(&format!("get --dir {dir} User/ada")).unwrap()
+    };
+    put("original", &["first"]);
+    ["copy", "older"].iter().for_each(|it| copy_folder(&folder.join("original"), &folder.join(it)));
+    put("original", &["second", "third", "fourth"]);
+    put("copy", &["newest"]);
+    let said = run("restore-store --dir copy --from original/state");
+    assert!(put("copy", &[]).contains("newest"), "an acknowledged write was replaced");
+    assert!(said.unwrap_err().contains("into an empty folder"));
+
+    run("restore-store --dir empty --from original/state").unwrap();
+    assert!(put("empty", &[]).contains("fourth"));
+    run("restore-store --dir copy --from older/state").unwrap();
+    assert!(put("copy", &[]).contains("newest") && folder.join("copy/damaged/PRESERVED").exists());
 }
 
 /// Bug 3351.

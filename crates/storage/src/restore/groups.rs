@@ -9,7 +9,7 @@ use std::hash::{Hash, Hasher};
 use std::ops::ControlFlow;
 use std::time::Duration;
 
-use quorate_protocol::{AcceptorState, Entry, GroupId, Head, Shard, Slot, Stop};
+use quorate_protocol::{AcceptorState, Entry, GroupId, Head, Quorum, ReplicaRecord, Shard, Slot, Stop};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::Restored;
@@ -45,6 +45,7 @@ struct Listed<'a> {
 pub(super) fn merge_shard(
     sources: &[&Source],
     shard: Shard,
+    replica: &ReplicaRecord,
     output: &Parts,
     restored: &mut Restored,
 ) -> Result<bool> {
@@ -68,7 +69,21 @@ pub(super) fn merge_shard(
         }
         listed.into_iter().for_each(|(group, copy)| groups.entry(group).or_default().push(copy));
     }
+    // A lone node goes on from any copy of its folder. If its own stores have lost no write, one from elsewhere that
+    // has more is of another history, and would replace acknowledged writes.
+    let has_all = is_complete && !replica.has_lost_writes && sources.iter().any(|it| it.is_in_order);
     for (group, copies) in groups {
+        let furthest = |is_own| {
+            let heads = copies.iter().filter(|it| it.source.is_in_order == is_own).map(|it| it.head);
+            heads.max_by_key(|head| head.applied).unwrap_or_default()
+        };
+        let (own, other) = (furthest(true), furthest(false));
+        if has_all && replica.table.quorum() == Quorum::ONE && other.applied >= own.applied && other != own {
+            return Err(Error::Incompatible(
+                "the store of --from has writes that this folder never had, so the two cannot be merged. To go on with that \
+                 store, restore it into an empty folder".into(),
+            ));
+        }
         match merge_rows(group, &copies, output)? {
             None => restored.groups += 1,
             Some(error) => restored.losses.push(format!("the rows of group {group}: {}", error.cause())),

@@ -81,7 +81,7 @@ fn build(folder: &Folder, kept: &Path, options: &Options) -> Result<(Folder, Res
     parts.memory(Partition(0)).metadata.node_values.extend([mark, values]);
     let name = vote_log::draw();
     for (shard, Chosen { mut replica, sources }) in choose_replicas(&stores) {
-        replica.has_lost_writes |= !groups::merge_shard(&sources, shard, &parts, &mut restored)?;
+        replica.has_lost_writes |= !groups::merge_shard(&sources, shard, &replica, &parts, &mut restored)?;
         restored.shards_with_lost_writes += usize::from(replica.has_lost_writes);
         // A lone replica goes on without what it has lost, and uses those slots again. That is a salvage.
         if replica.has_lost_writes && replica.table.quorum() == Quorum::ONE {

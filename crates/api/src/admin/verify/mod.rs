@@ -8,10 +8,10 @@ mod replica;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::Json;
-use axum::extract::{Path, State};
+use axum::extract::{Path, Query, State};
 use futures_util::future::join_all;
 use quorate_node::Node;
 use quorate_protocol::{GroupId, NodeId, PerRegion, RegionId, RegionSet, Shard};
@@ -19,13 +19,14 @@ use quorate_storage::Reach;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::{Question, Refusal, ask, bad_request, name_of};
+use super::{Question, Refusal, ask, bad_request, name_of, parse_group};
 use evidence::{Conclusion, Evidence};
 use replica::{Sighting, Survey};
 pub use replica::{survey, watch};
 
-/// The time that a replica has for one question. It is long because one group may hold gigabytes.
-const QUESTION_TIMEOUT: Duration = Duration::from_secs(500);
+/// The time that a replica has for one question. It is long because one group may hold gigabytes, but ends before
+/// the operator's connection would be closed as stalled.
+const QUESTION_TIMEOUT: Duration = Duration::from_secs(100);
 const WATCHES_MS: [u64; 7] = [0, 0, 400, 1000, 1000, 2000, 3000];
 /// Longer watches are for the few busy groups. Many open ones mean that a replica is far behind.
 const MAX_WATCHED: usize = 64;
@@ -46,6 +47,22 @@ pub struct Verdict {
     pub findings: Vec<Finding>,
     /// The nodes that were left out, and why.
     pub absent: BTreeMap<String, String>,
+    /// Those of them that used up the time for a question. Later requests should go without them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub hung: Vec<String>,
+    /// The group with which the shard's next part begins, unless this was the last.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub next: Option<String>,
+}
+
+/// A large shard takes longer than a request may, so it is asked for in parts of one survey each.
+#[derive(Deserialize)]
+pub struct Part {
+    /// The group to begin with, or any before the shard's first. Without it, the whole shard is compared.
+    from: Option<String>,
+    /// The names of nodes that are not to be asked, with commas between them.
+    #[serde(default)]
+    without: String,
 }
 
 /// A group that is different, or that could not be compared.
@@ -79,21 +96,32 @@ impl Verdict {
     }
 }
 
-pub async fn shard(State(node): State<Arc<Node>>, Path(shard): Path<u16>) -> Result<Json<Verdict>, Refusal> {
+pub async fn shard(
+    State(node): State<Arc<Node>>,
+    Path(shard): Path<u16>,
+    Query(part): Query<Part>,
+) -> Result<Json<Verdict>, Refusal> {
     let shards = node.config().cluster.shards;
     if shard >= shards {
         return Err(bad_request(format!("this cluster has only {shards} shards")));
     }
     let holders = node.map().holders(Shard(shard));
-    let mut inquiry =
-        Inquiry { node, holders, replicas: holders.quorum().all(), verdict: Verdict::default() };
-    let (mut first, last) = Shard(shard).bounds(shards);
+    let is_left_out =
+        |region: &RegionId| part.without.split(',').any(|it| it == name_of(&node, holders[region.index()]));
+    let replicas = holders.quorum().regions().filter(|region| !is_left_out(region)).collect();
+    let mut inquiry = Inquiry { node, holders, replicas, verdict: Verdict::default() };
+    let from = part.from.as_deref().map(parse_group).transpose()?;
+    let (first, last) = Shard(shard).bounds(shards);
+    let mut first = from.map_or(first, |from| from.clamp(first, last));
     loop {
         let through = inquiry.compare_some(first, last).await;
         if through >= last {
             return Ok(Json(inquiry.verdict));
         }
         first = GroupId((u128::from_be_bytes(through.0) + 1).to_be_bytes());
+        if from.is_some() {
+            return Ok(Json(Verdict { next: Some(first.to_string()), ..inquiry.verdict }));
+        }
     }
 }
 
@@ -155,16 +183,18 @@ impl Inquiry {
 
     async fn ask_all<T: DeserializeOwned>(&mut self, question: &Question) -> Vec<(RegionId, T)> {
         let asked = self.replicas;
-        let asking = asked
-            .iter()
-            .map(|region| ask(&self.node, self.holders[region.index()], question, QUESTION_TIMEOUT));
+        let asking = asked.iter().map(|region| {
+            let (node, holder, began) = (&self.node, self.holders[region.index()], Instant::now());
+            async move { (ask(node, holder, question, QUESTION_TIMEOUT).await, began.elapsed()) }
+        });
         let mut answers = Vec::new();
-        for (region, answer) in asked.iter().zip(join_all(asking).await) {
+        for (region, (answer, took)) in asked.iter().zip(join_all(asking).await) {
             match answer {
                 Ok(answer) => answers.push((region, answer)),
                 Err(why) => {
                     self.replicas = self.replicas.without(region);
                     self.verdict.absent.insert(self.name(region), why);
+                    self.verdict.hung.extend((took > QUESTION_TIMEOUT / 2).then_some(self.name(region)));
                 }
             }
         }

@@ -1,6 +1,7 @@
 //! A replica's part in verification: checksums of what is on its disk.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 use std::time::{Duration, Instant};
 
@@ -43,8 +44,8 @@ pub struct Survey {
     pub through: GroupId,
 }
 
-/// The first groups of a range, each as it is now.
-pub fn survey(store: &Store, first: GroupId, last: GroupId) -> Result<Survey> {
+/// The first groups of a range, each as it is now. A `missing` one counts as damaged, whatever the disk has of it.
+pub fn survey(store: &Store, first: GroupId, last: GroupId, missing: &BTreeSet<GroupId>) -> Result<Survey> {
     let mut found = Vec::new();
     store.scan(first, last, &mut |group, _, head| {
         found.extend((head.applied > Slot(0)).then_some(group));
@@ -52,14 +53,16 @@ pub fn survey(store: &Store, first: GroupId, last: GroupId) -> Result<Survey> {
     })?;
     let began = Instant::now();
     let (mut groups, mut misindexed, mut damaged) = (Vec::new(), Vec::new(), Vec::new());
-    for group in found {
+    for group in BTreeSet::from_iter(
+        found.into_iter().chain(missing.iter().copied().filter(|it| (first..=last).contains(it))),
+    ) {
         let examine = |view: View| Ok((sight(store, &view)?, store.check_indexes(&view)?));
         match unless_damaged(store.view(group, Reach::Sweep).and_then(examine))? {
-            Some((sighting, has_right_indexes)) => {
+            Some((sighting, has_right_indexes)) if !missing.contains(&group) => {
                 groups.push(sighting);
                 misindexed.extend((!has_right_indexes).then_some(group));
             }
-            None => damaged.push(group),
+            _ => damaged.push(group),
         }
         if groups.len() + damaged.len() == GROUPS_PER_SURVEY || began.elapsed() > EFFORT {
             return Ok(Survey { groups, misindexed, damaged, through: group });
