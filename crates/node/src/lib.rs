@@ -43,7 +43,8 @@ pub use quorate_route::{Error, WRITE_LIFE};
 pub use quorate_storage::unprivileged_owner;
 pub use quorate_transport::{
     TlsFiles, check_certificate, check_certificate_request, clean_token, create_authority, earliest_expiry,
-    issue_certificate, issue_certificate_for_clients, read_backlog, read_silence, read_text,
+    issue_certificate, issue_certificate_for_clients, parse_certificates, parse_private_key, read_backlog,
+    read_silence, read_text,
 };
 pub use router::{Gathered, PageSize, Router, Watch, WatchError};
 pub use start::{check_folder, control_runtime, listen};

@@ -16,6 +16,7 @@ use rustls::pki_types::pem::PemObject;
 use super::tls::{check_issuer, check_owner, cluster_subject, node_subject};
 use crate::TlsFiles;
 use crate::check_name;
+use crate::pem;
 use crate::read_text;
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
@@ -106,7 +107,7 @@ fn issue(
         })
     };
     let (authority_key, authority) = (read("ca.key")?, read("ca.pem")?);
-    let authority_key = KeyPair::from_pem(&authority_key).map_err(io::Error::other)?;
+    let authority_key = KeyPair::from_pem(&authority_key).map_err(|_| pem::malformed("the key in ca.key"))?;
     let issuer = Issuer::new(authority_params(cluster), authority_key);
     let subjects = [node_subject(cluster, node), cluster_subject(cluster)];
     let mut params = CertificateParams::new([&subjects, hosts].concat()).map_err(io::Error::other)?;
@@ -163,15 +164,10 @@ pub fn create_authority(dir: &Path, cluster: &str) -> io::Result<()> {
     Ok(())
 }
 
-/// When the first of the certificates in a PEM file expires.
-pub fn earliest_expiry(file: &Path) -> io::Result<SystemTime> {
-    let expiry = |certificate: Result<CertificateDer, _>| {
-        let certificate = certificate.map_err(io::Error::other)?;
-        expiry_of(&certificate).map_err(io::Error::other)
-    };
-    let all = CertificateDer::pem_slice_iter(read_text(file)?.as_bytes())
-        .map(expiry)
-        .collect::<io::Result<Vec<_>>>()?;
+/// When the first of the certificates in a text expires.
+pub fn earliest_expiry(text: &[u8]) -> io::Result<SystemTime> {
+    let all = pem::parse_certificates(text)?.into_iter().map(|it| expiry_of(&it).map_err(io::Error::other));
+    let all = all.collect::<io::Result<Vec<_>>>()?;
     all.into_iter().min().ok_or_else(|| io::Error::other("the file holds no certificate"))
 }
 

@@ -195,6 +195,11 @@ impl Transport {
         })
     }
 
+    /// When the certificates in use expire, each with the file that it was loaded from.
+    pub fn expiries(&self) -> impl Iterator<Item = (std::time::SystemTime, &std::path::Path)> {
+        self.tls.iter().flat_map(Tls::expiries)
+    }
+
     /// Connects to a member. Any thread may call it, and none of the handshake's work falls to that thread.
     pub async fn dial(self: &Arc<Self>, member: &Member, purpose: Purpose) -> io::Result<Dialed> {
         let dialed = self.redial(member, purpose, &Arc::default()).await?;

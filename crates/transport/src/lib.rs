@@ -18,6 +18,7 @@ pub mod handshake;
 pub mod identity;
 mod options;
 pub mod peers;
+mod pem;
 mod readings;
 pub mod redundancy;
 mod resolver;
@@ -36,6 +37,7 @@ pub use cert::{
     issue_certificate_for_clients,
 };
 pub use options::{Congestion, Copies, Options, Shape, TlsFiles, check_address, check_name};
+pub use pem::{parse_certificates, parse_private_key};
 pub use readings::{Reading, Readings};
 pub use resolver::connect_to;
 pub use socket::{Backlog, Parting, connect, read_age, read_backlog, read_parting, read_path, read_silence};

@@ -1,14 +1,15 @@
 //! Mutual TLS. A certificate names its cluster, and one node of it: see [`cert`](super::cert).
 
 use std::io;
+use std::path::Path;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use parking_lot::Mutex;
 use rustls::client::WantsClientCert;
 use rustls::client::WebPkiServerVerifier;
 use rustls::crypto::CryptoProvider;
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig};
@@ -16,7 +17,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::short_chains::ShortChains;
 use crate::socket::MovableSocket;
-use crate::{TlsFiles, read_text};
+use crate::{TlsFiles, earliest_expiry, parse_certificates, parse_private_key, read_text};
 
 type Problem = Box<dyn std::error::Error + Send + Sync>;
 
@@ -31,6 +32,8 @@ pub struct Tls {
 struct Loaded {
     /// The files as last read, whether or not they could be used.
     seen: Arc<[Vec<u8>; 3]>,
+    /// When the authorities and the certificate expire that are in use.
+    expiries: [SystemTime; 2],
     connector: TlsConnector,
     acceptor: TlsAcceptor,
 }
@@ -48,6 +51,11 @@ impl Tls {
 
     pub async fn accept(&self, socket: MovableSocket) -> io::Result<TlsStream<MovableSocket>> {
         Ok(self.current().acceptor.accept(socket).await?.into())
+    }
+
+    /// When the certificates expire that the next handshake would use, each with the file that it was loaded from.
+    pub fn expiries(&self) -> impl Iterator<Item = (SystemTime, &Path)> {
+        self.current().expiries.into_iter().zip([&*self.files.ca, &*self.files.cert])
     }
 
     /// For a caller that shows one cluster's certificate to another.
@@ -116,8 +124,8 @@ pub(super) fn check_issuer(ca: &[u8], chain: &[CertificateDer]) -> Result<(), Pr
 
 fn authorities(ca: &[u8]) -> Result<RootCertStore, Problem> {
     let mut roots = RootCertStore::empty();
-    for authority in CertificateDer::pem_slice_iter(ca) {
-        roots.add(authority?)?;
+    for authority in parse_certificates(ca)? {
+        roots.add(authority)?;
     }
     Ok(roots)
 }
@@ -148,7 +156,8 @@ fn read(files: &TlsFiles) -> io::Result<Arc<[Vec<u8>; 3]>> {
 
 fn load(seen: Arc<[Vec<u8>; 3]>, cluster: &str, node: &str) -> io::Result<Loaded> {
     let (client, server) = configure(&seen, cluster, node).map_err(io::Error::other)?;
-    Ok(Loaded { seen, connector: Arc::new(client).into(), acceptor: Arc::new(server).into() })
+    let expiries = [earliest_expiry(&seen[0])?, earliest_expiry(&seen[1])?];
+    Ok(Loaded { seen, expiries, connector: Arc::new(client).into(), acceptor: Arc::new(server).into() })
 }
 
 fn configure(
@@ -157,10 +166,10 @@ fn configure(
     node: &str,
 ) -> Result<(ClientConfig, ServerConfig), Problem> {
     let roots = authorities(ca)?;
-    let chain = CertificateDer::pem_slice_iter(cert).collect::<Result<Vec<_>, _>>()?;
+    let chain = parse_certificates(cert)?;
     check_owner(chain.first().ok_or("the `cert` file holds no certificate")?, cluster, node)?;
     check_issuer(ca, &chain)?;
-    let key = PrivateKeyDer::from_pem_slice(key)?;
+    let key = parse_private_key(key)?;
 
     let provider = provider();
     let verifier =

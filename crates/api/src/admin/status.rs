@@ -235,7 +235,7 @@ pub async fn of_node(node: &Arc<Node>) -> NodeStatus {
     NodeStatus {
         not_ready: node.membership().readiness().await.err().or(disk_trouble.clone()),
         versions: node.membership().versions(),
-        expiring: crate::tls::expiry_warning(node.config()),
+        expiring: crate::tls::expiry_warning(node),
         good_replicas: count(|status| status == ReplicaStatus::Good),
         good_shards: report
             .replicas

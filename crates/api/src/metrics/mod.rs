@@ -64,7 +64,7 @@ impl Page {
         );
         let moves = node.workers().owners().moves();
         self.one("partition_moves_total", "How often a partition has gone to another worker.", moves);
-        let left = crate::tls::time_left(node.config()).map_or(f64::NAN, |(left, _)| left.as_secs() as f64);
+        let left = crate::tls::time_left(node).map_or(f64::NAN, |(left, _)| left.as_secs() as f64);
         let help = "The time until the first certificate in this node's files expires. NaN without TLS.";
         self.one("certificate_seconds_left", help, left);
         let sizes = node.store().sizes();

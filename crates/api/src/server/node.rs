@@ -77,7 +77,7 @@ async fn keep_certificate(node: &Node, tls: &Mutex<Option<TlsAcceptor>>) {
     let (mut day, mut reload) = (interval(WARN_OF_EXPIRY_EVERY), interval(RELOAD_CERTIFICATE));
     loop {
         tokio::select! {
-            _ = day.tick() => tls::expiry_warning(node.config()).into_iter().for_each(|it| tracing::warn!("{it}")),
+            _ = day.tick() => tls::expiry_warning(node).into_iter().for_each(|it| tracing::warn!("{it}")),
             _ = reload.tick() => match tls::reload(node.config()) {
                 Ok(fresh) => *tls.lock() = fresh,
                 Err(error) => tracing::warn!(%error, "the old certificate stays in use"),

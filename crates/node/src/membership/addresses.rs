@@ -48,6 +48,11 @@ fn save_moves(store: &Store, moves: &Arrivals) -> Result<(), Error> {
 }
 
 impl Membership {
+    /// When the certificates expire by which this node reaches its peers, each with the file that it was loaded from.
+    pub fn expiries(&self) -> impl Iterator<Item = (std::time::SystemTime, &std::path::Path)> {
+        self.node.transport.expiries()
+    }
+
     /// The peer address of a member, as this node knows it.
     pub(super) fn address_of(&self, member: &Member) -> String {
         let own = (member.id == self.node.id).then(|| self.node.config.own_addresses().into_iter().next());

@@ -266,6 +266,40 @@ async fn a_certificate_that_expires_soon_shows_in_the_status() {
     until(|| secure.running.command("status").contains(&format!("{name}.pem expires within 30 days"))).await;
 }
 
+/// Bug 4101. A renewed certificate arrives without its key.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_failed_renewal_does_not_end_the_warning_of_expiry() {
+    let secure = &with_few_shards().await;
+    let (name, certs) = (&secure.running.nodes[0].name, secure.running.dir.path().join("certs"));
+    let (renewed, expires) = (certs.with_extension("new"), format!("{name}.pem expires within 30 days"));
+    certify(secure, &certs, &[name, "--days", "30"]);
+    until(|| secure.running.command("status").contains(&expires)).await;
+    assert!(std::process::Command::new("cp").arg("-r").args([&certs, &renewed]).status().unwrap().success());
+    certify(secure, &renewed, &[name]);
+    fs::copy(renewed.join(format!("{name}.pem")), certs.join(format!("{name}.pem"))).unwrap();
+    let status = secure.running.command("status");
+    assert!(status.contains(&expires) && status.contains("could not restart"), "{status}");
+}
+
+/// Bug 4106.
+#[test]
+fn no_error_quotes_a_private_key_that_was_saved_on_one_line() {
+    let dir = tempfile::tempdir().unwrap();
+    let run = |line: &str| {
+        let output =
+            std::process::Command::new(crate::BINARY).args(line.split(' ')).current_dir(&dir).output();
+        String::from_utf8(output.unwrap().stderr).unwrap()
+    };
+    run("cluster init --secure --out c a=127.0.0.1");
+    let [key, cert] = ["key", "pem"].map(|kind| dir.path().join("c/certs/a-1").with_extension(kind));
+    let one_line = fs::read_to_string(&key).unwrap().trim().replace('\n', " ");
+    for file in [key, cert] {
+        fs::write(file, &one_line).unwrap();
+        let said = run("node --config c/a-1.toml");
+        assert!(said.contains("lines of their own") && !said.contains("80, 82, 73"), "{said}");
+    }
+}
+
 /// Whether a node's peer port lets the holder of a certificate through the TLS handshake.
 fn accepts(node: &NodeInfo, authorities: &[u8], [cert, key]: &[Vec<u8>; 2]) -> bool {
     let (cert, key) = (CertificateDer::from_pem_slice(cert), PrivateKeyDer::from_pem_slice(key));

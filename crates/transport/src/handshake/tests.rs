@@ -350,7 +350,10 @@ fn a_certificate_is_good_from_1970_names_its_authoritys_key_and_tells_its_expiry
     // Dates from 2050 on have another encoding.
     for days in [1, 20_000] {
         let files = issue_certificate(dir.path(), CLUSTER, "a", &[], days).unwrap();
-        let left = crate::earliest_expiry(&files.cert).unwrap().duration_since(SystemTime::now()).unwrap();
+        let left = crate::earliest_expiry(&std::fs::read(&files.cert).unwrap())
+            .unwrap()
+            .duration_since(SystemTime::now())
+            .unwrap();
         assert_eq!(left.as_secs().div_ceil(24 * 3600), u64::from(days));
     }
 }
