@@ -27,6 +27,6 @@ pub use datastore::{
 pub use message::Message;
 pub use metrics::{Stopwatch, flush as flush_metrics};
 pub use server::{
-    API_PREFIX, Accepted, Backend, Call, Delivery, Listener, PROTOBUF, RpcStatus, accept_clients,
-    explain_wait, is_grpc, serve,
+    API_PREFIX, Accepted, Backend, Call, Delivery, Listener, Original, PROTOBUF, Receipt, RpcStatus, Suspect,
+    accept_clients, explain_wait, is_grpc, serve,
 };

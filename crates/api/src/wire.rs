@@ -13,15 +13,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use quorate_entity::watch::WatchResponse;
 use quorate_protocol::{Instant, NodeId, Partition, ReadStamp, RegionId};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use tonic::Status;
 
 use crate::datastore::{Answer, Order};
 
 /// The first bytes of a connection. Neither HTTP nor TLS begins so, and so no web page can send them.
 pub const OPENING: [u8; 2] = [0xf1, b'Q'];
-/// Gateways and nodes of different releases meet. A release may add variants at the end of [`Request`] and [`Reply`], and any
-/// other change needs a new version.
+/// Gateways and nodes of different releases meet. A release may add variants at the end of [`Request`] and [`Reply`], and fields
+/// [at the end of a frame](unless_absent). Any other change needs a new version.
 pub const VERSION: u8 = 1;
 /// A larger request may have to wait unread for admission, so it should have a connection apart from the others.
 pub const LARGE: usize = 256 << 10;
@@ -147,7 +147,7 @@ pub struct Foreign {
 /// Who has answered a connection.
 #[derive(Serialize, Deserialize)]
 pub struct Welcome {
-    /// The random number that the cluster was given when it was created.
+    /// The random number that the cluster was given when it was created. Its copies have the same.
     pub cluster: u128,
     /// The node.
     pub node: NodeId,
@@ -157,6 +157,16 @@ pub struct Welcome {
     pub workers: usize,
     /// How it is.
     pub pong: Pong,
+    /// The random number that tells the cluster from its salvaged copies too. Nodes of version 12 send none.
+    #[serde(deserialize_with = "unless_absent")]
+    pub identity: Option<u128>,
+}
+
+/// Decodes a field that has been added at the very end of some checksummed bytes. Earlier releases neither write nor read it.
+pub fn unless_absent<'de, T: Deserialize<'de>, D: Deserializer<'de>>(
+    bytes: D,
+) -> Result<Option<T>, D::Error> {
+    Ok(Option::deserialize(bytes).unwrap_or(None))
 }
 
 /// How one worker of a node is.
@@ -218,4 +228,28 @@ pub struct ChartedRegion {
     pub nodes: Vec<(NodeId, String)>,
     /// For each shard, the number of the node that is likeliest to serve it.
     pub holders: Vec<u16>,
+}
+
+#[cfg(test)]
+mod tests {
+    use quorate_transport::frame::decode;
+
+    use super::*;
+
+    #[test]
+    fn a_welcome_begins_with_that_of_version_12_and_either_release_reads_both() {
+        type Released = (u8, u128, NodeId, u64, usize, Pong);
+        let released: Released =
+            (1, 7, NodeId { region: RegionId::new(2), number: 3 }, 4, 5, Pong::default());
+        let released = postcard::to_stdvec(&released).unwrap();
+        let welcome_in = |frame: &[u8]| match decode(frame).unwrap() {
+            Reply::Welcome(welcome) => welcome,
+            _ => panic!("it is no welcome"),
+        };
+        let welcome = welcome_in(&released);
+        assert_eq!((welcome.cluster, welcome.workers, welcome.identity), (7, 5, None));
+        let ours = postcard::to_stdvec(&Reply::Welcome(Welcome { identity: Some(8), ..welcome })).unwrap();
+        assert_eq!(welcome_in(&ours).identity, Some(8));
+        assert_eq!(postcard::to_stdvec(&decode::<Released>(&ours).unwrap()).unwrap(), released);
+    }
 }

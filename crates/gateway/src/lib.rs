@@ -25,7 +25,7 @@ use tokio::task::spawn_local;
 
 use calls::Calls;
 use cluster::{Cluster, Dialer};
-use list::ListFile;
+use list::List;
 pub use options::Options;
 use port::Gateway;
 use threads::Threads;
@@ -46,8 +46,9 @@ pub fn run<F: Future<Output = ()> + 'static>(
 async fn serve(options: Options, stop: impl Future<Output = ()>) -> Result<()> {
     let dialer = Dialer::new(&options)?;
     let (listener, address) = options.listen()?;
-    let calls = Calls::new(Box::new(ListFile::open(&options.list_for(address))?), options.provisional_reads);
-    let gateway = Rc::new(Gateway::new(calls.into(), Cluster::new(dialer, &options)));
+    let list = List::open(&options.list_for(address))?;
+    let calls = Calls::new(list.clone(), options.provisional_reads);
+    let gateway = Rc::new(Gateway::new(calls.into(), Cluster::new(dialer, &options, list)));
     let threads = Threads::begin(gateway.clone());
     tracing::info!(%address, "serving");
     let stopped = async {
@@ -61,10 +62,8 @@ async fn serve(options: Options, stop: impl Future<Output = ()>) -> Result<()> {
         }
     };
     tokio::select! {
-        has_answered_all = quorate_api::accept_clients(listener, stopped, |it| threads.hand_over(it)) => {
-            if has_answered_all {
-                gateway.calls.note_orderly_stop();
-            }
+        () = quorate_api::accept_clients(listener, stopped, |it| threads.hand_over(it)) => {
+            gateway.calls.note_stop();
             Ok(())
         }
         mistake = gateway.cluster.keep_in_touch() => Err(mistake),

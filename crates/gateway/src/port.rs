@@ -42,6 +42,12 @@ impl Gateway {
         }
     }
 
+    /// `Ok` if it can serve; otherwise why not.
+    fn readiness(&self) -> Result<(), String> {
+        self.calls.list.lock().readiness()?;
+        self.cluster.readiness()
+    }
+
     /// Has a node answer a request that may be of a later API. It is sent once, since it may write.
     async fn pass_on(&self, request: Request<Body>) -> Result<Response<Body>, Status> {
         let (head, body) = request.into_parts();
@@ -83,7 +89,7 @@ impl Backend for Gateway {
     }
 
     async fn is_ready(&self) -> bool {
-        self.cluster.readiness().is_ok()
+        self.readiness().is_ok()
     }
 
     fn out_of_time(&self) -> Status {
@@ -105,7 +111,7 @@ impl Backend for Gateway {
     async fn route(&self, request: Request<Body>) -> Result<Response<Body>, Status> {
         match request.uri().path() {
             "/livez" => Ok("alive\n".into_response()),
-            "/readyz" => match self.cluster.readiness() {
+            "/readyz" => match self.readiness() {
                 Ok(()) => Ok("ready\n".into_response()),
                 Err(why) => Err(Status::unavailable(format!("not ready: {why}"))),
             },

@@ -51,13 +51,20 @@ pub enum Event {
     Request(StreamId, Head),
     /// More of its body has come, or its end, since [`Connection::take_body`] was called.
     Body(StreamId),
+    /// The client has given a stream up, whose answer may be on its way already. This precedes the next two.
+    GivenUp {
+        /// That stream.
+        id: StreamId,
+        /// Whether the client has said that it no longer wants the answer. Otherwise it has met an error.
+        is_cancelled: bool,
+    },
     /// It has been reset, and needs no answer.
     Reset(StreamId),
     /// One has been reset while its answer waited for room.
     Abandoned,
     /// A request has been refused for its form.
     Malformed,
-    /// The answer to [`Connection::ping`].
+    /// The answer to the oldest [`Connection::ping`] that has had none.
     Pong,
 }
 
@@ -110,6 +117,7 @@ struct Stream {
     has_turn: bool,
     /// More of the answer may follow what is `unsent`.
     is_open_ended: bool,
+    is_dispensable: bool,
 }
 
 impl Connection {
@@ -162,6 +170,24 @@ impl Connection {
     pub fn reset(&mut self, id: StreamId, why: Code) {
         self.forget(id);
         self.put(kind::RESET, 0, id, &(why as u32).to_be_bytes());
+    }
+
+    /// Notes that it would do no harm if the client sent this request again.
+    pub fn mark_dispensable(&mut self, id: StreamId) {
+        self.streams.entry(id).and_modify(|stream| stream.is_dispensable = true);
+    }
+
+    /// Refuses each such request whose answer waits for room, which frees that answer.
+    pub fn drop_dispensable_answers(&mut self) {
+        let waiting = self.streams.iter().filter(|(_, it)| it.is_dispensable && it.unsent.is_some());
+        for id in Vec::from_iter(waiting.map(|(&id, _)| id)) {
+            self.reset(id, Code::Refused);
+        }
+    }
+
+    /// Whether a stream has begun, and has neither been reset nor had its whole answer put in the output.
+    pub fn is_open(&self, id: StreamId) -> bool {
+        self.streams.contains_key(&id)
     }
 
     /// Asks the client for an [`Event::Pong`].

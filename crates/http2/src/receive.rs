@@ -8,6 +8,8 @@ use crate::{
 
 /// Google's clients send up to so many fields.
 const USUAL_FIELDS: usize = 14;
+/// The code with which a client resets a stream that it no longer needs.
+const CANCEL: u32 = 8;
 
 #[derive(Default)]
 pub struct Input {
@@ -88,7 +90,8 @@ impl Connection {
                 self.take_data(id, frame.content()?, frame.payload.len() as u32, ends, events);
             }
             kind::RESET if has_begun => {
-                frame.exactly::<4>()?;
+                let is_cancelled = u32::from_be_bytes(frame.exactly()?) == CANCEL;
+                events.push(Event::GivenUp { id, is_cancelled });
                 events.extend(self.forget(id).map(|it| match it.unsent {
                     Some(_) if !it.is_open_ended => Event::Abandoned,
                     _ => Event::Reset(id),

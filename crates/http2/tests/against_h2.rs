@@ -28,7 +28,7 @@ async fn echo(mut socket: DuplexStream, mut random: Rng, mut calls: usize) {
         for event in events.drain(..) {
             let id = match event {
                 Event::Request(id, _) | Event::Body(id) => id,
-                Event::Reset(_) | Event::Abandoned => continue,
+                Event::GivenUp { .. } | Event::Reset(_) | Event::Abandoned => continue,
                 _ => panic!("nothing else happens"),
             };
             let (head, body) = requests.entry(id).or_insert((vec![0x88], Vec::new()));

@@ -384,6 +384,7 @@ impl Coordinator {
             }
             (Step::Part, _) | (Step::Plain, Ask::Read(_)) => Ending::AsHeard,
             // A node's account of somebody else's transaction is true, unless it speaks only of its own copy of the call.
+            (Step::Plain, Ask::Commit(_)) if heard.is_passing => Ending::InDoubt,
             (Step::Plain, _) if !(heard.has_strays && heard.is_passing) => Ending::AsHeard,
             _ => Ending::InDoubt,
         })

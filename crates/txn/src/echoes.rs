@@ -1,8 +1,10 @@
 //! Keeps a client library's own copy of a commit without an id from applying a second time.
 //!
-//! A library sends such an *echo* when its gateway has crashed, or has not answered in time. An echo looks just like a second
-//! write that the program means. So it can be neither applied nor given the first one's result, and is told that it is in doubt.
+//! A library sends such an *echo* when its gateway has crashed, its connection has broken, or it has had no answer in time.
+//! An echo looks just like a second write that the program means.
+//! So it can be neither applied nor given the first one's result, and is told that it is in doubt.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use quorate_protocol::Instant;
@@ -43,13 +45,24 @@ pub struct Echoes {
     has_stopped_in_order: bool,
     #[serde(skip)]
     stored: Option<Instant>,
+    /// The commits that have been given up, and when, until the list has taken that.
+    #[serde(skip)]
+    unlisted: BTreeMap<[u8; 16], Instant>,
 }
 
 impl Echoes {
+    /// A commit whose answer has not been read must be [listed again](Echoes::renew) this often.
+    pub const RENEW_EVERY: Duration = Duration::from_secs(45);
+
     /// For a process that takes over the list `now`.
     pub fn inherit(list: &dyn CommitList, now: Instant) -> Echoes {
-        let blank =
-            |seen, has_stopped_in_order| Echoes { seen, gaps: [None; 2], has_stopped_in_order, stored: None };
+        let blank = |seen, has_stopped_in_order| Echoes {
+            seen,
+            gaps: [None; 2],
+            has_stopped_in_order,
+            stored: None,
+            unlisted: BTreeMap::new(),
+        };
         let mut echoes = match list::read(list, PULSE_KEY) {
             Ok(Some(echoes)) => echoes,
             // Anything that the list holds may be from the last process's last minute.
@@ -66,6 +79,11 @@ impl Echoes {
         self.gaps[kind] = Some(Gap { from: earlier.map_or(self.seen, |gap| gap.from), until });
     }
 
+    /// The latest gap of this kind, if it can still cause echoes.
+    fn recent_gap(&self, kind: usize) -> Option<Gap> {
+        self.gaps[kind].filter(|gap| self.seen < gap.until + LASTS)
+    }
+
     /// Notes that the gateway runs. Call it several times a second.
     pub fn tick(&mut self, list: &mut dyn CommitList, now: Instant) -> Result<(), String> {
         for (kind, pause) in PAUSES.into_iter().enumerate() {
@@ -74,6 +92,12 @@ impl Echoes {
             }
         }
         self.seen = now;
+        let gaps = (0..PAUSES.len()).filter_map(|kind| self.recent_gap(kind));
+        list.keep_from(gaps.map(|gap| gap.from - IN_PROGRESS).fold(now - LASTS, Instant::min));
+        while let Some(given_up) = self.unlisted.first_entry() {
+            list::write(list, *given_up.key(), 0, &Record { at: *given_up.get(), is_given_up: true })?;
+            given_up.remove();
+        }
         if self.stored.is_none_or(|stored| now.since(stored) >= PULSE_EVERY) {
             list::write(list, PULSE_KEY, 0, self)?;
             self.stored = Some(now);
@@ -81,7 +105,7 @@ impl Echoes {
         Ok(())
     }
 
-    /// Notes that every commit has had its answer, so that the next process expects no echoes of them.
+    /// Notes that every commit has had its answer or is [expected](Echoes::expect), so that the next process expects no others.
     pub fn stop_in_order(&mut self, list: &mut dyn CommitList, now: Instant) -> Result<(), String> {
         (self.has_stopped_in_order, self.stored) = (true, None);
         self.tick(list, now)
@@ -99,23 +123,38 @@ impl Echoes {
         if std::mem::take(&mut self.has_stopped_in_order) {
             self.stored = None;
         }
-        self.tick(list, now)?;
-        let gap = self.gaps[usize::from(!resends_when_late)].filter(|gap| now < gap.until + LASTS);
-        let may_be_echo = |Record { at, is_given_up }| {
+        let ticked = self.tick(list, now);
+        if self.is_expected(list, content, resends_when_late) {
+            return Ok(false);
+        }
+        ticked?;
+        list::write(list, content, 0, &Record { at: now, is_given_up: false }).map(|()| true)
+    }
+
+    /// Whether a commit that has this `content` may be an echo, as of the last [tick](Echoes::tick).
+    pub fn is_expected(&self, list: &dyn CommitList, content: [u8; 16], resends_when_late: bool) -> bool {
+        let gap = self.recent_gap(usize::from(!resends_when_late));
+        let may_echo = |Record { at, is_given_up }| {
             gap.is_some_and(|gap| (gap.from - IN_PROGRESS..gap.until).contains(&at))
-                || (is_given_up && now < at + LASTS)
+                || (is_given_up && self.seen < at + LASTS)
         };
-        match list::read(list, content).map(|record| record.is_some_and(may_be_echo)) {
-            Ok(false) => {
-                list::write(list, content, 0, &Record { at: now, is_given_up: false }).map(|()| true)
-            }
-            Ok(true) | Err(_) => Ok(false),
+        self.unlisted.contains_key(&content)
+            || list::read(list, content).map_or(true, |record| record.is_some_and(may_echo))
+    }
+
+    /// Notes that the answer to a commit with this `content` has still not been read.
+    pub fn renew(&mut self, list: &mut dyn CommitList, content: [u8; 16], now: Instant) {
+        // A record that stands for an echo must go on doing so.
+        if self.admit(list, content, true, now) != Ok(true) {
+            self.expect(list, content, now);
         }
     }
 
-    /// Notes that a library which resends when it is late has not had the answer to a commit with this `content`.
-    pub fn expect(list: &mut dyn CommitList, content: [u8; 16], now: Instant) -> Result<(), String> {
-        list::write(list, content, 0, &Record { at: now, is_given_up: true })
+    /// Notes that a library which sends echoes has not had the answer to a commit with this `content`.
+    pub fn expect(&mut self, list: &mut dyn CommitList, content: [u8; 16], now: Instant) {
+        self.unlisted.insert(content, now);
+        // If the list fails, later ticks try again.
+        _ = self.tick(list, now);
     }
 }
 
@@ -159,7 +198,7 @@ mod tests {
                         (now.0..end.0).step_by(250_000).for_each(|at| echoes.tick(list, Instant(at)).unwrap())
                     }
                     "stop" => echoes.stop_in_order(list, now).unwrap(),
-                    "hang up" if is_java => Echoes::expect(list, [1; 16], now).unwrap(),
+                    "hang up" if is_java => echoes.expect(list, [1; 16], now),
                     _ => {}
                 }
                 now = end;

@@ -1,5 +1,6 @@
 //! What a gateway must remember beyond the life of its process.
 
+use quorate_protocol::Instant;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -16,6 +17,9 @@ pub trait CommitList {
 
     /// No record has been dropped whose `begun` is this or later.
     fn complete_from(&self) -> u64;
+
+    /// Until the next call, no record may be dropped that is put at this time or later. A list that is full must fail instead.
+    fn keep_from(&mut self, _: Instant) {}
 }
 
 pub fn write(

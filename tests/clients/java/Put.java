@@ -2,7 +2,7 @@ import com.google.cloud.NoCredentials;
 import com.google.cloud.datastore.*;
 import java.util.Objects;
 
-/** Puts entities with incomplete keys until its input ends. See python/test_kills.py. */
+/** Puts entities with incomplete keys until its input ends. See python/test_kills.py and python/test_copies.py. */
 public class Put {
   static volatile boolean ended;
 
@@ -17,6 +17,15 @@ public class Put {
     for (String box : boxes) {
       IncompleteKey key = client.newKeyFactory().addAncestor(PathElement.of("Box", box)).setKind("Message").newKey();
       new Thread(() -> {
+        for (long number = 0; System.getenv("NUMBERED") != null && !ended; number++) {
+          String told = "OK";
+          try {
+            client.put(FullEntity.newBuilder(key).set("number", number).build());
+          } catch (DatastoreException failure) {
+            told = failure.toString();
+          }
+          System.out.println(box + " " + number + " " + told);
+        }
         while (!ended) System.out.println(box + " " + client.put(FullEntity.newBuilder(key).build()).getKey().getId());
       }).start();
     }

@@ -1,5 +1,6 @@
-"""Puts entities with incomplete keys until its input ends, with Python's client or with ndb. See test_kills.py."""
+"""Puts entities with incomplete keys until its input ends, with Python's client or with ndb. See test_kills.py and test_copies.py."""
 
+import itertools
 import os
 import sys
 import threading
@@ -14,7 +15,7 @@ ended = threading.Event()
 
 
 class Message(ndb.Model):
-    pass
+    number = ndb.IntegerProperty()
 
 
 def put(box):
@@ -26,13 +27,22 @@ def put(box):
     return message.key.id
 
 
+def fill_with_numbers(box):
+    for number in itertools.takewhile(lambda _: not ended.is_set(), itertools.count()):
+        with client.context():
+            future = Message(parent=ndb.Key("Box", box), number=number).put_async()
+            future.wait()
+        failure = future.exception()
+        os.write(sys.stdout.fileno(), f"{box} {number} {repr(failure) if failure else 'OK'}\n".encode())
+
+
 def fill(box):
     while not ended.is_set():
         os.write(sys.stdout.fileno(), f"{box} {put(box)}\n".encode())
 
 
 with ThreadPoolExecutor(len(boxes)) as pool:
-    filling = pool.map(fill, boxes)
+    filling = pool.map(fill_with_numbers if "NUMBERED" in os.environ else fill, boxes)
     sys.stdin.read()
     ended.set()
     list(filling)

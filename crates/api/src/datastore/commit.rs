@@ -14,9 +14,10 @@ use quorate_txn::{Fate, PATIENCE};
 use quorate_worker::{CommitRequest, FREE_GROUPS, in_own_task};
 use tonic::{Code, Status};
 
+use super::effect::{Failure, left_in_doubt};
 use super::fence::Patience;
 use super::lifecycle::is_read_only;
-use super::parts::{Failure, commit_parts};
+use super::parts::commit_parts;
 use super::results::Results;
 use super::{Call, MAX_INLINE_WEIGHT, PAUSE_AFTER_REFUSAL, errors};
 use crate::auth::Pass;
@@ -285,6 +286,14 @@ impl Call<'_> {
         self.settle(handle, written, size, Patience::Brief).await
     }
 
+    /// The error of a commit that may have applied as a whole, whatever the `cause` says of its own step.
+    pub(super) fn in_doubt(&self, cause: Status) -> Status {
+        match self.handle {
+            Some(_) => left_in_doubt(Some(cause)),
+            None => Failure::in_doubt(cause).into_status(self.caller.library),
+        }
+    }
+
     /// A commit that read nothing. The client has no id for it, so sending it again is a second commit.
     pub(super) async fn commit_blind(
         &self,
@@ -292,7 +301,7 @@ impl Call<'_> {
         group: GroupId,
         mutations: Vec<Mutation>,
     ) -> Result<Committed, Status> {
-        self.try_blind(id, group, mutations).await.map_err(|failure| failure.status)
+        self.try_blind(id, group, mutations).await.map_err(|failure| failure.into_status(self.caller.library))
     }
 
     async fn try_blind(
@@ -305,11 +314,9 @@ impl Call<'_> {
         let bytes = mutations.iter().map(Mutation::size).sum();
         let commit = Commit::new(id, self.node.running_time(), now, ReadSet::default(), mutations);
         match self.send(group, commit, bytes, Source::SingleCall).await {
-            Ok(Outcome::Forgotten) => Err(Failure::in_doubt(self.caller.library, errors::forgotten())),
+            Ok(Outcome::Forgotten) => Err(Failure::in_doubt(errors::forgotten())),
             Ok(outcome) => errors::verdict(outcome).map_err(Failure::certain),
-            Err(error) if error.may_take_effect() => {
-                Err(Failure::in_doubt(self.caller.library, errors::failed(error, errors::MAY_APPLY_TWICE)))
-            }
+            Err(error) if error.may_take_effect() => Err(Failure::in_doubt(errors::failed(error, ""))),
             Err(error) => Err(Failure::certain(errors::failed_harmlessly(error))),
         }
     }
@@ -331,7 +338,8 @@ impl Call<'_> {
             results.borrow_mut().add(places, committed);
             Ok(())
         };
-        commit_parts(self.caller.library, groups, || self.widen(wanted), pay, commit).await
+        let ended = commit_parts(groups, || self.widen(wanted), pay, commit).await;
+        ended.map_err(|failure| failure.into_status(self.caller.library))
     }
 }
 

@@ -9,6 +9,8 @@ use super::request::{MUTATIONS_FIELD, Method};
 
 /// The number of `transaction` in a commit.
 const TRANSACTION_FIELD: u32 = 1;
+/// That of `single_use_transaction`. Of the two, decoding keeps whichever comes last.
+const SINGLE_USE_FIELD: u32 = 10;
 /// The number of `keys` in the requests for ids.
 const KEYS_FIELD: u32 = 1;
 /// The most keys or mutations in a request.
@@ -50,6 +52,7 @@ impl<'a> Envelope<'a> {
                 (TRANSACTION_FIELD, _) => {
                     ends_a_transaction = matches!(method, Method::Commit | Method::Rollback)
                 }
+                (SINGLE_USE_FIELD, _) if method == Method::Commit => ends_a_transaction = false,
                 _ => {}
             }
         }
@@ -203,6 +206,23 @@ mod tests {
             Envelope::of(Method::Commit, &request.encode_to_vec()).is_ok()
         };
         assert!(is_taken(100_000) && !is_taken(100_001));
+    }
+
+    /// Bug 3455.
+    #[test]
+    fn a_commit_ends_a_transaction_if_and_only_if_its_decoded_form_names_one() {
+        use pb::commit_request::TransactionSelector::{SingleUseTransaction, Transaction};
+        let selectors =
+            [Transaction("".into()), Transaction("id".into()), SingleUseTransaction(Default::default())];
+        let fields = selectors.map(|it| {
+            pb::CommitRequest { transaction_selector: Some(it), ..Default::default() }.encode_to_vec()
+        });
+        for order in 0..27 {
+            let request = [order / 9, order / 3 % 3, order % 3].map(|it| &fields[it][..]).concat();
+            let decoded = pb::CommitRequest::decode(&request[..]).unwrap().transaction_selector;
+            let envelope = Envelope::of(Method::Commit, &request).unwrap();
+            assert_eq!(envelope.ends_a_transaction, matches!(decoded, Some(Transaction(_))), "{request:?}");
+        }
     }
 
     /// Each way to a value must be known here, or that way would hide any amount of memory.

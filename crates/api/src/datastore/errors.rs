@@ -11,19 +11,14 @@ use quorate_txn::BadHandle;
 use tonic::{Code, Status};
 
 use super::Library;
+pub use super::effect::MAY_STILL_COMMIT;
+use super::effect::left_in_doubt;
 
 /// Why a request fails whose mutations, reads or results have failed their checksums.
 pub const BAD_MEMORY: &str = "a part of this call has changed in the node's memory, which may be faulty";
 
-/// The advice for a commit whose outcome is not known.
-pub const MAY_STILL_COMMIT: &str =
-    "The write may still commit. Send the same commit again; it applies at most once.";
-
 /// Why a transaction is refused whose id says that it begins in the future.
 pub const NOT_BEGUN: &str = "by this node's clock, the transaction has not begun yet";
-
-/// The advice for a commit without a transaction id whose outcome is not known.
-pub const MAY_APPLY_TWICE: &str = "The write may still commit, and if you send it again it may apply twice.";
 
 /// The error of a request that could never succeed.
 pub fn invalid(invalid: Invalid) -> Status {
@@ -91,16 +86,10 @@ pub fn may_be_an_echo(library: Library) -> Status {
     Status::new(
         library.code_for_doubt(),
         "a commit with the same mutations may have lost its answer, when the gateway crashed or was paused, or when its client \
-         timed out. This may be the client library's copy of it, so it was not sent again. The first one may have been written. \
+         timed out or lost its connection. This may be the client library's copy of it, so it was not sent again. \
+         The first one may have been written. \
          Read the entities to find out. To write the same again, use a transaction, or wait for two minutes.",
     )
-}
-
-/// The error of a gateway's commit that is in doubt. What its `last` copy was told of its own effect is not true of the whole.
-pub fn left_in_doubt(last: Option<Status>, advice: &str) -> Status {
-    let cause =
-        last.as_ref().and_then(|last| last.message().split(". ").next()).unwrap_or("no log has answered");
-    Status::unavailable(format!("{}. {advice}", cause.trim_end_matches('.')))
 }
 
 /// The error of a read that does not fit the other reads of its transaction.
@@ -176,7 +165,7 @@ pub fn verdict(outcome: Outcome) -> Result<Committed, Status> {
         // Only a fence refers, and that is followed before anybody asks for a verdict.
         Outcome::Forgotten | Outcome::Referred(_) => forgotten(),
         // These answer steps, and never a transaction.
-        Outcome::Locked(_) | Outcome::Blocked(_) | Outcome::Done => left_in_doubt(None, MAY_STILL_COMMIT),
+        Outcome::Locked(_) | Outcome::Blocked(_) | Outcome::Done => left_in_doubt(None),
     })
 }
 
@@ -211,23 +200,13 @@ pub fn begin_first(why: &str) -> Status {
     ))
 }
 
-/// The error of a commit without a transaction id, of which some or all may have applied, or still may.
-pub fn in_doubt(library: Library, failure: Status) -> Status {
-    match failure.code() {
-        Code::Unavailable | Code::DeadlineExceeded | Code::Aborted | Code::Unknown => {
-            Status::new(library.code_for_doubt(), failure.message())
-        }
-        _ => failure,
-    }
-}
-
 /// The error of a commit that has taken effect, and whose reply has failed its checksum.
 pub fn results_changed(library: Library, has_id: bool) -> Status {
-    let failure = |advice| Status::unavailable(format!("{BAD_MEMORY}. The write has committed. {advice}"));
-    match has_id {
-        true => failure("Send the same commit again for its results; it applies at most once."),
-        false => in_doubt(library, failure("If you send it again it applies twice.")),
-    }
+    let (code, advice) = match has_id {
+        true => (Code::Unavailable, "Send the same commit again for its results; it applies at most once."),
+        false => (library.code_for_doubt(), "If you send it again it applies twice."),
+    };
+    Status::new(code, format!("{BAD_MEMORY}. The write has committed. {advice}"))
 }
 
 /// The error of a commit without a transaction id that a stopping node has no time to finish.
@@ -237,35 +216,4 @@ pub fn stopped_in_doubt(library: Library) -> Status {
         "this node is stopping, and has not finished the commit. Some or all of it may have been written, or still \
          may be, and if you send it again it may apply twice.",
     )
-}
-
-/// The error of a commit over several groups, of which one has met `failure`, and others may have been written.
-/// It must not have the words by which a program knows that a commit has had no effect.
-pub fn partly_done(library: Library, failure: Status) -> Status {
-    let mut why = failure.message().to_owned();
-    for words in ["Nothing was written", "nothing was written", "This call did nothing"] {
-        why = why.replace(words, "That group is unchanged");
-    }
-    let message = format!(
-        "this commit spans entity groups, and the others may have been written, or still may be. In one of them: {why}"
-    );
-    in_doubt(library, Status::new(failure.code(), message))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Bug 1520.
-    #[test]
-    fn a_commit_that_is_partly_done_gets_no_code_after_which_its_library_sends_it_again() {
-        use Code::{Aborted, DeadlineExceeded, Unavailable, Unknown};
-        for code in [Unavailable, Aborted, DeadlineExceeded, Unknown] {
-            let told = |library| partly_done(library, Status::new(code, "")).code();
-            assert_eq!(
-                [Library::Java, Library::Ndb, Library::Go].map(told),
-                [Unknown, DeadlineExceeded, DeadlineExceeded]
-            );
-        }
-    }
 }

@@ -3,6 +3,7 @@
 mod batches;
 mod caller;
 mod commit;
+mod effect;
 mod envelope;
 mod errors;
 mod fence;

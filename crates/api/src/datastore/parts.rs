@@ -7,57 +7,34 @@ use futures_util::stream::{self, FuturesUnordered};
 use futures_util::{Stream, StreamExt};
 use tonic::Status;
 
-use super::{Library, errors, in_slices};
-
-/// How a commit without an id has failed in one group.
-pub struct Failure {
-    pub(super) status: Status,
-    /// Whether it may have applied all the same, or still may.
-    may_apply: bool,
-}
-
-impl Failure {
-    pub(super) fn certain(status: Status) -> Failure {
-        Failure { status, may_apply: false }
-    }
-
-    pub(super) fn in_doubt(library: Library, status: Status) -> Failure {
-        Failure { status: errors::in_doubt(library, status), may_apply: true }
-    }
-}
+use super::effect::{Effect, Failure};
+use super::in_slices;
 
 /// Commits the parts, each after it has been paid for, and as many at once as `width` allows. After a failure, no more are
 /// begun. Those that have been are awaited, because the error depends on whether any of them may apply.
 pub async fn commit_parts<P>(
-    library: Library,
-    parts: impl IntoIterator<Item = P, IntoIter: ExactSizeIterator>,
+    parts: impl IntoIterator<Item = P>,
     width: impl Fn() -> usize,
     pay: impl AsyncFn() -> Result<(), Status>,
     commit: impl AsyncFn(P) -> Result<(), Failure>,
-) -> Result<(), Status> {
+) -> Result<(), Failure> {
     let (has_failed, pay, commit) = (&Cell::new(false), &pay, &commit);
-    let parts = parts.into_iter();
-    let spans_groups = parts.len() > 1;
-    let parts = in_slices(parts.take_while(|_| !has_failed.get()));
+    let parts = in_slices(parts.into_iter().take_while(|_| !has_failed.get()));
     // Only the next part waits for the project's share. Thousands that did would keep waking each other.
     let paid = StreamExt::boxed_local(parts.then(|part| async move { (pay().await, part) }));
     let commits = paid.map(|(paid, part)| async move {
         paid.map_err(Failure::certain)?;
         commit(part).await
     });
-    let (mut commits, mut first_failure, mut any_may_apply) = (run_at_once(commits, width), None, false);
+    let (mut commits, mut first_failure, mut others) = (run_at_once(commits, width), None, Effect::None);
     while let Some(ended) = commits.next().await {
-        any_may_apply |= ended.as_ref().err().is_none_or(|failure| failure.may_apply);
-        if let Err(Failure { status, .. }) = ended {
-            has_failed.set(true);
-            first_failure.get_or_insert(status);
+        match ended {
+            Ok(()) => others.raise(Effect::Possible),
+            Err(failure) if has_failed.replace(true) => others.raise(failure.effect()),
+            Err(failure) => first_failure = Some(failure),
         }
     }
-    match first_failure {
-        None => Ok(()),
-        Some(failure) if any_may_apply && spans_groups => Err(errors::partly_done(library, failure)),
-        Some(failure) => Err(failure),
-    }
+    first_failure.map_or(Ok(()), |failure| Err(failure.beside(others)))
 }
 
 /// The results of `steps` as they end. It runs as many at once as `width` allows, which may grow.
@@ -87,9 +64,12 @@ mod tests {
     #[tokio::test]
     async fn only_a_commit_of_several_groups_is_said_to_span_them() {
         for count in [1, 2] {
-            let fail = async |_| Err(Failure::in_doubt(Library::Go, Status::unavailable("")));
-            let failure = commit_parts(Library::Go, 0..count, || 2, async || Ok(()), fail).await.unwrap_err();
-            assert_eq!(failure.message().contains("spans entity groups"), count > 1);
+            let fail = async |_| Err(Failure::in_doubt(Status::unavailable("")));
+            let failure = commit_parts(0..count, || 2, async || Ok(()), fail).await.unwrap_err();
+            assert_eq!(
+                failure.into_status(crate::Library::Go).message().contains("spans entity groups"),
+                count > 1
+            );
         }
     }
 }

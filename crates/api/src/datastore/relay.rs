@@ -7,15 +7,17 @@ use prost::Message as _;
 use quorate_entity::pb::read_options::ConsistencyType;
 use quorate_entity::{Mutation, pb, put_bytes};
 use quorate_protocol::GroupId;
-use quorate_txn::{Ending, Handle, Primary, Terms};
+use quorate_txn::{Ending, Fate, Handle, Primary, Terms};
 use tonic::Status;
 
 use super::commit::Writes;
+pub use super::effect::{Effect, Failure, unexamined};
+use super::effect::{cause_of, left_in_doubt, no_answer};
 use super::envelope::{self, Envelope};
 pub use super::errors::{may_be_an_echo, unlisted};
 use super::gateway::Place;
 use super::lifecycle::is_read_only;
-pub use super::parts::{Failure, commit_parts};
+pub use super::parts::commit_parts;
 use super::prepare::{Action, Bulk, Sender, prepare, set_apart};
 pub use super::read::splice;
 use super::request::MUTATIONS_FIELD;
@@ -208,7 +210,7 @@ pub fn conclude(method: Method, ending: Ending, last: Result<Message, Status>) -
         Ending::Aborted => {
             last.err().filter(|why| why.code() == tonic::Code::Aborted).unwrap_or_else(errors::not_open)
         }
-        Ending::InDoubt => errors::left_in_doubt(last.err(), errors::MAY_STILL_COMMIT),
+        Ending::InDoubt => left_in_doubt(last.err()),
         Ending::AfterRollback => errors::ended("rolled back"),
         Ending::AfterCommit => errors::ended("asked to commit"),
         Ending::HasCommitted if method.writes() => errors::another_commit(),
@@ -217,16 +219,27 @@ pub fn conclude(method: Method, ending: Ending, last: Result<Message, Status>) -
     })
 }
 
-/// The same for a part of a commit without an id. It `may_have_applied` if a log has said anything but no.
-pub fn conclude_part(
-    library: Library,
-    ending: Ending,
-    may_have_applied: bool,
-    last: Result<Message, Status>,
-) -> Result<Message, Failure> {
+/// The same for a part of a commit without an id, whose last step had this `fate`.
+pub fn conclude_part(ending: Ending, fate: Fate, last: Result<Message, Status>) -> Result<Message, Failure> {
     match last {
         Ok(reply) if ending == Ending::AsHeard => Ok(reply),
-        Err(status) if ending == Ending::AsHeard && !may_have_applied => Err(Failure::certain(status)),
-        last => Err(Failure::in_doubt(library, errors::left_in_doubt(last.err(), errors::MAY_APPLY_TWICE))),
+        Err(status) if ending == Ending::AsHeard && !matches!(fate, Fate::Committed | Fate::Forgotten) => {
+            Err(Failure::certain(status))
+        }
+        last => Err(Failure::in_doubt(last.err().unwrap_or_else(no_answer))),
+    }
+}
+
+/// The error of a call outside any transaction, whose `last` copy has failed so. Another may have left if it `has_strays`.
+pub fn conclude_other(method: Method, has_strays: bool, last: Status) -> Status {
+    match method {
+        Method::CreateIndex | Method::DeleteIndex | Method::ReserveIds if has_strays => Status::new(
+            last.code(),
+            format!(
+                "{}. The call has reached a node that has not answered, and may have taken effect there.",
+                cause_of(&last)
+            ),
+        ),
+        _ => last,
     }
 }

@@ -30,8 +30,8 @@ pub struct Call<'a> {
     pub priority: Priority,
     /// When its client stops waiting.
     pub deadline: Instant,
-    /// Over HTTP/1.1, if the backend [follows answers](Backend::FOLLOWS_ANSWERS).
-    pub delivery: Option<&'a Delivery>,
+    /// The way of its answer, if the backend [follows answers](Backend::FOLLOWS_ANSWERS).
+    pub delivery: Option<&'a Delivery<'a>>,
 }
 
 /// Answers the requests of all the connections that one thread serves.

@@ -1,6 +1,6 @@
 //! Takes each request to whoever answers it: Datastore, the health check, or the other routes.
 
-use std::cell::{Cell, OnceCell};
+use std::cell::Cell;
 use std::pin::{Pin, pin};
 use std::rc::Rc;
 use std::sync::Arc;
@@ -16,7 +16,7 @@ use http::{HeaderValue, Request, Response, Version};
 use prost::encoding::string;
 use quorate_admission::Priority;
 use quorate_entity::tenant_of;
-use quorate_http2::Head;
+use quorate_http2::{Head, StreamId};
 use quorate_node::{Error, WRITE_LIFE};
 use quorate_protocol::Tenant;
 use tokio::sync::Semaphore;
@@ -26,11 +26,12 @@ use super::arrivals::Arrivals;
 use super::body::Source;
 use super::connections::{Charge, Connection};
 use super::credit::Credit;
+use super::delivery::Receipts;
 use super::time_limit::{Greeting, TimeLimit};
 use super::{Backend, Call, Delivery, body, grpc, health, http2, rest, translate};
 use crate::admin::VOUCH;
 use crate::auth::{Access, Guard, Pass};
-use crate::datastore::{Caller, Library, Method, failed_harmlessly, project_of};
+use crate::datastore::{Caller, Library, Method, failed_harmlessly, project_of, relay};
 use crate::fields::Fields;
 use crate::message::Message;
 
@@ -51,7 +52,7 @@ pub struct Dispatcher<B> {
     pub arrivals: Arrivals,
     pub is_encrypted: Cell<bool>,
     pub greeting: Greeting,
-    pub delivery: OnceCell<Delivery>,
+    pub(super) receipts: Receipts,
     turns_for_routes: Semaphore,
 }
 
@@ -64,7 +65,7 @@ impl<B: Backend> Dispatcher<B> {
             arrivals,
             is_encrypted: Cell::new(false),
             greeting: Greeting::default(),
-            delivery: OnceCell::new(),
+            receipts: Receipts::default(),
             turns_for_routes: Semaphore::new(ROUTES_AT_ONCE),
         }
     }
@@ -73,15 +74,21 @@ impl<B: Backend> Dispatcher<B> {
         if self.is_encrypted.get() { self.backend.guard() } else { self.backend.guard().in_the_clear() }
     }
 
+    /// The way of the answer on this stream, if the backend follows answers.
+    pub(super) fn delivery(&self, stream: StreamId) -> Option<Delivery<'_>> {
+        B::FOLLOWS_ANSWERS.then(|| self.receipts.delivery(stream))
+    }
+
     /// Answers one gRPC call, with a message that is ready to be sent. Its head may have `waited` so long to be read.
     pub async fn over_grpc(
         &self,
         head: Head,
         incoming: impl Source,
         waited: Option<Duration>,
+        delivery: Option<&Delivery<'_>>,
     ) -> Result<Bytes, Status> {
-        let failure = failure_of(head.text(":path").unwrap_or_default());
-        self.answer_grpc(head, incoming, waited).await.map_err(failure)
+        let failure = failure_on(delivery, head.text(":path").unwrap_or_default(), &head);
+        self.answer_grpc(head, incoming, waited, delivery).await.map_err(failure)
     }
 
     /// The limit of a call to this path, whose head is read now and may have `waited` so long in the socket.
@@ -95,6 +102,7 @@ impl<B: Backend> Dispatcher<B> {
         head: Head,
         mut incoming: impl Source,
         waited: Option<Duration>,
+        delivery: Option<&Delivery<'_>>,
     ) -> Result<Bytes, Status> {
         let path = head.text(":path").unwrap_or_default();
         let mut limit = self.time_limit(path, waited);
@@ -153,9 +161,10 @@ impl<B: Backend> Dispatcher<B> {
             charge.bill(tenant);
         }
         self.credit.note_call(tenant);
+        let (caller, priority) = (self.caller(method, library, limit), self.priority());
         // It has kilobytes, which each wrapper would otherwise copy.
         let call =
-            pin!(self.call(method, self.caller(method, library, limit), request, pass, deadline, waited));
+            pin!(self.call(Call { method, caller, request, pass, priority, deadline, delivery }, waited));
         deliver(method, limit.bound(&*self.backend, call).await?, charge)
     }
 
@@ -185,33 +194,32 @@ impl<B: Backend> Dispatcher<B> {
         Caller::new(library, method.writes().then(|| self.arrivals.clone())).answered_by(limit.end())
     }
 
-    async fn call(
-        &self,
-        method: Method,
-        caller: Caller,
-        mut request: Bytes,
-        pass: Option<Pass>,
-        deadline: Instant,
-        waited: Option<Duration>,
-    ) -> Result<Message, Status> {
+    fn priority(&self) -> Priority {
+        if self.connection.is_light() { Priority::Normal } else { Priority::Bulk }
+    }
+
+    async fn call(&self, mut call: Call<'_>, waited: Option<Duration>) -> Result<Message, Status> {
+        let method = call.method;
         if self.backend.sheds_a_connection() {
             self.connection.ask_to_end();
             // The connection must hear of that before the answer, which then announces it.
             tokio::task::yield_now().await;
         }
         let mut parsed_gql = None;
-        if translate::has_gql(method, &request) {
-            let tenant = uploader(project_of(method, &request), pass.as_ref());
-            let (structured, parsed) = Box::pin(translate::from_gql(&*self.backend, tenant, method, request))
-                .await
-                .inspect_err(|why| self.note_outcome(why.code()))?;
-            (request, parsed_gql) = (structured, Some(parsed));
+        if translate::has_gql(method, &call.request) {
+            let tenant = uploader(project_of(method, &call.request), call.pass.as_ref());
+            let (structured, parsed) =
+                Box::pin(translate::from_gql(&*self.backend, tenant, method, call.request))
+                    .await
+                    .inspect_err(|why| self.note_outcome(why.code()))?;
+            (call.request, parsed_gql) = (structured, Some(parsed));
         }
         let _committing = method.writes().then(|| self.connection.begin_commit());
-        let deadline =
-            if method.writes() { self.deadline_of_write(deadline, waited).await? } else { deadline };
-        let priority = if self.connection.is_light() { Priority::Normal } else { Priority::Bulk };
-        let (code_for_doubt, delivery) = (caller.library.code_for_doubt(), self.delivery.get());
+        if method.writes() {
+            call.deadline = self.deadline_of_write(call.deadline, waited).await?;
+        }
+        let code_for_doubt = call.caller.library.code_for_doubt();
+        call.delivery.inspect(|it| it.is_examined.set(true));
         let answer = tokio::select! {
             biased;
             // Its client may have cancelled it long ago.
@@ -219,11 +227,11 @@ impl<B: Backend> Dispatcher<B> {
                 code_for_doubt,
                 "this node was paused or busy, and cannot tell whether the call has been cancelled meanwhile. The write may have committed.",
             )),
-            answer = self.backend.call(Call { method, caller, request, pass, priority, deadline, delivery }) => answer,
+            answer = self.backend.call(call) => answer,
         };
         self.note_outcome(answer.as_ref().map_or_else(Status::code, |_| Code::Ok));
         let Some(parsed) = parsed_gql else { return answer };
-        answer.map(|reply| crate::datastore::relay::splice(&[reply.bytes(), &parsed].concat(), None))
+        answer.map(|reply| relay::splice(&[reply.bytes(), &parsed].concat(), None))
     }
 
     /// Tells the connection's credit how a call has ended.
@@ -257,22 +265,25 @@ impl<B: Backend> Dispatcher<B> {
     }
 
     /// Answers one request that is not gRPC, over either version of HTTP. Its head may have `waited` so long to be read.
-    pub async fn over_http(&self, request: Request<impl Source>, waited: Option<Duration>) -> Response<Body> {
+    pub async fn over_http(
+        &self,
+        request: Request<impl Source>,
+        waited: Option<Duration>,
+        delivery: Option<&Delivery<'_>>,
+    ) -> Response<Body> {
         let (head, incoming) = request.into_parts();
-        if let Err(status) = self.backend.screen(&head) {
-            return (rest::http_status(status.code()), format!("{}\n", status.message())).into_response();
-        }
         let is_foreign =
             B::ROUTES_FOREIGN_CALLS && rest::parse(&head).is_err_and(|why| why.code() == Code::Unimplemented);
         let request = Request::from_parts(head, incoming);
         if request.uri().path().starts_with(rest::PREFIX) && !is_foreign {
-            let (failure, encoding) =
-                (failure_of(request.uri().path()), rest::Encoding::of(request.headers()));
-            return rest::respond(encoding, self.over_rest(request, waited).await.map_err(failure));
+            let (failure, encoding) = (
+                failure_on(delivery, request.uri().path(), request.headers()),
+                rest::Encoding::of(request.headers()),
+            );
+            return rest::respond(encoding, self.over_rest(request, waited, delivery).await.map_err(failure));
         }
         self.route(request).await.unwrap_or_else(|status| {
-            let mut refusal =
-                (rest::http_status(status.code()), format!("{}\n", status.message())).into_response();
+            let mut refusal = as_text(&status);
             // This makes a browser ask for the token, which it must not do without TLS.
             if status.code() == Code::Unauthenticated && self.guard().keeper().is_some() {
                 refusal
@@ -287,6 +298,7 @@ impl<B: Backend> Dispatcher<B> {
         &self,
         request: Request<impl Source>,
         waited: Option<Duration>,
+        delivery: Option<&Delivery<'_>>,
     ) -> Result<Bytes, Status> {
         let (head, mut incoming) = request.into_parts();
         let mut charge = self.connection.clone().admit_call()?;
@@ -327,8 +339,9 @@ impl<B: Backend> Dispatcher<B> {
         self.credit.note_call(tenant);
         let library = Library::of(&head.headers);
         let deadline = Instant::now() + library.time_over_http(method).unwrap_or(MAX_CALL_TIME);
-        let caller = self.caller(method, library, limit);
-        let call = self.call(method, caller, request.into(), pass, deadline, waited);
+        let (caller, request, priority) =
+            (self.caller(method, library, limit), request.into(), self.priority());
+        let call = self.call(Call { method, caller, request, pass, priority, deadline, delivery }, waited);
         let mut reply = limit.bound(&*self.backend, call).await?;
         if is_json {
             let _waiting = if method.writes() { None } else { Some(charge.beside(reply.bytes().len())?) };
@@ -403,7 +416,12 @@ pub fn weight_of(head: &Parts) -> usize {
     (fields + head.uri.path_and_query().map_or(0, |it| it.as_str().len())).saturating_sub(8 * FIELD_BYTES)
 }
 
-fn method_of(path: &str) -> Option<Method> {
+/// The refusal of a request that need not be one of the API.
+pub fn as_text(refusal: &Status) -> Response<Body> {
+    (rest::http_status(refusal.code()), format!("{}\n", refusal.message())).into_response()
+}
+
+pub fn method_of(path: &str) -> Option<Method> {
     Method::named(path.rsplit(['/', ':']).next()?).ok()
 }
 
@@ -414,6 +432,21 @@ pub fn failure_of(path: &str) -> impl Fn(Status) -> Status + use<> {
     move |failure| match method {
         Some(method) => method.failure(failure),
         None => failure,
+    }
+}
+
+/// The same for a call with these headers. Only the backend can tell whether a commit is its library's copy of one that has
+/// applied, so one that the port refuses must not be told that nothing was done.
+fn failure_on<'a, F: Fields>(
+    delivery: Option<&'a Delivery<'a>>,
+    path: &str,
+    headers: &F,
+) -> impl Fn(Status) -> Status + use<'a, F> {
+    let may_be_a_copy = || method_of(path).is_some_and(Method::writes) && Library::of(headers).resends();
+    let (delivery, failure) = (delivery.filter(|_| may_be_a_copy()), failure_of(path));
+    move |why| match delivery {
+        Some(delivery) if !delivery.is_examined.get() => relay::unexamined(why),
+        _ => failure(why),
     }
 }
 

@@ -135,6 +135,8 @@ impl<'a> Conversation<'a> {
             return Err(io::ErrorKind::InvalidData.into());
         };
         self.show(token.as_deref());
+        let identity = || self.dispatcher.backend.node.map().identity();
+        let welcomed_as = identity();
         match self.welcome().await {
             Ok(welcome) => self.outbox.send(&(number, welcome)),
             Err(why) => return connection.send(&(number, Reply::from(why))).await,
@@ -149,6 +151,11 @@ impl<'a> Conversation<'a> {
         let mut spare_number = u64::MAX;
         let mut emptied = last_ended;
         poll_fn(|cx| {
+            if identity() != welcomed_as {
+                return Poll::Ready(Err(io::Error::other(
+                    "a salvage has set this cluster apart from its original",
+                )));
+            }
             must_end |= self.dispatcher.connection.take_request_to_end(cx);
             let began = uptime();
             let length = (2 * began.since(last_ended)).clamp(MIN_ROUND, MAX_ROUND);
@@ -410,6 +417,7 @@ impl<'a> Conversation<'a> {
             process: atlas.process,
             workers: node.config().worker_count(),
             pong: self.pong(),
+            identity: Some(node.map().identity()),
         }))
     }
 
@@ -431,12 +439,13 @@ impl<'a> Conversation<'a> {
             .fold(of_token, Condition::max);
         let is_confirmed =
             matches!(node.confirmed_stamp(std::time::Instant::now()).now_or_never(), Some(Ok(_)));
+        let wants_calls = is_confirmed && !node.membership().has_given_notice();
         Pong {
             clock: uptime(),
             running_time: is_confirmed.then(|| node.running_time()),
             chart: node.map().version,
             active_workers: node.workers().active() as u16,
-            condition: if is_confirmed { condition } else { condition.max(Condition::Unwell) },
+            condition: if wants_calls { condition } else { condition.max(Condition::Unwell) },
             is_overloaded: worker.admission().is_overloaded(),
             lag: worker.lag(),
             are_links_full: worker.admission().are_links_full(),
@@ -454,10 +463,12 @@ impl<'a> Conversation<'a> {
             Ok(request) if grpc::is_grpc(request.headers()) => {
                 let fields = request.headers().iter().map(|(name, value)| (name.as_str(), value.as_bytes()));
                 let head = fields.chain([(":path", request.uri().path().as_bytes())]).collect();
-                http::Response::new(self.dispatcher.over_grpc(head, request.into_body(), None).await?.into())
+                http::Response::new(
+                    self.dispatcher.over_grpc(head, request.into_body(), None, None).await?.into(),
+                )
             }
             Ok(request) if request.uri().path().starts_with(rest::PREFIX) => {
-                self.dispatcher.over_http(request, None).await
+                self.dispatcher.over_http(request, None, None).await
             }
             _ => return Err(Status::invalid_argument("that is no request of the API.")),
         }

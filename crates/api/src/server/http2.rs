@@ -26,11 +26,12 @@ use tonic::Status;
 use super::backpressure::{Backpressure, Ration};
 use super::body::Source;
 use super::connections::RESERVED_STREAMS;
-use super::dispatch::Dispatcher;
+use super::delivery::{Receipt, Receipts};
+use super::dispatch::{Dispatcher, method_of};
 use super::frames::PREFACE_BYTES;
 use super::tasks::Tasks;
 use super::{Backend, HANDSHAKE, MAX_HEADER_BYTES, body, grpc, watch};
-use crate::datastore::Changes;
+use crate::datastore::{Changes, Method};
 use crate::fields::Fields;
 use crate::message::Message;
 
@@ -51,6 +52,22 @@ const MAX_ABANDONED: usize = 4096;
 const LATE_CALLS: usize = 4096;
 const LATE_TIME: Duration = Duration::from_secs(2);
 
+/// A client that answers no pings gets no more calls once it owes so many receipts.
+const MAX_UNCONFIRMED: usize = 2 * LIMITS.streams as usize;
+
+/// So much of the protocol's own frames may wait for an idle client's last receipt.
+const MAX_WITHHELD_BYTES: usize = 1 << 10;
+
+/// How a connection has ended without an error.
+pub enum Ending {
+    /// We have written every answer, and have closed our side.
+    Finished,
+    /// The client has closed its side when every answer had been written.
+    Left,
+    /// One of the two has given it up.
+    CutShort,
+}
+
 /// What a connection that has been told to go away may still send.
 struct Grace {
     calls: usize,
@@ -70,8 +87,8 @@ pub async fn converse(
     socket: impl AsyncRead + AsyncWrite + Unpin,
     opened: std::time::Instant,
     dispatcher: &Dispatcher<impl Backend>,
-) -> io::Result<()> {
-    let Dispatcher { arrivals, connection, credit, .. } = dispatcher;
+) -> io::Result<Ending> {
+    let Dispatcher { arrivals, connection, credit, receipts, .. } = dispatcher;
     arrivals.offer_pings();
     let (ration, wire) = (Ration::default(), &RefCell::new(Wire::new(LIMITS)));
     let (mut socket, mut preface, mut events) =
@@ -79,8 +96,10 @@ pub async fn converse(
     timeout(HANDSHAKE, socket.read_exact(&mut preface)).await??;
     wire.borrow_mut().receive(&preface, &mut events).map_err(breach)?;
     dispatcher.greeting.note(opened);
-    let (mut calls, mut grace, mut pinged) = (Tasks::new(), None, None);
+    let (mut calls, mut grace) = (Tasks::new(), None);
     let (mut calls_of_ration, mut most_waiting, mut abandoned, mut malformed) = (0, 0, 0, 0);
+    // Whether every call has had its whole answer written.
+    let mut is_idle = false;
     let ended = poll_fn(|cx| {
         if !ration.is_cut_short() {
             calls_of_ration = 0;
@@ -88,23 +107,38 @@ pub async fn converse(
         ration.fit(credit.is_good(), credit.last_round());
         ration.begin(credit.is_good());
         ration.limit_frames(!connection.is_proven());
+        receipts.register(cx);
         let received = poll_receive(wire, &mut socket, ration.size(), &mut events, cx);
-        if received.is_ready() {
-            _ = poll_send(wire, &mut socket, cx);
-            return received;
-        }
         let waited = if events.is_empty() { None } else { arrivals.waited() };
         arrivals.note_drained(ration.is_drained());
         // No call goes on before the cancellations of this round have been seen.
         for event in &events {
             match *event {
-                Event::Request(..) => calls_of_ration += 1,
+                Event::Request(..) => (calls_of_ration, is_idle) = (calls_of_ration + 1, false),
                 Event::Body(id) => calls.wake(id.into()),
-                Event::Reset(id) => calls.cancel(id.into()),
+                Event::GivenUp { id, is_cancelled } => {
+                    receipts.settle(id, is_cancelled.then_some(Receipt::Cancelled))
+                }
+                Event::Reset(id) => {
+                    calls.cancel(id.into());
+                    receipts.settle(id, None);
+                }
                 Event::Abandoned => abandoned += 1,
                 Event::Malformed => malformed += 1,
-                Event::Pong => pinged.take().into_iter().for_each(|sent| arrivals.note_pong(sent)),
+                Event::Pong => {
+                    let Some((sent, announced)) = receipts.note_pong() else { continue };
+                    arrivals.note_pong(sent);
+                    announced.into_iter().for_each(|id| calls.wake(id.into()));
+                }
             }
+        }
+        // The client's last receipts may have come together with its close.
+        if let Poll::Ready(received) = received {
+            if received.is_ok() && is_idle {
+                return Poll::Ready(Ok(Ending::Left));
+            }
+            _ = poll_send(wire, receipts, &mut socket, cx);
+            return Poll::Ready(received.map(|()| Ending::CutShort));
         }
         calls.poll(cx, CALLS_ENDED_IN_A_ROUND + events.len());
         for event in events.drain(..) {
@@ -118,23 +152,32 @@ pub async fn converse(
         }
         events.shrink_to(RESERVED_STREAMS);
         // A proxy's connection carries other clients' calls too, so those get their answers first.
-        if connection.is_hopeless() && !connection.is_retired() {
+        if (connection.is_hopeless() || receipts.awaited() > MAX_UNCONFIRMED) && !connection.is_retired() {
             connection.retire();
         }
         if connection.take_request_to_end(cx) {
+            receipts.is_sent_away.set(true);
             wire.borrow_mut().go_away();
+        }
+        connection.note_awaited_receipts(receipts.awaited() > 0);
+        if connection.take_request_to_free_memory() {
+            wire.borrow_mut().drop_dispensable_answers();
         }
         if grace.is_none() && (abandoned > MAX_ABANDONED || connection.is_retired()) {
             grace = Some(Grace { calls: LATE_CALLS, until: uptime() + LATE_TIME });
             wire.borrow_mut().go_away();
         }
         // Its answer shows the end of the requests that a full socket has held up at their client.
-        if pinged.is_none() && arrivals.needs_ping() {
-            pinged = Some(uptime());
-            wire.borrow_mut().ping();
+        if !receipts.awaits_a_pong() && arrivals.needs_ping() {
+            receipts.ping(&mut wire.borrow_mut());
         }
-        if poll_send(wire, &mut socket, cx)?.is_ready() && wire.borrow().is_over() {
-            return Pin::new(&mut socket).poll_shutdown(cx);
+        // A client that has all its answers may be closing. Any further byte would draw a reset, which hides that it has read them.
+        if is_idle && receipts.awaited() > 0 && wire.borrow_mut().output().len() < MAX_WITHHELD_BYTES {
+            return Poll::Pending;
+        }
+        is_idle = poll_send(wire, receipts, &mut socket, cx)?.is_ready() && wire.borrow().streams() == 0;
+        if is_idle && wire.borrow().is_over() && receipts.awaited() == 0 {
+            return Pin::new(&mut socket).poll_shutdown(cx).map_ok(|()| Ending::Finished);
         }
         wire.borrow_mut().take_drained().for_each(|id| calls.wake(id.into()));
         let is_behind =
@@ -146,7 +189,7 @@ pub async fn converse(
         most_waiting = calls.len().max(most_waiting);
         let is_useless = (is_behind && calls.len() == 0 && connection.has_only_failed())
             || (streams > most_waiting + RESERVED_STREAMS && !connection.is_proven());
-        if is_useless { Poll::Ready(Ok(())) } else { Poll::Pending }
+        if is_useless { Poll::Ready(Ok(Ending::CutShort)) } else { Poll::Pending }
     })
     .await;
     drop((socket, events));
@@ -186,11 +229,14 @@ fn poll_receive(
 /// It is ready once all has been sent that the client's windows allow.
 fn poll_send(
     wire: &RefCell<Wire>,
+    receipts: &Receipts,
     socket: &mut (impl AsyncWrite + Unpin),
     cx: &mut Context<'_>,
 ) -> Poll<io::Result<()>> {
     let mut wire = wire.borrow_mut();
-    while let output @ [_, ..] = wire.output() {
+    loop {
+        receipts.ping_if_due(&mut wire);
+        let output @ [_, ..] = wire.output() else { break };
         match ready!(Pin::new(&mut *socket).poll_write(cx, output))? {
             0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
             sent => wire.note_sent(sent),
@@ -208,8 +254,14 @@ async fn call(
     let (wire, id) = (body.wire, body.id);
     let is_grpc = grpc::is_grpc(&head);
     let is_watch = head.all(":path").next().is_some_and(|path| watch::is_at(path, is_grpc));
+    let delivery = dispatcher.delivery(id);
+    let delivery = delivery.as_ref();
+    if delivery.is_some() && head.text(":path").and_then(method_of).is_some_and(Method::reads) {
+        wire.borrow_mut().mark_dispensable(id);
+    }
     if is_grpc && !is_watch {
-        let answer = dispatcher.over_grpc(head, body, waited).await;
+        let answer = dispatcher.over_grpc(head, body, waited, delivery).await;
+        dispatcher.receipts.announce(wire, id).await;
         return grpc::respond(
             &mut wire.borrow_mut(),
             id,
@@ -224,12 +276,13 @@ async fn call(
             return Some(watch_over_grpc(wire, id, Box::pin(dispatcher.watch(request)).await).await);
         }
         let ((parts, body), mut head) =
-            (dispatcher.over_any_http(request, waited).await.into_parts(), Vec::new());
+            (dispatcher.over_any_http(request, waited, delivery).await.into_parts(), Vec::new());
         put_field(&mut head, ":status", parts.status.as_str().as_bytes());
         parts.headers.iter().for_each(|(name, value)| put_field(&mut head, name.as_str(), value.as_bytes()));
         match body {
             Either::Left(body) => {
                 let body = body::whole(body).await.ok()?;
+                dispatcher.receipts.announce(wire, id).await;
                 wire.borrow_mut().answer(id, Answer { head: &head, body, trailers: &[] });
             }
             Either::Right(mut lines) => {

@@ -37,6 +37,7 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use quorate_protocol::Instant;
+use quorate_transport::{Parting, read_parting};
 use rustix::net::sockopt;
 use rustix::process::{Resource, getrlimit};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -52,9 +53,11 @@ use arrivals::Watched;
 pub use backend::{Backend, Call};
 use backpressure::{Backpressure, Ration};
 use connections::{Connections, Registration};
-pub use delivery::Delivery;
+use delivery::ONLY_CALL;
+pub use delivery::{Delivery, Original, Receipt, Suspect};
 use dispatch::Dispatcher;
 pub use grpc::is_grpc;
+use http2::Ending;
 pub use listener::Listener;
 pub use node::serve;
 pub use rest::{PREFIX as API_PREFIX, PROTOBUF, RpcStatus};
@@ -73,6 +76,8 @@ const MAX_UNSTARTED: usize = 64;
 const LINGER: Duration = Duration::from_millis(100);
 /// How much longer it then waits for clients to take their answers. One that lacks an answer sends its commit again.
 const MAX_LINGER: Duration = Duration::from_secs(3);
+/// A client that has been sent its last answer may send so many more bytes, which are not looked at.
+const MAX_LAST_BYTES: u64 = 1 << 20;
 /// A gateway tries for this long to get a commit decided.
 const MAX_DRAIN: Duration = Duration::from_secs(10);
 
@@ -94,13 +99,12 @@ impl Accepted {
     }
 }
 
-/// Accepts a gateway's clients. Once `shutdown` has ended, the calls in progress get time to end too. Returns whether all
-/// have had their answers.
+/// Accepts a gateway's clients. Once `shutdown` has ended, the calls in progress get time to end too.
 pub async fn accept_clients(
     listener: Listener,
     shutdown: impl Future<Output = ()>,
     hand_over: impl Fn(Accepted),
-) -> bool {
+) {
     accept_until(
         listener,
         (1, quorate_admission::Memory::AMPLE),
@@ -112,14 +116,14 @@ pub async fn accept_clients(
 }
 
 /// Hands each connection over to the one of so many `threads` that its registration names. Once `shutdown` has ended,
-/// it asks them all to end, and returns whether they have done so within `max_wait`. At the `dismissal` it only asks.
+/// it asks them all to end, and closes those that have not within `max_wait`. At the `dismissal` it only asks.
 async fn accept_until(
     mut listener: Listener,
     (threads, memory): (usize, quorate_admission::Memory),
     (dismissal, shutdown): (impl Future<Output = ()>, impl Future<Output = ()>),
     max_wait: Duration,
     hand_over: impl Fn(Accepted),
-) -> bool {
+) {
     // Half of the process's files are left for storage and peers.
     let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     let connections = Connections::new(MAX_CONNECTIONS.min(files / 2) as usize, threads, memory);
@@ -157,9 +161,8 @@ async fn accept_until(
             sleep(Duration::from_millis(10)).await;
         }
     };
-    let has_answered_all = timeout(max_wait, all_answered).await.is_ok();
+    _ = timeout(max_wait, all_answered).await;
     connections.close_all();
-    has_answered_all
 }
 
 /// Serves one connection, until it ends or has to make room. That of a gateway is given back, with its preface.
@@ -196,9 +199,9 @@ async fn greet<B: Backend>(
     // HTTP/2 opens with "PRI", and no HTTP/1.1 method that we serve begins as that does.
     let is_http2 = opening == *b"PR";
     if B::FOLLOWS_ANSWERS && !is_http2 {
-        _ = dispatcher.delivery.set(Delivery::over(&socket).ok()?);
+        dispatcher.receipts.watch(&socket).ok()?;
     }
-    let socket = Watched { socket, arrivals: dispatcher.arrivals.clone() };
+    let mut socket = Watched { socket, arrivals: dispatcher.arrivals.clone() };
     match tls {
         Some(tls) if opening[0] == tls::OPENING => {
             if let Ok(Ok(socket)) = timeout(HANDSHAKE, tls.accept(socket)).await {
@@ -207,7 +210,14 @@ async fn greet<B: Backend>(
                 Box::pin(converse(socket, is_http2, opened, dispatcher)).await;
             }
         }
-        _ => Box::pin(converse(socket, is_http2, opened, dispatcher)).await,
+        _ => {
+            let ending = Box::pin(converse(&mut socket, is_http2, opened, dispatcher)).await;
+            if let Some(Ending::Left) = ending
+                && read_parting(&socket.socket) == Some(Parting::HavingReadAll)
+            {
+                dispatcher.receipts.note_orderly_close();
+            }
+        }
     }
     None
 }
@@ -229,46 +239,60 @@ async fn peek_opening(socket: &TcpStream) -> io::Result<[u8; 2]> {
     Ok(opening)
 }
 
+/// Returns how the connection has ended, if it was one of HTTP/2 and has not broken.
 async fn converse(
-    mut socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    mut socket: impl AsyncRead + AsyncWrite + Unpin + Send,
     is_http2: bool,
     opened: std::time::Instant,
     dispatcher: &Dispatcher<impl Backend>,
-) {
-    let broken = if is_http2 {
-        http2::converse(socket, opened, dispatcher).await.err().map(|error| error.to_string())
-    } else {
-        dispatcher.greeting.note(opened);
-        let service = service_fn(|request| {
-            dispatcher.delivery.get().inspect(|it| it.note_next_request());
-            dispatcher.over_any_http(request, dispatcher.arrivals.waited()).map(Ok::<_, Infallible>)
-        });
-        let ration = Ration::default();
-        let mut conversation = http1::Builder::new()
-            .timer(TokioTimer::new())
-            .header_read_timeout(SILENCE)
-            .max_buf_size(2 * MAX_HEADER_BYTES)
-            .serve_connection(TokioIo::new(Backpressure::new(&mut socket, &ration)), service);
-        let in_turns = poll_fn(|cx| {
-            ration.begin(false);
-            if dispatcher.connection.take_request_to_end(cx) {
-                Pin::new(&mut conversation).graceful_shutdown();
-            }
-            let polled = conversation.poll_unpin(cx);
-            dispatcher.arrivals.note_drained(ration.is_drained());
-            polled
-        });
-        let broken = in_turns.await.err();
-        drop(conversation);
-        if broken.as_ref().is_none_or(hyper::Error::is_timeout) {
-            if let Some(delivery) = dispatcher.delivery.get() {
-                delivery.conclude(&mut socket).await;
-            }
-            _ = socket.shutdown().await;
-        }
-        broken.map(|error| error.to_string())
+) -> Option<Ending> {
+    let ended = match is_http2 {
+        true => http2::converse(&mut socket, opened, dispatcher).await.map(Some),
+        false => converse_over_http1(&mut socket, opened, dispatcher).await.map(|()| None),
     };
-    if let Some(error) = broken {
-        tracing::debug!(error, "a client's connection broke");
+    if let Ok(Some(Ending::Finished)) = ended {
+        // Whatever reaches a closed socket draws a reset, and that discards the answers which the client has yet to read.
+        let (mut rest, mut ignored) = (socket.take(MAX_LAST_BYTES), tokio::io::sink());
+        _ = timeout(MAX_LINGER, tokio::io::copy(&mut rest, &mut ignored)).await;
     }
+    ended.inspect_err(|error| tracing::debug!(%error, "a client's connection broke")).ok()?
+}
+
+async fn converse_over_http1(
+    mut socket: impl AsyncRead + AsyncWrite + Unpin + Send,
+    opened: std::time::Instant,
+    dispatcher: &Dispatcher<impl Backend>,
+) -> io::Result<()> {
+    dispatcher.greeting.note(opened);
+    let service = service_fn(|request| {
+        dispatcher.receipts.settle(ONLY_CALL, Some(Receipt::Read));
+        let (waited, delivery) = (dispatcher.arrivals.waited(), dispatcher.delivery(ONLY_CALL));
+        async move {
+            let response = dispatcher.over_any_http(request, waited, delivery.as_ref()).await;
+            dispatcher.receipts.note_sent(ONLY_CALL);
+            Ok::<_, Infallible>(response)
+        }
+    });
+    let ration = Ration::default();
+    let mut conversation = http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(SILENCE)
+        .max_buf_size(2 * MAX_HEADER_BYTES)
+        .serve_connection(TokioIo::new(Backpressure::new(&mut socket, &ration)), service);
+    let in_turns = poll_fn(|cx| {
+        ration.begin(false);
+        if dispatcher.connection.take_request_to_end(cx) {
+            Pin::new(&mut conversation).graceful_shutdown();
+        }
+        let polled = conversation.poll_unpin(cx);
+        dispatcher.arrivals.note_drained(ration.is_drained());
+        polled
+    });
+    let broken = in_turns.await.err();
+    drop(conversation);
+    if broken.as_ref().is_none_or(hyper::Error::is_timeout) {
+        dispatcher.receipts.conclude(&mut socket).await;
+        _ = socket.shutdown().await;
+    }
+    broken.map_or(Ok(()), |error| Err(io::Error::other(error)))
 }

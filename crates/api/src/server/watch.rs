@@ -21,10 +21,10 @@ use tonic::Status;
 
 use super::body::Source;
 use super::connections::Charge;
-use super::dispatch::{Dispatcher, uploader, weight_of};
+use super::dispatch::{Dispatcher, as_text, uploader, weight_of};
 use super::rest::Encoding;
 use super::time_limit::TimeLimit;
-use super::{Backend, body, grpc, rest};
+use super::{Backend, Delivery, body, grpc, rest};
 use crate::datastore::{Changes, interrupted};
 
 const HTTP_SUFFIX: &str = ":watch";
@@ -112,9 +112,15 @@ impl<B: Backend> Dispatcher<B> {
         &self,
         request: Request<impl Source>,
         waited: Option<Duration>,
+        delivery: Option<&Delivery<'_>>,
     ) -> Response<Either<axum::body::Body, Lines>> {
+        let (head, incoming) = request.into_parts();
+        if let Err(refusal) = self.backend.screen(&head) {
+            return as_text(&refusal).map(Either::Left);
+        }
+        let request = Request::from_parts(head, incoming);
         if !is_at(request.uri().path().as_bytes(), false) {
-            return self.over_http(request, waited).await.map(Either::Left);
+            return self.over_http(request, waited, delivery).await.map(Either::Left);
         }
         match Box::pin(self.watch(request)).await {
             Ok(changes) => {

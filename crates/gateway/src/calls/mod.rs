@@ -12,14 +12,15 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use quorate_api::relay::{self, Examined, Intent, Part};
+use quorate_api::relay::{self, Effect, Examined, Intent, Part};
 use quorate_api::{Caller, Delivery, Message, Method, Naming, Order};
 use quorate_entity::{pb, tenant_of};
 use quorate_route::WRITE_LIFE;
 use quorate_transport::{micros_since_1970, uptime};
-use quorate_txn::{Ask, CommitList, Coordinator, Echoes, Fate, Handle, PATIENCE, Terms, To};
+use quorate_txn::{Ask, CommitList, Coordinator, Echoes, Handle, PATIENCE, Terms, To};
 use tonic::Status;
 
+use crate::list::List;
 pub use nodes::{Answered, Limit, Nodes, TOO_SLOW};
 use send::Call;
 use unread::{AllUnread, Unread};
@@ -30,37 +31,48 @@ const PARTS_AT_ONCE: usize = 256;
 /// The state that all of a gateway's calls share.
 pub struct Calls {
     coordinator: Mutex<Coordinator>,
-    /// It is locked before the coordinator.
     echoes: Mutex<Echoes>,
+    pub list: List,
     unread: Mutex<AllUnread>,
     reads_provisionally: bool,
 }
 
 impl Calls {
     /// For a process that has just taken over this list.
-    pub fn new(list: Box<dyn CommitList + Send>, reads_provisionally: bool) -> Calls {
-        let echoes = Mutex::new(Echoes::inherit(&*list, uptime()));
-        let coordinator = Mutex::new(Coordinator::new(list));
+    pub fn new(list: List, reads_provisionally: bool) -> Calls {
+        let echoes = Mutex::new(Echoes::inherit(&list, uptime()));
+        let coordinator = Mutex::new(Coordinator::new(Box::new(list.clone())));
         #[cfg(feature = "sabotage")]
         coordinator.lock().switch_off(std::env::var("QUORATE_SABOTAGE").ok().and_then(|name| {
             tracing::warn!("the safety rule {name} is switched off, so this cluster gives wrong answers");
             quorate_txn::Rule::ALL.into_iter().find(|rule| format!("{rule:?}") == name)
         }));
-        Calls { coordinator, echoes, unread: Mutex::default(), reads_provisionally }
+        Calls { coordinator, echoes, list, unread: Mutex::default(), reads_provisionally }
     }
 
     /// Call it several times a second. It ends old transactions, and notices pauses of the process.
     pub fn tick(&self) {
         self.coordinator.lock().expire(uptime());
         // A commit that depends on this write makes it again, and fails if that does.
-        _ = self.echoes.lock().tick(self.coordinator.lock().list(), uptime());
+        _ = self.with_echoes(Echoes::tick);
+        let due = self.unread.lock().take_due(uptime());
+        self.with_echoes(|echoes, list, now| due.into_iter().for_each(|it| echoes.renew(list, it, now)));
     }
 
-    /// Call it when the last answer has left a gateway that is stopping.
-    pub fn note_orderly_stop(&self) {
-        if self.unread.lock().is_empty() {
-            _ = self.echoes.lock().stop_in_order(self.coordinator.lock().list(), uptime());
-        }
+    /// Call it when a gateway that is stopping gives no more answers. Its successor then expects copies only of the commits
+    /// whose answers have not been read.
+    pub fn note_stop(&self) {
+        self.with_echoes(|echoes, list, now| {
+            self.unread.lock().contents().into_iter().for_each(|it| echoes.expect(list, it, now));
+            _ = echoes.stop_in_order(list, now);
+        });
+    }
+
+    fn with_echoes<T>(
+        &self,
+        act: impl FnOnce(&mut Echoes, &mut dyn CommitList, quorate_protocol::Instant) -> T,
+    ) -> T {
+        act(&mut self.echoes.lock(), &mut *self.list.lock(), uptime())
     }
 
     /// Answers a client's call. It may be dropped at any time.
@@ -69,15 +81,21 @@ impl Calls {
         nodes: &impl Nodes,
         method: Method,
         caller: Caller,
-        delivery: Option<&Delivery>,
+        delivery: Option<&Delivery<'_>>,
         request: Bytes,
         deadline: Instant,
     ) -> Result<Message, Status> {
         let (library, needs_an_id) = (caller.library, relay::needs_an_id(method, &request)?);
         let end = caller.end_of_call(if needs_an_id { library.end_without_id(deadline) } else { deadline });
-        let terms = if needs_an_id { Some(self.draw_terms(nodes, false, end).await?) } else { None };
         let mut order =
             Order { is_provisional: self.reads_provisionally, ..Order::plain(method, library, request) };
+        let mut terms = None;
+        if needs_an_id {
+            match self.draw_terms(nodes, false, end).await {
+                Ok(drawn) => terms = Some(drawn),
+                Err(why) => return Err(Box::pin(self.unless_a_copy(&order, why)).await),
+            }
+        }
         let Examined { database, mut handle, begins, takes_locks, intent, is_global } =
             examine(&order, terms).await?;
         order.takes_locks = takes_locks;
@@ -106,9 +124,11 @@ impl Calls {
                 order.also_reads = others;
                 return call.send(To::Group(Some(group)), &order, soon).await.1;
             }
-            (None, _) | (_, Intent::Other) => {
-                return call.send(To::Group(None), &order, soon).await.1;
+            (_, Intent::Other) => {
+                let (heard, result) = call.send(To::Group(None), &order, soon).await;
+                return result.map_err(|why| relay::conclude_other(method, heard.has_strays, why));
             }
+            (None, _) => return Err(method.malformed("it names no transaction")),
             (Some(handle), Intent::Write { content, parts }) => {
                 return Box::pin(self.write(&call, handle, content, parts, takes_locks)).await;
             }
@@ -134,13 +154,28 @@ impl Calls {
 
     async fn draw_terms(&self, nodes: &impl Nodes, read_only: bool, end: Instant) -> Result<Terms, Status> {
         let begun = nodes.running_time(end.min(Instant::now() + WRITE_LIFE)).await?;
-        Ok(Terms {
-            issuer: self.coordinator.lock().issuer(),
-            begun,
-            read_only,
-            read_time: None,
-            secret: rand::random(),
-        })
+        Ok(self.terms_at(begun, read_only))
+    }
+
+    fn terms_at(&self, begun: u64, read_only: bool) -> Terms {
+        let issuer = self.coordinator.lock().issuer();
+        Terms { issuer, begun, read_only, read_time: None, secret: rand::random() }
+    }
+
+    /// The error of a commit that can be given no id. A copy must not hear this `denial`, which its library would pass on as
+    /// the outcome of all its attempts.
+    async fn unless_a_copy(&self, order: &Order, denial: Status) -> Status {
+        let is_expected = |content| {
+            self.with_echoes(|echoes, list, now| {
+                _ = echoes.tick(list, now);
+                echoes.is_expected(list, content, order.library.resends_when_late())
+            })
+        };
+        // The hash of its mutations is the same under any id.
+        match examine(order, Some(self.terms_at(0, false))).await.map(|it| it.intent) {
+            Ok(Intent::Write { content, .. }) if is_expected(content) => relay::may_be_an_echo(order.library),
+            _ => denial,
+        }
     }
 
     /// Commits mutations to which the client gave no id, under the one of this `handle`.
@@ -154,39 +189,38 @@ impl Calls {
     ) -> Result<Message, Status> {
         let (library, is_one_of_several, replies) =
             (call.caller.library, parts.len() > 1, RefCell::new(Vec::new()));
-        let resends = library.resends_when_late();
-        if resends && !Unread::await_verdicts(self, content, call.end).await {
+        let followed = call.delivery.filter(|_| library.resends());
+        if let Some(delivery) = followed
+            && !Unread::await_verdicts(self, content, library, delivery, call.within(WRITE_LIFE)).await
+        {
             return Err(relay::may_be_an_echo(library));
         }
-        let admitted = self.echoes.lock().admit(self.coordinator.lock().list(), content, resends, uptime());
+        // A gateway that stops must find every commit that it has admitted among the unread ones.
+        let admitted = self.with_echoes(|echoes, list, now| {
+            let admitted = echoes.admit(list, content, library.resends_when_late(), now);
+            if let (Ok(true), Some(delivery)) = (&admitted, followed) {
+                Unread::begin(self, content, library, delivery, call.deadline);
+            }
+            admitted
+        });
         if !admitted.map_err(relay::unlisted)? {
             return Err(relay::may_be_an_echo(library));
         }
-        let (hang_up, deadline) = (call.delivery.map(Delivery::hang_up), call.deadline);
-        let has_left = move || hang_up.as_ref().map_or_else(|| Instant::now() >= deadline, |it| it());
-        let unread = Unread::begin(self, content, resends, has_left);
         let commit = async |Part { group, request, places }| {
             let naming = Some(Naming { terms: *handle, places });
             let mut order = Order { naming, takes_locks, ..Order::plain(Method::Commit, library, request) };
             let ask = Ask::Part { group, is_one_of_several };
             let (ending, fate, last) = call.exchange(handle, ask, &mut order, PATIENCE).await;
-            let reply = relay::conclude_part(
-                library,
-                ending,
-                matches!(fate, Fate::Committed | Fate::Forgotten),
-                last,
-            )?;
+            let reply = relay::conclude_part(ending, fate, last)?;
             replies.borrow_mut().extend(order.naming.map(|naming| (naming.places, reply)));
             Ok(())
         };
-        let result = relay::commit_parts(library, parts, || PARTS_AT_ONCE, async || Ok(()), commit).await;
-        let may_have_written = result.as_ref().err().is_none_or(|why| why.code() == library.code_for_doubt());
-        match call.delivery {
-            Some(delivery) if resends && may_have_written => delivery.when_read(|| unread.forget()),
-            None if Instant::now() >= deadline => drop(unread),
-            _ => unread.forget(),
+        let result = relay::commit_parts(parts, || PARTS_AT_ONCE, async || Ok(()), commit).await;
+        if result.as_ref().is_err_and(|failure| failure.effect() == Effect::None) {
+            followed.inspect(|delivery| delivery.waive_receipt());
         }
-        result.and_then(|()| relay::join(library, replies.take()))
+        result.map_err(|failure| failure.into_status(library))?;
+        relay::join(library, replies.take())
     }
 }
 

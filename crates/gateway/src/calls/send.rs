@@ -31,7 +31,7 @@ pub struct Call<'a, N> {
     pub coordinator: &'a Mutex<Coordinator>,
     pub nodes: &'a N,
     pub caller: Caller,
-    pub delivery: Option<&'a Delivery>,
+    pub delivery: Option<&'a Delivery<'a>>,
     /// The project and the database.
     pub database: [&'a str; 2],
     /// When the client stops waiting.
@@ -57,6 +57,7 @@ impl<N: Nodes> Call<'_, N> {
         let mut end = self.within(patience);
         let (mut exchange, mut fate, mut last) =
             (Exchange::new(handle, ask, uptime()), Fate::Nothing, Ok(Message::default()));
+        let mut issuer = self.coordinator.lock().issuer();
         let mut next = self.coordinator.lock().start(&mut exchange, uptime());
         loop {
             exchange.take_unwanted().into_iter().for_each(|home| self.release(handle, home));
@@ -76,7 +77,14 @@ impl<N: Nodes> Call<'_, N> {
             if heard.fate == Fate::Deferred {
                 end = self.within(patience);
             }
-            (fate, next) = (heard.fate, self.coordinator.lock().hear(&mut exchange, heard, uptime()));
+            let coordinator = &mut *self.coordinator.lock();
+            // A step can have waited for a gateway that has just started to find its cluster. If that is not the one for which the
+            // list was kept, the step has asked the wrong log.
+            if std::mem::replace(&mut issuer, coordinator.issuer()) != issuer {
+                next = coordinator.start(&mut exchange, uptime());
+                continue;
+            }
+            (fate, next) = (heard.fate, coordinator.hear(&mut exchange, heard, uptime()));
         }
     }
 

@@ -6,11 +6,10 @@ use std::time::Duration;
 use quorate_api::Library;
 use quorate_protocol::{GroupId, NodeId, RegionId, Tenant};
 use quorate_route::Error;
-use quorate_txn::{Ending, Primary, Report, Ticket};
+use quorate_txn::{Ending, Fate, Primary, Report, Ticket};
 use tonic::Code;
 
 use super::*;
-use crate::list::ListFile;
 
 const GROUP: GroupId = GroupId([1; 16]);
 
@@ -86,7 +85,7 @@ impl Nodes for Script {
 /// the millisecond at which it has ended.
 async fn run(asks: &[Ask], deadline_ms: u64, steps: &[(Outcome, u64)]) -> (Ending, Code, String, u128) {
     let (folder, began) = (tempfile::tempdir().unwrap(), Instant::now());
-    let calls = Calls::new(Box::new(ListFile::open(&folder.path().join("list")).unwrap()), false);
+    let calls = Calls::new(List::open(&folder.path().join("list")).unwrap(), false);
     let nodes = Script { began, now: began.into(), steps: Vec::from(steps).into_iter().into() };
     let (database, deadline) = (["mail", ""], began + Duration::from_millis(deadline_ms));
     let handle = Handle::new(database, calls.draw_terms(&nodes, false, deadline).await.unwrap());

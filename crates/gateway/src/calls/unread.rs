@@ -1,12 +1,13 @@
 //! The commits without an id whose answers their clients have not read yet.
 //!
-//! Java's client sends such a commit again when it gives up. So its commit is listed as given up unless the answer is known
-//! to have been read, and an equal commit is not judged while that verdict is due.
+//! Some libraries send such a commit again when their connection breaks, and Java's also when it times out. So their commits
+//! are listed as given up unless the answer is known to have been read, and an equal commit is not judged while that verdict is due.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use quorate_api::{Delivery, Library, Original, Receipt, Suspect};
 use quorate_transport::uptime;
 use quorate_txn::Echoes;
 
@@ -17,49 +18,88 @@ const LOOK_EVERY: Duration = Duration::from_millis(1);
 /// The hash of a commit's mutations, and a number that tells equal commits apart.
 type Key = ([u8; 16], u64);
 
-/// For each of them, a way to ask whether its client has stopped waiting.
+/// All of them.
 #[derive(Default)]
 pub struct AllUnread {
-    has_left: BTreeMap<Key, Box<dyn Fn() -> bool + Send>>,
+    commits: BTreeMap<Key, Commit>,
     last_number: u64,
 }
 
+struct Commit {
+    original: Original,
+    library: Library,
+    /// When the commit list was last told of it.
+    listed: quorate_protocol::Instant,
+}
+
 impl AllUnread {
-    pub fn is_empty(&self) -> bool {
-        self.has_left.is_empty()
+    /// The hashes of their mutations.
+    pub fn contents(&self) -> Vec<[u8; 16]> {
+        self.commits.keys().map(|&(content, _)| content).collect()
     }
 
-    fn is_verdict_due(&self, content: [u8; 16]) -> bool {
-        self.has_left.range((content, 0)..=(content, u64::MAX)).any(|(_, has_left)| has_left())
+    /// The same for those that must be listed again now.
+    pub fn take_due(&mut self, now: quorate_protocol::Instant) -> Vec<[u8; 16]> {
+        let due = self.commits.iter_mut().filter(|(_, it)| now.since(it.listed) >= Echoes::RENEW_EVERY);
+        due.map(|(&(content, _), commit)| {
+            commit.listed = now;
+            content
+        })
+        .collect()
+    }
+
+    /// Whether the `suspect` may be a copy of any equal commit up to the `last`. All their clients are asked at once.
+    fn is_verdict_due(&self, last: Key, library: Library, suspect: &Suspect) -> bool {
+        let equal = self.commits.range((last.0, 0)..=last).map(|(_, commit)| commit);
+        equal.filter(|it| it.library == library && it.original.may_have_been_given_up(suspect)).count() > 0
     }
 }
 
-/// One of them.
+/// One of them. If it is dropped without a receipt, a copy is expected.
 pub struct Unread {
     calls: Arc<Calls>,
     key: Key,
-    /// Whether a copy follows, should this be dropped.
     will_echo: bool,
 }
 
 impl Unread {
+    /// Follows the answer to a commit that is about to be sent, and whose client waits until the `deadline`.
     pub fn begin(
         calls: &Arc<Calls>,
         content: [u8; 16],
-        will_echo: bool,
-        has_left: impl Fn() -> bool + Send + 'static,
-    ) -> Unread {
-        let mut all = calls.unread.lock();
-        all.last_number += 1;
-        let key = (content, all.last_number);
-        all.has_left.insert(key, Box::new(move || will_echo && has_left()));
-        Unread { calls: calls.clone(), key, will_echo }
+        library: Library,
+        delivery: &Delivery,
+        deadline: Instant,
+    ) {
+        let key = {
+            let all = &mut calls.unread.lock();
+            all.last_number += 1;
+            (content, all.last_number)
+        };
+        let unread = Unread { calls: calls.clone(), key, will_echo: true };
+        let original = delivery.follow(library, move |receipt| {
+            // Java's client cancels a call that has timed out just as its program would.
+            let may_have_timed_out = match receipt {
+                Receipt::Read => false,
+                Receipt::Received => Instant::now() >= deadline,
+                Receipt::Cancelled => true,
+            };
+            unread.end(may_have_timed_out && library.resends_when_late());
+        });
+        calls.unread.lock().commits.insert(key, Commit { original, library, listed: uptime() });
     }
 
-    /// Waits for the verdicts on equal commits whose clients have left, since a copy can overtake the news of a hang-up.
+    /// Waits for the verdicts on equal commits whose clients may have left, since a copy can overtake the news of that.
     /// Returns false if one is still due at the `end`.
-    pub async fn await_verdicts(calls: &Calls, content: [u8; 16], end: Instant) -> bool {
-        while calls.unread.lock().is_verdict_due(content) {
+    pub async fn await_verdicts(
+        calls: &Calls,
+        content: [u8; 16],
+        library: Library,
+        delivery: &Delivery<'_>,
+        end: Instant,
+    ) -> bool {
+        let (suspect, last) = (delivery.suspect(), (content, calls.unread.lock().last_number));
+        while calls.unread.lock().is_verdict_due(last, library, &suspect) {
             if Instant::now() >= end {
                 return false;
             }
@@ -68,21 +108,16 @@ impl Unread {
         true
     }
 
-    /// No copy follows, or one would do no harm.
-    pub fn forget(mut self) {
-        self.will_echo = false;
+    fn end(mut self, will_echo: bool) {
+        self.will_echo = will_echo;
     }
 }
 
 impl Drop for Unread {
     fn drop(&mut self) {
-        if self.will_echo
-            && let Err(why) = Echoes::expect(self.calls.coordinator.lock().list(), self.key.0, uptime())
-        {
-            tracing::error!(
-                "a commit that its client has given up could not be listed, and may be sent twice: {why}"
-            );
+        if self.will_echo {
+            self.calls.with_echoes(|echoes, list, now| echoes.expect(list, self.key.0, now));
         }
-        self.calls.unread.lock().has_left.remove(&self.key);
+        self.calls.unread.lock().commits.remove(&self.key);
     }
 }

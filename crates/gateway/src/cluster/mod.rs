@@ -1,15 +1,18 @@
 //! The cluster, as one gateway sees it.
 //!
-//! `upkeep` finds the nodes, keeps a `link` to some of each one's workers, and pings them. That gives each `peer` a
+//! `seeds` finds the nodes, whose `identity` must be that of one cluster.
+//! `upkeep` keeps a `link` to some of each one's workers, and pings them. That gives each `peer` a
 //! grade of `health`, and its `shares` of the groups. `search` takes a call to the best of its group's replicas,
 //! and to others if that one fails.
 
 mod dial;
 mod health;
 mod hedging;
+mod identity;
 mod link;
 mod peer;
 mod search;
+mod seeds;
 mod shares;
 #[cfg(test)]
 mod tests;
@@ -19,7 +22,7 @@ mod watch;
 use std::cell::{Cell, RefCell, RefMut};
 use std::net::SocketAddr;
 use std::rc::Rc;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use quorate_api::wire::Chart;
 use quorate_protocol::{GroupId, Instant, NodeId, Partition, RegionId};
@@ -30,8 +33,11 @@ use tonic::Status;
 
 use crate::Options;
 use crate::calls::TOO_SLOW;
+use crate::list::List;
 pub use dial::Dialer;
 use health::Grade;
+pub use identity::ClusterId;
+use identity::Served;
 use peer::Peer;
 use shares::{Holders, Shares};
 
@@ -42,14 +48,13 @@ pub struct Cluster {
     wan_proxy: Option<SocketAddr>,
     /// A random number. It spreads the links that many gateways keep for watching, over nodes and over workers.
     lot: usize,
+    served: Arc<Served>,
     known: Known,
 }
 
 /// All that has been learnt from the nodes.
 #[derive(Default)]
 struct Known {
-    /// The random number of the cluster that answered first. No node of another is ever used.
-    cluster: Arc<OnceLock<u128>>,
     chart: RefCell<Option<Rc<Chart>>>,
     chart_asked: Cell<Instant>,
     /// The nodes that are watched, and those that calls have wanted lately.
@@ -85,7 +90,7 @@ struct Rank {
 
 impl Cluster {
     /// It knows no node until [`Cluster::keep_in_touch`] runs.
-    pub fn new(dialer: Dialer, options: &Options) -> Rc<Cluster> {
+    pub fn new(dialer: Dialer, options: &Options, list: List) -> Rc<Cluster> {
         let Options { nodes: seeds, region: region_name, wan_proxy, .. } = options.clone();
         Rc::new(Cluster {
             dialer,
@@ -93,6 +98,7 @@ impl Cluster {
             region_name,
             wan_proxy,
             lot: rand::random::<u16>().into(),
+            served: Served::new(list).into(),
             known: Known::default(),
         })
     }
@@ -103,12 +109,11 @@ impl Cluster {
         seeds.extend(
             self.known.peers.borrow().values().filter_map(|peer| peer.state.borrow().address.clone()),
         );
-        let (dialer, region_name, cluster) =
-            (self.dialer.clone(), self.region_name.clone(), self.known.cluster.clone());
+        let (dialer, region_name, served) =
+            (self.dialer.clone(), self.region_name.clone(), self.served.clone());
         let Cluster { wan_proxy, lot, .. } = *self;
         move || {
-            let known = Known { cluster, ..Known::default() };
-            Rc::new(Cluster { dialer, seeds, region_name, wan_proxy, lot, known })
+            Rc::new(Cluster { dialer, seeds, region_name, wan_proxy, lot, served, known: Known::default() })
         }
     }
 

@@ -5,19 +5,23 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use prometheus::IntCounter;
-use quorate_api::wire::{Condition, Pong, Welcome};
+use quorate_api::wire::{Condition, Pong, Request, Welcome};
 use quorate_protocol::{Instant, NodeId, Partition};
 use quorate_transport::{Reading, Readings};
 use tonic::Status;
 
 use super::health::{Grade, Health, Signs, Wait};
-use super::link::Link;
+use super::link::{Asked, Link};
 
 /// A worker gets a link of its own once so many calls for it in one second have had to go through another. A large
 /// cluster has many gateways, and most of them seldom call any one node.
 const DETOURS_FOR_A_LINK: u32 = 8;
 /// A link is clogged once its ping has waited behind answers for this much longer than its path takes.
 const CLOGGED_AFTER: Duration = Duration::from_millis(250);
+
+/// A link for large requests is closed after this long without a sign of life. A node may leave a request unread for as long as
+/// that lives, and the ping behind it too.
+const MAX_BULK_SILENCE: Duration = Duration::from_secs(7);
 
 /// What a link is for.
 #[derive(Clone, Copy, PartialEq)]
@@ -71,6 +75,23 @@ pub struct Line {
     pub awaits_pong: bool,
     condition: Condition,
     wait: Wait,
+    /// On a link for large requests, a ping that only shows whether the link is alive.
+    probe: Option<Asked>,
+}
+
+impl Line {
+    /// Closes a link for large requests that has stayed silent since it was given one. Its pings wait behind those requests, and
+    /// so say nothing of the node's health. A silence counts only from when the gateway has been `attentive`.
+    pub fn probe_bulk(&mut self, now: Instant, attentive: Instant) {
+        let heard = self.link.heard.get();
+        self.probe.take_if(|_| heard >= self.pinged);
+        if self.probe.is_none() && self.link.used.get() > heard {
+            (self.probe, self.pinged) = (Some(self.link.ask("", &Request::Ping)), now);
+        }
+        if self.probe.is_some() && now.since(self.pinged.max(attentive)) >= MAX_BULK_SILENCE {
+            self.link.close();
+        }
+    }
 }
 
 impl Drop for Line {
@@ -148,6 +169,7 @@ impl State {
             awaits_pong: true,
             condition: Condition::Well,
             wait: Wait::default(),
+            probe: None,
         });
         self.hear(&link, &welcome.pong, now);
     }

@@ -57,7 +57,7 @@ async fn converse(
         let answer = |result, fate| Reply::Answer(Answer { result, report: Report { fate, ticket: None } });
         let reply = match (request, habit) {
             (Request::Hello(_), _) => {
-                Reply::Welcome(Welcome { cluster: 1, node: me, process: 1, workers: 1, pong })
+                Reply::Welcome(Welcome { cluster: 1, node: me, process: 1, workers: 1, pong, identity: None })
             }
             (Request::Ping, _) => Reply::Pong(pong),
             (Request::Chart, _) => Reply::Chart(Chart {
@@ -120,7 +120,8 @@ async fn among<T>(habits: [Habit; 2], test: impl AsyncFnOnce(&Rc<Cluster>) -> T)
     let options =
         Options::from_arg_matches(&Options::augment_args(clap::Command::new("")).get_matches_from(flags))
             .unwrap();
-    let cluster = Cluster::new(Dialer::new(&options).unwrap(), &options);
+    let list = List::open(tempfile::NamedTempFile::new().unwrap().path()).unwrap();
+    let cluster = Cluster::new(Dialer::new(&options).unwrap(), &options, list);
     let asking = async {
         let is_up = |peer: Rc<Peer>| peer.state.borrow().has_served && peer.grade.get() == Grade::Healthy;
         until(|| (0..2).all(|region| cluster.peer(node(region)).is_some_and(is_up))).await;

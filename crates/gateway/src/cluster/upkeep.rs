@@ -1,15 +1,11 @@
-//! Staying in touch with the nodes: finding them, dialing them, pinging them, and grading them.
+//! Staying in touch with the nodes: dialing them, pinging them, and grading them.
 
 use std::rc::Rc;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, bail};
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
-use quorate_api::wire::{Chart, Head, Pong, Reply, Request, Welcome};
+use quorate_api::wire::{Pong, Reply, Request};
 use quorate_protocol::{Instant, NodeId, Partition, RegionId};
 use quorate_transport::uptime;
-use rand::seq::IteratorRandom;
 use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
 use tonic::Status;
@@ -17,6 +13,7 @@ use tonic::Status;
 use super::Cluster;
 use super::dial::{Dialed, is_mistake};
 use super::health::{Grade, Signs};
+use super::identity::ClusterId;
 use super::link::Link;
 use super::peer::{Lane, Line, Peer};
 use super::shares::Standing;
@@ -41,8 +38,7 @@ const LAST_REDIAL: Duration = Duration::from_millis(500);
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
 /// A chart with a lower version is fetched only this seldom. Most are from nodes that lag, but a salvage can lower it.
 const RECHART_EVERY: Duration = Duration::from_secs(10);
-const QUESTION_TIMEOUT: Duration = Duration::from_secs(3);
-const SEEDS_AT_ONCE: usize = 16;
+pub(super) const QUESTION_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Cluster {
     /// Ends only if the nodes refuse the gateway from the start, with the reason.
@@ -78,74 +74,8 @@ impl Cluster {
         tokio::select! { mistake = seeding => mistake, never = ticking => never }
     }
 
-    /// Asks the configured addresses who they are, and for the chart. Fails if the gateway's settings are wrong.
-    async fn ask_seeds(self: &Rc<Self>) -> Result<()> {
-        let seeds = self.seeds.iter().choose_multiple(&mut rand::rng(), SEEDS_AT_ONCE);
-        let mut asked = FuturesUnordered::from_iter(
-            seeds.into_iter().map(async |seed| (seed, self.ask_seed(seed).await)),
-        );
-        let mut worst: Option<(&String, Status)> = None;
-        while let Some((seed, answer)) = asked.next().await {
-            match answer {
-                Ok((welcome, chart)) => {
-                    self.find_own_region(&chart)?;
-                    self.known.chart.borrow_mut().get_or_insert(Rc::new(chart));
-                    if let Some(peer) = self.peer(welcome.node) {
-                        let state = &mut *peer.state.borrow_mut();
-                        (state.address, state.wanted) = (Some(seed.clone()), uptime());
-                    }
-                    self.choose_whom_to_watch(uptime());
-                    self.known.changed.notify_waiters();
-                }
-                Err(why) => worst = worst.filter(|(_, earlier)| is_mistake(earlier)).or(Some((seed, why))),
-            }
-        }
-        let Some((seed, why)) = worst else { return Ok(()) };
-        let trouble = format!("{seed}: {}", why.message());
-        if self.chart().is_none() && is_mistake(&why) {
-            bail!("cannot use the node at {trouble}");
-        }
-        if self.known.seed_trouble.replace(Some(trouble.clone())).is_none() {
-            tracing::warn!(
-                "cannot reach the node at {trouble}. If that lasts, check --nodes, and that the cluster runs"
-            );
-        }
-        Ok(())
-    }
-
-    async fn ask_seed(&self, seed: &str) -> Result<(Welcome, Chart), Status> {
-        let Dialed { mut connection, welcome, .. } = self.dialer.dial(seed, Partition(0), None).await?;
-        connection.inbox.trust();
-        let asking = async {
-            connection.send(&(Head::of(1), Request::Chart)).await?;
-            connection.inbox.next::<(u64, Reply)>().await
-        };
-        let Ok(Ok((_, Reply::Chart(chart)))) = timeout(QUESTION_TIMEOUT, asking).await else {
-            return Err(Status::unavailable("it does not send the cluster's map"));
-        };
-        self.check_cluster(&welcome).map(|()| (welcome, chart))
-    }
-
-    fn check_cluster(&self, welcome: &Welcome) -> Result<(), Status> {
-        if *self.known.cluster.get_or_init(|| welcome.cluster) != welcome.cluster {
-            let why = "it belongs to another cluster than the gateway has used so far. To change clusters, restart the gateway";
-            return Err(Status::failed_precondition(why));
-        }
-        Ok(())
-    }
-
-    fn find_own_region(&self, chart: &Chart) -> Result<()> {
-        let Some(name) = &self.region_name else { return Ok(()) };
-        let names = Vec::from_iter(chart.regions.iter().map(|region| region.name.as_str())).join(", ");
-        let own = chart.regions.iter().find(|region| region.name == *name);
-        let own =
-            own.ok_or_else(|| anyhow!("the cluster has no region {name}. Give --region one of {names}"))?;
-        self.known.home.set(own.nodes.first().map(|(node, _)| node.region));
-        Ok(())
-    }
-
     /// Marks the nodes that must be watched as wanted, and lets those go that nobody wants.
-    fn choose_whom_to_watch(&self, now: Instant) {
+    pub(super) fn choose_whom_to_watch(&self, now: Instant) {
         let Some(chart) = self.chart() else { return };
         for region in &chart.regions {
             let mut holds_shards = vec![false; region.nodes.len()];
@@ -289,6 +219,9 @@ impl Cluster {
             now.since(oldest) >= every * pinged().count() as u32 || pinged().all(|at| now.since(at) >= every)
         });
         for line in lines {
+            if line.lane == Lane::Bulk {
+                line.probe_bulk(now, self.known.attentive_since.get());
+            }
             let has_fallen_silent = now.since(line.pinged.max(line.link.heard.get())) >= PING_BUSY_EVERY
                 && line.link.is_awaited();
             if next == Some(line.pinged) || has_fallen_silent {
@@ -386,6 +319,14 @@ impl Cluster {
         {
             let state = &mut *peer.state.borrow_mut();
             state.lines.retain(|line| !Rc::ptr_eq(&line.link, &link));
+            if is_mistake(&trouble) && !state.trouble.as_ref().is_some_and(is_mistake) {
+                tracing::warn!(
+                    node = peer.name,
+                    address = state.address,
+                    "cannot use a node: {}",
+                    trouble.message()
+                );
+            }
             state.next_dial = uptime() + LAST_REDIAL.min(FIRST_REDIAL * (1 << state.failed_dials));
             (state.trouble, state.failed_dials) = (Some(trouble), (state.failed_dials + 1).min(8));
         }
@@ -402,7 +343,7 @@ impl Cluster {
         let proxy = self.wan_proxy.filter(|_| self.known.home.get() != Some(peer.id.region));
         let dial = async |address: &str| {
             let dialed = self.dialer.dial(address, partition, proxy).await?;
-            self.check_cluster(&dialed.welcome)?;
+            self.served.admit(ClusterId::of(&dialed.welcome))?;
             let is_another = || Status::unavailable(format!("another node answers at {address}"));
             Some(dialed).filter(|it| it.welcome.node == peer.id).ok_or_else(is_another)
         };

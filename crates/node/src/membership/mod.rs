@@ -138,6 +138,11 @@ impl Membership {
         self.readiness.check().await
     }
 
+    /// Whether this node has said that it is about to stop.
+    pub fn has_given_notice(&self) -> bool {
+        self.readiness.has_given_notice.load(std::sync::atomic::Ordering::Relaxed)
+    }
+
     pub(crate) fn give_notice(&self) {
         self.readiness.has_given_notice.store(true, std::sync::atomic::Ordering::Relaxed);
     }

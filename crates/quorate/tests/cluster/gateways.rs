@@ -1,5 +1,8 @@
 //! `quorate gateway`: its port, its settings, and how it finds healthy nodes.
 
+mod lost_answers;
+mod relay;
+
 use std::path::Path;
 use std::process::Stdio;
 use std::time::Duration;
@@ -11,6 +14,7 @@ use tonic::Code;
 
 use crate::client::{Client, key, pb, put_noise};
 use crate::rig::{BINARY, PATIENCE, Rig, eventually};
+pub use relay::Relay;
 
 /// `quorate gateway`, in this folder, on a free port unless the flags name one.
 fn command(dir: &Path, flags: &str) -> Command {
@@ -28,14 +32,21 @@ pub async fn start(dir: &Path, flags: &str) -> (Child, String) {
     (child, first.split_once("address=").expect(&first).1.to_owned())
 }
 
-async fn assert_refused(dir: &Path, flags: &str, advice: &str) {
+/// The same, once it has found its cluster.
+pub async fn start_ready(dir: &Path, flags: &str) -> (Child, String) {
+    let (child, endpoint) = start(dir, flags).await;
+    eventually("the gateway is ready", async || get(&endpoint, "/readyz").await.is_ok()).await;
+    (child, endpoint)
+}
+
+pub async fn assert_refused(dir: &Path, flags: &str, advice: &str) {
     let output = tokio::time::timeout(PATIENCE, command(dir, flags).output()).await.expect(flags).unwrap();
     let said = String::from_utf8(output.stderr).unwrap();
     assert!(!output.status.success() && said.contains(advice), "{flags}: {said}");
 }
 
 /// Nothing listens on its port, and nothing else can take that.
-fn closed_port() -> tokio::net::TcpSocket {
+pub fn closed_port() -> tokio::net::TcpSocket {
     let socket = tokio::net::TcpSocket::new_v4().unwrap();
     socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
     socket
@@ -203,6 +214,33 @@ async fn a_gateway_passes_on_what_it_does_not_know_but_nothing_of_web_pages_or_o
     assert_eq!(status(begin, &format!("{protobuf}\r\nHost: rebound.example")).await, "403");
     assert_eq!(status(begin, "Host: localhost\r\nContent-Type: text/plain").await, "400");
     assert_eq!(status("/admin/tokens", json).await, "404");
+    // Bug 3459.
+    let page = "Content-Type: application/json\r\nHost: printer\r\nOrigin: http://printer";
+    assert_eq!(status("/v1/projects/test:watch", page).await, "403");
+}
+
+/// Bug 3856.
+#[tokio::test]
+async fn transactions_begin_elsewhere_once_a_node_has_given_notice() {
+    let (mut nodes, dir) = (crate::machines::founders(), tempfile::tempdir().unwrap());
+    nodes[0].settings = "stop_notice_s = 600".into();
+    crate::machines::create(&mut nodes).await;
+    let flags = format!("--nodes {} --region {}", nodes[0].endpoint(), nodes[0].regions[0]);
+    let (_gateway, endpoint) = start_ready(dir.path(), &flags).await;
+    let health = async || metric(&endpoint, "node_healthy", &nodes[0].name).await;
+    eventually("the gateway uses the node", async || health().await == 1).await;
+    nodes[0].signal(nix::sys::signal::SIGTERM);
+    nodes[0].complains("stopping").await;
+    eventually("the gateway avoids the node", async || health().await == 0).await;
+
+    let client = Client::new(&endpoint);
+    let (transaction, key) = (client.begin().await.unwrap(), key(&[("Late", 1)]));
+    client
+        .lookup(pb::read_options::ConsistencyType::Transaction(transaction.clone()), vec![key.clone()])
+        .await
+        .unwrap();
+    nodes[0].stop().await;
+    client.commit(Some(transaction), vec![crate::client::upsert(key)]).await.unwrap();
 }
 
 /// Reads these tallies in one lookup, until each of these nodes has answered its part under a lease.

@@ -1,7 +1,8 @@
-// Puts entities with incomplete keys until its input ends. See python/test_kills.py.
+// Puts entities with incomplete keys until its input ends. See python/test_kills.py and python/test_copies.py.
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -27,8 +28,13 @@ func main() {
 		callers.Add(1)
 		go func() {
 			defer callers.Done()
-			for !ended.Load() {
+			for number := 0; !ended.Load(); number++ {
 				incomplete := datastore.IncompleteKey("Message", datastore.NameKey("Box", box, nil))
+				if os.Getenv("NUMBERED") != "" {
+					_, err := client.Put(context.Background(), incomplete, &datastore.PropertyList{{Name: "number", Value: int64(number)}})
+					fmt.Println(box, number, cmp.Or[any](err, "OK"))
+					continue
+				}
 				key, err := client.Put(context.Background(), incomplete, &struct{}{})
 				if err != nil {
 					log.Fatal(err)

@@ -87,7 +87,7 @@ impl Call<'_> {
                 }
             }
             (None, _) => match self.run_commit(id, plan, size, drop).await? {
-                Outcome::Forgotten => return Err(errors::in_doubt(self.caller.library, errors::forgotten())),
+                Outcome::Forgotten => return Err(self.in_doubt(errors::forgotten())),
                 outcome => outcome,
             },
         };
@@ -136,13 +136,7 @@ impl Call<'_> {
                 note(Fate::Nothing);
                 Err(error)
             }
-            Err(Failure { error, .. }) => Err(match self.handle {
-                Some(_) => errors::left_in_doubt(Some(error), errors::MAY_STILL_COMMIT),
-                None => errors::in_doubt(
-                    self.caller.library,
-                    errors::left_in_doubt(Some(error), errors::MAY_APPLY_TWICE),
-                ),
-            }),
+            Err(Failure { error, .. }) => Err(self.in_doubt(error)),
         }
     }
 

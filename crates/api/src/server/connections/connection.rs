@@ -31,6 +31,10 @@ pub struct Connection {
     pub(super) undelivered: AtomicUsize,
     /// Commits that have arrived whole, and that the node has not answered yet.
     commits: AtomicUsize,
+    /// Its client has yet to show that it has the answer to a commit, which it would otherwise send again.
+    pub(super) awaits_receipts: AtomicBool,
+    /// It has stalled meanwhile, and its task has not been told yet.
+    must_free_memory: AtomicBool,
     /// It is retired or the node is stopping, and its task has not been told yet.
     is_asked_to_end: AtomicBool,
     task: AtomicWaker,
@@ -63,6 +67,8 @@ impl Connection {
             failures: AtomicUsize::new(0),
             undelivered: AtomicUsize::new(0),
             commits: AtomicUsize::new(0),
+            awaits_receipts: AtomicBool::new(false),
+            must_free_memory: AtomicBool::new(false),
             is_asked_to_end: AtomicBool::new(false),
             task: AtomicWaker::new(),
             ending: CancellationToken::new(),
@@ -104,6 +110,21 @@ impl Connection {
     pub fn take_request_to_end(&self, cx: &Context<'_>) -> bool {
         self.task.register(cx.waker());
         self.is_asked_to_end.swap(false, Relaxed)
+    }
+
+    /// While it awaits any, a connection that stalls is not closed, but asked to free its memory.
+    pub fn note_awaited_receipts(&self, awaits_any: bool) {
+        self.awaits_receipts.store(awaits_any, Relaxed);
+    }
+
+    pub(super) fn ask_to_free_memory(&self) {
+        self.must_free_memory.store(true, Relaxed);
+        self.task.wake();
+    }
+
+    /// Returns true once, after it has been asked that.
+    pub fn take_request_to_free_memory(&self) -> bool {
+        self.must_free_memory.swap(false, Relaxed)
     }
 
     /// Counts a call with no good token, or of no method.

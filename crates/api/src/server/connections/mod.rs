@@ -172,7 +172,12 @@ impl Connections {
                 connection.moved.store(now, Relaxed);
             }
             let limit = if is_retired || (short && held > RESERVED_BYTES) { STALL_WHEN_SHORT } else { STALL };
-            now <= connection.moved.load(Relaxed) + limit.as_secs()
+            let has_stalled = now > connection.moved.load(Relaxed) + limit.as_secs();
+            let is_spared = has_stalled && connection.awaits_receipts.load(Relaxed);
+            if is_spared {
+                connection.ask_to_free_memory();
+            }
+            !has_stalled || is_spared
         });
     }
 
@@ -220,7 +225,12 @@ impl Open {
     fn close_least_useful(&mut self) {
         let worth = |(&age, (connection, _)): (&u64, &(Arc<Connection>, oneshot::Sender<()>))| {
             let proven = connection.proven.load(Relaxed);
-            (connection.is_committing(), proven, proven && connection.held.load(Relaxed) > 0, age)
+            (
+                connection.is_committing() || connection.awaits_receipts.load(Relaxed),
+                proven,
+                proven && connection.held.load(Relaxed) > 0,
+                age,
+            )
         };
         let least = self.by_age.iter().map(worth).min();
         least.and_then(|(.., age)| self.by_age.remove(&age));

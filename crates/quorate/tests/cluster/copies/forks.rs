@@ -1,6 +1,8 @@
 //! A cluster of copies, and the live nodes that must keep it out.
 
 use super::*;
+use crate::client::{Client, key, upsert};
+use crate::gateways::{self, Relay};
 
 /// Bug 270. One live node has got an empty disk, and another has moved, since the snapshots were started.
 #[tokio::test]
@@ -422,4 +424,68 @@ async fn a_node_keeps_out_a_fork_that_its_founders_name() {
         no_data_has_crossed(&nodes).await;
     })
     .await
+}
+
+/// A live cluster and a salvaged copy, which both run, and two relays to the first.
+async fn live_nodes_beside_a_fork() -> ([Vec<Machine>; 2], [std::sync::Arc<Relay>; 2]) {
+    let mut nodes = cluster().await;
+    let mut copies = live_nodes_and_a_fork(&mut nodes, Machine::duplicate, &[]).await;
+    start(&mut copies);
+    all_become_ready(&copies).await;
+    let relays = [Relay::to(&nodes[0].endpoint()).await, Relay::to(&nodes[1].endpoint()).await];
+    ([nodes, copies], relays)
+}
+
+/// Bug 3456. The gateway can reach only the one address.
+#[tokio::test]
+async fn a_gateway_keeps_out_a_fork_at_a_live_nodes_address() {
+    let (([nodes, copies], [relay, _]), dir) =
+        (live_nodes_beside_a_fork().await, tempfile::tempdir().unwrap());
+    let no_way = gateways::closed_port();
+    let (region, no_way) = (nodes[0].regions[0], no_way.local_addr().unwrap());
+    let flags = format!("--nodes {} --region {region} --wan-proxy {no_way}", relay.endpoint);
+    let (_gateway, endpoint) = gateways::start_ready(dir.path(), &flags).await;
+    let client = Client::new(&endpoint);
+    assert_eq!(client.count(1).await.unwrap(), 1);
+    relay.lead_to(&copies[0].endpoint());
+    relay.cut().await;
+    let refusal = client.count(1).await.unwrap_err();
+    assert!(refusal.message().contains("salvaged copy"), "{refusal}");
+    relay.lead_to(&nodes[0].endpoint());
+    eventually("the gateway is back", async || client.count(1).await.is_ok_and(|count| count == 1)).await;
+}
+
+/// Bug 3454.
+#[tokio::test]
+async fn a_gateway_changes_its_cluster_only_if_its_seeds_do_and_then_denies_no_earlier_commit() {
+    let (([_nodes, copies], [ours, other]), dir) =
+        (live_nodes_beside_a_fork().await, tempfile::tempdir().unwrap());
+    let (dir, both) = (dir.path(), format!("--nodes {},{}", ours.endpoint, other.endpoint));
+    other.lead_to(&copies[1].endpoint());
+    gateways::assert_refused(dir, &both, "do not all belong to one cluster").await;
+
+    let (mut gateway, endpoint) = gateways::start_ready(dir, &format!("--nodes {}", ours.endpoint)).await;
+    let (transaction, mutations) =
+        (Client::new(&endpoint).begin().await.unwrap(), vec![upsert(key(&[("Paid", 1)]))]);
+    let commit = async |endpoint: &str| {
+        Client::new(endpoint).commit(Some(transaction.clone()), mutations.clone()).await
+    };
+    let results = commit(&endpoint).await.unwrap();
+    // The call waits for the gateway to choose, and the other cluster answers first.
+    let mut commit_after_a_restart = async || {
+        gateway.kill().await.unwrap();
+        ours.pass_answers(false);
+        let endpoint;
+        (gateway, endpoint) = gateways::start(dir, &both).await;
+        let release = async {
+            tokio::time::sleep(Duration::from_millis(300)).await;
+            ours.pass_answers(true);
+        };
+        (tokio::join!(commit(&endpoint), release).0, Client::new(&endpoint).count(1).await.unwrap())
+    };
+    let (told, count) = commit_after_a_restart().await;
+    assert_eq!((told.unwrap(), count), (results, 1));
+    ours.lead_to(&copies[0].endpoint());
+    let (told, count) = commit_after_a_restart().await;
+    assert_eq!((told.unwrap_err().code(), count), (tonic::Code::Unknown, 8));
 }

@@ -4,6 +4,10 @@
 //! written with one system call. So a process that is killed at any moment leaves a whole list, and a list that has been
 //! cut short or changed is known to be damaged. Each record and the header have a checksum.
 
+mod shared;
+#[cfg(test)]
+mod tests;
+
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, ErrorKind};
@@ -20,6 +24,9 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use quorate_txn::CommitList;
+
+use crate::cluster::ClusterId;
+pub use shared::List;
 
 const FORMAT: u8 = 1;
 const PAGE_BYTES: u64 = 4096;
@@ -49,6 +56,17 @@ struct Header {
     /// The records lie between these positions, which count all bytes that were ever written.
     head: u64,
     tail: u64,
+    /// It is absent until a node has answered, and from the lists of version 12.
+    #[serde(deserialize_with = "quorate_api::wire::unless_absent")]
+    owner: Option<Owner>,
+}
+
+/// The cluster whose logs decide the listed transactions.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Owner {
+    cluster: ClusterId,
+    /// The transactions before this position were sent to another, and count as dropped.
+    from: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -68,6 +86,10 @@ pub struct ListFile {
     /// The position and the length of each key's last record. A hash table would stop the thread whenever it grew.
     index: BTreeMap<[u8; 16], (u64, u16)>,
     next_drop: Instant,
+    /// As [`CommitList::keep_from`] has last said.
+    kept_from: Instant,
+    /// Why the last record could not be added, if it could not.
+    trouble: Option<String>,
 }
 
 /// The position is a part of the checksum, so that no record of an earlier lap passes for a later one.
@@ -127,9 +149,11 @@ impl ListFile {
             complete_from: 0,
             head: 0,
             tail: 0,
+            owner: None,
         };
-        let (index, next_drop) = Default::default();
-        let mut list = ListFile { path: path.into(), file, ring_bytes, header, index, next_drop };
+        let ((index, next_drop, trouble), kept_from) = (Default::default(), Instant(u64::MAX));
+        let mut list =
+            ListFile { path: path.into(), file, ring_bytes, header, index, next_drop, kept_from, trouble };
         if about.len() > 0 {
             list.load().map_err(|_| {
                 anyhow!(
@@ -161,10 +185,46 @@ impl ListFile {
             );
             self.header = Header { name, inode, ..stored };
         }
-        let (mut position, mut index) = (stored.head, BTreeMap::new());
-        while position < stored.tail {
+        self.build_index()
+    }
+
+    /// The cluster that it has been kept for.
+    pub fn cluster(&self) -> Option<ClusterId> {
+        self.header.owner.map(|owner| owner.cluster)
+    }
+
+    /// From now on it is kept for this cluster. If it was for another, it forgets its transactions and takes a new name.
+    pub fn dedicate(&mut self, cluster: ClusterId) -> Result<(), String> {
+        let old = self.header;
+        let written = match old.owner {
+            Some(owner) if !owner.cluster.may_be(cluster) => {
+                let owner = Some(Owner { cluster, from: old.tail });
+                self.write_header(Header { name: rand::random(), owner, ..old })
+                    .and_then(|()| self.build_index())
+            }
+            owner => {
+                let (cluster, from) =
+                    owner.map_or((cluster, 0), |it| (it.cluster.refined_by(cluster), it.from));
+                self.write_header(Header { owner: Some(Owner { cluster, from }), ..old })
+            }
+        };
+        written.map_err(|error| self.explain(error))
+    }
+
+    /// `Ok` if it takes records; otherwise why not.
+    pub fn readiness(&self) -> Result<(), String> {
+        self.trouble.clone().map_or(Ok(()), Err)
+    }
+
+    fn build_index(&mut self) -> io::Result<()> {
+        let (mut position, mut index) = (self.header.head, BTreeMap::new());
+        let owned_from = self.header.owner.map_or(0, |owner| owner.from);
+        while position < self.header.tail {
             position = self.visit_batch(position, |record, place| {
-                index.insert(record.key, place);
+                // Only a transaction has begun at a cluster's time. The other records are about clients.
+                if place.0 >= owned_from || record.begun == 0 {
+                    index.insert(record.key, place);
+                }
                 true
             })?;
         }
@@ -208,18 +268,17 @@ impl ListFile {
     fn add(&mut self, record: &Record) -> io::Result<()> {
         if record.written >= self.next_drop {
             let before = self.header.head;
-            self.drop_batch(record.written - KEPT_FOR)?;
+            self.drop_batch(self.kept_from.min(record.written - KEPT_FOR))?;
             let is_more_due = self.header.head - before > BATCH_BYTES / 2;
             self.next_drop = if is_more_due { record.written } else { record.written + DROP_EVERY };
         }
         loop {
-            match self.append(record) {
-                Err(error)
-                    if error.kind() == ErrorKind::StorageFull && self.header.head < self.header.tail =>
-                {
-                    self.drop_batch(Instant(u64::MAX))?
-                }
-                outcome => return outcome,
+            let (outcome, head) = (self.append(record), self.header.head);
+            if outcome.as_ref().is_err_and(|error| error.kind() == ErrorKind::StorageFull) {
+                self.drop_batch(self.kept_from)?;
+            }
+            if self.header.head == head {
+                return outcome;
             }
         }
     }
@@ -266,7 +325,9 @@ impl ListFile {
 
     fn explain(&self, error: io::Error) -> String {
         let advice = match error.kind() {
-            ErrorKind::StorageFull => "Make room in its file system",
+            ErrorKind::StorageFull => {
+                "It must hold the last two minutes' commits. Make room in its file system"
+            }
             _ => "Delete it, and restart the gateway",
         };
         format!("cannot use the commit list {}: {error}. {advice}", self.path.display())
@@ -279,7 +340,14 @@ impl CommitList for ListFile {
     }
 
     fn put(&mut self, key: [u8; 16], begun: u64, value: &[u8]) -> Result<(), String> {
-        self.add(&Record { key, begun, written: uptime(), value }).map_err(|error| self.explain(error))
+        let added =
+            self.add(&Record { key, begun, written: uptime(), value }).map_err(|error| self.explain(error));
+        match (std::mem::replace(&mut self.trouble, added.clone().err()), &added) {
+            (None, Err(why)) => tracing::error!("commits are refused: {why}"),
+            (Some(_), Ok(())) => tracing::info!("the commit list takes records again"),
+            _ => {}
+        }
+        added
     }
 
     fn get(&self, key: [u8; 16]) -> Result<Option<Vec<u8>>, String> {
@@ -293,157 +361,8 @@ impl CommitList for ListFile {
     fn complete_from(&self) -> u64 {
         self.header.complete_from
     }
-}
 
-#[cfg(test)]
-mod tests {
-    use quorate_protocol::GroupId;
-    use quorate_txn::{
-        Ask, Coordinator, Echoes, Ending, Exchange, Handle, Issuer, Next, Primary, Step, Terms, To,
-    };
-
-    use super::*;
-
-    fn key(number: u64) -> [u8; 16] {
-        u128::from(number).to_le_bytes()
-    }
-
-    fn value(number: u64) -> Vec<u8> {
-        vec![number as u8; (number * 37 % 300) as usize]
-    }
-
-    /// A record's number is also when it began, and the second in which it is written.
-    fn add(list: &mut ListFile, number: u64) {
-        let (written, value) = (Instant(number * 1_000_000), &value(number));
-        list.add(&Record { key: key(number), begun: number, written, value }).unwrap();
-    }
-
-    fn refusal(path: &Path) -> String {
-        ListFile::open(path).err().unwrap().to_string()
-    }
-
-    #[test]
-    fn a_list_has_exactly_the_records_from_where_it_says_that_it_is_complete() {
-        for (ring_bytes, kept) in [(16 * PAGE_BYTES, 100..400), (RING_BYTES, 1800..1803)] {
-            let file = tempfile::NamedTempFile::new().unwrap();
-            let open = || ListFile::open_with(file.path(), ring_bytes).unwrap();
-            let name = open().name();
-            for first in (0..4000).step_by(500) {
-                let mut list = open();
-                (first..first + 500).for_each(|number| add(&mut list, number));
-                for number in 0..first + 500 {
-                    assert_eq!(
-                        list.get(key(number)),
-                        Ok((number >= list.complete_from()).then(|| value(number)))
-                    );
-                }
-            }
-            let list = open();
-            assert!(
-                list.name() == name && kept.contains(&(4000 - list.complete_from())),
-                "{}",
-                list.complete_from()
-            );
-        }
-    }
-
-    #[test]
-    fn the_last_record_of_a_key_outlives_its_first() {
-        let file = tempfile::NamedTempFile::new().unwrap();
-        let mut list = ListFile::open(file.path()).unwrap();
-        add(&mut list, 1);
-        list.add(&Record { key: key(1), begun: 1, written: Instant(1_000_000_000), value: b"last" }).unwrap();
-        add(&mut list, 2000);
-        assert_eq!((list.complete_from(), list.get(key(1))), (2, Ok(Some(b"last".into()))));
-    }
-
-    #[test]
-    fn a_list_that_is_changed_or_cut_short_anywhere_is_refused() {
-        let file = tempfile::NamedTempFile::new().unwrap();
-        let (path, mut list) = (file.path(), ListFile::open(file.path()).unwrap());
-        (1..4).for_each(|number| add(&mut list, number));
-        let (whole, header_bytes) =
-            (std::fs::read(path).unwrap(), usize::from(std::fs::read(path).unwrap()[8]));
-        list.file.write_all_at(b"?", whole.len() as u64 - 1).unwrap();
-        assert!(list.get(key(3)).unwrap_err().contains("damaged"));
-        drop(list);
-        for place in (1..header_bytes).chain(PAGE_BYTES as usize..whole.len()) {
-            let mut changed = whole.clone();
-            changed[place] ^= 1;
-            for bytes in [&changed, &whole[..place]] {
-                std::fs::write(path, bytes).unwrap();
-                assert!(refusal(path).contains("damaged"), "at {place}");
-            }
-        }
-    }
-
-    #[test]
-    fn a_list_has_one_user_and_a_copy_is_another_list() {
-        let [file, copy] = [(); 2].map(|()| tempfile::NamedTempFile::new().unwrap());
-        let list = ListFile::open(file.path()).unwrap();
-        assert!(refusal(file.path()).contains("locked"));
-        std::fs::copy(file.path(), copy.path()).unwrap();
-        let (name, bytes) = (list.name(), std::fs::read(file.path()).unwrap());
-        assert_ne!(ListFile::open(copy.path()).unwrap().name(), name);
-        drop(list);
-        std::thread::sleep(2 * CHANGE_TIME_SLACK);
-        std::fs::write(file.path(), bytes).unwrap();
-        assert_ne!(ListFile::open(file.path()).unwrap().name(), name);
-    }
-
-    /// `tests/fixtures/12/make` has had this test write the list.
-    #[test]
-    fn a_released_list_tells_what_its_gateway_has_sent() {
-        let fixture = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/fixtures/12/commit-list");
-        let (file, name, now) = (tempfile::NamedTempFile::new().unwrap(), *b"released", Instant(1 << 30));
-        let handle = |begun| {
-            let issuer = Issuer::Gateway { list: name };
-            Handle::new(
-                ["mail", ""],
-                Terms { issuer, begun, read_only: false, read_time: None, secret: key(7) },
-            )
-        };
-        let (group, root) = (GroupId(key(8)), || "root".into());
-        if std::env::var("MAKE_FIXTURE").is_ok_and(|it| it == "commit-list") {
-            let mut list = ListFile::open(file.path()).unwrap();
-            list.header.name = name;
-            let mut echoes = Echoes::inherit(&list, Instant(0));
-            echoes.admit(&mut list, key(1), true, now - Duration::from_secs(20)).unwrap();
-            Echoes::expect(&mut list, key(2), now).unwrap();
-            echoes.admit(&mut list, key(3), true, now).unwrap();
-            echoes.stop_in_order(&mut list, now).unwrap();
-            let mut gateway = Coordinator::new(Box::new(list));
-            for (begun, ask) in
-                [(1, Ask::Commit(Primary { group, root: root() })), (2, Ask::CommitNothing(9))]
-            {
-                gateway.begin(handle(begun), Default::default(), now);
-                _ = gateway.start(&mut Exchange::new(handle(begun), ask, now), now);
-            }
-            std::fs::copy(file.path(), fixture).unwrap();
-        }
-
-        // The copy must pass for the original, in the same boot.
-        let (bytes, mut list) = (std::fs::read(fixture).unwrap(), ListFile::open(file.path()).unwrap());
-        let Header { boot, inode, .. } = list.header;
-        list.file.write_all_at(&bytes, 0).unwrap();
-        list.write_header(Header { boot, inode, ..unseal(&bytes, u64::MAX).unwrap().0 }).unwrap();
-        drop(list);
-
-        let (mut list, now) = (ListFile::open(file.path()).unwrap(), now + Duration::from_secs(1));
-        // Its records have the uptime of the machine that made them, which may be any time before this one's.
-        list.next_drop = Instant(u64::MAX);
-        let mut echoes = Echoes::inherit(&list, now);
-        let admitted = [1, 2, 3, 4].map(|it| echoes.admit(&mut list, key(it), true, now).unwrap());
-        assert_eq!(admitted, [false, false, true, true]);
-        let mut gateway = Coordinator::new(Box::new(list));
-        assert_eq!(
-            [1, 2, 3]
-                .map(|it| gateway.start(&mut Exchange::new(handle(it), Ask::CommitNothing(10), now), now)),
-            [
-                Next::Send(Duration::ZERO, To::Group(Some(group)), Step::Settle(root())),
-                Next::End(Ending::CommittedNothing(9)),
-                Next::End(Ending::Aborted),
-            ]
-        );
+    fn keep_from(&mut self, time: Instant) {
+        self.kept_from = time;
     }
 }
