@@ -51,7 +51,7 @@ pub struct Txn {
 
 impl Txn {
     /// The project whose entities it writes. One that writes none, such as a cancellation, may be charged to any.
-    pub(crate) fn owner(&self) -> Option<Tenant> {
+    pub fn owner(&self) -> Option<Tenant> {
         (self.tenant != Tenant::default() && self.writes != Footprint::of([])).then_some(self.tenant)
     }
 }

@@ -128,9 +128,14 @@ impl Store {
         listings::offer(&self.parts, view, read, reply);
     }
 
-    /// Begins to watch the rows of all groups whose keys have this prefix. That ends when the result is dropped.
-    pub fn watch(&self, prefix: &[u8], keeps: crate::Keeps) -> Arc<crate::Watch> {
-        crate::Watch::begin(&self.parts, prefix, keeps)
+    /// Begins to watch the rows whose keys have this prefix, in the groups of a realm or in all. That ends when the result is dropped.
+    pub fn watch(
+        &self,
+        prefix: &[u8],
+        realm: Option<quorate_entity::global::Realm>,
+        keeps: crate::Keeps,
+    ) -> Arc<crate::Watch> {
+        crate::Watch::begin(&self.parts, prefix, realm, keeps)
     }
 
     /// Whether this disk knows that the very state in a view has been confirmed.

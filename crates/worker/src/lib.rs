@@ -21,6 +21,7 @@
 
 mod admission;
 pub mod attention;
+mod barrier;
 pub mod batch_window;
 mod commit;
 mod counter;

@@ -82,6 +82,7 @@ impl Worker {
     ) -> Result<Survey, AttemptError> {
         let driver = self.driver(self.options().partition_of(*request.range.start()));
         let deletions = driver.deletions();
+        self.check_majority(*request.range.start())?;
         let unsettled = self.pass_barrier(request.range.clone(), MAX_UNSETTLED, deadline).await?;
         let (store, asked) =
             (self.shared.store.clone(), Request::new(Class::LongRead, request.read.tenant()));
@@ -103,15 +104,10 @@ impl Worker {
         let first = *range.start();
         let (driver, shard) =
             (self.driver(self.options().partition_of(first)), first.shard(self.options().protocol.shards));
-        let barrier =
-            driver.act(|host, now| host.begin_barrier(now, shard)).ok_or(AttemptError::Elsewhere)?;
-        let has_passed = || {
-            let is_of_use = Instant::now() < deadline && !self.shared.failure.has_happened();
-            driver.look(|host, _| host.has_passed(barrier)).filter(|_| is_of_use)
-        };
-        while !has_passed().ok_or(AttemptError::Elsewhere)? {
-            tokio::time::sleep(LOOK_EVERY).await;
-        }
+        let is_sound = || !self.shared.failure.has_happened();
+        let failed =
+            driver.pass_barriers(&[shard], LOOK_EVERY, |_| Instant::now() < deadline && is_sound()).await;
+        (failed.is_empty() && is_sound()).then_some(()).ok_or(AttemptError::Elsewhere)?;
         Ok(driver.look(|host, _| host.unsettled(range, most)))
     }
 

@@ -46,7 +46,7 @@ pub async fn list(
     let catalog = match &owner.project {
         None => node.membership().catalog(deadline).await,
         Some(project) => node.membership().project_indexes(project, deadline).await.map(|own| Catalog {
-            indexes: own.into_iter().map(|own| own.index).collect(),
+            indexes: own.iter().map(|own| own.index.clone()).collect(),
             ..Catalog::default()
         }),
     };

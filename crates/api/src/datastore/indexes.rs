@@ -4,8 +4,10 @@ use std::collections::BTreeSet;
 use std::time::Instant;
 
 use prost::Message as _;
+use quorate_admission::{Class, Request};
 use quorate_entity::{IndexMessage, ProjectIndex};
 use quorate_node::{Error, WRITE_LIFE};
+use quorate_worker::in_own_task;
 use tonic::Status;
 
 use super::{Call, Method, errors, invalid};
@@ -13,6 +15,8 @@ use crate::message::Message;
 
 /// The number of `project_id` in these requests.
 pub const PROJECT_FIELD: u32 = 1;
+/// What a call takes of its worker's time for each of its project's indexes.
+const MICROS_PER_INDEX: u64 = 3;
 const PACKAGE: &str = "google.datastore.admin.v1";
 
 #[derive(prost::Message)]
@@ -119,8 +123,13 @@ impl Call<'_> {
     pub(super) async fn manage_indexes(&self, call: IndexCall) -> Result<Message, Status> {
         let (project, membership) = (self.database[0], self.node.membership());
         let deadline = self.deadline.min(Instant::now() + WRITE_LIFE);
-        let declared =
-            membership.project_indexes(project, deadline).await.map_err(errors::failed_harmlessly)?;
+        // Other projects' calls may wait for this one's read.
+        let (reader, name) = (membership.clone(), project.to_owned());
+        let declared = in_own_task(async move { reader.project_indexes(&name, deadline).await }).await;
+        let declared = declared.map_err(errors::failed_harmlessly)?;
+        let work =
+            Request::new(Class::HeavyRead, self.tenant).costing(MICROS_PER_INDEX * declared.len() as u64);
+        self.router.worker().admission().admit(work.by(deadline)).await.map_err(|why| self.refusal(why))?;
         let find = |id: &str| {
             let missing = || {
                 Status::not_found(

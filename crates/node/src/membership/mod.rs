@@ -9,6 +9,7 @@ mod bootstrap;
 mod census;
 mod commands;
 mod create;
+mod declared;
 mod directory;
 mod epochs;
 mod gossip;
@@ -99,6 +100,7 @@ pub struct Membership {
     copy: Arc<MapCopy>,
     /// This node's changes of the map wait for each other, instead of aborting each other.
     changing: tokio::sync::Mutex<()>,
+    declared: tokio::sync::Mutex<Option<declared::Declared>>,
     readiness: Arc<Readiness>,
     home: Arc<HomeKeeper>,
 }
@@ -120,7 +122,8 @@ impl Membership {
         tokio::spawn(home.clone().keep(readiness.clone()));
         tokio::spawn(home.clone().share_proof_of_rollback());
 
-        let membership = Arc::new(Membership { node, client, copy, changing, readiness, home });
+        let membership =
+            Arc::new(Membership { node, client, copy, changing, declared: None.into(), readiness, home });
         tokio::spawn(membership.clone().keep_replicas());
         tokio::spawn(membership.clone().await_first_service());
         tokio::spawn(membership.clone().settle_presumption());
@@ -186,16 +189,7 @@ impl Membership {
         self.node.reachability.is_cut_off()
     }
 
-    /// The indexes that one project has declared, by a current read.
-    pub async fn project_indexes(
-        &self,
-        project: &str,
-        deadline: Instant,
-    ) -> Result<std::collections::BTreeSet<ProjectIndex>, Error> {
-        Ok(self.current_map(deadline).await?.project_indexes().remove(project).unwrap_or_default())
-    }
-
-    /// Changes those, as [`Membership::change_catalog`] does the cluster's.
+    /// Changes the indexes that one project has declared, as [`Membership::change_catalog`] does the cluster's.
     pub async fn change_project_indexes(
         &self,
         project: &str,

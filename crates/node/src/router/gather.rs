@@ -13,7 +13,7 @@ use quorate_entity::global::{Cutoff, GlobalQuery, Part, Unmerged};
 use quorate_entity::{Heed, Reply};
 use quorate_protocol::{NodeId, RegionSet, Shard};
 use quorate_route::{ROUTE_TIMEOUT, Settler, Vantage};
-use quorate_txn::spanning::{Checked, Watch, settle};
+use quorate_txn::spanning::{Checked, Doubt, Watch, settle};
 use quorate_worker::{AttemptError, GatherRequest, Gathering, Permit, Shards, uptime};
 use tokio::time::{sleep, timeout_at};
 
@@ -172,8 +172,9 @@ impl Router {
             };
             match answer {
                 Err(AttemptError::Refused(why)) => Err(self.refusal_by(node, why, false)),
+                Err(AttemptError::SnapshotLost) => Ok(Checked::Unknown(Doubt::Forgotten)),
                 // No other node has watched those shards.
-                answer => Ok(answer.unwrap_or(Checked::Changed)),
+                answer => Ok(answer.unwrap_or(Checked::Unknown(Doubt::Unserved))),
             }
         };
         let check = async |part| match check_once(part).await? {
@@ -339,7 +340,7 @@ impl<'a> Gather<'a> {
                 }
                 _ => shards.clone(),
             };
-            if began.elapsed() >= MAX_FAILING {
+            if began.elapsed() >= MAX_FAILING || (!self.may_lag && router.replicas().lacks_a_majority()) {
                 return Err(router.out_of_time());
             }
             pause = Duration::ZERO;

@@ -2,6 +2,7 @@
 
 mod checks;
 mod freshness;
+mod neighbours;
 
 use std::collections::BTreeMap;
 

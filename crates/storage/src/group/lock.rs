@@ -121,11 +121,14 @@ impl<'a> GroupLock<'a> {
         log(&mut memory, record.as_mut());
         let known = changed.as_ref().filter(|keys| keys.is_sound());
         if let Some(record) = &record {
-            memory.note_unfinished(group, record, known.zip(edits.get(record.state.generation.index())));
+            let changes = known.zip(edits.get(record.state.generation.index()));
+            memory.note_unfinished(group, record, changes);
+            if !is_beneath_mark {
+                memory.note_watched(group, record, changes);
+            }
         }
 
         if let Some(state) = record.as_ref().map(|record| record.state).filter(|_| !is_beneath_mark) {
-            memory.note_watched(group, known);
             memory.listings.note_write(group, known);
             memory.metadata.drop_votes_through(group, state.head.applied);
             memory.active.touch(shard, group).state = Some(state);

@@ -210,6 +210,9 @@ impl<C: Committer> Run<'_, C> {
                 // A wait would help only if the rival failed, and meanwhile the rival may need this one's locks.
                 Checked::Blocked(_, rival) if self.yields_to(rival) => return Err(Stop::Refused(conflict())),
                 Checked::Blocked(group, rival) => self.displace(group, rival, &mut met).await?,
+                Checked::Unknown(doubt) => {
+                    return Err(Stop::Refused(Outcome::Aborted { why: doubt.to_string() }));
+                }
                 Checked::Changed => return Err(Stop::Refused(conflict())),
             }
         }

@@ -89,10 +89,36 @@ pub enum Checked {
         /// No lower than the version of anything that has been read.
         version: u64,
     },
-    /// It does not, or nobody can tell any more.
+    /// It does not.
     Changed,
     /// That transaction's intent in this group may change it.
     Blocked(GroupId, Holder),
+    /// Nobody can tell any more. No node sends this, since the asker makes it of an error.
+    Unknown(Doubt),
+}
+
+/// Why the one node that could check a part of a query without an ancestor cannot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub enum Doubt {
+    /// It has not kept enough.
+    Forgotten,
+    /// It cannot answer for those shards now.
+    Unserved,
+}
+
+impl std::fmt::Display for Doubt {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let why = match self {
+            Doubt::Forgotten => {
+                "has restarted, or has had too many writes or open transactions to keep track of"
+            }
+            Doubt::Unserved => "is out of reach or behind, or one of its shards has moved",
+        };
+        write!(
+            f,
+            "its query without an ancestor can no longer be checked, because a node that answered it {why}"
+        )
+    }
 }
 
 impl Checked {

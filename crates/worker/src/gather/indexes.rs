@@ -5,32 +5,36 @@
 
 use std::collections::BTreeSet;
 use std::ops::Bound;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use quorate_entity::global::GlobalIndex;
 use quorate_protocol::{GroupId, Shard, Slot};
 use quorate_storage::{Error, Keeps, Reach, Store, Watch};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::search::{Ending, groups_of};
-use crate::shared::Shared;
+use super::roster::Inquiry;
+use super::search::Ending;
 
-/// The memory of all indexes together. A query whose index would need more scans all groups.
+/// The memory of all indexes together. A query whose indexes would need more scans all groups of its namespace.
 const MAX_BYTES: usize = 256 << 20;
 const MAX_INDEXES: usize = 512;
 /// A group whose entries take more has none, and every query searches it, with the group's own indexes.
 const MAX_BYTES_OF_GROUP: usize = 256 << 10;
 /// What the tree, the table and the allocator take for an entry.
 const BYTES_PER_ENTRY: usize = 112;
+/// What a table takes for a group that has no entries, such as one that has yet to be read.
+const BYTES_PER_GROUP: usize = 56;
+/// An index that is being built asks for room whenever it has grown by this much.
+const GROWTH: usize = 1 << 20;
 /// An index whose unread changes are in more groups than this is built again.
-const MAX_CHANGED_GROUPS: usize = 1 << 18;
-const KEPT_FOR: Duration = Duration::from_secs(3600);
+pub const MAX_CHANGED_GROUPS: usize = 1 << 18;
+pub const KEPT_FOR: Duration = Duration::from_secs(3600);
 const LOOK_EVERY: Duration = Duration::from_millis(10);
 
-/// All of them, each with when it was last used.
+/// All of them, each with when it was last used. None is taken out while a query holds it, so all their memory is counted here.
 #[derive(Default)]
 pub struct Indexes(Mutex<FxHashMap<GlobalIndex, (Arc<Index>, Instant)>>);
 
@@ -94,7 +98,7 @@ impl std::borrow::Borrow<[u8]> for Entry {
 
 /// What an index does not answer for by itself.
 pub struct Receipt {
-    index: Arc<Index>,
+    index: Weak<Index>,
     /// The groups that it has no entries for, although they may have results.
     pub unindexed: Vec<GroupId>,
     unconfirmed: Vec<(GroupId, (Slot, u64))>,
@@ -115,7 +119,8 @@ impl Receipt {
 
     /// Spares later queries the wait for those, if that is possible without waiting.
     pub fn note_confirmed(self) {
-        let Some(mut content) = self.index.content.try_lock() else { return };
+        let Some(index) = self.index.upgrade() else { return };
+        let Some(mut content) = index.content.try_lock() else { return };
         let Some(content) = content.as_mut() else { return };
         for (group, reading) in self.unconfirmed {
             if content.unconfirmed.get(&group) == Some(&reading) {
@@ -125,38 +130,48 @@ impl Receipt {
     }
 }
 
+/// Waits for a lock, unless `is_over` says so first.
+pub fn lock_unless<'a, T>(
+    mutex: &'a Mutex<T>,
+    is_over: &dyn Fn() -> bool,
+) -> Result<MutexGuard<'a, T>, Ending> {
+    loop {
+        match mutex.try_lock_for(LOOK_EVERY) {
+            Some(guard) => return Ok(guard),
+            None if is_over() => return Err(Ending::Abandoned),
+            None => {}
+        }
+    }
+}
+
 impl Indexes {
-    /// The index, once it shows all that these shards have applied before this call, unless it is too large. If `is_over` ends the
-    /// work, the next call goes on with it.
+    /// The index, once it shows all that these shards have applied before this call, unless there is no room for it. If the
+    /// `inquiry` ends the work, the next call goes on with it.
     pub fn current(
         &self,
-        shared: &Shared,
+        inquiry: Inquiry,
         definition: &GlobalIndex,
         shards: impl Iterator<Item = Shard>,
-        is_over: &dyn Fn() -> bool,
     ) -> Result<Option<(Arc<Index>, Receipt)>, Ending> {
-        let index = self.find(&shared.store, definition);
-        let mut guard = loop {
-            match index.content.try_lock_for(LOOK_EVERY) {
-                Some(guard) => break guard,
-                None if is_over() => return Err(Ending::Abandoned),
-                None => {}
-            }
-        };
+        let index = self.find(inquiry.store, definition);
+        let mut guard = lock_unless(&index.content, inquiry.is_over)?;
         let Some(content) = guard.as_mut() else { return Ok(None) };
         content.unread.extend(index.watch.take_changed().ok_or(Ending::Overrun)?);
-        let result = content.catch_up(shared, definition, shards, is_over);
+        let has_room = |bytes| {
+            index.bytes.store(bytes, Relaxed);
+            self.make_room().0
+        };
+        let result = content.catch_up(inquiry, definition, shards, &has_room);
         let receipt = Receipt {
-            index: index.clone(),
+            index: Arc::downgrade(&index),
             unindexed: content.unindexed.iter().copied().collect(),
             unconfirmed: content.unconfirmed.iter().map(|(&group, &reading)| (group, reading)).collect(),
         };
-        guard.take_if(|content| content.bytes > MAX_BYTES);
-        index.bytes.store(guard.as_ref().map_or(0, |content| content.bytes), Relaxed);
-        let is_kept = guard.is_some();
+        // One that would not even fit alone is not tried again.
+        guard.take_if(|content| matches!(result, Ok(false)) && content.size() > MAX_BYTES / 8 * 7);
+        has_room(guard.as_ref().map_or(0, Content::size));
         drop(guard);
-        self.make_room();
-        result.map(|()| is_kept.then_some((index, receipt)))
+        Ok(result?.then_some((index, receipt)))
     }
 
     fn find(&self, store: &Store, definition: &GlobalIndex) -> Arc<Index> {
@@ -167,7 +182,8 @@ impl Indexes {
             *used = Instant::now();
             return index.clone();
         }
-        let watch = store.watch(&definition.row_prefix(), Keeps::Ids(MAX_CHANGED_GROUPS));
+        let watch =
+            store.watch(&definition.row_prefix(), Some(definition.realm()), Keeps::Ids(MAX_CHANGED_GROUPS));
         let content = Mutex::new(Some(Content::default()));
         let index = Arc::new(Index { definition: definition.clone(), watch, bytes: 0.into(), content });
         let _replaced = all.insert(definition.clone(), (index.clone(), Instant::now()));
@@ -175,25 +191,38 @@ impl Indexes {
         index
     }
 
-    /// Drops the indexes that were used least recently, while there are too many.
-    fn make_room(&self) {
+    /// Takes out the idle indexes that were used least recently, while there are too many. Returns whether the rest fit, and those.
+    fn make_room(&self) -> (bool, Vec<Arc<Index>>) {
         let (mut dropped, mut all) = (Vec::new(), self.0.lock());
-        while all.len() > MAX_INDEXES
-            || all.values().map(|(index, _)| index.bytes.load(Relaxed)).sum::<usize>() > MAX_BYTES
-        {
-            let oldest =
-                all.iter().min_by_key(|(_, (_, used))| *used).map(|(definition, _)| definition.clone());
-            dropped.extend(oldest.and_then(|oldest| all.remove(&oldest)));
+        let mut bytes: usize = all.values().map(|(index, _)| index.size()).sum();
+        while all.len() > MAX_INDEXES || bytes > MAX_BYTES {
+            let idle = all.values().filter(|(index, _)| Arc::strong_count(index) == 1);
+            let Some((oldest, _)) = idle.min_by_key(|(_, used)| *used).cloned() else { break };
+            all.remove(&oldest.definition);
+            bytes = bytes.saturating_sub(oldest.size());
+            dropped.push(oldest);
         }
+        (bytes <= MAX_BYTES, dropped)
     }
 
-    /// Takes out the indexes that nobody has used for long. Dropping those takes time.
+    /// Takes out the indexes that nobody has used for long, or whose watches have left no room. Dropping those takes time.
     pub fn expire(&self, now: Instant) -> Vec<Arc<Index>> {
-        self.0.lock().extract_if(|_, (_, used)| now > *used + KEPT_FOR).map(|(_, (index, _))| index).collect()
+        let (_, mut dropped) = self.make_room();
+        dropped.extend(
+            self.0.lock().extract_if(|_, (_, used)| now > *used + KEPT_FOR).map(|(_, (index, _))| index),
+        );
+        dropped
     }
 }
 
 impl Index {
+    /// About how many bytes it takes.
+    fn size(&self) -> usize {
+        2 * self.definition.size()
+            + self.bytes.load(Relaxed)
+            + self.watch.weight().unwrap_or(0) * BYTES_PER_GROUP
+    }
+
     /// The first entry from `start` on, if it comes before `end`.
     pub fn first_in(&self, start: &[u8], end: &[u8]) -> Result<Option<Entry>, Ending> {
         let content = self.content.lock();
@@ -204,31 +233,44 @@ impl Index {
 }
 
 impl Content {
-    /// Reads the groups that have changed, and those of the `wanted` shards that it lacks, unless it outgrows the memory first.
+    fn size(&self) -> usize {
+        let groups = self.unindexed.capacity() + self.unconfirmed.capacity();
+        self.bytes + groups * BYTES_PER_GROUP + self.unread.capacity() * size_of::<GroupId>()
+    }
+
+    /// Reads the groups that have changed, and those of the `wanted` shards that it lacks. It is false if it stops because
+    /// `has_room` refuses its size.
     fn catch_up(
         &mut self,
-        shared: &Shared,
+        inquiry: Inquiry,
         definition: &GlobalIndex,
         mut wanted: impl Iterator<Item = Shard>,
-        is_over: &dyn Fn() -> bool,
-    ) -> Result<(), Ending> {
-        let shards = shared.options.protocol.shards;
-        self.unread.retain(|group| self.shards.contains(&group.shard(shards)));
-        while self.bytes <= MAX_BYTES {
+        has_room: &dyn Fn(usize) -> bool,
+    ) -> Result<bool, Ending> {
+        self.unread.retain(|group| self.shards.contains(&group.shard(inquiry.shards)));
+        let mut granted = 0;
+        loop {
             if let Some(&group) = self.unread.last() {
-                if is_over() {
+                if (inquiry.is_over)() {
                     return Err(Ending::Abandoned);
                 }
-                self.read(&shared.store, definition, group).map_err(Ending::Failed)?;
+                if self.size() > granted {
+                    granted = self.size() + GROWTH;
+                    if !has_room(granted) {
+                        return Ok(false);
+                    }
+                }
+                self.read(inquiry.store, definition, group).map_err(Ending::Failed)?;
                 self.unread.pop();
-            } else {
-                let Some(shard) = wanted.find(|shard| !self.shards.contains(shard)) else { break };
-                self.unread = groups_of(&shared.store, shard, shards)?;
+            } else if let Some(shard) = wanted.find(|shard| !self.shards.contains(shard)) {
+                self.unread = inquiry.groups(shard, definition.realm(), definition.is_by_version)?;
                 self.unread.reverse();
                 self.shards.insert(shard);
+            } else {
+                self.unread.shrink_to_fit();
+                return Ok(true);
             }
         }
-        Ok(())
     }
 
     /// Replaces a group's entries by those of its present state.

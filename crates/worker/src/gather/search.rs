@@ -1,28 +1,38 @@
 //! Searching a snapshot of many groups, on a background thread.
 
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use quorate_entity::global::{Change, Collector, GlobalQuery, IndexRange, Part, Step};
-use quorate_entity::{Meter, Signal};
+use quorate_entity::global::{Change, Collector, GlobalQuery, IndexRange, Part, Realm, Step};
+use quorate_entity::{Meter, Signal, version_of};
 use quorate_protocol::{Disk, GroupId, Shard, Slot};
 use quorate_storage::{Error, Reach, Store, View};
 use rustc_hash::FxHashSet;
 
 use super::indexes::{Index, Receipt};
+use super::roster::Inquiry;
 use super::sessions::{Carried, Session};
 use crate::shared::Shared;
 
 /// A search that has looked at this many groups no longer has them cached.
 const MAX_CACHED_GROUPS: usize = 2048;
 
+/// So many of an empty group's last entries are searched for a write, which tells whose the group is.
+const ENTRIES_TO_TELL_BY: usize = 64;
+
 /// One batch of a query at one node.
+#[derive(Clone)]
 pub struct Search {
     pub shared: Arc<Shared>,
     pub query: Arc<GlobalQuery>,
     pub room: usize,
-    /// Has the snapshot that is searched.
-    pub session: Session,
+    /// The shards, each with how often it has been deleted.
+    pub shards: BTreeMap<Shard, u32>,
+    /// Has the snapshot that is to be searched, unless that is a new one.
+    pub frozen: Option<Arc<Session>>,
+    /// As in an [`Inquiry`].
+    pub most_unread: Option<usize>,
     /// That of the batch before.
     pub earlier: Option<Arc<Session>>,
 }
@@ -42,6 +52,8 @@ pub struct Found {
 pub enum Ending {
     /// Its time is up, or nobody waits for it.
     Abandoned,
+    /// The roster has much to read first, for which the query's project is not to pay.
+    Unlisted,
     /// More groups have changed than a snapshot can hold.
     Overrun,
     /// A group has changed on both sides of the cursor.
@@ -79,6 +91,7 @@ pub fn groups_of(store: &Store, shard: Shard, shards: u16) -> Result<Vec<GroupId
 /// A search while it runs.
 struct Run<'a> {
     search: &'a Search,
+    session: &'a Session,
     store: &'a Store,
     meter: &'a Meter<'a>,
     is_over: &'a dyn Fn() -> bool,
@@ -88,12 +101,27 @@ struct Run<'a> {
 }
 
 impl Search {
-    /// Runs it, unless `is_over` says so first.
-    pub fn run(&self, is_over: &dyn Fn() -> bool) -> Result<Found, Ending> {
+    /// Its use of the roster.
+    pub fn inquiry<'a>(&'a self, is_over: &'a dyn Fn() -> bool) -> Inquiry<'a> {
+        let Shared { gatherer, store, options, .. } = &*self.shared;
+        Inquiry {
+            roster: &gatherer.roster,
+            store,
+            shards: options.protocol.shards,
+            most_unread: self.most_unread,
+            is_over,
+        }
+    }
+
+    /// Runs it, unless `is_over` says so first, and also returns the session that has its snapshot. That is taken only here, since
+    /// every write leaves a state with every snapshot, and thousands of searches may be waiting to run.
+    pub fn run(&self, is_over: &dyn Fn() -> bool) -> Result<(Found, Session), Ending> {
+        let begin = || Session::begin(&self.shared.store, &self.query, self.shards.clone());
+        let session = &self.frozen.as_deref().cloned().unwrap_or_else(begin);
         let signal = || if is_over() { Signal::Abandon } else { Signal::Proceed };
         let (meter, collector) = (&Meter::new(u64::MAX, &signal), Collector::new(&self.query, self.room));
         let (store, searched, found) = (&*self.shared.store, Default::default(), Default::default());
-        let mut run = Run { search: self, store, meter, is_over, collector, searched, found };
+        let mut run = Run { search: self, session, store, meter, is_over, collector, searched, found };
         if let Some(earlier) = &self.earlier {
             run.compare_with(earlier)?;
         }
@@ -101,16 +129,16 @@ impl Search {
             run.scan()?;
         }
         // An index may be newer than the snapshot, but only in these groups.
-        for group in self.session.watch.changed().ok_or(Ending::Overrun)? {
+        for group in session.watch.changed().ok_or(Ending::Overrun)? {
             run.add(group, true)?;
         }
-        Ok(Found { part: run.collector.finish(), ..run.found })
+        Ok((Found { part: run.collector.finish(), ..run.found }, session.clone()))
     }
 }
 
 impl Run<'_> {
     fn covers(&self, group: GroupId) -> bool {
-        self.search.session.shards.contains_key(&group.shard(self.search.shared.options.protocol.shards))
+        self.search.shards.contains_key(&group.shard(self.search.shared.options.protocol.shards))
     }
 
     fn check_time(&self) -> Result<(), Ending> {
@@ -122,12 +150,7 @@ impl Run<'_> {
         let reach = if self.searched.len() < MAX_CACHED_GROUPS { Reach::Disk } else { Reach::Sweep };
         // In the other order, a write could come between the two.
         let present = self.store.view(group, reach)?;
-        Ok(self
-            .search
-            .session
-            .watch
-            .earlier_state(group, reach)?
-            .map_or((present, false), |view| (view, true)))
+        Ok(self.session.watch.earlier_state(group, reach)?.map_or((present, false), |view| (view, true)))
     }
 
     /// Searches a group, unless that has been done. If it has not changed, and `is_in_doubt` is false, an index
@@ -143,7 +166,7 @@ impl Run<'_> {
         let ending = &Ending::of(group);
         let (view, has_changed) = self.view(group).map_err(ending)?;
         if is_in_doubt || has_changed {
-            if self.search.query.rules_out(&view, group).map_err(ending)? {
+            if self.is_foreign(&view).map_err(ending)? {
                 return self.check_time();
             }
             if !self.store.is_confirmed(&view).map_err(ending)? {
@@ -159,6 +182,19 @@ impl Run<'_> {
         self.check_time()
     }
 
+    /// Whether a group has no results in any state. An earlier state may have entities even if this one has none, and then only
+    /// the log still tells whose they were.
+    fn is_foreign(&self, view: &View) -> Result<bool, Error> {
+        let (query, group) = (&self.search.query, view.group());
+        let is_past = query.time().is_some() && version_of(view)? > query.time();
+        if !is_past || Realm::of_group(group, view)?.is_some() {
+            return query.rules_out(view, group);
+        }
+        let mut entries = self.store.logged(group, view.head().applied)?.take(ENTRIES_TO_TELL_BY);
+        let owner = entries.find_map(|(_, entry)| entry.txns.iter().find_map(|txn| txn.owner()));
+        Ok(owner.is_some_and(|owner| owner != query.tenant()))
+    }
+
     /// The state that the query shows of a group that is in this one. It is confirmed if this one is.
     fn at_its_time(&self, view: View) -> Result<View, Ending> {
         let (Some(time), group) = (self.search.query.time(), view.group()) else { return Ok(view) };
@@ -167,11 +203,12 @@ impl Run<'_> {
         past.ok_or(Ending::Forgotten)
     }
 
-    /// Searches every group.
+    /// Searches every group that may be of the query's namespace.
     fn scan(&mut self) -> Result<(), Ending> {
         self.collector.is_scanning = true;
-        for &shard in self.search.session.shards.keys() {
-            for group in groups_of(self.store, shard, self.search.shared.options.protocol.shards)? {
+        let (query, inquiry) = (&self.search.query, self.search.inquiry(self.is_over));
+        for &shard in self.search.shards.keys() {
+            for group in inquiry.groups(shard, query.realm(), query.time().is_some())? {
                 if self.collector.is_done() {
                     return Ok(());
                 }
@@ -191,10 +228,9 @@ impl Run<'_> {
         for range in ranges.iter().chain(&changed) {
             if indexes.iter().all(|index| index.definition != range.index) {
                 let Some((index, receipt)) = shared.gatherer.indexes.current(
-                    shared,
+                    self.search.inquiry(self.is_over),
                     &range.index,
-                    self.search.session.shards.keys().copied(),
-                    self.is_over,
+                    self.search.shards.keys().copied(),
                 )?
                 else {
                     return Ok(false);
@@ -243,12 +279,16 @@ impl Run<'_> {
                 continue;
             }
             let ending = &Ending::of(group);
+            let (present, _) = self.view(group).map_err(ending)?;
+            if self.is_foreign(&present).map_err(ending)? {
+                continue;
+            }
             let shown = match carried.remove(&group) {
                 Some(shown) => shown,
                 None => earlier.watch.earlier_state(group, Reach::Disk).map_err(ending)?.map(Arc::new),
             };
             let before = shown.as_deref().map(|view| self.at_its_time(view.clone())).transpose()?;
-            let now = self.at_its_time(self.view(group).map_err(ending)?.0)?;
+            let now = self.at_its_time(present)?;
             let change = query.compare(group, before.as_ref(), &now, self.meter).map_err(ending)?;
             self.check_time()?;
             match change {

@@ -3,13 +3,14 @@
 //! Every batch reads the present state. A group that has changed since the last batch still shows one state if its results are
 //! the same behind the cursor, or the same ahead of it. A *session* has the earlier states that are needed to tell.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use quorate_entity::global::GlobalQuery;
-use quorate_protocol::{GroupId, Shard};
+use quorate_protocol::{GroupId, Shard, Tenant};
 use quorate_storage::{Keeps, Store, View, Watch};
 use rustc_hash::FxHashMap;
 
@@ -32,6 +33,7 @@ pub type Carried = FxHashMap<GroupId, Option<Arc<View>>>;
 #[derive(Clone)]
 pub struct Session {
     query: [u8; 16],
+    tenant: Tenant,
     /// Its shards, each with how often it had been deleted.
     pub shards: BTreeMap<Shard, u32>,
     /// The last batch's snapshot.
@@ -45,26 +47,22 @@ pub struct Session {
 }
 
 impl Session {
-    /// Takes the snapshot for a batch. The one `before` has left a session with this number.
-    pub fn begin(
-        store: &Store,
-        query: &GlobalQuery,
-        shards: BTreeMap<Shard, u32>,
-        before: Option<u64>,
-    ) -> Session {
+    /// Takes the snapshot for a batch.
+    pub fn begin(store: &Store, query: &GlobalQuery, shards: BTreeMap<Shard, u32>) -> Session {
         Session {
             query: query.identity(),
+            tenant: query.tenant(),
             shards,
-            watch: store.watch(&query.row_prefix(), Keeps::States(MAX_STATES)),
+            watch: store.watch(&query.row_prefix(), Some(query.realm()), Keeps::States(MAX_STATES)),
             carried: Arc::default(),
-            before,
+            before: None,
             guard: None,
         }
     }
 
-    /// The session once its batch has been found.
-    pub fn carrying(&self, carried: Carried) -> Session {
-        Session { carried: Arc::new(carried), ..self.clone() }
+    /// The session once its batch has been found. The one `before` has left a session with this number.
+    pub fn carrying(&self, carried: Carried, before: Option<u64>) -> Session {
+        Session { carried: Arc::new(carried), before, ..self.clone() }
     }
 
     /// A session with the same snapshot, for a transaction that has run this query.
@@ -87,10 +85,15 @@ pub struct Sessions(Mutex<FxHashMap<u64, (Arc<Session>, Instant)>>);
 
 impl Sessions {
     /// Keeps a session under a new number, which it returns. So dropping one never drops another that it was made from.
+    /// If there is no room, the project that has most loses its oldest.
     pub fn keep(&self, session: Session) -> u64 {
         let (number, mut all) = (rand::random(), self.0.lock());
-        let oldest = all.iter().min_by_key(|(_, (_, end))| *end).map(|(&number, _)| number);
-        oldest.filter(|_| all.len() >= MAX_SESSIONS).map(|oldest| all.remove(&oldest));
+        if all.len() >= MAX_SESSIONS {
+            let counts = by_project(all.values().map(|(session, _)| (session.tenant, 1)));
+            let oldest =
+                all.iter().max_by_key(|(_, (session, end))| (counts[&session.tenant], Reverse(*end)));
+            oldest.map(|(&number, _)| number).map(|oldest| all.remove(&oldest));
+        }
         all.insert(number, (Arc::new(session), Instant::now() + KEPT_FOR));
         number
     }
@@ -113,16 +116,25 @@ impl Sessions {
         self.0.lock().remove(&number);
     }
 
-    /// Drops those that are old, and the oldest of those that hold states while all hold too many.
+    /// Drops those that are old. While all hold too many states, the project that holds most loses the oldest of those that hold any.
     pub fn expire(&self, now: Instant) {
-        let mut newest_first = Vec::from_iter(self.0.lock().clone());
-        newest_first.sort_unstable_by_key(|(_, (_, end))| std::cmp::Reverse(*end));
+        let all = self.0.lock().clone();
+        let mut all =
+            Vec::from_iter(all.into_iter().map(|(number, (it, end))| (it.tenant, it.weight(), end, number)));
+        let weights = by_project(all.iter().map(|&(tenant, weight, ..)| (tenant, weight.unwrap_or(0))));
+        all.sort_unstable_by_key(|&(tenant, _, end, _)| (weights[&tenant], Reverse(end)));
         let mut left = MAX_STATES;
-        for (number, (session, end)) in newest_first {
-            match session.weight().and_then(|weight| left.checked_sub(weight)) {
+        for (_, weight, end, number) in all {
+            match weight.and_then(|weight| left.checked_sub(weight)) {
                 Some(rest) if now < end => left = rest,
                 _ => self.remove(number),
             }
         }
     }
+}
+
+fn by_project(amounts: impl Iterator<Item = (Tenant, usize)>) -> FxHashMap<Tenant, usize> {
+    let mut sums = FxHashMap::default();
+    amounts.for_each(|(tenant, amount)| *sums.entry(tenant).or_default() += amount);
+    sums
 }

@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use prometheus::{IntGauge, register_int_gauge};
 use quorate_entity::watch::Sighting;
-use quorate_protocol::{Answer, Footprint, Freshness, GroupId, Lag, Partition, ReadStamp, Shard};
+use quorate_protocol::{Answer, Footprint, Freshness, GroupId, Host, Lag, Partition, ReadStamp, Shard};
 use quorate_storage::{Error, Reach};
 use rustc_hash::FxHashMap;
 use tokio::task::yield_now;
@@ -253,25 +253,11 @@ impl Worker {
         let give_up =
             |shard: Shard| driver.watched.send_elsewhere(shard.bounds(self.options().protocol.shards));
         let deadline = Instant::now() + PATIENCE;
-        let mut barriers = driver
-            .act(|host, now| Vec::from_iter(shards.iter().map(|&it| (it, host.begin_barrier(now, it)))));
-        loop {
-            let is_serving = self.check_in_service().is_ok() && !self.shared.failure.has_happened();
-            driver.look(|host, _| {
-                let may_wait = Instant::now() < deadline && host.cut_off_from().is_none();
-                barriers.retain(|&(shard, barrier)| match barrier.and_then(|it| host.has_passed(it)) {
-                    Some(has_passed) if is_serving && (has_passed || may_wait) => !has_passed,
-                    _ => {
-                        give_up(shard);
-                        false
-                    }
-                });
-            });
-            if barriers.is_empty() {
-                break;
-            }
-            sleep(POLL_EVERY).await;
-        }
+        let is_serving = || self.check_in_service().is_ok() && !self.shared.failure.has_happened();
+        let may_wait =
+            |host: &Host| is_serving() && Instant::now() < deadline && host.cut_off_from().is_none();
+        let failed = driver.pass_barriers(&shards, POLL_EVERY, may_wait).await;
+        (if is_serving() { &failed } else { &shards }).iter().copied().for_each(give_up);
         let lagging = driver.look(|host, _| host.lagging(&shards, &Footprint::Everything, MAX_STALE));
         lagging.unwrap_or_else(|| {
             shards.into_iter().for_each(give_up);

@@ -1,12 +1,12 @@
 //! The reads of a transaction that spans groups.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 
 use bytes::Bytes;
 use quorate_entity::global::GlobalQuery;
 use quorate_entity::{Heed, Read, Reply};
 use quorate_protocol::{Footprint, GroupId};
-use quorate_txn::spanning::{self, Checked, Claim, States};
+use quorate_txn::spanning::{self, Checked, Claim, Doubt, States};
 use quorate_txn::{Reads, Seen};
 use quorate_worker::{Consistency, ReadRequest, SnapshotId, SnapshotUse, uptime};
 use tonic::Status;
@@ -36,14 +36,18 @@ fn checked_snapshot(open: &Open, group: GroupId, read: &Read) -> Option<Snapshot
     latest.map(|&(_, snapshot)| snapshot).or(open.held.snapshot).filter(|_| is_covered)
 }
 
-/// Checks what a transaction has read, on behalf of its latest read.
-struct Checker<'a>(&'a Call<'a>);
+/// Checks what a transaction has read, on behalf of its latest read. It keeps the reason if something could not be checked.
+struct Checker<'a>(&'a Call<'a>, Cell<Option<Doubt>>);
 
 impl States for Checker<'_> {
     type Error = Status;
 
     async fn check(&self, claim: &Claim, heed: Heed) -> Result<Checked, Status> {
-        self.0.check_claim(claim, heed, self.0.deadline).await.map_err(errors::failed_harmlessly)
+        let checked = self.0.check_claim(claim, heed, self.0.deadline).await;
+        if let Ok(Checked::Unknown(doubt)) = checked {
+            self.1.set(Some(doubt));
+        }
+        checked.map_err(errors::failed_harmlessly)
     }
 
     async fn end_of_patience(&self) {
@@ -185,10 +189,9 @@ impl Call<'_> {
         let renew = |group, slot| {
             table.borrow_mut().touch(key, uptime()).into_iter().for_each(|open| open.reads.renew(group, slot))
         };
+        let checker = Checker(self, Cell::default());
         let shown = match stay(&earlier).await {
-            None => {
-                spanning::read(&Checker(self), earlier, renew, async || make(is_provisional).await).await?
-            }
+            None => spanning::read(&checker, earlier, renew, async || make(is_provisional).await).await?,
             shown => shown,
         };
         if let Some(((message, kept), seen)) = shown {
@@ -199,7 +202,10 @@ impl Call<'_> {
                 return Ok(body_of(message));
             }
         } else if self.close(handle, TxnStatus::Abandoned) {
-            return Err(errors::outdated(handle.read_only));
+            return Err(checker.1.get().map_or_else(
+                || errors::outdated(handle.read_only),
+                |doubt| errors::aborted(format_args!("contention: {doubt}")),
+            ));
         }
         // It ended meanwhile. Its commit did not check this read, so the client must not see it.
         Err(self.refuse_read(handle).await)

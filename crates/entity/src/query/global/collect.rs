@@ -188,7 +188,7 @@ impl<'a> Collector<'a> {
     ) -> Result<Option<IndexRequest>, R::Error> {
         let global = self.global;
         if let Some(metadata) = global.metadata() {
-            return self.part.names.add(metadata, global, group, rows, meter).map(|()| None);
+            return self.part.names.add((metadata, self.room), global, group, rows, meter).map(|()| None);
         }
         let Some(root) = global.namespace.root_of(rows, group, global.stored_kind())? else {
             return Ok(None);
@@ -256,7 +256,9 @@ impl<'a> Collector<'a> {
             }
         }
         let is_cut = self.best.len() >= self.capacity || self.part.names.size() > self.room;
-        Part { is_cut, results: self.best.into_values().collect(), ..self.part }
+        // Some of the names are of no use without the others.
+        let names = if is_cut { Names::default() } else { self.part.names };
+        Part { is_cut, names, results: self.best.into_values().collect(), ..self.part }
     }
 }
 

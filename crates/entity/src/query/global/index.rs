@@ -6,7 +6,7 @@ use compact_str::CompactString;
 use quorate_protocol::GroupId;
 
 use super::within::up_to_root;
-use super::{Collector, GlobalQuery, Namespace, row_prefix};
+use super::{Collector, GlobalQuery, Namespace, Realm, row_prefix};
 use crate::head::HeadSummary;
 use crate::index::Sort;
 use crate::indexed::each_indexed;
@@ -30,7 +30,7 @@ pub struct GlobalIndex {
     columns: Vec<Sort>,
     roots_descend: bool,
     /// It has instead one entry for each group that may be of the namespace: a version since which the kind has not changed there.
-    is_by_version: bool,
+    pub is_by_version: bool,
 }
 
 /// The entries that lead to the results of one clause.
@@ -56,6 +56,21 @@ impl GlobalIndex {
     /// What the keys of the rows that its entries come from begin with.
     pub fn row_prefix(&self) -> Vec<u8> {
         row_prefix(self.kind.as_deref()).to_vec()
+    }
+
+    /// Where it may have entries.
+    pub fn realm(&self) -> Realm {
+        Realm::of(self.namespace.partition())
+    }
+
+    /// About how many bytes it holds.
+    pub fn size(&self) -> usize {
+        let names = self
+            .columns
+            .iter()
+            .map(|sort| sort.property.len())
+            .chain(self.kind.iter().map(|kind| kind.len()));
+        size_of::<Self>() + names.map(|length| size_of::<Sort>() + length).sum::<usize>()
     }
 
     /// As [`GlobalQuery::rules_out`](super::GlobalQuery::rules_out).

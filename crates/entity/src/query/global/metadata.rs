@@ -100,10 +100,10 @@ impl Names {
         }) |= bits;
     }
 
-    /// Adds the names that one group has.
+    /// Adds the names that one group has, until they take more than `room`. The dotted names of one entity can have 500 MB.
     pub fn add<R: Rows>(
         &mut self,
-        metadata: Metadata,
+        (metadata, room): (Metadata, usize),
         global: &GlobalQuery,
         group: GroupId,
         rows: &R,
@@ -120,13 +120,18 @@ impl Names {
             try_scan_metered(rows, &(start..Edge::LAST.under(&all)), false, meter, |row, entity| {
                 let stored = Stored::parse(entity)?;
                 let kind = stored.key()?.path.last().ok_or(DAMAGED)?.kind;
-                if meter.spend(cost::ROW + entity.len()).is_break() {
+                if self.bytes > room || meter.spend(cost::ROW + entity.len()).is_break() {
                     return Ok(ControlFlow::Break(()));
                 }
                 if metadata == Metadata::Kinds {
                     self.note(kind, String::new(), 0);
                 } else if may_be_asked_for(kind, &global.query().lineage) {
-                    self.add_properties(kind, "", &pb::Entity::decode(stored.entity).map_err(|_| DAMAGED)?);
+                    self.add_properties(
+                        kind,
+                        "",
+                        &pb::Entity::decode(stored.entity).map_err(|_| DAMAGED)?,
+                        room,
+                    );
                     return Ok(ControlFlow::Continue(()));
                 }
                 next = Some(Edge::LAST.under(layout::split_entity_row(row)?.0));
@@ -136,21 +141,22 @@ impl Names {
         Ok(())
     }
 
-    fn add_properties(&mut self, kind: &[u8], prefix: &str, entity: &pb::Entity) {
-        entity
-            .properties
-            .iter()
-            .for_each(|(name, value)| self.add_value(kind, &[prefix, name].concat(), value));
+    fn add_properties(&mut self, kind: &[u8], prefix: &str, entity: &pb::Entity, room: usize) {
+        for (name, value) in &entity.properties {
+            if self.bytes <= room {
+                self.add_value(kind, &[prefix, name].concat(), value, room);
+            }
+        }
     }
 
-    fn add_value(&mut self, kind: &[u8], name: &str, value: &pb::Value) {
+    fn add_value(&mut self, kind: &[u8], name: &str, value: &pb::Value, room: usize) {
         let bit = match value.value_type.as_ref().filter(|_| !value.exclude_from_indexes) {
             None => return,
             Some(ValueType::ArrayValue(array)) => {
-                return array.values.iter().for_each(|item| self.add_value(kind, name, item));
+                return array.values.iter().for_each(|item| self.add_value(kind, name, item, room));
             }
             Some(ValueType::EntityValue(inner)) => {
-                return self.add_properties(kind, &format!("{name}."), inner);
+                return self.add_properties(kind, &format!("{name}."), inner, room);
             }
             Some(ValueType::BooleanValue(_)) => 0,
             Some(ValueType::DoubleValue(_)) => 1,

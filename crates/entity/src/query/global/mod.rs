@@ -9,6 +9,7 @@ mod collect;
 mod index;
 mod merge;
 mod metadata;
+mod realm;
 mod within;
 
 pub use bearing::{Bearing, Cutoff};
@@ -18,6 +19,7 @@ pub use index::{GlobalIndex, IndexRange};
 pub use merge::Unmerged;
 pub(super) use metadata::Metadata;
 use quorate_protocol::{Footprint, GroupId, Tenant};
+pub use realm::Realm;
 use serde::{Deserialize, Serialize};
 pub use within::Change;
 
@@ -71,6 +73,9 @@ impl Namespace {
 }
 
 impl GlobalQuery {
+    /// The [prefix](GlobalQuery::row_prefix) of one that has no kind.
+    pub const ANY_ROW_PREFIX: &[u8] = &[layout::ENTITY];
+
     /// Checks an encoded query, as [`Read::parse_query`](crate::Read::parse_query) does for one with an ancestor.
     pub fn parse_query(
         scope: Scope,
@@ -201,5 +206,5 @@ impl GlobalQuery {
 }
 
 fn row_prefix(kind: Option<&str>) -> ShortBytes {
-    kind.map_or([layout::ENTITY][..].into(), layout::kind_prefix)
+    kind.map_or(GlobalQuery::ANY_ROW_PREFIX.into(), layout::kind_prefix)
 }

@@ -61,3 +61,32 @@ async fn a_message_that_raises_a_groups_version_aborts_whoever_has_read_that_ver
     }
     assert_eq!(outcomes, [[Some(Code::Aborted); 2], [None; 2], [None; 2]]);
 }
+
+/// Bugs 3067 and 4451.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_project_with_too_many_guards_loses_only_its_own_and_is_told_of_no_rival() {
+    let rig = Rig::start_with(|options| options.regions = Some(3)).await;
+    let (mail, query) = (Mail::at(&rig.nodes[0].endpoint), all("K", Vec::new(), &[]));
+    let neighbour = rig.client(UsEast);
+    let modest = neighbour.begin().await.unwrap();
+    neighbour
+        .query(Some(pb::read_options::ConsistencyType::Transaction(modest.clone())), query.clone())
+        .await
+        .unwrap();
+    let begin = async || {
+        let transaction = mail.begin().await;
+        transaction.keys(&query).await;
+        transaction
+    };
+    let open = [begin().await, begin().await];
+    join_all((0..260).map(|_| begin())).await;
+    for refusal in
+        [open[0].results(&query).await.unwrap_err(), open[1].commit(vec![delete("R/1")]).await.unwrap_err()]
+    {
+        assert!(
+            refusal.code() == Code::Aborted && refusal.message().contains("can no longer be checked"),
+            "{refusal}"
+        );
+    }
+    neighbour.commit(Some(modest), vec![crate::spanning::insert("R", 1)]).await.unwrap();
+}

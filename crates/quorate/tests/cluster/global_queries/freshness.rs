@@ -65,3 +65,16 @@ async fn a_query_does_not_read_a_copy_that_still_has_the_lock_of_a_settled_trans
     };
     assert_eq!(tokio::join!(first_count(&starved, all("Account", Vec::new(), &[])), relief).0, 2);
 }
+
+/// Bug 3500. A query that waited for a majority would take three seconds.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_without_a_majority_refuses_a_current_query_at_once() {
+    let rig = Rig::start_with(|options| options.regions = Some(3)).await;
+    let (mail, query) = (Mail::at(&rig.node(UsEast).endpoint), all("K", Vec::new(), &[]));
+    rig.inject(Fault::Dark { region: UsEast }).await;
+    eventually("a query is refused within a second", async || {
+        let answer = tokio::time::timeout(Duration::from_secs(1), mail.results(&query)).await;
+        answer.is_ok_and(|answer| answer.unwrap_err().code() == Code::Unavailable)
+    })
+    .await;
+}

@@ -1,0 +1,196 @@
+//! Which of a node's groups belong to which namespace, so that a query reads no others.
+//!
+//! The roster is in memory only. The first query that needs it has it made, at the node's expense, and it is dropped when nobody uses it.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use quorate_entity::global::{GlobalQuery, Realm};
+use quorate_protocol::{GroupId, Shard};
+use quorate_storage::{Error, Keeps, Reach, Store, Watch};
+use rustc_hash::FxHashMap;
+
+use super::indexes::{KEPT_FOR, MAX_CHANGED_GROUPS, lock_unless};
+use super::search::{Ending, groups_of};
+
+/// Each takes about 40 bytes. The shards that do not fit are read whole by whoever needs them.
+const MAX_GROUPS: usize = 1 << 21;
+
+#[derive(Default)]
+pub struct Roster {
+    content: Mutex<Option<Content>>,
+    /// Held by the one query that has the node bring the roster up to date. The others wait here, and not on threads.
+    pub turn: tokio::sync::Mutex<()>,
+}
+
+struct Content {
+    /// Of all entities, so that it names each group that gets its first.
+    watch: Arc<Watch>,
+    shards: FxHashMap<Shard, FxHashMap<GroupId, Owner>>,
+    /// How many groups those have.
+    groups: usize,
+    unread: Vec<GroupId>,
+    used: Instant,
+}
+
+#[derive(Clone, Copy)]
+enum Owner {
+    Known(Realm),
+    /// The group has no client's entities, in a state that is confirmed.
+    Nobody,
+    /// It is damaged, or it seems to have none in a state that was not confirmed.
+    Anybody,
+}
+
+/// The use of the roster by one search.
+#[derive(Clone, Copy)]
+pub struct Inquiry<'a> {
+    pub roster: &'a Roster,
+    pub store: &'a Store,
+    /// How many shards the cluster has.
+    pub shards: u16,
+    /// It ends as [`Ending::Unlisted`] if the roster would have to read a new shard, or more groups than this.
+    pub most_unread: Option<usize>,
+    pub is_over: &'a dyn Fn() -> bool,
+}
+
+impl Roster {
+    /// Takes the content out if nobody has used it for long. Dropping that takes time.
+    pub fn expire(&self, now: Instant) -> Option<impl Send + use<>> {
+        self.content.try_lock()?.take_if(|content| now > content.used + KEPT_FOR)
+    }
+}
+
+impl Inquiry<'_> {
+    /// The groups of a shard that may have entities of this realm, in order. `with_past` adds those that may have had some.
+    pub fn groups(&self, shard: Shard, realm: Realm, with_past: bool) -> Result<Vec<GroupId>, Ending> {
+        let mut guard = lock_unless(&self.roster.content, self.is_over)?;
+        let changed = guard.as_ref().and_then(|content| content.watch.take_changed());
+        guard.take_if(|content| changed.is_none() || content.unread.len() > MAX_GROUPS);
+        let content = guard.get_or_insert_with(|| Content::new(self.store));
+        content.used = Instant::now();
+        for group in changed.unwrap_or_default() {
+            let listed = content.shards.get(&group.shard(self.shards));
+            let is_unknown =
+                listed.is_some_and(|owners| !matches!(owners.get(&group), Some(Owner::Known(_))));
+            content.unread.extend(is_unknown.then_some(group));
+        }
+        let is_new = !content.shards.contains_key(&shard) && content.groups < MAX_GROUPS / 4 * 3;
+        if self.most_unread.is_some_and(|most| is_new || content.unread.len() > most) {
+            return Err(Ending::Unlisted);
+        }
+        if is_new {
+            content.unread.extend(groups_of(self.store, shard, self.shards)?.into_iter().rev());
+            content.shards.entry(shard).or_default();
+        }
+        self.read_the_unread(content)?;
+        let Some(owners) = content.shards.get(&shard) else {
+            drop(guard);
+            return groups_of(self.store, shard, self.shards);
+        };
+        let is_wanted = |owner: &Owner| match *owner {
+            Owner::Known(own) => own.overlaps(realm),
+            Owner::Nobody => with_past,
+            Owner::Anybody => true,
+        };
+        let mut groups =
+            Vec::from_iter(owners.iter().filter(|(_, owner)| is_wanted(owner)).map(|(&group, _)| group));
+        drop(guard);
+        groups.sort_unstable();
+        Ok(groups)
+    }
+
+    fn read_the_unread(&self, content: &mut Content) -> Result<(), Ending> {
+        while let Some(&group) = content.unread.last() {
+            if (self.is_over)() {
+                return Err(Ending::Abandoned);
+            }
+            let shard = group.shard(self.shards);
+            if let Some(owners) = content.shards.get_mut(&shard) {
+                content.groups += usize::from(owners.insert(group, self.owner_of(group)?).is_none());
+            }
+            if content.groups > MAX_GROUPS {
+                content.groups -= content.shards.remove(&shard).map_or(0, |owners| owners.len());
+            }
+            content.unread.pop();
+        }
+        content.unread.shrink_to_fit();
+        Ok(())
+    }
+
+    fn owner_of(&self, group: GroupId) -> Result<Owner, Ending> {
+        let owner =
+            self.store.view(group, Reach::Sweep).and_then(|view| match Realm::of_group(group, &view)? {
+                Some(realm) => Ok(Owner::Known(realm)),
+                None => Ok(if self.store.is_confirmed(&view)? { Owner::Nobody } else { Owner::Anybody }),
+            });
+        match owner {
+            Err(Error::GroupDamaged(_)) => Ok(Owner::Anybody),
+            owner => owner.map_err(Ending::Failed),
+        }
+    }
+}
+
+impl Content {
+    fn new(store: &Store) -> Content {
+        let watch = store.watch(GlobalQuery::ANY_ROW_PREFIX, None, Keeps::Ids(MAX_CHANGED_GROUPS));
+        Content { watch, shards: FxHashMap::default(), groups: 0, unread: Vec::new(), used: Instant::now() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quorate_entity::pb::key::{PathElement, path_element::IdType};
+    use quorate_entity::pb::mutation::Operation;
+    use quorate_entity::{Commit, Mutation, Scope, pb};
+    use quorate_protocol::{Disk, Entry, Head, TxnId};
+
+    use super::*;
+
+    fn write(store: &Store, project: &str, id: i64, operation: fn(pb::Key) -> Operation) -> GroupId {
+        let path = vec![PathElement { kind: "K".into(), id_type: Some(IdType::Id(id)) }];
+        let given = pb::Mutation {
+            operation: Some(operation(pb::Key { partition_id: None, path })),
+            ..Default::default()
+        };
+        let mutation = Mutation::new(Scope::new(project, "").unwrap(), given, || 0).unwrap();
+        let group = mutation.group;
+        let txns =
+            [Commit::new(TxnId(rand::random()), 1, 1, Default::default(), vec![mutation]).into_txn()].into();
+        let head = Head { applied: store.load(group).unwrap().head.applied.next(), ..Head::default() };
+        store.apply(group, &[Entry { txns, ..Entry::default() }], head).unwrap();
+        group
+    }
+
+    /// Bug 3064.
+    #[test]
+    fn a_project_is_given_none_of_its_neighbours_groups_and_does_not_read_them() {
+        let options = quorate_storage::Options { shards: 1, partitions: 1, cache_bytes: 16 << 20 };
+        let (store, roster) =
+            (&Store::open(quorate_storage::NOWHERE.as_ref(), &options).unwrap().0, &Roster::default());
+        let create = |project, id| {
+            write(store, project, id, |key| {
+                Operation::Upsert(pb::Entity { key: Some(key), ..Default::default() })
+            })
+        };
+        let query =
+            GlobalQuery::parse_query(Scope::new("tiny", "").unwrap(), None, &[], None, Default::default())
+                .unwrap();
+        let listed = |most_unread| {
+            let inquiry = Inquiry { roster, store, shards: 1, most_unread, is_over: &|| false };
+            inquiry.groups(Shard(0), query.realm(), false).ok()
+        };
+        // No state is confirmed here, so an empty group may be anybody's.
+        let mut expected = vec![write(store, "large", 1000, Operation::Delete)];
+        for round in 1..=2 {
+            (1..=100).for_each(|id| _ = create("large", 100 * round + id));
+            expected.push(create("tiny", round));
+            expected.sort_unstable();
+            assert_eq!(
+                [Some(64), None, Some(0)].map(listed),
+                [None, Some(expected.clone()), Some(expected.clone())]
+            );
+        }
+    }
+}
