@@ -59,6 +59,11 @@ def small(imap: imaplib.IMAP4) -> None:
     with timed("FETCH, 2 kB", len(letters)):
         for number, text in enumerate(letters, 1):
             assert ok(imap.fetch(str(number), "BODY.PEEK[]"))[0][1].endswith(text)
+    with timed("APPEND, 2 kB", len(letters)):
+        for text in letters:
+            ok(imap.append("INBOX", r"(\Deleted)", imaplib.Time2Internaldate(time.time()), text))
+    with timed("EXPUNGE of those"):
+        ok(imap.expunge())
 
 
 def large(imap: imaplib.IMAP4) -> None:
@@ -91,7 +96,9 @@ def folder(imap: imaplib.IMAP4) -> None:
     with timed("DELETE of the copy"):
         ok(imap.delete("Timing"))
     with timed("STORE 1:*"):
-        ok(imap.store("1:*", "+FLAGS.SILENT", r"(\Seen)"))
+        ok(imap.store("1:*", "+FLAGS.SILENT", r"(\Deleted)"))
+    with timed("EXPUNGE"):
+        assert len(ok(imap.expunge())) == 10_000
 
 
 for part in small, large, folder:

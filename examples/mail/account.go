@@ -22,7 +22,8 @@ type user struct {
 // An account is the way to one user's group.
 type account struct {
 	*store
-	root *datastore.Key
+	root    *datastore.Key
+	onDoubt func() // Called if a commit may or may not have applied.
 }
 
 var (
@@ -31,7 +32,7 @@ var (
 )
 
 func (db *store) account(address string) account {
-	return account{db, datastore.NameKey("User", strings.ToLower(address), nil)}
+	return account{store: db, root: datastore.NameKey("User", strings.ToLower(address), nil)}
 }
 
 func (a account) hasValidAddress() bool {
@@ -39,14 +40,19 @@ func (a account) hasValidAddress() bool {
 	return err == nil && parsed.Address == a.root.Name && len(a.root.Name) <= 254
 }
 
+func (u *user) load(tx *txn, root *datastore.Key) error {
+	*u = user{}
+	if err := tx.Get(root, u); err != nil {
+		return err
+	}
+	return u.matchFolders(tx, root)
+}
+
 func (a account) user() (u user, err error) {
 	if !a.hasValidAddress() {
 		return u, errNoUser
 	}
-	err = a.read(func(tx *txn) error {
-		u = user{}
-		return tx.Get(a.root, &u)
-	})
+	err = a.read(func(tx *txn) error { return u.load(tx, a.root) })
 	if err == datastore.ErrNoSuchEntity {
 		err = errNoUser
 	}
@@ -65,7 +71,7 @@ func (a account) checkExists() (err error) {
 func (a account) editUser(edit func(*txn, *user) error) error {
 	return a.transact(func(tx *txn) error {
 		var u user
-		if err := tx.Get(a.root, &u); err != nil && err != datastore.ErrNoSuchEntity {
+		if err := u.load(tx, a.root); err != nil && err != datastore.ErrNoSuchEntity {
 			return err
 		}
 		err := edit(tx, &u)

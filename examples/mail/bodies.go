@@ -4,23 +4,25 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
+	"fmt"
 	"slices"
+	"time"
 
 	"cloud.google.com/go/datastore"
 	"golang.org/x/sync/errgroup"
 )
 
 const (
-	maxMessageSize = 25 << 20
-	chunkSize      = 250 << 10 // An entity has at most 1 MB.
-	writesAtOnce   = 32
-	readAhead      = 2 << 20
+	maxMessageSize  = 25 << 20
+	chunkSize       = 250 << 10 // An entity has at most 1 MB.
+	writesAtOnce    = 32
+	readAhead       = 2 << 20
+	longestUpload   = time.Hour
+	valuesInAFilter = 30
 )
-
-// A body counts the messages that share its children, the chunks.
-type body struct{ Copies int }
 
 type chunk struct {
 	Bytes []byte `datastore:",noindex"`
@@ -34,14 +36,26 @@ func (m *message) chunkKeys(size int) (keys []*datastore.Key) {
 	return keys
 }
 
-// write stores raw as the body of m. The first chunk goes last, in one transaction with whatever
-// publish writes. So nobody sees half a message, and a small one takes a single commit.
-func (a account) write(m *message, raw []byte, publish func(*txn) error) error {
+// write stores raw as the body of m. The first chunk goes last, when publish calls finish in its own transaction.
+// So nobody sees half a message, and a small one takes a single commit.
+func (a account) write(m *message, raw []byte, publish func(finish func(*txn) error) error) error {
 	m.Body, m.Size = datastore.NameKey("Body", rand.Text(), a.root), len(raw)
 	keys, pieces := m.chunkKeys(m.Size), slices.Collect(slices.Chunk(raw, chunkSize))
+	putFirst := func(tx *txn) error {
+		tx.put(keys[0], &chunk{pieces[0]})
+		return nil
+	}
+	if len(keys) == 1 {
+		return publish(putFirst)
+	}
+	upload := datastore.NameKey("Upload", m.Body.Name, a.root)
+	err := a.transact(func(tx *txn) error {
+		tx.putDated(upload, m)
+		return nil
+	})
 	writers, failed := errgroup.WithContext(context.Background())
 	writers.SetLimit(writesAtOnce)
-	for n := 1; n < len(keys) && failed.Err() == nil; n++ {
+	for n := 1; n < len(keys) && err == nil && failed.Err() == nil; n++ {
 		writers.Go(func() error {
 			return a.transact(func(tx *txn) error {
 				tx.put(keys[n], &chunk{pieces[n]})
@@ -49,34 +63,56 @@ func (a account) write(m *message, raw []byte, publish func(*txn) error) error {
 			})
 		})
 	}
-	if err := writers.Wait(); err != nil {
+	if err = cmp.Or(err, writers.Wait()); err != nil {
 		return err
 	}
-	return a.transact(func(tx *txn) error {
-		tx.put(m.Body, &body{Copies: 1})
-		tx.put(keys[0], &chunk{pieces[0]})
-		return publish(tx)
+	return publish(func(tx *txn) error {
+		if err := tx.Get(upload, new(message)); err != nil {
+			return fmt.Errorf("the upload has been given up: %w", err)
+		}
+		tx.delete(upload)
+		return putFirst(tx)
 	})
 }
 
-// addCopies counts each message's body once more (+1) or less (-1), and deletes those left unused.
-func addCopies(tx *txn, messages []*message, change int) error {
-	var keys []*datastore.Key
-	sharing := map[string][]*message{}
+// giveUpUploads deletes the chunks of the unfinished uploads that began before some time.
+func (a account) giveUpUploads(before time.Time) error {
+	var uploads []*message
+	err := a.read(func(tx *txn) (err error) {
+		uploads = nil
+		_, err = tx.query(datastore.NewQuery("Upload").Ancestor(a.root), &uploads)
+		return err
+	})
+	isRecent := func(m *message) bool { return m.Written.After(before) }
+	return cmp.Or(err, a.remove(slices.DeleteFunc(uploads, isRecent), isRecent))
+}
+
+// deleteWithBodies deletes messages, and the bodies that no others name. A count of each body's messages
+// would be wrong after a restore that has brought only some entities back.
+func (a account) deleteWithBodies(tx *txn, messages []*message) error {
+	leaving, unused := map[string]bool{}, map[string]*message{}
+	var arrivals []*datastore.Key
+	var bodies []any
 	for _, m := range messages {
-		if sharing[m.Body.Name] == nil {
-			keys = append(keys, m.Body)
+		if unused[m.Body.Name] == nil {
+			arrivals, bodies = append(arrivals, a.arrival(m)), append(bodies, m.Body)
 		}
-		sharing[m.Body.Name] = append(sharing[m.Body.Name], m)
+		leaving[m.Key.String()], unused[m.Body.Name] = true, m
+		tx.delete(m.Key)
 	}
-	bodies, err := lookup[body](tx, keys)
-	for n, b := range bodies {
-		copies := sharing[keys[n].Name]
-		if b.Copies += change * len(copies); b.Copies > 0 {
-			tx.put(keys[n], b)
-		} else {
-			tx.delete(append(copies[0].chunkKeys(everything), keys[n])...)
+	sharers, err := existing(tx, arrivals)
+	for bodies := range slices.Chunk(bodies, valuesInAFilter) {
+		if err == nil {
+			_, err = tx.query(datastore.NewQuery("Message").Ancestor(a.root).FilterField("Body", "in", bodies), &sharers)
 		}
+	}
+	for _, m := range sharers {
+		if !leaving[m.Key.String()] {
+			delete(unused, m.Body.Name)
+		}
+	}
+	for _, m := range unused {
+		tx.delete(append(m.chunkKeys(everything), m.Body)...) // Older mail has an entity at the body's own key.
 	}
 	return err
 }
@@ -89,7 +125,7 @@ const (
 )
 
 // readBodies returns the first need bytes of one or more of the first messages, since a call for
-// each would be slow. A body is empty if it has been deleted.
+// each would be slow. A body is empty if any of it has been deleted.
 func (a account) readBodies(messages []*entry, need int) (bodies [][]byte, err error) {
 	var keys []*datastore.Key
 	var counts []int
@@ -116,9 +152,11 @@ func (a account) readBodies(messages []*entry, need int) (bodies [][]byte, err e
 	for _, count := range counts {
 		var pieces [][]byte
 		for _, c := range chunks[:count] {
-			if c != nil {
-				pieces = append(pieces, c.Bytes)
+			if c == nil {
+				pieces = nil
+				break
 			}
+			pieces = append(pieces, c.Bytes)
 		}
 		bodies, chunks = append(bodies, bytes.Join(pieces, nil)), chunks[count:]
 	}

@@ -20,6 +20,7 @@ import (
 // things, which the next call repeats.
 type changes struct {
 	version  int64
+	folder   folder // As it was beside those messages. It has no key if it is gone, or the group is unchanged.
 	written  []*message
 	deleted  []*datastore.Key
 	complete bool // Every message that is not in written has been deleted.
@@ -33,31 +34,49 @@ func (a account) changesSince(folderKey *datastore.Key, since int64) (c changes,
 	if err := a.numberArrivals(folderKey); err != nil {
 		return c, err
 	}
+	var r repair
 	err = a.read(func(tx *txn) (err error) {
-		c = changes{version: version, complete: since == 0}
+		c, r = changes{version: version, complete: since == 0}, repair{}
+		if c.folder, r.savesFolder, err = trueFolder(tx, folderKey); err == datastore.ErrNoSuchEntity {
+			c.complete = true
+			return nil
+		} else if err != nil {
+			return err
+		}
 		written := datastore.NewQuery("Message").Ancestor(folderKey)
 		if !c.complete {
 			written = written.FilterField("__version__", ">", since)
-			deleted := datastore.NewQuery("__deleted__").Ancestor(folderKey).FilterField("__version__", ">", since)
-			if c.deleted, err = tx.query(deleted.KeysOnly(), nil); err != nil {
+			if c.deleted, err = tx.query(deletedSince(folderKey, since), nil); err != nil {
 				return err
 			}
 		}
-		_, err = tx.query(written, &c.written)
+		if _, err = tx.query(written, &c.written); err == nil && c.complete {
+			err = r.examine(tx, folderKey, c.written)
+		}
 		return err
 	})
 	if since != 0 && status.Code(err) == codes.OutOfRange { // The group has forgotten some deletions.
 		return a.changesSince(folderKey, 0)
+	} else if err == nil && r.isDue() {
+		if err = r.carryOut(a, folderKey); err == nil || err == errNoTarget {
+			return a.changesSince(folderKey, 0)
+		}
 	}
 	return c, err
+}
+
+func deletedSince(folderKey *datastore.Key, version int64) *datastore.Query {
+	return datastore.NewQuery("__deleted__").Ancestor(folderKey).FilterField("__version__", ">", version).KeysOnly()
+}
+
+type versioned struct {
+	Version int64 `datastore:"__version__"`
 }
 
 // version rises with every commit in the user's group.
 func (a account) version() (version int64, err error) {
 	err = a.read(func(tx *txn) error {
-		var groups []struct {
-			Version int64 `datastore:"__version__"`
-		}
+		var groups []versioned
 		_, err := tx.query(datastore.NewQuery("__entity_group__").Ancestor(a.root), &groups)
 		if err == nil {
 			version = groups[0].Version

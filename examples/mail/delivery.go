@@ -1,5 +1,5 @@
 // New mail. IMAP numbers a folder's messages, and a counter that every delivery had to read would
-// let only one through for each round of consensus. So a delivery reads nothing, and leaves an
+// let only one through for each round of consensus. So a delivery reads no counter, and leaves an
 // Arrival without a number. Whoever next looks at the inbox numbers all arrivals together.
 
 package main
@@ -12,10 +12,16 @@ import (
 
 func (a account) deliver(raw []byte) error {
 	m := newMessage(time.Now())
-	return a.write(m, raw, func(tx *txn) error {
-		tx.put(datastore.NameKey("Arrival", m.Body.Name, a.inbox()), m)
-		return nil
+	return a.write(m, raw, func(finish func(*txn) error) error {
+		return a.transact(func(tx *txn) error {
+			tx.put(a.arrival(m), m)
+			return finish(tx)
+		})
 	})
+}
+
+func (a account) arrival(m *message) *datastore.Key {
+	return datastore.NameKey("Arrival", m.Body.Name, a.inbox())
 }
 
 // numberArrivals gives UIDs to all that has been delivered to a folder, in the order of delivery.

@@ -3,17 +3,15 @@
 package main
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
-	"regexp"
-	"slices"
 
 	"github.com/emersion/go-imap/v2"
 	"github.com/emersion/go-imap/v2/imapserver"
-	_ "github.com/emersion/go-message/charset" // Decodes text that is not in UTF-8.
-	"github.com/emersion/go-message/textproto"
 )
+
+// opaque stands in for the header of a message that is too intricate to take apart.
+const opaque = "Content-Type: application/octet-stream\r\n"
 
 func (s *imapSession) Fetch(w *imapserver.FetchWriter, set imap.NumSet, options *imap.FetchOptions) error {
 	v, need, marksSeen := s.selected, nothing, false
@@ -28,8 +26,12 @@ func (s *imapSession) Fetch(w *imapserver.FetchWriter, set imap.NumSet, options 
 			need = everything
 		}
 	}
-	if options.Flags || marksSeen { // Nothing else about a message can be out of date.
-		if err := v.refresh(); err != nil {
+	if _, byUID := set.(imap.UIDSet); byUID && set.Dynamic() || v.reachesBeyond(set) {
+		if err := s.announce(); err != nil {
+			return err
+		}
+	} else if options.Flags || marksSeen { // Nothing else about a message can be out of date.
+		if err := s.refresh(); err != nil {
 			return err
 		}
 	}
@@ -68,13 +70,11 @@ func writeEntry(w *imapserver.FetchResponseWriter, e *entry, raw []byte, options
 		w.WriteRFC822Size(int64(e.Size))
 	}
 	if options.Envelope {
-		header, _ := textproto.ReadHeader(bufio.NewReader(bytes.NewReader(raw))) // As far as it is well formed.
-		w.WriteEnvelope(imapserver.ExtractEnvelope(header))
+		header, _ := split(raw)
+		w.WriteEnvelope(imapserver.ExtractEnvelope(parseHeader(header)))
 	}
 	if options.BodyStructure != nil {
-		structure := imapserver.ExtractBodyStructure(parsable(raw))
-		fillEmptyMultiparts(structure)
-		w.WriteBodyStructure(structure)
+		w.WriteBodyStructure(structureOf(raw))
 	}
 	for _, section := range options.BodySection {
 		content := extract(raw, section)
@@ -85,26 +85,26 @@ func writeEntry(w *imapserver.FetchResponseWriter, e *entry, raw []byte, options
 	return cmp.Or(err, w.Close())
 }
 
-var headerLine = regexp.MustCompile(`^([!-9;-~]*[ \t]*:|[ \t])`)
-
-// parsable begins the body at the first line that is no part of a header. go-imap would show nothing of such a message.
-func parsable(raw []byte) *bytes.Reader {
-	end := 0
-	for line := range bytes.Lines(raw) {
-		if len(bytes.TrimRight(line, "\r\n")) == 0 {
-			break
-		} else if !headerLine.Match(line) {
-			return bytes.NewReader(slices.Concat(raw[:end], []byte("\r\n"), raw[end:]))
-		}
-		end += len(line)
+func structureOf(raw []byte) imap.BodyStructure {
+	header, text := split(raw)
+	if _, isWithinLimits := takeApart(raw); !isWithinLimits {
+		header = []byte(opaque)
 	}
-	return bytes.NewReader(raw)
+	structure := imapserver.ExtractBodyStructure(join(header, text))
+	fillEmptyMultiparts(structure)
+	return structure
 }
 
 // extract does not parse a message that is wanted whole, so even a malformed one comes back as it was sent.
 func extract(raw []byte, section *imap.FetchItemBodySection) []byte {
 	if section.Specifier != imap.PartSpecifierNone || len(section.Part) > 0 {
-		return imapserver.ExtractBodySection(parsable(raw), section)
+		header, text := split(raw)
+		if len(section.Part) > 0 {
+			if _, isWithinLimits := takeApart(raw); !isWithinLimits {
+				header = []byte(opaque)
+			}
+		}
+		return imapserver.ExtractBodySection(join(header, text), section)
 	}
 	if part := section.Partial; part != nil {
 		raw = raw[min(part.Offset, int64(len(raw))):]

@@ -22,9 +22,11 @@ type folderName struct {
 }
 
 type folder struct {
-	Key      *datastore.Key `datastore:"__key__"`
-	Validity int64          // Tells this folder from any other that has had its name.
-	NextUID  int64
+	Key       *datastore.Key `datastore:"__key__"`
+	Validity  int64          // Tells this folder from any other that has had its name.
+	NextUID   int64
+	FirstName string    `datastore:",noindex"` // It gets that name again if the user has none for it.
+	Written   time.Time `datastore:",noindex"`
 }
 
 var (
@@ -36,25 +38,39 @@ var (
 
 func (a account) inbox() *datastore.Key { return datastore.NameKey("Folder", inbox, a.root) }
 
-// editFolder must make its transaction's first read. Rivals then take turns, and do not abort each other.
-func editFolder(tx *txn, key *datastore.Key, edit func(*folder) error) error {
-	var f folder
-	if err := tx.Get(key, &f); err == datastore.ErrNoSuchEntity {
-		return errNoTarget
-	} else if err != nil {
+// editFolder runs a transaction whose first read is the folder. Rivals then take turns, and do not abort each other.
+func (a account) editFolder(key *datastore.Key, edit func(*txn, *folder) error) error {
+	var least folder
+	var isDue bool
+	// Within that transaction, these reads would conflict with every expunge.
+	err := a.read(func(tx *txn) (err error) {
+		least, isDue, err = trueFolder(tx, key)
 		return err
+	})
+	if err == nil {
+		err = a.transact(func(tx *txn) error {
+			var f folder
+			if err := tx.Get(key, &f); err != nil {
+				return err
+			}
+			before := f
+			f.Validity, f.NextUID = max(f.Validity, least.Validity), max(f.NextUID, least.NextUID)
+			err := edit(tx, &f)
+			if f != before || isDue {
+				tx.putDated(key, &f)
+			}
+			return err
+		})
 	}
-	before := f
-	err := edit(&f)
-	if f != before {
-		tx.put(key, &f)
+	if err == datastore.ErrNoSuchEntity {
+		return errNoTarget
 	}
 	return err
 }
 
 // add is the only source of UIDs. The counter commits with the message, so they rise and never repeat.
 func (f *folder) add(tx *txn, m *message) imap.UID {
-	tx.put(datastore.IDKey("Message", f.NextUID, f.Key), m)
+	tx.putDated(datastore.IDKey("Message", f.NextUID, f.Key), m)
 	f.NextUID++
 	return imap.UID(f.NextUID - 1)
 }
@@ -81,7 +97,7 @@ func (u *user) addFolder(tx *txn, name string, key *datastore.Key) error {
 	}
 	u.Folders = append(u.Folders, folderName{name, key})
 	u.LastValidity = max(u.LastValidity+1, time.Now().Unix())
-	tx.put(key, &folder{Validity: u.LastValidity, NextUID: 1})
+	tx.putDated(key, &folder{Validity: u.LastValidity, NextUID: 1, FirstName: name})
 	return nil
 }
 
@@ -93,14 +109,6 @@ func (a account) folderKey(name string, ifMissing error) (*datastore.Key, error)
 		return u.Folders[n].Folder, nil
 	}
 	return nil, ifMissing
-}
-
-func (a account) messageKeys(folderKey *datastore.Key) (keys []*datastore.Key, err error) {
-	all, err := a.changesSince(folderKey, 0)
-	for _, m := range all.written {
-		keys = append(keys, m.Key)
-	}
-	return keys, err
 }
 
 func (a account) create(name string) (*datastore.Key, error) {
@@ -117,25 +125,24 @@ func (a account) Delete(name string) error {
 	if name == inbox {
 		return refusal(imap.ResponseCodeCannot, "The inbox cannot be deleted")
 	}
-	var key *datastore.Key
-	err := a.editUser(func(tx *txn, u *user) error {
-		n := u.find(name)
-		if n < 0 {
-			return errNoFolder
+	key, err := a.folderKey(name, errNoFolder)
+	// The folder goes last, so an interruption leaves no mail that nobody can reach.
+	for isGone := false; err == nil && !isGone; {
+		var left []*message
+		err = a.editUser(func(tx *txn, u *user) error {
+			left = nil
+			_, err := tx.query(datastore.NewQuery("Message").Ancestor(key).Limit(batchSize), &left)
+			if isGone = len(left) == 0; isGone {
+				u.Folders = slices.DeleteFunc(u.Folders, func(f folderName) bool { return f.Folder.Equal(key) })
+				tx.delete(key) // Without its counter, the folder takes no more messages.
+			}
+			return err
+		})
+		if err == nil {
+			err = a.remove(left, func(*message) bool { return false })
 		}
-		key = u.Folders[n].Folder
-		u.Folders = slices.Delete(u.Folders, n, n+1)
-		tx.delete(key) // Without its counter, the folder takes no more messages.
-		return nil
-	})
-	if err != nil {
-		return err
 	}
-	keys, err := a.messageKeys(key)
-	if err != nil {
-		return err
-	}
-	return a.remove(keys, func(*message) bool { return false })
+	return err
 }
 
 // Rename takes a folder's children along. The inbox stays, and gives up its messages (RFC 3501, 6.3.5).
@@ -159,13 +166,13 @@ func (a account) Rename(from, to string, _ *imap.RenameOptions) error {
 }
 
 func (a account) emptyInboxInto(name string) error {
-	keys, err := a.messageKeys(a.inbox())
+	all, err := a.changesSince(a.inbox(), 0)
 	if err != nil {
 		return err
 	}
 	target, err := a.create(name)
 	if err == nil {
-		_, err = a.move(keys, target)
+		_, err = a.move(messageKeys(all.written), target)
 	}
 	return err
 }

@@ -91,8 +91,10 @@ type client struct {
 	input *bufio.Reader
 }
 
-func dial(t *testing.T, region int) *client {
-	conn := must(net.Dial("tcp", running.Servers[region].IMAP))
+func dial(t *testing.T, region int) *client { return dialAt(t, running.Servers[region].IMAP) }
+
+func dialAt(t *testing.T, server string) *client {
+	conn := must(net.Dial("tcp", server))
 	t.Cleanup(func() { conn.Close() })
 	c := &client{t, conn, bufio.NewReader(conn)}
 	c.line()

@@ -5,7 +5,9 @@ package main
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"io"
+	"log"
 	"slices"
 	"time"
 
@@ -42,9 +44,17 @@ var errReadOnly = refusal(imap.ResponseCodeCannot, "The folder is open for readi
 
 func (s *imapSession) Login(address, password string) error {
 	s.account = s.db.account(address)
+	// NO would tell the client that its command has left nothing behind.
+	s.onDoubt = func() { s.conn.Bye("The mail store is out of reach, and the last command may have applied") }
 	err := s.checkPassword(password)
 	if err == errBadLogin {
 		return imapserver.ErrAuthFailed
+	} else if err == nil {
+		go func() {
+			if err := s.db.account(address).giveUpUploads(time.Now().Add(-longestUpload)); err != nil {
+				log.Print("giving up uploads: ", err)
+			}
+		}()
 	}
 	return err
 }
@@ -56,16 +66,8 @@ func (s *imapSession) Namespace() (*imap.NamespaceData, error) {
 	return &imap.NamespaceData{Personal: []imap.NamespaceDescriptor{{Delim: '/'}}}, nil
 }
 
-// inspect reads the counter after the messages, so that it is above all their UIDs.
-func (s *imapSession) inspect(name string) (v *view, f folder, err error) {
-	if v, err = s.open(name); err == nil {
-		err = s.read(func(tx *txn) error { return tx.Get(v.folder, &f) })
-	}
-	return v, f, err
-}
-
 func (s *imapSession) Status(name string, _ *imap.StatusOptions) (*imap.StatusData, error) {
-	v, f, err := s.inspect(name)
+	v, err := s.open(name)
 	if err != nil {
 		return nil, err
 	}
@@ -76,7 +78,7 @@ func (s *imapSession) Status(name string, _ *imap.StatusOptions) (*imap.StatusDa
 		}
 		return new(uint32(len(entries))), &size
 	}
-	data := &imap.StatusData{Mailbox: name, UIDValidity: uint32(f.Validity), UIDNext: imap.UID(f.NextUID), NumRecent: new(uint32)}
+	data := &imap.StatusData{Mailbox: name, UIDValidity: uint32(v.counter.Validity), UIDNext: imap.UID(v.counter.NextUID), NumRecent: new(uint32)}
 	data.NumMessages, data.Size = total(v.entries)
 	data.NumDeleted, data.DeletedStorage = total(filter(v.entries, deleted))
 	data.NumUnseen, _ = total(filter(v.entries, unseen))
@@ -84,12 +86,12 @@ func (s *imapSession) Status(name string, _ *imap.StatusOptions) (*imap.StatusDa
 }
 
 func (s *imapSession) Select(name string, options *imap.SelectOptions) (*imap.SelectData, error) {
-	v, f, err := s.inspect(name)
+	v, err := s.open(name)
 	if err != nil {
 		return nil, err
 	}
 	s.selected, v.readOnly = v, options.ReadOnly
-	data := &imap.SelectData{NumMessages: uint32(v.told), UIDValidity: uint32(f.Validity), UIDNext: imap.UID(f.NextUID)}
+	data := &imap.SelectData{NumMessages: uint32(v.told), UIDValidity: uint32(v.counter.Validity), UIDNext: imap.UID(v.counter.NextUID)}
 	all := message{Flags: []imap.Flag{imap.FlagSeen, imap.FlagAnswered, imap.FlagFlagged, imap.FlagDeleted, imap.FlagDraft}}
 	for _, e := range slices.Backward(v.entries) {
 		all.changeFlags(adding(e.Flags...))
@@ -109,12 +111,42 @@ func (s *imapSession) Unselect() error {
 	return nil
 }
 
+// refresh ends the connection if it fails. Otherwise go-imap would answer NO to a command that has applied,
+// and a client in IDLE would wait in vain.
+func (s *imapSession) refresh() error {
+	err := s.selected.refresh()
+	if err != nil {
+		s.conn.Bye("The folder must be opened again")
+	}
+	return err
+}
+
+// announce tells the client of new mail before a command uses it. go-imap offers that only afterwards.
+func (s *imapSession) announce() error {
+	v, err := s.selected, s.refresh()
+	if err == nil && v.told < len(v.entries) {
+		v.told = len(v.entries)
+		_, err = fmt.Fprintf(s.conn.NetConn(), "* %d EXISTS\r\n", v.told)
+	}
+	return err
+}
+
+// pick finds the messages of a set. The client may have a UID from another of its connections.
+func (s *imapSession) pick(set imap.NumSet) ([]*entry, error) {
+	if s.selected.reachesBeyond(set) {
+		if err := s.announce(); err != nil {
+			return nil, err
+		}
+	}
+	return s.selected.pick(set), nil
+}
+
 func (s *imapSession) Poll(w *imapserver.UpdateWriter, mayRenumber bool) error {
 	if s.selected == nil {
 		return nil
 	} else if s.skipLook {
 		s.skipLook = false
-	} else if err := s.selected.refresh(); err != nil {
+	} else if err := s.refresh(); err != nil {
 		return err
 	}
 	return s.selected.tell(w, mayRenumber)
@@ -129,7 +161,6 @@ func (s *imapSession) Idle(w *imapserver.UpdateWriter, stop <-chan struct{}) err
 			return nil
 		case <-changed:
 			if err := s.Poll(w, true); err != nil {
-				s.conn.Bye("The mail store is out of reach") // Or the client would wait in vain.
 				return err
 			}
 		}
@@ -156,7 +187,8 @@ func (s *imapSession) Store(_ *imapserver.FetchWriter, set imap.NumSet, change *
 	if s.selected.readOnly {
 		return errReadOnly
 	}
-	return s.flagEntries(s.selected.pick(set), change)
+	entries, err := s.pick(set)
+	return cmp.Or(err, s.flagEntries(entries, change))
 }
 
 func (s *imapSession) flagEntries(entries []*entry, change *imap.StoreFlags) error {
@@ -174,18 +206,25 @@ func (s *imapSession) flagEntries(entries []*entry, change *imap.StoreFlags) err
 func (s *imapSession) Expunge(_ *imapserver.ExpungeWriter, uids *imap.UIDSet) error {
 	if s.selected.readOnly {
 		return errReadOnly
-	} else if err := s.selected.refresh(); err != nil {
+	}
+	err := s.refresh()
+	entries := s.selected.entries
+	if err == nil && uids != nil {
+		entries, err = s.pick(*uids)
+	}
+	if err != nil {
 		return err
 	}
-	entries := s.selected.entries
-	if uids != nil {
-		entries = s.selected.pick(*uids)
-	}
-	return s.remove(keysOf(filter(entries, deleted)), func(m *message) bool { return !m.has(imap.FlagDeleted) })
+	return s.remove(messagesOf(filter(entries, deleted)), func(m *message) bool { return !m.has(imap.FlagDeleted) })
 }
 
 func (s *imapSession) Copy(set imap.NumSet, name string) (*imap.CopyData, error) {
-	return s.send(set, name, s.copy)
+	return s.send(set, name, func(keys []*datastore.Key, to *datastore.Key) (imap.CopyData, error) {
+		data, err := s.copy(keys, to)
+		// A program may now delete the same set. Its "*" must not have come to mean mail that was not copied.
+		s.skipLook = err == nil && !to.Equal(s.selected.folder)
+		return data, err
+	})
 }
 
 func (s *imapSession) Move(w *imapserver.MoveWriter, set imap.NumSet, name string) error {
@@ -205,7 +244,11 @@ func (s *imapSession) send(set imap.NumSet, name string, how func([]*datastore.K
 	if err != nil {
 		return nil, err
 	}
-	data, err := how(keysOf(s.selected.pick(set)), target)
+	entries, err := s.pick(set)
+	if err != nil {
+		return nil, err
+	}
+	data, err := how(keysOf(entries), target)
 	if err != nil || len(data.DestUIDs) == 0 {
 		return nil, err
 	}

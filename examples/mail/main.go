@@ -49,7 +49,7 @@ func serve(db *store, smtpPort, imapPort int) error {
 	forSMTP, forIMAP := listen(smtpPort), listen(imapPort)
 	fmt.Println(forSMTP.Addr(), forIMAP.Addr())
 	failed := make(chan error)
-	go func() { failed <- smtpServer(db).Serve(forSMTP) }()
+	go func() { failed <- smtpServer(db).Serve(smtpListener{forSMTP}) }()
 	go func() { failed <- imapServer(db).Serve(forIMAP) }()
 	return <-failed
 }

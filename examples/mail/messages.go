@@ -13,12 +13,13 @@ import (
 
 // A message is a child of its folder, and the id in its key is its UID.
 type message struct {
-	Key   *datastore.Key `datastore:"__key__"`
-	Body  *datastore.Key
-	Size  int
-	Flags []imap.Flag
-	Date  time.Time
-	Zone  int // Seconds east of UTC, which a stored time does not keep.
+	Key     *datastore.Key `datastore:"__key__"`
+	Body    *datastore.Key
+	Size    int
+	Flags   []imap.Flag
+	Date    time.Time
+	Zone    int       // Seconds east of UTC, which a stored time does not keep.
+	Written time.Time `datastore:",noindex"`
 }
 
 func newMessage(date time.Time) *message {
@@ -63,46 +64,44 @@ func existing(tx *txn, keys []*datastore.Key) ([]*message, error) {
 // batchSize is how many messages one transaction changes, if the command need not be atomic.
 const batchSize = 2000
 
+// batchBytes is how much mail one transaction removes. A commit may delete 512 MiB.
+const batchBytes = 64 << 20
+
 func (a account) append(folderKey *datastore.Key, m *message, raw []byte) (data *imap.AppendData, err error) {
-	err = a.write(m, raw, func(tx *txn) error {
-		return editFolder(tx, folderKey, func(f *folder) error {
+	err = a.write(m, raw, func(finish func(*txn) error) error {
+		return a.editFolder(folderKey, func(tx *txn, f *folder) error {
 			data = &imap.AppendData{UIDValidity: uint32(f.Validity), UID: f.add(tx, m)}
-			return nil
+			return finish(tx)
 		})
 	})
 	return data, err
 }
 
-// transfer adds messages to a folder, and has finish deal with the originals in the same transaction.
-func (a account) transfer(keys []*datastore.Key, to *datastore.Key, finish func(*txn, []*message) error) (data imap.CopyData, err error) {
-	err = a.transact(func(tx *txn) error {
-		return editFolder(tx, to, func(f *folder) error {
-			messages, err := existing(tx, keys)
-			if err != nil {
-				return err
+// transfer adds messages to a folder, and perhaps deletes the originals in the same transaction.
+func (a account) transfer(keys []*datastore.Key, to *datastore.Key, deletes bool) (data imap.CopyData, err error) {
+	err = a.editFolder(to, func(tx *txn, f *folder) error {
+		messages, err := existing(tx, keys)
+		data = imap.CopyData{UIDValidity: uint32(f.Validity)}
+		for _, m := range messages {
+			data.SourceUIDs.AddNum(m.uid())
+			data.DestUIDs.AddNum(f.add(tx, m))
+			if deletes {
+				tx.delete(m.Key)
 			}
-			data = imap.CopyData{UIDValidity: uint32(f.Validity)}
-			for _, m := range messages {
-				data.SourceUIDs.AddNum(m.uid())
-				data.DestUIDs.AddNum(f.add(tx, m))
-			}
-			return finish(tx, messages)
-		})
+		}
+		return err
 	})
 	return data, err
 }
 
 // copy is one transaction, because a COPY that fails must leave nothing behind.
 func (a account) copy(keys []*datastore.Key, to *datastore.Key) (imap.CopyData, error) {
-	return a.transfer(keys, to, func(tx *txn, originals []*message) error { return addCopies(tx, originals, +1) })
+	return a.transfer(keys, to, false)
 }
 
 func (a account) move(keys []*datastore.Key, to *datastore.Key) (all imap.CopyData, err error) {
 	for keys := range slices.Chunk(keys, batchSize) {
-		data, err := a.transfer(keys, to, func(tx *txn, originals []*message) error {
-			deleteMessages(tx, originals)
-			return nil
-		})
+		data, err := a.transfer(keys, to, true)
 		if err != nil {
 			return all, err
 		}
@@ -113,10 +112,11 @@ func (a account) move(keys []*datastore.Key, to *datastore.Key) (all imap.CopyDa
 	return all, nil
 }
 
-func deleteMessages(tx *txn, messages []*message) {
+func messageKeys(messages []*message) (keys []*datastore.Key) {
 	for _, m := range messages {
-		tx.delete(m.Key)
+		keys = append(keys, m.Key)
 	}
+	return keys
 }
 
 func (a account) editMessages(keys []*datastore.Key, edit func(*txn, []*message) error) error {
@@ -139,7 +139,7 @@ func (a account) flag(keys []*datastore.Key, change *imap.StoreFlags) error {
 	return a.editMessages(keys, func(tx *txn, messages []*message) error {
 		for _, m := range messages {
 			if m.changeFlags(change) {
-				tx.put(m.Key, m)
+				tx.putDated(m.Key, m)
 			}
 		}
 		return nil
@@ -147,10 +147,16 @@ func (a account) flag(keys []*datastore.Key, change *imap.StoreFlags) error {
 }
 
 // remove deletes messages for good, except those that are spared as the transaction finds them.
-func (a account) remove(keys []*datastore.Key, spared func(*message) bool) error {
-	return a.editMessages(keys, func(tx *txn, messages []*message) error {
-		messages = slices.DeleteFunc(messages, spared)
-		deleteMessages(tx, messages)
-		return addCopies(tx, messages, -1)
-	})
+func (a account) remove(all []*message, spared func(*message) bool) (err error) {
+	for len(all) > 0 && err == nil {
+		count := 0
+		for size := 0; count < len(all) && size < batchBytes; count++ {
+			size += all[count].Size
+		}
+		err = a.editMessages(messageKeys(all[:count]), func(tx *txn, messages []*message) error {
+			return a.deleteWithBodies(tx, slices.DeleteFunc(messages, spared))
+		})
+		all = all[count:]
+	}
+	return err
 }

@@ -61,7 +61,7 @@ func (c *client) subjects() map[string]string {
 func mbsync(t *testing.T, dir string, region int, address string) (subjects []string) {
 	host, port, _ := strings.Cut(running.Servers[region].IMAP, ":")
 	configuration := fmt.Sprintf("FSync no\n\nIMAPStore far\nHost %s\nPort %s\nUser %s\nPass %s\nSSLType None\nAuthMechs LOGIN\nTimeout 0\n\n"+
-		"MaildirStore near\nInbox %s/inbox\n\nChannel mail\nFar :far:\nNear :near:\nCreate Near\nSyncState *\n",
+		"MaildirStore near\nInbox %s/inbox\n\nChannel mail\nFar :far:\nNear :near:\nCreate Near\nExpunge Near\nSyncState *\n",
 		host, port, address, running.Password, dir)
 	must(0, os.WriteFile(dir+"/mbsyncrc", []byte(configuration), 0o600))
 	run(t, "mbsync", "-c", dir+"/mbsyncrc", "mail")

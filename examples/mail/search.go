@@ -3,7 +3,10 @@
 package main
 
 import (
+	"bytes"
+	"io"
 	"slices"
+	"strings"
 
 	"github.com/emersion/go-imap/v2"
 	"github.com/emersion/go-imap/v2/imapserver"
@@ -12,7 +15,7 @@ import (
 
 func (s *imapSession) Search(kind imapserver.NumKind, criteria *imap.SearchCriteria, _ *imap.SearchOptions) (*imap.SearchData, error) {
 	v := s.selected
-	if err := v.refresh(); err != nil {
+	if err := s.announce(); err != nil {
 		return nil, err
 	}
 	var numbers imap.SeqSet
@@ -49,7 +52,7 @@ func needOf(c imap.SearchCriteria) (need int) {
 func (v *view) matches(e *entry, raw []byte, c imap.SearchCriteria) bool {
 	holds := func(c imap.SearchCriteria) bool { return v.matches(e, raw, c) }
 	neither := func(or [2]imap.SearchCriteria) bool { return !holds(or[0]) && !holds(or[1]) }
-	return v.matchesNumbers(e, &c) && matchesContent(e, raw, c) &&
+	return v.matchesNumbers(e, &c) && matchesContent(e, raw, c) && matchesText(raw, c) &&
 		!slices.ContainsFunc(c.Not, holds) && !slices.ContainsFunc(c.Or, neither)
 }
 
@@ -59,14 +62,43 @@ func (v *view) matchesNumbers(e *entry, c *imap.SearchCriteria) bool {
 		!slices.ContainsFunc(c.UID, func(set imap.UIDSet) bool { return !v.contains(set, e) })
 }
 
-// matchesContent leaves flags, dates, headers and encoded text to go-imap. That offers its matching
+// matchesContent leaves flags, dates and headers to go-imap. That offers its matching
 // only as part of a server in memory, so it gets a folder with this one message. No step can fail.
 func matchesContent(e *entry, raw []byte, c imap.SearchCriteria) bool {
 	c.SeqNum, c.UID, c.Larger, c.Smaller, c.Not, c.Or = nil, nil, 0, 0, nil, nil
+	c.Text, c.Body = nil, nil
+	header, _ := split(raw)
+	header, _ = io.ReadAll(join(header, nil))
 	scratch := imapmemserver.NewUserSession(imapmemserver.NewUser("", ""))
 	scratch.Create(inbox, nil)
-	scratch.Append(inbox, parsable(raw), &imap.AppendOptions{Flags: e.Flags, Time: e.date()})
+	scratch.Append(inbox, bytes.NewReader(header), &imap.AppendOptions{Flags: e.Flags, Time: e.date()})
 	scratch.Select(inbox, nil)
 	found, _ := scratch.Search(imapserver.NumKindSeq, &c, &imap.SearchOptions{})
 	return found.Count > 0
+}
+
+// matchesText goes through every part, where go-imap would stop at the first that it cannot decode.
+func matchesText(raw []byte, c imap.SearchCriteria) bool {
+	if len(c.Text)+len(c.Body) == 0 {
+		return true
+	}
+	anywhere, inBody := slices.Clone(c.Text), slices.Clone(c.Body)
+	strikeOut := func(text []byte, lists ...*[]string) {
+		text = bytes.ToLower(text)
+		for _, list := range lists {
+			*list = slices.DeleteFunc(*list, func(word string) bool { return bytes.Contains(text, []byte(strings.ToLower(word))) })
+		}
+	}
+	strikeOut(nil, &anywhere, &inBody)
+	parts, _ := takeApart(raw)
+	for _, p := range parts {
+		for fields := p.header.Fields(); fields.Next(); {
+			value, _ := fields.Text()
+			strikeOut([]byte(fields.Key()+": "+value), &anywhere)
+		}
+		for _, text := range p.texts() {
+			strikeOut(text, &anywhere, &inBody)
+		}
+	}
+	return len(anywhere)+len(inBody) == 0
 }

@@ -14,8 +14,8 @@ import (
 )
 
 func smtpServer(db *store) *smtp.Server {
-	server := smtp.NewServer(smtp.BackendFunc(func(*smtp.Conn) (smtp.Session, error) {
-		return &smtpSession{db: db, recipients: map[string]account{}}, nil
+	server := smtp.NewServer(smtp.BackendFunc(func(conn *smtp.Conn) (smtp.Session, error) {
+		return &smtpSession{db: db, conn: conn.Conn().(*smtpConn), recipients: map[string]account{}}, nil
 	}))
 	server.Domain = "localhost"
 	server.MaxMessageBytes = maxMessageSize + 1 // go-smtp refuses a message that reaches this.
@@ -27,6 +27,7 @@ func smtpServer(db *store) *smtp.Server {
 
 type smtpSession struct {
 	db         *store
+	conn       *smtpConn
 	sender     string
 	recipients map[string]account // By address, so one who is named twice gets one copy.
 }
@@ -59,8 +60,13 @@ func (s *smtpSession) Rcpt(address string, _ *smtp.RcptOptions) error {
 }
 
 // Data accepts a message only once a majority of the regions has every recipient's copy on disk.
-func (s *smtpSession) Data(r io.Reader) error {
-	sent, err := io.ReadAll(r)
+func (s *smtpSession) Data(r io.Reader) (err error) {
+	var sent []byte
+	if _, isBDAT := r.(*io.PipeReader); isBDAT {
+		sent, err = io.ReadAll(r)
+	} else {
+		sent, err = s.conn.readData()
+	}
 	if err != nil {
 		return err
 	}

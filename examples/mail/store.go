@@ -3,8 +3,10 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log"
 	"math/rand/v2"
 	"os"
@@ -42,35 +44,60 @@ type txn struct {
 	writes []*datastore.Mutation
 }
 
-// transact runs work until it commits, so work must begin afresh each time.
-func (db *store) transact(work func(*txn) error, options ...datastore.TransactionOption) error {
+// errInDoubt is the error of a commit that may have applied.
+var errInDoubt = errors.New("the outcome of a commit is unknown")
+
+// attempt runs work in new transactions until one is ended by finish, so work must begin afresh each time.
+func (db *store) attempt(work func(*txn) error, finish func(*txn, error) error, options ...datastore.TransactionOption) error {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
-	return retry(ctx, func(err error) bool { return aborted(err) || unavailable(err) }, func() error {
+	// A gateway that has lost its list answers the reads of earlier transactions with UNKNOWN.
+	curable := func(err error) bool {
+		return aborted(err) || unavailable(err) || isOfStore(err) && status.Code(err) == codes.Unknown
+	}
+	return retry(ctx, curable, func() error {
 		begun, err := db.client.NewTransaction(ctx, options...)
 		if err != nil {
 			return err
 		}
 		tx := &txn{Transaction: begun, ctx: ctx, client: db.client}
-		if err = work(tx); err == nil {
-			_, err = tx.Mutate(tx.writes...)
-		}
-		if err != nil {
+		if err = work(tx); isOfStore(err) {
 			tx.Rollback()
 			return err
 		}
+		return finish(tx, err)
+	})
+}
+
+// transact commits what work writes, unless work objects. An objection is committed too, without any writes,
+// because provisional reads mean nothing until then.
+func (a account) transact(work func(*txn) error) error {
+	return a.attempt(work, func(tx *txn, objection error) error {
+		if objection == nil {
+			_, objection = tx.Mutate(tx.writes...)
+		}
 		// A commit that got no answer may have applied, so work must not run again. The same commit
 		// may be sent again, though: Quorate answers with its outcome, and applies it at most once.
-		return retry(ctx, unavailable, func() error {
+		err := retry(tx.ctx, unavailable, func() error {
 			_, err := tx.Commit()
 			return err
 		})
+		if err == nil || aborted(err) || status.Code(err) == codes.InvalidArgument {
+			return cmp.Or(err, objection)
+		}
+		if a.onDoubt != nil {
+			a.onDoubt()
+		}
+		return fmt.Errorf("%w: %v", errInDoubt, err)
 	})
 }
 
 // read shows work one state of the data, with every write that any region has acknowledged.
 func (db *store) read(work func(*txn) error) error {
-	return db.transact(work, datastore.ReadOnly)
+	return db.attempt(work, func(tx *txn, err error) error {
+		tx.Commit() // What was read is true, even if this fails.
+		return err
+	}, datastore.ReadOnly)
 }
 
 // peek is a snapshot read, for what never changes. Unlike read, it waits for no write under way in the
@@ -101,8 +128,18 @@ func aborted(err error) bool {
 
 func unavailable(err error) bool { return status.Code(err) == codes.Unavailable }
 
+func isOfStore(err error) bool {
+	_, is := status.FromError(err)
+	return is && err != nil
+}
+
 func (tx *txn) put(key *datastore.Key, entity any) {
 	tx.writes = append(tx.writes, datastore.NewUpsert(key, entity))
+}
+
+// putDated also sets the entity's Written to the time of the commit.
+func (tx *txn) putDated(key *datastore.Key, entity any) {
+	tx.writes = append(tx.writes, datastore.NewUpsert(key, entity).WithTransforms(datastore.SetToServerTime("Written")))
 }
 
 func (tx *txn) delete(keys ...*datastore.Key) {

@@ -4,7 +4,9 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
+	"errors"
 	"slices"
 
 	"cloud.google.com/go/datastore"
@@ -15,6 +17,7 @@ import (
 type view struct {
 	account  account
 	folder   *datastore.Key
+	counter  folder // As it was at the last look.
 	readOnly bool
 	version  int64    // The entries reflect the group at least up to here.
 	entries  []*entry // In the order of their UIDs.
@@ -31,13 +34,17 @@ type entry struct {
 	gone, flagged bool   // What the client has yet to be told.
 }
 
+var errPutBack = errors.New("the open folder has been restored")
+
 func (a account) open(name string) (*view, error) {
 	key, err := a.folderKey(name, errNoFolder)
 	if err != nil {
 		return nil, err
 	}
 	v := &view{account: a, folder: key}
-	err = v.refresh()
+	if err = v.refresh(); err == nil && v.counter.Key == nil {
+		err = errNoFolder
+	}
 	v.told = len(v.entries)
 	return v, err
 }
@@ -45,8 +52,17 @@ func (a account) open(name string) (*view, error) {
 // refresh takes in what any session in any region has done, and changes no sequence number.
 func (v *view) refresh() error {
 	c, err := v.account.changesSince(v.folder, v.version)
+	isOutOfOrder := func(m *message) bool { return m.Key.ID < v.counter.NextUID && v.find(m.Key) == nil }
+	if err == nil && slices.ContainsFunc(c.written, isOutOfOrder) {
+		c, err = v.account.changesSince(v.folder, 0) // This gives it a new UID.
+	}
 	if err != nil {
 		return err
+	} else if c.folder.Key != nil {
+		if v.counter.Key != nil && (c.folder.Validity != v.counter.Validity || slices.ContainsFunc(c.written, isOutOfOrder)) {
+			return errPutBack
+		}
+		v.counter = c.folder
 	}
 	v.version = c.version
 	if c.complete {
@@ -115,6 +131,19 @@ func between[N ~uint32](n, a, b, star N) bool {
 	return min(a, b) <= n && n <= max(a, b)
 }
 
+// reachesBeyond says whether a set names a UID above those that the client has been told of. "1:*" names none.
+func (v *view) reachesBeyond(set imap.NumSet) bool {
+	var last imap.UID
+	if v.told > 0 {
+		last = v.entries[v.told-1].uid()
+	}
+	uids, _ := set.(imap.UIDSet)
+	return slices.ContainsFunc(uids, func(r imap.UIDRange) bool {
+		low, high := min(r.Start, r.Stop), max(r.Start, r.Stop)
+		return high > last && !(low == 0 && high == 1)
+	})
+}
+
 func (v *view) pick(set imap.NumSet) []*entry {
 	return filter(v.entries[:v.told], func(e *entry) bool { return v.contains(set, e) })
 }
@@ -131,12 +160,14 @@ func filter(entries []*entry, wanted func(*entry) bool) (found []*entry) {
 func unseen(e *entry) bool  { return !e.has(imap.FlagSeen) }
 func deleted(e *entry) bool { return e.has(imap.FlagDeleted) }
 
-func keysOf(entries []*entry) (keys []*datastore.Key) {
+func messagesOf(entries []*entry) (messages []*message) {
 	for _, e := range entries {
-		keys = append(keys, e.Key)
+		messages = append(messages, e.message)
 	}
-	return keys
+	return messages
 }
+
+func keysOf(entries []*entry) []*datastore.Key { return messageKeys(messagesOf(entries)) }
 
 // each visits entries with the first need bytes of their bodies, and skips those whose body is gone.
 func (v *view) each(entries []*entry, need int, visit func(*entry, []byte) error) error {
@@ -149,6 +180,14 @@ func (v *view) each(entries []*entry, need int, visit func(*entry, []byte) error
 			return err
 		}
 		for n, raw := range bodies {
+			if need == headerOnly && len(raw) == headerOnly {
+				if _, text := split(raw); !bytes.Contains(text, []byte("\n")) { // The header may go on.
+					if err := v.each(entries[n:n+1], everything, visit); err != nil {
+						return err
+					}
+					continue
+				}
+			}
 			if need != nothing && len(raw) == 0 {
 				continue
 			} else if need == everything {

@@ -1,0 +1,97 @@
+// Removing mail leaves nothing behind.
+
+package main
+
+import (
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"cloud.google.com/go/datastore"
+	"cloud.google.com/go/datastore/apiv1/datastorepb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// Bug 3706. The messages only claim their size, which saves writing 600 MB five times.
+func TestNoCommitDeletesMoreThanTheStoreAllows(t *testing.T) {
+	address, _ := withNotes(t, 0)
+	var chunks atomic.Int64
+	c := loginAt(t, meddled(t, func(request, _ any) error {
+		commit, _ := request.(*datastorepb.CommitRequest)
+		if chunks.Add(int64(len(commit.GetMutations()))); len(commit.GetMutations())*chunkSize > 512<<20 {
+			t.Errorf("a commit deletes %d entities", len(commit.GetMutations()))
+		}
+		return nil
+	}), address)
+	a := db.account(address)
+	trash := must(a.create("Trash"))
+	for _, command := range []string{"EXPUNGE", "DELETE Trash"} {
+		for range 24 {
+			m := newMessage(time.Now())
+			uid := must(a.append(trash, m, []byte(note))).UID
+			m.Size = maxMessageSize
+			must(db.client.Put(t.Context(), datastore.IDKey("Message", int64(uid), trash), m))
+		}
+		c.has("SELECT Trash", "* 24 EXISTS")
+		c.is(`STORE 1:* +FLAGS.SILENT (\Deleted)`)
+		c.has(command, "t OK")
+	}
+	if chunks.Load() < 2*24*maxMessageSize/chunkSize {
+		t.Error("not all chunks were deleted")
+	}
+	checkEmpty(t, address)
+}
+
+// failingAfter returns a store whose calls all fail once it has made so many commits that write.
+func failingAfter(t *testing.T, commits int32) *store {
+	var made atomic.Int32
+	return meddled(t, func(request, _ any) error {
+		if made.Load() >= commits {
+			return status.Error(codes.Unauthenticated, "the token has been revoked")
+		} else if writes(request) {
+			made.Add(1)
+		}
+		return nil
+	})
+}
+
+// Bug 3126.
+func TestAnInterruptedDeleteCanBeFinished(t *testing.T) {
+	address, c := withNotes(t, 0)
+	c.is("CREATE Trash")
+	c.has(appending("Trash", note), "t OK")
+	if failingAfter(t, 1).account(address).Delete("Trash") == nil {
+		t.Fatal("it was not interrupted")
+	}
+	c.is("DELETE Trash")
+	checkEmpty(t, address)
+}
+
+// Bug 3126.
+func TestALoginDeletesWhatAnOldUploadHasLeft(t *testing.T) {
+	address, _ := withNotes(t, 0)
+	a, large := db.account(address), strings.Repeat("x", 3*chunkSize)
+	keys := func(kind string) []*datastore.Key {
+		return must(db.client.GetAll(t.Context(), datastore.NewQuery(kind).Ancestor(a.root).KeysOnly(), nil))
+	}
+	for range 2 {
+		if failingAfter(t, 2).account(address).deliver([]byte(large)) == nil {
+			t.Fatal("it was not interrupted")
+		}
+	}
+	uploads := keys("Upload")
+	if len(uploads) != 2 {
+		t.Fatal("nothing names the chunks", keys("Chunk"))
+	}
+	var old message
+	must(0, db.client.Get(t.Context(), uploads[0], &old))
+	must(db.client.Put(t.Context(), uploads[0], &message{Body: old.Body, Size: old.Size}))
+	for login(t, usWest, address); len(keys("Upload")) > 1; {
+		time.Sleep(20 * time.Millisecond)
+	}
+	if left := keys("Chunk"); len(left) == 0 || left[0].Parent.Name != uploads[1].Name {
+		t.Error("only the recent upload should have chunks:", left)
+	}
+}

@@ -1,0 +1,153 @@
+// A mailbox that an operator puts back, in each way of docs/backup.md.
+
+package main
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+func operate(t *testing.T, arguments ...string) {
+	t.Helper()
+	if run(t, quorateProgram, append(arguments, "--dir", demoData)...); t.Failed() {
+		t.FailNow()
+	}
+}
+
+// save notes the present state of a mailbox, and returns what puts it back in that way.
+func save(t *testing.T, address, way string) func() {
+	url, file, root := "file://"+demoData+"/backup", t.TempDir()+"/mailbox.jsonl", "User/"+address
+	if !strings.HasPrefix(way, "--") {
+		operate(t, "export", "--project", demoProject, "--output", file, root)
+		return func() {
+			if way == "delete and import" {
+				operate(t, "delete", "--project", demoProject, "--recursive", root)
+			}
+			operate(t, "import", "--project", demoProject, file)
+		}
+	}
+	moment := time.UnixMicro(must(db.account(address).version())).UTC().Format(time.RFC3339Nano)
+	return func() {
+		operate(t, "backup", "wait")
+		run(t, "env", "-C", t.TempDir(), must(filepath.Abs(quorateProgram)), "restore", "--dir", demoData,
+			"--from", url, "--time", moment, "--group", root, "--project", demoProject, "--apply", way)
+	}
+}
+
+var ofMbsync = regexp.MustCompile(`X-TUID: .*\n|\r`)
+
+// Bugs 3701 and 3702.
+func TestAMailboxThatIsPutBackLosesNoMailAndRepeatsNoUID(t *testing.T) {
+	t.Parallel()
+	operate(t, "backup", "start", "--to", "file://"+demoData+"/backup")
+	operate(t, "backup", "wait")
+	for way, keepsNewer := range map[string]bool{"--keep-newer": true, "--discard-newer": false, "import": true, "delete and import": false} {
+		for _, forgets := range []bool{false, true} {
+			t.Run(fmt.Sprint(way, " ", forgets), func(t *testing.T) { putBackAndCompare(t, way, keepsNewer, forgets) })
+		}
+	}
+}
+
+// If the group forgets, it has more deletions after the operator's command than it can remember.
+func putBackAndCompare(t *testing.T, way string, keepsNewer, forgets bool) {
+	address, c := withNotes(t, 0)
+	deliver := func(subjects ...string) {
+		for _, subject := range subjects {
+			must(0, send(usEast, "Subject: "+subject+"\r\n\r\nHello\r\n", address))
+		}
+	}
+	named := map[string]string{}
+	look := func(folder string) (validity string, subjects []string) {
+		c = login(t, usEast, address)
+		validity = c.do("STATUS " + folder + " (UIDVALIDITY)")[0]
+		c.has("SELECT "+folder, "t OK")
+		found := c.subjects()
+		for uid, subject := range found {
+			if earlier := named[validity+uid]; earlier != "" && earlier != subject {
+				t.Errorf("UID %s was %s, and is %s", uid, earlier, subject)
+			}
+			named[validity+uid] = subject
+		}
+		return validity, slices.Sorted(maps.Values(found))
+	}
+	expunge := func(subject string) {
+		for uid, other := range c.subjects() {
+			if other == subject {
+				c.has(`UID STORE `+uid+` +FLAGS (\Deleted)`, "t OK")
+			}
+		}
+		c.has("EXPUNGE", "EXPUNGE\nt OK")
+	}
+
+	deliver("moved", "mistake", "stays")
+	look(inbox)
+	putBack, saved, maildir := save(t, address, way), time.Now(), t.TempDir()
+	c.is("CREATE Archive")
+	c.has("UID MOVE 1 Archive", "t OK")
+	deliver("newer", "spam")
+	look(inbox)
+	mbsync(t, maildir, usEast, address)
+	expunge("mistake")
+	expunge("spam")
+	before, _ := look(inbox)
+	mbsync(t, maildir, usEast, address)
+	if forgets {
+		time.Sleep(time.Until(saved.Add(11 * time.Second)))
+	}
+	putBack()
+	if forgets {
+		c = login(t, usEast, address)
+		c.is("CREATE Many")
+		c.has(appending("Many", note), "t OK")
+		c.has("SELECT Many", "t OK")
+		for range 12 {
+			c.has("COPY 1:* Many", "t OK")
+		}
+		c.has("DELETE Many", "t OK")
+	}
+	login(t, usEast, address).has(appending(inbox, "Subject: appended\r\n\r\n"), "t OK")
+	deliver("latest")
+
+	want := []string{"appended", "latest", "mistake", "moved", "newer", "stays"}
+	if !keepsNewer {
+		want = slices.Delete(want, 4, 5)
+	}
+	after, there := look(inbox)
+	if (after != before) != (forgets && way != "--keep-newer") {
+		t.Errorf("%s became %s", before, after)
+	} else if after != before {
+		maildir = t.TempDir() // That is what mbsync asks its user for.
+	}
+	if synced := mbsync(t, maildir, usEast, address); !slices.Equal(there, want) || !slices.Equal(synced, want) {
+		t.Errorf("the server has %v and mbsync %v, instead of %v", there, synced, want)
+	}
+	stored := ofMbsync.ReplaceAllString(strings.Join(c.do("FETCH 1:* BODY.PEEK[]"), ""), "")
+	for _, file := range must(filepath.Glob(maildir + "/inbox/*/*")) {
+		if text := ofMbsync.ReplaceAllString(string(must(os.ReadFile(file))), ""); !strings.Contains(stored, "}"+text+")") {
+			t.Errorf("mbsync has %q", text)
+		}
+	}
+	if expunge("moved"); keepsNewer {
+		if _, archived := look("Archive"); !slices.Equal(archived, []string{"moved"}) {
+			t.Error("the archive has", archived)
+		}
+	}
+}
+
+// Bug 3701.
+func TestAnOpenSessionIsToldOfAMessageThatComesBack(t *testing.T) {
+	address, c := withNotes(t, 2)
+	putBack := save(t, address, "import")
+	c.is(`STORE 1 +FLAGS.SILENT (\Deleted)`)
+	c.is("EXPUNGE", "* 1 EXPUNGE")
+	putBack()
+	c.is("NOOP", "* 2 EXISTS")
+	c.is("FETCH 1:* UID", "* 1 FETCH (UID 2)", "* 2 FETCH (UID 3)")
+}
