@@ -44,12 +44,9 @@ func transactionOf(message any) []byte {
 func (c *channel) Invoke(ctx context.Context, method string, request, reply any, _ ...grpc.CallOption) (err error) {
 	host := c.node.Host
 	list := host.list()
-	switch c.noReply = true; {
-	case host.Shunned.Load():
-		return status.Error(codes.Unavailable, "The check keeps away from this node. This call did nothing.")
-	case c.overHTTP:
+	if c.noReply = true; c.overHTTP {
 		err = c.post(ctx, path.Base(method), request.(proto.Message), reply.(proto.Message))
-	default:
+	} else {
 		err = c.invoke(ctx, method, request, reply)
 	}
 	if sent := transactionOf(request); len(sent) > 0 {

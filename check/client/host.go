@@ -10,8 +10,6 @@ import (
 // keep to the exceptions that the guarantees state. The zero Host is that of an ordinary node.
 type Host struct {
 	Gateway bool
-	// Shunned keeps all calls away, for as long as a known issue lets the host give wrong answers.
-	Shunned atomic.Bool
 	// Spanning counts the commits over several groups that it has been sent, so that a fault can aim at one.
 	Spanning atomic.Int64
 	// lists counts the commit lists that the gateway has lost.

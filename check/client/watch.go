@@ -33,7 +33,7 @@ func (n *Node) Watch(run context.Context, group string, from int64, timeout time
 		defer context.AfterFunc(run, cancel)()
 		next, err := open(ctx, group, from)
 		for version := int64(0); err == nil; {
-			if version, err = next(); n.Host.Shunned.Load() || err == nil && !heard(version) {
+			if version, err = next(); err == nil && !heard(version) {
 				return nil
 			}
 		}

@@ -13,14 +13,15 @@ import (
 	"quorate/check/history"
 )
 
-// What known issue 1400 allows a node whose clock has stood still, once it runs again.
 const (
-	staleReadsFor  = 500 * time.Millisecond
+	// A node that wakes stays cut off for this long.
+	longestLease = time.Second
+	// What known issue 1400 allows a node whose clock has stood still, once it runs again.
 	staleTokensFor = 5 * time.Second
 )
 
 // standstill pauses a node together with its clocks, as a hypervisor can. It wakes with leases that
-// seem fresh, and with no link to a region that could tell it otherwise. Gateways go on using it.
+// seem fresh, and with no link to a region that could tell it otherwise. Clients and gateways go on using it.
 func (s *Storms) standstill() bool {
 	// The longer pause outlasts a client's patience, and the margin for late writes after that.
 	lasts := pick(s.random, []time.Duration{time.Second + s.lasting(), time.Second + s.lasting(), 14 * time.Second})
@@ -29,8 +30,6 @@ func (s *Storms) standstill() bool {
 		if s.fail(err); err != nil {
 			return
 		}
-		m.Host.Shunned.Store(true)
-		defer m.Host.Shunned.Store(false)
 		s.trustedFrom.Store(m.Name, int64(math.MaxInt64))
 		s.note("stop %s with its clocks", m.Name)
 		s.fail(freeze(pid))
@@ -44,7 +43,7 @@ func (s *Storms) standstill() bool {
 		s.fail(syscall.Kill(pid, syscall.SIGCONT))
 		s.note("wake %s", m.Name)
 		s.trustedFrom.Store(m.Name, history.Now()+int64(staleTokensFor))
-		time.Sleep(staleReadsFor)
+		time.Sleep(longestLease)
 	})
 }
 

@@ -41,7 +41,13 @@ impl Cluster {
             let replicas = vec![(Shard(0), ReplicaRecord::founding([0, 1, 2, 3, 4].map(node).into()))];
             // The last has no proof that its disk is fresh, and so recovers.
             let saved = Saved { replicas, counter: (place < 4).then(Stamp::default), ..Saved::default() };
-            let settings = Settings { shards: 1, large_entry: 200, page: 1, ..Settings::default() };
+            let settings = Settings {
+                shards: 1,
+                large_entry: 200,
+                page: 1,
+                trusts_own_clock: true,
+                ..Settings::default()
+            };
             let mut host = Host::new(settings, node(place), saved, place as u64, Instant(0));
             (0..5).filter(|&peer| peer != place).for_each(|peer| host.link_up(Instant(0), node(peer)));
             (host, Heads::default())

@@ -46,6 +46,9 @@ pub struct Config {
     /// Which regions may answer a group's current reads under a lease.
     #[serde(default)]
     pub readers: LeasePolicy,
+    /// Whether a lease also answers those who call this node directly. See [`Settings::trusts_own_clock`].
+    #[serde(default)]
+    pub trust_own_clock: bool,
     /// What the node may fetch in the background, in Mbit/s. Without it, that is whatever its links have to spare.
     ///
     /// A limit keeps bandwidth free for other users of the links. There is none by default, because no one figure suits both
@@ -392,6 +395,7 @@ impl Config {
             batch: self.batch.unwrap_or(usual.batch),
             shards: self.cluster.shards,
             lease_policy: self.readers,
+            trusts_own_clock: self.trust_own_clock,
             cached_groups: self.cached_group_count(),
             catch_up_budget: self
                 .catch_up_mbit

@@ -148,7 +148,7 @@ impl Cluster {
             let record = ReplicaRecord::founding(Quorum::FIVE.each(|region| node(region.index())));
             let replicas = (0..SHARDS).map(|shard| (Shard(shard), record.clone())).collect();
             let saved = Saved { counter: Some(Stamp::default()), replicas, ..Saved::default() };
-            let settings = Settings { shards: SHARDS, ..Settings::default() };
+            let settings = Settings { shards: SHARDS, trusts_own_clock: true, ..Settings::default() };
             let host = Host::new(settings, node(region), saved, region as u64, Instant(0));
             Machine { host, disk: Heads::default(), syncing: None, inbox: Default::default() }
         };

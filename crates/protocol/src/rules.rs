@@ -75,6 +75,8 @@ rules! {
     StandstillEndsForwards,
     /// It drops its leases too, and takes no more answers to the pings that it has sent before.
     StandstillEndsLeases,
+    /// A lease answers only a read that a gateway or another node has stamped.
+    LeaseNeedsStamp,
     /// A grant counts for a stamped read only if its ping was sent after the stamp's reading.
     GrantFollowsStamp,
     /// It must also last beyond that reading by the time that has elapsed for the read's sender.

@@ -1,4 +1,4 @@
-//! What an operator or a test may tune. None of it changes an answer.
+//! What an operator or a test may tune. None of it changes an answer, as long as clocks keep running.
 
 use std::time::Duration;
 
@@ -22,7 +22,7 @@ pub enum LeasePolicy {
     /// No region. Every current read takes a barrier, and no answer depends on a clock.
     ///
     /// No write then waits for the lease of a region that has failed. It is not the default because the median read takes 70
-    /// ms instead of 1, and a write twice as long. Choose it if clocks may stand still or run at a wrong rate. See
+    /// ms instead of 1, and a write twice as long. Choose it if clocks may run at a wrong rate. See
     /// journal/protocol/readers.md.
     None,
 }
@@ -36,6 +36,12 @@ pub struct Settings {
     pub shards: u16,
     /// How each group's lease regions are chosen.
     pub lease_policy: LeasePolicy,
+    /// Whether a lease also answers the current reads that no gateway or other node has stamped.
+    ///
+    /// That saves those who call a node directly a round trip to the nearest majority. It is off because a clock cannot show
+    /// its own pause, so a paused virtual machine would answer stale for up to a second after it wakes. Turn it on only if
+    /// nothing can stop the machine's clocks. See journal/bugs/bug-1400-a-stopped-clock.md.
+    pub trusts_own_clock: bool,
     /// How many groups' first reads in a second make this region a lease region, beyond those that its reads under a lease earn.
     pub first_reads: u32,
     /// How many of the groups that it has lost while it was away a host takes back unasked. Of millions, most will not be used for hours.
@@ -98,6 +104,7 @@ impl Default for Settings {
             quorum: Quorum::FIVE,
             shards: 256,
             lease_policy: LeasePolicy::default(),
+            trusts_own_clock: false,
             first_reads: 50,
             ousted_groups: 4096,
             lease: Duration::from_millis(500),

@@ -105,7 +105,7 @@ pub struct ReadStamp {
 }
 
 impl ReadStamp {
-    /// The read relies on the node's clock alone.
+    /// Nobody has stamped the read, so it takes a barrier, unless the node [trusts its own clock](crate::Settings::trusts_own_clock).
     pub const NONE: ReadStamp = ReadStamp { reading: Instant(0), elapsed: Duration::ZERO };
     /// The read relies on no clock, and so on no lease.
     pub const BARRIER: ReadStamp = ReadStamp { reading: Instant(u64::MAX), elapsed: Duration::ZERO };

@@ -4,7 +4,6 @@ use std::fmt::Write;
 
 use fastrand::Rng;
 use quorate_protocol::rules::{self, Rule};
-use quorate_sim::script::Script;
 use quorate_sim::script::Shaken;
 
 /// A script in which leaders change without writing, and leave votes with a minority for a long time. Random runs seldom
@@ -223,23 +222,4 @@ fn making_old_incarnations_void_loses_no_write_and_brings_none_back() {
     assert_eq!(Vec::from_iter(failures(heirs, seeds).take(5)), []);
     rules::switch_off(Some(Rule::VoidVotesAreDropped));
     assert!(failures(heirs, 1000).any(|(_, failure)| failure.starts_with("missed write")));
-}
-
-/// The node has heard no peer since its clock stood still, and no gateway has stamped the read.
-#[test]
-#[should_panic(expected = "known issue 1400:")]
-fn known_issue_1400_a_node_whose_clock_stood_gives_a_direct_caller_no_stale_read() {
-    let script = "cluster readers=all
-write a x=1
-run 500
-isolate a
-freeze a
-run 1000
-write c x=2
-resume a
-read a x
----
-";
-    let played = Script::play(script).unwrap();
-    assert!(!played.contains("a reads x=1"), "known issue 1400: {played}");
 }

@@ -35,6 +35,7 @@ fn witness(rule: Rule) -> (&'static str, Option<&'static str>) {
         StandstillEndsWrites => ("clocks/a_write_that_waited_through_a_standstill_is_dropped", LATE),
         StandstillEndsForwards => ("clocks/a_forward_from_before_a_standstill_is_dropped", LATE),
         StandstillEndsLeases => ("clocks/a_peer_ends_the_lease_of_a_node_whose_clock_stood", STALE),
+        LeaseNeedsStamp => ("clocks/a_direct_read_relies_on_no_lease", STALE),
         GrantFollowsStamp => ("clocks/a_stamp_from_after_a_standstill", STALE),
         GrantOutlastsStamp => ("clocks/a_stamp_from_before_a_standstill", STALE),
         SameLogBefore => ("late/an_old_vote_does_not_undo_a_later_write", LATE),

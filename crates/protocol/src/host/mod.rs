@@ -272,6 +272,9 @@ impl Host {
         footprint: Footprint,
         stamp: ReadStamp,
     ) {
+        // Script: clocks/a_direct_read_relies_on_no_lease
+        let is_unchecked = stamp == ReadStamp::NONE && !self.env.settings.trusts_own_clock;
+        let stamp = if is_unchecked && !Rule::LeaseNeedsStamp.is_off() { ReadStamp::BARRIER } else { stamp };
         self.request(now, ticket, group, Input::Read(ticket, freshness, footprint, stamp));
     }
 

@@ -62,8 +62,17 @@ async fn quiet_and_loaded(rig: &Rig, round: impl AsyncFn(i64)) {
     load.finish(rig).await;
 }
 
+/// A cluster whose leases answer those who call a node directly. No stamp then covers for a lease that has run out.
+async fn start_trusting_clocks(change: impl FnOnce(&mut DemoOptions)) -> Rig {
+    Rig::start_with(|options| {
+        options.settings.push("trust_own_clock=true".into());
+        change(options);
+    })
+    .await
+}
+
 async fn paused_and_restarted(policy: &str) {
-    let rig = Rig::start_with(|options| options.readers = Some(policy.into())).await;
+    let rig = start_trusting_clocks(|options| options.readers = Some(policy.into())).await;
     let node = || rig.name(HOLDER);
     let (pause, resume) = (Fault::Pause { node: node() }, Fault::Resume { node: node() });
     let (kill, start) = (Fault::Kill { node: node() }, Fault::Start { node: node() });
@@ -87,7 +96,7 @@ async fn one_of_five_readers_is_paused_or_restarted() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_holders_wall_clock_moves_by_hours() {
     let clock = FakeClock::new();
-    let rig = Rig::start_with(|options| clock.give_to("us-west-1", options)).await;
+    let rig = start_trusting_clocks(|options| clock.give_to("us-west-1", options)).await;
     let restart = async || {
         rig.inject(Fault::Kill { node: rig.name(HOLDER) }).await;
         rig.inject(Fault::Start { node: rig.name(HOLDER) }).await;
@@ -129,6 +138,31 @@ async fn a_node_whose_clocks_stood_still_gives_no_stale_read_through_its_neighbo
     assert!(!counts.contains(&Some(1)), "{counts:?}");
     rig.mend().await;
     eventually("the region serves again", async || neighbour.count(1).await.ok() == Some(2)).await;
+}
+
+/// Bug 1400. The node wakes with what looks like a good lease, and hears nobody but its client.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_whose_clocks_stood_still_gives_no_stale_read_to_a_direct_caller() {
+    let (rig, _scratch) = crate::late_writes::start_with_pausing_clocks(true).await;
+    let (home, elsewhere) = (rig.client(UsEast), rig.client(UsWest));
+    home.mark(1, 1).await.unwrap();
+    let transaction = home.begin().await.unwrap();
+    eventually("the node has a lease", async || {
+        home.count(1).await.ok() == Some(1) && metric(rig.node(UsEast), "quorate_leased_replicas").await > 0
+    })
+    .await;
+
+    rig.inject(Fault::Pause { node: rig.name(UsEast) }).await;
+    rig.inject(Fault::Dark { region: UsEast }).await;
+    let (count, ()) = tokio::join!(elsewhere.mark(1, 2), tokio::time::sleep(Duration::from_millis(4200)));
+    assert_eq!(count.unwrap(), 2);
+    rig.inject(Fault::Resume { node: rig.name(UsEast) }).await;
+    let reads = [ConsistencyType::ReadConsistency(1), ConsistencyType::Transaction(transaction)]
+        .map(|how| crate::spanning::sum(&home, how, "Tally", [1]));
+    let counts = Vec::from_iter(join_all(reads).await.into_iter().map(Result::ok));
+    assert!(!counts.contains(&Some(1)), "{counts:?}");
+    rig.mend().await;
+    eventually("the node serves again", async || home.count(1).await.ok() == Some(2)).await;
 }
 
 /// A stamp from hours ago would give a new entity a wrong time.
@@ -327,22 +361,22 @@ async fn a_transactions_later_reads_are_as_current_as_its_first() {
 }
 
 /// libfaketime, told the offset through a file.
-struct FakeClock(TempDir);
+pub struct FakeClock(TempDir);
 
 impl FakeClock {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let clock = Self(TempDir::new().unwrap());
         clock.set("+0");
         clock
     }
 
-    fn set(&self, offset: &str) {
+    pub fn set(&self, offset: &str) {
         let draft = self.0.path().join("draft");
         std::fs::write(&draft, format!("{offset}\n")).unwrap();
         std::fs::rename(draft, self.0.path().join("offset")).unwrap();
     }
 
-    fn give_to(&self, node: &str, options: &mut DemoOptions) {
+    pub fn give_to(&self, node: &str, options: &mut DemoOptions) {
         let variables = [
             ("LD_PRELOAD", libfaketime()),
             ("FAKETIME_TIMESTAMP_FILE", self.0.path().join("offset")),
@@ -353,7 +387,7 @@ impl FakeClock {
     }
 }
 
-fn libfaketime() -> PathBuf {
+pub fn libfaketime() -> PathBuf {
     let multiarch = format!("/usr/lib/{}-linux-gnu", std::env::consts::ARCH);
     let places = [&multiarch, "/usr/lib64", "/usr/lib"];
     let mut libraries = places.iter().map(|place| Path::new(place).join("faketime/libfaketimeMT.so.1"));

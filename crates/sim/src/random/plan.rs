@@ -36,7 +36,8 @@ impl Plan {
     /// The plan that this seed stands for, in so many regions.
     pub fn draw_for(quorum: Quorum, seed: u64) -> Plan {
         let random = &mut Rng::with_seed(Rng::with_seed(seed).u64(..));
-        let mut settings = Settings { quorum, ..settings(random) };
+        let has_standstills = seed % 9 == 2;
+        let mut settings = Settings { quorum, trusts_own_clock: !has_standstills, ..settings(random) };
         settings.compared_groups = [1, 0, Settings::default().compared_groups, 0][(seed / 2 % 4) as usize];
         if seed.is_multiple_of(7) {
             settings.held_bytes = [0, 200][(seed % 2) as usize];
@@ -77,7 +78,7 @@ impl Plan {
             length,
             episodes: episodes(random, quorum, length),
             heal_majority_first,
-            has_standstills: seed % 9 == 2,
+            has_standstills,
         }
     }
 }
@@ -91,6 +92,7 @@ pub(crate) fn settings(random: &mut Rng) -> Settings {
         quorum: usual.quorum,
         shards: random.one_of(&[1, 1, 1, 2, 3]),
         lease_policy: random.one_of(&[Adaptive, Adaptive, Adaptive, All, All, None]),
+        trusts_own_clock: true,
         first_reads: usual.first_reads,
         ousted_groups: usual.ousted_groups,
         lease: Duration::from_millis(lease),

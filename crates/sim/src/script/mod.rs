@@ -175,12 +175,14 @@ fn setup(options: &[(String, String)], base: Option<Settings>) -> Result<Setup, 
     // Many scripts rest on when pings are sent, which must not depend on how long they have been idle.
     // Settings that were drawn for a shaken script keep the slower idle pings that nodes use.
     let steady = Settings { idle_ping_factor: 1, compared_groups: 0, ..Settings::default() };
-    let mut settings = Settings { shards: 1, ..base.unwrap_or(steady) };
+    // Most scripts have no gateway, and stop no clock. Their reads are to use leases all the same.
+    let mut settings = Settings { shards: 1, trusts_own_clock: true, ..base.unwrap_or(steady) };
     let mut forecasters = Nodes::ALL;
     for (name, value) in options {
         match (name.as_str(), value.as_str()) {
             ("readers", "all") => settings.lease_policy = LeasePolicy::All,
             ("readers", "none") => settings.lease_policy = LeasePolicy::None,
+            ("trusts_own_clock", _) => settings.trusts_own_clock = value.parse()?,
             ("forecasts", "none") => forecasters = Nodes::default(),
             ("regions", _) => settings.quorum = value.parse::<usize>()?.try_into()?,
             ("shards", _) => settings.shards = value.parse()?,

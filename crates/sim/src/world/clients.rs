@@ -87,8 +87,8 @@ impl World {
         let ticket = Ticket(self.next_ticket);
         self.note(format_args!("{node} is asked #{}: {ask:?} in group {}", ticket.0, group_number(group)));
         let stamp = if let Ask::Read(..) = ask { self.stamp(node) } else { ReadStamp::NONE };
-        let (sent, floor) = match stamp {
-            ReadStamp::NONE => self.as_of(node, group),
+        let (sent, floor) = match ask {
+            Ask::Commit(..) => self.as_of(node, group),
             _ => (self.now(), self.oracle.end(group)),
         };
         let pending = Pending { request, began: self.now(), asked: self.now(), sent, floor, seen: None };
