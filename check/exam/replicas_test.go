@@ -46,6 +46,7 @@ const (
 	deferredMovesOn    bug = "a read-only transaction's deferred keys come from a later state"
 	lookupsMoveOn      bug = "one group's keys are deferred outside a transaction"
 	batchesMoveOn      bug = "a query's second batch comes from a later state"
+	batchesGrow        bug = "a later batch of a query shows the entities that were created since the first"
 	dearQueriesStop    bug = "an expensive query makes the other project's calls fail"
 	twinsAcknowledged  bug = "a different commit under one id gets the first one's results"
 	doubtInvitesCopies bug = "a commit without an id that has applied gets a code on which libraries resend"
@@ -383,6 +384,7 @@ func (r replica) ask(options *pb.ReadOptions, query *pb.Query) ([]*pb.Entity, er
 
 // remainder is what a long query has yet to give.
 type remainder struct {
+	first *pb.Entity
 	rows  []*pb.Entity
 	after []byte
 	limit int32
@@ -396,14 +398,18 @@ func (r replica) rowsOf(request *pb.RunQueryRequest) ([]*pb.Entity, error) {
 		return r.ask(request.ReadOptions, query)
 	}
 	left := stored.(remainder)
-	if request.ReadOptions != nil || query.Limit.GetValue() == left.limit || r.bug == oldBatches {
+	if request.ReadOptions != nil || r.bug == oldBatches {
 		return left.rows, nil
 	}
 	query.StartCursor = left.after
 	rows, err := r.ask(nil, query)
-	if query.Limit == nil && !slices.Equal(rows, left.rows) {
+	compared := rows
+	if r.bug == batchesGrow {
+		compared = rows[:min(len(rows), len(left.rows))]
+	}
+	if query.Limit.GetValue() == max(left.limit, 0) && !slices.Equal(compared, left.rows) {
 		query.StartCursor, query.EndCursor = nil, left.after
-		if shown, _ := r.ask(nil, query); r.versionOf(shown[0]) > r.versionOf(left.rows[0]) {
+		if shown, _ := r.ask(nil, query); shown[0] != left.first {
 			return nil, errAborted
 		}
 	}
@@ -419,14 +425,19 @@ func (r replica) RunQuery(ctx context.Context, request *pb.RunQueryRequest) (*pb
 		slices.Reverse(rows)
 	}
 	batch := &pb.QueryResultBatch{MoreResults: pb.QueryResultBatch_NO_MORE_RESULTS}
-	count := min(len(rows), 1000)
-	for _, entity := range rows[:count] {
+	count, size := 0, 0
+	for _, entity := range rows {
+		// A current query fills its reply.
+		if size += proto.Size(entity); size > 3_900_000 || count == 1000 && request.ReadOptions != nil {
+			break
+		}
+		count++
 		batch.EntityResults = append(batch.EntityResults, &pb.EntityResult{Entity: entity, Cursor: []byte(position(entity, request.GetQuery()))})
 		batch.EndCursor = []byte(position(entity, request.GetQuery()))
 	}
 	if count < len(rows) {
 		if batch.MoreResults = pb.QueryResultBatch_NOT_FINISHED; r.bug != batchesMoveOn {
-			left := remainder{rows[count:], batch.EndCursor, request.GetQuery().Limit.GetValue() - int32(count)}
+			left := remainder{rows[0], rows[count:], batch.EndCursor, request.GetQuery().Limit.GetValue() - int32(count)}
 			batch.EndCursor = []byte(rand.Text())
 			r.library.unfinished.Store(string(batch.EndCursor), left)
 		}

@@ -189,6 +189,7 @@ func TestEveryBugPlantedForTheHostileClientsIsCaughtAndNamed(t *testing.T) {
 		deferredMovesOn:    {judge.CommittedPrefix, "large-entities"},
 		lookupsMoveOn:      {judge.CommittedPrefix, "long-reads"},
 		batchesMoveOn:      {judge.CommittedPrefix, "long-reads"},
+		batchesGrow:        {judge.CommittedPrefix, "long-reads"},
 		dearQueriesStop:    {judge.Isolation, "dear-queries"},
 		twinsAcknowledged:  {judge.AtMostOnce, "twins"},
 		doubtInvitesCopies: {judge.AtMostOnce, "new-keys"},

@@ -253,7 +253,13 @@ func largeEntities(t *Trial) {
 	t.discard(current)
 }
 
-// longReads reads a group outside any transaction, and rewrites all that it reads after the first reply.
+// overfill makes the first of these documents of edition 1 too large for one reply. Only that ends a current query's batch.
+func (t *Trial) overfill(documents []*pb.Entity) {
+	copy(documents, t.documents(documentKind, 5, properties{"edition": integer(1), "padding": padding(900_000, 0)}))
+}
+
+// longReads reads a group outside any transaction. After the first reply, one commit rewrites all that it reads,
+// or else the first entity, and adds one at the end.
 // Whoever follows the cursors or the deferred keys, at any nodes, must be shown one state, or get an error.
 func longReads(t *Trial) {
 	c := caller{node: t.anyNode(), eventual: t.chance(0.3), excuse: history.Expensive}
@@ -265,20 +271,26 @@ func longReads(t *Trial) {
 		return t.documents(documentKind, 4, properties{"edition": integer(number), "padding": padding(900_000, 0)})
 	}
 	old := edition(1)
+	// The request for a current query's next batch may be a new query, which must see the new edition.
+	mayAbort := isQuery && !c.eventual && t.chance(0.7)
+	if mayAbort {
+		t.overfill(old)
+	}
 	t.need(t.store(fmt.Sprintf("writes %d entities", len(old)), old))
 	current := old
 	var ops []*history.Op
 	var found []*pb.EntityResult
 	query, keys := t.query(documentKind), keysOf(old)
-	// Without a limit, the request for a current query's next batch may be a new query, which must see the new edition.
-	mayAbort := isQuery && !c.eventual && pick(t, true, false)
-	if !mayAbort && !c.eventual {
-		query.Limit = wrapperspb.Int32(1 << 30)
-	}
+	query.Limit = pick(t, nil, nil, wrapperspb.Int32(1<<30))
 	for query != nil && len(keys) > 0 {
 		if len(ops) == 1 {
 			current = edition(2)
-			t.write(history.Expensive, "rewrites them all", each(current, upsert)...)
+			if isQuery && t.chance(0.5) {
+				current = t.documents(documentKind, len(old)+1, properties{"edition": integer(2)})
+				t.write(history.Expensive, "rewrites the first, and adds one", upsert(current[0]), upsert(current[len(old)]))
+			} else {
+				t.write(history.Expensive, "rewrites them all", each(current, upsert)...)
+			}
 			c.node = pick(t, c.node, t.anyNode())
 		}
 		if isQuery {
@@ -290,9 +302,12 @@ func longReads(t *Trial) {
 		}
 	}
 	last := ops[len(ops)-1]
-	differs := func(r *pb.EntityResult) bool { return !sameProperties(r.Entity, found[0].Entity) }
+	isMixed := slices.ContainsFunc(found, func(r *pb.EntityResult) bool { return !sameProperties(r.Entity, found[0].Entity) })
+	if mayAbort {
+		isMixed = !slices.EqualFunc(found, old, func(got *pb.EntityResult, want *pb.Entity) bool { return sameProperties(got.Entity, want) })
+	}
 	switch isWhole := len(found) == len(old) || len(found) == 0 && c.eventual; {
-	case succeeded(last) && (!isWhole || slices.ContainsFunc(found, differs)):
+	case succeeded(last) && (!isWhole || isMixed):
 		t.object(judge.CommittedPrefix, "The replies to one read do not show one state of the group.", ops...)
 	case last.Answers[0].Code == history.Aborted && t.calm() && !mayAbort:
 		t.object(judge.Progress, "A long read was aborted by a write, although no fault was active.", ops...)

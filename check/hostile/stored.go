@@ -33,10 +33,8 @@ func unfinishedCursors(t *Trial) {
 	const count, high = 1100, 5000
 	documents := t.documents(documentKind, count, properties{"edition": integer(1)})
 	query := t.query(documentKind)
-	if query.Limit = pick(t, nil, wrapperspb.Int32(high)); query.Limit != nil {
-		// With such a limit, only a full reply ends a batch.
-		copy(documents, t.documents(documentKind, 5, properties{"edition": integer(1), "padding": padding(900_000, 0)}))
-	}
+	query.Limit = pick(t, nil, wrapperspb.Int32(high))
+	t.overfill(documents)
 	t.need(t.store(fmt.Sprintf("writes %d entities", count), documents))
 	first, batch := t.runBatch(caller{node: t.anyNode()}, fmt.Sprint("the first batch, with the limit ", query.Limit), query)
 	t.need(batch.GetMoreResults() == pb.QueryResultBatch_NOT_FINISHED)

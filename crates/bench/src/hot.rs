@@ -217,7 +217,9 @@ impl Calendar {
         }
         let mut present = rustc_hash::FxHashSet::default();
         let all = Query::new(self.root.clone(), "Event");
-        session.scan(all, Reading::Current, |event| _ = present.insert(event.id)).await?;
+        let transaction = session.begin_read_only().await?;
+        session.scan(all, Reading::Within(transaction.clone()), |event| _ = present.insert(event.id)).await?;
+        session.commit(transaction, Vec::new()).await?;
         for (number, status) in (1..).zip(&self.known.borrow().statuses) {
             match (status, present.contains(&number)) {
                 (TxnStatus::Committed, false) => {

@@ -20,7 +20,7 @@ func TestLongQueryShowsOneState(t *testing.T) {
 	all, edition := datastore.NewQuery("Message").Ancestor(parent), 0
 	tx, err := client.NewTransaction(t.Context(), datastore.ReadOnly)
 	check(t, err)
-	for _, query := range []*datastore.Query{all.Transaction(tx), all.Limit(1e9), all.Limit(messages)} {
+	for _, query := range []*datastore.Query{all.Transaction(tx), all, all.Limit(1e9), all.Limit(messages)} {
 		var seen []counter
 		var value counter
 		results := client.Run(t.Context(), query)

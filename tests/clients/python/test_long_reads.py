@@ -62,29 +62,34 @@ def test_a_long_query_in_a_busy_mailbox_succeeds_and_shows_one_state(regions, cl
     assert len({message["edition"] for message in messages if message.key in marked}) == 1
 
 
-def test_an_export_ends_while_mail_arrives(regions, client, user):
+@pytest.mark.parametrize("is_large", [False, True])
+def test_an_export_ends_while_mail_arrives_and_shows_whole_deliveries(regions, client, user, is_large):
     keys = mailbox(client, user, MESSAGES)
+    if is_large:
+        client.put_multi([entity(key, body=b"x" * 900_000) for key in keys[1:6]], retry=WHEN_THERE_IS_ROOM)
 
     def deliver(number):
         children = [entity(client.key(kind, MESSAGES + number, parent=user)) for kind in ("Body", "Message")]
         regions[1].put_multi([entity(user, last=number), *children])
 
-    with busy(deliver) as await_a_write:
+    with busy(deliver) as await_a_write, client.transaction(read_only=True) if is_large else contextlib.nullcontext():
+        await_a_write()
         found = []
         for page in client.query(ancestor=user).fetch().pages:
-            found += [one.key for one in page if one.kind == "Message"]
+            found += [one.key for one in page]
             await_a_write()
-    assert found[:MESSAGES] == keys and len(found) == len(set(found)) > MESSAGES
+    bodies, messages = ([key.id for key in found if key.kind == kind] for kind in ("Body", "Message"))
+    assert bodies and messages == [key.id for key in keys] + bodies
 
 
 @pytest.mark.parametrize("limit", [None, 10**9])
-def test_a_current_query_fails_rather_than_mix_two_editions(client, user, limit):
+@pytest.mark.parametrize("ahead", [1500, 1501], ids=["changed", "created"])
+def test_a_current_query_fails_rather_than_mix_two_editions(client, user, limit, ahead):
     keys = mailbox(client, user, 1500)
-    if limit:
-        client.put_multi([entity(key, body=b"x" * 900_000) for key in keys[1:6]], retry=WHEN_THERE_IS_ROOM)
+    client.put_multi([entity(key, body=b"x" * 900_000) for key in keys[1:6]], retry=WHEN_THERE_IS_ROOM)
     pages = client.query(kind="Message", ancestor=user).fetch(limit=limit).pages
     next(pages)
-    client.put_multi([entity(keys[0], edition=1), entity(keys[-1], edition=1)])
+    client.put_multi([entity(keys[0], edition=1), entity(client.key("Message", ahead, parent=user), edition=1)])
     with pytest.raises(Conflict, match="read-only transaction"):
         next(pages)
 

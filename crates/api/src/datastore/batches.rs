@@ -25,6 +25,8 @@ struct Source {
     /// The query began as a snapshot read, so a current read must not go on from its state.
     may_lag: bool,
     snapshot: Option<SnapshotId>,
+    /// Its client may give it to the program. From a client that never does, it therefore begins a new query.
+    is_handed_out: bool,
 }
 
 impl Call<'_> {
@@ -41,7 +43,9 @@ impl Call<'_> {
         let age = if source.is_some() { u64::MAX } else { 0 };
         let must_be_current = !may_lag && read.may_be_new();
         let request = self.stamped(ReadRequest::new(group, how, SnapshotUse::KeepIfUnfinished, read));
-        let answer = match source.filter(|source| may_lag || !source.may_lag) {
+        let is_handed_out = !self.caller.library.habits().hides_cursors;
+        let is_new = |source: &Source| (source.may_lag && !may_lag) || (source.is_handed_out && !is_handed_out);
+        let answer = match source.filter(|source| !is_new(source)) {
             Some(source) if must_be_current => {
                 Box::pin(self.read_current_batch(request, source.snapshot)).await
             }
@@ -63,7 +67,7 @@ impl Call<'_> {
             let start = out.len() - reply.body.len();
             if reply.unfinished.is_some() {
                 let mut note = CursorNote::default();
-                postcard::to_slice(&Source { may_lag, snapshot }, &mut note)
+                postcard::to_slice(&Source { may_lag, snapshot, is_handed_out }, &mut note)
                     .expect("a note has room for a source");
                 reply.write_note(&mut out[start..], &note);
             }

@@ -25,7 +25,7 @@ use crate::stored::{self, Stored};
 use crate::{Corrupt, Reply, pb, value};
 
 /// The most results that one batch returns, and that it skips. Clients ask for the rest by themselves.
-pub(super) const MAX_RETURNED: usize = 1000;
+const MAX_RETURNED: usize = 1000;
 /// The ndb client counts by skipping 10,000 at a time. That must leave a batch unfinished, so that the next continues it.
 const MAX_SKIPPED: usize = 9_999;
 /// A batch takes no more results once it is this long.
@@ -67,8 +67,8 @@ pub struct Listing {
     pub continuation: Option<Continuation>,
     /// Its program can get the cursor of an unfinished batch, so nothing tells a request for the rest from a new query.
     pub(super) has_open_cursors: bool,
-    /// A request for the rest could have an [unclear end](Listing::unclear_end), or be aborted although its program has given it
-    /// a large limit in order to see one state. So the batch takes all that fits.
+    /// A request for the rest could have an [unclear end](Listing::unclear_end), or be aborted by a write.
+    /// So the batch takes all that fits.
     pub(super) may_lose_its_rest: bool,
     /// The [trailer](super::cursor::split_trailer) of a global query's cursor.
     pub(super) trailer: Vec<u8>,
@@ -206,9 +206,7 @@ impl Listing {
                     }
                     seen += 1;
                     digest.add(&self.shape, &hit)?;
-                    if let Some(earlier) = earlier
-                        && self.overlaps(&hit, earlier)?
-                    {
+                    if earlier.is_some() {
                         overlapping.add(&self.shape, &hit)?;
                     }
                     edge.at.truncate(0);

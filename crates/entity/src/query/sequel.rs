@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::cursor::Habits;
-use super::listing::{MAX_RETURNED, Shape};
+use super::listing::Shape;
 use super::search::Hit;
 use super::{Listing, Order, Query, Search};
 use crate::ordered::Edge;
@@ -95,8 +95,7 @@ impl Listing {
             self.query.end = std::mem::replace(&mut rest.end, Edge::LAST);
         }
         let may_lose_its_end = !habits.repeats_the_end && self.query.end != Edge::LAST;
-        let may_be_aborted = habits.is_current && self.limit > Some(MAX_RETURNED);
-        self.may_lose_its_rest = is_open && (may_lose_its_end || may_be_aborted);
+        self.may_lose_its_rest = is_open && (may_lose_its_end || habits.is_current);
         self
     }
 
@@ -134,12 +133,6 @@ impl Listing {
             }
             _ => self.run(searcher, version, None),
         }
-    }
-
-    /// Whether a result belongs to the overlap with the state of an `earlier` version. A query without a limit may
-    /// also show entities that have been created since, or else it could never end in a group that keeps growing.
-    pub(super) fn overlaps(&self, hit: &Hit, earlier: u64) -> Result<bool, Corrupt> {
-        Ok(self.limit.is_some() || Stored::parse(hit.row)?.created()? <= earlier)
     }
 
     /// A hash of the results between two edges.

@@ -313,7 +313,7 @@ fn a_lookup_that_repeats_a_few_large_entities_ends_within_the_replies_that_every
 
 /// Bug 415.
 #[test]
-fn a_current_batch_fits_the_earlier_state_unless_it_differs_in_more_than_new_entities() {
+fn a_current_batch_fits_the_earlier_state_only_if_that_has_the_same_results() {
     let put = |id: &str| upsert(&format!("User/ada/Message/{id}"), &[("time", int(i64::MAX))]);
     let remove = |id: &str| delete(&format!("User/ada/Message/{id}"));
     let earlier = mailbox("", 1200);
@@ -327,12 +327,24 @@ fn a_current_batch_fits_the_earlier_state_unless_it_differs_in_more_than_new_ent
     let keys_by_time =
         pb::Query { projection: projection(&["__key__"]), ..query("User/ada", "Message", vec![], &["time"]) };
     for query in [&messages(), &keys_by_time] {
-        assert!(fits(query, &[remove("1"), put("new")]));
-        for ahead in [&[put("1100")][..], &[remove("1200")], &[remove("1200"), put("1200")]] {
+        assert!(fits(query, &[remove("1")]));
+        for ahead in [&[put("1100")][..], &[put("new")], &[remove("1200")], &[remove("1200"), put("1200")]] {
             assert!(!fits(query, ahead));
         }
     }
     assert!(fits(&messages(), &[put("1")]) && !fits(&keys_by_time, &[put("1")]), "it would come twice");
+}
+
+/// Bug 415. A write could abort it between two batches.
+#[test]
+fn a_current_query_that_fits_in_a_reply_takes_one_batch() {
+    let habits = Habits { is_current: true, ..Habits::default() };
+    let large = query("User/ada", "Body", vec![], &[]);
+    for (replica, query) in [(mailbox("", 3000), messages()), (bodies(4, "b", 1_000_000).0, large)] {
+        for limit in [None, Some(20), Some(5000)] {
+            assert_eq!(replica.read(&with_habits(&pb::Query { limit, ..query.clone() }, habits)).unfinished, None);
+        }
+    }
 }
 
 /// Bug 415. The request is the same, byte for byte, as that of an iterator.

@@ -29,6 +29,13 @@ async fn rewrite(client: &Client, edition: i64) {
     write(client, (0..MESSAGES).map(message)).await;
 }
 
+/// Adds large entities, so that the replies to a current query are full after the messages 999 and 1999.
+async fn add_ballast(client: &Client) {
+    for paths in [&["0500a", "0500b", "0500c", "0500d", "0999a"][..], &["1999a", "1999b", "1999c", "1999d"]] {
+        write(client, paths.iter().map(|path| put(&format!("ada/{path}"), blob(900_000)))).await;
+    }
+}
+
 async fn batch(
     client: &Client,
     how: ReadConsistency,
@@ -42,10 +49,10 @@ async fn batch(
 fn editions(batch: &pb::QueryResultBatch) -> BTreeSet<i64> {
     let edition = |result: &pb::EntityResult| match result.entity.as_ref().unwrap().properties["a"].value_type
     {
-        Some(ValueType::IntegerValue(edition)) => edition,
-        _ => unreachable!("only numbers are written"),
+        Some(ValueType::IntegerValue(edition)) => Some(edition),
+        _ => None,
     };
-    batch.entity_results.iter().map(edition).collect()
+    batch.entity_results.iter().filter_map(edition).collect()
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -75,6 +82,7 @@ async fn the_batches_of_a_query_show_one_state_at_whichever_nodes_they_are_asked
     }
 
     // A new query from such a cursor is as fresh as it asks to be.
+    add_ballast(&clients[0]).await;
     for (first, limit) in [(Strong, Some(50)), (Eventual, None)] {
         let cursor = patiently(async || batch(&clients[0], first, &Bytes::new(), None).await)
             .await
@@ -92,6 +100,7 @@ async fn a_query_that_has_lost_its_snapshot_goes_on_only_while_its_results_are_u
     let running = Running::start(|_| {}).await;
     let (first, other) = (Client::plain(&running.nodes[0]), Client::plain(&running.nodes[1]));
     rewrite(&other, 1).await;
+    add_ballast(&other).await;
     let cursor =
         patiently(async || batch(&first, Strong, &Bytes::new(), None).await).await.unwrap().end_cursor;
     let region = running.nodes[0].region;
@@ -117,6 +126,7 @@ async fn a_stored_cursor_reads_the_present_state_if_the_results_before_it_are_un
     let running = Running::start(|_| {}).await;
     let (first, other) = (Client::plain(&running.nodes[0]), Client::plain(&running.nodes[1]));
     rewrite(&first, 1).await;
+    add_ballast(&first).await;
     let cursor =
         patiently(async || batch(&first, Strong, &Bytes::new(), None).await).await.unwrap().end_cursor;
     write(&first, [put("ada/1500", value(ValueType::IntegerValue(2)))]).await;
@@ -139,26 +149,23 @@ async fn a_cursor_gives_only_results_that_are_current_and_fit_the_earlier_ones()
     let next = async |cursor: &Bytes| patiently(async || batch(&client, Strong, cursor, None).await).await;
     let change = async |path| write(&client, [put(path, value(ValueType::IntegerValue(2)))]).await;
     rewrite(&client, 1).await;
+    add_ballast(&client).await;
     let cursor = next(&Bytes::new()).await.unwrap().end_cursor;
 
     // A program that changes what it has read goes on.
     change("ada/0001").await;
     change("ada/2400").await;
     let second = next(&cursor).await.unwrap();
-    assert_eq!((editions(&second), second.entity_results.len()), ([1].into(), 1000));
+    assert_eq!((editions(&second), second.entity_results.len()), ([1].into(), 1004));
     assert_eq!(code(next(&second.end_cursor).await), Code::Aborted);
     change("ada/1500").await;
     assert_eq!(code(next(&cursor).await), Code::Aborted);
 
-    // Bug 1200. A limit leaves the same doubt, and such a query admits no new entity.
+    // Bug 1200. A limit leaves the same doubt.
     let limited = async |cursor: &Bytes, limit| {
         patiently(async || batch(&client, Strong, cursor, Some(limit)).await).await
     };
-    // The first batch ends after these four, and before "ada/1000".
-    write(&client, ["ada/0999a", "ada/0999b", "ada/0999c", "ada/0999d"].map(|path| put(path, blob(900_000))))
-        .await;
     let first = async |limit| {
-        write(&client, [put("ada/1000", blob(900_000))]).await;
         let found = limited(&Bytes::new(), limit).await.unwrap();
         (found.end_cursor, limit - found.entity_results.len() as i32)
     };
@@ -173,20 +180,26 @@ async fn a_cursor_gives_only_results_that_are_current_and_fit_the_earlier_ones()
     assert_eq!(editions(&limited(&cursor, rest).await.unwrap()), [1, 2].into());
 }
 
+/// Bug 415. Each delivery adds a message ahead of the cursor. The second also changes the root, which is behind it.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_query_without_a_limit_ends_while_mail_arrives_and_each_batch_is_current() {
+async fn a_query_without_a_limit_shows_all_of_a_delivery_or_is_aborted() {
     let running = Running::start(|_| {}).await;
     let clients = Vec::from_iter(running.nodes.iter().map(Client::plain));
+    let next = async |node: usize, cursor: &Bytes| {
+        patiently(async || batch(&clients[node], Strong, cursor, None).await).await
+    };
+    let deliver = async |paths: &[&str], edition| {
+        write(&clients[4], paths.iter().map(|path| put(path, value(ValueType::IntegerValue(edition))))).await;
+    };
     rewrite(&clients[0], 0).await;
-    let (mut cursor, mut batches) = (Bytes::new(), Vec::new());
-    for (number, client) in (1..=3).zip(&clients) {
-        let paths = ["ada".into(), format!("ada/-{number}"), format!("ada/new{number}")];
-        write(&clients[4], paths.map(|path| put(&path, value(ValueType::IntegerValue(number))))).await;
-        let found = patiently(async || batch(client, Strong, &cursor, None).await).await.unwrap();
-        batches.push((found.entity_results.len(), Vec::from_iter(editions(&found))));
-        cursor = found.end_cursor;
-    }
-    assert_eq!(batches, [(1000, vec![0, 1]), (1000, vec![0]), (505, vec![0, 1, 2, 3])]);
+    add_ballast(&clients[0]).await;
+    let first = next(0, &Bytes::new()).await.unwrap();
+    deliver(&["ada/1500a"], 1).await;
+    let second = next(1, &first.end_cursor).await.unwrap();
+    deliver(&["ada", "ada/new1"], 2).await;
+    assert_eq!(editions(&second), [0, 1].into());
+    let refusal = next(2, &second.end_cursor).await.map(|it| editions(&it)).unwrap_err();
+    assert!(refusal.code() == Code::Aborted && refusal.message().contains("read-only transaction"), "{refusal}");
 
     // The command hands out no cursors, so it keeps one state whatever is written.
     let listing = tokio::task::spawn_blocking(move || running.command("query Counter/ada --json"));
@@ -194,7 +207,7 @@ async fn a_query_without_a_limit_ends_while_mail_arrives_and_each_batch_is_curre
         let both_ends = ["ada", "ada/new1"].map(|path| put(path, value(ValueType::IntegerValue(edition))));
         _ = clients[0].commit(None, &both_ends).await;
     }
-    assert_eq!(listing.await.unwrap().lines().count(), MESSAGES + 7);
+    assert_eq!(listing.await.unwrap().lines().count(), MESSAGES + 12);
 }
 
 #[tokio::test(flavor = "multi_thread")]

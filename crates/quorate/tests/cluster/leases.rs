@@ -311,8 +311,10 @@ async fn clocks_that_go_back_do_not_hide_the_age_of_a_stored_cursor() {
         Rig::start_with(|options| AMERICAN_NODES.iter().for_each(|it| clock.give_to(it, options))).await;
     let region = quorate_lab::Region::EuEast;
     let client = rig.client(region);
+    // With their cursors, these keys are too long for one reply.
+    let kind = "M".repeat(1500);
     let rewrite = async || {
-        let marks = Vec::from_iter((1..=1500).map(|mark| upsert(key(&[("Tally", 1), ("Mark", mark)]))));
+        let marks = Vec::from_iter((1..=1500).map(|mark| upsert(key(&[("Tally", 1), (&kind, mark)]))));
         eventually("all is written", async || client.commit(None, marks.clone()).await.is_ok()).await;
     };
     rewrite().await;
