@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use quorate_entity::pb;
 use quorate_lab::{Credentials, DEFAULT_DIR, DEFAULT_SERVE_DIR, NodeInfo, NodeState, Served};
 use quorate_node::{clean_token, read_text};
 use serde::de::DeserializeOwned;
@@ -172,9 +173,41 @@ impl Client {
         T::decode(&response.body()[..]).context("cannot read the node's answer")
     }
 
-    /// The same for a call that may be repeated, which it is for a while after a failure that can pass. A node that has never
-    /// answered is more likely a wrong address.
+    /// The same for a call that is harmless to repeat, which it is for a while after a failure that can pass.
     pub fn insist<T: prost::Message + Default>(
+        &self,
+        project: &str,
+        method: &str,
+        request: &impl prost::Message,
+    ) -> Result<T> {
+        assert_ne!(method, "commit", "only `commit_once` may repeat a commit");
+        self.resend(project, method, request)
+    }
+
+    /// Applies the mutations together and at most once, and rides out failures as [`Client::insist`] does.
+    ///
+    /// A node knows a second copy of a commit only by its transaction's id. Without one, the copy would overwrite what has been
+    /// written since the first. So a new transaction is begun only after `ABORTED`, which says that the last never commits.
+    pub fn commit_once(
+        &self,
+        project: &str,
+        database: &str,
+        mutations: Vec<pb::Mutation>,
+    ) -> Result<Vec<pb::MutationResult>> {
+        let beginning = pb::BeginTransactionRequest { database_id: database.into(), ..Default::default() };
+        let mode = pb::commit_request::Mode::Transactional.into();
+        let mut commit =
+            pb::CommitRequest { database_id: database.into(), mode, mutations, ..Default::default() };
+        repeat(INSIST_FOR, is_aborted, || {
+            let begun: pb::BeginTransactionResponse = self.insist(project, "beginTransaction", &beginning)?;
+            commit.transaction_selector =
+                Some(pb::commit_request::TransactionSelector::Transaction(begun.transaction));
+            Ok(self.resend::<pb::CommitResponse>(project, "commit", &commit)?.mutation_results)
+        })
+    }
+
+    /// A node that has never answered is more likely a wrong address, and is not asked again.
+    fn resend<T: prost::Message + Default>(
         &self,
         project: &str,
         method: &str,
@@ -208,6 +241,11 @@ impl Client {
         let response = self.agent.run(request.header(header::CONTENT_TYPE, kind).body(body)?);
         response.with_context(|| format!("no answer from {}", self.origin))
     }
+}
+
+/// Whether a node has answered `ABORTED`.
+pub fn is_aborted(error: &anyhow::Error) -> bool {
+    error.downcast_ref().is_some_and(quorate_api::RpcStatus::is_aborted)
 }
 
 /// The `patience` counts from the first failure, since one call that waits for its project's share can outlast it.

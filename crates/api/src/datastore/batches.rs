@@ -44,7 +44,8 @@ impl Call<'_> {
         let must_be_current = !may_lag && read.may_be_new();
         let request = self.stamped(ReadRequest::new(group, how, SnapshotUse::KeepIfUnfinished, read));
         let is_handed_out = !self.caller.library.habits().hides_cursors;
-        let is_new = |source: &Source| (source.may_lag && !may_lag) || (source.is_handed_out && !is_handed_out);
+        let is_new =
+            |source: &Source| (source.may_lag && !may_lag) || (source.is_handed_out && !is_handed_out);
         let answer = match source.filter(|source| !is_new(source)) {
             Some(source) if must_be_current => {
                 Box::pin(self.read_current_batch(request, source.snapshot)).await

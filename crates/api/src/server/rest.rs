@@ -44,6 +44,11 @@ pub struct RpcStatus {
 }
 
 impl RpcStatus {
+    /// Whether a transaction or a query has ended without effect, and must begin again.
+    pub fn is_aborted(&self) -> bool {
+        Code::from(self.code) == Code::Aborted
+    }
+
     /// Whether the same call may succeed later.
     pub fn may_pass(&self) -> bool {
         matches!(

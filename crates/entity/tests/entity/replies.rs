@@ -342,7 +342,10 @@ fn a_current_query_that_fits_in_a_reply_takes_one_batch() {
     let large = query("User/ada", "Body", vec![], &[]);
     for (replica, query) in [(mailbox("", 3000), messages()), (bodies(4, "b", 1_000_000).0, large)] {
         for limit in [None, Some(20), Some(5000)] {
-            assert_eq!(replica.read(&with_habits(&pb::Query { limit, ..query.clone() }, habits)).unfinished, None);
+            assert_eq!(
+                replica.read(&with_habits(&pb::Query { limit, ..query.clone() }, habits)).unfinished,
+                None
+            );
         }
     }
 }

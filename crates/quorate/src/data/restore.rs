@@ -16,11 +16,11 @@ use serde_json::json;
 use super::export::Chunk;
 use super::notation::{parse_key, show_key};
 use super::progress::{Progress, count};
-use super::writer::Writer;
+use super::writer::{Writer, Written};
 use super::{Common, tree};
 use crate::client::Client;
 use crate::operator::backup::{self, Key};
-use crate::output::say;
+use crate::output::{remark, say};
 
 /// Put one group back as it was at an earlier time, from a backup
 ///
@@ -152,9 +152,12 @@ pub fn run(args: Args) -> Result<()> {
             say!("The present state is saved. To return to it:\n  {commands}")
         }?;
     }
-    let restored = undo(&client, project, differences)
+    let Written { entities: restored, conflicts } = undo(&client, project, differences)
         .with_context(|| format!("{name} may be restored in part, so run this again"))?;
-    let kept = if args.discard_newer { 0 } else { newer };
+    for key in &conflicts {
+        remark!("{} was written during the restore, and is left as it is.", show_key(key));
+    }
+    let kept = conflicts.len() as u64 + if args.discard_newer { 0 } else { newer };
     match json {
         true => say!("{}", json!({ "group": name, "time": time, "restored": restored, "kept_newer": kept })),
         false => {
@@ -259,7 +262,7 @@ fn quoted(word: &str) -> String {
     if is_plain { word.into() } else { format!("'{}'", word.replace('\'', r"'\''")) }
 }
 
-fn undo(client: &Client, project: &str, differences: Vec<Difference>) -> Result<u64> {
+fn undo(client: &Client, project: &str, differences: Vec<Difference>) -> Result<Written> {
     let (mut progress, all) = (Progress::new(), differences.len() as f64);
     Writer::run(client, project, |writer| {
         differences.into_iter().try_for_each(|difference| {

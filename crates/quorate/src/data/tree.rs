@@ -4,13 +4,14 @@ use anyhow::{Context, Result, ensure};
 use quorate_entity::pb;
 use quorate_entity::pb::mutation::Operation;
 use quorate_entity::pb::query_result_batch::MoreResultsType;
+use quorate_entity::pb::read_options::ConsistencyType;
 use serde_json::json;
 
 use super::Common;
 use super::notation::{filter, show_key};
 use super::progress::{Progress, count};
 use super::writer::Writer;
-use crate::client::Client;
+use crate::client::{Client, is_aborted};
 use crate::output::say;
 
 /// Refuses a key that ends with a kind.
@@ -39,17 +40,28 @@ pub fn each_batch(
     mut take: impl FnMut(Vec<pb::EntityResult>) -> Result<()>,
 ) -> Result<()> {
     let partition = key.partition_id.clone().unwrap_or_default();
+    let mut first_time = None;
     loop {
-        let request = pb::RunQueryRequest {
+        let mut request = pb::RunQueryRequest {
             database_id: partition.database_id.clone(),
             partition_id: Some(partition.clone()),
             query_type: Some(pb::run_query_request::QueryType::Query(query.clone())),
             ..Default::default()
         };
-        let response: pb::RunQueryResponse = client
-            .insist(&partition.project_id, "runQuery", &request)
-            .with_context(|| format!("cannot read {}", show_key(key)))?;
-        let batch = response.batch.unwrap_or_default();
+        let run =
+            |request: &_| client.insist::<pb::RunQueryResponse>(&partition.project_id, "runQuery", request);
+        let response = match run(&request) {
+            // The node that kept the query's state has lost it. The other regions have it in their history.
+            Err(error) if is_aborted(&error) => {
+                request.read_options =
+                    Some(pb::ReadOptions { consistency_type: first_time.map(ConsistencyType::ReadTime) });
+                run(&request)
+            }
+            response => response,
+        };
+        let batch =
+            response.with_context(|| format!("cannot read {}", show_key(key)))?.batch.unwrap_or_default();
+        first_time = first_time.or(batch.read_time);
         let is_last = batch.more_results() != MoreResultsType::NotFinished;
         take(batch.entity_results)?;
         if is_last {
@@ -78,7 +90,8 @@ pub(super) fn delete(keys: &[pb::Key], common: &Common) -> Result<()> {
         });
         drop(progress);
         let key = show_key(key);
-        let deleted = deleting.with_context(|| format!("{key} may be deleted in part, so run this again"))?;
+        let deleted =
+            deleting.with_context(|| format!("{key} may be deleted in part, so run this again"))?.entities;
         match common.json {
             true => say!("{}", json!({ "key": key, "deleted": deleted }))?,
             false => say!("deleted {} at and under {key}", count(deleted))?,

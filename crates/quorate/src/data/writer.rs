@@ -1,4 +1,4 @@
-//! Upserts or deletes any number of entities, in many commits at a time. The result is that of making them in order.
+//! Upserts or deletes any number of entities, in many transactions at a time. The result is that of making them in order, each once.
 
 use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::hash::{DefaultHasher, Hasher};
@@ -16,7 +16,7 @@ const BATCHES_AT_ONCE: usize = 16;
 const BATCH_ENTITIES: usize = 1000;
 /// All the batches together stay within what a node takes of one project at a time.
 const BATCH_BYTES: usize = 512 << 10;
-/// Each group is a transaction of its own.
+/// A transaction locks all its groups, if it has several.
 const BATCH_GROUPS: usize = 256;
 
 pub struct Writer<'scope, 'env> {
@@ -27,10 +27,19 @@ pub struct Writer<'scope, 'env> {
     /// The hashes of the open batch's keys.
     open_keys: HashSet<u64>,
     /// The batches that are under way, oldest first, each with those hashes.
-    sent: VecDeque<(HashSet<u64>, ScopedJoinHandle<'scope, Result<usize>>)>,
+    sent: VecDeque<(HashSet<u64>, ScopedJoinHandle<'scope, Result<Written>>)>,
     /// All their hashes.
     sent_keys: HashSet<u64>,
-    written: u64,
+    written: Written,
+}
+
+/// What has become of the operations that have been acknowledged.
+#[derive(Default)]
+pub struct Written {
+    /// How many have applied.
+    pub entities: u64,
+    /// The keys of the others, whose base versions did not hold.
+    pub conflicts: Vec<pb::Key>,
 }
 
 #[derive(Default)]
@@ -41,6 +50,15 @@ struct Batch {
     bytes: usize,
 }
 
+fn key_of(mutation: &pb::Mutation) -> Result<&pb::Key> {
+    match mutation.operation.as_ref().context("a mutation has no operation")? {
+        Operation::Delete(key) => Ok(key),
+        Operation::Insert(entity) | Operation::Update(entity) | Operation::Upsert(entity) => {
+            entity.key.as_ref().context("an entity has no key")
+        }
+    }
+}
+
 fn hash(key: &pb::Key, depth: usize) -> u64 {
     let mut hasher = DefaultHasher::new();
     std::hash::Hash::hash(&(&key.partition_id, &key.path[..depth]), &mut hasher);
@@ -48,21 +66,24 @@ fn hash(key: &pb::Key, depth: usize) -> u64 {
 }
 
 impl Writer<'_, '_> {
-    /// Writes all that `fill` adds, and returns how many entities that was.
-    pub fn run(client: &Client, project: &str, fill: impl FnOnce(&mut Writer) -> Result<()>) -> Result<u64> {
+    /// Writes all that `fill` adds.
+    pub fn run(
+        client: &Client,
+        project: &str,
+        fill: impl FnOnce(&mut Writer) -> Result<()>,
+    ) -> Result<Written> {
         std::thread::scope(|threads| {
-            let (open, open_keys, sent, sent_keys) = Default::default();
-            let mut writer =
-                Writer { client, project, threads, open, open_keys, sent, sent_keys, written: 0 };
+            let (open, open_keys, sent, sent_keys, written) = Default::default();
+            let mut writer = Writer { client, project, threads, open, open_keys, sent, sent_keys, written };
             fill(&mut writer)?;
             writer.flush()?;
             Ok(writer.written)
         })
     }
 
-    /// How many of the first operations have been acknowledged.
+    /// How many of the first operations have applied.
     pub fn written(&self) -> u64 {
-        self.written
+        self.written.entities
     }
 
     /// Adds an operation, whose key must be valid. It waits while too many are under way.
@@ -70,25 +91,21 @@ impl Writer<'_, '_> {
         self.add_mutation(pb::Mutation { operation: Some(operation), ..Default::default() })
     }
 
-    /// The same for a mutation that may have a base version. If that does not hold, it counts as written all the same.
+    /// The same for a mutation that may have a base version.
     pub fn add_mutation(&mut self, mutation: pb::Mutation) -> Result<()> {
-        let operation = mutation.operation.as_ref().context("a mutation has no operation")?;
-        let key = match operation {
-            Operation::Delete(key) => key,
-            Operation::Insert(entity) | Operation::Update(entity) | Operation::Upsert(entity) => {
-                entity.key.as_ref().context("an entity has no key")?
-            }
-        };
-        let whole = hash(key, key.path.len());
-        if self.open_keys.contains(&whole) {
+        let key = key_of(&mutation)?;
+        let (whole, group) = (hash(key, key.path.len()), hash(key, 1));
+        // Transactions that share a group wait for each other, so a batch rather ends early, between two groups.
+        let is_half_full = 2 * self.open_keys.len() >= BATCH_ENTITIES || 2 * self.open.bytes >= BATCH_BYTES;
+        if self.open_keys.contains(&whole) || (is_half_full && !self.open.groups.contains(&group)) {
             self.send()?;
         }
         while self.sent_keys.contains(&whole) {
             self.await_oldest()?;
         }
         self.open_keys.insert(whole);
-        self.open.groups.insert(hash(key, 1));
-        self.open.bytes += operation.encoded_len();
+        self.open.groups.insert(group);
+        self.open.bytes += prost::Message::encoded_len(&mutation);
         let database = key.partition_id.as_ref().map(|it| it.database_id.clone()).unwrap_or_default();
         self.open.by_database.entry(database).or_default().push(mutation);
         let Batch { groups, bytes, .. } = &self.open;
@@ -123,14 +140,16 @@ impl Writer<'_, '_> {
     fn await_oldest(&mut self) -> Result<()> {
         let Some((keys, thread)) = self.sent.pop_front() else { return Ok(()) };
         keys.iter().for_each(|key| _ = self.sent_keys.remove(key));
-        self.written += thread.join().expect("a commit does not panic")? as u64;
+        let Written { entities, conflicts } = thread.join().expect("a commit does not panic")?;
+        self.written.entities += entities;
+        self.written.conflicts.extend(conflicts);
         Ok(())
     }
 }
 
 impl Batch {
-    fn commit(self, client: &Client, project: &str) -> Result<usize> {
-        let mut entities = 0;
+    fn commit(self, client: &Client, project: &str) -> Result<Written> {
+        let mut written = Written::default();
         for (database_id, mutations) in self.by_database {
             // An id that were handed out between a write and its reservation would overwrite that entity.
             for keys in keys_to_reserve(&mutations).chunks(BATCH_ENTITIES) {
@@ -141,12 +160,15 @@ impl Batch {
                 };
                 client.insist::<pb::ReserveIdsResponse>(project, "reserveIds", &request)?;
             }
-            entities += mutations.len();
-            let mode = pb::commit_request::Mode::NonTransactional.into();
-            let request = pb::CommitRequest { database_id, mode, mutations, ..Default::default() };
-            client.insist::<pb::CommitResponse>(project, "commit", &request)?;
+            let keys: Vec<pb::Key> = mutations.iter().map(|it| key_of(it).cloned()).collect::<Result<_>>()?;
+            for (key, result) in keys.into_iter().zip(client.commit_once(project, &database_id, mutations)?) {
+                match result.conflict_detected {
+                    true => written.conflicts.push(key),
+                    false => written.entities += 1,
+                }
+            }
         }
-        Ok(entities)
+        Ok(written)
     }
 }
 

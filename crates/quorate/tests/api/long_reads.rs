@@ -199,7 +199,10 @@ async fn a_query_without_a_limit_shows_all_of_a_delivery_or_is_aborted() {
     deliver(&["ada", "ada/new1"], 2).await;
     assert_eq!(editions(&second), [0, 1].into());
     let refusal = next(2, &second.end_cursor).await.map(|it| editions(&it)).unwrap_err();
-    assert!(refusal.code() == Code::Aborted && refusal.message().contains("read-only transaction"), "{refusal}");
+    assert!(
+        refusal.code() == Code::Aborted && refusal.message().contains("read-only transaction"),
+        "{refusal}"
+    );
 
     // The command hands out no cursors, so it keeps one state whatever is written.
     let listing = tokio::task::spawn_blocking(move || running.command("query Counter/ada --json"));

@@ -1,7 +1,7 @@
 //! `quorate export`, `import` and `delete --recursive`.
 
 use std::fs;
-use std::io::Write;
+use std::io::{Read, Write};
 use std::process::{Command, Output, Stdio};
 
 use quorate_lab::{Fault, Region};
@@ -226,4 +226,43 @@ async fn an_export_that_is_killed_leaves_the_old_file_and_can_be_resumed_elsewhe
     assert!(String::from_utf8_lossy(&resumed.stderr).contains("Going on after"), "{resumed:?}");
     assert!(sorted(&fs::read_to_string(&file).unwrap()) == sorted(&all));
     assert!(["partial", "resume"].iter().all(|end| !fs::exists(format!("{file}.{end}")).unwrap()));
+}
+
+/// Bug 3303. The file has the databases `one` and `two`, and not `three`.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_key_value_follows_its_target_to_a_new_namespace_in_any_database_of_the_file() {
+    let rig = Rig::with_few_shards().await;
+    let user = |database, namespace| {
+        key(&json!({ "projectId": "demo", "databaseId": database, "namespaceId": namespace }), "User/ada")
+    };
+    let file = |namespace| {
+        let friends =
+            [user("one", namespace), user("two", namespace), user("two", "other"), user("three", "old")];
+        let friends = json!({ "arrayValue": { "values": friends.map(|it| json!({ "keyValue": it })) } });
+        lines(
+            ["one", "two"]
+                .map(|it| json!({ "key": user(it, namespace), "properties": { "friends": friends } })),
+        )
+    };
+    let piped = rig.spawn("import --namespace new");
+    piped.stdin.as_ref().unwrap().write_all(file("old").as_bytes()).unwrap();
+    assert!(failure(piped.wait_with_output().unwrap()).contains("import from a file"));
+    rig.command(&format!("import {} --namespace new", rig.save("in", file("old"))));
+    assert_eq!(sorted(&rig.command("export")), sorted(&file("new")));
+}
+
+/// Bug 3611. The export waits for its reader after the first batch.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_export_keeps_its_state_of_a_group_although_that_is_written_and_its_node_restarts() {
+    let rig = Rig::with_few_shards().await;
+    rig.command(&format!("import {}", rig.save("in", mailboxes("demo"))));
+    let (before, mut export) = (rig.command("export User/1"), rig.spawn("export User/1 --via us-east"));
+    let mut first = [0];
+    export.stdout.as_mut().unwrap().read_exact(&mut first).unwrap();
+    rig.command("delete User/1/Event/1 User/1/Message/3000");
+    rig.inject(Fault::Kill { node: rig.name(Region::UsEast) }).await;
+    rig.mend().await;
+    let rest = export.wait_with_output().unwrap();
+    assert!(rest.status.success(), "{}", String::from_utf8_lossy(&rest.stderr));
+    assert!([&first[..], &rest.stdout].concat() == before.as_bytes());
 }

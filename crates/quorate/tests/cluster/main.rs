@@ -23,6 +23,7 @@ mod identity;
 mod late_writes;
 mod leases;
 mod load;
+mod lost_answers;
 mod machines;
 mod majority;
 mod membership;

@@ -1,5 +1,7 @@
 //! One line of an import: decoding it, moving it to its new project, and checking it as a node will.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result, anyhow};
 use prost::Message;
 use quorate_entity::pb::mutation::Operation;
@@ -16,6 +18,8 @@ pub const DIMENSIONS: [&str; 3] = ["project", "database", "namespace"];
 pub struct Parser {
     /// What each dimension of the keys becomes, unless it stays.
     pub destination: [Option<String>; 3],
+    /// The databases that the input has entities of. A pipe does not tell that in advance.
+    pub databases: Option<BTreeSet<String>>,
 }
 
 /// A valid line.
@@ -44,7 +48,7 @@ impl Parser {
         // A second run would give it another id, and so make a copy of it.
         check_complete(key)?;
         let origin = dimensions(key).map(|it| it.clone());
-        self.move_entity(&mut entity, &origin);
+        self.move_entity(&mut entity, &origin)?;
 
         let [project, database] = [0, 1].map(|n| self.destination[n].as_ref().unwrap_or(&origin[n]));
         let upsert = Operation::Upsert(entity);
@@ -54,32 +58,49 @@ impl Parser {
         Ok(Parsed { upsert, origin })
     }
 
-    fn move_entity(&self, entity: &mut pb::Entity, origin: &[String; 3]) {
-        entity.key.iter_mut().for_each(|key| self.move_key(key, origin));
-        entity.properties.values_mut().for_each(|value| self.move_value(value, origin));
+    fn move_entity(&self, entity: &mut pb::Entity, origin: &[String; 3]) -> Result<()> {
+        entity.key.iter_mut().try_for_each(|key| self.move_key(key, origin))?;
+        entity.properties.values_mut().try_for_each(|value| self.move_value(value, origin))
     }
 
-    fn move_value(&self, value: &mut pb::Value, origin: &[String; 3]) {
+    fn move_value(&self, value: &mut pb::Value, origin: &[String; 3]) -> Result<()> {
         match &mut value.value_type {
             Some(ValueType::KeyValue(key)) => self.move_key(key, origin),
             Some(ValueType::EntityValue(entity)) => self.move_entity(entity, origin),
             Some(ValueType::ArrayValue(array)) => {
-                array.values.iter_mut().for_each(|it| self.move_value(it, origin))
+                array.values.iter_mut().try_for_each(|it| self.move_value(it, origin))
             }
-            _ => {}
+            _ => Ok(()),
         }
     }
 
-    /// A key moves with its entity if it points into what is moved: the project, or the database or namespace that is named.
-    fn move_key(&self, key: &mut pb::Key, origin: &[String; 3]) {
+    fn move_key(&self, key: &mut pb::Key, origin: &[String; 3]) -> Result<()> {
         let mut moved = pb::Key { partition_id: key.partition_id.clone(), path: Vec::new() };
-        let (own, depth) =
-            (dimensions(&mut moved), self.destination.iter().rposition(Option::is_some).unwrap_or(0));
-        if (0..=depth).all(|n| *own[n] == origin[n]) {
+        let own = dimensions(&mut moved);
+        if self.is_moved(own.each_ref().map(|it| it.as_str()), origin)? {
             own.into_iter()
                 .zip(&self.destination)
                 .for_each(|(own, new)| new.iter().for_each(|new| own.clone_from(new)));
             key.partition_id = moved.partition_id;
         }
+        Ok(())
+    }
+
+    /// Whether a partition moves with an entity of that `origin`. It must agree with it in the project, and in the database
+    /// and the namespace if those are named. A namespace moves in each database that the input has.
+    fn is_moved(&self, partition: [&str; 3], origin: &[String; 3]) -> Result<bool> {
+        if (0..3).any(|n| self.destination[n].is_some() && partition[n] != origin[n]) {
+            return Ok(false);
+        }
+        let ([_, database, _], [.., namespace]) = (partition, &self.destination);
+        if database == origin[1] || namespace.as_ref().is_none_or(|new| *new == origin[2]) {
+            return Ok(true);
+        }
+        self.databases.as_ref().map(|all| all.contains(database)).with_context(|| {
+            format!(
+                "it has a key into the database {database:?}, which --namespace moves only if the input has that database. \
+                 A pipe cannot be read ahead, so import from a file"
+            )
+        })
     }
 }

@@ -3,6 +3,7 @@
 mod entity;
 mod lines;
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, IsTerminal, Seek, SeekFrom};
 use std::os::fd::AsFd;
@@ -44,19 +45,22 @@ pub fn run(Args { file, common }: Args) -> Result<()> {
     let mut input = &input.with_context(|| format!("cannot read {name}"))?;
     ensure!(!input.is_terminal(), "name a file to import, or pipe one in");
     quorate_entity::Scope::new(&common.project, &common.partition().database_id)?;
-    let parser = Parser {
+    let mut parser = Parser {
         destination: [Some(common.project.clone()), common.database.clone(), common.namespace.clone()],
+        databases: None,
     };
     let (client, mut progress, mut total) = (common.target.connect()?, Progress::new(), None);
 
     if let Ok(start) = input.stream_position() {
         let (checked, length) = (total.insert(0), input.metadata()?.len());
+        parser.databases = Some(BTreeSet::new());
         let checking = read(input, &parser, |upserts| {
             *checked += upserts.len() as u64;
             progress.show("checked", *checked, Some({ input }.stream_position()? as f64 / length as f64));
             Ok(())
         });
-        checking.flatten().with_context(|| format!("nothing was imported from {name}"))?;
+        parser.databases =
+            Some(checking.flatten().with_context(|| format!("nothing was imported from {name}"))?);
         input.seek(SeekFrom::Start(start))?;
     }
     let mut verdict = Ok(());
@@ -68,11 +72,12 @@ pub fn run(Args { file, common }: Args) -> Result<()> {
                 total.map(|total| writer.written() as f64 / total as f64),
             );
             upserts.into_iter().try_for_each(|upsert| writer.add(upsert))
-        })?;
+        })?
+        .map(drop);
         Ok(())
     });
     drop(progress);
-    let imported = writing.context("the import is incomplete, and can be run again")?;
+    let imported = writing.context("the import is incomplete, and can be run again")?.entities;
     verdict.with_context(|| format!("the import of {name} has stopped after {}", count(imported)))?;
     match common.json {
         true => say!("{}", json!({ "imported": imported })),
@@ -80,17 +85,18 @@ pub fn run(Args { file, common }: Args) -> Result<()> {
     }
 }
 
-/// Hands the upserts to `take` in order, many at a time. The outer error is that of `take`, and the inner one the input's.
+/// Hands the upserts to `take` in order, many at a time, and returns the databases that they came from.
+/// The outer error is that of `take`, and the inner one the input's.
 fn read(
     input: &File,
     parser: &Parser,
     mut take: impl FnMut(Vec<Operation>) -> Result<()>,
-) -> Result<Result<()>> {
+) -> Result<Result<BTreeSet<String>>> {
     let (mut lines, mut origins) = (Lines::new(input), Origins::default());
     loop {
         let some = match lines.take(BYTES_AT_ONCE) {
             Ok(some) if !some.is_empty() => some,
-            end => return Ok(end.map(drop)),
+            end => return Ok(end.map(|_| origins.databases)),
         };
         let parsed: Vec<_> =
             some.into_par_iter().map(|(number, line)| (number, parser.parse(&line))).collect();
@@ -101,23 +107,28 @@ fn read(
             checked.map(|upsert| upserts.push(upsert)).with_context(|| format!("line {number}"))
         });
         take(upserts)?;
-        if verdict.is_err() {
-            return Ok(verdict);
+        if let Err(error) = verdict {
+            return Ok(Err(error));
         }
     }
 }
 
-/// What the lines so far have had in each dimension that is moved.
+/// Where the lines so far have come from.
 #[derive(Default)]
-struct Origins([Option<String>; 3]);
+struct Origins {
+    /// What they have had in each dimension that is moved.
+    moved: [Option<String>; 3],
+    databases: BTreeSet<String>,
+}
 
 impl Origins {
     /// Entities from two places could have the same key once they are in one, and overwrite each other.
     fn check(&mut self, parser: &Parser, origin: [String; 3]) -> Result<()> {
+        self.databases.insert(origin[1].clone());
         for (n, found) in origin.into_iter().enumerate() {
             // A key without a project belongs to whichever it is sent to.
             if parser.destination[n].is_some() && (n > 0 || !found.is_empty()) {
-                let (earlier, what) = (self.0[n].get_or_insert_with(|| found.clone()), DIMENSIONS[n]);
+                let (earlier, what) = (self.moved[n].get_or_insert_with(|| found.clone()), DIMENSIONS[n]);
                 ensure!(
                     *earlier == found,
                     "it is from the {what} {found:?}, and earlier lines from {earlier:?}. An import merges no two {what}s"
