@@ -12,6 +12,7 @@
 #![warn(missing_docs)]
 
 mod pieces;
+mod rounding;
 #[cfg(test)]
 mod tests;
 
@@ -31,6 +32,11 @@ pub enum Error {
     /// They are not its JSON form. An unknown field counts as an error too.
     #[error(transparent)]
     Json(#[from] serde_json::Error),
+    /// They give an integer in a way that would change its value.
+    #[error(
+        "a number would be rounded to become an integer. Write a whole number of 64 bits, without a decimal point or an exponent"
+    )]
+    Rounded,
     /// They are not its protobuf form.
     #[error(transparent)]
     Protobuf(#[from] prost::DecodeError),
@@ -54,6 +60,15 @@ impl Form {
 
     /// Encodes the message that `json` stands for. That takes about as much memory as [`weight`] says.
     pub fn to_protobuf(&self, json: &[u8]) -> Result<Vec<u8>, Error> {
+        let encoded = self.encode_with_nulls(json)?;
+        // The library takes a double from a string too, but an integer only from its exact digits.
+        match rounding::quote_rounded(json) {
+            Some(quoted) => self.encode_with_nulls(&quoted).map_err(|_| Error::Rounded),
+            None => Ok(encoded),
+        }
+    }
+
+    fn encode_with_nulls(&self, json: &[u8]) -> Result<Vec<u8>, Error> {
         self.encode(json).or_else(|why| match spell_out_nulls(json) {
             spelled if spelled.len() > json.len() => self.encode(&spelled),
             _ => Err(why),

@@ -74,3 +74,37 @@ fn only_braces_outside_strings_weigh() {
     assert_eq!(weight(br#"{"a\\":"{\",{"}"#), weight(br#"{"abc":"defgh"}"#));
     assert!(weight(b"[{},{}]") > 1400);
 }
+
+/// Bug 3054.
+#[test]
+fn an_integer_is_exact_or_refused_and_a_double_is_the_nearest() {
+    let form = Form::of("Value").unwrap();
+    let parse = |field: &str, text: &str| form.to_protobuf(format!(r#"{{"{field}":{text}}}"#).as_bytes());
+    let exact = [
+        ("12.0", 12),
+        ("1e3", 1000),
+        ("-0.0", 0),
+        ("1200e-2", 12),
+        ("9007199254740994.0", (1_i64 << 53) + 2),
+    ];
+    for (text, integer) in exact.into_iter().chain([("-9223372036854775808", i64::MIN)]) {
+        assert_eq!(
+            parse("integerValue", text).unwrap(),
+            parse("integerValue", &format!("\"{integer}\"")).unwrap()
+        );
+    }
+    let rounded = [
+        "9007199254740993.0",
+        "9.007199254740993E15",
+        "4503599627370497.5",
+        "1.00000000000000000001",
+        "-9223372036854775809",
+        "1e-400",
+    ];
+    for text in rounded {
+        assert!(parse("integerValue", text).unwrap_err().to_string().contains("rounded"), "{text}");
+        let nearest = json!(text.parse::<f64>().unwrap().to_string()).to_string();
+        assert_eq!(parse("doubleValue", text).unwrap(), parse("doubleValue", &nearest).unwrap());
+        assert!(parse("stringValue", &format!(r#""\":{text}""#)).unwrap().ends_with(text.as_bytes()));
+    }
+}
