@@ -87,6 +87,9 @@ struct Member {
     /// Its place in the client's request.
     place: u32,
     is_sighted: bool,
+    /// The group's own version, if that was below the client's, and a transaction over several groups could explain it. The
+    /// group's next version is then that transaction's, since a lock lets no other write in.
+    locked_at: Option<u64>,
 }
 
 /// A feed at some node, which is closed when this is dropped.
@@ -131,7 +134,8 @@ impl Watch {
     /// A watch of a project's groups, each with the last version that the client knows.
     pub fn new(router: Rc<Router>, tenant: Tenant, groups: Vec<(GroupId, u64)>) -> Result<Watch, WatchError> {
         let _share = router.worker().watch_quota().take(tenant, groups.len()).ok_or(WatchError::Full)?;
-        let member = |((group, version), place)| Member { group, version, place, is_sighted: false };
+        let member =
+            |((group, version), place)| Member { group, version, place, is_sighted: false, locked_at: None };
         let mut members: Box<[Member]> = groups.into_iter().zip(0..).map(member).collect();
         members.sort_unstable_by_key(|member| member.group);
         let mut groups = Vec::from_iter(members.iter().map(|member| member.group));
@@ -187,16 +191,18 @@ impl Watch {
             let first = self.members.partition_point(|member| member.group < group);
             for member in self.members[first..].iter_mut().take_while(|member| member.group == group) {
                 self.unsighted -= usize::from(!std::mem::replace(&mut member.is_sighted, true));
+                let locked_at = member.locked_at.take();
                 if version > member.version {
                     member.version = version;
                     self.changed.insert(member.place, version);
-                } else if version < member.version && !is_unfinished {
+                } else if version < member.version {
                     // Only a feed's first answer is surely current.
-                    if !feed.is_open {
+                    if !(feed.is_open || is_unfinished) || locked_at.is_some_and(|it| it < version) {
                         let actual = Change { group: member.place, version };
                         return Err(WatchError::Ahead { actual, known: member.version });
                     }
-                    is_to_be_replaced = true;
+                    member.locked_at = locked_at.or((!feed.is_open).then_some(version));
+                    is_to_be_replaced |= !is_unfinished;
                 }
             }
         }

@@ -438,3 +438,23 @@ async fn the_command_prints_each_change_across_a_restart_until_its_token_is_revo
         assert!(!terminal.child.wait().await.unwrap().success());
     }
 }
+
+/// Bug 3503. The group keeps sending messages, so it always has something unfinished.
+#[tokio::test]
+async fn a_version_that_is_too_high_is_refused_in_a_busy_group_too() {
+    let rig = Rig::with_few_shards().await;
+    let (client, mut senders) = (rig.client(UsEast), JoinSet::new());
+    let tomorrow = write(&client, 1).await.unwrap() + 86_400_000_000;
+    for receiver in 2..22 {
+        let (client, letter) =
+            (client.clone(), crate::build::send(key(&[("Box", 1)]), upsert(key(&[("Box", receiver)]))));
+        senders.spawn(async move {
+            loop {
+                _ = client.commit(None, vec![letter.clone()]).await;
+            }
+        });
+        tokio::time::sleep(std::time::Duration::from_millis(13)).await;
+    }
+    let watching = async { Watch::open(&rig.node(UsEast).endpoint, &[tomorrow]).await?.changes().await };
+    assert_refused(watching.await, Code::OutOfRange, "below the client's");
+}
