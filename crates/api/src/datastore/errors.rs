@@ -36,7 +36,7 @@ pub fn aborted(why: impl std::fmt::Display) -> Status {
 
 /// The error of a transaction that this node no longer has.
 pub fn not_open() -> Status {
-    aborted("the transaction has expired, or the node that held it was lost")
+    aborted("the transaction was aborted in another of its calls, has expired, or has lost its node")
 }
 
 /// The error of a call in a transaction that its client has ended.
