@@ -22,6 +22,8 @@ const USER_AGENT: &str = "user-agent";
 const HEADER: &str = "x-goog-api-client";
 /// Every official client over gRPC sends this, for Google's load balancers.
 const ROUTING_HEADER: &str = "x-goog-request-params";
+/// Go's client sends this too.
+const GO_HEADER: &str = "google-cloud-resource-prefix";
 /// Over HTTP, Java's client waits for 20 s, and does not say so. A call may have spent a part of that in the socket.
 const JAVA_OVER_HTTP: Duration = Duration::from_secs(18);
 /// The most time that is left for an answer to reach Java's client before its deadline.
@@ -55,14 +57,22 @@ impl Library {
             let mut parts = headers.all(header).flat_map(|it| it.split(|&byte| byte == b' '));
             parts.any(|part| part.starts_with(prefix.as_bytes()))
         };
-        // Without TLS, ndb does not name itself at all. It is then the one that calls Python's gRPC directly.
-        let is_plain_ndb = || has(USER_AGENT, "grpc-python/") && headers.all(ROUTING_HEADER).next().is_some();
+        let is_routed = |grpc| has(USER_AGENT, grpc) && headers.all(ROUTING_HEADER).next().is_some();
         // A generated client gives its program each reply as it is, with every cursor.
         let is_generated = || has(HEADER, "gapic/") && !has(HEADER, "gccl/");
         match headers.all(HEADER).next().is_some() {
             _ if has(USER_AGENT, "google-cloud-ndb/") => Library::Ndb,
             false if has(USER_AGENT, "quorate-command/") => Library::Command,
-            false if is_plain_ndb() => Library::Ndb,
+            // A proxy has dropped the header. These libraries can lose a transaction's id, so they must not pass for none.
+            false if has(USER_AGENT, "gcloud-python/") || has(USER_AGENT, "gl-python/") => Library::Python,
+            false if has(USER_AGENT, "gcloud-golang-datastore/") || has(GO_HEADER, "projects/") => {
+                Library::Go
+            }
+            false if is_routed("grpc-node-js/") || has(USER_AGENT, "google-api-nodejs-client/") => {
+                Library::Other
+            }
+            // Without TLS, ndb does not name itself at all. It is then the one that calls Python's gRPC directly.
+            false if is_routed("grpc-python/") => Library::Ndb,
             false => Library::None,
             true if has(HEADER, "gl-python/") => Library::Python,
             true if has(HEADER, "gl-go/") => Library::Go,
@@ -112,10 +122,11 @@ impl Library {
     /// Fails unless the library is sure to commit the transaction that a read of this method begins.
     pub fn may_begin_with(self, method: Method) -> Result<(), Status> {
         match (self, method) {
-            (Library::None | Library::Command | Library::Ndb, _) | (Library::Python, Method::Lookup) => {
+            // Without its header, Python's client can look like ndb.
+            (Library::None | Library::Command, _) | (Library::Python | Library::Ndb, Method::Lookup) => {
                 Ok(())
             }
-            (Library::Python, _) => {
+            (Library::Python | Library::Ndb, _) => {
                 Err(errors::begin_first("Python's client would leave a first query out of its transaction"))
             }
             (Library::Go | Library::Node | Library::Java | Library::Other, _) => Err(errors::begin_first(
@@ -149,6 +160,21 @@ mod tests {
         for names in [[python, added], [added, python]] {
             assert_eq!(library("gcloud-python/2.9.2 grpc-python/1.86.1", &names), Library::Python);
         }
+    }
+
+    /// Bug 3097.
+    #[test]
+    fn a_library_whose_header_is_dropped_still_begins_no_transaction_with_a_query() {
+        let agents = [
+            "grpc-python/1.86.1",
+            "gcloud-python/2.9.2 grpc-python/1.86.1",
+            "gcloud-golang-datastore/20160401 grpc-go/1.75.0",
+            "grpc-node-js/1.14.0",
+        ];
+        for found in agents.map(|agent| library(agent, &[])) {
+            assert!(found.may_begin_with(Method::RunQuery).is_err(), "{found:?}");
+        }
+        assert!(library("grpc-go/1.75.0", &[]).may_begin_with(Method::RunQuery).is_ok());
     }
 
     #[test]
