@@ -40,7 +40,7 @@ A pause after *N* is within *e*, and one before *N* is before the ping. The stam
 
 Between waking and hearing a peer, a node sees exactly what it would have seen without a pause. No rule can act in that time, short of a round trip before every read and every proposal.
 
-- Unstamped current reads can be stale, for the rest of the lease: 450 ms at most.
+- A current read can be stale for the rest of the lease, if the gateway or node that stamped it was paused with this one.
 - A revoked token is honoured for the rest of five seconds. It sees no data that is newer than the pause, and its writes meet the three cases above. A stamp would not help, since a thief would forge it.
 - A leader that nobody has replaced may order an abandoned commit after one that reached it during the pause or just after. It does not acknowledge the second, but a vote cannot be taken back.
 - A pause of under 250 ms and a round trip is not noticed, and lengthens deadlines by as much.
@@ -72,4 +72,27 @@ We looked again for a rule for those who call the paused node itself, and found 
 
 **The stale reads can last 1 s.** In the check's run of seed 777135728 at `1380228e`, a node answered two direct reads stale, 0.69 and 0.73 s after it woke. The known issue said 0.5 s.
 But `on_ping` doubles a grant while links or cores are full. That is the only way to such a lease that we found by reading, since the record shows no grants.
-The known issue now says so. The check still excuses only 0.5 s, and so can fail on this again. To mend it, a read without a stamp could use only the first half of such a grant.
+
+## Direct callers
+
+A review of the promises did not accept that: a pause may cost time, but never a right answer. The rule that we had not found is to give up the lease. **A read without a stamp takes a barrier** (`LeaseNeedsStamp`).
+It is in `Host::read`, so it also covers the node's own reads, such as those of watches, queues and locks.
+
+| Option | Verdict |
+|---|---|
+| An unstamped read uses only the first half of a long grant | It shortens the stale time, and does not end it |
+| `readers = "none"` as the default | Gateways would lose their local reads too |
+| **A barrier, and `trust_own_clock` for machines that cannot be paused** | Only direct callers pay |
+
+**The cost,** in the demo's us-east, as medians of eleven JSON calls on shared cores:
+
+| | Lookup | Query of 20 |
+|---|---|---|
+| Direct, before | 0.2 ms | 0.6 ms |
+| Direct, now | 67 ms | 68 ms |
+| Through a gateway | still local | still local |
+
+A watch or an export that meets a group with a write under way waits for one more round trip.
+
+**The tests** are the script `clocks/a_direct_read_relies_on_no_lease` and `a_node_whose_clocks_stood_still_gives_no_stale_read_to_a_direct_caller`. The simulator no longer excuses any read.
+The check no longer keeps its clients away from a node that wakes, and leaves that cut off for a whole second. Runs and tests that stop no clock, and are about leases, set the switch, so that their reads still use leases.

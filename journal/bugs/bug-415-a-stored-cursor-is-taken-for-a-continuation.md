@@ -27,12 +27,11 @@ keeps, a new query from its cursor has too. Only a limit changes between request
 **A request that may be a new query is answered from the present state, or refused.** No clock is involved any more.
 
 - The batch is read as a current read. If the group's version has not changed, that is all.
-- Otherwise the snapshot is asked whether it has the same results in the batch's range. It gets a digest and an edge, and sends back one bit. A query without a limit leaves
-  entities that were *created* since out of that digest. So it shows one state, plus some entities that are newer. No entity that existed throughout is missed, repeated or shown in another edition.
+- Otherwise the snapshot is asked whether it has the same results in the batch's range. It gets a digest and an edge, and sends back one bit.
 - If the snapshot disagrees, the query moves to the present state, provided that its earlier results are the same there. Otherwise it gets `ABORTED`.
 
-We chose the third answer for new entities, because the customer's first promise is that current reads are current, and because Datastore itself promises no single state across the batches of a query
-outside a transaction. It is a weaker promise than `c64d4c4` made: an iterator can see a delivery's message without the root's new counter. The changelog says so.
+For one release we chose the third answer for entities that were created meanwhile, if the query had no limit, so that an export of a live mailbox would end. An independent review of the promises showed the price on real nodes:
+a root that counts 3,000 messages beside 3,001 of them, which is part of a transaction. **That exception is gone.** Instead every current query that could be aborted fills its first reply to 4 MiB, so most need no second.
 
 A request is surely a continuation only if its client hides such cursors.
 
@@ -49,7 +48,7 @@ Python drops the end cursor after its first request. A query that could suffer f
 
 ## What lost
 
-- *Refusing whenever both sides have changed* has no exception at all, and is the review's prototype. An export then fails at the first new message ahead of it.
+- *Looking for a state between the snapshot and the present* that fits all batches would save a few queries. It means reading the query again for each version, and one delivery changes both sides at once.
 - *Comparing two whole batches at the calling node*, as the first fix did, sends megabytes twice, and aborts for nothing if the two replicas pause at different places.
 - *Refusing every Python query with an end cursor and a second batch* would have broken those of 1,001 small results.
 
@@ -59,12 +58,14 @@ Python drops the end cursor after its first request. A query that could suffer f
 ## The cost
 
 A later batch that may be new needs a majority. In a group that has been written meanwhile, it is also evaluated in the snapshot. An iterator without a limit gets `ABORTED` if
-existing entities change on both sides of its cursor, where it used to succeed for ten seconds.
+its results change on both sides of its cursor. So over 4 MiB of a mailbox that gets mail need a read-only transaction. The mail server and the benchmarks use one, and our commands keep their first state.
+
+A program that gives no limit and takes only the first results pays for a full reply. For 20,000 entities of 300 bytes, in JSON, that took 167 ms instead of 12 (medians of eleven, on shared cores). A query with a small limit does the same work as before.
 
 A current batch also waits for a write that is under way. With deliveries back to back, an export of 50,000 small entities took 3.6 to 3.7 s instead of 0.6 to 0.75 s, at one round trip for each batch, and 0.25 s in a quiet
 group as before (three runs each, on shared cores). So from the fifth on, such batches fill their replies.
 
 ## The tests
 
-`a_cursor_gives_only_results_that_are_current_and_fit_the_earlier_ones`, `a_query_without_a_limit_ends_while_mail_arrives_and_each_batch_is_current`, three tests in `entity/tests/entity/replies.rs`, and Python's
-`test_an_export_ends_while_mail_arrives`. The tests that rewrite both ends of a query and require one state run with a huge limit, in a read-only transaction, and as snapshot reads.
+`a_cursor_gives_only_results_that_are_current_and_fit_the_earlier_ones`, `a_query_without_a_limit_shows_all_of_a_delivery_or_is_aborted`, four tests in `entity/tests/entity/replies.rs`, and Python's
+`test_a_current_query_fails_rather_than_mix_two_editions`. The check's trial `long-reads` makes such a delivery too. The tests that rewrite both ends of a query and require one state run with a huge limit, in a read-only transaction, and as snapshot reads.
