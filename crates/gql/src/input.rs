@@ -14,7 +14,7 @@ const KEYWORDS: [&str; 13] = [
 
 pub struct Input<'a> {
     gql: &'a pb::GqlQuery,
-    pub partition: &'a pb::PartitionId,
+    partition: &'a pb::PartitionId,
     tokens: Vec<(usize, Token<'a>)>,
     next: usize,
     nesting: usize,
@@ -138,12 +138,26 @@ impl<'a> Input<'a> {
             Ok(number) => self.gql.positional_bindings.get(number.wrapping_sub(1)),
             Err(_) => self.gql.named_bindings.get(site),
         };
-        self.bound_bytes += parameter.map_or(0, Message::encoded_len);
-        if self.bound_bytes > MAX_BOUND_BYTES {
-            return Err(self.error(format!("the bound values have more than {} KiB", MAX_BOUND_BYTES >> 10)));
-        }
+        self.count_copy(parameter.map_or(0, Message::encoded_len))?;
         let bound = parameter.and_then(|it| it.parameter_type.as_ref());
         bound.map(Some).ok_or_else(|| self.error("nothing is bound to this name or number"))
+    }
+
+    /// The partition of a key that names no other.
+    pub fn partition(&mut self) -> Result<pb::PartitionId, Error> {
+        self.count_copy(self.partition.encoded_len()).map(|()| self.partition.clone())
+    }
+
+    /// A few bytes of text can ask for a copy of megabytes, so all that is copied from outside the text is counted first.
+    fn count_copy(&mut self, bytes: usize) -> Result<(), Error> {
+        self.bound_bytes += bytes;
+        if self.bound_bytes > MAX_BOUND_BYTES {
+            let most = MAX_BOUND_BYTES >> 10;
+            return Err(
+                self.error(format!("the bound values and the keys' partitions have more than {most} KiB"))
+            );
+        }
+        Ok(())
     }
 
     /// Fails unless the text has ended, and has used every numbered binding.

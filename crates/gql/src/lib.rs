@@ -27,7 +27,7 @@ pub use googleapis_tonic_google_datastore_v1::google::datastore::v1 as pb;
 pub const MAX_TEXT_BYTES: usize = 64 << 10;
 /// How deep parentheses may be nested.
 pub const MAX_NESTING: usize = 20;
-/// The most bytes of bound values, counting each as often as it is used.
+/// The most bytes that a query takes from outside its text: each bound value as often as it is used, and a partition for each key.
 pub const MAX_BOUND_BYTES: usize = 256 << 10;
 
 /// What a text of GQL stands for.

@@ -171,6 +171,18 @@ fn a_mistake_is_named_with_its_place() {
     }
 }
 
+/// Bug 3754.
+#[test]
+fn each_key_counts_its_partition() {
+    let keys = |count| gql(&format!("SELECT * WHERE a IN ARRAY({}1)", "KEY(K,1),".repeat(count)));
+    let long = "x".repeat(100_000);
+    for partition in [partition(&long, "", ""), partition("p", &long, ""), partition("p", "", &long)] {
+        assert!(parse(&keys(2), &partition).is_ok());
+        assert!(parse(&keys(3), &partition).is_err_and(|it| it.to_string().contains("more than 256 KiB")));
+    }
+    assert!(run(&keys(7000)).is_ok());
+}
+
 #[test]
 fn literals_need_permission_and_numbered_bindings_must_be_used() {
     let strict = |text| {

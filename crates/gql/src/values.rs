@@ -66,7 +66,7 @@ fn text<T>(input: &mut Input, what: &str, parse: impl FnOnce(&str) -> Option<T>)
 }
 
 fn key(input: &mut Input) -> Result<pb::Key, Error> {
-    let mut partition = input.partition.clone();
+    let mut partition = input.partition()?;
     let string = |input: &mut Input| text(input, "a string", |text| Some(text.to_owned()));
     if let Some(project) = input.call("PROJECT", string)? {
         if project != partition.project_id {

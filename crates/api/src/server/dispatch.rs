@@ -190,6 +190,14 @@ impl<B: Backend> Dispatcher<B> {
         verdict
     }
 
+    /// The project that pays for parsing a request's JSON or GQL. Nothing is parsed for a token that has no right to it.
+    fn translator(&self, project: Option<&str>, pass: Option<&Pass>) -> Result<Tenant, Status> {
+        if let Some(pass) = pass {
+            pass.grant.check(Access::Read, project).inspect_err(|why| self.note_outcome(why.code()))?;
+        }
+        Ok(uploader(project, pass))
+    }
+
     fn caller(&self, method: Method, library: Library, limit: TimeLimit) -> Caller {
         Caller::new(library, method.writes().then(|| self.arrivals.clone())).answered_by(limit.end())
     }
@@ -207,7 +215,7 @@ impl<B: Backend> Dispatcher<B> {
         }
         let mut parsed_gql = None;
         if translate::has_gql(method, &call.request) {
-            let tenant = uploader(project_of(method, &call.request), call.pass.as_ref());
+            let tenant = self.translator(project_of(method, &call.request), call.pass.as_ref())?;
             let (structured, parsed) =
                 Box::pin(translate::from_gql(&*self.backend, tenant, method, call.request))
                     .await
@@ -322,11 +330,13 @@ impl<B: Backend> Dispatcher<B> {
         let request =
             if rest::names_indexes(&head) { rest::index_request(&head, method, &request)? } else { request };
         let mut request = match is_json || rest::names_indexes(&head) {
-            true => Box::pin(
-                limit.bound(&*self.backend, translate::from_json(&*self.backend, tenant, method, request)),
-            )
-            .await
-            .inspect_err(|why| self.note_outcome(why.code()))?,
+            true => {
+                let tenant = self.translator(Some(&project), pass.as_ref())?;
+                let parsing = translate::from_json(&*self.backend, tenant, method, request);
+                Box::pin(limit.bound(&*self.backend, parsing))
+                    .await
+                    .inspect_err(|why| self.note_outcome(why.code()))?
+            }
             false => Vec::from(request),
         };
         if method.writes() && head.version != Version::HTTP_2 && !self.arrivals.is_last_request().await {

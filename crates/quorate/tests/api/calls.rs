@@ -148,6 +148,14 @@ impl Client {
         Ok(self.stub().run_query(self.signed(request)).await?.into_inner().batch.unwrap())
     }
 
+    pub async fn run_gql(&self, text: &str) -> Result<pb::RunQueryResponse, Status> {
+        let gql = pb::GqlQuery { query_string: text.into(), ..Default::default() };
+        let query_type = Some(pb::run_query_request::QueryType::GqlQuery(gql));
+        let request =
+            pb::RunQueryRequest { project_id: self.project.into(), query_type, ..Default::default() };
+        Ok(self.stub().run_query(self.signed(request)).await?.into_inner())
+    }
+
     /// The cursor after the first entity under `ancestor`, starting from `start_cursor`.
     pub async fn page(&self, ancestor: &str, start_cursor: Bytes) -> Result<Bytes, Status> {
         let filter = pb::filter::FilterType::PropertyFilter(pb::PropertyFilter {

@@ -87,6 +87,8 @@ impl Secure {
         assert_eq!(code(client.begin().await), grpc);
         assert_eq!(code(client.get(None, "a").await), grpc);
         assert_eq!(code(client.page("a", Bytes::new()).await), grpc);
+        // Bug 3754. The text is not parsed.
+        assert_eq!(code(client.run_gql("no GQL").await), grpc);
         assert_eq!(code(client.commit(None, &[add("a", 1)]).await), grpc);
         assert_eq!(code(client.rollback(&Bytes::new()).await), grpc);
         let methods =

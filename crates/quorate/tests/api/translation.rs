@@ -65,6 +65,9 @@ fn use_everything(endpoint: &str, user: &str) {
     let mut refusal = compressed.content_type("application/json").send(b"\x1f\x8b").unwrap();
     assert!(refusal.body_mut().read_to_string().unwrap().contains("Turn compression off"));
 
+    // Bug 3754.
+    let mut many_keys = gql(format!("SELECT * FROM K WHERE a IN ARRAY({}@1)", "KEY(K,1),".repeat(100)));
+    many_keys["partitionId"] = json!({"namespaceId": "n".repeat(100_000)});
     let again = json!({"mode": "NON_TRANSACTIONAL", "mutations": [insert(1)]});
     for (method, body, code, status, words) in [
         ("commit", again.to_string(), 409, "ALREADY_EXISTS", "Mail/1"),
@@ -84,6 +87,7 @@ fn use_everything(endpoint: &str, user: &str) {
             "INVALID_ARGUMENT",
             "queued",
         ),
+        ("runQuery", many_keys.to_string(), 400, "INVALID_ARGUMENT", "partitions have more than"),
         ("lookup", r#"{"kyes": []}"#.into(), 400, "INVALID_ARGUMENT", "kyes"),
         (
             "lookup",
