@@ -69,7 +69,7 @@ All seven ran side by side at idle priority, so each had only part of a core.
 | `1380228e` | 20 | **`peers` and `stored`:** bug 2532. **`encodings`:** a key quoted the error that its check looks for |
 | `52453a03` with 2532 | 18 | **`formats` failed** |
 
-[Its input](the-last-check-of-version-12-formats.input) is a record that decodes, but no longer does once it has been revised and encoded. By reading, its malformed rows begin with the mark of recent steps, and the target does not ask whether the rows are sound.
+[Its input](../../fuzz/regressions/formats/a_record_with_empty_steps) is a record that decodes, but no longer does once it has been revised and encoded. By reading, its malformed rows begin with the mark of recent steps, and the target does not ask whether the rows are sound.
 The result is an error, and no wrong row. It is not fixed.
 
 ## The outside audit's scripts

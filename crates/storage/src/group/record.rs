@@ -92,7 +92,11 @@ impl GroupRecord {
             return Err(broken());
         }
         let (steps, pairs) = match pairs.strip_prefix(&HAS_STEPS) {
-            Some(rest) => postcard::take_from_bytes(rest).map_err(|_| broken())?,
+            // Empty steps are never written. Whatever follows them could pass for steps once it is stored again.
+            Some(rest) => postcard::take_from_bytes::<&[u8]>(rest)
+                .ok()
+                .filter(|(steps, _)| !steps.is_empty())
+                .ok_or_else(broken)?,
             None => (&[][..], pairs),
         };
         // The rows outlive the steps, and must not keep their memory.
@@ -300,6 +304,24 @@ mod tests {
     use std::collections::BTreeMap;
 
     use super::*;
+
+    /// Bug 3076.
+    #[test]
+    fn a_damaged_record_that_is_revised_and_stored_stays_readable_and_damaged() {
+        let (mut rng, mut decoded) = (fastrand::Rng::with_seed(0), 0);
+        let change = || [(&b"a"[..], Some(&b"row"[..]))].into_iter();
+        let sound = GroupRecord::default().revise(change()).0;
+        for _ in 0..20_000 {
+            let mut value = sound.encoded();
+            let start = value.len() - 16 - sound.size();
+            value[start..start + 6].fill_with(|| rng.choice([0, 2, 0xff, 0xff]).unwrap());
+            let Ok(damaged) = GroupRecord::decode(value.into()) else { continue };
+            let again = GroupRecord::decode(damaged.revise(change()).0.encoded().into()).unwrap();
+            assert!(!again.is_sound() && again.pairs == damaged.pairs);
+            decoded += 1;
+        }
+        assert!(decoded > 10_000);
+    }
 
     #[test]
     fn every_row_is_in_exactly_one_place_where_a_reader_will_look() {
