@@ -142,23 +142,26 @@ impl Worker {
         shorter
     }
 
-    /// Call it before a commit of `bytes` is stamped. A large one waits until its project is out of debt.
+    /// Call it once before a commit of `bytes` to so many `groups` is stamped. A large or a wide one waits until its project is
+    /// out of debt. It pays for both at once, since a second payment would wait for the debt of the first, and might never be made.
     pub async fn pay_for_commit(
         &self,
         tenant: Tenant,
-        bytes: usize,
+        (bytes, groups): (usize, usize),
         deadline: Instant,
     ) -> Result<(), Rejected> {
         let micros = |bytes| cost_of(bytes).as_micros() as u64;
-        if bytes <= self.options().protocol.large_entry {
+        let bytes = if bytes > self.options().protocol.large_entry { bytes } else { 0 };
+        let cost = micros(bytes) + if groups > FREE_GROUPS { MICROS_PER_GROUP * groups as u64 } else { 0 };
+        if cost == 0 {
             self.admission().refund(Class::BulkWrite, tenant, micros(BYTES_EARNED_BY_A_SMALL_COMMIT));
             return Ok(());
         }
-        let request = Request::new(Class::BulkWrite, tenant).holding(bytes).costing(micros(bytes));
+        let request = Request::new(Class::BulkWrite, tenant).holding(bytes).costing(cost);
         self.admission().admit(request.by(deadline)).await?;
         // Every replica stores the commits of all regions. A flood would make each region overdraw at the same
         // moment, so a commit that overdraws goes at a random point of the time that it takes to pay for it.
-        if let Some(debt) = self.admission().debt(Class::BulkWrite, tenant) {
+        if let Some(debt) = self.admission().debt(Class::BulkWrite, tenant).filter(|_| bytes > 0) {
             sleep(debt.min(deadline.saturating_duration_since(Instant::now()) / 2).mul_f64(rand::random()))
                 .await;
         }
@@ -173,15 +176,9 @@ impl Worker {
             .map(drop)
     }
 
-    /// Call it before so many groups of a commit that has many. It waits until the project is out of debt.
-    pub async fn pay_for_groups(
-        &self,
-        tenant: Tenant,
-        groups: usize,
-        deadline: Instant,
-    ) -> Result<(), Rejected> {
-        let request =
-            Request::new(Class::BulkWrite, tenant).costing(MICROS_PER_GROUP * groups as u64).by(deadline);
+    /// Call it before each group of a wide commit whose groups succeed or fail one by one. It waits until the project is out of debt.
+    pub async fn pay_for_group(&self, tenant: Tenant, deadline: Instant) -> Result<(), Rejected> {
+        let request = Request::new(Class::BulkWrite, tenant).costing(MICROS_PER_GROUP).by(deadline);
         self.admission().admit(request).await.map(drop)
     }
 }

@@ -3,11 +3,14 @@
 //! That transaction may have committed in its primary, and been acknowledged. So the read waits until the intent is gone. It ignores
 //! any later one, whose Lock was not chosen when the read began.
 
+mod debts;
+
 use std::cell::RefCell;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use quorate_entity::{Backlog, Heed, Holder, Intent, Record};
+pub use debts::{Debt, Debts};
+use quorate_entity::{Heed, Holder, Intent};
 use quorate_protocol::{Footprint, GroupId};
 use quorate_route::WAIT_FOR_INTENT;
 use quorate_storage::{Error, Reach, View};
@@ -18,8 +21,6 @@ use tokio::time::{sleep, timeout};
 use crate::{AttemptError, Worker};
 
 const LOOK_EVERY: Duration = Duration::from_millis(2);
-/// So many of a partition's groups are looked at in one round. A node that is being refilled lists all its large ones.
-const GROUPS_AT_ONCE: usize = 2048;
 
 /// The reads that wait for each group's intent. Only the first of them keeps looking.
 #[derive(Default)]
@@ -35,25 +36,6 @@ impl Lines {
         lines.insert(group, Rc::downgrade(&line));
         line
     }
-}
-
-/// A transaction that one of this node's groups is not finished with.
-pub struct Debt {
-    /// That group.
-    pub group: GroupId,
-    /// The transaction.
-    pub holder: Holder,
-    /// Its other participants, if the group is its primary and there are any.
-    pub others: Option<Vec<GroupId>>,
-}
-
-/// All that some groups are not finished with.
-#[derive(Default)]
-pub struct Debts {
-    /// Transactions over several groups.
-    pub transactions: Vec<Debt>,
-    /// Outboxes that are not empty.
-    pub outboxes: Vec<(GroupId, Backlog)>,
 }
 
 impl Worker {
@@ -107,39 +89,5 @@ impl Worker {
             Err(Error::WouldBlock) => self.shared.pools.reads.run(move || find(Reach::Disk)).await,
             found => found,
         })
-    }
-
-    /// What this worker's groups are not finished with. Their copies may be stale or unconfirmed, so this only says what to ask about.
-    pub async fn debts(&self) -> Debts {
-        let store = self.shared.store.clone();
-        let mut groups = Vec::new();
-        for partition in self.usual_partitions() {
-            let mut listed = store.unfinished_groups(partition);
-            // Groups that cannot be finished must not keep the others from being looked at.
-            let first = rand::random_range(0..=listed.len());
-            listed.rotate_left(first);
-            groups.extend(listed.into_iter().take(GROUPS_AT_ONCE));
-        }
-        if groups.is_empty() {
-            return Debts::default();
-        }
-        let add = move |all: &mut Debts, group| {
-            let view = store.view_if_unfinished(group).ok()??;
-            let records = Record::all(&view).ok()?.into_iter();
-            let mut debts =
-                Vec::from_iter(records.map(|it| Debt { group, holder: it.holder, others: Some(it.others) }));
-            let intent =
-                Intent::of(&view).ok()?.filter(|it| debts.iter().all(|debt| debt.holder != it.holder));
-            debts.extend(intent.map(|Intent { holder, .. }| Debt { group, holder, others: None }));
-            all.transactions.extend(debts);
-            all.outboxes.extend(Backlog::of(&view).ok()?.map(|backlog| (group, backlog)));
-            Some(())
-        };
-        let gather = move || {
-            let mut all = Debts::default();
-            groups.into_iter().for_each(|group| _ = add(&mut all, group));
-            all
-        };
-        self.shared.pools.bulk.run(gather).await
     }
 }

@@ -119,13 +119,8 @@ impl Call<'_> {
             // A gateway's copy must keep most of its short life for the log. The gateway sends another if the wait is longer.
             let left = || self.deadline.saturating_duration_since(Instant::now());
             let until = self.caller.errand().map_or(self.deadline, |_| self.deadline - left() * 2 / 3);
-            let mut paid = self.router.worker().pay_for_commit(self.tenant, size, until).await;
-            if transactional
-                && paid.is_ok()
-                && let Some(groups) = groups_beyond(FREE_GROUPS, &mutations)
-            {
-                paid = Box::pin(self.router.worker().pay_for_groups(self.tenant, groups, until)).await;
-            }
+            let groups = transactional.then(|| groups_beyond(FREE_GROUPS, &mutations)).flatten().unwrap_or(1);
+            let paid = self.router.worker().pay_for_commit(self.tenant, (size, groups), until).await;
             if let Some(errand) = self.caller.errand()
                 && paid.is_err_and(|why| why.limit == Limit::Quota || Instant::now() >= until)
             {
@@ -328,7 +323,7 @@ impl Call<'_> {
             true => self
                 .router
                 .worker()
-                .pay_for_groups(self.tenant, 1, self.deadline)
+                .pay_for_group(self.tenant, self.deadline)
                 .await
                 .map_err(|why| self.refusal(why)),
             false => Ok(()),

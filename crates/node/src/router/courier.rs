@@ -11,7 +11,7 @@ use quorate_protocol::{GroupId, Tenant, Txn};
 use quorate_route::ROUTE_TIMEOUT;
 use quorate_txn::queue::{Courier, deliver};
 use quorate_txn::spanning::Logs;
-use quorate_worker::{CommitRequest, Consistency, FREE_GROUPS, ReadRequest, SnapshotUse};
+use quorate_worker::{CommitRequest, Consistency, ReadRequest, SnapshotUse};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::spawn_local;
 
@@ -102,20 +102,6 @@ impl Round<'_> {
             tokio::time::sleep(WAIT_FOR_APPLY).await;
         }
     }
-
-    /// Charges the project as for a commit of the same mutations.
-    async fn pay_for(
-        &self,
-        page: &OutboxPage,
-        bytes: usize,
-        by: Instant,
-    ) -> Result<(), quorate_admission::Rejected> {
-        let Some(tenant) = page.parcels.first().map(|it| it.txn.tenant) else { return Ok(()) };
-        if page.parcels.len() > FREE_GROUPS {
-            self.router.worker().pay_for_groups(tenant, page.parcels.len(), by).await?;
-        }
-        self.router.worker().pay_for_commit(tenant, bytes, by).await
-    }
 }
 
 impl Logs for Round<'_> {
@@ -154,7 +140,11 @@ impl Courier for Round<'_> {
             pack()
         };
         let page = page.map_err(|why| Error::Unavailable { why: why.to_string(), sent: false })?;
-        self.pay_for(&page, bytes, by).await.map_err(|why| router.refusal(why))?;
+        if let Some(parcel) = page.parcels.first() {
+            // The project is charged as for a commit of the same mutations.
+            let paying = router.worker().pay_for_commit(parcel.txn.tenant, (bytes, page.parcels.len()), by);
+            paying.await.map_err(|why| router.refusal(why))?;
+        }
         Ok(page)
     }
 }

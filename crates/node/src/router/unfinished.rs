@@ -30,20 +30,29 @@ static QUEUED: LazyLock<IntGaugeVec> = LazyLock::new(|| {
 /// When each debt was first seen, and when it is next due.
 struct Agenda<K> {
     patience: Duration,
-    known: BTreeMap<K, (Instant, Instant)>,
+    /// The debts that this pass through the groups has found so far, and the others of the last pass.
+    found: BTreeMap<K, (Instant, Instant)>,
+    earlier: BTreeMap<K, (Instant, Instant)>,
 }
 
 impl<K: Ord> Agenda<K> {
-    /// Forgets all but these debts, and returns those that are due.
-    fn due<T>(&mut self, mut debts: Vec<T>, key: impl Fn(&T) -> K) -> Vec<T> {
-        let (now, before) = (Instant::now(), std::mem::take(&mut self.known));
+    fn new(patience: Duration) -> Agenda<K> {
+        Agenda { patience, found: BTreeMap::new(), earlier: BTreeMap::new() }
+    }
+
+    /// Takes note of a debt, and says whether it is due.
+    fn is_due(&mut self, debt: K) -> bool {
+        let now = Instant::now();
         let later = now + self.patience;
-        debts.retain(|debt| {
-            let (seen, due) = before.get(&key(debt)).copied().unwrap_or((now, later));
-            self.known.insert(key(debt), (seen, if due <= now { later } else { due }));
-            due <= now
-        });
-        debts
+        let (seen, due) = self.earlier.remove(&debt).unwrap_or((now, later));
+        self.found.insert(debt, (seen, if due <= now { later } else { due }));
+        due <= now
+    }
+
+    /// Forgets the debts that a whole pass has not found. Returns how many of the others are overdue.
+    fn end_pass(&mut self) -> usize {
+        self.earlier = std::mem::take(&mut self.found);
+        self.earlier.values().filter(|(seen, _)| seen.elapsed() > PATIENCE).count()
     }
 }
 
@@ -52,19 +61,26 @@ impl Router {
         let patience = PATIENCE + LOOK_EVERY * self.replicas().me.region.index() as u32;
         let [overdue, queued] =
             [&OVERDUE, &QUEUED].map(|it| it.with_label_values(&[self.worker().index().to_string()]));
-        let mut locks = Agenda { patience, known: BTreeMap::new() };
-        let mut senders = Agenda { patience, known: BTreeMap::new() };
+        let (mut locks, mut senders) = (Agenda::new(patience), Agenda::new(patience));
         loop {
-            tokio::time::sleep(LOOK_EVERY).await;
-            let Debts { transactions, outboxes } = self.worker().debts().await;
-            queued.set(outboxes.iter().map(|(_, backlog)| backlog.letters as i64).sum());
-            for debt in locks.due(transactions, |debt| (debt.group, debt.holder.txn)) {
-                self.finish_later(debt, None);
+            let mut letters = 0;
+            for round in self.worker().debtors() {
+                for (group, debts) in self.worker().debts(round).await {
+                    // The store reports a copy that it cannot read, and the other regions finish that group.
+                    let Debts { transactions, outbox } = debts.unwrap_or_default();
+                    for debt in transactions.into_iter().filter(|it| locks.is_due((group, it.holder.txn))) {
+                        self.finish_later(debt, None);
+                    }
+                    letters += outbox.map_or(0, |it| it.letters);
+                    if outbox.is_some_and(|it| senders.is_due((group, it.stalled_since))) {
+                        self.deliver_later(group, 0);
+                    }
+                }
+                tokio::time::sleep(LOOK_EVERY).await;
             }
-            for (sender, _) in senders.due(outboxes, |(sender, backlog)| (*sender, backlog.stalled_since)) {
-                self.deliver_later(sender, 0);
-            }
-            overdue.set(locks.known.values().filter(|(seen, _)| seen.elapsed() > PATIENCE).count() as i64);
+            senders.end_pass();
+            overdue.set(locks.end_pass() as i64);
+            queued.set(letters as i64);
         }
     }
 

@@ -1,5 +1,7 @@
 //! What one node has no room for is served by the nearest region, and an operator's order waits for room.
 
+mod shares;
+
 use std::collections::BTreeSet;
 
 use quorate_lab::Region::UsEast;

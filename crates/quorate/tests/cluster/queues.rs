@@ -7,7 +7,7 @@ use quorate_lab::{Fault, Region};
 
 use crate::build::{mutation, send};
 use crate::client::{Client, key, pb, upsert};
-use crate::rig::{Rig, eventually};
+use crate::rig::{Rig, eventually, metric};
 use crate::spanning::{insert, set, start};
 
 /// Has `User/1` send an entity of this kind to each of 500 groups.
@@ -83,6 +83,39 @@ async fn an_invitation_arrives_once_although_its_region_goes_dark_and_returns() 
     gateway.commit(None, invitation("Later")).await.unwrap();
     await_arrival(home, "Later", 500).await;
     await_arrival(home, "Event", 500).await;
+}
+
+/// Bug 3657. The receiver has no majority until the senders' home has been restarted.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_replicas_deliver_for_more_senders_than_they_look_at_in_one_round() {
+    const SENDERS: usize = 7000;
+    let rig = Rig::start_with(|it| {
+        (it.regions, it.nodes_per_region, it.partitions, it.shards) = (Some(3), Some(2), Some(1), Some(16))
+    })
+    .await;
+    let is_at_first_nodes = |user: &i64| {
+        let partition_id = Some(pb::PartitionId { project_id: "test".into(), ..Default::default() });
+        quorate_entity::group_of(&pb::Key { partition_id, ..key(&[("User", *user)]) }).unwrap().shard(16).0
+            < 8
+    };
+    let (home, topic) =
+        (Client::new(&rig.nodes[0].endpoint), (1..).find(|it| !is_at_first_nodes(it)).unwrap());
+    join_all(["us-central-2", "us-west-2"].map(|node| rig.inject(Fault::Kill { node: node.into() }))).await;
+    let post = |&user: &i64| send(key(&[("User", user)]), upsert(key(&[("User", topic), ("Post", user)])));
+    for users in Vec::from_iter((1..).filter(is_at_first_nodes).take(SENDERS)).chunks(250) {
+        eventually("they are sent", async || {
+            home.commit(None, users.iter().map(post).collect()).await.is_ok()
+        })
+        .await;
+    }
+    rig.inject(Fault::Kill { node: "us-east-1".into() }).await;
+    let other = rig.nodes.iter().find(|it| it.name == "us-west-1").unwrap();
+    let queued = async || metric(other, r#"quorate_queued_messages{worker="0"}"#).await;
+    eventually("the metric counts them all", async || queued().await >= SENDERS as u64).await;
+    rig.mend().await;
+    eventually("all have arrived", async || all(&home, "Post").await.is_some_and(|it| it.len() == SENDERS))
+        .await;
+    eventually("none is left", async || queued().await == 0).await;
 }
 
 const USERS: i64 = 8;

@@ -16,13 +16,13 @@ use crate::client::{Client, key, put_noise, upsert};
 use crate::machines::copy_folder;
 use crate::rig::{BINARY, eventually};
 
-struct Server {
+pub struct Server {
     process: Child,
-    address: String,
+    pub address: String,
 }
 
 impl Server {
-    fn start(folder: &Path, flags: &[&str]) -> Server {
+    pub fn start(folder: &Path, flags: &[&str]) -> Server {
         let mut command = Command::new(BINARY);
         command.current_dir(folder).args(["serve", "--listen", "localhost:0"]).args(flags);
         let mut process = command.stdout(Stdio::piped()).spawn().unwrap();

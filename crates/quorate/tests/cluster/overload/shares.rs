@@ -1,0 +1,70 @@
+//! Work that is both large and wide gets done beside another project, also once its own project has spent its burst.
+
+use std::time::Duration;
+
+use crate::build::send;
+use crate::client::pb::datastore_client::DatastoreClient;
+use crate::client::{Client, key, pb, put_noise, upsert};
+use crate::queues::await_arrival;
+use crate::rig::{Rig, eventually};
+use crate::serve::Server;
+
+/// Does `work` while another project uses every node, each of which has had 28 MB of the first project's.
+async fn beside_a_neighbour(nodes: &[&str], work: impl Future<Output = ()>) {
+    let neighbour = async {
+        let lookup = pb::LookupRequest {
+            project_id: "other".into(),
+            keys: vec![key(&[("K", 1)])],
+            ..Default::default()
+        };
+        loop {
+            for node in nodes {
+                let endpoint = tonic::transport::Endpoint::new(format!("http://{node}")).unwrap();
+                _ = DatastoreClient::new(endpoint.connect_lazy()).lookup(lookup.clone()).await;
+            }
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let own = async {
+        for (group, node) in (1..).zip(nodes) {
+            let client = Client::new(node);
+            for _ in 0..7 {
+                let parts = || (1..=4).map(|part| put_noise(-group, part, 1_000_000)).collect();
+                eventually("4 MB are written", async || client.commit(None, parts()).await.is_ok()).await;
+            }
+        }
+        work.await
+    };
+    tokio::select! { () = own => {}, () = neighbour => {} }
+}
+
+/// Bug 3800.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn messages_for_a_thousand_groups_arrive() {
+    let folder = tempfile::tempdir().unwrap();
+    let (server, kind) = (Server::start(folder.path(), &[]), &"Event".repeat(40));
+    let letters = (1..=1000).map(|group| send(key(&[("User", 1)]), upsert(key(&[(kind, group)]))));
+    beside_a_neighbour(&[&server.address], async {
+        let client = Client::new(&server.address);
+        client.commit(None, letters.collect()).await.unwrap();
+        await_arrival(&client, kind, 1000).await;
+    })
+    .await
+}
+
+/// Bug 3801.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn large_transactions_over_many_groups_commit_through_a_gateway() {
+    let rig = Rig::start_with(|it| (it.regions, it.shards, it.gateways) = (Some(3), Some(16), true)).await;
+    let gateway = Client::new(&rig.demo.gateways().await.unwrap()[0].endpoint);
+    beside_a_neighbour(&Vec::from_iter(rig.nodes.iter().map(|it| &*it.endpoint)), async {
+        for part in 1..=4 {
+            let commit = async || {
+                let mutations = (1..=20).map(|group| put_noise(group, part, 200_000)).collect();
+                gateway.commit(Some(gateway.begin().await?), mutations).await
+            };
+            eventually("it commits", async || commit().await.is_ok()).await;
+        }
+    })
+    .await
+}
