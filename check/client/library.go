@@ -42,7 +42,7 @@ func (n *Node) Put(library Library, op *history.Op, c *Commit, timeout time.Dura
 			return
 		}
 		time.Sleep(rand.N(200 * time.Millisecond))
-		if time.Duration(history.Now()-op.Call) > 2*timeout || !n.Host.echoes.TryRLock() {
+		if !n.Host.echoes.TryRLock() {
 			return
 		}
 		hasList := n.Host.list() == list

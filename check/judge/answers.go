@@ -3,6 +3,7 @@ package judge
 import (
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -53,6 +54,8 @@ func checkRetryable(op *history.Op) *Violation {
 	return nil
 }
 
+var saysInDoubt = regexp.MustCompile("may apply twice|applies twice|may have been written|may have committed")
+
 func acceptable(op *history.Op, answer history.Answer, before []history.Answer) bool {
 	if answer.Rollback {
 		// After any other code, some official client runs the transaction again, or reports it as refused.
@@ -65,7 +68,8 @@ func acceptable(op *history.Op, answer history.Answer, before []history.Answer) 
 	}
 	switch answer.Code {
 	case history.Unknown:
-		return answer.Stranger || op.Library == history.Java
+		// Java would send a commit in doubt again after any other code.
+		return answer.Stranger || op.Library == history.Java && saysInDoubt.MatchString(answer.Message)
 	case history.AlreadyExists:
 		return requires(op, history.Absent)
 	case history.NotFound:

@@ -51,7 +51,8 @@ func TestARefusalInACalmSpellIsKnownByItsWords(t *testing.T) {
 
 func TestOnlyStrangersAndJavaMayBeToldUnknown(t *testing.T) {
 	unknown := history.Answer{Sent: 5, At: 6, Code: history.Unknown}
-	stranger := unknown
+	stranger, inDoubt := unknown, unknown
+	inDoubt.Message = "The write may still commit, and if you send it again it may apply twice."
 	stranger.Stranger = true
 	for name, c := range map[string]struct {
 		library         string
@@ -60,7 +61,8 @@ func TestOnlyStrangersAndJavaMayBeToldUnknown(t *testing.T) {
 	}{
 		"at its own gateway":               {"", []history.Answer{unknown}, false, false},
 		"ndb":                              {"ndb", []history.Answer{unknown}, false, false},
-		"Java":                             {history.Java, []history.Answer{unknown}, true, false},
+		"Java":                             {history.Java, []history.Answer{unknown}, false, false},
+		"Java, in doubt":                   {history.Java, []history.Answer{inDoubt}, true, false},
 		"at a stranger, racing":            {"", []history.Answer{stranger, {At: 6, Code: history.OK}}, true, true},
 		"at a stranger, once acknowledged": {"", []history.Answer{{At: 4, Code: history.OK}, stranger}, true, false},
 	} {

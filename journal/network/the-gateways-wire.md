@@ -35,4 +35,4 @@ One stamp for a call was not enough: a lookup over several nodes' groups would h
 **The commit list** is written with `pwrite`, and not mapped. That is two system calls a commit, 0.7% of the gateway's profile, and a file that somebody cuts short is an error instead of a `SIGBUS`.
 The first version knew a copy by its inode, and so missed an old copy that was written over the original. The header now has the time of its own write, which the file's time of change must match.
 
-**What is open.** Gateways and nodes will be upgraded apart, and no test pins the wire's types yet. A gateway tells clusters apart by their random number, but not two epochs of one.
+**What was left open.** No test pinned the wire's types, and a gateway could not tell two epochs of one cluster apart. [A later entry](which-cluster-a-gateway-serves.md) closes both.

@@ -16,7 +16,7 @@ const ADVICE: &str = "A stored type differs from tests/fixtures/schema.txt. What
     under a new format byte or key (docs/formats.md). If you have only renamed or moved something, added a variant at the \
     end, or added a type, the bytes stay the same: then edit the schema as shown here.";
 
-/// A type that derives its encoding, or an alias.
+/// A type that has an encoding, or an alias.
 struct Definition {
     name: String,
     /// As the schema has it.
@@ -57,7 +57,17 @@ fn define(krate: &str, item: &Item) -> Option<Definition> {
             let body = format!(" {{ {} }}", Vec::from_iter(it.variants.iter().map(variant)).join(", "));
             (&it.attrs, "enum", &it.ident, body, it.variants.iter().map(|it| types(&it.fields)).collect())
         }
-        Item::Type(it) => (&it.attrs, "type", &it.ident, format!(" = {}", text(&it.ty)), text(&it.ty)),
+        Item::Impl(it) if it.trait_.as_ref().is_some_and(|it| text(&it.1).ends_with("Serialize")) => {
+            let name = text(&it.self_ty);
+            return Some(Definition {
+                line: format!("{krate}: type {name} is encoded by hand"),
+                name,
+                uses: Vec::new(),
+            });
+        }
+        Item::Type(it) if it.ident != "Result" => {
+            (&it.attrs, "type", &it.ident, format!(" = {}", text(&it.ty)), text(&it.ty))
+        }
         _ => return None,
     };
     let is_encoded =

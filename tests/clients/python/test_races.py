@@ -111,6 +111,25 @@ def test_ndb_loses_no_update():
     assert 0 < race(increment) == count(client, key)
 
 
+def test_ndb_runs_a_transaction_again_whose_read_is_aborted():
+    """Bug 4052."""
+    client, rival, runs = ndb.Client(project="demo"), datastore.Client(project="demo"), []
+    first, second = new_counter(client), new_counter(client)
+
+    def increment_both():
+        runs.append(first.get().n)
+        if len(runs) == 1:
+            changed = datastore.Entity(rival.key(*first.flat()))
+            changed["n"] = 10
+            rival.put(changed)
+        increment_with_ndb(second)
+        increment_with_ndb(first)
+
+    with client.context():
+        ndb.transaction(increment_both)
+    assert (runs, count(client, first), count(client, second)) == ([0, 10], 11, 1)
+
+
 class LoseAnswer(grpc.UnaryUnaryClientInterceptor):
     """Lets the first commit through, and then fails as a broken connection does."""
 

@@ -13,6 +13,7 @@ use tonic::{Code, Status};
 use super::Library;
 pub use super::effect::MAY_STILL_COMMIT;
 use super::effect::left_in_doubt;
+use super::prepare::named_transaction;
 
 /// Why a request fails whose mutations, reads or results have failed their checksums.
 pub const BAD_MEMORY: &str = "a part of this call has changed in the node's memory, which may be faulty";
@@ -37,6 +38,17 @@ pub fn aborted(why: impl std::fmt::Display) -> Status {
 /// The error of a transaction that this node no longer has.
 pub fn not_open() -> Status {
     aborted("the transaction was aborted in another of its calls, has expired, or has lost its node")
+}
+
+/// The error that makes this library run a transaction again whose read, with this `request`, has failed so. After `ABORTED`, ndb
+/// would only repeat the read. It runs the transaction again after any code that it takes for lasting.
+pub fn of_a_read(library: Library, request: &[u8], failure: Status) -> Status {
+    match (library, failure.code()) {
+        (Library::Ndb, Code::Aborted) if named_transaction(request).is_some() => {
+            Status::failed_precondition(failure.message())
+        }
+        _ => failure,
+    }
 }
 
 /// The error of a call in a transaction that its client has ended.

@@ -103,6 +103,16 @@ impl Library {
         if self.resends_when_late() { Code::Unknown } else { Code::DeadlineExceeded }
     }
 
+    /// Whether it sends a commit again whose connection has broken, without telling its program.
+    pub fn resends(self) -> bool {
+        matches!(self, Library::Go | Library::Ndb | Library::Java)
+    }
+
+    /// Whether its program can take an answer and exit before the library has answered a ping that came just before.
+    pub fn exits_at_once(self) -> bool {
+        self == Library::Go
+    }
+
     /// Whether it sends a commit again that has had no answer by its deadline.
     pub fn resends_when_late(self) -> bool {
         self == Library::Java

@@ -113,7 +113,7 @@ pub fn prepare(method: Method, bytes: &Bytes, sender: Sender) -> Result<Prepared
 
 /// The transaction that a read's options name. It must be found in the bytes, because Node's client sends
 /// `new_transaction` after it, and decoding would keep only the last of the two.
-fn named_transaction(mut request: &[u8]) -> Option<&[u8]> {
+pub fn named_transaction(mut request: &[u8]) -> Option<&[u8]> {
     let mut named = None;
     while !request.is_empty() {
         let (READ_OPTIONS_FIELD, Some(mut options)) = next_field(&mut request)? else { continue };

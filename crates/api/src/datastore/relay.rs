@@ -14,7 +14,7 @@ use super::commit::Writes;
 pub use super::effect::{Effect, Failure, unexamined};
 use super::effect::{cause_of, left_in_doubt, no_answer};
 use super::envelope::{self, Envelope};
-pub use super::errors::{may_be_an_echo, unlisted};
+pub use super::errors::{may_be_an_echo, of_a_read, unlisted};
 use super::gateway::Place;
 use super::lifecycle::is_read_only;
 pub use super::parts::commit_parts;

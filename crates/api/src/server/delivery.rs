@@ -33,18 +33,6 @@ pub(super) const ONLY_CALL: StreamId = 0;
 /// A client that has given an answer up, which was on its way to it, is seen to hang up within this time.
 const HANGS_UP_WITHIN: Duration = Duration::from_secs(2);
 
-impl Library {
-    /// Whether it may send a commit again whose connection has broken, without telling its program.
-    pub fn resends(self) -> bool {
-        matches!(self, Library::Go | Library::Ndb | Library::Java | Library::Other)
-    }
-
-    /// Whether its program can take an answer and exit before the library has answered a ping that came just before.
-    fn exits_at_once(self) -> bool {
-        self == Library::Go
-    }
-}
-
 /// What a client has shown of an answer that is followed.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Receipt {

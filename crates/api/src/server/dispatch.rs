@@ -92,9 +92,10 @@ impl<B: Backend> Dispatcher<B> {
     }
 
     /// The limit of a call to this path, whose head is read now and may have `waited` so long in the socket.
-    fn time_limit(&self, path: &str, waited: Option<Duration>) -> TimeLimit {
+    fn time_limit(&self, path: &str, headers: &impl Fields, waited: Option<Duration>) -> TimeLimit {
         let Some(method) = method_of(path) else { return TimeLimit::NONE };
-        TimeLimit::new(method, self.arrivals.surely_waited(), self.greeting.wait_of_call(waited))
+        let library = || Library::of(headers);
+        TimeLimit::new(method, library, self.arrivals.surely_waited(), self.greeting.wait_of_call(waited))
     }
 
     async fn answer_grpc(
@@ -105,7 +106,7 @@ impl<B: Backend> Dispatcher<B> {
         delivery: Option<&Delivery<'_>>,
     ) -> Result<Bytes, Status> {
         let path = head.text(":path").unwrap_or_default();
-        let mut limit = self.time_limit(path, waited);
+        let mut limit = self.time_limit(path, &head, waited);
         if let Some(name) = path.strip_prefix(health::SERVICE) {
             health::check_method(name)?;
             // Decoded headers can take tens of KiB, which nobody is charged for. So no call waits with them.
@@ -226,18 +227,22 @@ impl<B: Backend> Dispatcher<B> {
         if method.writes() {
             call.deadline = self.deadline_of_write(call.deadline, waited).await?;
         }
-        let code_for_doubt = call.caller.library.code_for_doubt();
+        let (library, read) = (call.caller.library, method.reads().then(|| call.request.clone()));
         call.delivery.inspect(|it| it.is_examined.set(true));
         let answer = tokio::select! {
             biased;
             // Its client may have cancelled it long ago.
             () = self.arrivals.far_behind(), if method.writes() => Err(Status::new(
-                code_for_doubt,
+                library.code_for_doubt(),
                 "this node was paused or busy, and cannot tell whether the call has been cancelled meanwhile. The write may have committed.",
             )),
             answer = self.backend.call(call) => answer,
         };
         self.note_outcome(answer.as_ref().map_or_else(Status::code, |_| Code::Ok));
+        let answer = answer.map_err(|why| match read {
+            Some(request) => relay::of_a_read(library, &request, why),
+            None => why,
+        });
         let Some(parsed) = parsed_gql else { return answer };
         answer.map(|reply| relay::splice(&[reply.bytes(), &parsed].concat(), None))
     }
@@ -311,7 +316,7 @@ impl<B: Backend> Dispatcher<B> {
         let (head, mut incoming) = request.into_parts();
         let mut charge = self.connection.clone().admit_call()?;
         charge.add(weight_of(&head))?;
-        let mut limit = self.time_limit(head.uri.path(), waited);
+        let mut limit = self.time_limit(head.uri.path(), &head.headers, waited);
         let allowed = self.guard().for_rest(&head).map(|pass| Ok((pass?, rest::parse(&head)?)));
         let (pass, (project, method)) = self.judge(pin!(allowed), limit, &mut incoming, &charge).await?;
         let tenant = uploader(Some(&project), pass.as_ref());

@@ -76,6 +76,8 @@ const MAX_UNSTARTED: usize = 64;
 const LINGER: Duration = Duration::from_millis(100);
 /// How much longer it then waits for clients to take their answers. One that lacks an answer sends its commit again.
 const MAX_LINGER: Duration = Duration::from_secs(3);
+/// It waits only so long for clients that have no call in progress. One that is paused would keep the others from the next process.
+const IDLE_LINGER: Duration = Duration::from_secs(1);
 /// A client that has been sent its last answer may send so many more bytes, which are not looked at.
 const MAX_LAST_BYTES: u64 = 1 << 20;
 /// A gateway tries for this long to get a commit decided.
@@ -157,7 +159,13 @@ async fn accept_until(
     connections.ask_to_end();
     sleep(LINGER).await;
     let all_answered = async {
+        let mut was_busy = quorate_worker::uptime();
         while connections.has_clients() {
+            match connections.has_busy_clients() {
+                true => was_busy = quorate_worker::uptime(),
+                false if quorate_worker::uptime() >= was_busy + IDLE_LINGER => break,
+                false => {}
+            }
             sleep(Duration::from_millis(10)).await;
         }
     };
@@ -291,6 +299,7 @@ async fn converse_over_http1(
     let broken = in_turns.await.err();
     drop(conversation);
     if broken.as_ref().is_none_or(hyper::Error::is_timeout) {
+        dispatcher.connection.note_awaited_receipts(dispatcher.receipts.awaited() > 0);
         dispatcher.receipts.conclude(&mut socket).await;
         _ = socket.shutdown().await;
     }

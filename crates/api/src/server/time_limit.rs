@@ -14,7 +14,7 @@ use tokio::time::{Sleep, sleep_until};
 use tonic::Status;
 
 use super::Backend;
-use crate::datastore::Method;
+use crate::datastore::{Library, Method};
 
 /// A read has as long as the router tries.
 const READ_TIME: Duration = WRITE_LIFE;
@@ -39,10 +39,17 @@ impl TimeLimit {
     pub const NONE: TimeLimit = TimeLimit { end: None, withheld: Duration::ZERO };
 
     /// For a call whose head is read now, and that has waited already for `at_least` and `at_most` so long.
-    pub fn new(method: Method, at_least: Duration, at_most: Duration) -> TimeLimit {
-        let time = match method {
-            _ if method.reads() => READ_TIME,
-            Method::Rollback => ROLLBACK_TIME,
+    pub fn new(
+        method: Method,
+        library: impl Fn() -> Library,
+        at_least: Duration,
+        at_most: Duration,
+    ) -> TimeLimit {
+        let (time, at_most) = match method {
+            _ if method.reads() => (READ_TIME, at_most),
+            Method::Rollback if library().resends_when_late() => (ROLLBACK_TIME, at_most),
+            // A late answer does the other libraries no harm.
+            Method::Rollback => (ROLLBACK_TIME, at_least),
             _ => return TimeLimit::NONE,
         };
         let if_fresh = time.saturating_sub(at_most).max(MIN_TIME);
@@ -142,9 +149,20 @@ mod tests {
         for (at_least, at_most, left) in [(0, 0, 4500), (0, 9000, 1000), (4000, 4000, 500), (5000, 9000, 0)] {
             let [at_least, at_most, left] = [at_least, at_most, left].map(Duration::from_millis);
             let before = Instant::now();
-            let end = TimeLimit::new(Method::Lookup, at_least, at_most).end().unwrap();
+            let end = TimeLimit::new(Method::Lookup, || Library::None, at_least, at_most).end().unwrap();
             assert!((before + left..=Instant::now() + left).contains(&end), "{at_least:?} to {at_most:?}");
         }
+    }
+
+    /// Bug 4004.
+    #[test]
+    fn only_javas_rollback_is_charged_for_a_pause_that_it_may_not_have_waited_through() {
+        let seconds = |library| {
+            let before = Instant::now();
+            let limit = TimeLimit::new(Method::Rollback, || library, Duration::ZERO, Duration::from_secs(20));
+            (limit.end().unwrap() - before).as_secs()
+        };
+        assert!(seconds(Library::Go) >= 17 && seconds(Library::Java) < 17);
     }
 
     #[tokio::test]

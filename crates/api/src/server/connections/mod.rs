@@ -198,6 +198,12 @@ impl Connections {
         self.open.lock().by_age.values().any(|(connection, _)| connection.is_proven())
     }
 
+    /// Whether any of those has a call in progress, or an answer on its way.
+    pub fn has_busy_clients(&self) -> bool {
+        let is_busy = |it: &Connection| it.held.load(Relaxed) > 0 || it.awaits_receipts.load(Relaxed);
+        self.open.lock().by_age.values().any(|(connection, _)| connection.is_proven() && is_busy(connection))
+    }
+
     pub fn close_all(&self) {
         self.open.lock().by_age.clear();
     }

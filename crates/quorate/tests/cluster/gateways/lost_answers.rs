@@ -176,6 +176,21 @@ async fn after_an_orderly_stop_only_the_commits_whose_answers_were_lost_are_refu
     assert_eq!(join_all((1..5).map(|tally| scene.count(tally))).await, [1, 2, 2, 2]);
 }
 
+/// Bug 4054.
+#[tokio::test]
+async fn an_application_that_stands_still_without_a_call_does_not_hold_up_a_stop() {
+    let mut scene = Scene::new().await;
+    let (program, bystander) = (scene.relayed(NDB).await, Client::new(&scene.before.endpoint));
+    program.count(1).await.unwrap();
+    bystander.mark(2, 1).await.unwrap();
+    scene.before.pass_answers(false);
+    scene.signal(SIGTERM);
+    // It would wait 13 s for a call.
+    tokio::time::timeout(Duration::from_secs(12), scene.gateway.wait()).await.unwrap().unwrap();
+    scene.start_again().await;
+    Program::new(&scene.endpoint, NDB).count(1).await.unwrap();
+}
+
 /// Bug 3458.
 #[tokio::test]
 async fn an_application_that_stands_still_with_large_replies_due_gets_the_answer_to_its_commit() {
@@ -184,13 +199,14 @@ async fn an_application_that_stands_still_with_large_replies_due_gets_the_answer
     scene.rig.client(Region::UsEast).commit(None, documents).await.unwrap();
     let program = scene.relayed(NDB).await;
     [&scene.before, &scene.behind].into_iter().for_each(|relay| relay.pass_answers(false));
-    let call = scene.apply(&program, 1, &[]).await;
     for _ in 0..30 {
         let keys = (1..=3).map(|part| key(&[("Idle", 1), ("Part", part)])).collect();
         let (mut stub, lookup) =
             (program.0.clone(), pb::LookupRequest { project_id: "test".into(), keys, ..Default::default() });
         tokio::spawn(async move { stub.lookup(lookup).await.map(drop) });
     }
+    sleep(MOMENT).await;
+    let call = program.commit(vec![increment(1)]);
     sleep(MOMENT).await;
     scene.behind.pass_answers(true);
     sleep(Duration::from_secs(9)).await;
