@@ -40,3 +40,10 @@ In 1,500 histories, the answers of 2,003 of 12,000 global queries changed and ch
 ## What it costs
 
 A transaction is now aborted if one commit swaps one counted entity for another, which used to pass. It is no longer aborted because a group has updated or deleted entities beside its results in two slots, or has had over 2,048 changes.
+
+The check reads the log of each changed group. These are the times of a commit after so many groups had each gained an entity beside the query's results, in a demo of three regions on a busy machine. Each is the median of three.
+
+| Changed groups | At a node, before | After | Through a gateway, before | After |
+|---|---|---|---|---|
+| 1 | 153 ms | 132 ms | 137 ms | 139 ms |
+| 2,000 | 179 ms | 214 ms | 161 ms | 206 ms |

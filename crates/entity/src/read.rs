@@ -312,15 +312,15 @@ impl Read {
         }
     }
 
-    /// The group's version in this reply, if the answer is made of that. It also rises when no entity changes, as when a
-    /// message is sent, so no footprint covers it.
-    pub fn version_in(&self, reply: &Reply) -> Option<u64> {
+    /// Whether its answer is made of the group's version. That also rises when no entity changes, as when a message is sent, so
+    /// neither a footprint nor a read set covers it.
+    pub fn shows_version(&self) -> bool {
         let listing = match &*self.request {
             Request::Listing(listing) => listing,
             Request::Aggregation(aggregation) => &aggregation.over,
-            _ => return None,
+            _ => return false,
         };
-        (listing.query.history() == Some(History::Version)).then_some(reply.version)
+        listing.query.history() == Some(History::Version)
     }
 
     /// Whether its answer may be kept as a [`CachedListing`](crate::CachedListing).

@@ -184,16 +184,11 @@ pub enum AttemptError {
     NoHistory,
     /// The read has met this transaction's intent, and has waited for as long as it may.
     Locked(Holder),
-    /// Like `Stopped`, where several groups were asked for. It is this one.
+    /// Of several groups that were asked for, it has stopped this one, or its copy is damaged.
     OneStopped(GroupId),
 }
 
 impl AttemptError {
-    /// What this error about one group is to a request for several.
-    pub fn naming(self, group: GroupId) -> AttemptError {
-        if matches!(self, AttemptError::Stopped) { AttemptError::OneStopped(group) } else { self }
-    }
-
     /// Whether a commit that ended so may have taken effect, or still may.
     pub fn may_take_effect(self) -> bool {
         matches!(self, AttemptError::Unreachable { sent: true } | AttemptError::Undecided { .. })

@@ -32,6 +32,11 @@ impl<H> Open<H> {
         !self.spans && self.group.is_none_or(|first| first == group)
     }
 
+    /// Whether the log of this group can check all that the transaction has read, so that a commit there needs no lock.
+    pub fn can_be_checked_in(&self, group: GroupId) -> bool {
+        self.stays_in(group) && self.reads.claimed_versions.is_empty()
+    }
+
     /// Whether a commit without mutations needs no check, because a read beyond its first group has checked all the others.
     pub fn is_checked(&self) -> bool {
         self.spans && self.reads.groups.iter().all(|seen| seen.slot.is_some())

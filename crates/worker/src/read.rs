@@ -172,7 +172,10 @@ impl Worker {
                 Evaluation::Done(reply, view) => (reply, view),
                 Evaluation::Pending(pending) => pending.await?,
             };
-            let may_wait = std::mem::take(&mut heeds_intents) && reply.is_unfinished && !reply.is_other_state;
+            // A transaction's later reads rely on its view, whatever has become of this reply.
+            let may_be_locked =
+                *snapshot == SnapshotUse::Keep || (reply.is_unfinished && !reply.is_other_state);
+            let may_wait = std::mem::take(&mut heeds_intents) && may_be_locked;
             if !may_wait || !Box::pin(self.outwait(&view, &footprint(), request.heed())).await? {
                 break (reply, view);
             }

@@ -77,9 +77,11 @@ impl Call<'_> {
         written: Option<GroupId>,
         observed: &ReadSet,
     ) -> Result<(), Status> {
-        if written.is_some_and(|group| !open.stays_in(group)) {
+        if written.is_some_and(|group| !open.can_be_checked_in(group)) {
             self.drop_snapshot(open);
-            return Err(errors::aborted("the transaction has begun to read another group during its commit"));
+            return Err(errors::aborted(
+                "the transaction has begun to read another group, or a version, during its commit",
+            ));
         }
         let Some(snapshot) = open.held.snapshot else { return Ok(()) };
         if let Some(abort) = open.group.and_then(|it| self.router.worker().foresee_abort(it, observed)) {

@@ -3,12 +3,11 @@
 use bytes::Bytes;
 use quorate_entity::pb::read_options::{ConsistencyType, ReadConsistency};
 use quorate_entity::{Read, Reply, pb};
-use quorate_node::Error;
 use quorate_protocol::{GroupId, ReadStamp};
 use quorate_route::Vantage;
 use quorate_txn::Seen;
 use quorate_worker::{Consistency, ReadRequest, SnapshotUse, uptime};
-use tonic::Status;
+use tonic::{Code, Status};
 
 use super::{Call, errors, read_time};
 use crate::message::Message;
@@ -87,9 +86,25 @@ impl Call<'_> {
         Ok(answer.map_err(errors::failed_harmlessly)?.0)
     }
 
+    /// Makes any read of a transaction. One that is told `ABORTED` must never commit, so this ends it first. If a commit has come
+    /// before that, the read gets another error.
+    pub(super) async fn read_within(
+        &self,
+        handle: Handle,
+        wanted: Wanted,
+        may_defer: bool,
+    ) -> Result<Bytes, Status> {
+        match self.try_read_within(handle, wanted, may_defer).await {
+            Err(error) if error.code() == Code::Aborted && !self.close(handle, TxnStatus::Abandoned) => {
+                Err(self.refuse_read(handle).await)
+            }
+            result => result,
+        }
+    }
+
     /// The first read of a transaction is current, and the others see the state that it saw, unless they are provisional or
     /// it spans groups. A lookup `may_defer` keys unless it begins the transaction, since its client would ask for the rest in a new one.
-    pub(super) async fn read_within(
+    async fn try_read_within(
         &self,
         handle: Handle,
         wanted: Wanted,
@@ -113,7 +128,8 @@ impl Call<'_> {
         let Some((first_read, is_provisional, stays)) = aimed else {
             return Err(self.refuse_read(handle).await);
         };
-        if !stays || reads.len() > 1 {
+        // The log could not check a provisional version.
+        if !stays || reads.len() > 1 || (is_provisional && read.shows_version()) {
             return Box::pin(self.read_across(handle, reads, may_defer)).await;
         }
         let lock = first_read.lock().await;
@@ -130,13 +146,9 @@ impl Call<'_> {
         };
         let snapshot_use = snapshot.map_or(SnapshotUse::Keep, SnapshotUse::Reuse);
         let request = self.stamped(ReadRequest::new(group, how, snapshot_use, read));
-        let (reply, taken) = match self.router.read(request, self.deadline).await {
-            Ok((reply, taken)) => (reply, taken.filter(|_| snapshot.is_none())),
-            Err(Error::SnapshotLost) if !self.close(handle, TxnStatus::Abandoned) => {
-                return Err(self.refuse_read(handle).await);
-            }
-            Err(error) => return Err(errors::failed_harmlessly(error)),
-        };
+        let (reply, taken) =
+            self.router.read(request, self.deadline).await.map_err(errors::failed_harmlessly)?;
+        let taken = taken.filter(|_| snapshot.is_none());
         let mut has_spread = false;
         {
             let mut transactions = self.transactions.borrow_mut();
@@ -147,10 +159,9 @@ impl Call<'_> {
                     return Err(errors::lookup_too_large());
                 }
                 reply.check_end().map_err(errors::invalid)?;
-                let age = self.node.running_time().saturating_sub(handle.begun);
-                let time = self.time_of(std::slice::from_ref(&reply), how, age);
+                let time = self.time_of(std::slice::from_ref(&reply), how, 0);
                 let (slot, footprint) = ((!is_provisional).then_some(reply.slot), reads[0].1.footprint());
-                let version = reads[0].1.version_in(&reply);
+                let version = reads[0].1.shows_version().then_some(reply.version);
                 // The past needs no check.
                 let seen = match handle.read_time {
                     Some(_) => quorate_txn::Reads::of_the_past(group, reply.version),

@@ -62,9 +62,11 @@ impl Call<'_> {
         }
     }
 
-    /// A time at which a read would give these replies again, if they are of one group. Their state was current `age` microseconds before the call.
+    /// A time at which a read would give these replies again, if they are of one group. Their state was current `age` microseconds before the call,
+    /// or at some time since its transaction began.
     pub(super) fn time_of(&self, replies: &[Reply], how: Consistency, age: u64) -> u64 {
-        time_of(self.node, replies, how, self.began, age)
+        let of_transaction = self.handle.map_or(0, |it| self.node.running_time().saturating_sub(it.begun));
+        time_of(self.node, replies, how, self.began, age.max(of_transaction))
     }
 }
 

@@ -94,7 +94,7 @@ fn answer_from<R: Rows>(rows: &R, applied: Slot, read: &Read, meter: &Meter) -> 
                 observed.as_mut(),
             )? {
                 Ok(body) => plain(body)?,
-                Err(needed) => Reply { needs_room: Some(needed), ..Reply::default() },
+                Err(needed) => Reply { needs_room: Some(needed), ..plain(Vec::new())? },
             }
         }
         Request::Scan(scan) => plain(scan.answer(rows, read.options.group, read.options.room, meter)?)?,

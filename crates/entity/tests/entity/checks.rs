@@ -276,7 +276,7 @@ fn check_read_of_one_group(history: &History, rng: &mut Rng, tally: &mut Tally, 
     let answers = Vec::from_iter(history.states.iter().map(|it| sort.content(&it.read(&read).body)));
     let (first, case) = (&history.states[0], &(seed, &read));
     let ask = |check| history.present().read(&Read::check(read.tenant(), group(ROOT), check));
-    let version = read.version_in(&first.read(&read));
+    let version = read.shows_version().then(|| first.read(&read).version);
     let has_version = version.is_none_or(|it| it == ask(Check::of_version(Heed::Wait)).version);
     let holds = |basis| {
         has_version && !ask(Check { reads: read.footprint(), basis, heed: Heed::Wait }).is_other_state

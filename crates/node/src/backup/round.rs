@@ -341,9 +341,8 @@ impl Round<'_> {
     fn confirmed_views(&self, groups: &[GroupId], reach: Reach) -> Result<Vec<(GroupId, Option<View>)>> {
         let (store, deadline) = (self.node.store(), Instant::now() + GROUP_TIMEOUT);
         let from_disk = |group| {
-            // In the other order, the confirmation could be that of a copy which has replaced the one in the view.
-            let (stored, view) = (store.load_within(group, reach).ok()?, store.view(group, reach).ok()?);
-            (stored.confirmed().slot == view.head().applied && !store.is_stopped(group)).then_some(view)
+            let view = store.view(group, reach).ok()?;
+            (store.is_confirmed(&view).ok()? && !store.is_stopped(group)).then_some(view)
         };
         let groups = groups.iter().copied().filter(|&group| group != SYSTEM_GROUP);
         let is_unsettled = |group| self.unsettled.contains(&group);

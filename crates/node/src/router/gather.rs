@@ -185,7 +185,7 @@ impl Router {
             checked => Ok(checked),
         };
         let answers = try_join_all(watch.parts.iter().map(check)).await?;
-        Ok(answers.into_iter().find(|it| *it != Checked::QUERY_HOLDS).unwrap_or(Checked::QUERY_HOLDS))
+        Ok(answers.into_iter().fold(Checked::query_holds(0), Checked::and))
     }
 
     /// The logs, for a query with this deadline to settle the transactions that hold it up.

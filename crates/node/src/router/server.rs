@@ -10,11 +10,16 @@ use quorate_protocol::NodeId;
 use quorate_route::WriteLife;
 use quorate_transport::frame::Connection;
 use quorate_transport::rpc::{self, Responder};
+use quorate_txn::spanning::Checked;
 use quorate_worker::{AttemptError, Gathering, Permit, Survey, count_refusal};
 use tokio::task::spawn_local;
 
 use super::Router;
 use crate::peer_rpc::{WorkerRequest, failure};
+
+/// From this version of the cluster on, a guard's check tells other nodes the version that its query has read. A node of `729cc945`
+/// takes the first answer with a version for the whole result, even if another node has found a change.
+const GUARDS_TELL_VERSIONS: u32 = 13;
 
 /// The refusal of an answer that its connection is too slow for.
 fn no_room() -> AttemptError {
@@ -101,7 +106,11 @@ impl Router {
             WorkerRequest::CheckGuard(number, heed, cutoff) => {
                 let checking = Box::pin(self.worker().check_guard(number, heed, &cutoff, deadline));
                 if let Some(answer) = responder.unless_abandoned(checking).await {
-                    responder.send(answer);
+                    let may_be_old = self.replicas().directory.map().cluster_version < GUARDS_TELL_VERSIONS;
+                    responder.send(answer.map(|checked| match checked {
+                        Checked::Holds { .. } if may_be_old => Checked::query_holds(0),
+                        checked => checked,
+                    }));
                 }
             }
             // Feeds have a quota of their own.

@@ -48,7 +48,7 @@ pub enum WatchError {
     },
     /// No replica can follow a group, and some replica has said that it is stopped.
     #[error(
-        "group {place} of the watch is stopped, because its replicas differ: an operator must look for {group} in `quorate status`. The other groups can be watched without it"
+        "group {place} of the watch is stopped, because its replicas differ or are damaged: an operator must look for {group} in `quorate status`. The other groups can be watched without it"
     )]
     Stopped {
         /// Its place in the client's request.

@@ -163,6 +163,10 @@ async fn a_group_that_is_damaged_in_every_region_is_refused_and_listed_and_no_ot
         "{}",
         String::from_utf8_lossy(&refusal)
     );
+    // Bug 4053.
+    let (endpoint, roots) = (&rig.node(UsEast).endpoint, [("Idle", 2), ("Idle", 1), ("Idle", 3)]);
+    eventually("a watch names the group", async || crate::watches::is_refused_for(endpoint, &roots, 1).await)
+        .await;
     for (group, region) in (2..=GROUPS).zip(Region::ALL.into_iter().cycle()) {
         assert!(read_part(&rig, region, group).await.is_some());
     }

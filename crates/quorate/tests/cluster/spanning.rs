@@ -246,6 +246,72 @@ async fn every_sort_of_read_shows_a_commit_whose_home_has_died_before_it_could_r
     .await;
 }
 
+/// Bug 4000. The home goes dark as in the test above.
+#[tokio::test]
+async fn a_lookup_that_is_refused_as_too_large_leaves_its_transaction_a_current_snapshot() {
+    let (rig, [home, _]) = &start().await;
+    let (reader, directories) =
+        (&rig.client(Region::UsCentral), format!("/Dir/{}", "d".repeat(1400)).repeat(3));
+    let long = |file| pb::Key {
+        partition_id: None,
+        ..crate::build::key(&format!("B/1{directories}/File/f{file:01000}"))
+    };
+    let keys = Vec::from_iter((0..900).map(long));
+    rig.inject(Fault::Slow { region: Region::UsEast, ms: 500 }).await;
+    home.commit(None, vec![set("A", 1, 5), set("B", 1, 5)]).await.unwrap();
+    rig.inject(Fault::Dark { region: Region::UsEast }).await;
+    eventually("the lookup is refused", async || {
+        let transaction = begin_read_only(reader).await.unwrap();
+        let refusal = reader.lookup(within(&transaction), keys.clone()).await.unwrap_err();
+        let count = sum(reader, within(&transaction), "B", [1]).await;
+        count.inspect(|&count| assert_eq!(count, 5)).is_ok() && refusal.code() == Code::InvalidArgument
+    })
+    .await;
+}
+
+/// Bug 3655.
+#[tokio::test]
+async fn of_two_that_read_one_version_of_a_group_and_only_send_messages_one_commits() {
+    let (_rig, clients) = &start().await;
+    for (client, user) in clients.iter().zip(1..) {
+        let (root, mut outcomes) = (key(&[("User", user)]), Vec::new());
+        let under_root = crate::build::value(pb::value::ValueType::KeyValue(root.clone()));
+        let filter = Some(crate::build::filter("__key__", crate::build::Op::HasAncestor, under_root));
+        let version = pb::Query { filter, ..crate::build::query("K/1", "__entity_group__", Vec::new(), &[]) };
+        let transactions = [client.begin().await.unwrap(), client.begin().await.unwrap()];
+        for transaction in &transactions {
+            client.query(Some(within(transaction)), version.clone()).await.unwrap();
+        }
+        for transaction in transactions {
+            let message = crate::build::send(root.clone(), set("Log", user, 1));
+            outcomes.push(client.commit(Some(transaction), vec![message]).await.err().map(|why| why.code()));
+        }
+        assert_eq!(outcomes, [None, Some(Code::Aborted)]);
+    }
+}
+
+/// Bug 4002. A reply's time lies 20 s back, which hides the fault for that long.
+#[tokio::test]
+async fn a_reply_from_a_kept_snapshot_names_a_time_before_the_next_write() {
+    let (_rig, clients) = &start().await;
+    join_all(clients.iter().zip(["A", "B"]).map(async |(client, kind)| {
+        client.commit(None, vec![set(kind, 1, 1)]).await.unwrap();
+        let root = crate::build::value(pb::value::ValueType::KeyValue(key(&[(kind, 1)])));
+        let query = pb::Query {
+            filter: Some(crate::build::filter("__key__", crate::build::Op::HasAncestor, root)),
+            ..crate::build::query("K/1", kind, Vec::new(), &[])
+        };
+        let transaction = begin_read_only(client).await.unwrap();
+        client.query(Some(within(&transaction)), query.clone()).await.unwrap();
+        sum(client, within(&transaction), kind, [2]).await.unwrap();
+        client.commit(None, vec![set(kind, 1, 2)]).await.unwrap();
+        tokio::time::sleep(std::time::Duration::from_secs(21)).await;
+        let time = client.query(Some(within(&transaction)), query).await.unwrap().read_time.unwrap();
+        assert_eq!(sum(client, ConsistencyType::ReadTime(time), kind, [1]).await.unwrap(), 1);
+    }))
+    .await;
+}
+
 const ACCOUNTS: i64 = 24;
 
 /// Moves money between two accounts of the same four. Those always add up to nothing.

@@ -212,6 +212,13 @@ async fn a_watch_moves_no_leader_and_ends_at_a_node_that_is_cut_off() {
     assert_eq!(placement(), (Some(UsEast.to_string()), false));
 }
 
+/// Whether a watch of these roots is refused for the group at this place.
+pub async fn is_refused_for(endpoint: &str, roots: &[(&str, i64)], place: usize) -> bool {
+    let watched = |&root| WatchedGroup { key: key(&[root]).encode_to_vec().into(), version: 0 };
+    let refusal = Watch::of(endpoint, roots.iter().map(watched).collect()).await.err();
+    refusal.is_some_and(|why| why.message().contains(&format!("group {place} of the watch is stopped")))
+}
+
 /// A cluster in which the next mark stops the tally's group.
 async fn about_to_differ() -> Rig {
     let rig = with_one_mark().await;

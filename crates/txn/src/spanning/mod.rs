@@ -122,6 +122,19 @@ impl std::fmt::Display for Doubt {
 }
 
 impl Checked {
-    /// The claim of a query without an ancestor holds.
-    pub const QUERY_HOLDS: Checked = Checked::Holds { slot: Slot(0), version: 0 };
+    /// The claim of a query without an ancestor holds, and its answer rests on no higher version than this.
+    pub fn query_holds(version: u64) -> Checked {
+        Checked::Holds { slot: Slot(0), version }
+    }
+
+    /// What has come of two parts of such a claim together.
+    #[must_use]
+    pub fn and(self, other: Checked) -> Checked {
+        match (self, other) {
+            (Checked::Holds { version: ours, .. }, Checked::Holds { version, .. }) => {
+                Checked::query_holds(version.max(ours))
+            }
+            (Checked::Holds { .. }, failure) | (failure, _) => failure,
+        }
+    }
 }

@@ -24,6 +24,8 @@ use crate::{AttemptError, Worker};
 /// What a session that is kept for a transaction has beside its snapshot.
 pub struct Guard {
     pub query: Arc<GlobalQuery>,
+    /// The transaction's commit must have a higher version than this, or a `read_time` could show it without what it has read.
+    pub version: u64,
     /// A check has passed over a change of the kind. Until then, the snapshot also answers the transaction's other queries of it.
     pub is_touched: AtomicBool,
 }
@@ -124,7 +126,7 @@ impl Worker {
         written.bearing.is_empty().then_some(()).ok_or(AttemptError::SnapshotLost)?;
         let examined = [locked.examined, written.examined].concat();
         self.confirm_in_all(held, &examined).await.map_err(|_| AttemptError::Elsewhere)?;
-        Ok(Checked::QUERY_HOLDS)
+        Ok(Checked::query_holds(guard.version))
     }
 
     /// Has `examine` tell from the present state of each of these groups how its change bears on a guard's query. It returns

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
 use quorate_entity::global::GlobalIndex;
+use quorate_entity::version_of;
 use quorate_protocol::{GroupId, Shard, Slot};
 use quorate_storage::{Error, Keeps, Reach, Store, Watch};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -60,6 +61,8 @@ struct Content {
     shards: FxHashSet<Shard>,
     /// Their groups that have yet to be read.
     unread: Vec<GroupId>,
+    /// As in its receipts.
+    version: u64,
     bytes: usize,
 }
 
@@ -101,6 +104,8 @@ pub struct Receipt {
     index: Weak<Index>,
     /// The groups that it has no entries for, although they may have results.
     pub unindexed: Vec<GroupId>,
+    /// No state that it shows has a higher version, not even one that has lost its entries.
+    pub version: u64,
     unconfirmed: Vec<(GroupId, (Slot, u64))>,
 }
 
@@ -164,6 +169,7 @@ impl Indexes {
         let result = content.catch_up(inquiry, definition, shards, &has_room);
         let receipt = Receipt {
             index: Arc::downgrade(&index),
+            version: content.version,
             unindexed: content.unindexed.iter().copied().collect(),
             unconfirmed: content.unconfirmed.iter().map(|(&group, &reading)| (group, reading)).collect(),
         };
@@ -263,7 +269,9 @@ impl Content {
                 self.read(inquiry.store, definition, group).map_err(Ending::Failed)?;
                 self.unread.pop();
             } else if let Some(shard) = wanted.find(|shard| !self.shards.contains(shard)) {
-                self.unread = inquiry.groups(shard, definition.realm(), definition.is_by_version)?;
+                let (groups, emptied_by) =
+                    inquiry.groups(shard, definition.realm(), definition.is_by_version)?;
+                (self.unread, self.version) = (groups, self.version.max(emptied_by));
                 self.unread.reverse();
                 self.shards.insert(shard);
             } else {
@@ -275,11 +283,12 @@ impl Content {
 
     /// Replaces a group's entries by those of its present state.
     fn read(&mut self, store: &Store, definition: &GlobalIndex, group: GroupId) -> Result<(), Error> {
-        let look = || {
+        let mut look = || {
             let view = store.view(group, Reach::Sweep)?;
             let entries = definition.entries(&view, group, MAX_BYTES_OF_GROUP)?;
             let is_foreign =
                 entries.as_ref().is_some_and(Vec::is_empty) && definition.rules_out(&view, group)?;
+            self.version = version_of(&view)?.filter(|_| !is_foreign).unwrap_or(0).max(self.version);
             Ok((entries, (!is_foreign && !store.is_confirmed(&view)?).then(|| view.head().applied)))
         };
         let (entries, unconfirmed) = match look() {

@@ -181,7 +181,7 @@ impl Worker {
         let before = if let Shards::OfSession(number) = request.shards { Some(number) } else { None };
         let session =
             query.is_batch().then(|| gatherer.sessions.keep(searched.carrying(found.carried, before)));
-        let guard = request.is_guarded.then(|| gatherer.guards.keep(searched.guarding(query)));
+        let guard = request.is_guarded.then(|| gatherer.guards.keep(searched.guarding(query, found.version)));
         drop(searched);
         let confirmed = self.confirm_in_all(held, &found.unconfirmed).await;
         or_decline!(

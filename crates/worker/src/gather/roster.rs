@@ -7,6 +7,7 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 use quorate_entity::global::{GlobalQuery, Realm};
+use quorate_entity::version_of;
 use quorate_protocol::{GroupId, Shard};
 use quorate_storage::{Error, Keeps, Reach, Store, Watch};
 use rustc_hash::FxHashMap;
@@ -31,6 +32,8 @@ struct Content {
     /// How many groups those have.
     groups: usize,
     unread: Vec<GroupId>,
+    /// The highest version of a group that has been found to be nobody's.
+    emptied_by: u64,
     used: Instant,
 }
 
@@ -64,7 +67,8 @@ impl Roster {
 
 impl Inquiry<'_> {
     /// The groups of a shard that may have entities of this realm, in order. `with_past` adds those that may have had some.
-    pub fn groups(&self, shard: Shard, realm: Realm, with_past: bool) -> Result<Vec<GroupId>, Ending> {
+    /// It also returns a version by which all others had lost theirs.
+    pub fn groups(&self, shard: Shard, realm: Realm, with_past: bool) -> Result<(Vec<GroupId>, u64), Ending> {
         let mut guard = lock_unless(&self.roster.content, self.is_over)?;
         let changed = guard.as_ref().and_then(|content| content.watch.take_changed());
         guard.take_if(|content| changed.is_none() || content.unread.len() > MAX_GROUPS);
@@ -87,7 +91,7 @@ impl Inquiry<'_> {
         self.read_the_unread(content)?;
         let Some(owners) = content.shards.get(&shard) else {
             drop(guard);
-            return groups_of(self.store, shard, self.shards);
+            return Ok((groups_of(self.store, shard, self.shards)?, 0));
         };
         let is_wanted = |owner: &Owner| match *owner {
             Owner::Known(own) => own.overlaps(realm),
@@ -96,9 +100,10 @@ impl Inquiry<'_> {
         };
         let mut groups =
             Vec::from_iter(owners.iter().filter(|(_, owner)| is_wanted(owner)).map(|(&group, _)| group));
+        let emptied_by = content.emptied_by;
         drop(guard);
         groups.sort_unstable();
-        Ok(groups)
+        Ok((groups, emptied_by))
     }
 
     fn read_the_unread(&self, content: &mut Content) -> Result<(), Ending> {
@@ -108,7 +113,8 @@ impl Inquiry<'_> {
             }
             let shard = group.shard(self.shards);
             if let Some(owners) = content.shards.get_mut(&shard) {
-                content.groups += usize::from(owners.insert(group, self.owner_of(group)?).is_none());
+                let owner = self.owner_of(group, &mut content.emptied_by)?;
+                content.groups += usize::from(owners.insert(group, owner).is_none());
             }
             if content.groups > MAX_GROUPS {
                 content.groups -= content.shards.remove(&shard).map_or(0, |owners| owners.len());
@@ -119,12 +125,17 @@ impl Inquiry<'_> {
         Ok(())
     }
 
-    fn owner_of(&self, group: GroupId) -> Result<Owner, Ending> {
-        let owner =
-            self.store.view(group, Reach::Sweep).and_then(|view| match Realm::of_group(group, &view)? {
-                Some(realm) => Ok(Owner::Known(realm)),
-                None => Ok(if self.store.is_confirmed(&view)? { Owner::Nobody } else { Owner::Anybody }),
-            });
+    fn owner_of(&self, group: GroupId, emptied_by: &mut u64) -> Result<Owner, Ending> {
+        let owner = self.store.view(group, Reach::Sweep).and_then(|view| {
+            Ok(match Realm::of_group(group, &view)? {
+                Some(realm) => Owner::Known(realm),
+                None if self.store.is_confirmed(&view)? => {
+                    *emptied_by = version_of(&view)?.unwrap_or(0).max(*emptied_by);
+                    Owner::Nobody
+                }
+                None => Owner::Anybody,
+            })
+        });
         match owner {
             Err(Error::GroupDamaged(_)) => Ok(Owner::Anybody),
             owner => owner.map_err(Ending::Failed),
@@ -135,7 +146,14 @@ impl Inquiry<'_> {
 impl Content {
     fn new(store: &Store) -> Content {
         let watch = store.watch(GlobalQuery::ANY_ROW_PREFIX, None, Keeps::Ids(MAX_CHANGED_GROUPS));
-        Content { watch, shards: FxHashMap::default(), groups: 0, unread: Vec::new(), used: Instant::now() }
+        Content {
+            watch,
+            shards: FxHashMap::default(),
+            groups: 0,
+            unread: Vec::new(),
+            emptied_by: 0,
+            used: Instant::now(),
+        }
     }
 }
 
@@ -179,7 +197,7 @@ mod tests {
                 .unwrap();
         let listed = |most_unread| {
             let inquiry = Inquiry { roster, store, shards: 1, most_unread, is_over: &|| false };
-            inquiry.groups(Shard(0), query.realm(), false).ok()
+            inquiry.groups(Shard(0), query.realm(), false).ok().map(|(groups, _)| groups)
         };
         // No state is confirmed here, so an empty group may be anybody's.
         let mut expected = vec![write(store, "large", 1000, Operation::Delete)];

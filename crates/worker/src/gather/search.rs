@@ -46,6 +46,8 @@ pub struct Found {
     /// For those of them that indexes have shown.
     pub receipts: Vec<Receipt>,
     pub carried: Carried,
+    /// No state on which the part rests has a higher version, whether or not it has results.
+    pub version: u64,
 }
 
 /// Why a search has come to nothing.
@@ -174,6 +176,7 @@ impl Run<'_> {
             }
         }
         if is_new {
+            self.found.version = version_of(&view).map_err(ending)?.unwrap_or(0).max(self.found.version);
             let view = self.at_its_time(view)?;
             if let Some(wish) = self.collector.add(group, &view, self.meter).map_err(ending)? {
                 self.store.grant(group, wish);
@@ -208,7 +211,9 @@ impl Run<'_> {
         self.collector.is_scanning = true;
         let (query, inquiry) = (&self.search.query, self.search.inquiry(self.is_over));
         for &shard in self.search.shards.keys() {
-            for group in inquiry.groups(shard, query.realm(), query.time().is_some())? {
+            let (groups, emptied_by) = inquiry.groups(shard, query.realm(), query.time().is_some())?;
+            self.found.version = self.found.version.max(emptied_by);
+            for group in groups {
                 if self.collector.is_done() {
                     return Ok(());
                 }
@@ -236,6 +241,7 @@ impl Run<'_> {
                     return Ok(false);
                 };
                 let receipt = receipt.among(|group| self.covers(group));
+                self.found.version = self.found.version.max(receipt.version);
                 self.found.unconfirmed.extend(receipt.unconfirmed());
                 receipt.unindexed.iter().try_for_each(|&group| self.add(group, true))?;
                 self.found.receipts.push(receipt);

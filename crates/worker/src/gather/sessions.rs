@@ -65,9 +65,9 @@ impl Session {
         Session { carried: Arc::new(carried), before, ..self.clone() }
     }
 
-    /// A session with the same snapshot, for a transaction that has run this query.
-    pub fn guarding(&self, query: &Arc<GlobalQuery>) -> Session {
-        let guard = Some(Arc::new(Guard { query: query.clone(), is_touched: false.into() }));
+    /// A session with the same snapshot, for a transaction that has run this query on states of up to this version.
+    pub fn guarding(&self, query: &Arc<GlobalQuery>, version: u64) -> Session {
+        let guard = Some(Arc::new(Guard { query: query.clone(), version, is_touched: false.into() }));
         Session { guard, ..self.clone() }
     }
 

@@ -211,9 +211,12 @@ fn sight_on_disk(
 ) -> Result<(Vec<Sighting>, Vec<GroupId>), Error> {
     let (mut sightings, mut doubtful) = (Vec::with_capacity(groups.len()), Vec::new());
     for &group in groups {
-        match view_on_disk(store, group)? {
-            (view, true) if !lagging.contains(&group) => sightings.push(Sighting::of(group, &view)?),
-            _ => doubtful.push(group),
+        let sighting = view_on_disk(store, group).and_then(|(view, is_confirmed)| {
+            (is_confirmed && !lagging.contains(&group)).then(|| Sighting::of(group, &view)).transpose()
+        });
+        match sighting {
+            Ok(None) | Err(Error::GroupDamaged(_)) => doubtful.push(group),
+            sighting => sightings.extend(sighting?),
         }
     }
     Ok((sightings, doubtful))

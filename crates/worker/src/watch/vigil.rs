@@ -272,7 +272,7 @@ impl Worker {
         });
         match reading.await {
             Answer::Readable => Ok(()),
-            refusal => Err(self.explain(group, refusal).naming(group)),
+            refusal => Err(self.naming(group, self.explain(group, refusal))),
         }
     }
 
@@ -288,13 +288,22 @@ impl Worker {
     /// A sighting of the group's applied state, once that is confirmed.
     async fn sight(&self, group: GroupId) -> Result<Sighting, AttemptError> {
         let view = self.confirmed_view(group, false, Instant::now() + PATIENCE).await;
-        let view = view.map_err(|error| error.naming(group))?;
-        self.or_fail(match Sighting::of(group, &view.reaching(Reach::Memory)) {
+        let view = view.map_err(|error| self.naming(group, error))?;
+        let sighting = match Sighting::of(group, &view.reaching(Reach::Memory)) {
             Err(Error::WouldBlock) => {
                 self.shared.pools.reads.run(move || Sighting::of(group, &view.reaching(Reach::Disk))).await
             }
             sighting => sighting,
-        })
+        };
+        self.or_fail(sighting).map_err(|error| self.naming(group, error))
+    }
+
+    /// What an error about one group is to a feed. It names the group if this copy is not served, for whichever reason, so that the
+    /// client can watch the others without it.
+    fn naming(&self, group: GroupId, error: AttemptError) -> AttemptError {
+        let driver = self.driver(self.options().partition_of(group));
+        let is_unserved = driver.is_here() && driver.look(|host, _| host.stop(group).is_some());
+        if is_unserved { AttemptError::OneStopped(group) } else { error }
     }
 }
 

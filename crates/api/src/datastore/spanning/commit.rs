@@ -45,12 +45,12 @@ impl Drop for Finisher {
 }
 
 impl Call<'_> {
-    /// Whether the call's transaction is open here, and has read beyond the one group that it has `written`.
+    /// Whether the call's transaction is open here, and has read more than the one group that it has `written` can check.
     pub(in crate::datastore) fn has_read_beyond(&self, written: GroupId) -> bool {
         let mut table = self.transactions.borrow_mut();
         self.handle
             .and_then(|it| table.touch(self.key(it), uptime()))
-            .is_some_and(|open| !open.stays_in(written))
+            .is_some_and(|open| !open.can_be_checked_in(written))
     }
 
     /// Commits the transaction with this id, whose mutations hold about `size` bytes.

@@ -15,7 +15,7 @@ use super::Kept;
 use crate::datastore::read::join;
 use crate::datastore::{Call, errors, global, read_time};
 use crate::message::{HEADER, Message};
-use crate::transaction::{Handle, Open, TxnStatus};
+use crate::transaction::{Handle, Open};
 
 /// A reply, what replicas keep for it, and what it shows.
 type Shown = ((Message, Kept), Reads);
@@ -94,7 +94,7 @@ impl Call<'_> {
                     let (slot, observed) = (Some(reply.slot), std::mem::take(&mut reply.observed));
                     let one = Reads::of_the_present(
                         Seen { group, slot, footprint, observed },
-                        read.version_in(&reply),
+                        read.shows_version().then_some(reply.version),
                     );
                     seen.borrow_mut().merge(one).map_err(errors::invalid)?;
                 } else if handle.read_time.is_some() && reply.needs_room.is_none() {
@@ -201,7 +201,7 @@ impl Call<'_> {
                 table.observe(key, seen).map_err(|_| errors::table_full())?.map_err(errors::invalid)?;
                 return Ok(body_of(message));
             }
-        } else if self.close(handle, TxnStatus::Abandoned) {
+        } else {
             return Err(checker.1.get().map_or_else(
                 || errors::outdated(handle.read_only),
                 |doubt| errors::aborted(format_args!("contention: {doubt}")),

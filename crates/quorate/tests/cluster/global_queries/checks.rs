@@ -80,6 +80,7 @@ async fn a_project_with_too_many_guards_loses_only_its_own_and_is_told_of_no_riv
     };
     let open = [begin().await, begin().await];
     join_all((0..260).map(|_| begin())).await;
+    neighbour.commit(Some(modest), vec![crate::spanning::insert("R", 1)]).await.unwrap();
     for refusal in
         [open[0].results(&query).await.unwrap_err(), open[1].commit(vec![delete("R/1")]).await.unwrap_err()]
     {
@@ -88,5 +89,44 @@ async fn a_project_with_too_many_guards_loses_only_its_own_and_is_told_of_no_riv
             "{refusal}"
         );
     }
-    neighbour.commit(Some(modest), vec![crate::spanning::insert("R", 1)]).await.unwrap();
+}
+
+/// Bug 4001.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_transaction_whose_query_was_aborted_never_commits() {
+    let rig = Rig::start_with(|options| options.regions = Some(3)).await;
+    let (mail, mut query) = (Mail::at(&rig.nodes[0].endpoint), all("K", Vec::new(), &["rank"]));
+    let ranked = |id, rank| upsert(&format!("G/1/K/{id}"), &[("rank", int(rank))]);
+    mail.write((1..=1500).map(|id| ranked(id, id))).await;
+    assert!(mail.advance(&mut query, &mut Vec::new()).await.unwrap());
+    mail.write([ranked(1, 2000)]).await;
+    let transaction = mail.begin().await;
+    assert_eq!(transaction.results(&query).await.unwrap_err().code(), Code::Aborted);
+    assert_eq!(transaction.commit(vec![upsert("Receipt/1", &[])]).await.unwrap_err().code(), Code::Aborted);
+}
+
+/// Bug 3654. The query finds nothing, because a commit with a fast clock has deleted the order or changed it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_commit_has_a_higher_version_than_all_that_its_query_has_read() {
+    let clock = crate::leases::FakeClock::new();
+    clock.set("+0.4");
+    let rig = Rig::start_with(|options| {
+        (options.regions, options.nodes_per_region, options.shards) = (Some(3), Some(2), Some(12));
+        clock.give_to("us-central-1", options);
+    })
+    .await;
+    let at = |name: &str| Mail::at(&rig.nodes.iter().find(|it| it.name == name).unwrap().endpoint);
+    let (fast, biller) = (at("us-central-1"), at("us-east-1"));
+    for round in 0..8 {
+        // Every other round finds its index built.
+        let kind = format!("Order{}", round / 2);
+        let (order, invoice) = (format!("{kind}/{}", round + 1), format!("Invoice/{}", round + 1));
+        fast.write([upsert(&order, &[("open", int(1))])]).await;
+        let closed = fast.write([if round < 4 { delete(&order) } else { upsert(&order, &[]) }]).await;
+        let transaction = biller.begin().await;
+        assert!(transaction.keys(&all(&kind, vec![filter("open", Op::Equal, int(1))], &[])).await.is_empty());
+        transaction.commit(vec![upsert(&invoice, &[])]).await.unwrap();
+        let billed = biller.results(&build::query(&invoice, "", Vec::new(), &[])).await.unwrap()[0].version;
+        assert!(billed > closed, "round {round}");
+    }
 }
