@@ -1,10 +1,14 @@
 //! A node's side of queues. [`quorate_txn::queue`] takes every decision, and this connects it to the cluster.
 
+mod silent;
+
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
+use futures_util::FutureExt;
 use quorate_admission::{Class, Priority, Request};
 use quorate_entity::{OutboxPage, Outcome, Read, Reply};
 use quorate_protocol::{GroupId, Tenant, Txn};
@@ -33,6 +37,7 @@ pub struct Couriers {
     senders: RefCell<BTreeMap<GroupId, Option<u64>>>,
     reads: Semaphore,
     bytes: Semaphore,
+    silent: silent::Silent,
 }
 
 impl Default for Couriers {
@@ -41,6 +46,7 @@ impl Default for Couriers {
             senders: RefCell::default(),
             reads: Semaphore::new(READS_AT_ONCE),
             bytes: Semaphore::new(MAX_BYTES),
+            silent: Default::default(),
         }
     }
 }
@@ -59,7 +65,7 @@ impl Router {
             let senders = &router.couriers.senders;
             let next = || senders.borrow_mut().get_mut(&sender)?.take();
             while let Some(version) = next() {
-                _ = deliver(&Round { router: &router, held: Cell::new(None) }, sender, version).await;
+                _ = deliver(&Round::of(&router), sender, version).await;
             }
             senders.borrow_mut().remove(&sender);
         });
@@ -68,7 +74,7 @@ impl Router {
 
 /// The delivery of one sender's letters.
 struct Round<'a> {
-    router: &'a Router,
+    router: &'a Rc<Router>,
     /// The memory of the page that is on its way.
     held: Cell<Option<SemaphorePermit<'a>>>,
 }
@@ -78,6 +84,10 @@ fn soon() -> Instant {
 }
 
 impl Round<'_> {
+    fn of(router: &Rc<Router>) -> Round<'_> {
+        Round { router, held: Cell::new(None) }
+    }
+
     /// A snapshot read takes no round trip, and does not make this region look like the home of the sender's user.
     async fn read(&self, sender: GroupId, first: GroupId, version: u64) -> Result<Reply, Error> {
         let (Couriers { reads, bytes, .. }, give_up) = (&self.router.couriers, soon());
@@ -102,18 +112,47 @@ impl Round<'_> {
             tokio::time::sleep(WAIT_FOR_APPLY).await;
         }
     }
+
+    /// A page without the silent receivers' parcels, and about how many bytes the others' letters have.
+    async fn pack(
+        &self,
+        sender: GroupId,
+        first: GroupId,
+        version: u64,
+    ) -> Result<(OutboxPage, usize), Error> {
+        let reply = self.read(sender, first, version).await?;
+        let (now, bytes, router) = (self.stamp().await?, reply.body.len(), self.router);
+        let pack = move || OutboxPage::pack(sender, &reply, now);
+        let page = if bytes > MAX_INLINE_BYTES {
+            let request =
+                Request::new(Class::Prepare, Tenant::default()).holding(bytes).with(Priority::Prepaid);
+            router
+                .worker()
+                .run_in_background(request.by(soon()), move |_| pack())
+                .await
+                .map_err(|why| router.refusal(why))?
+        } else {
+            pack()
+        };
+        let mut page = page.map_err(|why| Error::Unavailable { why: why.to_string(), sent: false })?;
+        let packed = |page: &OutboxPage| page.parcels.iter().map(|it| it.txn.body.len()).sum::<usize>();
+        let whole = packed(&page).max(1);
+        page.parcels.retain(|it| !router.couriers.silent.has(it.receiver));
+        let bytes = bytes * packed(&page) / whole;
+        Ok((page, bytes))
+    }
 }
 
 impl Logs for Round<'_> {
     type Error = Error;
 
     async fn send(&self, group: GroupId, txn: Txn) -> Result<Outcome, Error> {
-        self.router
-            .commit(
-                CommitRequest { origin: None, group, txn, is_prepaid: false, max_result_bytes: 0 },
-                soon(),
-            )
-            .await
+        let request = CommitRequest { origin: None, group, txn, is_prepaid: false, max_result_bytes: 0 };
+        let outcome = self.router.commit(request, soon()).await;
+        if let Err(Error::Unavailable { .. } | Error::Deadline { .. }) = outcome {
+            self.router.pass_over(group);
+        }
+        outcome
     }
 }
 
@@ -123,28 +162,18 @@ impl Courier for Round<'_> {
     }
 
     async fn collect(&self, sender: GroupId, first: GroupId, version: u64) -> Result<OutboxPage, Error> {
-        let reply = self.read(sender, first, version).await?;
-        let (now, bytes, router) = (self.stamp().await?, reply.body.len(), self.router);
-        // A parcel must get its slot within seconds of its stamp, as every write must.
-        let by = soon();
-        let pack = move || OutboxPage::pack(sender, &reply, now);
-        let page = if bytes > MAX_INLINE_BYTES {
-            let request =
-                Request::new(Class::Prepare, Tenant::default()).holding(bytes).with(Priority::Prepaid);
-            router
-                .worker()
-                .run_in_background(request.by(by), move |_| pack())
-                .await
-                .map_err(|why| router.refusal(why))?
-        } else {
-            pack()
-        };
-        let page = page.map_err(|why| Error::Unavailable { why: why.to_string(), sent: false })?;
-        if let Some(parcel) = page.parcels.first() {
-            // The project is charged as for a commit of the same mutations.
-            let paying = router.worker().pay_for_commit(parcel.txn.tenant, (bytes, page.parcels.len()), by);
-            paying.await.map_err(|why| router.refusal(why))?;
+        let (page, bytes) = self.pack(sender, first, version).await?;
+        let Some(parcel) = page.parcels.first() else { return Ok(page) };
+        // The project is charged as for a commit of the same mutations.
+        let paying =
+            self.router.worker().pay_for_commit(parcel.txn.tenant, (bytes, page.parcels.len()), soon());
+        let mut paying = pin!(paying.map(|paid| paid.map_err(|why| self.router.refusal(why))));
+        if let Some(paid) = paying.as_mut().now_or_never() {
+            return paid.map(|()| page);
         }
-        Ok(page)
+        // Other projects need the memory meanwhile, and a parcel must get its slot within seconds of its stamp.
+        drop((page, self.held.take()));
+        paying.await?;
+        Ok(self.pack(sender, first, version).await?.0)
     }
 }

@@ -85,22 +85,48 @@ async fn an_invitation_arrives_once_although_its_region_goes_dark_and_returns() 
     await_arrival(home, "Event", 500).await;
 }
 
-/// Bug 3657. The receiver has no majority until the senders' home has been restarted.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn the_replicas_deliver_for_more_senders_than_they_look_at_in_one_round() {
-    const SENDERS: usize = 7000;
+/// Whether a user's group is at the first of each region's two nodes.
+fn is_at_first_nodes(user: &i64) -> bool {
+    let partition_id = Some(pb::PartitionId { project_id: "test".into(), ..Default::default() });
+    quorate_entity::group_of(&pb::Key { partition_id, ..key(&[("User", *user)]) }).unwrap().shard(16).0 < 8
+}
+
+/// A cluster in which only the first nodes have a majority, a client of one of those, and a user whose group has none.
+async fn with_a_silent_receiver() -> (Rig, Client, i64) {
     let rig = Rig::start_with(|it| {
         (it.regions, it.nodes_per_region, it.partitions, it.shards) = (Some(3), Some(2), Some(1), Some(16))
     })
     .await;
-    let is_at_first_nodes = |user: &i64| {
-        let partition_id = Some(pb::PartitionId { project_id: "test".into(), ..Default::default() });
-        quorate_entity::group_of(&pb::Key { partition_id, ..key(&[("User", *user)]) }).unwrap().shard(16).0
-            < 8
-    };
-    let (home, topic) =
-        (Client::new(&rig.nodes[0].endpoint), (1..).find(|it| !is_at_first_nodes(it)).unwrap());
     join_all(["us-central-2", "us-west-2"].map(|node| rig.inject(Fault::Kill { node: node.into() }))).await;
+    let home = Client::new(&rig.nodes[0].endpoint);
+    (rig, home, (1..).find(|it| !is_at_first_nodes(it)).unwrap())
+}
+
+/// Bug 4006. If each page waited for the silent receiver, the others' messages would take five minutes.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_silent_receiver_holds_up_only_its_own_messages() {
+    let (rig, home, silent) = with_a_silent_receiver().await;
+    let users = Vec::from_iter((1..).filter(is_at_first_nodes).take(2));
+    let letter =
+        |to, kind, number| send(key(&[("User", users[0])]), upsert(key(&[("User", to), (kind, number)])));
+    let letters = (1..=9000).map(|number| letter(users[1], "Post", number));
+    home.commit(None, letters.chain([letter(silent, "Late", 1)]).collect()).await.unwrap();
+    let (last, current) =
+        (key(&[("User", users[1]), ("Post", 9000)]), pb::read_options::ReadConsistency::Strong);
+    let how = pb::read_options::ConsistencyType::ReadConsistency(current.into());
+    let has_arrived =
+        async || home.lookup(how.clone(), vec![last.clone()]).await.is_ok_and(|it| it.len() == 1);
+    eventually("the last has arrived", has_arrived).await;
+    rig.mend().await;
+    await_arrival(&home, "Late", 1).await;
+    await_arrival(&home, "Post", 9000).await;
+}
+
+/// Bug 3657. The receiver has no majority until the senders' home has been restarted.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_replicas_deliver_for_more_senders_than_they_look_at_in_one_round() {
+    const SENDERS: usize = 7000;
+    let (rig, home, topic) = with_a_silent_receiver().await;
     let post = |&user: &i64| send(key(&[("User", user)]), upsert(key(&[("User", topic), ("Post", user)])));
     for users in Vec::from_iter((1..).filter(is_at_first_nodes).take(SENDERS)).chunks(250) {
         eventually("they are sent", async || {
