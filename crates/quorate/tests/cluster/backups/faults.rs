@@ -10,6 +10,7 @@ use serde_json::Value;
 use super::store::{Fate, Store};
 use super::{Desk, Running, Signal, now};
 use crate::client::{key, upsert};
+use crate::leases::{FakeClock, libfaketime};
 use crate::rig::{BINARY, Rig, eventually};
 
 const URL: &str = "s3://mail/backup";
@@ -41,6 +42,27 @@ impl Desk {
 
 fn micros_now() -> u64 {
     parse_time(&now()).unwrap()
+}
+
+/// Bug 3600.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn wait_covers_the_versions_that_a_fast_clock_has_given() {
+    let (desk, clock) = (Desk::new(), FakeClock::new());
+    clock.set("+0.45");
+    let rig = Rig::start_with(|options| {
+        options.shards = Some(1);
+        clock.give_to("us-central-1", options);
+    })
+    .await;
+    let at = format!("--endpoint {}", rig.node(UsEast).endpoint);
+    desk.run(&format!("quorate backup start --to {} {at}", desk.url()));
+    let client = rig.client(quorate_lab::Region::UsCentral);
+    for _ in 0..5 {
+        let pair = [1, 2].map(|id| upsert(key(&[("Account", id)])));
+        let version = client.commit(None, pair.into()).await.unwrap().mutation_results[0].version;
+        desk.run(&format!("quorate backup wait {at}"));
+        assert!(desk.latest(&at) >= version as u64);
+    }
 }
 
 /// Bug 3606.
@@ -165,6 +187,43 @@ async fn status_fails_if_the_store_fills_during_the_first_copy() {
     eventually("status fails, and says why", fails).await;
     store.decide_by(|_| Fate::Served);
     desk.run("quorate backup wait && quorate backup status && quorate backup verify");
+}
+
+/// Bug 3612.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn after_a_wrong_date_the_backup_claims_only_what_it_has() {
+    let (mut desk, store) = Desk::with_store();
+    let server = desk.serve("");
+    desk.run(&format!("quorate put User/ada n=1 && quorate backup start --to {URL} && quorate backup wait"));
+    drop(server);
+    let usual = desk.variables.clone();
+    let wrong = [("FAKETIME", "+2d".into()), ("FAKETIME_DONT_FAKE_MONOTONIC", "1".into())];
+    desk.variables.extend(wrong.into_iter().chain([("LD_PRELOAD", libfaketime().display().to_string())]));
+    let server = desk.serve("");
+    desk.variables = usual;
+    desk.run("quorate put User/bob && quorate backup wait");
+    drop(server);
+
+    let _server = desk.serve("");
+    let began = micros_now();
+    eventually("the backup is at the present", async || (began..micros_now()).contains(&desk.latest("")))
+        .await;
+    store.decide_by(|it| {
+        if it.method == "PUT" && it.target.contains("shards") { Fate::Status(403) } else { Fate::Served }
+    });
+    desk.run("quorate put User/ada n=2");
+    let (written, tally) = (micros_now(), || store.files.lock().unwrap()["backup/latest"].clone());
+    for _ in 0..2 {
+        let last = tally();
+        eventually("there is another tally", async || tally() != last).await;
+    }
+    assert!(desk.latest("") < written);
+    let restore = format!("timeout 60 {BINARY} serve --memory --listen 127.0.0.1:0 --restore-from {URL}");
+    desk.refuses(&format!("{restore} --time {}", show_time(written)), "ends at");
+    store.decide_by(|_| Fate::Served);
+    desk.run("quorate backup wait");
+    assert!(desk.latest("") > written);
+    assert_eq!(desk.restored(URL), desk.run("quorate export"));
 }
 
 /// Bug 3613. A FIFO stands for a file on a server that is gone.
