@@ -114,7 +114,7 @@ impl Point {
         Ok(all.into_inner().expect("no thread panics"))
     }
 
-    /// Hands each group of these ranges that has entities to `take`, on so many threads. The ranges must not overlap. `read` is told of each
+    /// Hands each group of these ranges that has been written to `take`, on so many threads. The ranges must not overlap. `read` is told of each
     /// shard of the backup that has been read, and how many there are to read.
     ///
     /// The cluster's own groups are read at their latest, since an id stays reserved whatever becomes of its entity.

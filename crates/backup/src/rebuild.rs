@@ -128,7 +128,7 @@ impl Rebuild {
         Ok(())
     }
 
-    /// The group, unless it had no entities and no queues at that time.
+    /// The group, unless nobody had written it by that time.
     pub fn finish(self) -> Result<Option<Restored>, Flaw> {
         let unusable = |what: &str| Flaw::Wrong(format!("has group {}, but {what}", self.group));
         let Some(state) = self.state else {
@@ -139,7 +139,6 @@ impl Rebuild {
         let (mut rows, changes) = state.into_parts();
         rows.write(changes);
         rows.0.retain(|key, _| is_entity(key) || is_of_queue(key));
-        let version = version.filter(|_| !rows.0.is_empty());
         let (entities, queues) = rows.0.into_iter().partition(|(key, _)| is_entity(key));
         Ok(version.map(|version| Restored { group: self.group, version, entities, queues }))
     }

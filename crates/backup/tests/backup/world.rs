@@ -297,6 +297,7 @@ fn read_some(backup: &Backup, time: Option<u64>, only: Option<GroupId>) -> Resul
         (Mutex::new(Groups::new()), [only.unwrap_or_default()..=only.unwrap_or(GroupId([u8::MAX; 16]))]);
     let take = |some: Vec<Restored>| {
         some.into_iter()
+            .filter(|it| !it.entities.is_empty())
             .for_each(|it| assert!(groups.lock().unwrap().insert(it.group, it.entities).is_none()));
         Ok(())
     };

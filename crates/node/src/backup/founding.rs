@@ -43,6 +43,9 @@ pub async fn restore_shards(
     })?;
     let ranges = shards.iter().map(|shard| shard.bounds(config.cluster.shards));
     let ranges = Vec::from_iter(ranges.map(|(first, last)| first..=last));
+    // Without its version, an emptied group would seem to have been empty at any `read_time`. Founders of version 12 leave
+    // it out, and all founders must make the same groups.
+    let keeps_emptied = map.cluster_version >= 13;
     let (store, progress) = (store.clone(), waiting.clone());
     waiting.send_replace(Some(format!("it is restoring {}", location.url)));
     let restoring = tokio::task::spawn_blocking(move || {
@@ -51,6 +54,8 @@ pub async fn restore_shards(
         let install = |groups: Vec<Restored>| {
             // The counter may be behind the ids that were given out. A new one begins somewhere else.
             let groups = groups.into_iter().filter(|it| it.group != ID_COUNTER_GROUP);
+            let groups =
+                groups.filter(|it| keeps_emptied || !(it.entities.is_empty() && it.queues.is_empty()));
             Ok(store.found(&Vec::from_iter(
                 groups.map(|it| Founded::new(it.group, it.version, &it.entities, &it.queues)),
             ))?)
@@ -67,6 +72,9 @@ pub async fn restore_shards(
         };
         let threads = std::thread::available_parallelism().map_or(1, usize::from);
         origin.point.read(&backup, &ranges, threads, &install, &tell)?;
+        // The indexes have counted as built since the store was empty. Declaring them anew builds them in these groups.
+        let catalog = store.catalog().as_ref().clone();
+        store.set_catalog(Default::default()).and_then(|()| store.set_catalog(catalog))?;
         store.checkpoint()?;
         tracing::info!(
             url = location.url,

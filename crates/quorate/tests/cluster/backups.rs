@@ -16,7 +16,7 @@ use quorate_lab::{Fault, Region};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
-use crate::client::Client;
+use crate::client::{Client, key, upsert};
 use crate::load::Load;
 use crate::queues::{await_arrival, invitation};
 use crate::rig::{BINARY, Rig, eventually};
@@ -88,6 +88,14 @@ impl Desk {
 
     fn serve(&self, flags: &str) -> Running {
         self.start(&format!("serve --listen 127.0.0.1:0 {flags}"))
+    }
+
+    fn address(&self, dir: &str) -> String {
+        quorate_lab::Served::address(&self.path().join(dir)).unwrap()
+    }
+
+    fn client(&self, dir: &str) -> Client {
+        Client::new(&self.address(dir))
     }
 
     async fn start_s3(&mut self) -> Running {
@@ -214,8 +222,7 @@ async fn a_cluster_is_restored_from_s3() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_invitation_arrives_once_whichever_moment_is_restored() {
     let desk = Desk::new();
-    let client_of = |dir: &str| Client::new(&quorate_lab::Served::address(&desk.path().join(dir)).unwrap());
-    let (url, _server, old) = (desk.url(), desk.serve(""), client_of("quorate-data"));
+    let (url, _server, old) = (desk.url(), desk.serve(""), desk.client("quorate-data"));
     desk.run(&format!("quorate backup start --to {url}"));
     let sent = old.commit(None, invitation("Event")).await.unwrap().mutation_results[0].version;
     let delivered = await_arrival(&old, "Event", 500).await;
@@ -225,13 +232,54 @@ async fn an_invitation_arrives_once_whichever_moment_is_restored() {
         let flag =
             time.map_or(String::new(), |time| format!("--time {}", quorate_backup::show_time(time as u64)));
         let (_server, new) =
-            (desk.serve(&format!("--dir {dir} --restore-from {url} {flag}")), client_of(&dir));
+            (desk.serve(&format!("--dir {dir} --restore-from {url} {flag}")), desk.client(&dir));
         await_arrival(&new, "Event", count).await;
         // These come behind whatever else the outbox has.
         new.commit(None, invitation("Later")).await.unwrap();
         await_arrival(&new, "Later", 500).await;
         await_arrival(&new, "Event", count).await;
     }
+}
+
+/// Bug 4005.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restored_cluster_does_not_deny_what_an_emptied_group_once_had() {
+    use quorate_entity::pb;
+    let desk = Desk::new();
+    let (url, _server, old) = (desk.url(), desk.serve(""), desk.client("quorate-data"));
+    let ada = key(&[("User", 1)]);
+    let delete =
+        pb::Mutation { operation: Some(pb::mutation::Operation::Delete(ada.clone())), ..Default::default() };
+    let written = old.commit(None, vec![upsert(ada.clone())]).await.unwrap().mutation_results[0].version;
+    let deleted = old.commit(None, vec![delete]).await.unwrap().mutation_results[0].version;
+    desk.run(&format!("quorate backup start --to {url} && quorate backup wait"));
+    let (_restored, new) = (desk.serve(&format!("--dir new --restore-from {url}")), desk.client("new"));
+    let at = |time: i64| pb::read_options::ConsistencyType::ReadTime(quorate_entity::timestamp(time as u64));
+    let refusal = new.lookup(at(written), vec![ada.clone()]).await.unwrap_err();
+    assert_eq!(refusal.downcast::<tonic::Status>().unwrap().code(), tonic::Code::FailedPrecondition);
+    assert_eq!(new.lookup(at(deleted), vec![ada]).await.unwrap(), []);
+    assert_eq!(desk.run(&format!("quorate groups --dir new --project {}", crate::client::PROJECT)), "");
+}
+
+/// Bug 4112.
+#[test]
+fn a_restored_cluster_builds_its_indexes_before_it_calls_them_ready() {
+    let desk = Desk::new();
+    let (url, _server) = (desk.url(), desk.serve(""));
+    desk.run(
+        "echo 'indexes: [{kind: M, ancestor: yes, properties: [{name: t, direction: desc}]}]' > index.yaml",
+    );
+    desk.run("quorate index apply index.yaml && for n in $(seq 20); do quorate put User/ada/M/$n t=$n; done");
+    desk.run(&format!("quorate backup start --to {url} && quorate backup wait"));
+    let _restored = desk.serve(&format!("--dir new --restore-from {url}"));
+    desk.run("quorate index apply index.yaml --wait --dir new");
+    let gql = "SELECT * FROM M WHERE __key__ HAS ANCESTOR KEY(User, 'ada') ORDER BY t DESC LIMIT 1";
+    let query = serde_json::json!({ "explainOptions": { "analyze": true }, "gqlQuery": { "queryString": gql, "allowLiterals": true } });
+    let request = ureq::post(format!("http://{}/v1/projects/demo:runQuery", desk.address("new")));
+    let mut reply = request.content_type("application/json").send(query.to_string()).unwrap();
+    let reply: serde_json::Value = serde_json::from_reader(reply.body_mut().as_reader()).unwrap();
+    let scanned = reply["explainMetrics"]["executionStats"]["debugStats"]["documents_scanned"].as_str();
+    assert!(scanned.unwrap().parse::<u32>().unwrap() < 5, "{reply}");
 }
 
 #[test]

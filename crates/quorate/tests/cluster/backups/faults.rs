@@ -237,8 +237,7 @@ async fn a_folder_that_hangs_holds_up_neither_the_node_nor_a_new_backup() {
     let said =
         desk.run(&format!("for i in $(seq 40); do timeout 60 {BINARY} backup status 2>&1 & done; wait"));
     assert_eq!(said.matches("has not answered").count(), 40, "{said}");
-    let address = quorate_lab::Served::address(&desk.path().join("quorate-data")).unwrap();
-    quorate_lab::get(&address, "/metrics").await.unwrap();
+    quorate_lab::get(&desk.address("quorate-data"), "/metrics").await.unwrap();
     desk.run(&format!("quorate backup stop && quorate backup start --to {url}2 && quorate backup wait"));
 }
 
