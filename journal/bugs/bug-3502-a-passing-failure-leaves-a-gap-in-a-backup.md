@@ -6,7 +6,7 @@
 
 **The cause.** That run was not traced. Reading shows three ways to a needless gap: bugs 2300 and 3604, and this one. A region that failed in passing counted as having tried, so a replica without the entries took an image at once.
 
-**The fix.** A gap is left at once only if all regions answer, and lack the same group's entries. Otherwise they get 30 s. `quorate-check` used to let any gap pass with a warning (3131). It now fails on every gap of the whole run, unless a fault has emptied the logs at that time.
+**The fix.** A gap is left at once only if all regions answer, and lack the same group's entries. Otherwise they get 30 s. The first version kept that time with the keeper's tasks, which every error of the store ends. With a tenth of the requests failing, a backup's end stood still for 100 s, so the node keeps it now. `quorate-check` used to let any gap pass with a warning (3131). It now fails on every gap of the whole run, unless a fault has emptied the logs at that time.
 
 **The test** is `a_region_that_fails_in_passing_gets_time_to_close_a_gap`, which tests only the rule.
 

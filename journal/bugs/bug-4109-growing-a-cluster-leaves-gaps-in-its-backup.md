@@ -8,7 +8,7 @@
 
 **The fix.** A shard moves in one region at a time. The node that has claimed it now asks for a round of it, before it takes the replica. So the regions that have moved already have every entry since the tips. Waiting for the keeper's next round would have cost each batch of moves 10 s.
 
-A move waits for 10 s at most, and then leaves the backup alone for a minute. Rebuilds and replacements never wait.
+A move waits for 10 s at most. After three such waits in a row, its node leaves the backup alone for a minute. So moves can still leave a gap beside a store that fails. Rebuilds and replacements never wait.
 
 **The test** is `growing_in_all_regions_at_once_leaves_no_gap`.
 

@@ -142,11 +142,14 @@ impl Backups {
                     .call(holder, Service::Backup, ask.encode(), Instant::now() + ROUND_TIMEOUT)
                     .await;
                 let why = match reply.map_err(text).and_then(|it| Progress::decode(&it)) {
-                    Ok(progress @ Progress { trouble: None, .. }) => return Progress { asked, ..progress },
+                    Ok(progress @ Progress { trouble: None, .. }) => {
+                        self.lacking.lock().remove(&shard);
+                        return Progress { asked, ..progress };
+                    }
                     Ok(progress) => {
                         have_left_out.push(holder);
                         reasons.extend(progress.trouble.clone());
-                        known = Progress { asked: known.asked, lacks_since: known.lacks_since, ..progress };
+                        known = Progress { asked: known.asked, ..progress };
                         trouble = None;
                         known.trouble.take().unwrap_or_default()
                     }
@@ -155,13 +158,21 @@ impl Backups {
                 let name = self.node.membership().name_of(holder);
                 trouble.get_or_insert_with(|| format!("shard {} at {name}: {why}", shard.0));
             }
-            known.lacks_since = (!reasons.is_empty()).then(|| known.lacks_since.unwrap_or_else(Instant::now));
-            if !known.lacks_since.is_some_and(|since| is_gap_due(&reasons, holders.len(), since.elapsed())) {
+            if reasons.is_empty() || !is_gap_due(&reasons, holders.len(), self.note_lack(shard)) {
                 break;
             }
             holders = have_left_out;
         }
         Progress { trouble, ..known }
+    }
+
+    /// For how long rounds have kept leaving out some group of this shard.
+    fn note_lack(&self, shard: Shard) -> Duration {
+        let (mut lacking, now) = (self.lacking.lock(), Instant::now());
+        let lately = lacking.get(&shard).filter(|seen| now - seen.end < AWAIT_ENTRIES_FOR);
+        let since = lately.map_or(now, |seen| seen.start);
+        lacking.insert(shard, since..now);
+        now - since
     }
 
     /// Returns once every write that was acknowledged before this call is in the backup.

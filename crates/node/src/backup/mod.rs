@@ -95,12 +95,14 @@ pub struct Backups {
     covered: Mutex<Option<u64>>,
     /// What such a node has found wrong at its last look. A store that takes no tally cannot say so itself.
     trouble: Mutex<Option<String>>,
+    /// From when to when this node has seen a shard's rounds leave out groups. A store that often fails must not reset that.
+    lacking: Mutex<FxHashMap<Shard, std::ops::Range<Instant>>>,
 }
 
 impl Backups {
     /// From now on the node follows the map's settings, and makes the rounds that it is asked for.
     pub fn start(node: &Arc<Node>) -> Arc<Backups> {
-        let (opened, followed, covered, trouble, silent) = Default::default();
+        let (opened, followed, covered, trouble, lacking, silent) = Default::default();
         let [threads, sweeping] = [THREADS, 1].map(Semaphore::new).map(Arc::new);
         let round_threads = Semaphore::new(ROUND_THREADS);
         let backups = Arc::new(Backups {
@@ -113,6 +115,7 @@ impl Backups {
             sweeping,
             covered,
             trouble,
+            lacking,
         });
         let this = backups.clone();
         node.handle(Service::Backup, move |ask, _| this.clone().answer(ask));

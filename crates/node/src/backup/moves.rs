@@ -18,7 +18,8 @@ use crate::peer_rpc::ControlRequest;
 
 const MAX_WAIT: Duration = Duration::from_secs(10);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
-/// A backup that has not answered in time is left alone for this long, so that it cannot hold the moves up by much.
+/// After so many waits in vain in a row, the backup is left alone for a while, so that it cannot hold the moves up by much.
+const MAX_FAILURES: u32 = 3;
 const LEAVE_ALONE_FOR: Duration = Duration::from_secs(60);
 
 /// What a node that takes shards over remembers of their rounds.
@@ -26,7 +27,8 @@ const LEAVE_ALONE_FOR: Duration = Duration::from_secs(60);
 pub struct BeforeMoves {
     /// The shards that it had claimed at the last call, in order.
     claimed: Vec<Shard>,
-    failed: Option<Instant>,
+    failures: u32,
+    given_up: Option<Instant>,
 }
 
 impl BeforeMoves {
@@ -37,7 +39,7 @@ impl BeforeMoves {
         let is_claimed = |&shard: &Shard| matches!(map.step(shard, me, None), Step::Take(Mandate::Move(_)));
         let before = std::mem::replace(&mut self.claimed, map.shards().filter(is_claimed).collect());
         let new = Vec::from_iter(self.claimed.iter().copied().filter(|it| before.binary_search(it).is_err()));
-        if new.is_empty() || self.failed.is_some_and(|at| at.elapsed() < LEAVE_ALONE_FOR) {
+        if new.is_empty() || self.given_up.is_some_and(|at| at.elapsed() < LEAVE_ALONE_FOR) {
             return false;
         }
         let rounds = new.into_iter().map(|shard| {
@@ -45,7 +47,9 @@ impl BeforeMoves {
                 Ask { settings: settings.clone(), shard, least_end: 0, covered: 0, may_leave_gap: false };
             complete_round(membership, writers(&map, shard), ask, deadline)
         });
-        self.failed = timeout_at(deadline.into(), join_all(rounds)).await.is_err().then(Instant::now);
+        let has_failed = timeout_at(deadline.into(), join_all(rounds)).await.is_err();
+        self.failures = if has_failed { self.failures + 1 } else { 0 };
+        self.given_up = (self.failures >= MAX_FAILURES).then(Instant::now);
         true
     }
 }

@@ -64,9 +64,6 @@ pub struct Progress {
     /// When the last round that left out nothing was asked for, by the clock of the node that asks.
     #[serde(skip)]
     pub asked: u64,
-    /// Since when that node has seen every round leave out some group.
-    #[serde(skip)]
-    pub lacks_since: Option<Instant>,
 }
 
 /// What a replica keeps between rounds.

@@ -256,9 +256,9 @@ async fn a_restored_cluster_does_not_deny_what_an_emptied_group_once_had() {
     let (_restored, new) = (desk.serve(&format!("--dir new --restore-from {url}")), desk.client("new"));
     let at = |time: i64| pb::read_options::ConsistencyType::ReadTime(quorate_entity::timestamp(time as u64));
     let refusal = new.lookup(at(written), vec![ada.clone()]).await.unwrap_err();
-    assert_eq!(refusal.downcast::<tonic::Status>().unwrap().code(), tonic::Code::FailedPrecondition);
+    assert_eq!(refusal.code(), tonic::Code::FailedPrecondition);
     assert_eq!(new.lookup(at(deleted), vec![ada]).await.unwrap(), []);
-    assert_eq!(desk.run(&format!("quorate groups --dir new --project {}", crate::client::PROJECT)), "");
+    assert_eq!(desk.run("quorate groups --dir new --project test"), "");
 }
 
 /// Bug 4112.
