@@ -130,3 +130,18 @@ async fn a_commit_has_a_higher_version_than_all_that_its_query_has_read() {
         assert!(billed > closed, "round {round}");
     }
 }
+
+/// Bug 4007.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_neighbours_entity_that_comes_and_goes_aborts_no_query_of_its_kind() {
+    let rig = Rig::start_with(|options| options.regions = Some(3)).await;
+    let (transaction, neighbour) = (Mail::at(&rig.nodes[0].endpoint).begin().await, rig.client(UsEast));
+    transaction.keys(&all("Part", Vec::new(), &[])).await;
+    for (group, bytes) in [(1, 1), (2, 100_000)] {
+        let deletion = pb::mutation::Operation::Delete(crate::client::key(&[("Idle", group), ("Part", 1)]));
+        for mutation in [crate::client::put_noise(group, 1, bytes), build::mutation(deletion)] {
+            neighbour.commit(None, vec![mutation]).await.unwrap();
+        }
+    }
+    transaction.commit(vec![upsert("Part/1", &[])]).await.unwrap();
+}
