@@ -334,11 +334,11 @@ impl Datastore {
     async fn execute(
         self: &Rc<Self>,
         Incoming { method, caller, bytes, tenant, deadline }: Incoming,
-        Prepared { database, handle, action, size, is_timed, .. }: Prepared,
+        Prepared { database, handle, action, size, asks_to_begin, is_timed, .. }: Prepared,
         pass: Option<&Pass>,
         permit: Option<Permit>,
     ) -> Result<Message, Status> {
-        if action.begins_with_a_read() {
+        if asks_to_begin {
             caller.library.may_begin_with(method)?;
         }
         let database = database.each_ref().map(String::as_str);

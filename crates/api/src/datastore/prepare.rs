@@ -42,6 +42,8 @@ pub struct Prepared {
     pub size: usize,
     /// As [`Request::is_snapshot_read`] says.
     pub is_snapshot_read: bool,
+    /// As [`Request::asks_to_begin`] says.
+    pub asks_to_begin: bool,
     /// Its reply is to say how long it has taken.
     pub is_timed: bool,
 }
@@ -145,6 +147,7 @@ fn prepare_encoded(
         check_weight(Part::Request(method), others)?;
     }
     let (mut request, database) = Request::decode(method, others)?;
+    let asks_to_begin = request.asks_to_begin();
     named.into_iter().for_each(|id| request.stay_in(id));
     let check = |access| grant.map_or(Ok(()), |grant| grant.check(access, Some(&database[0])));
     // A commit of nothing is how a reader's transaction ends.
@@ -192,16 +195,10 @@ fn prepare_encoded(
     if is_snapshot_read && let Action::Read(reads, _) = &mut action {
         *reads = std::mem::take(reads).into_iter().map(|(group, read)| (group, read.lagging())).collect();
     }
-    Ok(Prepared { database, handle, size: action.size(), action, is_snapshot_read, is_timed })
+    Ok(Prepared { database, handle, size: action.size(), action, is_snapshot_read, asks_to_begin, is_timed })
 }
 
 impl Action {
-    /// Whether it is a read that begins a transaction.
-    pub fn begins_with_a_read(&self) -> bool {
-        let (Action::Read(_, Some(options)) | Action::Global(_, Some(options))) = self else { return false };
-        matches!(options.consistency_type, Some(pb::read_options::ConsistencyType::NewTransaction(_)))
-    }
-
     fn size(&self) -> usize {
         match self {
             // A lookup's groups share their mask, but each sends a copy to its node.

@@ -109,12 +109,14 @@ pub fn examine(
         request,
         Sender { naming: naming.as_ref(), habits: library.habits(), ..Sender::default() },
     )?;
+    if prepared.asks_to_begin {
+        // A library that loses the id does so before any gateway could see it.
+        library.may_begin_with(method)?;
+    }
     let (handle, mut begins) = (prepared.handle, None);
     if let Action::Read(_, Some(options)) | Action::Global(_, Some(options)) = &prepared.action
         && let Some(ConsistencyType::NewTransaction(options)) = &options.consistency_type
     {
-        // A library that loses the id does so before any gateway could see it.
-        library.may_begin_with(method)?;
         begins = Some((is_read_only(options), super::read_time::of_transaction(options)?));
     }
     let is_in_transaction = handle.is_some() || begins.is_some();

@@ -190,6 +190,11 @@ impl Request {
         }
     }
 
+    /// Whether it is a read with `new_transaction`. Its client then counts on getting an id, even if the read names one too.
+    pub fn asks_to_begin(&self) -> bool {
+        matches!(self.consistency(), Some(ConsistencyType::NewTransaction(_)))
+    }
+
     /// Makes a read that would begin a transaction a part of the one with this id.
     pub fn stay_in(&mut self, id: &[u8]) {
         if let Request::Lookup(pb::LookupRequest { read_options: Some(options), .. })

@@ -76,6 +76,10 @@ async fn clients_that_can_begin_two_transactions_for_one_must_begin_it_first() {
             }
             let begun = field(2, &Client::plain(node).begin().await.unwrap());
             read(node, method, library, &begun, "counter").await.unwrap();
+            // Bug 4050.
+            assert!(is_told_to_begin_first(
+                read(node, method, library, &[begun, begin()].concat(), "counter").await
+            ));
         }
         assert!(!read(node, method, "", &begin(), "counter").await.unwrap().is_empty());
     }
