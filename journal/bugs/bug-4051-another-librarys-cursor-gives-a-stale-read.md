@@ -6,4 +6,11 @@
 
 **The cause.** Node's client never hands out such cursors, so its request was taken for a continuation, and answered from the old snapshot.
 
-**The fix.** The cursor's note says whether its client may hand it out. If so, a client that hides cursors can only have been given it, and begins a new query. It costs nothing.
+**The fix.** The cursor's note says whether every batch so far has gone to a client that hides its cursors. Only then does the snapshot answer. Otherwise the batch is current and fits the earlier ones, or is aborted.
+Our first fix took such a request for a new query. But the cursors of an older node have no such note, so during an upgrade that rule is either stale or mixes two states.
+
+**The test** is `another_librarys_cursor_gives_a_current_answer_in_every_batch`.
+
+**The cost.** During an upgrade, a long query of a busy group can be aborted if its batches go from an old node to a new one.
+
+**What remains,** by reasoning: if Python's query had an end cursor, Node's still stops there.

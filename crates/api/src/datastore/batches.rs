@@ -25,8 +25,8 @@ struct Source {
     /// The query began as a snapshot read, so a current read must not go on from its state.
     may_lag: bool,
     snapshot: Option<SnapshotId>,
-    /// Its client may give it to the program. From a client that never does, it therefore begins a new query.
-    is_handed_out: bool,
+    /// No program has got any cursor of this query, so none can have passed it to another library as a new query's start.
+    is_hidden: bool,
 }
 
 impl Call<'_> {
@@ -41,12 +41,12 @@ impl Call<'_> {
             read.continuation().map(|rest| postcard::from_bytes::<Source>(&rest.note).unwrap_or_default());
         // A later batch may come from a state of any age.
         let age = if source.is_some() { u64::MAX } else { 0 };
-        let must_be_current = !may_lag && read.may_be_new();
+        let source = source.filter(|source| may_lag || !source.may_lag);
+        let was_hidden = source.as_ref().is_none_or(|it| it.is_hidden);
+        let must_be_current = !may_lag && (read.may_be_new() || !was_hidden);
+        let is_hidden = was_hidden && self.caller.library.habits().hides_cursors;
         let request = self.stamped(ReadRequest::new(group, how, SnapshotUse::KeepIfUnfinished, read));
-        let is_handed_out = !self.caller.library.habits().hides_cursors;
-        let is_new =
-            |source: &Source| (source.may_lag && !may_lag) || (source.is_handed_out && !is_handed_out);
-        let answer = match source.filter(|source| !is_new(source)) {
+        let answer = match source {
             Some(source) if must_be_current => {
                 Box::pin(self.read_current_batch(request, source.snapshot)).await
             }
@@ -68,7 +68,7 @@ impl Call<'_> {
             let start = out.len() - reply.body.len();
             if reply.unfinished.is_some() {
                 let mut note = CursorNote::default();
-                postcard::to_slice(&Source { may_lag, snapshot, is_handed_out }, &mut note)
+                postcard::to_slice(&Source { may_lag, snapshot, is_hidden }, &mut note)
                     .expect("a note has room for a source");
                 reply.write_note(&mut out[start..], &note);
             }

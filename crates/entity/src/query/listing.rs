@@ -167,6 +167,8 @@ impl Listing {
         let (end, unclear_end) =
             (self.unclear_end().unwrap_or(&self.query.end), self.unclear_end().map(|end| end.under(&[])));
         let (mut overlapping, mut is_past_unclear_end) = (Digest::default(), false);
+        // The reply to GQL holds its query too.
+        let room = Reply::MAX_BYTES.saturating_sub(self.size());
         if most > 0 {
             // A full batch looks for one more result. If it were followed by an empty one, the Go client would give its
             // program this batch's cursor as the query's last, which programs keep, and which should be only a position.
@@ -191,7 +193,7 @@ impl Listing {
                             + end.at.len()
                             + self.trailer.len()
                             + FRAMING;
-                        if seen > 0 && batch.len() + result.len() + cursors > Reply::MAX_BYTES {
+                        if seen > 0 && batch.len() + result.len() + cursors > room {
                             is_full = true;
                             return Ok(ControlFlow::Break(()));
                         }

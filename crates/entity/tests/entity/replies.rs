@@ -350,6 +350,27 @@ fn a_current_query_that_fits_in_a_reply_takes_one_batch() {
     }
 }
 
+/// Bug 4056.
+#[test]
+fn a_full_batch_leaves_room_for_its_query() {
+    let long = value(pb::value::ValueType::StringValue("x".repeat(1400)));
+    let unlike = pb::PropertyFilter {
+        property: Some(pb::PropertyReference { name: "time".into() }),
+        op: pb::property_filter::Operator::NotEqual.into(),
+        value: Some(long),
+    };
+    let unlike = pb::Filter { filter_type: Some(pb::filter::FilterType::PropertyFilter(unlike)) };
+    let (mut replica, query) = (Replica::default(), query("User/ada", "Message", vec![unlike], &[]));
+    for first in (1..40_000).step_by(1000) {
+        replica.write(
+            (first..first + 1000).map(|id| upsert(&format!("User/ada/Message/{id}"), &[("time", int(id))])),
+        );
+    }
+    let reply = replica.read(&with_habits(&query, Habits { is_current: true, ..Habits::default() }));
+    let bytes = reply.body.len() + query.encoded_len();
+    assert!(reply.unfinished.is_some() && (4_190_000..=4 << 20).contains(&bytes), "{bytes}");
+}
+
 /// Bug 415. The request is the same, byte for byte, as that of an iterator.
 #[test]
 fn a_new_query_for_exactly_the_rest_of_a_large_limit_is_current() {

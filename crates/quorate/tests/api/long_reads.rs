@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use prost::Message;
 use quorate_entity::pb;
 use quorate_entity::pb::property_filter::Operator;
 use quorate_entity::pb::query_result_batch::MoreResultsType;
@@ -15,6 +16,7 @@ use tonic::{Code, Status};
 use crate::Running;
 use crate::calls::{Client, code, key};
 use crate::expensive::{blob, filter, patiently, peak_memory, put, value};
+use crate::over_http::{field, post};
 
 const MESSAGES: usize = 2500;
 
@@ -42,8 +44,12 @@ async fn batch(
     start: &Bytes,
     limit: Option<i32>,
 ) -> Result<pb::QueryResultBatch, Status> {
+    client.run_with(how, mailbox(start, limit)).await
+}
+
+fn mailbox(start: &Bytes, limit: Option<i32>) -> pb::Query {
     let filter = Some(filter("__key__", Operator::HasAncestor, value(ValueType::KeyValue(key("ada")))));
-    client.run_with(how, pb::Query { filter, start_cursor: start.clone(), limit, ..Default::default() }).await
+    pb::Query { filter, start_cursor: start.clone(), limit, ..Default::default() }
 }
 
 fn editions(batch: &pb::QueryResultBatch) -> BTreeSet<i64> {
@@ -139,6 +145,24 @@ async fn a_stored_cursor_reads_the_present_state_if_the_results_before_it_are_un
 
     let next = patiently(async || batch(&first, Strong, &cursor, None).await).await.unwrap();
     assert_eq!(editions(&next), [1, 2].into());
+}
+
+/// Bug 4051. Node's client hands out no such cursors, so only another library's can have brought it this one.
+#[tokio::test(flavor = "multi_thread")]
+async fn another_librarys_cursor_gives_a_current_answer_in_every_batch() {
+    let running = Running::start(|_| {}).await;
+    let (node, client) = (&running.nodes[0], Client::plain(&running.nodes[0]));
+    rewrite(&client, 1).await;
+    add_ballast(&client).await;
+    let mut found = patiently(async || batch(&client, Strong, &Bytes::new(), None).await).await.unwrap();
+    write(&client, [put("ada/2499", value(ValueType::IntegerValue(2)))]).await;
+    while found.more_results() == MoreResultsType::NotFinished {
+        let request = field(3, &mailbox(&found.end_cursor, None).encode_to_vec());
+        let reply =
+            patiently(async || post(node, "runQuery", "gl-node/20.20.2 gccl/10.1.0", &request).await).await;
+        found = pb::RunQueryResponse::decode(reply.unwrap()).unwrap().batch.unwrap();
+    }
+    assert_eq!(editions(&found), [1, 2].into());
 }
 
 /// Bug 415. A request without a limit may be a new query or the rest of an old one. Its answer must suit both.
