@@ -17,13 +17,20 @@ const MAX_INDEXED_BYTES: usize = 1500;
 
 /// `User/ada/Message/42`. Digits are an id, unless they are in double quotes, as a name with a slash must be.
 pub fn parse_key(text: &str, partition: &pb::PartitionId) -> Result<pb::Key> {
-    let mut quoted = false;
+    let (mut is_first, mut is_quoted, mut is_escaped) = (true, false, false);
     let parts = text.split(|letter| {
-        quoted ^= letter == '"';
-        letter == '/' && !quoted
+        is_quoted ^= letter == '"' && (is_first || (is_quoted && !is_escaped));
+        is_escaped = is_quoted && !is_escaped && letter == '\\';
+        is_first = letter == '/' && !is_quoted;
+        is_first
     });
     let parts: Vec<&str> = parts.collect();
     ensure!(!parts.contains(&""), "{text:?} is not a key such as User/ada/Message/42");
+    for part in parts.iter().filter(|part| part.starts_with('"')) {
+        serde_json::from_str::<String>(part).with_context(|| {
+            format!("in the key {text}, {part} begins with a quote, but is no JSON string")
+        })?;
+    }
     let unquote = |part: &str| serde_json::from_str(part).unwrap_or_else(|_| part.to_owned());
     let element = |pair: &[&str]| PathElement {
         kind: unquote(pair[0]),
@@ -147,6 +154,25 @@ pub fn filter(name: &str, operator: Operator, value: pb::Value) -> pb::Filter {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Bug 4102.
+    #[test]
+    fn any_key_that_is_shown_names_itself() {
+        let (mut rng, partition) = (fastrand::Rng::with_seed(1), pb::PartitionId::default());
+        let mut name = || {
+            String::from_iter(
+                (0..rng.usize(1..5)).map(|_| ['"', '\\', '/', '7', 'a', ' ', '\n'][rng.usize(..7)]),
+            )
+        };
+        for _ in 0..2000 {
+            let path = Vec::from_iter(
+                (0..3).map(|_| PathElement { kind: name(), id_type: Some(IdType::Name(name())) }),
+            );
+            let key = pb::Key { partition_id: Some(partition.clone()), path };
+            assert_eq!(parse_key(&show_key(&key), &partition).unwrap(), key);
+        }
+        assert!(parse_key(r#"User/"ada/Message/1"#, &partition).is_err());
+    }
 
     #[test]
     fn what_is_shown_can_be_typed_back() {

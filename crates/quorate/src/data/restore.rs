@@ -80,11 +80,12 @@ impl Difference {
         }
     }
 
-    /// The mutation that undoes it, unless the entity has been written again by then.
-    fn undo(self) -> pb::Mutation {
+    /// The mutation that undoes it, unless the entity has been written since the group was read at that version.
+    fn undo(self, read_at: i64) -> pb::Mutation {
+        let base = if self.is_newer() { self.version } else { read_at };
         pb::Mutation {
             operation: Some(self.past.map_or(Operation::Delete(self.key), Operation::Upsert)),
-            conflict_detection_strategy: Some(ConflictDetectionStrategy::BaseVersion(self.version)),
+            conflict_detection_strategy: Some(ConflictDetectionStrategy::BaseVersion(base)),
             ..Default::default()
         }
     }
@@ -105,7 +106,7 @@ pub fn run(args: Args) -> Result<()> {
     ensure!(name == top, "{name} is not the root of its group. Use --group {top}");
     let (past, time) = read_past(&args, &root).context("nothing was restored")?;
     let mut present = Entities::new();
-    tree::each_batch(&client, &root, tree::under(&root, ""), |batch| {
+    let read_at = tree::each_batch(&client, &root, tree::under(&root, ""), |batch| {
         present.extend(batch.into_iter().map(by_key));
         Ok(())
     })?;
@@ -152,7 +153,7 @@ pub fn run(args: Args) -> Result<()> {
             say!("The present state is saved. To return to it:\n  {commands}")
         }?;
     }
-    let Written { entities: restored, conflicts } = undo(&client, project, differences)
+    let Written { entities: restored, conflicts } = undo(&client, project, differences, read_at)
         .with_context(|| format!("{name} may be restored in part, so run this again"))?;
     for key in &conflicts {
         remark!("{} was written during the restore, and is left as it is.", show_key(key));
@@ -262,12 +263,17 @@ fn quoted(word: &str) -> String {
     if is_plain { word.into() } else { format!("'{}'", word.replace('\'', r"'\''")) }
 }
 
-fn undo(client: &Client, project: &str, differences: Vec<Difference>) -> Result<Written> {
+fn undo(client: &Client, project: &str, differences: Vec<Difference>, read_at: i64) -> Result<Written> {
     let (mut progress, all) = (Progress::new(), differences.len() as f64);
+    // A group remembers only its last deletions, so the restore's own come after all that is checked against those.
+    let (newer, missing): (Vec<_>, Vec<_>) = differences.into_iter().partition(Difference::is_newer);
     Writer::run(client, project, |writer| {
-        differences.into_iter().try_for_each(|difference| {
-            progress.show("restored", writer.written(), Some(writer.written() as f64 / all));
-            writer.add_mutation(difference.undo())
+        [missing, newer].into_iter().try_for_each(|differences| {
+            for difference in differences {
+                progress.show("restored", writer.written(), Some(writer.written() as f64 / all));
+                writer.add_mutation(difference.undo(read_at))?;
+            }
+            writer.flush()
         })
     })
 }

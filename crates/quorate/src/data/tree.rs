@@ -32,13 +32,13 @@ pub fn under(key: &pb::Key, kind: &str) -> pb::Query {
     }
 }
 
-/// Hands each batch of a query under `key` to `take`. Together they show one state of the group.
+/// Hands each batch of a query under `key` to `take`. Together they show one state of the group, whose version is returned.
 pub fn each_batch(
     client: &Client,
     key: &pb::Key,
     mut query: pb::Query,
     mut take: impl FnMut(Vec<pb::EntityResult>) -> Result<()>,
-) -> Result<()> {
+) -> Result<i64> {
     let partition = key.partition_id.clone().unwrap_or_default();
     let mut first_time = None;
     loop {
@@ -65,7 +65,7 @@ pub fn each_batch(
         let is_last = batch.more_results() != MoreResultsType::NotFinished;
         take(batch.entity_results)?;
         if is_last {
-            return Ok(());
+            return Ok(batch.snapshot_version);
         }
         query.start_cursor = batch.end_cursor;
     }
@@ -87,6 +87,7 @@ pub(super) fn delete(keys: &[pb::Key], common: &Common) -> Result<()> {
                     .filter_map(|it| it.entity?.key)
                     .try_for_each(|key| writer.add(Operation::Delete(key)))
             })
+            .map(drop)
         });
         drop(progress);
         let key = show_key(key);

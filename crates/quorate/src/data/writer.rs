@@ -26,11 +26,18 @@ pub struct Writer<'scope, 'env> {
     open: Batch,
     /// The hashes of the open batch's keys.
     open_keys: HashSet<u64>,
-    /// The batches that are under way, oldest first, each with those hashes.
-    sent: VecDeque<(HashSet<u64>, ScopedJoinHandle<'scope, Result<Written>>)>,
-    /// All their hashes.
+    /// The batches that are under way, oldest first.
+    sent: VecDeque<Sent<'scope>>,
+    /// The hashes of all their keys.
     sent_keys: HashSet<u64>,
     written: Written,
+}
+
+/// A batch that is under way, with the hashes of what it writes.
+struct Sent<'scope> {
+    keys: HashSet<u64>,
+    groups: HashSet<u64>,
+    thread: ScopedJoinHandle<'scope, Result<Written>>,
 }
 
 /// What has become of the operations that have been acknowledged.
@@ -50,8 +57,12 @@ struct Batch {
     bytes: usize,
 }
 
-fn key_of(mutation: &pb::Mutation) -> Result<&pb::Key> {
-    match mutation.operation.as_ref().context("a mutation has no operation")? {
+fn operation_of(mutation: &pb::Mutation) -> Result<&Operation> {
+    mutation.operation.as_ref().context("a mutation has no operation")
+}
+
+fn key_of(operation: &Operation) -> Result<&pb::Key> {
+    match operation {
         Operation::Delete(key) => Ok(key),
         Operation::Insert(entity) | Operation::Update(entity) | Operation::Upsert(entity) => {
             entity.key.as_ref().context("an entity has no key")
@@ -91,9 +102,15 @@ impl Writer<'_, '_> {
         self.add_mutation(pb::Mutation { operation: Some(operation), ..Default::default() })
     }
 
+    /// The same for many. Those of each group are put together, so that few transactions need its lock.
+    pub fn add_all(&mut self, mut operations: Vec<Operation>) -> Result<()> {
+        operations.sort_by_cached_key(|operation| key_of(operation).ok().map(|key| hash(key, 1)));
+        operations.into_iter().try_for_each(|operation| self.add(operation))
+    }
+
     /// The same for a mutation that may have a base version.
     pub fn add_mutation(&mut self, mutation: pb::Mutation) -> Result<()> {
-        let key = key_of(&mutation)?;
+        let key = key_of(operation_of(&mutation)?)?;
         let (whole, group) = (hash(key, key.path.len()), hash(key, 1));
         // Transactions that share a group wait for each other, so a batch rather ends early, between two groups.
         let is_half_full = 2 * self.open_keys.len() >= BATCH_ENTITIES || 2 * self.open.bytes >= BATCH_BYTES;
@@ -125,20 +142,24 @@ impl Writer<'_, '_> {
     }
 
     fn send(&mut self) -> Result<()> {
-        if self.sent.len() >= BATCHES_AT_ONCE {
+        // Transactions that share several groups would each get some of the locks, and abort each other.
+        let is_rival = |sent: &Sent, open: &Batch| sent.groups.intersection(&open.groups).nth(1).is_some();
+        while self.sent.len() >= BATCHES_AT_ONCE || self.sent.iter().any(|sent| is_rival(sent, &self.open)) {
             self.await_oldest()?;
         }
         let (batch, client, project) = (std::mem::take(&mut self.open), self.client, self.project);
         self.sent_keys.extend(&self.open_keys);
-        self.sent.push_back((
-            std::mem::take(&mut self.open_keys),
-            self.threads.spawn(move || batch.commit(client, project)),
-        ));
+        let (keys, groups) = (std::mem::take(&mut self.open_keys), batch.groups.clone());
+        self.sent.push_back(Sent {
+            keys,
+            groups,
+            thread: self.threads.spawn(move || batch.commit(client, project)),
+        });
         Ok(())
     }
 
     fn await_oldest(&mut self) -> Result<()> {
-        let Some((keys, thread)) = self.sent.pop_front() else { return Ok(()) };
+        let Some(Sent { keys, thread, .. }) = self.sent.pop_front() else { return Ok(()) };
         keys.iter().for_each(|key| _ = self.sent_keys.remove(key));
         let Written { entities, conflicts } = thread.join().expect("a commit does not panic")?;
         self.written.entities += entities;
@@ -160,15 +181,27 @@ impl Batch {
                 };
                 client.insist::<pb::ReserveIdsResponse>(project, "reserveIds", &request)?;
             }
-            let keys: Vec<pb::Key> = mutations.iter().map(|it| key_of(it).cloned()).collect::<Result<_>>()?;
-            for (key, result) in keys.into_iter().zip(client.commit_once(project, &database_id, mutations)?) {
+            let results =
+                in_parts(&mutations, &|part| client.commit_once(project, &database_id, part.into()))?;
+            for (mutation, result) in mutations.iter().zip(results) {
                 match result.conflict_detected {
-                    true => written.conflicts.push(key),
+                    true => written.conflicts.push(key_of(operation_of(mutation)?)?.clone()),
                     false => written.entities += 1,
                 }
             }
         }
         Ok(written)
+    }
+}
+
+/// Commits the mutations, in several parts if they would replace too much. Only a node knows how large the stored entities are.
+fn in_parts<M, R>(mutations: &[M], commit: &impl Fn(&[M]) -> Result<Vec<R>>) -> Result<Vec<R>> {
+    match commit(mutations) {
+        Err(refusal) if mutations.len() > 1 && refusal.to_string().contains("Split the commit") => {
+            let (first, second) = mutations.split_at(mutations.len() / 2);
+            Ok(in_parts(first, commit)?.into_iter().chain(in_parts(second, commit)?).collect())
+        }
+        results => results,
     }
 }
 
@@ -188,4 +221,20 @@ fn keys_to_reserve(mutations: &[pb::Mutation]) -> Vec<pb::Key> {
         }
     }
     keys
+}
+
+#[cfg(test)]
+mod tests {
+    use anyhow::ensure;
+
+    /// Bug 4100.
+    #[test]
+    fn a_commit_is_split_for_as_long_as_the_node_asks_for_that() {
+        let commit = |sizes: &[u32]| {
+            ensure!(sizes.iter().sum::<u32>() <= 10, "Nothing was written. Split the commit.");
+            Ok(sizes.to_vec())
+        };
+        assert_eq!(super::in_parts(&[9, 8, 1, 2, 10], &commit).unwrap(), [9, 8, 1, 2, 10]);
+        assert!(super::in_parts(&[1, 11], &commit).is_err());
+    }
 }

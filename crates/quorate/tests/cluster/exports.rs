@@ -266,3 +266,34 @@ async fn an_export_keeps_its_state_of_a_group_although_that_is_written_and_its_n
     assert!(rest.status.success(), "{}", String::from_utf8_lossy(&rest.stderr));
     assert!([&first[..], &rest.stdout].concat() == before.as_bytes());
 }
+
+/// Bug 4108.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_key_value_follows_its_target_whichever_of_them_leaves_out_the_project() {
+    let rig = Rig::with_few_shards().await;
+    let user = |name: &str, own: &Value, target: &Value| {
+        let path = format!("User/{name}");
+        json!({ "key": key(own, &path), "properties": { "self": { "keyValue": key(target, &path) } } })
+    };
+    let (full, short) = (json!({ "projectId": "demo", "databaseId": "one" }), json!({ "databaseId": "one" }));
+    let file =
+        lines([user("ada", &full, &json!({})), user("bob", &short, &full), user("cy", &short, &json!({}))]);
+    rig.command(&format!("import {} --namespace new", rig.save("in", file)));
+    let new = json!({ "projectId": "demo", "databaseId": "one", "namespaceId": "new" });
+    assert_eq!(
+        sorted(&rig.command("export")),
+        sorted(&lines(["ada", "bob", "cy"].map(|it| user(it, &new, &new))))
+    );
+}
+
+/// Bug 4107.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_export_fails_if_the_pipe_that_it_was_given_breaks() {
+    let rig = Rig::with_few_shards().await;
+    rig.command(&format!("import {}", rig.save("in", mailboxes("demo"))));
+    let pipe = rig.demo.dir().join("pipe");
+    assert!(Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    let export = rig.spawn(&format!("export --output {}", pipe.display()));
+    fs::File::open(pipe).unwrap().read_exact(&mut [0]).unwrap();
+    assert!(failure(export.wait_with_output().unwrap()).contains("incomplete"));
+}

@@ -108,18 +108,33 @@ async fn a_put_and_a_delete_apply_once_and_say_that_they_have_no_answer() {
     }
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_restore_applies_once_and_names_what_it_has_left() {
-    let (rig, [node, _]) = start().await;
+/// Backs up a user with one message, and deletes both. Returns the command that restores them.
+fn lose_a_mailbox(rig: &Rig) -> String {
     let dir = rig.demo.dir().display();
     rig.command("put User/ada by=nobody");
     rig.command("put User/ada/Message/1");
     rig.command(&format!("backup start --to file://{dir}/backup"));
     let time = summary(&rig.try_command("backup wait --json"))["latest"].as_str().unwrap().to_owned();
     rig.command("delete --recursive User/ada");
-    let restore = format!(
+    format!(
         "restore --from file://{dir}/backup --time {time} --group User/ada --apply --discard-newer --save-in {dir} --json"
-    );
+    )
+}
+
+/// Bug 4104.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_leaves_an_entity_that_is_created_and_deleted_meanwhile() {
+    let (rig, [node, _]) = start().await;
+    let output =
+        lose_an_answer(&rig, &node, &lose_a_mailbox(&rig), &["put User/ada", "delete User/ada"], &[]).await;
+    assert!(crate::exports::failure(rig.try_command("get User/ada")).contains("there is no"));
+    assert_eq!(summary(&output)["restored"], 1);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_applies_once_and_names_what_it_has_left() {
+    let (rig, [node, _]) = start().await;
+    let restore = lose_a_mailbox(&rig);
     let after = ["get User/ada/Message/1", "delete User/ada/Message/1"];
     let output = lose_an_answer(&rig, &node, &restore, &["put User/ada by=user"], &after).await;
     assert!(crate::exports::failure(rig.try_command("get User/ada/Message/1")).contains("there is no"));

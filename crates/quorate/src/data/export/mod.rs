@@ -83,7 +83,7 @@ pub fn run(Args { keys, output, resume, selection, common }: Args) -> Result<()>
     };
     match exported.and_then(|()| destination.finish()) {
         Ok(()) => remark!("Exported {} from project {}.", count(destination.entities()), common.project),
-        Err(error) if is_unread(&error) => {}
+        Err(error) if is_unread(&error) && output.is_none() => {}
         Err(error) => return Err(error.context(destination.abandon())),
     }
     Ok(())

@@ -48,7 +48,12 @@ impl Parser {
         // A second run would give it another id, and so make a copy of it.
         check_complete(key)?;
         let origin = dimensions(key).map(|it| it.clone());
-        self.move_entity(&mut entity, &origin)?;
+        // A key without a project belongs to whichever it is sent to.
+        let mut home = origin.clone();
+        if let ("", Some(project)) = (home[0].as_str(), &self.destination[0]) {
+            home[0].clone_from(project);
+        }
+        self.move_entity(&mut entity, &home)?;
 
         let [project, database] = [0, 1].map(|n| self.destination[n].as_ref().unwrap_or(&origin[n]));
         let upsert = Operation::Upsert(entity);
@@ -77,6 +82,13 @@ impl Parser {
     fn move_key(&self, key: &mut pb::Key, origin: &[String; 3]) -> Result<()> {
         let mut moved = pb::Key { partition_id: key.partition_id.clone(), path: Vec::new() };
         let own = dimensions(&mut moved);
+        // A node fills these in alike.
+        if own[0].is_empty() {
+            own[0].clone_from(&origin[0]);
+            if own[1].is_empty() {
+                own[1].clone_from(&origin[1]);
+            }
+        }
         if self.is_moved(own.each_ref().map(|it| it.as_str()), origin)? {
             own.into_iter()
                 .zip(&self.destination)

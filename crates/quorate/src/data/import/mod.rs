@@ -71,7 +71,7 @@ pub fn run(Args { file, common }: Args) -> Result<()> {
                 writer.written(),
                 total.map(|total| writer.written() as f64 / total as f64),
             );
-            upserts.into_iter().try_for_each(|upsert| writer.add(upsert))
+            writer.add_all(upserts)
         })?
         .map(drop);
         Ok(())
