@@ -10,7 +10,7 @@ use rocksdb::DB;
 use rustix::fs::{Advice, fadvise};
 use rustix::io::Errno;
 
-use crate::engine::layout::Family;
+use crate::engine::layout;
 use crate::vote_log::segments;
 use crate::{Error, Result};
 
@@ -281,9 +281,13 @@ fn names_in(folder: &Path) -> io::Result<Vec<String>> {
 /// Fails unless the folder has a file that only a store has, however damaged that is. It changes nothing.
 pub fn check_store(store: &Path) -> Result<()> {
     let is_ours = |name: &String| [LABEL, VERDICT].contains(&name.as_str()) || segments::is_segment(name);
-    let has_our_tables =
-        || DB::list_cf(&Default::default(), store).is_ok_and(|it| it == Family::ALL.map(Family::name));
-    if names_in(store)?.iter().any(is_ours) || has_our_tables() {
+    let has_our_tables = || {
+        let tables = DB::open_for_read_only(&Default::default(), store, false);
+        tables.and_then(|it| it.get(layout::FORMAT)).is_ok_and(|format| format.is_some())
+    };
+    let names = names_in(store)?;
+    // The library would create a folder that is missing.
+    if names.iter().any(is_ours) || (names.iter().any(|it| it == "CURRENT") && has_our_tables()) {
         return Ok(());
     }
     Err(Error::Incompatible(format!(
