@@ -177,6 +177,11 @@ impl Read {
         if let Request::Check(check) = &*self.request { check.heed } else { Heed::Wait }
     }
 
+    /// Whether it is a scan that has an answer only in groups with letters or intents.
+    pub fn scans_outboxes(&self) -> bool {
+        matches!(&*self.request, Request::Scan(scan) if scan.is_of_outboxes())
+    }
+
     /// Whether these rows of its group, even if they are stale or wrong, show that the answer is empty in every state.
     pub fn rules_out<R: Rows>(&self, rows: &R) -> Result<bool, R::Error> {
         let Request::Scan(scan) = &*self.request else { return Ok(false) };

@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 use crate::error::require;
 use crate::message::{Key, wire};
 use crate::ordered::Edge;
+use crate::queue::OUTBOX_KIND;
+pub use crate::queue::OutboxSpan;
 use crate::rows::{continue_if, try_scan_metered};
 use crate::stored::Stored;
 use crate::{Invalid, Meter, Rows, layout, pb, root_of};
@@ -69,6 +71,9 @@ pub struct ScanGroupsResponse {
     /// The `start` of the next request. It is empty at the end of the range, and never expires.
     #[prost(bytes = "vec", tag = "2")]
     pub next: Vec<u8>,
+    /// The request was [of outboxes](ScanGroupsRequest::is_of_outboxes), and the cluster's version knows what that means.
+    #[prost(bool, tag = "3")]
+    pub has_waited: bool,
 }
 
 /// A group that has entities.
@@ -96,6 +101,12 @@ impl ScanGroupsRequest {
         Ok(last.filter(|&last| first <= last).map(|last| id(first)..=id(last)))
     }
 
+    /// A scan of the kind `__outbox__` lists nothing. Each page waits until the messages that its groups have queued so far
+    /// have arrived, in all of the project's databases and namespaces.
+    pub fn is_of_outboxes(&self) -> bool {
+        self.kind.as_bytes() == OUTBOX_KIND
+    }
+
     /// The request is hashed for every group, so it must be short.
     pub(crate) fn check(&self) -> Result<(), Invalid> {
         let longest = self.kind.len().max(self.namespace_id.len());
@@ -109,8 +120,9 @@ impl ScanGroupsRequest {
     fn covers(&self, root: &Key) -> bool {
         let partition = root.partition.unwrap_or_default();
         partition.project == self.project_id.as_bytes()
-            && (self.all_databases || partition.database == self.database_id.as_bytes())
-            && (self.all_namespaces || partition.namespace == self.namespace_id.as_bytes())
+            && (self.is_of_outboxes()
+                || (self.all_databases || partition.database == self.database_id.as_bytes())
+                    && (self.all_namespaces || partition.namespace == self.namespace_id.as_bytes()))
     }
 
     /// See [`Read::rules_out`](crate::Read::rules_out). A root that hashes to the group's id is right, whatever else is not.
@@ -128,6 +140,9 @@ impl ScanGroupsRequest {
         room: usize,
         meter: &Meter,
     ) -> Result<Vec<u8>, R::Error> {
+        if self.is_of_outboxes() {
+            return OutboxSpan::read(rows, group, &self.project_id, meter);
+        }
         let prefix =
             if self.kind.is_empty() { [layout::ENTITY][..].into() } else { layout::kind_prefix(&self.kind) };
         let (mut scanned, mut entities, mut size) = (Vec::new(), Vec::new(), 0);

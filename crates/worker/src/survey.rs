@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use quorate_admission::{Class, Request};
 use quorate_entity::{Meter, Read, Reply};
-use quorate_protocol::{Answer, Disk, Footprint, Freshness, GroupId, IfAlone, ReadStamp, Tenant};
+use quorate_protocol::{Answer, Disk, Footprint, Freshness, GroupId, IfAlone, Partition, ReadStamp, Tenant};
 use quorate_storage::{Error, Reach, Store, View};
 use serde::{Deserialize, Serialize};
 
@@ -80,14 +80,16 @@ impl Worker {
         request: SurveyRequest,
         deadline: Instant,
     ) -> Result<Survey, AttemptError> {
-        let driver = self.driver(self.options().partition_of(*request.range.start()));
+        let partition = self.options().partition_of(*request.range.start());
+        let driver = self.driver(partition);
         let deletions = driver.deletions();
         self.check_majority(*request.range.start())?;
         let unsettled = self.pass_barrier(request.range.clone(), MAX_UNSETTLED, deadline).await?;
         let (store, asked) =
             (self.shared.store.clone(), Request::new(Class::LongRead, request.read.tenant()));
-        let survey =
-            self.run_in_background(asked.by(deadline), move |_| survey(&store, &request, &unsettled)).await?;
+        let survey = self
+            .run_in_background(asked.by(deadline), move |_| survey(&store, partition, &request, &unsettled))
+            .await?;
         // A shard that has moved away and been deleted meanwhile would look empty.
         (driver.deletions() == deletions).then_some(self.or_fail(survey)?).ok_or(AttemptError::Elsewhere)
     }
@@ -150,14 +152,23 @@ impl Worker {
     }
 }
 
-fn survey(store: &Store, request: &SurveyRequest, unsettled: &BTreeSet<GroupId>) -> Result<Survey, Error> {
+fn survey(
+    store: &Store,
+    partition: Partition,
+    request: &SurveyRequest,
+    unsettled: &BTreeSet<GroupId>,
+) -> Result<Survey, Error> {
     let (began, (first, last)) = (Instant::now(), request.range.clone().into_inner());
     // Each list may be cut short, but only beyond the group at which the survey ends.
     let (mut groups, most) = (BTreeSet::new(), request.work / Survey::WORK_PER_GROUP + 2);
-    store.scan(first, last, &mut |group, _, _| {
-        groups.insert(group);
-        if groups.len() as u64 >= most { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-    })?;
+    if request.read.scans_outboxes() {
+        groups.extend(store.unfinished_groups(partition).into_iter().filter(|it| request.range.contains(it)));
+    } else {
+        store.scan(first, last, &mut |group, _, _| {
+            groups.insert(group);
+            if groups.len() as u64 >= most { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        })?;
+    }
     groups.extend(unsettled);
     let end = unsettled.last().filter(|_| unsettled.len() == MAX_UNSETTLED);
 

@@ -1,12 +1,15 @@
 //! `ScanGroups`, a method of our own, which lists the groups of a project.
 
 use std::ops::RangeInclusive;
+use std::time::{Duration, Instant};
 
+use futures_util::{StreamExt, TryStreamExt, stream};
 use prost::Message as _;
-use quorate_entity::scan::{ScanGroupsRequest, ScanGroupsResponse};
-use quorate_entity::{Invalid, Read, Scope};
+use quorate_entity::scan::{OutboxSpan, ScanGroupsRequest, ScanGroupsResponse};
+use quorate_entity::{Invalid, Read, Reply, Scope};
 use quorate_node::PageSize;
 use quorate_protocol::GroupId;
+use quorate_worker::{Consistency, ReadRequest, SnapshotUse};
 use tonic::Status;
 
 use super::read::join;
@@ -16,6 +19,9 @@ use crate::message::Message;
 /// A page and its last group must fit in the 4 MiB that clients accept.
 const PAGE_BYTES: u64 = 2 << 20;
 const GROUP_BYTES: usize = 1 << 20;
+const SCANS_OF_OUTBOXES_SINCE: u32 = 13;
+const SENDERS_AT_ONCE: usize = 256;
+const LOOK_EVERY: Duration = Duration::from_millis(200);
 
 /// A checked request.
 pub struct Scan {
@@ -34,13 +40,48 @@ impl Scan {
 impl Call<'_> {
     pub(super) async fn scan(&self, Scan { read, range, groups }: Scan) -> Result<Message, Status> {
         let Some(range) = range else { return Ok(Message::of(&ScanGroupsResponse::default())) };
+        // A replica of version 12 would look through all its groups, and find no message.
+        let has_waited = read.scans_outboxes();
+        if has_waited && self.node.membership().versions().cluster < SCANS_OF_OUTBOXES_SINCE {
+            return Ok(Message::of(&ScanGroupsResponse::default()));
+        }
         let page = self.router.scatter(&read, range, PageSize { groups, work: PAGE_BYTES }, self.deadline);
         let page = page.await.map_err(failed_harmlessly)?;
         let end = ScanGroupsResponse {
             groups: Vec::new(),
             next: page.next.map(|id| id.0.into()).unwrap_or_default(),
+            has_waited,
         };
+        if has_waited {
+            let senders = stream::iter(&page.replies).map(Ok);
+            senders
+                .try_for_each_concurrent(SENDERS_AT_ONCE, |found| self.await_delivery(&read, found))
+                .await?;
+            return Ok(Message::of(&end));
+        }
         let size = page.replies.iter().map(|reply| reply.body.len()).sum::<usize>() + end.encoded_len();
         join(&page.replies, size, |out| end.encode_raw(out))
+    }
+
+    /// Waits until the letters that were `found` in an outbox have left it, which they do only once they have arrived.
+    async fn await_delivery(&self, read: &Read, found: &Reply) -> Result<(), Status> {
+        let span = |reply: &Reply| OutboxSpan::of(reply).map_err(|why| Status::unavailable(why.to_string()));
+        let Some(OutboxSpan { sender, newest, .. }) = span(found)? else { return Ok(()) };
+        while Instant::now() + 5 * LOOK_EVERY < self.deadline {
+            tokio::time::sleep(LOOK_EVERY).await;
+            let request = ReadRequest::new(
+                sender,
+                Consistency::Current,
+                SnapshotUse::None,
+                read.clone().for_group(sender),
+            );
+            let (reply, _) = self.router.read(request, self.deadline).await.map_err(failed_harmlessly)?;
+            if span(&reply)?.is_none_or(|left| left.oldest > newest) {
+                return Ok(());
+            }
+        }
+        Err(Status::unavailable(format!(
+            "group {sender} has queued messages that have not arrived yet. Try again."
+        )))
     }
 }

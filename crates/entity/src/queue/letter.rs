@@ -68,10 +68,15 @@ impl<'a> Letter<'a> {
             .map_err(|excess| Invalid::Argument(excess.describe(&key.describe())))
     }
 
+    pub fn project(&self) -> &'a [u8] {
+        self.key.partition.unwrap_or_default().project
+    }
+
     pub fn into_mutation(self) -> Mutation {
+        let tenant = tenant_of(self.project());
         let (row, entity) = (layout::entity_row(&self.key).to_vec().into(), self.entity.into_owned().into());
         let change =
             Change { row, verb: self.verb, entity, mask: None, transforms: Vec::new(), precondition: None };
-        Mutation::of(tenant_of(self.key.partition.unwrap_or_default().project), self.receiver, change)
+        Mutation::of(tenant, self.receiver, change)
     }
 }

@@ -9,12 +9,14 @@
 
 mod letter;
 mod page;
+mod span;
 
 pub(crate) use letter::{Letter, OUTBOX_KIND};
 pub(crate) use page::read_page;
 pub use page::{OutboxPage, Parcel};
 use quorate_protocol::Slot;
 use serde::{Deserialize, Serialize};
+pub use span::OutboxSpan;
 
 use crate::write::Unfinished;
 use crate::{Corrupt, Rows, codec};

@@ -32,7 +32,7 @@ fn of(project: &str) -> ScanGroupsRequest {
 async fn roots(rig: &Rig, region: Region, mut request: ScanGroupsRequest) -> BTreeSet<String> {
     let mut roots = BTreeSet::new();
     loop {
-        let ScanGroupsResponse { groups, next } = page(rig, region, &request).await.unwrap();
+        let ScanGroupsResponse { groups, next, .. } = page(rig, region, &request).await.unwrap();
         assert!(request.limit == 0 || groups.len() <= request.limit as usize);
         groups.into_iter().for_each(|it| assert!(roots.insert(quorate_entity::describe(&it.root.unwrap()))));
         if next.is_empty() {

@@ -267,6 +267,23 @@ fn restore_store_changes_nothing_in_a_wrong_folder() {
     }
 }
 
+/// Bug 4103. Every other commit spans two groups, so its messages are at first only in an intent.
+#[tokio::test]
+async fn an_export_has_the_messages_that_were_queued_before_it_began() {
+    let folder = TempDir::new().unwrap();
+    let mut server = Server::start(folder.path(), &[]);
+    for (round, what, count) in [(1, "--kind Note", 500), (2, "User/7", 2)] {
+        let letter = |user| send(key(&[("Sender", 1)]), upsert(key(&[("User", user), ("Note", round)])));
+        let writes = [upsert(key(&[("Sender", round)]))].into_iter().chain((1..=500).map(letter));
+        server.client().commit(Some(server.client().begin().await.unwrap()), writes.collect()).await.unwrap();
+        // The next process leaves the messages to this one for some seconds.
+        drop(server);
+        server = Server::start(folder.path(), &[]);
+        let export = quorate(folder.path(), &format!("export --project test {what}")).unwrap();
+        assert_eq!(export.lines().count(), count, "{what}");
+    }
+}
+
 /// Bug 3850.
 #[tokio::test]
 async fn a_reset_leaves_nothing_of_a_transaction_over_several_groups_or_of_its_messages() {

@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use prost::Message;
 use quorate_entity::pb;
-use quorate_entity::scan::{ScanGroupsRequest, position};
+use quorate_entity::scan::{ScanGroupsRequest, ScanGroupsResponse, position};
 use quorate_json::Form;
 
 use super::groups::Selection;
@@ -38,6 +38,9 @@ pub struct Args {
     /// Go on with an interrupted export to the same file, if there is one, instead of beginning again
     #[arg(long, requires = "output")]
     resume: bool,
+    /// Do not wait for queued messages to arrive. The export then lacks those that have not
+    #[arg(long)]
+    no_wait: bool,
     #[command(flatten)]
     selection: Selection,
     #[command(flatten)]
@@ -68,16 +71,17 @@ impl Chunk {
     }
 }
 
-pub fn run(Args { keys, output, resume, selection, common }: Args) -> Result<()> {
+pub fn run(Args { keys, output, resume, no_wait, selection, common }: Args) -> Result<()> {
     let keys = common.keys(&keys)?;
     keys.iter().try_for_each(tree::check_complete).context("to export a kind, use --kind")?;
     let (client, scan) =
         (common.target.connect()?, ScanGroupsRequest { with_entities: true, ..selection.request(&common) });
     let mut destination = Destination::open(output.as_deref(), &scan, resume)?;
-    let exported = match keys.is_empty() {
+    let arrived = if no_wait { Ok(()) } else { await_messages(&client, &common.project) };
+    let exported = arrived.and_then(|()| match keys.is_empty() {
         true => export_groups(&client, scan, &mut destination),
         false => export_keys(&client, &keys, &scan, &mut destination),
-    };
+    });
     let is_unread = |error: &anyhow::Error| {
         error.downcast_ref::<std::io::Error>().is_some_and(|it| it.kind() == ErrorKind::BrokenPipe)
     };
@@ -85,6 +89,22 @@ pub fn run(Args { keys, output, resume, selection, common }: Args) -> Result<()>
         Ok(()) => remark!("Exported {} from project {}.", count(destination.entities()), common.project),
         Err(error) if is_unread(&error) && output.is_none() => {}
         Err(error) => return Err(error.context(destination.abandon())),
+    }
+    Ok(())
+}
+
+/// A queued message is an entity only once it has arrived. Any group may have sent one to those that are exported.
+fn await_messages(client: &Client, project: &str) -> Result<()> {
+    let mut request = ScanGroupsRequest { start: vec![0], kind: "__outbox__".into(), ..Default::default() };
+    while !request.start.is_empty() {
+        let page: ScanGroupsResponse = client.insist(project, "scanGroups", &request).context(
+            "cannot make sure that all queued messages have arrived (--no-wait goes without them)",
+        )?;
+        if !page.has_waited {
+            remark!("Until `quorate cluster upgrade`, an export lacks the messages that are still queued.");
+            break;
+        }
+        request.start = page.next;
     }
     Ok(())
 }
