@@ -4,7 +4,7 @@
 
 **The cause.** The verdict counted replicas in good standing, which a replica stays when its disk fails. And a sync that hung showed nowhere, since readiness looks only at loads and applies.
 
-**The fix.** A node offers a shard to the count only if its disk works, nothing has waited 5 s for it, and the replica is linked with a majority. A node that is merely not ready still counts.
+**The fix.** A node offers a shard to the count only if its disk works, and nothing has waited 5 s for it. One of those nodes must hear a majority. A node that is merely not ready still counts.
 
 **The test** is `status_counts_no_replica_whose_disk_is_full_or_hangs`.
 

@@ -4,7 +4,7 @@
 
 **The cause.** Ids move on only after a salvage. A lone replica gave up its lost writes without recording one.
 
-**The fix.** The restore records a salvage in each lone replica that may lack writes, in the same step that makes the store, and a start keeps it. So all that follows a salvage follows here too: ids move on, the map begins an epoch, and a later restore does not mix in the history that was given up.
+**The fix.** A lone replica that may lack writes records a salvage at its first start, and later starts keep it. So all that follows a salvage follows here too: ids move on, the map begins an epoch, and a later restore does not mix in the history that was given up.
 A salt for the ids alone would have left those two. A restore without losses records nothing.
 
 **The test** is `no_id_comes_twice_after_a_restore_that_has_lost_the_counter_of_ids`.

@@ -7,7 +7,7 @@ The original's longer log replaced the acknowledged write.
 
 **The fix.** If a lone node's own stores have lost no write, one from elsewhere that is ahead in any group, or differs at the same slot, is refused. It can be restored into an empty folder. Every store that a lone node sets aside is preserved.
 
-**What remains.** If its own stores have lost writes, a fork cannot be told from a copy that has them. The command then says that writes may be missing, and all stores are kept.
+If its own stores have lost writes, their logs are compared instead, since bug 4192.
 
 **The test** is `restore_store_does_not_mix_two_histories_of_one_folder`.
 

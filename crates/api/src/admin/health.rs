@@ -24,12 +24,18 @@ pub const CATCHING_UP: &str = "catching up";
 /// The verdict, and a sentence that explains it.
 pub fn judge(shards: u16, regions: &[RegionStatus]) -> (Health, String) {
     let members = || regions.iter().flat_map(|region| &region.nodes);
-    let replicas = (0..shards).map(|shard| {
+    let majority = regions.len() / 2 + 1;
+    // One replica that hears a majority can lead. Its voters need not reach each other.
+    let can_lead = |member: &Member| {
+        let links = member.status.iter().flat_map(|it| &it.links);
+        links.filter(|it| it.round_trip_ms.or(it.unhealthy_round_trip_ms).is_some()).count() + 1 >= majority
+    };
+    let replicas = Vec::from_iter((0..shards).map(|shard| {
         let holds =
             |member: &Member| member.status.as_ref().is_some_and(|it| it.good_shards.contains(&shard));
-        regions.iter().filter(|region| region.nodes.iter().any(holds)).count()
-    });
-    let (replicas, majority) = (Vec::from_iter(replicas), regions.len() / 2 + 1);
+        let has_leader = members().any(|it| holds(it) && can_lead(it));
+        regions.iter().filter(|region| has_leader && region.nodes.iter().any(holds)).count()
+    }));
     let (fewest, lost) =
         (replicas.iter().min().copied().unwrap_or(0), replicas.iter().filter(|it| **it < majority));
     let troubles = Vec::from_iter(members().filter_map(|it| Some(format!("{} {}", it.name, trouble(it)?))));

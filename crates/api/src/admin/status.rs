@@ -80,7 +80,7 @@ pub struct NodeStatus {
     pub expiring: Option<String>,
     /// Its replicas that are in good standing, and so vote.
     pub good_replicas: usize,
-    /// The shards in which those can have a write chosen: the disk works, and they are linked with a majority.
+    /// The shards of those, unless its disk has failed or hangs.
     pub good_shards: BTreeSet<u16>,
     /// Its replicas that are comparing or copying data before they vote.
     pub recovering_replicas: usize,
@@ -241,7 +241,6 @@ pub async fn of_node(node: &Arc<Node>) -> NodeStatus {
             .replicas
             .iter()
             .filter(|it| it.status == ReplicaStatus::Good && disk_trouble.is_none())
-            .filter(|it| it.good_peers.with(node.id().region).count() >= node.quorum().majority())
             .map(|it| it.shard.0)
             .collect(),
         recovering_replicas: count(|status| matches!(status, ReplicaStatus::Recovering { .. })),

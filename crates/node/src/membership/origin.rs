@@ -112,6 +112,10 @@ impl Origin {
                 record.has_lost_writes = true;
                 true
             })?;
+        } else if verdicts.contains(&Verdict::Presumed) {
+            // The counter must not vouch for a copy. Its original's machine may have one in memory that version 12 wrote,
+            // which knows of no durable one, so only a recovery keeps the original out.
+            demote(store, saved, |_, _| true)?;
         }
         Ok(Origin::settle(store, config, self.has_served && is_proved)?.has_served)
     }

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use quorate_protocol::{Holder, RegionId, ReplicaStatus, Saved, Shard};
@@ -81,7 +81,7 @@ impl Membership {
         if !presumption.is_open() {
             return;
         }
-        let (mark, mut lacking_since) = (presumption.mark, BTreeMap::new());
+        let (mark, mut lacked_for) = (presumption.mark, BTreeMap::<Shard, Duration>::new());
         while presumption.is_open() {
             tokio::time::sleep(LOOK_EVERY).await;
             let waiting = workers.on_all(|driver| driver.look(|host, _| host.open_to_vouching())).await;
@@ -89,9 +89,9 @@ impl Membership {
             presumption.shards.lock().retain(|shard, _| !is_old && waiting.contains_key(shard));
 
             let lacking = waiting.into_iter().filter(|&(shard, lacks)| lacks && presumption.covers(shard));
-            let since = |shard| lacking_since.get(&shard).copied().unwrap_or_else(Instant::now);
-            lacking_since = lacking.map(|(shard, _)| (shard, since(shard))).collect();
-            let due = lacking_since.extract_if(.., |_, since| since.elapsed() >= WAIT_FOR_PEERS);
+            // The time adds up, or a peer that comes and goes would keep the replica out for ever.
+            lacking.for_each(|(shard, _)| *lacked_for.entry(shard).or_default() += LOOK_EVERY);
+            let due = lacked_for.extract_if(.., |_, time| *time >= WAIT_FOR_PEERS);
             let due = Vec::from_iter(due.map(|(shard, _)| shard));
             if !due.is_empty() {
                 tracing::warn!(

@@ -123,8 +123,12 @@ impl Host {
             record.farewell.take_if(|_| saved.stamp.life == 0);
             record.farewell.iter_mut().for_each(|farewell| farewell.is_fresh &= is_fresh);
             if is_lone {
+                // It goes on without what a restored store has lost, and uses those slots again. That is a salvage.
+                let number = record.salvage.map_or(1, |it| it.number + 1);
+                let salvage =
+                    record.has_lost_writes.then(|| crate::Salvage { number, name: host.env.random.draw() });
                 record = ReplicaRecord {
-                    salvage: record.salvage,
+                    salvage: salvage.or(record.salvage),
                     ..ReplicaRecord::founding(Quorum::ONE.each(|_| me))
                 };
             }

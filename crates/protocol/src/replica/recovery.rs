@@ -181,9 +181,12 @@ impl Replica {
             && !self.is_new_holder
     }
 
-    /// Whether a recovery cannot end with the peers that are in reach.
+    /// Whether a recovery cannot end with the peers that are in reach. One whose disk hangs keeps its link and its claim.
     pub fn lacks_peers(&self, env: &Env) -> bool {
-        self.recovery.as_ref().is_some_and(|it| !it.is_ending() && self.choose_counted(env, it).is_err())
+        let can_answer = |peers: Vec<Counted>| peers.iter().all(|peer| env.is_healthy(peer.node));
+        self.recovery
+            .as_ref()
+            .is_some_and(|it| !it.is_ending() && !self.choose_counted(env, it).is_ok_and(can_answer))
     }
 
     /// The operator or the durable counter says that the disk has lost nothing, so there is nothing to copy.

@@ -54,6 +54,23 @@ async fn status_counts_no_replica_whose_disk_is_full_or_hangs() {
     eventually("two hung disks are missed", async || says("Unavailable: 8 of 8 shards").await).await;
 }
 
+/// Bug 4193.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn status_needs_only_one_replica_that_hears_a_majority() {
+    let rig = Rig::with_few_shards().await;
+    for region in [EuWest, EuEast] {
+        rig.inject(Fault::Kill { node: rig.name(region) }).await;
+    }
+    rig.inject(Fault::Cut { a: quorate_lab::Region::UsCentral, b: UsWest, one_way: false }).await;
+    eventually("the cut has been noticed", async || {
+        quorate_lab::get(&rig.node(UsWest).endpoint, "/readyz")
+            .await
+            .is_err_and(|why| format!("{why:#}").contains("has no majority in reach"))
+    })
+    .await;
+    eventually("status passes it", async || rig.try_command("status --via us-east").status.success()).await;
+}
+
 fn fill_disk(pid: u32) {
     use rustix::process::{Pid, Resource, Rlimit, prlimit};
     let node = Pid::from_raw(pid as i32).unwrap();

@@ -192,6 +192,66 @@ async fn a_damaged_store_is_refused_until_it_has_been_restored() {
     assert_eq!(Server::start(folder, &[]).client().mark(1, 2).await.unwrap(), 2);
 }
 
+/// Zeroes the blocks of the vote log from one of these words to the other.
+fn spoil_log(folder: &Path, [one, other]: [&[u8]; 2]) {
+    for file in fs::read_dir(folder.join("quorate-data/state")).unwrap().map(|it| it.unwrap().path()) {
+        let mut log = fs::read(&file).unwrap();
+        let block = |word: &[u8]| Some(log.windows(word.len()).position(|it| it == word)? / 4096);
+        if let Some((first, last)) = block(one).zip(block(other))
+            && file.extension().is_some_and(|it| it == "log")
+        {
+            log[first.min(last) * 4096..(first.max(last) + 1) * 4096].fill(0);
+            fs::write(file, log).unwrap();
+        }
+    }
+}
+
+fn put_orders(folder: &Path, dir: &str, orders: impl IntoIterator<Item = u32>, text: &str) {
+    let _server = Server::start(folder, &["--dir", dir]);
+    for order in orders {
+        quorate(folder, &format!("put --dir {dir} Order/{order} for={text}-{order}-")).unwrap();
+    }
+}
+
+/// Bug 4190.
+#[tokio::test]
+async fn no_id_comes_twice_after_an_older_copy_has_stood_in_for_an_unreadable_store() {
+    let folder = TempDir::new().unwrap();
+    let folder = folder.path();
+    let allocate = async || Server::start(folder, &[]).client().allocate_id().await.unwrap();
+    allocate().await;
+    copy_folder(&folder.join("quorate-data"), &folder.join("copy"));
+    let lost = allocate().await;
+    output_of(Command::new("sh").args(["-c", "rm quorate-data/state/MANIFEST*"]).current_dir(folder))
+        .unwrap();
+    quorate(folder, "restore-store --dir quorate-data --from copy/state").unwrap();
+    assert_ne!(allocate().await, lost);
+}
+
+/// Bugs 4191 and 4192.
+#[test]
+fn a_gap_is_filled_from_a_copy_of_the_same_history_until_the_node_has_gone_on() {
+    let folder = TempDir::new().unwrap();
+    let folder = folder.path();
+    let restore = |from: &str| quorate(folder, &format!("restore-store --dir quorate-data{from}"));
+    put_orders(folder, "quorate-data", 1..=12, "first");
+    copy_folder(&folder.join("quorate-data"), &folder.join("fork"));
+    put_orders(folder, "fork", [1; 3], "abandoned");
+    put_orders(folder, "quorate-data", 1..=12, "newest");
+    copy_folder(&folder.join("quorate-data"), &folder.join("sound"));
+    spoil_log(folder, [b"newest-8-", b"newest-9-"]);
+
+    assert!(restore(" --from fork/state").is_err_and(|why| why.contains("gone on apart")));
+    assert!(restore("").unwrap().contains("may be missing"));
+    restore(" --from sound/state").unwrap();
+    let server = Server::start(folder, &[]);
+    for order in 1..=12 {
+        assert!(quorate(folder, &format!("get Order/{order}")).unwrap().contains("newest"), "order {order}");
+    }
+    drop(server);
+    assert!(restore(" --from sound/state").is_err_and(|why| why.contains("gone on apart")));
+}
+
 /// Bug 3851. Each round loses the blocks of the log in which the node took its stock of ids.
 #[tokio::test]
 async fn no_id_comes_twice_after_a_restore_that_has_lost_the_counter_of_ids() {
@@ -206,16 +266,7 @@ async fn no_id_comes_twice_after_a_restore_that_has_lost_the_counter_of_ids() {
             server.client().mark(round, mark).await.unwrap();
         }
         drop(server);
-        for file in fs::read_dir(folder.join("quorate-data/state")).unwrap().map(|it| it.unwrap().path()) {
-            let mut log = fs::read(&file).unwrap();
-            let block = |word: &[u8]| Some(log.windows(word.len()).position(|it| it == word)? / 4096);
-            if let Some((first, last)) = block(b"salted").zip(block(b"claims"))
-                && file.extension().is_some_and(|it| it == "log")
-            {
-                log[first.min(last) * 4096..(first.max(last) + 1) * 4096].fill(0);
-                fs::write(file, log).unwrap();
-            }
-        }
+        spoil_log(folder, [b"salted", b"claims"]);
         assert!(quorate(folder, "restore-store --dir quorate-data").unwrap().contains("may be missing"));
     }
 }

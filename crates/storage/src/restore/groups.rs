@@ -69,20 +69,10 @@ pub(super) fn merge_shard(
         }
         listed.into_iter().for_each(|(group, copy)| groups.entry(group).or_default().push(copy));
     }
-    // A lone node goes on from any copy of its folder. If its own stores have lost no write, one from elsewhere that
-    // has more is of another history, and would replace acknowledged writes.
-    let has_all = is_complete && !replica.has_lost_writes && sources.iter().any(|it| it.is_in_order);
+    let has_all = is_complete && !replica.has_lost_writes;
     for (group, copies) in groups {
-        let furthest = |is_own| {
-            let heads = copies.iter().filter(|it| it.source.is_in_order == is_own).map(|it| it.head);
-            heads.max_by_key(|head| head.applied).unwrap_or_default()
-        };
-        let (own, other) = (furthest(true), furthest(false));
-        if has_all && replica.table.quorum() == Quorum::ONE && other.applied >= own.applied && other != own {
-            return Err(Error::Incompatible(
-                "the store of --from has writes that this folder never had, so the two cannot be merged. To go on with that \
-                 store, restore it into an empty folder".into(),
-            ));
+        if replica.table.quorum() == Quorum::ONE && may_have_forked(group, &copies, has_all) {
+            return Err(super::another_history());
         }
         match merge_rows(group, &copies, output)? {
             None => restored.groups += 1,
@@ -91,6 +81,23 @@ pub(super) fn merge_shard(
         merge_votes(group, &copies, output);
     }
     Ok(is_complete)
+}
+
+/// A lone node goes on from any copy of its folder, so a store from elsewhere may be of another history. It may be ahead
+/// only if the node's own have lost writes, and its log shows that it went on from what they have left.
+fn may_have_forked(group: GroupId, copies: &[Listed], has_all: bool) -> bool {
+    let [own, other] = [true, false].map(|is_own| {
+        copies.iter().filter(|it| it.source.is_in_order == is_own).max_by_key(|it| it.head.applied)
+    });
+    let [ours, theirs] = [own, other].map(|copy| copy.map_or(Slot(0), |it| it.head.applied));
+    let digest = |copy: Option<&Listed>| {
+        let parts = &copy.filter(|_| ours.min(theirs) > Slot(0))?.source.parts;
+        parts.history(group, load::state(parts, group, Reach::Sweep).ok()?).log_digest(ours.min(theirs))
+    };
+    match (digest(own), digest(other)) {
+        (Some(own), Some(other)) if own != other => true,
+        (own, other) => theirs > ours && (has_all || (own.is_some() && other.is_none())),
+    }
 }
 
 /// Lists as many of the groups from `first` to `last` as can be read. It fails if that may not be all.

@@ -14,13 +14,13 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use quorate_protocol::{Partition, Quorum, ReplicaRecord, ReplicaStatus, Salvage, Shard};
+use quorate_protocol::{Partition, Quorum, ReplicaRecord, ReplicaStatus, Shard};
 use source::Source;
 
 use crate::engine::layout;
 use crate::engine::tuning::Tuning;
 use crate::folder::{Folder, check_store, kept_stores};
-use crate::{Error, Options, Result, checkpoint, open, version, vote_log};
+use crate::{Error, Options, Result, checkpoint, open, version};
 
 /// The name under which a restored store says so to its node, through [`Store::local`](crate::Store::local).
 pub const RESTORED: &str = "restored";
@@ -79,18 +79,28 @@ fn build(folder: &Folder, kept: &Path, options: &Options) -> Result<(Folder, Res
     let values =
         (layout::local_key(former::STORED_AS).into(), former::gather(stores.iter().flatten())?.into());
     parts.memory(Partition(0)).metadata.node_values.extend([mark, values]);
-    let name = vote_log::draw();
     for (shard, Chosen { mut replica, sources }) in choose_replicas(&stores) {
+        // A salvage has parted the node's own stores from the one that was named.
+        let is_left_out = |source: &Source| sources.iter().all(|it| it.is_in_order != source.is_in_order);
+        if replica.table.quorum() == Quorum::ONE
+            && replica.salvage.is_some()
+            && stores.iter().flatten().any(is_left_out)
+        {
+            return Err(another_history());
+        }
         replica.has_lost_writes |= !groups::merge_shard(&sources, shard, &replica, &parts, &mut restored)?;
         restored.shards_with_lost_writes += usize::from(replica.has_lost_writes);
-        // A lone replica goes on without what it has lost, and uses those slots again. That is a salvage.
-        if replica.has_lost_writes && replica.table.quorum() == Quorum::ONE {
-            replica.salvage = Some(Salvage { number: replica.salvage.map_or(1, |it| it.number + 1), name });
-        }
         parts.memory(shard.partition(options.partitions)).metadata.replicas.insert(shard, replica);
     }
     checkpoint::take(&parts)?;
     Ok((built, restored))
+}
+
+fn another_history() -> Error {
+    Error::Incompatible(
+        "the store of --from and this folder have gone on apart, so the two cannot be merged. To go on with that \
+         store, restore it into an empty folder".into(),
+    )
 }
 
 /// Opens the stores, oldest first. One that cannot be opened at all is `None`. It also returns the highest version that any is marked with.
@@ -178,7 +188,10 @@ fn choose_replicas(stores: &[Option<Source>]) -> BTreeMap<Shard, Chosen<'_>> {
         for (shard, mut newer) in source.parts.memories().flat_map(|memory| memory.metadata.replicas.clone())
         {
             let is_blank = newer.status == ReplicaStatus::Recovering { blank: true };
-            newer.has_lost_writes |= source.gap.is_some();
+            // A store from elsewhere may be older than one that cannot be read. Nor has a lone node a peer to say how old it is.
+            let is_sole = newer.table.quorum() == Quorum::ONE && stores.len() == 1;
+            let may_be_old = !source.is_in_order && (is_sole || stores.iter().any(Option::is_none));
+            newer.has_lost_writes |= source.gap.is_some() || may_be_old;
             let chosen =
                 replicas.entry(shard).or_insert(Chosen { replica: newer.clone(), sources: Vec::new() });
             let older = chosen.replica.clone();

@@ -51,7 +51,7 @@ async fn the_counter_of_a_former_machine_passes_no_snapshot() {
     the_old_disk_stays_out(&mut nodes).await;
 }
 
-/// Bug 3551.
+/// Bugs 3551 and 4195.
 #[tokio::test]
 async fn a_folder_that_was_left_behind_does_not_vote_without_its_durable_counter() {
     let mut nodes = cluster_with_durable_counters().await;
@@ -60,6 +60,10 @@ async fn a_folder_that_was_left_behind_does_not_vote_without_its_durable_counter
     copy_folder(&nodes[0].data(), &nodes[0].data().with_extension("there"));
     swap(&mut nodes[0], Machine::data).await;
     nodes[0].start();
+    let has_waited_for_its_peers = ends_up_saying(&nodes[0], WAITS).await;
+    start(&mut nodes[3..]);
+    all_become_ready(&nodes).await;
+    kill(&mut nodes[3..]).await;
     mark(&nodes[0], 2).await;
     kill(&mut nodes).await;
 
@@ -67,6 +71,7 @@ async fn a_folder_that_was_left_behind_does_not_vote_without_its_durable_counter
     swap(&mut nodes[0], Machine::data).await;
     fs::remove_file(durable_counter(&nodes[0])).unwrap();
     the_old_disk_stays_out(&mut nodes).await;
+    assert!(has_waited_for_its_peers, "the copy has not fenced its original");
 }
 
 /// Bug 3086.
@@ -89,4 +94,24 @@ async fn peers_overrule_a_durable_counter_that_was_restored_with_the_data() {
     roll_back(&mut nodes[..1], &[snapshot]).await;
     fs::write(durable_counter(&nodes[0]), counter).unwrap();
     the_old_disk_stays_out(&mut nodes).await;
+}
+
+/// Bug 4194.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_durable_counter_vouches_beside_a_dark_region_and_a_hung_disk() {
+    use quorate_lab::Fault;
+    use quorate_lab::Region::{EuEast, EuWest, UsEast, UsWest};
+
+    let rig = crate::rig::Rig::with_few_shards().await;
+    let (config, node) = (&rig.node(UsEast).config, || rig.name(UsEast));
+    let setting = format!("durable_counter_dir = {:?}\n", rig.demo.dir());
+    fs::write(config, setting + &fs::read_to_string(config).unwrap()).unwrap();
+    rig.inject(Fault::Kill { node: node() }).await;
+    rig.mend().await;
+    rig.inject(Fault::Kill { node: rig.name(EuEast) }).await;
+    rig.inject(Fault::Stall { node: rig.name(EuWest) }).await;
+    eventually("three regions write", async || rig.client(UsWest).mark(1, 1).await.is_ok()).await;
+    rig.inject(Fault::PowerOff { node: node() }).await;
+    rig.inject(Fault::Start { node: node() }).await;
+    eventually("they write again", async || rig.client(UsWest).mark(1, 2).await.is_ok()).await;
 }
