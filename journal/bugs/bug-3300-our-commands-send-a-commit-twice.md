@@ -18,4 +18,14 @@
 
 **The tests** are in `cluster/lost_answers.rs`, one for each command.
 
-**The cost.** An import takes more round trips, and users' writes to its groups wait for its locks.
+**The cost.** An import takes more round trips, and users' writes to its groups wait for its locks. These are seconds, from one run each of the demo on three shared cores:
+
+| The file | Before | Now |
+|---|---|---|
+| One entity | 0.17 | 0.30 |
+| 20,000 in one group | 0.7 | 1.0 |
+| In 1,000 groups, as an export has them | 0.8 | 1.3 |
+| The same, shuffled | 3.8 | 2.7 |
+| Each in a group of its own | 4.0 | 5.2 |
+
+With our first fix the shuffled file took 70 s, since sixteen transactions kept aborting each other. So an import now gathers each group's lines within a megabyte, and a batch waits for those with which it shares several groups.

@@ -1,8 +1,8 @@
-# Bug 3611: an export does not ride out a restart
+# Bugs 3611 and 4111: an export or a recursive delete does not ride out a restart
 
 **Who found it.** An independent test of backups and exports.
 
-**How it showed.** A node restarted while an export read a large group that was being written. The export failed with `ABORTED`.
+**How it showed.** A node restarted while an export read a large group that was being written. The export failed with `ABORTED`. So did `delete --recursive`, whose own deletes change the group.
 
 **The cause.** The restart lost the query's snapshot, and the present state no longer had its earlier results.
 
