@@ -32,6 +32,11 @@ impl Store {
         self.parts.least_log_age_s.store(age.as_secs(), Relaxed);
     }
 
+    /// The same for [`Store::retrace`]. The longer of the two counts.
+    pub fn keep_log_to_retrace(&self, age: Duration) {
+        self.parts.retraced_log_age_s.store(age.as_secs(), Relaxed);
+    }
+
     fn memory_of_shard(&self, shard: Shard) -> MutexGuard<'_, Memory> {
         self.parts.memory(shard.partition(self.parts.format.partitions))
     }

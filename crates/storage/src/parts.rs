@@ -71,6 +71,8 @@ pub struct Parts {
     pub mended: Mutex<BTreeMap<GroupId, u64>>,
     /// The age up to which the log is kept for a backup, in seconds.
     pub least_log_age_s: AtomicU64,
+    /// The same for the checks of open transactions.
+    pub retraced_log_age_s: AtomicU64,
     pub moments: Mutex<Moments>,
     pub exports: Exports,
     pub indexer: Indexer,
@@ -108,6 +110,7 @@ impl Parts {
             forgotten: Mutex::default(),
             mended: Mutex::default(),
             least_log_age_s: AtomicU64::default(),
+            retraced_log_age_s: AtomicU64::default(),
             moments: Mutex::new(Moments::new(Duration::ZERO)),
             exports: Exports::default(),
             indexer: Indexer::default(),

@@ -70,6 +70,8 @@ impl Maintenance {
         let is_sound = || mark::count(&self.parts) == 0 && self.parts.mended.lock().is_empty();
         let may_expire = || self.opened.elapsed() > most_age && is_sound();
         let for_peers = self.bytes_for_peers()?;
+        let least_age_s =
+            self.parts.least_log_age_s.load(SeqCst).max(self.parts.retraced_log_age_s.load(SeqCst));
         let for_reads = self.parts.moments.lock().log_needed_from();
         Ok(self.parts.log.segments.take_oldest(spared, |oldest, total_bytes| {
             if total_bytes < for_peers && oldest.age() < KEPT_IF_NEEDED_FOR {
@@ -77,8 +79,7 @@ impl Maintenance {
             }
             // If the log has filled only just now, the segments that must be spared have not been looked for.
             let total_bytes = if is_full { total_bytes } else { 0 };
-            match oldest.end > needed_from || oldest.age().as_secs() < self.parts.least_log_age_s.load(SeqCst)
-            {
+            match oldest.end > needed_from || oldest.age().as_secs() < least_age_s {
                 true => total_bytes > most_bytes + most_bytes.max(MIN_TRANSFER_BYTES),
                 false => {
                     total_bytes > most_bytes

@@ -33,6 +33,8 @@ use roster::Roster;
 use search::{Ending, Found, Search};
 use sessions::{Session, Sessions};
 
+/// The log has an entry from its vote on, which is usually less than this long before it is applied.
+const VOTED_WITHIN: Duration = Duration::from_secs(10);
 /// A search adds so many groups to the roster by itself.
 const FEW_UNLISTED: usize = 64;
 
@@ -104,6 +106,8 @@ pub(crate) struct Gatherer {
 pub(crate) fn expire(shared: &crate::shared::Shared, now: Instant) {
     shared.gatherer.sessions.expire(now);
     shared.gatherer.guards.expire(now);
+    let guarded = shared.gatherer.guards.greatest_age(now);
+    shared.store.keep_log_to_retrace(guarded.map_or(Duration::ZERO, |age| age + VOTED_WITHIN));
     let unused = (shared.gatherer.indexes.expire(now), shared.gatherer.roster.expire(now));
     if !unused.0.is_empty() || unused.1.is_some() {
         shared.pools.expensive.spawn(move || drop(unused));

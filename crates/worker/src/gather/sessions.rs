@@ -112,6 +112,11 @@ impl Sessions {
         self.0.lock().get(&number).map(|(session, _)| session.clone())
     }
 
+    /// For how long the oldest has been kept, if none has been resumed.
+    pub fn greatest_age(&self, now: Instant) -> Option<Duration> {
+        self.0.lock().values().map(|&(_, end)| (now + KEPT_FOR).saturating_duration_since(end)).max()
+    }
+
     pub fn remove(&self, number: u64) {
         self.0.lock().remove(&number);
     }

@@ -134,6 +134,48 @@ async fn a_query_of_the_past_shows_its_own_emptied_group_and_passes_over_a_neigh
     assert_eq!(mail.as_of(time).keys(&all("Note", Vec::new(), &[])).await, ["Note/1", "Note/2"]);
 }
 
+/// Known issue 4231, which is what remains of bug 3757. Only the log tells whose an emptied group was.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a neighbour's group has failed the query")]
+async fn known_issue_4231_a_query_of_the_past_passes_over_a_neighbours_emptied_group_without_its_log() {
+    let (rig, mail, neighbour) = start().await;
+    let session = client::key(&[("Session", 1)]);
+    neighbour.commit(None, vec![client::upsert(session.clone())]).await.unwrap();
+    let time = mail.write([upsert("Note/1", &[])]).await;
+    neighbour.commit(None, vec![build::mutation(pb::mutation::Operation::Delete(session))]).await.unwrap();
+    for node in rig.nodes.iter().cycle().take(3 * rig.nodes.len()) {
+        rig.inject(Fault::Kill { node: node.name.clone() }).await;
+        rig.delete_old_log(node.region);
+        rig.mend().await;
+    }
+    let answer = Mail::at(&rig.nodes[0].endpoint).as_of(time).results(&all("Note", Vec::new(), &[])).await;
+    assert_eq!(names(&answer.expect("a neighbour's group has failed the query")), ["Note/1"]);
+}
+
+/// Bug 4230. With so small a cache, the log is short.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_neighbours_writes_do_not_trim_the_entries_that_a_check_needs() {
+    let rig = Rig::start_with(|options| {
+        (options.regions, options.shards) = (Some(3), Some(12));
+        options.settings.push("cache_mib=8".into());
+    })
+    .await;
+    let (mail, neighbour) = (Mail::at(&rig.nodes[0].endpoint), rig.client(UsEast));
+    let transaction = mail.begin().await;
+    transaction.keys(&all("Task", vec![filter("open", Op::Equal, int(1))], &[])).await;
+    mail.write([upsert("Task/1", &[("open", int(0))])]).await;
+    for _ in 0..12 {
+        let write = async |group| {
+            let commits =
+                async || neighbour.commit(None, vec![client::put_noise(group, 1, 1_000_000)]).await.is_ok();
+            eventually("the neighbour has written", commits).await
+        };
+        join_all((1..=5).map(write)).await;
+    }
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    transaction.commit(vec![upsert("Report/1", &[])]).await.unwrap();
+}
+
 /// Bug 3756.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn listing_indexes_takes_no_work_for_those_of_other_projects() {
