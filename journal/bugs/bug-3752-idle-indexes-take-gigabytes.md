@@ -11,6 +11,6 @@ An index's size now includes its watch, its lists of groups and its definition, 
 
 The tenant of the write's transaction would have been cheaper to look at. But a Resolve has none, and no checksum covers it, so one flipped bit could hide a write from a transaction's check.
 
-**The test.** `global_queries::neighbours::idle_indexes_take_no_note_of_other_namespaces_writes`. The case that showed it now peaks at 450 MiB. Without any query it took 507 MiB.
+**The test.** `global_queries::neighbours::idle_indexes_take_no_note_of_other_namespaces_writes`. The case that showed it now peaks at 450 MiB. Without any query it took 507 MiB. With ten times the groups it peaks at 2,007 MiB, and at 2,022 without any query.
 
 **The cost.** A write of a watched kind parses and hashes one key, under its partition's lock. That was not measured by itself.
