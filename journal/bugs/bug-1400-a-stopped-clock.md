@@ -94,7 +94,7 @@ It is in `Host::read`, so it also covers the node's own reads, such as those of 
 
 A watch or an export that meets a group with a write under way waits for one more round trip.
 
-**The tests** are the script `clocks/a_direct_read_relies_on_no_lease` and `a_node_whose_clocks_stood_still_gives_no_stale_read_to_a_direct_caller`. The simulator no longer excuses any read.
+**The tests** are the script `clocks/a_direct_read_relies_on_no_lease` and `a_node_whose_clocks_stood_still_gives_no_stale_read_to_a_direct_caller`. The simulator excuses a read only under the switch, which no random run with a standstill has.
 The check no longer keeps its clients away from a node that wakes, and leaves that cut off for a whole second. Runs and tests that stop no clock, and are about leases, set the switch, so that their reads still use leases.
 
 `known_issue_1400_a_gateway_that_was_paused_with_its_node_gets_no_stale_read` shows the stale read that remains. One rule has not been tried: a stamp from the node's own boot counts only for the grants of peers with that boot too. Gateways would have to name their boot.

@@ -89,6 +89,7 @@ impl World {
         let stamp = if let Ask::Read(..) = ask { self.stamp(node) } else { ReadStamp::NONE };
         let (sent, floor) = match ask {
             Ask::Commit(..) => self.as_of(node, group),
+            _ if stamp == ReadStamp::NONE && self.setup.settings.trusts_own_clock => self.as_of(node, group),
             _ => (self.now(), self.oracle.end(group)),
         };
         let pending = Pending { request, began: self.now(), asked: self.now(), sent, floor, seen: None };

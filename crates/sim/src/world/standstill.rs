@@ -1,6 +1,7 @@
 //! Machines whose clocks stand still while they are paused, and how much less the checks demand of them.
 //!
 //! Until such a node has heard a peer, it may put the writes that it is given in any order.
+//! If it has been told to trust its own clock, which is not the default, its unstamped reads may be as old as the pause.
 //! All else must hold, with [`UNNOTICED`] added to the deadlines.
 
 use std::collections::BTreeMap;
@@ -101,7 +102,7 @@ impl World {
         ReadStamp { reading, elapsed: Duration::from_micros(self.stamp_age) }
     }
 
-    /// When a write that the node is given now counts as sent, and where the group's log ended then.
+    /// When such a request that the node is given now counts as sent, and where the group's log ended then.
     pub(super) fn as_of(&self, node: Node, group: GroupId) -> (Micros, Slot) {
         match self.unnoticed_standstill(node) {
             Some(standstill) => (standstill.began, standstill.ends.get(&group).copied().unwrap_or_default()),
