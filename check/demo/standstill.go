@@ -25,9 +25,11 @@ const (
 func (s *Storms) standstill() bool {
 	// The longer pause outlasts a client's patience, and the margin for late writes after that.
 	lasts := pick(s.random, []time.Duration{time.Second + s.lasting(), time.Second + s.lasting(), 14 * time.Second})
-	return s.onNodes(1, func(m *member, _ time.Duration) {
+	darkened := make(chan struct{})
+	struck := s.onNodes(1, func(m *member, _ time.Duration) {
 		pid, err := s.demo.pid(m.Name)
 		if s.fail(err); err != nil {
+			close(darkened)
 			return
 		}
 		s.trustedFrom.Store(m.Name, int64(math.MaxInt64))
@@ -35,6 +37,7 @@ func (s *Storms) standstill() bool {
 		s.fail(freeze(pid))
 		frozen := time.Now()
 		s.inject("dark", m.Region)
+		close(darkened)
 		sleep(time.Until(frozen.Add(lasts)), s.calmed)
 		time.Sleep(time.Until(frozen.Add(time.Second))) // A much shorter pause need not be noticed.
 		lost, err := s.demo.machines.get(m.Node, lostNanoseconds)
@@ -45,6 +48,10 @@ func (s *Storms) standstill() bool {
 		s.trustedFrom.Store(m.Name, history.Now()+int64(staleTokensFor))
 		time.Sleep(longestLease)
 	})
+	if struck {
+		<-darkened // Otherwise the storm's last heal could come first, and the region would stay dark.
+	}
+	return struck
 }
 
 // mayHonourRevokedTokens reports whether the node's clock has just stood still.
