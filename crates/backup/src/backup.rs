@@ -94,6 +94,10 @@ pub(crate) fn unless_damaged<T>(read: Result<T>) -> Result<Option<T>> {
     }
 }
 
+fn wait_name(number: u64) -> String {
+    format!("{WAITS}/{number}")
+}
+
 fn read_label(bucket: &Bucket) -> Result<Option<Label>> {
     read(bucket, LABEL, &Seal::new(0, None, LABEL))
 }
@@ -210,8 +214,9 @@ impl Backup {
         Ok(Tally { exceptions, serial, ..tally })
     }
 
-    fn waits(&self) -> Result<Vec<String>> {
-        Ok(self.bucket.list(WAITS)?.into_keys().map(|number| format!("{WAITS}/{number}")).collect())
+    /// The numbers of the tallies in [`WAITS`], in order. Each has all that the one before it says.
+    fn waits(&self) -> Result<Vec<u64>> {
+        Ok(self.bucket.list(WAITS)?.into_keys().collect())
     }
 
     /// One of the tallies.
@@ -220,7 +225,8 @@ impl Backup {
         let TallyFile::Awaited = file else { return Ok(tally) };
         loop {
             let waits = self.waits()?;
-            match waits.iter().try_fold(tally.clone(), |all, name| Ok(all.merged(self.read_tally(name)?))) {
+            let Some(&last) = waits.last() else { return Ok(tally) };
+            match self.read_tally(&wait_name(last)).map(|last| tally.clone().merged(last)) {
                 // A later one has taken its place.
                 Err(Error::Damaged { .. }) if self.waits()? != waits => {}
                 all => return all,
@@ -243,23 +249,32 @@ impl Backup {
 
     /// Writes a tally.
     pub fn put_tally(&self, file: TallyFile, tally: &Tally) -> Result<()> {
-        let put = |name: &str, tally: &Tally| {
-            let file = self.seal(name).begin(&(tally, Appended((&tally.exceptions, tally.serial))));
-            self.bucket.put(name, vec![file.into()], PutMode::Overwrite)
+        let encode = |name: &str, tally: &Tally| {
+            self.seal(name).begin(&(tally, Appended((&tally.exceptions, tally.serial))))
         };
-        let TallyFile::Awaited = file else { return put(file.name(), tally) };
-        let (earlier, mut all) = (self.waits()?, tally.clone());
-        for name in &earlier {
-            if let Some(other) = unless_damaged(self.read_tally(name))? {
+        let put = |tally: &Tally| {
+            self.bucket.put(file.name(), vec![encode(file.name(), tally).into()], PutMode::Overwrite)
+        };
+        let TallyFile::Awaited = file else { return put(tally) };
+        let mut all = tally.clone();
+        let earlier = loop {
+            let earlier = self.waits()?;
+            let last = earlier.last().copied().unwrap_or(0);
+            if let Some(other) = unless_damaged(self.read_tally(&wait_name(last)))? {
                 all = all.after(other);
             }
-        }
-        if all.time > 0 {
-            put(&format!("{WAITS}/{}", rand::random::<u64>()), &all)?;
-        }
-        put(file.name(), &all)?;
+            let name = wait_name(last + 1);
+            // A request that arrives late may find its number free again, below a later one.
+            if all.time == 0
+                || (create(&self.bucket, &name, encode(&name, &all))?
+                    && self.waits()?.last() <= Some(&(last + 1)))
+            {
+                break earlier;
+            }
+        };
+        put(&all)?;
         // The store may forbid deleting, and the promise is kept all the same.
-        if let Err(error) = self.bucket.delete(WAITS, earlier.into_iter()) {
+        if let Err(error) = self.bucket.delete(WAITS, earlier.into_iter().map(wait_name)) {
             tracing::warn!(%error, "the backup's old tallies stay");
         }
         Ok(())

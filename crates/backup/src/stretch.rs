@@ -89,7 +89,10 @@ impl Search<'_> {
                 true
             },
         );
-        let is_late = |it: &Increment| it.index.chapter.time > time.saturating_add(MAX_SKEW_MICROS);
+        // A time that the last increment has not passed may be from a wrong date.
+        let last = block_on(Increment::read(self.backup, self.shard, self.end, &self.sizes))?;
+        let late = time.saturating_add(MAX_SKEW_MICROS)..last.index.chapter.time;
+        let is_late = |it: &Increment| late.contains(&it.index.chapter.time);
         let spare = increments.iter().position(is_late).map_or(usize::MAX, |late| late + 1);
         pass_over_damage(reading, increments.len() >= spare)?;
         if let Some((next, last)) = after_break.as_ref().zip(increments.last()) {

@@ -246,3 +246,62 @@ fn whatever_befalls_the_files_a_time_is_restored_exactly_or_refused() {
     }
     assert!(outcomes.iter().all(|&count| count > 0), "{outcomes:?}");
 }
+
+/// Bug 4214. The store forbids deleting, and so keeps the older file.
+#[test]
+fn only_the_last_awaited_tally_is_read() {
+    let world = World::new(6, None);
+    for time in 1..4 {
+        world
+            .backup
+            .put_tally(TallyFile::Awaited, &Tally { time, ends: vec![0; 2], ..Tally::default() })
+            .unwrap();
+    }
+    fs::write(world.folder().join("waits/1"), "unreadable").unwrap();
+    assert_eq!(world.backup.tally().unwrap().time, 3);
+}
+
+fn after_a_fast_clock() -> World {
+    let mut world = World::new(4, None);
+    world.complete();
+    world.ahead = HOUR;
+    world.complete();
+    world.ahead = 0;
+    world
+}
+
+/// Bug 4211.
+#[test]
+fn a_time_from_a_wrong_date_excuses_no_missing_file() {
+    let mut world = after_a_fast_clock();
+    let [_, (_, file), (time, _)] = [(); 3].map(|()| (world.write_and_save(), world.newest_file(1)));
+    fs::remove_file(file).unwrap();
+    world.assert_refuses(time, "is missing");
+}
+
+fn entities_at_the_end(world: &World) -> usize {
+    world.read(None).unwrap().values().map(Vec::len).sum()
+}
+
+#[test]
+#[should_panic(expected = "known issue 4216:")]
+fn known_issue_4216_the_end_has_whole_transactions_after_a_fast_clock() {
+    let mut world = after_a_fast_clock();
+    for message in 1..=20 {
+        world.write_across(message, |_| {});
+        world.round_in(0..1, 0);
+        assert_eq!(entities_at_the_end(&world) % 2, 0, "known issue 4216: half of a transaction");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue 4217:")]
+fn known_issue_4217_the_end_has_a_transaction_with_a_version_from_a_wrong_date() {
+    let mut world = World::new(4, None);
+    world.complete();
+    world.now += HOUR;
+    world.write_across(1, |_| {});
+    world.now -= HOUR;
+    world.complete();
+    assert_eq!(entities_at_the_end(&world), 2, "known issue 4217: the transaction is cut off");
+}

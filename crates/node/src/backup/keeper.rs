@@ -237,6 +237,9 @@ impl Backups {
             let shard = before.earliest.and(table.iter().position(|it| it.earliest.is_none()))?;
             Some(format!("shard {shard} is being copied afresh, since one of its files could not be read"))
         });
+        let is_stuck = before.exceptions.reached.is_some() && end_of(table).is_none();
+        let stuck = "a gap lasts until a time that a wrong date has left. Start a backup at a new URL";
+        let trouble = trouble.or(is_stuck.then(|| stuck.into()));
         let mut gaps = Vec::new();
         if let Some(gap_end) = table.iter().map(|it| it.gap_end).max().filter(|&end| end > before.time) {
             let both = self.with_backup(settings, |backup, _| backup.sound_tallies(&TallyFile::BOTH)).await?;
@@ -277,7 +280,8 @@ fn really_reached(tally: &Tally, before: &Tally, table: &[Progress]) -> Option<u
     let is_ahead = tally.time > tally.written + MAX_SKEW_MICROS && tally.earliest <= Some(tally.written);
     let known = before.exceptions.reached.filter(|_| is_ahead || tally.time == before.time);
     let known = known.or(is_ahead.then_some(tally.written))?;
-    let asked = table.iter().map(|it| it.asked).min().unwrap_or(0);
+    // A gap ends only after the time from the wrong date, so nothing that is saved behind it can be restored until then.
+    let asked = end_of(table).and(table.iter().map(|it| it.asked).min()).unwrap_or(0);
     Some(known.max(asked)).filter(|&reached| reached < tally.time)
 }
 
@@ -302,6 +306,18 @@ fn table_of(tally: &Tally) -> Vec<Progress> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Bug 4212.
+    #[test]
+    fn after_a_wrong_date_the_end_does_not_move_into_a_gap() {
+        let (time, exceptions) =
+            (2 * MAX_SKEW_MICROS, Exceptions { reached: Some(10), ..Exceptions::default() });
+        let tally = Tally { time, written: 30, exceptions, ..Tally::default() };
+        let reached = |gap_end| {
+            really_reached(&tally, &tally, &[Progress { time, gap_end, asked: 20, ..Progress::default() }])
+        };
+        assert_eq!([0, time + 1].map(reached), [Some(20), Some(10)]);
+    }
 
     /// Bug 3502.
     #[test]

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 pub(crate) use founding::restore_shards;
 pub(crate) use moves::BeforeMoves;
 use parking_lot::Mutex;
-use quorate_backup::{Backup, Location, MAX_SKEW_MICROS, Origin, Settings, Tally, show_time};
+use quorate_backup::{Backup, Location, MAX_SKEW_MICROS, Origin, Settings, Tally, TallyFile, show_time};
 use quorate_protocol::Shard;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -163,10 +163,20 @@ impl Backups {
         };
         check(&map.sections)?;
         let (cluster, to) = (self.node.config().cluster.clone(), location.clone());
-        let open = move || Backup::open_or_begin(&to, map.identity(), &cluster.id, cluster.shards);
+        let started = self.node.stamp();
+        let open = move || {
+            let backup = Backup::open_or_begin(&to, map.identity(), &cluster.id, cluster.shards)?;
+            // A start under a fast clock must not pass for a later one than this.
+            for file in TallyFile::BOTH {
+                let tally = backup.tally_in(file)?;
+                if tally.serial.0 > started {
+                    backup.put_tally(file, &Tally { serial: (0, 0), ..tally })?;
+                }
+            }
+            Ok(backup)
+        };
         let id = self.blocking(open).await?.label().id;
-        let settings =
-            Settings { location, id, owner: self.owner(), started: self.node.stamp(), retention_s, pace };
+        let settings = Settings { location, id, owner: self.owner(), started, retention_s, pace };
         self.change_sections(|sections| {
             check(sections).map(|()| drop(sections.insert(Settings::SECTION.into(), settings.encode())))
         })

@@ -39,8 +39,10 @@ impl Backups {
 
     /// Fails if another folder has written this tally, and so has gone on without this one.
     pub(super) async fn check_author(&self, settings: &Settings, tally: Tally) -> Answer<Tally> {
-        let ((started, serial), own) = (tally.serial, self.raise_serial(settings, 0).await?);
-        (started != settings.started || tally.author != self.node.config().name || serial <= own)
+        let own = (settings.started, self.raise_serial(settings, 0).await?);
+        (tally.author != self.node.config().name
+            || self.node.config().cluster.quorum() != Quorum::ONE
+            || tally.serial <= own)
             .then_some(tally)
             .ok_or(COPIED.into())
     }

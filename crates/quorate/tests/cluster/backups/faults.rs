@@ -91,12 +91,26 @@ fn an_older_folder_leaves_the_times_before_it_as_they_were_and_its_gap_is_shown(
 /// Bug 3602. As on a cloned volume, the folder itself stays the same.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_snapshot_of_the_volume_writes_nothing_once_its_original_has_gone_on() {
+    a_snapshot_writes_nothing(false).await;
+}
+
+/// Bug 4210.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_snapshot_of_the_volume_writes_nothing_once_its_original_has_other_settings() {
+    a_snapshot_writes_nothing(true).await;
+}
+
+async fn a_snapshot_writes_nothing(starts_again: bool) {
     let desk = Desk::new();
     let (url, server) = (desk.url(), desk.serve(""));
     desk.run(&format!("quorate put User/ada && quorate backup start --to {url}"));
     drop(server);
     desk.run("cp -r quorate-data snapshot");
-    let (original, since) = (desk.serve(""), micros_now());
+    let original = desk.serve("");
+    if starts_again {
+        desk.run(&format!("quorate backup start --to {url} --retention 30d"));
+    }
+    let since = micros_now();
     eventually("the original goes on", async || desk.latest("") > since).await;
     drop(original);
     desk.run("rm -r quorate-data/* && cp -r snapshot/* quorate-data");
