@@ -12,4 +12,4 @@ Asking all nodes for their clocks would miss a node that has died since, and a v
 
 **The test** is `wait_covers_the_versions_that_a_fast_clock_has_given`.
 
-**The price.** `wait` makes a second round of every shard if anything was written meanwhile, and lasts longer by the clocks' skew. A writer unpacks each transaction once more. What a node of version 12 saves does not count, so the fault remains until all nodes are upgraded.
+**The price.** `wait` makes a second round of every shard if anything was written meanwhile, and lasts longer by the clocks' skew. With bug 3610's requests, it took 30 to 40 ms on a single node instead of 22 to 31. A writer unpacks each transaction once more. What a node of version 12 saves does not count, so the fault remains until all nodes are upgraded.

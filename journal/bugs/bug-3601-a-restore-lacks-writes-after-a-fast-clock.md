@@ -12,4 +12,4 @@ By itself that would let one lost file cost all the history before it. So damage
 
 **The test** is `writes_are_found_behind_an_increment_that_a_fast_clock_has_timed`. `damage_to_a_much_later_file_does_not_stop_a_restore` guards the other side.
 
-**The price.** A restore to an old time reads all later bases too, so at most as much as `verify` does, and holds all of one group's images in memory. A restore to the end reads what it did before.
+**The price.** A restore to an old time reads all later bases too, so at most as much as `verify` does, and holds all of one group's images in memory. A restore to the end reads what it did before. On three busy cores, with the files in memory, three alternating runs gave this. With 1 MB of later files, restoring a node took 0.10 to 0.16 s instead of 0.11. With 200 MB it took 0.41 to 0.61 s instead of 0.15 to 0.26. One small group took 0.04 to 0.05 s throughout.

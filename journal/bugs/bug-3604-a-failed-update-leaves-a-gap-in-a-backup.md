@@ -10,4 +10,4 @@
 
 **The test** is `the_first_write_of_a_group_with_older_slots_leaves_no_gap`.
 
-**The price.** The backup has each transaction's referral, and a restore executes it.
+**The price.** The backup has each transaction's referral, and a restore executes it. On three busy cores, with the files in memory, three alternating runs gave this. A transaction that reads, and writes 200 bytes, takes 399 bytes instead of 334 among 200, and 356 instead of 301 among 5,000. Restoring the 200 takes 0.10 s as before, and the 5,000 take 0.21 s instead of 0.15.

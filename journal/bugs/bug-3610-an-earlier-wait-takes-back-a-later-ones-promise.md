@@ -6,7 +6,7 @@
 
 **The cause.** Both overwrote the file `awaited`.
 
-**The fix.** Each call also writes its tally under a new name in `waits/`, merged with those that it finds there, and then deletes those. Readers merge all. A conditional overwrite would need no folder, but the library has none for `file://`. Version 12 still finds `awaited`.
+**The fix.** Each call also writes its tally under the next number in `waits/`, merged with the last, and then deletes the earlier ones (see bug 4214). A conditional overwrite would need no folder, but the library has none for `file://`. Version 12 still finds `awaited`.
 
 **The test** is `an_awaited_tally_that_arrives_late_takes_nothing_back`.
 

@@ -8,7 +8,7 @@
 
 **The fix.** If that time is over 150 s ahead, the tally also says when the last complete rounds were asked for. `status`, the metric and restores to a time go by that, until a round passes the wrong time. Lowering the time itself would make a restore to the end cut off the transactions of the wrong date, and all later writes to their groups.
 
-Two things remain. Retention still goes by the wrong date while it lasts, and may delete history early. And until the first complete rounds, the backup claims the time at which it noticed the wrong date.
+Bugs 4211, 4212, 4216 and 4217 have the same root. Two more things remain. Retention still goes by the wrong date while it lasts, and may delete history early. And until the first complete rounds, the backup claims the time at which it noticed the wrong date.
 
 **The test** is `after_a_wrong_date_the_backup_claims_only_what_it_has`.
 

@@ -256,18 +256,18 @@ impl Backup {
             self.bucket.put(file.name(), vec![encode(file.name(), tally).into()], PutMode::Overwrite)
         };
         let TallyFile::Awaited = file else { return put(tally) };
-        let mut all = tally.clone();
+        let (mut all, mut taken) = (tally.clone(), 0);
         let earlier = loop {
             let earlier = self.waits()?;
-            let last = earlier.last().copied().unwrap_or(0);
+            let last = earlier.last().copied().unwrap_or(0).max(taken);
             if let Some(other) = unless_damaged(self.read_tally(&wait_name(last)))? {
                 all = all.after(other);
             }
-            let name = wait_name(last + 1);
+            taken = last + 1;
+            let name = wait_name(taken);
             // A request that arrives late may find its number free again, below a later one.
             if all.time == 0
-                || (create(&self.bucket, &name, encode(&name, &all))?
-                    && self.waits()?.last() <= Some(&(last + 1)))
+                || (create(&self.bucket, &name, encode(&name, &all))? && self.waits()?.last() <= Some(&taken))
             {
                 break earlier;
             }
