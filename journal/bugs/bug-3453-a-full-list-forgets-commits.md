@@ -10,4 +10,4 @@
 
 **The test** is `a_full_list_refuses_new_commits_until_no_copy_needs_its_oldest_records`. `tests/clients/python/test_copies.py` fills a real file system.
 
-**The cost.** A gateway refuses commits while its list cannot hold two minutes of them. By the size of the records, 256 MiB last for about 50,000 commits a second, or 20,000 transactions.
+**The cost.** A gateway refuses commits while its list cannot hold two minutes of them. By the size of the records, 256 MiB last for about 50,000 commits a second. Transactions counted too, until [bug 4173](bug-4173-a-busy-gateway-fills-its-ring.md).

@@ -12,9 +12,11 @@
 
 **Choosing.** The commit list names its cluster. A gateway that starts serves
 
-1. that cluster, as soon as any seed belongs to it;
-2. otherwise the cluster of more than half of its seeds, after hearing all of them if the list names another;
-3. otherwise, with a list that names none, the one cluster of all the seeds that answer. If they disagree, it exits.
+1. that cluster, as soon as half of its seeds belong to it, or any does and the rest have been heard. It exits instead if most belong to another;
+2. otherwise the cluster of more than half of its seeds, after hearing all of them if the list names another. A salvaged copy also takes a change of `--nodes` (bug 4175);
+3. otherwise, with a list that names none, the one cluster of all the seeds that answer, after 10 s if they are under half. If they disagree, it exits.
+
+At first any one seed of the list's cluster decided, and a minority did not wait. That was [bug 4171](../bugs/bug-4171-one-wrong-seed-captures-a-gateway.md).
 
 In any other case it waits, and `/readyz` says why.
 
@@ -24,4 +26,4 @@ In any other case it waits, and `/readyz` says why.
 | Refuse whenever any seed disagrees | One address that has passed to another cluster would stop every gateway at its next start |
 | Never leave the list's cluster | A restored cluster and `serve --memory` are new clusters at old addresses. Deleting the list would also forget which copies to expect |
 
-**What remains.** A gateway with a new list, whose only answering seeds are another cluster's, serves that one. Copies that need no salvage have their original's identity: those of a single node, and images that pass for their volumes.
+**What remains.** A gateway with a new list, whose only answering seeds for 10 s are another cluster's, serves that one until most of the others answer. Copies that need no salvage have their original's identity: those of a single node, and images that pass for their volumes.

@@ -8,10 +8,12 @@ if the first one's answer was lost, and must not if it was read. It knew which o
 - the second ping is answered, or
 - the first was answered, and the client then closes the connection in order, with no call in progress.
 
+Go gets the answer's head before the first ping, and the rest after its pong. It sends no copy once it has the head (bug 4170).
+
 Go and ndb send no copy after they have cancelled a call. Java cancels one that times out in the same way, so a copy is expected then, and also if its pong comes after its deadline.
 
 A copy can overtake the news that its original's connection has broken. So an equal commit of the same library on another connection has that one pinged, and waits. If no pong comes for 4.5 s, it is told that it is in doubt.
-If the original's first ping was answered, it is admitted after 2 s.
+If the original's first ping was answered, or its own connection is older than the original, it is admitted after 2 s (bug 4172).
 
 | Option | What came of it |
 |---|---|
@@ -36,6 +38,6 @@ With the rule, none of 4,000 runs of a Go program that puts one entity and exits
 
 Go's commit takes one more round trip on loopback. Equal commits on several connections at once wait a millisecond or two. Reads, transactions and other libraries get no pings.
 
-**What no server can see.** A proxy that takes an answer, loses it and closes in order looks like a program that has read it and exited. Over HTTP/2 it must have passed the first ping on, and over HTTP/1.1 it need not.
+**What no server can see.** A proxy that takes an answer, loses it and closes in order looks like a program that has read it and exited. For Java over HTTP/1.1 that is enough to apply a commit twice. For ndb, and Java over gRPC, it must also have passed the first ping on.
 A proxy that turns its client's broken connection into a cancellation hides the loss too. One that resets idle connections, as haproxy does, makes Java's last answer look lost (bug 4057).
 And a copy that comes over two minutes after its connection has ended is taken for new.

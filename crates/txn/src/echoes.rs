@@ -36,6 +36,13 @@ struct Record {
     is_given_up: bool,
 }
 
+/// A record, and the time after which its client sends no echo, if that is known. Version 12 neither writes nor reads the time.
+type Listing = (Record, Option<Instant>);
+
+fn read(list: &dyn CommitList, content: [u8; 16]) -> Result<Option<Listing>, String> {
+    list::read(list, content).or_else(|_| Ok(list::read(list, content)?.map(|record| (record, None))))
+}
+
 /// When the gateway has last run, and its latest gaps. A copy is in the commit list, for the next process.
 #[derive(Serialize, Deserialize)]
 pub struct Echoes {
@@ -45,9 +52,9 @@ pub struct Echoes {
     has_stopped_in_order: bool,
     #[serde(skip)]
     stored: Option<Instant>,
-    /// The commits that have been given up, and when, until the list has taken that.
+    /// The commits that have been given up, until the list has taken that.
     #[serde(skip)]
-    unlisted: BTreeMap<[u8; 16], Instant>,
+    unlisted: BTreeMap<[u8; 16], Listing>,
 }
 
 impl Echoes {
@@ -95,7 +102,7 @@ impl Echoes {
         let gaps = (0..PAUSES.len()).filter_map(|kind| self.recent_gap(kind));
         list.keep_from(gaps.map(|gap| gap.from - IN_PROGRESS).fold(now - LASTS, Instant::min));
         while let Some(given_up) = self.unlisted.first_entry() {
-            list::write(list, *given_up.key(), 0, &Record { at: *given_up.get(), is_given_up: true })?;
+            list::write(list, *given_up.key(), 0, given_up.get())?;
             given_up.remove();
         }
         if self.stored.is_none_or(|stored| now.since(stored) >= PULSE_EVERY) {
@@ -134,25 +141,41 @@ impl Echoes {
     /// Whether a commit that has this `content` may be an echo, as of the last [tick](Echoes::tick).
     pub fn is_expected(&self, list: &dyn CommitList, content: [u8; 16], resends_when_late: bool) -> bool {
         let gap = self.recent_gap(usize::from(!resends_when_late));
-        let may_echo = |Record { at, is_given_up }| {
-            gap.is_some_and(|gap| (gap.from - IN_PROGRESS..gap.until).contains(&at))
-                || (is_given_up && self.seen < at + LASTS)
+        let may_echo = |(Record { at, is_given_up }, end): Listing| {
+            let is_before_the_gap = gap.is_some_and(|gap| (gap.from - IN_PROGRESS..gap.until).contains(&at));
+            (is_before_the_gap || (is_given_up && self.seen < at + LASTS))
+                && end.is_none_or(|end| self.seen < end)
         };
         self.unlisted.contains_key(&content)
-            || list::read(list, content).map_or(true, |record| record.is_some_and(may_echo))
+            || read(list, content).map_or(true, |record| record.is_some_and(may_echo))
     }
 
     /// Notes that the answer to a commit with this `content` has still not been read.
     pub fn renew(&mut self, list: &mut dyn CommitList, content: [u8; 16], now: Instant) {
         // A record that stands for an echo must go on doing so.
         if self.admit(list, content, true, now) != Ok(true) {
-            self.expect(list, content, now);
+            self.expect(list, content, None, now);
         }
     }
 
-    /// Notes that a library which sends echoes has not had the answer to a commit with this `content`.
-    pub fn expect(&mut self, list: &mut dyn CommitList, content: [u8; 16], now: Instant) {
-        self.unlisted.insert(content, now);
+    /// Notes that a library which sends echoes has not had the answer to a commit with this `content`. It may be known to
+    /// send none after some `end`.
+    pub fn expect(
+        &mut self,
+        list: &mut dyn CommitList,
+        content: [u8; 16],
+        end: Option<Instant>,
+        now: Instant,
+    ) {
+        let earlier = match self.unlisted.get(&content) {
+            Some(&(_, end)) => end,
+            None if self.is_expected(list, content, true) => {
+                read(list, content).ok().flatten().and_then(|it| it.1)
+            }
+            None => end,
+        };
+        let end = end.zip(earlier).map(|(end, earlier)| end.max(earlier));
+        self.unlisted.insert(content, (Record { at: now, is_given_up: true }, end));
         // If the list fails, later ticks try again.
         _ = self.tick(list, now);
     }
@@ -198,7 +221,7 @@ mod tests {
                         (now.0..end.0).step_by(250_000).for_each(|at| echoes.tick(list, Instant(at)).unwrap())
                     }
                     "stop" => echoes.stop_in_order(list, now).unwrap(),
-                    "hang up" if is_java => echoes.expect(list, [1; 16], now),
+                    "hang up" if is_java => echoes.expect(list, [1; 16], None, now),
                     _ => {}
                 }
                 now = end;
@@ -209,6 +232,18 @@ mod tests {
             assert_eq!(echoes.admit(list, [2; 16], is_java, now), Ok(true), "another commit is no echo");
             echoes.admit(list, [1; 16], is_java, now).unwrap()
         })
+    }
+
+    /// Bug 4172.
+    #[test]
+    fn an_echo_is_expected_until_the_latest_end_of_the_calls_that_were_given_up() {
+        let (list, at) = (&mut List::new(), |seconds| Instant(1 << 40) + Duration::from_secs(seconds));
+        let mut echoes = Echoes::inherit(list, at(400));
+        [405, 402].into_iter().for_each(|end| echoes.expect(list, [1; 16], Some(at(end)), at(400)));
+        assert_eq!(
+            [404, 405].map(|second| echoes.admit(list, [1; 16], false, at(second))),
+            [Ok(false), Ok(true)]
+        );
     }
 
     #[test]

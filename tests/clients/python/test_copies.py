@@ -42,7 +42,11 @@ class Gateway:
 
 
 class Relay:
-    """Passes connections on. After `lose_answers`, it resets each of them when the gateway next writes to it."""
+    """Passes connections on. After `lose_answers`, it resets each of them when the gateway next writes to it.
+
+    While it `swallows_answers`, it closes a connection in order instead of passing the end of a gRPC answer on."""
+
+    swallows_answers = False
 
     def __init__(self, target):
         self.socket, self.target, self.losses = socket.create_server(("127.0.0.1", 0)), target, 0
@@ -60,6 +64,8 @@ class Relay:
             while data := (source := select.select([near, far], [], [])[0][0]).recv(1 << 16):
                 if source is far and losses != self.losses:
                     return
+                if self.swallows_answers and b"grpc-status" in data:
+                    return far.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, bytes(8))
                 (far if source is near else near).sendall(data)
 
     def lose_answers(self):
@@ -69,10 +75,10 @@ class Relay:
 class Programs:
     """One for each library."""
 
-    def __init__(self, folder, server, **variables):
+    def __init__(self, folder, server, callers=CALLERS, **variables):
         environment = {**os.environ, **variables, "DATASTORE_EMULATOR_HOST": "%s:%d" % server.socket.getsockname()}
         self.folder, self.processes = folder, []
-        self.boxes = {it: [f"{folder.name}-{it}-{n}" for n in range(CALLERS)] for it in LIBRARIES}
+        self.boxes = {it: [f"{folder.name}-{it}-{n}" for n in range(callers)] for it in LIBRARIES}
         for library, boxes in self.boxes.items():
             command, output = [*PROGRAMS[library], *boxes], (folder / library).open("w")
             self.processes.append(subprocess.Popen(command, stdin=subprocess.PIPE, stdout=output, env=environment))
@@ -150,6 +156,18 @@ def test_no_copy_applies_and_no_commit_is_falsely_denied(tmp_path, gateway):
             is_denied = "did nothing" in words or "Nothing was written" in words
             assert stored[box, number] in ([1] if words == "OK" else [0] if is_denied else [0, 1]), (box, number, words)
         assert "same mutations" in programs.told(library), f"{library} has sent no copy"
+
+
+def test_no_copy_applies_if_a_relay_loses_the_end_of_an_answer_and_closes_in_order(tmp_path, gateway):
+    """Bug 4170."""
+    relay = Relay(gateway.socket.getsockname())
+    with Programs(tmp_path, relay, callers=1, NUMBERED="1") as programs:
+        relay.swallows_answers = True
+        wait_until(lambda: "error" in programs.told("go"))
+        relay.swallows_answers = False
+
+    numbers = [message["number"] for _, message in programs.stored("go")]
+    assert len(numbers) == len(set(numbers))
 
 
 def test_equal_commits_all_apply_through_orderly_restarts(tmp_path, gateway):

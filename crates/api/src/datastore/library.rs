@@ -108,6 +108,11 @@ impl Library {
         matches!(self, Library::Go | Library::Ndb | Library::Java)
     }
 
+    /// Whether its copies of a call keep the first one's deadline.
+    pub fn keeps_its_deadline(self) -> bool {
+        self == Library::Go
+    }
+
     /// Whether its program can take an answer and exit before the library has answered a ping that came just before.
     pub fn exits_at_once(self) -> bool {
         self == Library::Go

@@ -30,6 +30,8 @@ use crate::datastore::Library;
 
 /// The number of the one call that HTTP/1.1 has at a time.
 pub(super) const ONLY_CALL: StreamId = 0;
+/// An answer waits no longer for a pong. A paused client must find it in its socket, even if the gateway has stopped by then.
+const MAX_HOLD: Duration = Duration::from_secs(2);
 /// A client that has given an answer up, which was on its way to it, is seen to hang up within this time.
 const HANGS_UP_WITHIN: Duration = Duration::from_secs(2);
 
@@ -69,6 +71,7 @@ struct Client {
     /// Somebody waits for that to reach this time.
     asked_at: AtomicU64,
     task: AtomicWaker,
+    first_call: OnceLock<Instant>,
 }
 
 struct Awaited {
@@ -95,12 +98,15 @@ pub struct Delivery<'a> {
     stream: StreamId,
     /// Whether the call has got past the port.
     pub(super) is_examined: Cell<bool>,
+    /// If its client has named a deadline, that has passed by this time of the boot clock.
+    pub expires: Cell<Option<Instant>>,
 }
 
 /// Tells whether a call on another connection may be a copy of one that is followed.
 pub struct Original {
     client: Arc<Client>,
     is_announced: Arc<AtomicBool>,
+    began: Instant,
 }
 
 /// A call that may be a copy: its connection, and when it had arrived.
@@ -109,7 +115,8 @@ pub struct Suspect(Arc<Client>, Instant);
 impl Delivery<'_> {
     /// Has `confirm` called with this call's receipt, or dropped once none can come.
     pub fn follow(&self, library: Library, confirm: impl FnOnce(Receipt) + 'static) -> Original {
-        let original = Original { client: self.receipts.client.clone(), is_announced: Arc::default() };
+        let original =
+            Original { client: self.receipts.client.clone(), is_announced: Arc::default(), began: uptime() };
         let (confirm, is_announced) = (Box::new(confirm), original.is_announced.clone());
         let awaited = Awaited { confirm, is_held: library.exits_at_once(), is_announced, sent: None };
         self.receipts.awaited.borrow_mut().insert(self.stream, awaited);
@@ -141,13 +148,16 @@ impl Original {
         if client.asked_at.fetch_max(arrived.0, SeqCst) < arrived.0 {
             client.task.wake();
         }
-        !self.is_announced.load(SeqCst) || uptime() < *arrived + HANGS_UP_WITHIN
+        // A silent client may only be paused. But a proxy can hide a break for long, and the copy then has a new connection.
+        let has_reconnected = other.first_call.get().is_none_or(|&first| first > self.began);
+        (has_reconnected && !self.is_announced.load(SeqCst)) || uptime() < *arrived + HANGS_UP_WITHIN
     }
 }
 
 impl Receipts {
     pub fn delivery(&self, stream: StreamId) -> Delivery<'_> {
-        Delivery { receipts: self, stream, is_examined: Cell::new(false) }
+        self.client.first_call.get_or_init(uptime);
+        Delivery { receipts: self, stream, is_examined: Cell::new(false), expires: Cell::new(None) }
     }
 
     /// How many answers are followed.
@@ -211,22 +221,30 @@ impl Receipts {
         wire.ping();
     }
 
+    /// Whether a call's answer waits for the pong that [announces](Receipts::announce) it, because its program may exit at once.
+    pub fn holds(&self, stream: StreamId) -> bool {
+        self.awaited.borrow().get(&stream).is_some_and(|it| it.is_held)
+    }
+
     /// Call it right before a call's answer is given to the wire. The connection wakes a call that waits here.
     pub async fn announce(&self, wire: &RefCell<Wire>, stream: StreamId) {
         if !self.awaited.borrow().contains_key(&stream) {
             return;
         }
-        if !self.is_ping_fresh.replace(true) {
+        if !self.is_ping_fresh.replace(true) || self.holds(stream) {
             self.ping(&mut wire.borrow_mut());
         }
         self.pings.borrow_mut().back_mut().expect("a fresh ping has not left").announces.push(stream);
         let must_wait =
             |it: &Awaited| (it.is_held || self.is_sent_away.get()) && !it.is_announced.load(SeqCst);
-        poll_fn(|_| match self.awaited.borrow().get(&stream).is_some_and(must_wait) {
-            true => Poll::Pending,
-            false => Poll::Ready(()),
-        })
-        .await;
+        let waits = || self.awaited.borrow().get(&stream).is_some_and(must_wait);
+        if waits() {
+            _ = Box::pin(timeout(
+                MAX_HOLD,
+                poll_fn(|_| if waits() { Poll::Pending } else { Poll::Ready(()) }),
+            ))
+            .await;
+        }
         self.leaving.borrow_mut().push(stream);
     }
 

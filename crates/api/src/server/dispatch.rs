@@ -19,6 +19,7 @@ use quorate_entity::tenant_of;
 use quorate_http2::{Head, StreamId};
 use quorate_node::{Error, WRITE_LIFE};
 use quorate_protocol::Tenant;
+use quorate_worker::uptime;
 use tokio::sync::Semaphore;
 use tonic::{Code, Status};
 
@@ -136,7 +137,10 @@ impl<B: Backend> Dispatcher<B> {
                 routing.ok_or_else(|| Status::invalid_argument("the request's head is malformed."))?.await?;
             return body::whole(response.into_body()).await;
         }
-        let deadline = Instant::now() + grpc::timeout(&head).unwrap_or(MAX_CALL_TIME).min(MAX_CALL_TIME);
+        let timeout = grpc::timeout(&head);
+        delivery
+            .inspect(|it| it.expires.set(timeout.filter(|&it| it <= MAX_CALL_TIME).map(|it| uptime() + it)));
+        let deadline = Instant::now() + timeout.unwrap_or(MAX_CALL_TIME).min(MAX_CALL_TIME);
         let project = grpc::project(&head).filter(|it| it.len() <= MAX_PROJECT_BYTES).map(str::to_owned);
         let (library, pass) = (Library::of(&head), self.guard().for_grpc(&head));
         drop(head);

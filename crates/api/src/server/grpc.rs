@@ -14,7 +14,7 @@ pub const COMPRESSED: &str = "compressed requests are not supported. Turn compre
 
 /// `:status: 200` and `content-type: application/grpc`, in HPACK.
 pub const HEAD: &[u8] = b"\x88\x0f\x10\x10application/grpc";
-const TRAILERS_OF_SUCCESS: &[u8] = b"\x00\x0bgrpc-status\x010";
+pub const TRAILERS_OF_SUCCESS: &[u8] = b"\x00\x0bgrpc-status\x010";
 
 /// Whether a request with these headers is a gRPC call.
 pub fn is_grpc(headers: &impl Fields) -> bool {

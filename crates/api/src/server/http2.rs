@@ -261,12 +261,12 @@ async fn call(
     }
     if is_grpc && !is_watch {
         let answer = dispatcher.over_grpc(head, body, waited, delivery).await;
+        let answer = answer.inspect_err(|_| dispatcher.connection.failed());
+        if dispatcher.receipts.holds(id) {
+            return Box::pin(respond_head_first(wire, &dispatcher.receipts, id, answer)).await;
+        }
         dispatcher.receipts.announce(wire, id).await;
-        return grpc::respond(
-            &mut wire.borrow_mut(),
-            id,
-            answer.inspect_err(|_| dispatcher.connection.failed()),
-        );
+        return grpc::respond(&mut wire.borrow_mut(), id, answer);
     }
     body.promised =
         (!is_grpc).then(|| head.text("content-length").and_then(|it| it.parse().ok()).unwrap_or(0));
@@ -301,6 +301,25 @@ async fn call(
     }
     if has_succeeded != Some(true) {
         dispatcher.connection.failed();
+    }
+}
+
+/// Sends an answer's head, and the rest once the client has shown that it has that. Go's library then sends the call no more,
+/// whatever becomes of the rest.
+async fn respond_head_first(
+    wire: &RefCell<Wire>,
+    receipts: &Receipts,
+    id: StreamId,
+    answer: Result<Bytes, Status>,
+) {
+    wire.borrow_mut().begin_answer(id, grpc::HEAD);
+    receipts.announce(wire, id).await;
+    match answer {
+        Ok(body) => {
+            send_piece(wire, id, body).await;
+            wire.borrow_mut().end_answer(id, grpc::TRAILERS_OF_SUCCESS);
+        }
+        Err(failure) => wire.borrow_mut().end_answer(id, &grpc::fields_of(failure)),
     }
 }
 

@@ -13,7 +13,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use quorate_api::relay::{self, Effect, Examined, Intent, Part};
-use quorate_api::{Caller, Delivery, Message, Method, Naming, Order};
+use quorate_api::{Caller, Delivery, Library, Message, Method, Naming, Order};
 use quorate_entity::{pb, tenant_of};
 use quorate_route::WRITE_LIFE;
 use quorate_transport::{micros_since_1970, uptime};
@@ -23,7 +23,7 @@ use tonic::Status;
 use crate::list::List;
 pub use nodes::{Answered, Limit, Nodes, TOO_SLOW};
 use send::Call;
-use unread::{AllUnread, Unread};
+use unread::{AllUnread, Unread, of_library};
 
 /// How many groups of one commit are in progress at once. Each is a call of its own at its node.
 const PARTS_AT_ONCE: usize = 256;
@@ -63,7 +63,7 @@ impl Calls {
     /// whose answers have not been read.
     pub fn note_stop(&self) {
         self.with_echoes(|echoes, list, now| {
-            self.unread.lock().contents().into_iter().for_each(|it| echoes.expect(list, it, now));
+            self.unread.lock().contents().into_iter().for_each(|it| echoes.expect(list, it, None, now));
             _ = echoes.stop_in_order(list, now);
         });
     }
@@ -166,10 +166,7 @@ impl Calls {
     /// the outcome of all its attempts.
     async fn unless_a_copy(&self, order: &Order, denial: Status) -> Status {
         let is_expected = |content| {
-            self.with_echoes(|echoes, list, now| {
-                _ = echoes.tick(list, now);
-                echoes.is_expected(list, content, order.library.resends_when_late())
-            })
+            self.with_echoes(|echoes, list, now| may_be_a_copy(echoes, list, content, order.library, now))
         };
         // The hash of its mutations is the same under any id.
         match examine(order, Some(self.terms_at(0, false))).await.map(|it| it.intent) {
@@ -197,6 +194,9 @@ impl Calls {
         }
         // A gateway that stops must find every commit that it has admitted among the unread ones.
         let admitted = self.with_echoes(|echoes, list, now| {
+            if may_be_a_copy(echoes, list, content, library, now) {
+                return Ok(false);
+            }
             let admitted = echoes.admit(list, content, library.resends_when_late(), now);
             if let (Ok(true), Some(delivery)) = (&admitted, followed) {
                 Unread::begin(self, content, library, delivery, call.deadline);
@@ -222,6 +222,19 @@ impl Calls {
         result.map_err(|failure| failure.into_status(library))?;
         relay::join(library, replies.take())
     }
+}
+
+fn may_be_a_copy(
+    echoes: &mut Echoes,
+    list: &mut dyn CommitList,
+    content: [u8; 16],
+    library: Library,
+    now: quorate_protocol::Instant,
+) -> bool {
+    _ = echoes.tick(list, now);
+    [content, of_library(content, library)]
+        .into_iter()
+        .any(|it| echoes.is_expected(list, it, library.resends_when_late()))
 }
 
 async fn examine(order: &Order, terms: Option<Terms>) -> Result<Examined, Status> {

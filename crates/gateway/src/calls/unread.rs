@@ -15,7 +15,13 @@ use super::Calls;
 
 const LOOK_EVERY: Duration = Duration::from_millis(1);
 
-/// The hash of a commit's mutations, and a number that tells equal commits apart.
+/// The name under which one library's copies of a commit with this `content` are expected. No other library can send those.
+pub fn of_library(mut content: [u8; 16], library: Library) -> [u8; 16] {
+    content[0] ^= 1 + library as u8;
+    content
+}
+
+/// That name, and a number that tells equal commits apart.
 type Key = ([u8; 16], u64);
 
 /// All of them.
@@ -27,13 +33,12 @@ pub struct AllUnread {
 
 struct Commit {
     original: Original,
-    library: Library,
     /// When the commit list was last told of it.
     listed: quorate_protocol::Instant,
 }
 
 impl AllUnread {
-    /// The hashes of their mutations.
+    /// Their [names](of_library).
     pub fn contents(&self) -> Vec<[u8; 16]> {
         self.commits.keys().map(|&(content, _)| content).collect()
     }
@@ -49,9 +54,9 @@ impl AllUnread {
     }
 
     /// Whether the `suspect` may be a copy of any equal commit up to the `last`. All their clients are asked at once.
-    fn is_verdict_due(&self, last: Key, library: Library, suspect: &Suspect) -> bool {
+    fn is_verdict_due(&self, last: Key, suspect: &Suspect) -> bool {
         let equal = self.commits.range((last.0, 0)..=last).map(|(_, commit)| commit);
-        equal.filter(|it| it.library == library && it.original.may_have_been_given_up(suspect)).count() > 0
+        equal.filter(|it| it.original.may_have_been_given_up(suspect)).count() > 0
     }
 }
 
@@ -60,6 +65,8 @@ pub struct Unread {
     calls: Arc<Calls>,
     key: Key,
     will_echo: bool,
+    /// No copy comes after this time.
+    end: Option<quorate_protocol::Instant>,
 }
 
 impl Unread {
@@ -74,9 +81,10 @@ impl Unread {
         let key = {
             let all = &mut calls.unread.lock();
             all.last_number += 1;
-            (content, all.last_number)
+            (of_library(content, library), all.last_number)
         };
-        let unread = Unread { calls: calls.clone(), key, will_echo: true };
+        let end = delivery.expires.get().filter(|_| library.keeps_its_deadline());
+        let unread = Unread { calls: calls.clone(), key, will_echo: true, end };
         let original = delivery.follow(library, move |receipt| {
             // Java's client cancels a call that has timed out just as its program would.
             let may_have_timed_out = match receipt {
@@ -86,7 +94,7 @@ impl Unread {
             };
             unread.end(may_have_timed_out && library.resends_when_late());
         });
-        calls.unread.lock().commits.insert(key, Commit { original, library, listed: uptime() });
+        calls.unread.lock().commits.insert(key, Commit { original, listed: uptime() });
     }
 
     /// Waits for the verdicts on equal commits whose clients may have left, since a copy can overtake the news of that.
@@ -98,8 +106,9 @@ impl Unread {
         delivery: &Delivery<'_>,
         end: Instant,
     ) -> bool {
-        let (suspect, last) = (delivery.suspect(), (content, calls.unread.lock().last_number));
-        while calls.unread.lock().is_verdict_due(last, library, &suspect) {
+        let (suspect, last) =
+            (delivery.suspect(), (of_library(content, library), calls.unread.lock().last_number));
+        while calls.unread.lock().is_verdict_due(last, &suspect) {
             if Instant::now() >= end {
                 return false;
             }
@@ -116,7 +125,7 @@ impl Unread {
 impl Drop for Unread {
     fn drop(&mut self) {
         if self.will_echo {
-            self.calls.with_echoes(|echoes, list, now| echoes.expect(list, self.key.0, now));
+            self.calls.with_echoes(|echoes, list, now| echoes.expect(list, self.key.0, self.end, now));
         }
         self.calls.unread.lock().commits.remove(&self.key);
     }

@@ -5,6 +5,7 @@ use parking_lot::Mutex;
 use quorate_api::wire::Welcome;
 use serde::{Deserialize, Serialize};
 use tonic::Status;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::list::List;
 
@@ -34,6 +35,33 @@ impl ClusterId {
     }
 }
 
+/// What the seeds have said in one round.
+pub struct Poll {
+    pub heard: Vec<ClusterId>,
+    pub asked: usize,
+    /// Whether the other seeds have failed.
+    pub is_final: bool,
+    /// Whether they have done so for so long that their addresses may be outdated.
+    pub is_overdue: bool,
+}
+
+impl Poll {
+    fn votes(&self, cluster: ClusterId) -> usize {
+        self.heard.iter().filter(|it| it.may_be(cluster)).count()
+    }
+
+    /// Whether no other cluster can have more of the seeds.
+    pub fn confirms(&self, cluster: ClusterId) -> bool {
+        2 * self.votes(cluster) >= self.asked
+    }
+
+    /// The cluster of more than half of the seeds.
+    pub fn majority(&self) -> Option<ClusterId> {
+        let leading = self.heard.iter().copied().max_by_key(|&it| (self.votes(it), it.identity.is_some()));
+        leading.filter(|&it| 2 * self.votes(it) > self.asked)
+    }
+}
+
 /// What a gateway that has no cluster yet makes of its seeds' answers.
 #[derive(Debug, PartialEq)]
 pub enum Choice {
@@ -48,29 +76,37 @@ pub enum Choice {
 pub struct Served {
     chosen: Mutex<Option<ClusterId>>,
     list: List,
+    /// A hash of `--nodes`.
+    seeds: u64,
 }
 
 impl Served {
-    pub fn new(list: List) -> Served {
-        Served { chosen: Mutex::new(None), list }
+    pub fn new(list: List, seeds: &[String]) -> Served {
+        let seeds = seeds.iter().map(|it| xxh3_64(it.as_bytes())).fold(0, u64::wrapping_add);
+        Served { chosen: Mutex::new(None), list, seeds }
     }
 
-    /// Chooses among the clusters that have been `heard` of, from so many seeds that were `asked`. It `is_final` if the others
-    /// have failed. The order of the answers must not matter, or a restart could change the cluster.
-    pub fn choose(&self, heard: &[ClusterId], asked: usize, is_final: bool) -> Choice {
+    /// Chooses by the seeds' answers. Their order must not matter, or a restart could change the cluster.
+    pub fn choose(&self, poll: &Poll) -> Choice {
         if let Some(chosen) = *self.chosen.lock() {
             return Choice::Serve(chosen);
         }
         let former = self.list.lock().cluster();
-        let votes = |cluster: ClusterId| heard.iter().filter(|it| it.may_be(cluster)).count();
-        let leading = heard.iter().copied().max_by_key(|&it| (votes(it), it.identity.is_some()));
-        match (former, leading) {
-            (Some(former), _) if votes(former) > 0 => Choice::Serve(former),
-            (_, Some(leading)) if 2 * votes(leading) > asked && (is_final || former.is_none()) => {
-                Choice::Serve(leading)
+        match (former, poll.majority(), poll.heard.first()) {
+            (Some(former), ..) if poll.confirms(former) => Choice::Serve(former),
+            (None, Some(most), _) => Choice::Serve(most),
+            _ if !poll.is_final => Choice::Wait,
+            (Some(former), None, _) if poll.votes(former) > 0 => Choice::Serve(former),
+            (Some(former), Some(_), _) if poll.votes(former) > 0 => Choice::Refuse,
+            // A copy takes the same token, so only a change of the flags shows that it is meant.
+            (Some(former), Some(most), _)
+                if most.creation == former.creation && self.list.lock().was_found_by(self.seeds) =>
+            {
+                Choice::Wait
             }
-            (None, Some(leading)) if is_final && votes(leading) == heard.len() => Choice::Serve(leading),
-            (None, Some(_)) if is_final => Choice::Refuse,
+            (_, Some(most), _) => Choice::Serve(most),
+            (None, _, Some(&first)) if poll.votes(first) < poll.heard.len() => Choice::Refuse,
+            (None, _, Some(&only)) if poll.confirms(only) || poll.is_overdue => Choice::Serve(only),
             _ => Choice::Wait,
         }
     }
@@ -87,7 +123,7 @@ impl Served {
         }
         let known = known.refined_by(cluster);
         if *chosen != Some(known) {
-            self.list.lock().dedicate(known).map_err(Status::failed_precondition)?;
+            self.list.lock().dedicate(known, self.seeds).map_err(Status::failed_precondition)?;
             *chosen = Some(known);
         }
         Ok(())
@@ -106,8 +142,8 @@ mod tests {
 
     fn after(former: Option<ClusterId>) -> Served {
         let list = List::open(tempfile::NamedTempFile::new().unwrap().path()).unwrap();
-        former.into_iter().for_each(|former| list.lock().dedicate(former).unwrap());
-        Served::new(list)
+        former.into_iter().for_each(|former| list.lock().dedicate(former, 0).unwrap());
+        Served::new(list, &[])
     }
 
     #[test]
@@ -118,10 +154,15 @@ mod tests {
             (None, &[COPY, OURS], 5, Wait, Refuse),
             (None, &[OTHER, OURS, RELEASED], 3, Serve(OURS), Serve(OURS)),
             (Some(OURS), &[OTHER], 2, Wait, Wait),
-            (Some(OURS), &[OTHER, OTHER, RELEASED], 3, Serve(OURS), Serve(OURS)),
-            (Some(OURS), &[COPY, COPY], 3, Wait, Serve(COPY)),
+            (None, &[OTHER], 5, Wait, Wait),
+            (Some(OURS), &[OTHER, RELEASED], 2, Serve(OURS), Serve(OURS)),
+            (Some(OURS), &[OTHER, OURS], 5, Wait, Serve(OURS)),
+            (Some(OTHER), &[OTHER, OURS, OURS, OURS], 5, Wait, Refuse),
+            (Some(OURS), &[OTHER, OTHER], 3, Wait, Serve(OTHER)),
+            (Some(OURS), &[COPY], 1, Wait, Wait),
         ] {
-            let choices = [false, true].map(|is_final| after(former).choose(heard, asked, is_final));
+            let poll = |is_final| Poll { heard: heard.into(), asked, is_final, is_overdue: false };
+            let choices = [false, true].map(|is_final| after(former).choose(&poll(is_final)));
             assert_eq!(choices, [so_far, finally], "{former:?} {heard:?}");
         }
     }

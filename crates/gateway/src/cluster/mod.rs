@@ -49,6 +49,8 @@ pub struct Cluster {
     /// A random number. It spreads the links that many gateways keep for watching, over nodes and over workers.
     lot: usize,
     served: Arc<Served>,
+    /// Whether half of the seeds have named that cluster. Only the first thread asks.
+    is_confirmed: Cell<bool>,
     known: Known,
 }
 
@@ -98,7 +100,8 @@ impl Cluster {
             region_name,
             wan_proxy,
             lot: rand::random::<u16>().into(),
-            served: Served::new(list).into(),
+            served: Served::new(list, &options.nodes).into(),
+            is_confirmed: false.into(),
             known: Known::default(),
         })
     }
@@ -113,7 +116,16 @@ impl Cluster {
             (self.dialer.clone(), self.region_name.clone(), self.served.clone());
         let Cluster { wan_proxy, lot, .. } = *self;
         move || {
-            Rc::new(Cluster { dialer, seeds, region_name, wan_proxy, lot, served, known: Known::default() })
+            Rc::new(Cluster {
+                dialer,
+                seeds,
+                region_name,
+                wan_proxy,
+                lot,
+                served,
+                is_confirmed: true.into(),
+                known: Known::default(),
+            })
         }
     }
 

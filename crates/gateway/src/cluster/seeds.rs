@@ -1,6 +1,7 @@
 //! Finding the cluster from the addresses in `--nodes`.
 
 use std::rc::Rc;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail};
 use futures_util::StreamExt;
@@ -9,43 +10,68 @@ use quorate_api::wire::{Chart, Head, Reply, Request, Welcome};
 use quorate_protocol::Partition;
 use quorate_transport::uptime;
 use rand::seq::IteratorRandom;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tonic::Status;
 
 use super::Cluster;
 use super::dial::{Dialed, is_mistake};
-use super::identity::{Choice, ClusterId};
-use super::upkeep::QUESTION_TIMEOUT;
+use super::identity::{Choice, ClusterId, Poll};
+use super::upkeep::{LAST_REDIAL, QUESTION_TIMEOUT};
 
 const SEEDS_AT_ONCE: usize = 16;
+/// A gateway that knows no cluster waits this long for half of its seeds. Then it makes do with fewer, and asks again this often.
+const PATIENCE: Duration = Duration::from_secs(10);
 
 impl Cluster {
+    /// Asks the seeds whenever no node can serve, and until half of them have named the gateway's cluster. It ends only if the
+    /// gateway's settings are wrong.
+    pub(super) async fn keep_asking_seeds(self: &Rc<Self>) -> anyhow::Error {
+        let (began, mut asked) = (Instant::now(), Instant::now());
+        loop {
+            if self.readiness().is_err() || (!self.is_confirmed.get() && asked.elapsed() >= PATIENCE) {
+                asked = Instant::now();
+                if let Err(mistake) = self.ask_seeds(began.elapsed() >= PATIENCE).await {
+                    return mistake;
+                }
+            }
+            sleep(LAST_REDIAL).await;
+        }
+    }
+
     /// Asks the configured addresses who they are, and for the chart. Fails if the gateway's settings are wrong.
-    pub(super) async fn ask_seeds(self: &Rc<Self>) -> Result<()> {
+    async fn ask_seeds(self: &Rc<Self>, is_overdue: bool) -> Result<()> {
         let seeds = self.seeds.iter().choose_multiple(&mut rand::rng(), SEEDS_AT_ONCE);
-        let count = seeds.len();
+        let mut poll = Poll { heard: Vec::new(), asked: seeds.len(), is_final: false, is_overdue };
         let mut asked = FuturesUnordered::from_iter(
             seeds.into_iter().map(async |seed| (seed, self.ask_seed(seed).await)),
         );
-        let (mut answers, mut failures) = (Vec::new(), Vec::new());
+        let (mut answers, mut failures, mut answered) = (Vec::new(), Vec::new(), Vec::new());
         while let Some((seed, answer)) = asked.next().await {
             match answer {
-                Ok((welcome, chart)) => answers.push((seed, welcome, chart)),
+                Ok((welcome, chart)) => {
+                    poll.heard.push(ClusterId::of(&welcome));
+                    answered.push(seed.as_str());
+                    answers.push((seed, welcome, chart));
+                }
                 Err(why) => failures.push((seed, why)),
             }
-            let heard = Vec::from_iter(answers.iter().map(|(_, welcome, _)| ClusterId::of(welcome)));
-            match self.served.choose(&heard, count, asked.is_empty()) {
-                Choice::Serve(cluster) => {
-                    self.served.admit(cluster).map_err(|why| anyhow!("{}", why.message()))?
-                }
+            poll.is_final = asked.is_empty();
+            let disagreement = || {
+                let seeds = answered.join(", ");
+                anyhow!(
+                    "the nodes at {seeds} do not all belong to one cluster. Give --nodes only those of the one to serve"
+                )
+            };
+            let cluster = match self.served.choose(&poll) {
+                Choice::Serve(cluster) => cluster,
                 Choice::Wait => continue,
-                Choice::Refuse => {
-                    let seeds = Vec::from_iter(answers.iter().map(|(seed, ..)| seed.as_str())).join(", ");
-                    bail!(
-                        "the nodes at {seeds} do not all belong to one cluster. Give --nodes only those of the one to serve"
-                    );
-                }
+                Choice::Refuse => return Err(disagreement()),
+            };
+            self.is_confirmed.set(self.is_confirmed.get() || poll.confirms(cluster));
+            if !self.is_confirmed.get() && poll.majority().is_some() {
+                return Err(disagreement());
             }
+            self.served.admit(cluster).map_err(|why| anyhow!("{}", why.message()))?;
             for (seed, welcome, chart) in answers.drain(..) {
                 match self.served.admit(ClusterId::of(&welcome)) {
                     Ok(()) => self.learn_from_seed(seed, &welcome, chart)?,
@@ -53,8 +79,8 @@ impl Cluster {
                 }
             }
         }
-        let is_a_minority = "it belongs to another cluster than the gateway served before its restart, and most of --nodes do \
-                             not say the same. To change clusters, name only running nodes of the new one";
+        let is_a_minority = "it answers, but it is of a salvaged copy, or too few others in --nodes show that its cluster is the one \
+                             to serve. To change clusters, name only running nodes of the new one, and delete the commit list";
         let stranger = answers.first().map(|&(seed, ..)| (seed, Status::unavailable(is_a_minority)));
         let worst = stranger.or(failures.into_iter().max_by_key(|(_, why)| is_mistake(why)));
         let Some((seed, why)) = worst else { return Ok(()) };

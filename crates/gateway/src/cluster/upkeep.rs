@@ -34,7 +34,7 @@ const WATCHED_ABROAD: usize = 3;
 /// A node's word that it has full links or a backlog holds for this long.
 const SPARES_FOR: Duration = Duration::from_secs(1);
 const FIRST_REDIAL: Duration = Duration::from_millis(50);
-const LAST_REDIAL: Duration = Duration::from_millis(500);
+pub(super) const LAST_REDIAL: Duration = Duration::from_millis(500);
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
 /// A chart with a lower version is fetched only this seldom. Most are from nodes that lag, but a salvage can lower it.
 const RECHART_EVERY: Duration = Duration::from_secs(10);
@@ -43,16 +43,6 @@ pub(super) const QUESTION_TIMEOUT: Duration = Duration::from_secs(3);
 impl Cluster {
     /// Ends only if the nodes refuse the gateway from the start, with the reason.
     pub async fn keep_in_touch(self: &Rc<Self>) -> anyhow::Error {
-        let seeding = async {
-            loop {
-                if self.readiness().is_err()
-                    && let Err(mistake) = self.ask_seeds().await
-                {
-                    return mistake;
-                }
-                sleep(LAST_REDIAL).await;
-            }
-        };
         let ticking = async {
             let mut reviewed = uptime();
             self.known.ticked.set(reviewed);
@@ -71,7 +61,7 @@ impl Cluster {
                 self.tick(now, elapsed.min(HELD_UP));
             }
         };
-        tokio::select! { mistake = seeding => mistake, never = ticking => never }
+        tokio::select! { mistake = self.keep_asking_seeds() => mistake, never = ticking => never }
     }
 
     /// Marks the nodes that must be watched as wanted, and lets those go that nobody wants.

@@ -67,6 +67,8 @@ struct Owner {
     cluster: ClusterId,
     /// The transactions before this position were sent to another, and count as dropped.
     from: u64,
+    /// A hash of the `--nodes` that have last led to it.
+    seeds: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -193,19 +195,27 @@ impl ListFile {
         self.header.owner.map(|owner| owner.cluster)
     }
 
+    /// Whether these seeds have led to that cluster.
+    pub fn was_found_by(&self, seeds: u64) -> bool {
+        self.header.owner.is_some_and(|owner| owner.seeds == seeds)
+    }
+
     /// From now on it is kept for this cluster. If it was for another, it forgets its transactions and takes a new name.
-    pub fn dedicate(&mut self, cluster: ClusterId) -> Result<(), String> {
+    pub fn dedicate(&mut self, cluster: ClusterId, seeds: u64) -> Result<(), String> {
         let old = self.header;
         let written = match old.owner {
             Some(owner) if !owner.cluster.may_be(cluster) => {
-                let owner = Some(Owner { cluster, from: old.tail });
+                tracing::warn!(
+                    "--nodes now lead to another cluster, so earlier transactions end with UNKNOWN"
+                );
+                let owner = Some(Owner { cluster, from: old.tail, seeds });
                 self.write_header(Header { name: rand::random(), owner, ..old })
                     .and_then(|()| self.build_index())
             }
             owner => {
                 let (cluster, from) =
                     owner.map_or((cluster, 0), |it| (it.cluster.refined_by(cluster), it.from));
-                self.write_header(Header { owner: Some(Owner { cluster, from }), ..old })
+                self.write_header(Header { owner: Some(Owner { cluster, from, seeds }), ..old })
             }
         };
         written.map_err(|error| self.explain(error))
@@ -272,6 +282,16 @@ impl ListFile {
             let is_more_due = self.header.head - before > BATCH_BYTES / 2;
             self.next_drop = if is_more_due { record.written } else { record.written + DROP_EVERY };
         }
+        // The rest of the ring is left for the records that are carried over.
+        while self.header.tail - self.header.head
+            > self.ring_bytes - (3 * BATCH_BYTES).min(self.ring_bytes / 8)
+        {
+            let head = self.header.head;
+            self.drop_batch(self.kept_from)?;
+            if self.header.head == head {
+                self.drop_young_transactions()?;
+            }
+        }
         loop {
             let (outcome, head) = (self.append(record), self.header.head);
             if outcome.as_ref().is_err_and(|error| error.kind() == ErrorKind::StorageFull) {
@@ -281,6 +301,26 @@ impl ListFile {
                 return outcome;
             }
         }
+    }
+
+    /// Drops the oldest batch, after carrying its other records over to the tail. A transaction that is dropped only gets `UNKNOWN`.
+    /// It fails if that would free little.
+    fn drop_young_transactions(&mut self) -> io::Result<()> {
+        let (head, mut carried, mut carried_bytes) = (self.header.head, Vec::new(), 0);
+        let end = self.visit_batch(head, |Record { key, begun, written, value }, place| {
+            if begun == 0 && self.index.get(&key) == Some(&place) {
+                carried.push((key, written, value.to_vec()));
+                carried_bytes += u64::from(place.1);
+            }
+            true
+        })?;
+        if 8 * carried_bytes > 7 * (end - head) {
+            return Err(io::Error::new(ErrorKind::QuotaExceeded, "it has reached its size"));
+        }
+        for (key, written, value) in carried {
+            self.append(&Record { key, begun: 0, written, value: &value })?;
+        }
+        self.drop_while(|_, position| position < end)
     }
 
     fn append(&mut self, record: &Record) -> io::Result<()> {
@@ -300,13 +340,19 @@ impl ListFile {
 
     /// Drops some of the oldest records, if they were written `before` then, and frees their pages.
     fn drop_batch(&mut self, before: Instant) -> io::Result<()> {
+        self.drop_while(|record, _| record.written < before)
+    }
+
+    /// The same for as long as a record, at its position, `is_due`.
+    fn drop_while(&mut self, is_due: impl Fn(&Record, u64) -> bool) -> io::Result<()> {
         let (Header { head: old_head, mut complete_from, .. }, mut dropped) = (self.header, Vec::new());
         let head = self.visit_batch(old_head, |record, place| {
-            if record.written < before {
+            let is_dropped = is_due(&record, place.0);
+            if is_dropped {
                 complete_from = complete_from.max(record.begun.saturating_add(1));
                 dropped.push((record.key, place));
             }
-            record.written < before
+            is_dropped
         })?;
         self.write_header(Header { head, complete_from, ..self.header })?;
         for (key, place) in dropped {
@@ -327,6 +373,9 @@ impl ListFile {
         let advice = match error.kind() {
             ErrorKind::StorageFull => {
                 "It must hold the last two minutes' commits. Make room in its file system"
+            }
+            ErrorKind::QuotaExceeded => {
+                "It must hold the last two minutes' commits. Spread them over more gateways"
             }
             _ => "Delete it, and restart the gateway",
         };

@@ -102,8 +102,8 @@ fn a_full_list_refuses_new_commits_until_no_copy_needs_its_oldest_records() {
     let mut echoes = Echoes::inherit(&list, now);
     let listed = (0..1000).take_while(|&it| echoes.admit(&mut list, key(it), false, now).is_ok()).count();
     assert!((100..1000).contains(&listed), "{listed}");
-    assert!(list.readiness().unwrap_err().contains("Make room"));
-    echoes.expect(&mut list, key(0), now);
+    assert!(list.readiness().unwrap_err().contains("two minutes"));
+    echoes.expect(&mut list, key(0), None, now);
     assert_eq!(echoes.admit(&mut list, key(0), false, after(1)), Ok(false));
     assert!(echoes.admit(&mut list, key(1), false, after(1)).is_err());
 
@@ -114,6 +114,23 @@ fn a_full_list_refuses_new_commits_until_no_copy_needs_its_oldest_records() {
     (3..600).for_each(|second| _ = echoes.tick(&mut list, after(second)));
     assert_eq!(echoes.admit(&mut list, key(0), false, after(600)), Ok(true));
     assert_eq!(list.readiness(), Ok(()));
+}
+
+/// Bug 4173.
+#[test]
+fn a_full_ring_drops_young_transactions_and_keeps_what_copies_need() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let open = || ListFile::open_with(file.path(), 64 * PAGE_BYTES).unwrap();
+    let (mut list, begun) = (open(), |number| if number % 50 == 0 { 0 } else { number });
+    list.keep_from(Instant(0));
+    (1..10_000).for_each(|number| list.put(key(number), begun(number), &value(number)).unwrap());
+    drop(list);
+    let list = open();
+    assert!(list.complete_from() > 9000);
+    for number in 1..10_000 {
+        let is_kept = begun(number) == 0 || number >= list.complete_from();
+        assert_eq!(list.get(key(number)), Ok(is_kept.then(|| value(number))));
+    }
 }
 
 /// Bug 3454.
@@ -128,7 +145,7 @@ fn a_list_that_passes_to_another_cluster_forgets_its_name_and_its_transactions()
     for (identity, is_kept) in
         [(None, true), (Some(1), true), (None, true), (Some(2), false), (Some(1), false)]
     {
-        list.dedicate(ClusterId { creation: 1, identity }).unwrap();
+        list.dedicate(ClusterId { creation: 1, identity }, 0).unwrap();
         assert_eq!(state(&list), (is_kept, [true, is_kept]));
         drop(list);
         list = ListFile::open(file.path()).unwrap();
@@ -151,7 +168,7 @@ fn a_released_list_tells_what_its_gateway_has_sent() {
         list.header.name = name;
         let mut echoes = Echoes::inherit(&list, Instant(0));
         echoes.admit(&mut list, key(1), true, now - Duration::from_secs(20)).unwrap();
-        echoes.expect(&mut list, key(2), now);
+        echoes.expect(&mut list, key(2), None, now);
         echoes.admit(&mut list, key(3), true, now).unwrap();
         echoes.stop_in_order(&mut list, now).unwrap();
         let mut gateway = Coordinator::new(Box::new(list));
@@ -176,7 +193,7 @@ fn a_released_list_tells_what_its_gateway_has_sent() {
     let admitted = [1, 2, 3, 4].map(|it| echoes.admit(&mut list, key(it), true, now).unwrap());
     assert_eq!(admitted, [false, false, true, true]);
     assert_eq!(list.cluster(), None);
-    list.dedicate(ClusterId { creation: 1, identity: Some(1) }).unwrap();
+    list.dedicate(ClusterId { creation: 1, identity: Some(1) }, 0).unwrap();
     let mut gateway = Coordinator::new(Box::new(list));
     assert_eq!(
         [1, 2, 3].map(|it| gateway.start(&mut Exchange::new(handle(it), Ask::CommitNothing(10), now), now)),

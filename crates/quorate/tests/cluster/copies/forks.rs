@@ -472,20 +472,23 @@ async fn a_gateway_changes_its_cluster_only_if_its_seeds_do_and_then_denies_no_e
     };
     let results = commit(&endpoint).await.unwrap();
     // The call waits for the gateway to choose, and the other cluster answers first.
-    let mut commit_after_a_restart = async || {
+    let mut commit_after_a_restart = async |flags: &str| {
         gateway.kill().await.unwrap();
         ours.pass_answers(false);
         let endpoint;
-        (gateway, endpoint) = gateways::start(dir, &both).await;
+        (gateway, endpoint) = gateways::start(dir, flags).await;
         let release = async {
             tokio::time::sleep(Duration::from_millis(300)).await;
             ours.pass_answers(true);
         };
-        (tokio::join!(commit(&endpoint), release).0, Client::new(&endpoint).count(1).await.unwrap())
+        (tokio::join!(commit(&endpoint), release).0, Client::new(&endpoint).count(1).await.ok())
     };
-    let (told, count) = commit_after_a_restart().await;
-    assert_eq!((told.unwrap(), count), (results, 1));
+    let (told, count) = commit_after_a_restart(&both).await;
+    assert_eq!((told.unwrap(), count), (results, Some(1)));
     ours.lead_to(&copies[0].endpoint());
-    let (told, count) = commit_after_a_restart().await;
-    assert_eq!((told.unwrap_err().code(), count), (tonic::Code::Unknown, 8));
+    // Bug 4175.
+    let (told, count) = commit_after_a_restart(&both).await;
+    assert_eq!((told.unwrap_err().code(), count), (tonic::Code::Unavailable, None));
+    let (told, count) = commit_after_a_restart(&format!("--nodes {}", ours.endpoint)).await;
+    assert_eq!((told.unwrap_err().code(), count), (tonic::Code::Unknown, Some(8)));
 }

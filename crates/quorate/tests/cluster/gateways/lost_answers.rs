@@ -176,6 +176,19 @@ async fn after_an_orderly_stop_only_the_commits_whose_answers_were_lost_are_refu
     assert_eq!(join_all((1..5).map(|tally| scene.count(tally))).await, [1, 2, 2, 2]);
 }
 
+/// Bug 4174.
+#[tokio::test]
+async fn a_paused_application_finds_its_answer_after_the_gateway_has_stopped() {
+    let mut scene = Scene::new().await;
+    let program = scene.relayed(GO).await;
+    scene.before.pass_answers(false);
+    let call = scene.apply(&program, 1, &[]).await;
+    scene.signal(SIGTERM);
+    scene.gateway.wait().await.unwrap();
+    scene.before.pass_answers(true);
+    call.await.unwrap().unwrap();
+}
+
 /// Bug 4054.
 #[tokio::test]
 async fn an_application_that_stands_still_without_a_call_does_not_hold_up_a_stop() {
@@ -238,6 +251,21 @@ async fn equal_commits_apply_side_by_side_and_after_their_programs_own_cancellat
         Program::new(&scene.endpoint, library).count(tally).await.unwrap();
         assert_eq!(scene.count(tally).await, 3);
     }
+}
+
+/// Bug 4172.
+#[tokio::test]
+async fn a_silent_or_lost_program_blocks_only_the_equal_commits_that_could_be_its_copies() {
+    let scene = Scene::new().await;
+    let (neighbour, program) = (Program::new(&scene.endpoint, GO), scene.relayed(GO).await);
+    neighbour.count(1).await.unwrap();
+    scene.before.pass_answers(false);
+    let _unanswered = scene.apply(&program, 1, &[]).await;
+    neighbour.count(1).await.unwrap();
+    scene.before.cut().await;
+    assert_taken_for_a_copy(Program::new(&scene.endpoint, GO).count(1).await);
+    Program::new(&scene.endpoint, NDB).count(1).await.unwrap();
+    assert_taken_for_a_copy(Program::new(&scene.endpoint, GO).count(1).await);
 }
 
 /// Bug 3452.
