@@ -1,5 +1,7 @@
 //! Lookups, queries and read-only transactions at an earlier time.
 
+mod unclosed;
+
 use std::time::{Duration, SystemTime};
 
 use pb::datastore_client::DatastoreClient;
