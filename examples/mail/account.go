@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"net/mail"
 	"strings"
@@ -95,7 +96,8 @@ func (a account) register(password string) error {
 			return nil
 		}
 		u.Subscribed = []string{inbox}
-		return u.addFolder(tx, inbox, a.inbox())
+		uid, err := firstUID(tx, a.root)
+		return cmp.Or(err, u.addFolder(tx, inbox, a.inbox(), uid))
 	})
 }
 

@@ -26,15 +26,27 @@ type changes struct {
 	complete bool // Every message that is not in written has been deleted.
 }
 
-func (a account) changesSince(folderKey *datastore.Key, since int64) (c changes, err error) {
+func (a account) changesSince(folderKey *datastore.Key, since int64) (changes, error) {
+	c, r, err := a.look(folderKey, since)
+	if err == nil && r.isDue() {
+		if err = r.carryOut(a, folderKey); err == nil || err == errNoTarget {
+			if since != 0 { // Only the folder itself has been examined.
+				return a.changesSince(folderKey, 0)
+			}
+			c, _, err = a.look(folderKey, 0)
+		}
+	}
+	return c, err
+}
+
+func (a account) look(folderKey *datastore.Key, since int64) (c changes, r repair, err error) {
 	version, err := a.version()
 	if err != nil || version == since {
-		return changes{version: since}, err
+		return changes{version: since}, r, err
 	}
 	if err := a.numberArrivals(folderKey); err != nil {
-		return c, err
+		return c, r, err
 	}
-	var r repair
 	err = a.read(func(tx *txn) (err error) {
 		c, r = changes{version: version, complete: since == 0}, repair{}
 		if c.folder, r.savesFolder, err = trueFolder(tx, folderKey); err == datastore.ErrNoSuchEntity {
@@ -56,13 +68,9 @@ func (a account) changesSince(folderKey *datastore.Key, since int64) (c changes,
 		return err
 	})
 	if since != 0 && status.Code(err) == codes.OutOfRange { // The group has forgotten some deletions.
-		return a.changesSince(folderKey, 0)
-	} else if err == nil && r.isDue() {
-		if err = r.carryOut(a, folderKey); err == nil || err == errNoTarget {
-			return a.changesSince(folderKey, 0)
-		}
+		return a.look(folderKey, 0)
 	}
-	return c, err
+	return c, r, err
 }
 
 func deletedSince(folderKey *datastore.Key, version int64) *datastore.Query {

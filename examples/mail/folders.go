@@ -42,7 +42,7 @@ func (a account) inbox() *datastore.Key { return datastore.NameKey("Folder", inb
 func (a account) editFolder(key *datastore.Key, edit func(*txn, *folder) error) error {
 	var least folder
 	var isDue bool
-	// Within that transaction, these reads would conflict with every expunge.
+	// Within that transaction, these reads would conflict with every delivery.
 	err := a.read(func(tx *txn) (err error) {
 		least, isDue, err = trueFolder(tx, key)
 		return err
@@ -55,7 +55,10 @@ func (a account) editFolder(key *datastore.Key, edit func(*txn, *folder) error) 
 			}
 			before := f
 			f.Validity, f.NextUID = max(f.Validity, least.Validity), max(f.NextUID, least.NextUID)
-			err := edit(tx, &f)
+			err := f.passMessages(tx) // The counter may have been put back since.
+			if err == nil {
+				err = edit(tx, &f)
+			}
 			if f != before || isDue {
 				tx.putDated(key, &f)
 			}
@@ -91,13 +94,13 @@ func (u *user) checkNewName(name string) error {
 	return nil
 }
 
-func (u *user) addFolder(tx *txn, name string, key *datastore.Key) error {
+func (u *user) addFolder(tx *txn, name string, key *datastore.Key, firstUID int64) error {
 	if err := u.checkNewName(name); err != nil {
 		return err
 	}
 	u.Folders = append(u.Folders, folderName{name, key})
 	u.LastValidity = max(u.LastValidity+1, time.Now().Unix())
-	tx.putDated(key, &folder{Validity: u.LastValidity, NextUID: 1, FirstName: name})
+	tx.putDated(key, &folder{Validity: u.LastValidity, NextUID: firstUID, FirstName: name})
 	return nil
 }
 
@@ -113,7 +116,7 @@ func (a account) folderKey(name string, ifMissing error) (*datastore.Key, error)
 
 func (a account) create(name string) (*datastore.Key, error) {
 	key := datastore.NameKey("Folder", rand.Text(), a.root)
-	return key, a.editUser(func(tx *txn, u *user) error { return u.addFolder(tx, name, key) })
+	return key, a.editUser(func(tx *txn, u *user) error { return u.addFolder(tx, name, key, 1) })
 }
 
 func (a account) Create(name string, _ *imap.CreateOptions) error {

@@ -87,6 +87,8 @@ func (a account) transfer(keys []*datastore.Key, to *datastore.Key, deletes bool
 			data.DestUIDs.AddNum(f.add(tx, m))
 			if deletes {
 				tx.delete(m.Key)
+			} else if m.Written.IsZero() {
+				tx.delete(m.Body) // Older mail has a count of its copies there, which is false from now on.
 			}
 		}
 		return err

@@ -125,3 +125,10 @@ func TestSearchAndFetchFindTextInOddMail(t *testing.T) {
 	}
 	c.is("SEARCH TEXT thread", "* SEARCH")
 }
+
+// Bug 4273.
+func TestAHeaderEndsAfterTenThousandFields(t *testing.T) {
+	_, c := withNotes(t, 0)
+	c.has(appending(inbox, strings.Repeat("A: b\r\n", 10_000)+"Z: z\r\n\r\nHello"), "t OK")
+	c.has("FETCH 1 BODY.PEEK[TEXT]", "}Z: z\r\n\r\nHello)")
+}

@@ -18,6 +18,7 @@ import (
 const (
 	maxDepth       = 32
 	maxParts       = 10_000
+	maxFields      = 10_000             // Of one header. go-imap leaves fields out in quadratic time.
 	maxHeaderBytes = 2 << 20            // Of all its parts together.
 	maxPartBytes   = 6 * maxMessageSize // A byte counts once for each part that it is in.
 )
@@ -32,12 +33,15 @@ func split(raw []byte) (header, text []byte) {
 			raw = rest
 		}
 	}
-	end := 0
+	end, fields := 0, 0
 	for line := range bytes.Lines(raw) {
 		continues := end > 0 && (line[0] == ' ' || line[0] == '\t')
+		if !continues {
+			fields++
+		}
 		if len(bytes.TrimRight(line, "\r\n")) == 0 {
 			return raw[:end], raw[end+len(line):]
-		} else if end+len(line) > maxHeaderBytes || !continues && !headerLine.Match(line) {
+		} else if end+len(line) > maxHeaderBytes || fields > maxFields || !continues && !headerLine.Match(line) {
 			break
 		}
 		end += len(line)
@@ -88,7 +92,7 @@ func (w *walk) enter(p part, depth int) bool {
 	}
 	own, source := len(w.parts)-1, &io.LimitedReader{R: bytes.NewReader(p.body), N: maxHeaderBytes}
 	enterChild := func(header textproto.Header, body io.Reader) bool {
-		if source.N == 0 {
+		if source.N == 0 || header.Len() > maxFields {
 			return false
 		}
 		for fields := header.Fields(); fields.Next(); {

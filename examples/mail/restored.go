@@ -24,8 +24,9 @@ const (
 )
 
 // isPutBack says whether an entity got its version long after this server wrote what it holds.
+// Versions that a fast clock has left in the future say nothing of that.
 func isPutBack(written, version time.Time) bool {
-	return !written.IsZero() && version.Sub(written) > longestCommit
+	return !written.IsZero() && version.Sub(written) > longestCommit && time.Until(version) < longestCommit
 }
 
 // versions returns when each entity of a kind in a folder was last written, by the id in its key.
@@ -68,12 +69,8 @@ func trueFolder(tx *txn, key *datastore.Key) (f folder, isDue bool, err error) {
 	if err != nil {
 		return f, false, err
 	}
-	above := datastore.NewQuery("Message").Ancestor(key).FilterField("__key__", ">=", datastore.IDKey("Message", f.NextUID, key))
-	keys, err := tx.query(above.KeysOnly(), nil)
-	for _, key := range keys {
-		used[key.ID] = true
-	}
 	stored := f.NextUID
+	err = f.passMessages(tx)
 	for uid := range used {
 		f.NextUID = max(f.NextUID, uid+1)
 	}
@@ -81,6 +78,24 @@ func trueFolder(tx *txn, key *datastore.Key) (f folder, isDue bool, err error) {
 		f.Validity, f.NextUID = max(f.Validity+1, version.Unix()), f.NextUID+skippedUIDs
 	}
 	return f, isDue || f.NextUID != stored, err
+}
+
+// passMessages raises the counter above every message that exists.
+func (f *folder) passMessages(tx *txn) error {
+	above := datastore.NewQuery("Message").Ancestor(f.Key).FilterField("__key__", ">=", datastore.IDKey("Message", f.NextUID, f.Key))
+	keys, err := tx.query(above.KeysOnly(), nil)
+	for _, key := range keys {
+		f.NextUID = max(f.NextUID, key.ID+1)
+	}
+	return err
+}
+
+// firstUID is that of a new user's inbox. If the user has existed before, an import may bring back mail with any low UID.
+func firstUID(tx *txn, root *datastore.Key) (int64, error) {
+	if keys, err := tx.query(deletedSince(root, 0).Limit(1), nil); len(keys) == 0 {
+		return 1, err
+	}
+	return skippedUIDs + time.Now().Unix()%(1<<30), nil
 }
 
 // A repair is what must be done before a folder is shown.

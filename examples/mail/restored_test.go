@@ -3,6 +3,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -10,8 +11,13 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"cloud.google.com/go/datastore"
+	"cloud.google.com/go/datastore/apiv1/datastorepb"
 )
 
 func operate(t *testing.T, arguments ...string) {
@@ -150,4 +156,66 @@ func TestAnOpenSessionIsToldOfAMessageThatComesBack(t *testing.T) {
 	putBack()
 	c.is("NOOP", "* 2 EXISTS")
 	c.is("FETCH 1:* UID", "* 1 FETCH (UID 2)", "* 2 FETCH (UID 3)")
+}
+
+// Bug 4270. Once the server has begun to look at the folder, a rival gets a UID, and an import takes the counter back.
+func TestAnImportDuringAnAppendOverwritesNothing(t *testing.T) {
+	address, rival := withNotes(t, 1)
+	putBack := save(t, address, "import")
+	meddle := sync.OnceFunc(func() {
+		rival.has(appending(inbox, note), "t OK")
+		putBack()
+	})
+	a := meddled(t, func(_, reply any) error {
+		if _, is := reply.(*datastorepb.LookupResponse); is {
+			meddle()
+		}
+		return nil
+	}).account(address)
+	if uid := must(a.append(a.inbox(), newMessage(time.Now()), []byte(note))).UID; uid != 3 {
+		t.Error("its UID is", uid)
+	}
+}
+
+// Bug 4271.
+func TestACopyLeavesNoFalseCount(t *testing.T) {
+	address, c := withNotes(t, 1)
+	key, m := datastore.IDKey("Message", 1, db.account(address).inbox()), message{}
+	must(0, db.client.Get(t.Context(), key, &m))
+	must(db.client.PutMulti(t.Context(), []*datastore.Key{key, m.Body}, []any{&message{Body: m.Body, Size: m.Size}, &struct{ Copies int }{1}}))
+	c.has("COPY 1 INBOX", "t OK")
+	if err := db.client.Get(t.Context(), m.Body, &datastore.PropertyList{}); err != datastore.ErrNoSuchEntity {
+		t.Error("the count is still there:", err)
+	}
+	c.has("FETCH 2 BODY[]", note)
+}
+
+// Bug 4274.
+func TestAUserWhoIsMadeAgainGetsNoLowUID(t *testing.T) {
+	address, _ := withNotes(t, 1)
+	operate(t, "delete", "--project", demoProject, "--recursive", "User/"+address)
+	a := db.account(address)
+	must(0, a.register("secret"))
+	if uid := must(a.append(a.inbox(), newMessage(time.Now()), []byte(note))).UID; uid < 1<<20 {
+		t.Error("its UID is", uid)
+	}
+}
+
+// Bug 4277. All that the server has written seems two minutes older than its version, as after a clock was set back.
+func TestAFolderOpensWhileVersionsAreAheadOfTheClock(t *testing.T) {
+	address, _ := withNotes(t, 1)
+	var commits atomic.Int32
+	c := loginAt(t, meddled(t, func(request, reply any) error {
+		found, _ := reply.(*datastorepb.LookupResponse)
+		for _, result := range found.GetFound() {
+			if written := result.Entity.Properties["Written"].GetTimestampValue(); written != nil {
+				written.Seconds -= 120
+			}
+		}
+		if writes(request) && commits.Add(1) > 10 {
+			return errors.New("the repair does not end")
+		}
+		return nil
+	}), address)
+	c.has("SELECT INBOX", "* 1 EXISTS", "t OK")
 }

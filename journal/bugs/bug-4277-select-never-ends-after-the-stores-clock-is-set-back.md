@@ -1,0 +1,13 @@
+# Bug 4277: SELECT never ends after the store's clock is set back
+
+**Found by** an independent test of the fixes to the mail server. No release had it.
+
+**How it showed.** After a single node's clock was put back by two minutes, `SELECT` got no answer.
+
+**The cause.** The group's versions stayed ahead of the time, so the server took its own writes for put back, and repaired them again and again.
+
+**The fix.** A look repairs only once, and a version in the future counts as no evidence.
+
+**The test.** `TestAFolderOpensWhileVersionsAreAheadOfTheClock`.
+
+**The cost.** None.
