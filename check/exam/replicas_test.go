@@ -116,7 +116,7 @@ func entityName(key *pb.Key) string {
 var (
 	errAborted   = status.Error(codes.Aborted, "conflict")
 	errCommitted = status.Error(codes.Unknown, "the transaction has committed")
-	errInDoubt   = status.Error(codes.Unknown, "the transaction may have applied")
+	errInDoubt   = status.Error(codes.Unknown, "the transaction may have committed")
 	errEnded     = status.Error(codes.InvalidArgument, "the transaction is unknown, or has ended")
 	errTwoGroups = status.Error(codes.Unimplemented, "a transaction has one group")
 )

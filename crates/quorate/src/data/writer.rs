@@ -1,6 +1,6 @@
 //! Upserts or deletes any number of entities, in many transactions at a time. The result is that of making them in order, each once.
 
-use std::collections::{BTreeMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::hash::{DefaultHasher, Hasher};
 use std::thread::{Scope, ScopedJoinHandle};
 
@@ -76,6 +76,19 @@ fn hash(key: &pb::Key, depth: usize) -> u64 {
     hasher.finish()
 }
 
+/// Puts each group's operations together. But a key's second comes after all first ones, and so on, since it ends a batch.
+fn arrange(operations: Vec<Operation>) -> Vec<Operation> {
+    let mut counts = HashMap::<u64, usize>::new();
+    let mut place = |key: &pb::Key| {
+        let count = counts.entry(hash(key, key.path.len())).or_default();
+        *count += 1;
+        (*count, hash(key, 1))
+    };
+    let mut placed = Vec::from_iter(operations.into_iter().map(|it| (key_of(&it).ok().map(&mut place), it)));
+    placed.sort_by_key(|(place, _)| *place);
+    placed.into_iter().map(|(_, operation)| operation).collect()
+}
+
 impl Writer<'_, '_> {
     /// Writes all that `fill` adds.
     pub fn run(
@@ -103,9 +116,8 @@ impl Writer<'_, '_> {
     }
 
     /// The same for many. Those of each group are put together, so that few transactions need its lock.
-    pub fn add_all(&mut self, mut operations: Vec<Operation>) -> Result<()> {
-        operations.sort_by_cached_key(|operation| key_of(operation).ok().map(|key| hash(key, 1)));
-        operations.into_iter().try_for_each(|operation| self.add(operation))
+    pub fn add_all(&mut self, operations: Vec<Operation>) -> Result<()> {
+        arrange(operations).into_iter().try_for_each(|operation| self.add(operation))
     }
 
     /// The same for a mutation that may have a base version.
@@ -226,6 +238,20 @@ fn keys_to_reserve(mutations: &[pb::Mutation]) -> Vec<pb::Key> {
 #[cfg(test)]
 mod tests {
     use anyhow::ensure;
+
+    /// Bug 4250.
+    #[test]
+    fn two_files_of_the_same_keys_stay_apart_and_in_order() {
+        use super::{IdType, Operation, pb};
+        let key = |id| pb::Key {
+            partition_id: None,
+            path: vec![pb::key::PathElement { kind: "K".into(), id_type: Some(IdType::Id(id)) }],
+        };
+        let upsert = |id| Operation::Upsert(pb::Entity { key: Some(key(id)), ..Default::default() });
+        let both = (1..=50).map(upsert).chain((1..=50).map(|id| Operation::Delete(key(id))));
+        let arranged = super::arrange(both.collect());
+        assert!(arranged.len() == 100 && arranged.is_sorted_by_key(|it| matches!(it, Operation::Delete(_))));
+    }
 
     /// Bug 4100.
     #[test]

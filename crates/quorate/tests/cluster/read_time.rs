@@ -89,8 +89,10 @@ async fn a_read_at_a_replys_time_gives_that_reply_again_in_any_region() {
 /// Whether transactions read the same before and after a commit that was under way at their `read_time`. A distant commit has its stamp
 /// well before it reaches the leader, beside which the reader is. `read` is told the tally, and whether it is the second read.
 async fn reads_repeat<T: PartialEq>(read: impl AsyncFn(&Client, ConsistencyType, i64, bool) -> T) -> bool {
-    let rig = Rig::start().await;
-    let (near, far) = (rig.client(UsWest), rig.client(EuWest));
+    // Only a gateway's reads are answered under a lease, and so before that commit arrives.
+    let rig = Rig::start_with(|options| options.gateways = true).await;
+    let gateways = rig.demo.gateways().await.unwrap();
+    let (near, far) = (Client::new(&gateways[UsWest.index()].endpoint), rig.client(EuWest));
     for tally in 1..30 {
         near.mark(tally, 1).await.unwrap();
         let reading = async {
