@@ -6,7 +6,7 @@
 //! |---|---|
 //! | 11 | The formats of the first release |
 //! | 12 | The cluster version itself, format 3 of the map, and format 5 of transactions |
-//! | 13 | See `docs/formats.md` |
+//! | 13 | Versions in the checks of queries, scans of outboxes, and the heads of restored groups that are empty |
 
 use std::ops::RangeInclusive;
 use std::sync::LazyLock;
