@@ -1,5 +1,8 @@
 # Bug 1840: a reply has a time in the future
 
+**This bug is open.** It is fixed only in part. The case under "What remains" is still there, and no fix for it has been tried yet.
+`known_issue_1840_two_fast_clocks_of_five_give_no_reply_a_time_in_the_future` is expected to fail.
+
 **How it showed.** The check's first run that judged the `read_time` of replies. A node started with a clock that was eleven minutes fast, and reached only one peer, which answered its reads.
 Its replies named a time eleven minutes ahead, so a read at that time was refused, or later showed newer writes. The same clock could refuse a right `read_time` for good.
 

@@ -1,5 +1,8 @@
 # Bug 2221: a gateway misreports a deadline
 
+**This bug is open.** It is fixed only in part. The case under "Left as it is" remains, and no fix for it has been tried yet.
+No test shows what is open. It is a matter of milliseconds.
+
 **How it showed.** The independent check failed in calm spells once it had transactions over several groups. It excuses a failure only if that names the deadline, within 10 ms of it.
 
 **The causes.** A commit with a deadline of 97 ms was told that its home "does not answer", although that was well, and in another region. And a read that waited for locks was told 24 ms early

@@ -1,5 +1,8 @@
 # Bug 2222: a backup ends within a gap
 
+**This bug is open.** It is fixed only in part. The case under "The price" remains, and no fix for it has been tried yet.
+No test shows what is open. None has been written.
+
 **How it showed.** By reading, while the argument for queues in backups was written.
 
 **The cause.** A restore to the latest time takes each group as far as its increments go, but stops before a transaction over several groups that is later than the backup's end.

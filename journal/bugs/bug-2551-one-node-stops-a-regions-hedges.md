@@ -1,5 +1,8 @@
 # Bug 2551: one node stops a region's hedges
 
+**This bug is open.** It is fixed only in part. The last three rows of the table remain, and no fix for them has been tried yet.
+No test shows what is open. They were found by reading, and no run has shown them.
+
 **How it showed.** By reading the gateway for what changes with 36 nodes in a region. It was not seen in a run.
 
 **The cause.** When any node of its own region spoke of full links or of a backlog, a gateway sent no hedge and no second try for a second, and ended every probation there.

@@ -1,5 +1,8 @@
 # Bug 2554: a choice outvotes a witness by way of a copy
 
+**This bug is open.** It is fixed only in part. The case under "What is left" remains, and no fix for it has been tried yet.
+No test shows what is open. No seed or script has reached it.
+
 **How it showed.** Two new scripts changed which seed shakes which script. Seed 541 then broke `a_replica_that_has_missed_the_second_of_two_orders_keeps_its_copy_aside`: "b was right, and is outvoted".
 
 **The cause,** as read from the trace. An operator has chosen a wrong copy, which three replicas hold. Replica a has installed the right one, so it is no witness, and is outvoted. Replica b has executed the log itself, and has missed the order.

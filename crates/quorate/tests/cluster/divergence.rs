@@ -16,7 +16,7 @@ use crate::rig::{Rig, eventually, metric};
 
 pub const TALLY: i64 = 7;
 
-fn group() -> GroupId {
+pub fn group() -> GroupId {
     let partition_id = Some(pb::PartitionId { project_id: "test".into(), ..Default::default() });
     quorate_entity::group_of(&pb::Key { partition_id, ..key(&[("Tally", TALLY)]) }).unwrap()
 }
@@ -35,7 +35,7 @@ async fn mark_once(rig: Rig) -> Rig {
     rig
 }
 
-async fn kill_and_open(rig: &Rig, region: Region) -> Store {
+pub async fn kill_and_open(rig: &Rig, region: Region) -> Store {
     rig.inject(Fault::Kill { node: rig.name(region) }).await;
     let config = quorate_node::Config::load(&rig.node(region).config).unwrap();
     let options = Options {

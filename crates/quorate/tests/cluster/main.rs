@@ -29,6 +29,7 @@ mod majority;
 mod membership;
 mod narrow_links;
 mod on_call;
+mod open;
 mod operator;
 mod orders;
 mod origins;

@@ -1,0 +1,70 @@
+//! What clocks that are a little wrong do to the times of reads.
+
+use std::time::{Duration, SystemTime};
+
+use quorate_lab::Region::{UsCentral, UsEast, UsWest};
+use quorate_lab::{Fault, Region};
+use tokio::time::sleep;
+
+use super::{connect, ever, insist, three_regions};
+use crate::client::{key, pb};
+use crate::leases::FakeClock;
+use crate::recovery::to_nodes;
+use crate::rig::Rig;
+use crate::spanning::{set, sum};
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue 4003:")]
+async fn known_issue_4003_a_time_that_every_clock_has_passed_shows_whole_transactions() {
+    let clock = FakeClock::new();
+    // That is less than the cluster corrects.
+    clock.set("-0.45");
+    let rig = three_regions(|options| clock.give_to("us-central-1", options)).await;
+    clock.set("+0");
+    let (reader, writer) = (rig.client(UsEast), rig.client(UsCentral));
+    let total = async |kind: &str| {
+        writer.commit(None, vec![set(kind, 1, 100)]).await?;
+        sleep(Duration::from_secs(1)).await;
+        let read_time = Some((SystemTime::now() - Duration::from_millis(10)).into());
+        let mode =
+            Some(pb::transaction_options::Mode::ReadOnly(pb::transaction_options::ReadOnly { read_time }));
+        let transaction = reader.begin_with(pb::TransactionOptions { mode }).await?;
+        let within = pb::read_options::ConsistencyType::Transaction(transaction);
+        let first = sum(&reader, within.clone(), kind, [1]).await?;
+        writer.commit(None, vec![set(kind, 1, 0), set(kind, 2, 100)]).await?;
+        tonic::Result::<_>::Ok(first + sum(&reader, within, kind, [2]).await?)
+    };
+    let is_split =
+        ever(async |round| total(&format!("Account{round}")).await.is_ok_and(|it| it != 100)).await;
+    drop(rig);
+    assert!(!is_split, "known issue 4003: a reader has seen half of a transfer");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue 1840:")]
+async fn known_issue_1840_two_fast_clocks_of_five_give_no_reply_a_time_in_the_future() {
+    let clock = FakeClock::new();
+    clock.set("+100");
+    let fast = ["us-east-1", "us-central-1"];
+    let rig = Rig::start_with(|options| {
+        options.shards = Some(8);
+        fast.iter().for_each(|node| clock.give_to(node, options));
+    })
+    .await;
+    to_nodes(&rig, &Region::ALL, |node| Fault::Kill { node }).await;
+    to_nodes(&rig, &[UsEast, UsCentral, UsWest], |node| Fault::Start { node }).await;
+    let lookup = pb::LookupRequest {
+        project_id: "test".into(),
+        keys: vec![key(&[("Tally", 1)])],
+        ..Default::default()
+    };
+    let mut client = connect(&rig.node(UsEast).endpoint);
+    let is_ahead = ever(async |_| {
+        sleep(Duration::from_millis(100)).await;
+        let time = insist(async || client.lookup(lookup.clone()).await).await.into_inner().read_time;
+        time.is_some_and(|time| SystemTime::try_from(time).unwrap() > SystemTime::now())
+    })
+    .await;
+    drop(rig);
+    assert!(!is_ahead, "known issue 1840: a reply's time has not come yet");
+}

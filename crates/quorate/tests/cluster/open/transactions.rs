@@ -1,0 +1,159 @@
+//! Commits and transactions beside a lost majority, a stopped group or busy rivals.
+
+use std::ops::ControlFlow;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use quorate_lab::Fault;
+use quorate_lab::Region::{EuEast, EuWest, UsCentral, UsEast, UsWest};
+use quorate_protocol::{Disk, GroupId};
+use tokio::time::{sleep, timeout};
+use tonic::Code;
+
+use super::{all_of, connect, ever, insist, outside_a_transaction, three_regions};
+use crate::build::increment;
+use crate::client::{key, pb, upsert};
+use crate::divergence::{TALLY, group as tallys_group, kill_and_open, plant, with_one_mark};
+use crate::recovery::to_nodes;
+use crate::rig::{eventually, metric};
+use crate::spanning::{set, sum};
+
+/// Only the leader has voted for these commits, and it is away during the query.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue 3092:")]
+async fn known_issue_3092_a_failed_commit_that_a_query_without_an_ancestor_has_missed_never_applies() {
+    // Five seconds after a cancellation, and three more before a read counts, as `docs/guarantees.md` says.
+    const MARGIN: Duration = Duration::from_secs(8);
+    let rig = three_regions(|_| {}).await;
+    let (leader, reader) = (rig.client(UsEast), rig.client(UsWest));
+    let appears = ever(async |round| {
+        let (late, users) = (format!("Late{round}"), 16 * round..16 * (round + 1));
+        let put = async |user, kind: &str| {
+            leader.commit(None, vec![upsert(key(&[("User", user), (kind, 1)]))]).await
+        };
+        let write_all =
+            || join_all(users.clone().map(async |user| insist(async || put(user, "Other").await).await));
+        let count =
+            async || insist(async || reader.query(None, all_of(&late)).await).await.entity_results.len();
+        write_all().await;
+        write_all().await;
+        rig.inject(Fault::Dark { region: UsEast }).await;
+        _ = timeout(Duration::from_secs(1), join_all(users.clone().map(|user| put(user, &late)))).await;
+        // What the links hold up is lost with their ends.
+        to_nodes(&rig, &[UsEast, UsCentral, UsWest], |node| Fault::Kill { node }).await;
+        to_nodes(&rig, &[UsCentral, UsWest], |node| Fault::Start { node }).await;
+        sleep(MARGIN).await;
+        let before = count().await;
+        rig.mend().await;
+        write_all().await;
+        count().await > before
+    })
+    .await;
+    drop(rig);
+    assert!(!appears, "known issue 3092: failed commits applied after a query had missed them");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue 3070:")]
+async fn known_issue_3070_a_stopped_group_keeps_no_other_locked() {
+    let rig = with_one_mark().await;
+    for (region, count) in [(UsWest, 11), (EuWest, 21), (EuEast, 31)] {
+        plant(&rig, region, count).await;
+    }
+    let (client, operation) = (rig.client(UsEast), upsert(key(&[("Tally", TALLY)])).operation);
+    let both = vec![pb::Mutation { operation, ..increment("Tally/7", "count") }, set("Other", 1, 1)];
+    eventually("the first group stops", async || {
+        _ = timeout(Duration::from_secs(4), client.commit(None, both.clone())).await;
+        metric(rig.node(UsEast), "quorate_groups_stopped").await == 1
+    })
+    .await;
+    let transaction = insist(async || client.begin().await).await;
+    let outcome = client.commit(Some(transaction), vec![set("Other", 1, 2)]).await;
+    drop(rig);
+    outcome.expect("known issue 3070: it is locked");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue 3115:")]
+async fn known_issue_3115_transactions_commit_while_a_hidden_group_is_stopped() {
+    let rig = three_regions(|_| {}).await;
+    let client = rig.client(UsEast);
+    let commit = async |id| client.commit(Some(client.begin().await?), vec![set("Tally", id, 1)]).await;
+    for _ in 0..4 {
+        insist(async || commit(TALLY).await).await;
+    }
+    // All groups are hidden but that tally's, and the cluster's own, whose id is 0.
+    let mut hidden = Vec::new();
+    let store = kill_and_open(&rig, UsCentral).await;
+    let scan = store.scan(GroupId(1_u128.to_be_bytes()), GroupId([u8::MAX; 16]), &mut |group, _, _| {
+        hidden.extend((group != tallys_group()).then_some(group));
+        ControlFlow::Continue(())
+    });
+    scan.unwrap();
+    drop(store);
+
+    // A group stops if its chosen copy goes away before the others have it.
+    let fails = ever(async |round| {
+        rig.mend().await;
+        rig.inject(Fault::Slow { region: UsWest, ms: 600 }).await;
+        rig.try_command(&format!("diverged keep {} --region us-west", hidden[round as usize % hidden.len()]));
+        rig.inject(Fault::Dark { region: UsWest }).await;
+        sleep(Duration::from_secs(2)).await;
+        let outcomes = join_all((1..=64).map(commit)).await;
+        let is_refused = outcomes
+            .iter()
+            .flat_map(|it| it.as_ref().err())
+            .inspect(|it| println!("{it}"))
+            .any(|it| it.code() == Code::Unavailable);
+        is_refused && metric(rig.node(UsEast), "quorate_groups_stopped").await > 0
+    })
+    .await;
+    drop(rig);
+    assert!(!fails, "known issue 3115: transactions in sound groups get UNAVAILABLE");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue 2283:")]
+async fn known_issue_2283_a_read_only_transaction_gets_its_read_of_busy_groups() {
+    let rig = three_regions(|_| {}).await;
+    let (writer, reader) = (rig.client(UsEast), rig.client(UsWest));
+    let write = async |tally| loop {
+        _ = writer.mark(tally, 1).await;
+    };
+    let read = async || {
+        let mode = Some(pb::transaction_options::Mode::ReadOnly(Default::default()));
+        let transaction = reader.begin_with(pb::TransactionOptions { mode }).await?;
+        sum(&reader, pb::read_options::ConsistencyType::Transaction(transaction), "Tally", 1..=3).await
+    };
+    let starves = ever(async |_| {
+        for _ in 0..3 {
+            if !read().await.is_err_and(|it| it.code() == Code::Aborted) {
+                return false;
+            }
+        }
+        true
+    });
+    let starves = tokio::select! {
+        _ = join_all((1..=3).cycle().take(18).map(write)) => unreachable!(),
+        starves = starves => starves,
+    };
+    drop(rig);
+    assert!(!starves, "known issue 2283: it was aborted three times in a row");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue 3121:")]
+async fn known_issue_3121_javas_commit_without_a_majority_gets_a_retryable_error() {
+    let rig = three_regions(|_| {}).await;
+    let is_unknown = ever(async |round| {
+        rig.mend().await;
+        insist(async || rig.client(UsEast).mark(round, 1).await).await;
+        rig.inject(Fault::Dark { region: UsEast }).await;
+        let mut request = outside_a_transaction(vec![set("Tally", round, 2)]);
+        request.metadata_mut().insert("x-goog-api-client", "gl-java/17.0.15 gccl/2.37.0".parse().unwrap());
+        connect(&rig.node(UsEast).endpoint).commit(request).await.is_err_and(|it| it.code() == Code::Unknown)
+    })
+    .await;
+    drop(rig);
+    assert!(!is_unknown, "known issue 3121: it gets UNKNOWN");
+}

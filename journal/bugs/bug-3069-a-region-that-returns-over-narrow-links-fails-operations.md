@@ -1,0 +1,13 @@
+# Bug 3069: a region that returns over narrow links fails operations
+
+**This bug is open.**
+
+**Who found it.** The benchmarks.
+
+**How it showed.** Operations failed while a region with [millions of stale groups](../protocol/three-million-stale-groups.md) caught up over narrow links. An earlier run at full size ran out of memory. Overload was not over 5 s after it had ended.
+
+**The cause.** One was [bug 2590](bug-2590-short-cores-hide-a-full-link-from-catching-up.md). Whether there are others is not known.
+
+**What is left.** Since that fix, the case has been run only at a quarter of the size.
+
+**No test shows it.** It takes millions of groups under load.

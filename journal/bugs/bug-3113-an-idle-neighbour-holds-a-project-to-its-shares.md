@@ -1,0 +1,13 @@
+# Bug 3113: an idle neighbour holds a project to its shares
+
+**This bug is open.**
+
+**Who found it.** [An operator's review](../testing/an-operators-review.md).
+
+**How it showed.** Beside another project's two writes a second, an import fell from over 20,000 groups a second to about 140.
+
+**The cause.** A share applies in full for 3 s after any other project's request. A batch of over 64 KiB pays twice, for its groups and for its bytes.
+
+**What is left.** [The variants that were tried](../speed/a-share-beside-an-idle-project.md) either harmed the neighbour or stayed slow. The last is a patch that was never run.
+
+**No test shows it.** It shows only as a rate.
