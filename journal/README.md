@@ -34,6 +34,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [A large group that is behind](protocol/a-large-group-that-is-behind.md). Promises that blocked links, and a bound on what a lagging replica holds.
 - [A penalty that never ended](protocol/a-penalty-that-never-ended.md). A healthy reader that never got its lease back.
 - [A stand-in keeps nothing](protocol/a-stand-in-keeps-nothing.md). A write counts for its client's region, whichever region serves it.
+- [Closed times](protocol/closed-times.md). A design for versions that follow the serial order, and for times that are read only once they are closed. It is not built yet.
 - [Catching up without hurting clients](protocol/coming-back.md). Catching up millions of groups without hurting clients.
 - [A vote forecasts its digest](protocol/forecasts.md). How the votes that choose a slot came to confirm it too, with each entry executed once.
 - [What keeps a hot group from collapsing](protocol/hot-groups.md). What one proposer, batches and many slots in flight are each worth.
@@ -49,6 +50,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [A takeover in one round trip](protocol/takeover-in-one-round-trip.md). Skipping Prepare breaks the model, and one for a whole shard does not pay.
 - [Taking groups back](protocol/taking-groups-back.md). After an outage, a region's transactions took detours until each group had been asked for, or longer.
 - [Taking turns](protocol/taking-turns.md). Conflicting transactions wait in a line at the leader, and no region starves.
+- [The review of closed times](protocol/the-review-of-closed-times.md)
 - [Three million stale groups](protocol/three-million-stale-groups.md). At half of saturation nothing fails, and the others' write p99 rises by 12 to 18%. The first reads are too slow, and catching up takes 85 to 100 s.
 - [Transactions are decided in the log](protocol/transactions-are-decided-in-the-log.md). The leader only orders; every replica validates.
 - [Turns for distant regions](protocol/turns-for-distant-regions.md). Far regions lost every conflict, and now get a turn.
@@ -61,6 +63,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 ## Nodes that come and go
 
 - [A copy counts as a lost disk](membership/a-copy-counts-as-a-lost-disk.md). One rule for bugs 262, 462, 463, 514, 610, 856 and 1016.
+- [A counter that moves](membership/a-counter-that-moves.md). The durable counter proves a disk old at once, and fresh only together with the counter in memory, or when the peers cannot be asked.
 - [A disk that is proved old counts as lost](membership/a-disk-that-is-proved-old.md). Three disks that had lost synced writes recovered without a warning.
 - [A move is not a lost disk, and the map must not wait for itself](membership/a-move-is-not-a-lost-disk.md). Two ways in which a move stopped shards for good.
 - [A reboot beside dark regions](membership/a-reboot-beside-dark-regions.md). A planned reboot needs no operator. After a power cut, no default can spare one without giving up a promise.
@@ -75,11 +78,15 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 
 ## Transactions and queries
 
+- [A query's check retraces every write](transactions/a-check-retraces-every-write.md). How a node proves that a transaction's query without an ancestor has had one answer all along.
 - [A gateway decides how a transaction ends](transactions/a-gateway-decides-how-a-transaction-ends.md). A list beside the application replaces a second log, and makes every commit apply at most once.
 - [A mail server on top](transactions/a-mail-server.md). Deliveries take no UID, so they never conflict. Reads of what never changes are snapshot reads, because current ones wait in a busy group.
+- [A mailbox that is put back](transactions/a-mailbox-that-is-put-back.md). How the mail server notices a restore or an import, which take its counters back.
 - [A transaction takes effect at most once, whatever the clocks say](transactions/at-most-once-without-clocks.md). How long outcomes are kept, without trusting a clock.
 - [What has changed since a version](transactions/changed-since.md). Queries of `__version__` and `__deleted__` let a device synchronise without a counter that conflicts.
 - [Crates for routing and transactions](transactions/crates-for-routing-and-transactions.md). Nodes, gateways and the simulator share that code.
+- [Every path that answers or checks a read](transactions/every-path-of-a-read.md). Which function proves each answer current, confirmed and free of locks.
+- [Knowing that an answer was read](transactions/knowing-that-an-answer-was-read.md)
 - [Provisional reads](transactions/provisional-reads.md). A transaction may read what has only been proposed, and the log checks the bytes that it saw.
 - [Queues](transactions/queues.md). A message waits in its sender's outbox, anybody may deliver it, and the receiver's mark makes that happen once.
 - [Reads at an earlier time](transactions/read-time.md). A `read_time` executes logged entries over a kept checkpoint, so that a write stores nothing for it.
@@ -134,6 +141,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Frames, host names, certificates and names on a terminal](network/trusting-what-arrives.md). Checksums on frames, host names, authorities, and names on a terminal.
 - [Waits, and not busy time](network/waits-and-not-busy-time.md). How gateways and workers tell that a node has room, and where a starved node's calls go.
 - [What a gateway has shown](network/what-a-gateway-has-shown.md). Its five targets, with three nodes a region at 3,500 writes a second, which is half of their saturation.
+- [Which cluster a gateway serves](network/which-cluster-a-gateway-serves.md)
 
 ## CPU and overload
 
@@ -186,8 +194,10 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [A load generator that can be believed](testing/a-load-generator-that-can-be-believed.md). Pacing, checking every answer, and how it misled us.
 - [A quick loop](testing/a-quick-loop.md). Why the tests run under nextest, and why some keep their data in memory.
 - [A review by applications](testing/a-review-by-applications.md). Other libraries' suites found no fault. Random orders of reads, and writers in the background, did.
+- [An independent record of version 12](testing/an-independent-record-of-version-12.md)
 - [An operator's review: the guides from a fresh clone, and inputs that nobody had tuned to](testing/an-operators-review.md). Damaged files gave no wrong answer. The worst of the nine bugs came from doing two things in a row, such as a backup after a rollback.
 - [Bugs found by reading the glue](testing/bugs-found-by-review.md). What reading found: all of it about sizes.
+- [The review of the bugs that may have no fix](testing/bugs-that-may-have-no-fix.md)
 - [Bugs that the simulator found](testing/bugs-the-simulator-found.md). And one that it missed.
 - [Checking the fixes of known issues](testing/checking-the-fixes-of-known-issues.md). The independent check's runs after bugs 415, 827, 1400, 2283, 2284, 2320 and 2321, and what stays open.
 - [Checking the rebuilt node and its new store](testing/checking-the-rebuilt-node.md). The check with workers that vary, two faults that it and a review of the tests found, and a wrong guess.
@@ -210,6 +220,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Suspicions about the store](testing/suspicions-about-the-store.md). The verdict on each suspicion about bad blocks and the store, and attempts to break six fixes.
 - [Suspicions about waiting and memory](testing/suspicions-about-waiting-and-memory.md). What became of the suspicions that reviews of the protocol and the workers left.
 - [Tests that were loosened, and tests that fail on a busy machine](testing/tests-that-were-loosened.md). What became of each test that was loosened after a failure, and why some fail on a busy machine.
+- [Testing the first fixes of version 13](testing/the-first-fixes-of-version-13.md). What independent tests found in each batch of fixes, and the runs that failed.
 - [The last check of version 12](testing/the-last-check-of-version-12.md). Every run of the independent review from `bea1be27` to `52453a03`, and what it found. The last code did not pass.
 - [The new node on virtual machines](testing/the-new-node-on-virtual-machines.md). Why workers and the vote log saved no CPU there, and why catching up is slow.
 - [The review of folding and floors](testing/the-review-of-folding-and-floors.md). What an independent review of the changes since `5d7bdb52` found, and every run that it made.

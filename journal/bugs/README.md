@@ -459,3 +459,195 @@ Those that are open are the [known issues](../../docs/known-issues.md). `make jo
 - [Bug 2667: a slow import rides out no failure](bug-2667-a-slow-import-rides-out-no-failure.md)
 - [Bug 2668: a backup misses a write in a slot that was lost](bug-2668-a-backup-misses-a-write-in-a-slot-that-was-lost.md)
 - [Bug 2700: a gateway blames the nodes for its own machine](bug-2700-a-gateway-blames-the-nodes.md)
+- [Bug 3050: an operator's order splits a transaction without a word](bug-3050-an-operators-order-splits-a-transaction-without-a-word.md)
+- [Bug 3052: two reads at one time differ](bug-3052-two-reads-at-one-time-differ.md)
+- [Bug 3053: a read shows part of a transaction over several groups](bug-3053-a-read-shows-part-of-a-transaction-over-several-groups.md)
+- [Bug 3054: JSON rounds an integer](bug-3054-json-rounds-an-integer.md)
+- [Bug 3055: a follower keeps writes that were taken back](bug-3055-a-follower-keeps-writes-that-were-taken-back.md)
+- [Bug 3056: snapshot reads through one gateway go backwards](bug-3056-snapshot-reads-through-one-gateway-go-backwards.md)
+- [Bug 3057: a commit's ids ignore reservations](bug-3057-a-commits-ids-ignore-reservations.md)
+- [Bug 3058: a flipped bit in an index or a gateway goes unnoticed](bug-3058-a-flipped-bit-in-an-index-or-a-gateway-goes-unnoticed.md)
+- [Bug 3060: a node's certificate joins without consent](bug-3060-a-nodes-certificate-joins-without-consent.md)
+- [Bug 3064: a small project pays for its neighbour's groups](bug-3064-a-small-project-pays-for-its-neighbours-groups.md)
+- [Bug 3065: a move waits for a lost group](bug-3065-a-move-waits-for-a-lost-group.md)
+- [Bug 3066: rolling reboots under load fail operations](bug-3066-rolling-reboots-under-load-fail-operations.md)
+- [Bug 3067: a check that cannot be made blames another transaction](bug-3067-a-failed-check-blames-another-transaction.md)
+- [Bug 3068: earlier states do not outlast a restart](bug-3068-earlier-states-do-not-outlast-a-restart.md)
+- [Bug 3069: a region that returns over narrow links fails operations](bug-3069-a-region-that-returns-over-narrow-links-fails-operations.md)
+- [Bug 3070: a stopped group keeps other groups locked](bug-3070-a-stopped-group-keeps-other-groups-locked.md)
+- [Bug 3071: one lost group fails its project's export](bug-3071-one-lost-group-fails-its-projects-export.md)
+- [Bug 3072: only its own gateway can tell how a transaction has ended](bug-3072-only-its-own-gateway-can-tell-how-a-transaction-has-ended.md)
+- [Bug 3073: an aborted transaction is called expired](bug-3073-an-aborted-transaction-is-called-expired.md)
+- [Bug 3074: Python code from `quorate.proto` clashes with Google's client](bug-3074-python-code-from-quorate-proto-clashes-with-googles-client.md)
+- [Bug 3075: `new-node` misses another spelling of a host](bug-3075-new-node-misses-another-spelling-of-a-host.md)
+- [Bug 3076: a damaged record no longer decodes once it is stored again](bug-3076-a-damaged-record-no-longer-decodes-once-it-is-stored-again.md)
+- [Bug 3083: a small node's memory can be exhausted](bug-3083-a-small-nodes-memory-can-be-exhausted.md)
+- [Bug 3084: nothing saves the readable rows of a lost group or store](bug-3084-nothing-saves-the-readable-rows-of-a-lost-group-or-store.md)
+- [Bug 3086: a durable counter that is restored with the data passes an old disk](bug-3086-a-durable-counter-that-is-restored-with-the-data-passes-an-old-disk.md)
+- [Bug 3088: an id that format 11 has reserved is allocated](bug-3088-an-id-that-format-11-has-reserved-is-allocated.md)
+- [Bug 3091: an export holds part of a transaction](bug-3091-an-export-holds-part-of-a-transaction.md)
+- [Bug 3092: a failed write applies after a query has missed it](bug-3092-a-failed-write-applies-after-a-query-has-missed-it.md)
+- [Bug 3094: Java repeats a commit after its own time-out](bug-3094-java-repeats-a-commit-after-its-own-time-out.md)
+- [Bug 3095: a read at a reply's time gives another reply](bug-3095-a-read-at-a-replys-time-gives-another-reply.md)
+- [Bug 3097: a proxy hides the library](bug-3097-a-proxy-hides-the-library.md)
+- [Bug 3101: a restored cluster can allocate an old id](bug-3101-a-restored-cluster-can-allocate-an-old-id.md)
+- [Bug 3104: a salvage brings a revoked token back](bug-3104-a-salvage-brings-a-revoked-token-back.md)
+- [Bug 3106: a founder keeps the backup's key and credentials](bug-3106-a-founder-keeps-the-backups-key-and-credentials.md)
+- [Bug 3107: a gateway commits an empty transaction in any project](bug-3107-a-gateway-commits-an-empty-transaction-in-any-project.md)
+- [Bug 3113: an idle neighbour holds a project to its shares](bug-3113-an-idle-neighbour-holds-a-project-to-its-shares.md)
+- [Bug 3114: starved cores look like full links](bug-3114-starved-cores-look-like-full-links.md)
+- [Bug 3115: a stopped hidden group fails other groups' transactions](bug-3115-a-stopped-hidden-group-fails-other-groups-transactions.md)
+- [Bug 3116: one wrong replica can stop a group](bug-3116-one-wrong-replica-can-stop-a-group.md)
+- [Bug 3120: a restore builds each group in memory](bug-3120-a-restore-builds-each-group-in-memory.md)
+- [Bug 3121: Java's commit without a majority gets no retryable error](bug-3121-javas-commit-without-a-majority-gets-no-retryable-error.md)
+- [Bug 3124: a gateway's wide commits escape their share](bug-3124-a-gateways-wide-commits-escape-their-share.md)
+- [Bug 3126: an interrupted upload or DELETE leaves entities for good](bug-3126-an-interrupted-upload-or-delete-leaves-entities-for-good.md)
+- [Bug 3200: a count and a lookup of one transaction disagree](bug-3200-a-count-and-a-lookup-disagree.md)
+- [Bugs 3300 and 3301: our commands send a commit twice](bug-3300-our-commands-send-a-commit-twice.md)
+- [Bug 3302: a restore counts what it has left as restored](bug-3302-a-restore-counts-what-it-has-left.md)
+- [Bug 3303: an import leaves a key value behind](bug-3303-an-import-leaves-a-key-value-behind.md)
+- [Bug 3350: `status` passes a cluster that takes no writes](bug-3350-status-passes-a-cluster-that-takes-no-writes.md)
+- [Bug 3351: `restore-store` deletes files in a wrong folder](bug-3351-restore-store-deletes-files-in-a-wrong-folder.md)
+- [Bug 3352: `status --wait` passes a node that is far behind](bug-3352-status-wait-passes-a-node-that-is-far-behind.md)
+- [Bug 3450: an orderly stop applies commits twice](bug-3450-an-orderly-stop-applies-commits-twice.md)
+- [Bug 3451: a broken connection applies a commit twice](bug-3451-a-broken-connection-applies-a-commit-twice.md)
+- [Bug 3452: an applied commit is told that it did nothing](bug-3452-an-applied-commit-is-told-that-it-did-nothing.md)
+- [Bug 3453: a full list forgets commits](bug-3453-a-full-list-forgets-commits.md)
+- [Bug 3454: one wrong seed takes a gateway to another cluster](bug-3454-one-wrong-seed-takes-a-gateway-to-another-cluster.md)
+- [Bug 3455: a commit with both selectors applies twice](bug-3455-a-commit-with-both-selectors-applies-twice.md)
+- [Bug 3456: a gateway uses a salvaged copy of its cluster](bug-3456-a-gateway-uses-a-salvaged-copy.md)
+- [Bug 3457: a silent link fails large commits](bug-3457-a-silent-link-fails-large-commits.md)
+- [Bug 3458: a gateway hangs up on a paused application](bug-3458-a-gateway-hangs-up-on-a-paused-application.md)
+- [Bug 3459: a gateway lets a web page watch](bug-3459-a-gateway-lets-a-web-page-watch.md)
+- [Bug 3460: a copy of a partly done commit applies](bug-3460-a-copy-of-a-partly-done-commit-applies.md)
+- [Bug 3461: a gateway that can commit nothing is ready](bug-3461-a-gateway-that-can-commit-nothing-is-ready.md)
+- [Bug 3500: a query waits at a node without a majority](bug-3500-a-query-waits-at-a-node-without-a-majority.md)
+- [Bug 3501: a snapshot reply's time can be of any age](bug-3501-a-snapshot-replys-time-can-be-of-any-age.md)
+- [Bug 3502: a passing failure leaves a gap in a backup](bug-3502-a-passing-failure-leaves-a-gap-in-a-backup.md)
+- [Bug 3503: a busy group accepts a watch from too high a version](bug-3503-a-busy-group-accepts-a-watch-from-too-high-a-version.md)
+- [Bug 3504: a gateway's watch has no heartbeat while it changes nodes](bug-3504-a-gateways-watch-has-no-heartbeat-while-it-changes-nodes.md)
+- [Bug 3505: a waiting snapshot read does not try its own copy again](bug-3505-a-waiting-snapshot-read-does-not-try-its-own-copy-again.md)
+- [Bug 3506: the share for expensive reads refuses ordinary ones](bug-3506-the-share-for-expensive-reads-refuses-ordinary-ones.md)
+- [Bug 3550: a former machine's counter passes an old disk](bug-3550-a-former-machines-counter-passes-an-old-disk.md)
+- [Bug 3551: a folder that was left behind votes again](bug-3551-a-folder-that-was-left-behind-votes-again.md)
+- [Bug 3600: `backup wait` returns without an acknowledged transaction](bug-3600-backup-wait-returns-without-an-acknowledged-transaction.md)
+- [Bug 3601: a restore to a time lacks writes after a fast clock](bug-3601-a-restore-lacks-writes-after-a-fast-clock.md)
+- [Bug 3602: a copy of a served folder writes into the original's backup](bug-3602-a-copy-of-a-served-folder-writes-into-the-backup.md)
+- [Bug 3603: one file that is missed once ends the backup's history](bug-3603-one-missed-file-ends-a-backups-history.md)
+- [Bug 3604: a failed update leaves a gap in a healthy backup](bug-3604-a-failed-update-leaves-a-gap-in-a-backup.md)
+- [Bug 3605: one node that the store does not answer holds the backup back](bug-3605-one-node-without-the-store-holds-the-backup-back.md)
+- [Bug 3606: a restore to before a salvage gives the salvaged state](bug-3606-a-restore-to-before-a-salvage-gives-the-salvaged-state.md)
+- [Bug 3607: a slow clock splits transactions in a restore](bug-3607-a-slow-clock-splits-transactions-in-a-restore.md)
+- [Bug 3608: `backup status` passes a backup that has nothing](bug-3608-status-passes-a-backup-that-has-nothing.md)
+- [Bug 3609: one lost group stops the whole backup](bug-3609-one-lost-group-stops-the-whole-backup.md)
+- [Bug 3610: an earlier `backup wait` takes back a later one's promise](bug-3610-an-earlier-wait-takes-back-a-later-ones-promise.md)
+- [Bugs 3611 and 4111: an export or a recursive delete does not ride out a restart](bug-3611-an-export-does-not-ride-out-a-restart.md)
+- [Bug 3612: one start with a wrong date hides the backup's lag](bug-3612-a-wrong-date-hides-a-backups-lag.md)
+- [Bug 3613: a hung backup folder hangs `/metrics` and `verify`](bug-3613-a-hung-backup-folder-hangs-metrics.md)
+- [Bug 3650: a read at a time shows a state that no order has](bug-3650-a-read-at-a-time-shows-a-state-that-no-order-has.md)
+- [Bug 3651: a query reads a copy that is still locked](bug-3651-a-query-reads-a-copy-that-is-still-locked.md)
+- [Bug 3652: a replaced entity passes for a new one](bug-3652-a-replaced-entity-passes-for-a-new-one.md)
+- [Bug 3653: a query of properties and a lookup disagree](bug-3653-a-query-of-properties-and-a-lookup-disagree.md)
+- [Bug 3654: a commit has a lower version than its query has read](bug-3654-a-commit-has-a-lower-version-than-its-query-has-read.md)
+- [Bug 3655: a transaction reads two versions of a group](bug-3655-a-transaction-reads-two-versions-of-a-group.md)
+- [Bug 3656: a returning region answers a query from stale groups](bug-3656-a-returning-region-answers-from-stale-groups.md)
+- [Bug 3657: messages of many senders are never delivered](bug-3657-messages-of-many-senders-are-never-delivered.md)
+- [Bug 3700: a COPY of new mail says OK and copies nothing](bug-3700-a-copy-of-new-mail-says-ok-and-copies-nothing.md)
+- [Bug 3701: undeleting a mailbox lets a later expunge destroy kept mail](bug-3701-undeleting-a-mailbox-lets-a-later-expunge-destroy-kept-mail.md)
+- [Bug 3702: a restored mailbox gives new mail an old UID](bug-3702-a-restored-mailbox-gives-new-mail-an-old-uid.md)
+- [Bug 3703: half a message is delivered when a sender breaks off](bug-3703-half-a-message-is-delivered-when-a-sender-breaks-off.md)
+- [Bug 3704: a line that ends in CR CR LF changes mail or hangs SMTP](bug-3704-a-line-that-ends-in-cr-cr-lf-changes-mail-or-hangs-smtp.md)
+- [Bug 3705: one small message exhausts the mail server's memory](bug-3705-one-small-message-exhausts-the-mail-servers-memory.md)
+- [Bug 3706: a folder with much deleted mail cannot be expunged](bug-3706-a-folder-with-much-deleted-mail-cannot-be-expunged.md)
+- [Bug 3707: SELECT gives a UIDNEXT above mail that it does not show](bug-3707-select-gives-a-uidnext-above-mail-that-it-does-not-show.md)
+- [Bug 3708: SEARCH and FETCH pass over parts of some mail](bug-3708-search-and-fetch-pass-over-parts-of-some-mail.md)
+- [Bug 3709: IMAP says NO to a command that has applied](bug-3709-imap-says-no-to-a-command-that-has-applied.md)
+- [Bug 3750: one query with an OR takes gigabytes](bug-3750-one-query-with-or-takes-gigabytes.md)
+- [Bug 3751: a query of properties takes gigabytes](bug-3751-a-query-of-properties-takes-gigabytes.md)
+- [Bug 3752: idle indexes take gigabytes](bug-3752-idle-indexes-take-gigabytes.md)
+- [Bug 3754: one GQL request exhausts a node's memory](bug-3754-one-gql-request-exhausts-a-nodes-memory.md)
+- [Bug 3755: waiting queries make every write take memory](bug-3755-waiting-queries-make-every-write-take-memory.md)
+- [Bug 3756: a reader's index calls stop other projects](bug-3756-index-calls-of-a-reader-stop-other-projects.md)
+- [Bug 3757: a neighbour's emptied group fails a read at an earlier time](bug-3757-a-neighbours-emptied-group-fails-a-read-time.md)
+- [Bug 3800: messages are never delivered beside another project](bug-3800-messages-are-never-delivered-beside-another-project.md)
+- [Bug 3801: a large and wide transaction pays for ever](bug-3801-a-large-and-wide-transaction-pays-for-ever.md)
+- [Bug 3850: a reset leaves acknowledged entities](bug-3850-a-reset-leaves-acknowledged-entities.md)
+- [Bug 3851: a single node allocates ids again after `restore-store`](bug-3851-a-single-node-allocates-ids-again-after-restore-store.md)
+- [Bug 3852: one hung disk keeps `verify` from comparing anything](bug-3852-one-hung-disk-keeps-verify-from-comparing-anything.md)
+- [Bug 3853: the image cannot back up to S3](bug-3853-the-image-cannot-back-up-to-s3.md)
+- [Bug 3854: a backup never gets through a narrow link](bug-3854-a-backup-never-gets-through-a-narrow-link.md)
+- [Bug 3855: `restore-store` brings a revoked token back](bug-3855-restore-store-brings-a-revoked-token-back.md)
+- [Bug 3856: a rolling restart aborts a gateway's transactions](bug-3856-a-rolling-restart-aborts-a-gateways-transactions.md)
+- [Bug 3857: `verify` fails on a shard that takes two minutes](bug-3857-verify-fails-on-a-shard-that-takes-two-minutes.md)
+- [Bug 3858: `replace` retires a running node whose disk is full](bug-3858-replace-retires-a-running-node-whose-disk-is-full.md)
+- [Bug 3859: one lost group stops every project's queries](bug-3859-one-lost-group-stops-every-projects-queries.md)
+- [Bug 3860: `verify` and `status` pass a cluster that lacks a group](bug-3860-verify-and-status-pass-a-cluster-that-lacks-a-group.md)
+- [Bug 3861: `restore-store` lets a retired node back in](bug-3861-restore-store-lets-a-retired-node-back-in.md)
+- [Bug 4000: a refused lookup leaves its transaction a stale snapshot](bug-4000-a-refused-lookup-leaves-a-stale-snapshot.md)
+- [Bug 4001: a transaction commits after its query was aborted](bug-4001-a-transaction-commits-after-its-query-was-aborted.md)
+- [Bug 4002: a transaction's reply names a time at which it was untrue](bug-4002-a-reply-names-a-time-at-which-it-was-untrue.md)
+- [Bug 4003: a time that every clock has passed shows half a transaction](bug-4003-a-time-that-every-clock-has-passed-shows-half-a-transaction.md)
+- [Bug 4004: after a pause, a `Rollback` has one second](bug-4004-after-a-pause-a-rollback-has-one-second.md)
+- [Bug 4005: a restored cluster denies what existed at a `read_time`](bug-4005-a-restored-cluster-denies-what-existed-at-a-read-time.md)
+- [Bug 4006: a silent receiver delays other messages by minutes](bug-4006-a-silent-receiver-delays-other-messages-by-minutes.md)
+- [Bug 4007: another project's delete aborts a transaction](bug-4007-another-projects-delete-aborts-a-transaction.md)
+- [Bug 4050: Node's transaction with an id loses an update](bug-4050-nodes-transaction-with-an-id-loses-an-update.md)
+- [Bug 4051: another library's cursor gives a stale read](bug-4051-another-librarys-cursor-gives-a-stale-read.md)
+- [Bug 4052: ndb does not run an aborted transaction again](bug-4052-ndb-does-not-run-an-aborted-transaction-again.md)
+- [Bug 4053: a watch does not name a lost group](bug-4053-a-watch-does-not-name-a-lost-group.md)
+- [Bug 4054: an idle client holds up a stop](bug-4054-an-idle-client-holds-up-a-stop.md)
+- [Bug 4055: a watch does not name a group that waits for a copy](bug-4055-a-watch-does-not-name-a-group-that-waits-for-a-copy.md)
+- [Bug 4056: a reply to GQL is too large for its client](bug-4056-a-reply-to-gql-is-too-large.md)
+- [Bug 4057: behind haproxy, Java's equal commits are refused](bug-4057-behind-haproxy-javas-equal-commits-are-refused.md)
+- [Bug 4100: a group of large entities cannot be deleted or put back](bug-4100-large-entities-cannot-be-deleted.md)
+- [Bug 4101: a failed renewal silences the warnings of expiry](bug-4101-a-failed-renewal-silences-the-warnings-of-expiry.md)
+- [Bug 4102: a printed key names another entity](bug-4102-a-printed-key-names-another-entity.md)
+- [Bug 4103: an export lacks acknowledged messages](bug-4103-an-export-lacks-acknowledged-messages.md)
+- [Bug 4104: a restore undoes a create and a delete that are made meanwhile](bug-4104-a-restore-undoes-a-create-and-a-delete.md)
+- [Bug 4105: a copy of a one-node cluster writes into the original's backup](bug-4105-a-copy-of-a-one-node-cluster-writes-into-the-backup.md)
+- [Bug 4106: a private key on one line is written to the log](bug-4106-a-private-key-on-one-line-is-written-to-the-log.md)
+- [Bug 4107: an export to a named pipe that breaks succeeds](bug-4107-an-export-to-a-broken-pipe-succeeds.md)
+- [Bug 4108: an import leaves behind a key value that names no project](bug-4108-an-import-leaves-a-key-without-a-project-behind.md)
+- [Bug 4109: growing a cluster leaves gaps in its backup](bug-4109-growing-a-cluster-leaves-gaps-in-its-backup.md)
+- [Bug 4110: `backup start` takes credentials that cannot write](bug-4110-backup-start-takes-credentials-that-cannot-write.md)
+- [Bug 4111: a recursive delete does not ride out a restart](bug-4111-a-recursive-delete-does-not-ride-out-a-restart.md)
+- [Bug 4112: a restored cluster calls unbuilt indexes ready](bug-4112-a-restored-cluster-calls-unbuilt-indexes-ready.md)
+- [Bug 4170: an orderly close hides Go's lost answer](bug-4170-an-orderly-close-hides-gos-lost-answer.md)
+- [Bug 4171: one wrong seed of five captures a gateway](bug-4171-one-wrong-seed-captures-a-gateway.md)
+- [Bug 4172: one lost program blocks all equal commits](bug-4172-one-lost-program-blocks-all-equal-commits.md)
+- [Bug 4173: a busy gateway fills its ring](bug-4173-a-busy-gateway-fills-its-ring.md)
+- [Bug 4174: a stopping gateway never writes a held answer](bug-4174-a-stopping-gateway-never-writes-a-held-answer.md)
+- [Bug 4175: a restarted gateway serves the copy that it has refused](bug-4175-a-restarted-gateway-serves-the-copy.md)
+- [Bug 4190: an older copy beside an unreadable store repeats ids](bug-4190-an-older-copy-beside-an-unreadable-store-repeats-ids.md)
+- [Bug 4191: a second restore ignores a sound copy](bug-4191-a-second-restore-ignores-a-sound-copy.md)
+- [Bug 4192: a gap lets `restore-store` mix two histories](bug-4192-a-gap-lets-restore-store-mix-two-histories.md)
+- [Bug 4193: `status` calls a cluster with one cut link unavailable](bug-4193-status-calls-a-cluster-with-one-cut-link-unavailable.md)
+- [Bug 4194: a durable counter never vouches beside a hung disk](bug-4194-a-durable-counter-never-vouches-beside-a-hung-disk.md)
+- [Bug 4195: a folder that version 12 left behind votes](bug-4195-a-folder-that-version-12-left-behind-votes.md)
+- [Bug 4210: a clone writes into a backup with newer settings](bug-4210-a-clone-writes-into-a-backup-with-newer-settings.md)
+- [Bug 4211: a wrong date excuses a missing file](bug-4211-a-wrong-date-excuses-a-missing-file.md)
+- [Bug 4212: a wrong date hides a gap](bug-4212-a-wrong-date-hides-a-gap.md)
+- [Bug 4213: gaps that version 12 left are not listed](bug-4213-gaps-that-version-12-left-are-not-listed.md)
+- [Bug 4214: tallies pile up in a bucket that forbids deleting](bug-4214-tallies-pile-up-in-a-bucket-that-forbids-deleting.md)
+- [Bug 4215: a much later bad file stops a restore](bug-4215-a-much-later-bad-file-stops-a-restore.md)
+- [Bug 4216: after a fast clock, the latest restore splits transactions](bug-4216-after-a-fast-clock-the-latest-restore-splits-transactions.md)
+- [Bug 4217: a write under a wrong date takes later ones out of restores](bug-4217-a-write-under-a-wrong-date-takes-later-ones-out-of-restores.md)
+- [Bug 4230: a neighbour's writes trim what a check needs](bug-4230-a-neighbours-writes-trim-what-a-check-needs.md)
+- [Bug 4231: an emptied group without its log fails a read at an earlier time](bug-4231-an-emptied-group-without-its-log-fails-a-read-time.md). This is still open.
+- [Bug 4232: a large and wide commit outside a transaction pays for ever](bug-4232-a-large-and-wide-commit-outside-a-transaction-pays-for-ever.md)
+- [Bug 4233: a query of metadata with a limit of 0 is called too large](bug-4233-a-query-of-metadata-with-a-limit-of-0-is-called-too-large.md)
+- [Bug 4250: an import takes a transaction for each repeated key](bug-4250-an-import-takes-a-transaction-for-each-repeated-key.md)
+- [Bug 4270: an import during an APPEND overwrites acknowledged mail](bug-4270-an-import-during-an-append-overwrites-acknowledged-mail.md)
+- [Bug 4271: an old mail server destroys mail that a new one has copied](bug-4271-an-old-mail-server-destroys-mail-that-a-new-one-has-copied.md)
+- [Bug 4272: an old mail server cannot open a folder that a new one has written](bug-4272-an-old-mail-server-cannot-open-a-folder-that-a-new-one-has-written.md)
+- [Bug 4273: a message with many header fields hangs the listing of its folder](bug-4273-a-message-with-many-header-fields-hangs-the-listing-of-its-folder.md)
+- [Bug 4274: an import overwrites the new mail of a user who was made again](bug-4274-an-import-overwrites-the-new-mail-of-a-user-who-was-made-again.md)
+- [Bug 4275: a restore beside a session leaves listed mail without bytes](bug-4275-a-restore-beside-a-session-leaves-listed-mail-without-bytes.md)
+- [Bug 4276: a folder of the old mail server can still repeat UIDs](bug-4276-a-folder-of-the-old-mail-server-can-still-repeat-uids.md)
+- [Bug 4277: SELECT never ends after the store's clock is set back](bug-4277-select-never-ends-after-the-stores-clock-is-set-back.md)
+- [Bug 4278: mbsync stops after a large mailbox is deleted and imported](bug-4278-mbsync-stops-after-a-large-mailbox-is-deleted-and-imported.md)
+- [Bug 4300: `restore-store` mixes two histories of a single node](bug-4300-restore-store-mixes-two-histories-of-a-single-node.md)
+- [Bug 4451: one project's guards abort another's transactions](bug-4451-one-projects-guards-abort-anothers-transactions.md)
+- [Bug 4500: the check leaves a region dark](bug-4500-the-check-leaves-a-region-dark.md)
+- [Bug 4501: a read at the present time shows part of a transaction after a standstill](bug-4501-a-read-at-the-present-time-shows-part-of-a-transaction-after-a-standstill.md)
+- [Bug 4560: Java's commit applies twice across a gateway's rollback](bug-4560-javas-commit-applies-twice-across-a-gateways-rollback.md)

@@ -1,0 +1,13 @@
+# Bug 4233: a query of metadata with a limit of 0 is called too large
+
+**Found by** an independent test of the fixes to queries.
+
+**How it showed.** `__kind__` with a limit of 0 got `INVALID_ARGUMENT`.
+
+**The cause.** `Collector::finish` takes a part for cut once it has as many results as its limit.
+
+**The fix.** **This bug is open,** and no fix has been tried.
+
+**The test.** None.
+
+**The cost.** None.
