@@ -76,7 +76,8 @@ class Programs:
     """One for each library."""
 
     def __init__(self, folder, server, callers=CALLERS, **variables):
-        environment = {**os.environ, **variables, "DATASTORE_EMULATOR_HOST": "%s:%d" % server.socket.getsockname()}
+        host, port = server.socket.getsockname()
+        environment = {**os.environ, **variables, "DATASTORE_EMULATOR_HOST": f"{host}:{port}"}
         self.folder, self.processes = folder, []
         self.boxes = {it: [f"{folder.name}-{it}-{n}" for n in range(callers)] for it in LIBRARIES}
         for library, boxes in self.boxes.items():
@@ -102,7 +103,7 @@ class Programs:
 
     def go_on(self):
         """Waits until each has had some more commits succeed, or any has ended."""
-        successes = lambda library: len(re.findall(r"(OK|\d)$", self.told(library), re.M))
+        successes = lambda library: len(re.findall(r"(OK|\d)$", self.told(library), re.MULTILINE))
         wanted = {library: successes(library) + 5 * CALLERS for library in LIBRARIES}
         has_ended = lambda: any(process.poll() is not None for process in self.processes)
         wait_until(lambda: has_ended() or all(successes(library) >= wanted[library] for library in LIBRARIES))
