@@ -156,6 +156,13 @@ mod tests {
             |cause| Failure::certain(cause).beside(Effect::Possible).beside(Effect::None),
             |cause| Failure::in_doubt(cause).beside(Effect::Possible),
         ];
+        for code in [Unavailable, Aborted, DeadlineExceeded, Unknown] {
+            for doubt in doubts {
+                let told = |library| doubt(Status::new(code, "")).into_status(library).code();
+                let codes = [Library::Java, Library::Ndb, Library::Go].map(told);
+                assert_eq!(codes, [Unknown, DeadlineExceeded, DeadlineExceeded], "{code}");
+            }
+        }
         let denies =
             |told: &Status| ["othing", "again in", "Try again"].iter().any(|it| told.message().contains(it));
         for denial in denials() {
