@@ -46,7 +46,7 @@ func (d *Demo) StartBackup(url string) error {
 }
 
 // FinishBackup waits until the backup has all that was acknowledged, and has the store verify it. The cluster must be calm.
-// It returns the gaps that the faults have forced, and fails on any other.
+// It returns the gaps that the faults or known issue 3502 explain, and fails on any other.
 func (s *Storms) FinishBackup() (Gaps, error) {
 	var status struct{ Gaps Gaps }
 	for _, command := range []string{"wait", "verify"} {

@@ -21,12 +21,12 @@ the node worked until Java's own deadline, after which the library makes `DEADLI
 
 ## The fix
 
-`errors::in_doubt` turns all four codes into `Library::code_for_doubt`: `UNKNOWN` for Java, and `DEADLINE_EXCEEDED` for all others. Java's commit ends a second, or a
+`Failure::into_status` turns all four codes into `Library::code_for_doubt`: `UNKNOWN` for Java, and `DEADLINE_EXCEEDED` for all others. Java's commit ends a second, or a
 quarter of its time, before its deadline. Over HTTP, where the library waits for 20 s without saying so, that deadline is taken to be 18 s.
 
 ## The test
 
-`javas_commit_in_doubt_gets_unknown_before_its_deadline`, and `a_commit_that_is_partly_done_gets_no_code_after_which_its_library_sends_it_again`.
+`javas_commit_in_doubt_gets_unknown_before_its_deadline`, and `a_commit_that_may_have_had_an_effect_is_neither_denied_nor_sent_again`.
 
 ## The cost
 

@@ -10,4 +10,4 @@
 
 **The test.** `TestAFolderOpensWhileVersionsAreAheadOfTheClock`.
 
-**The cost.** None.
+**The cost.** A review found two cases in which a mailbox that is put back may now go unnoticed: [4582 and 4583](../transactions/a-mailbox-that-is-put-back.md#what-remains). The test does not reach the rule about versions in the future.

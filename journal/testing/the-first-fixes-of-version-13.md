@@ -13,7 +13,8 @@
 | The fixes of the mail server | 4270 to 4278 | 4271, 4272, 4273, 4277 |
 | The upgrade, and most fixes of the bugs above | 4560 | 4560 |
 
-The fixes of 4250 and of 4270 to 4277 have had no independent test. That of 1400 was only read.
+The fix of 4250 has had no independent test. Those of 1400 and of 4270 to 4277 were only read, which gave 4582 to 4584.
+A review of the changed tests found that the check excuses more gaps than known issue 3502 describes (4580, open), and that a test had become weaker (4581, fixed).
 
 Six clusters of the real `729cc945`, with gateways and a backup, were upgraded one node at a time under a checked load, rolled back, upgraded again and made final.
 Nothing was lost, and no group stopped. They had no TLS, tokens or S3. No test of the project runs both releases.
@@ -29,3 +30,13 @@ Nothing was lost, and no group stopped. They had no TLS, tokens or S3. No test o
 | `quorate-check`, seed 984742546 | Bug 4501 |
 | `quorate-check`, seed 447252212, on four busy cores | Three expensive requests delayed others. It was not traced |
 | Two tests of forks and of snapshot reads, twice each, on a machine with three times its load | Not traced. The first ran in memory, which it must not. Both passed in the whole suite |
+| CI at `b8537db8` | Two findings of the linter in a Python test |
+
+## What all the fixes cost
+
+`quorate bench mail --writes 2000 --seconds 10` ran three times at each commit, in turn, on 32 idle cores. No write failed, and the CPU time rose by 2.8%. The rows of reads were not kept, and `bench hot` was not compared.
+
+| A write, p50 and p99 in ms | `729cc945` | `b8537db8` |
+|---|---|---|
+| Through gateways | 73.2, 226 | 73.1, 225 |
+| Direct | 137, 257 | 140, 258 |
