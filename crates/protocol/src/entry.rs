@@ -58,6 +58,7 @@ impl Txn {
 
 /// The value of a slot. The default is a no-op.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "EncodedEntry", into = "EncodedEntry")]
 pub struct Entry {
     /// The transactions, in the order in which they are decided.
     pub txns: Arc<[Txn]>,
@@ -66,6 +67,47 @@ pub struct Entry {
     /// Where the entry was first proposed. A leader gives one to every entry that has transactions, or that it
     /// was asked to fill a slot with. A later leader that proposes the entry again leaves it as it is.
     pub origin: Option<Origin>,
+    /// Its first leader's [floor](crate::Host::floor). The transactions get higher versions than this, unless an intent has
+    /// fixed theirs. It is zero in an entry without an origin.
+    pub floor: u64,
+}
+
+/// An entry as it is stored and sent. One without a floor has the encoding of versions 11 and 12.
+#[derive(Serialize, Deserialize)]
+struct EncodedEntry {
+    txns: Arc<[Txn]>,
+    lease_regions: Option<RegionSet>,
+    origin: EncodedOrigin,
+}
+
+/// The first two variants are encoded as an `Option` is.
+#[derive(Serialize, Deserialize)]
+enum EncodedOrigin {
+    None,
+    Some(Origin),
+    WithFloor(Origin, u64),
+}
+
+impl From<Entry> for EncodedEntry {
+    fn from(Entry { txns, lease_regions, origin, floor }: Entry) -> EncodedEntry {
+        let origin = match origin {
+            None => EncodedOrigin::None,
+            Some(origin) if floor == 0 => EncodedOrigin::Some(origin),
+            Some(origin) => EncodedOrigin::WithFloor(origin, floor),
+        };
+        EncodedEntry { txns, lease_regions, origin }
+    }
+}
+
+impl From<EncodedEntry> for Entry {
+    fn from(EncodedEntry { txns, lease_regions, origin }: EncodedEntry) -> Entry {
+        let (origin, floor) = match origin {
+            EncodedOrigin::None => (None, 0),
+            EncodedOrigin::Some(origin) => (Some(origin), 0),
+            EncodedOrigin::WithFloor(origin, floor) => (Some(origin), floor),
+        };
+        Entry { txns, lease_regions, origin, floor }
+    }
 }
 
 /// The place that an entry's first leader meant it to have. See [`Head::admits`](crate::Head::admits).
@@ -95,6 +137,11 @@ impl Lineage {
 }
 
 impl Entry {
+    /// Whether it may give a version of at most `time`.
+    pub fn is_below(&self, time: u64) -> bool {
+        self.floor < time && !self.txns.is_empty()
+    }
+
     /// About how many bytes it takes on the wire.
     pub fn size(&self) -> usize {
         self.txns.iter().map(|txn| txn.body.len() + 48).sum()

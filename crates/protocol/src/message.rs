@@ -115,6 +115,10 @@ pub enum ShardMessage {
     ListGroups(ListGroups),
     /// Answers `ListGroups`. `next` is where the next page begins.
     Listing { token: u64, items: Items, next: Option<GroupId> },
+    /// Asks the listener to raise its floors to these, and to tell them.
+    Close(crate::Floors),
+    /// The sender's durable floors. They answer `Close`, greet a new peer, and go ahead of `Recorded`.
+    Floors(crate::Floors),
 }
 
 /// What a node says about its own replica of one shard.
@@ -329,6 +333,19 @@ pub enum GroupMessage {
     AskTestimony { slot: Slot },
     /// Answers `AskTestimony`: the sender's copy is being repaired or fetched, so it has none to give for now.
     Abstain,
+    /// The same as `AcceptForwarded`, for an entry with a floor.
+    AcceptForwardedAbove {
+        slot: Slot,
+        ballot: Ballot,
+        decided: Slot,
+        entry: Forwarded,
+        awaited: RegionSet,
+        floor: u64,
+    },
+    /// Declines a request for a vote, because the sender has barred the listener's entries below that floor.
+    Barred { slot: Slot, ballot: Ballot, floor: u64 },
+    /// Answers `Barred`: a campaign has found that the entry may have been chosen. `decided` is as in `Accept`.
+    Insist { slot: Slot, ballot: Ballot, decided: Slot },
 }
 
 /// An entry that changes no lease regions, and has only the transaction of one `Forward`.

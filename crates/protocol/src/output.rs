@@ -46,6 +46,9 @@ pub enum Freshness {
     /// The same as `Survey`, for a watch. It neither takes a group's lead back nor fences an old leader, since a write that applies
     /// late is only one more change.
     Watching,
+    /// The read reflects every write that will ever have a version of at most this time, other than by an intent. The time
+    /// must have been [closed](crate::Host::close) at this replica. It takes no barrier, and fences an absent leader at once.
+    Closed(u64),
 }
 
 /// A transaction's claim to be the next that reads and writes a contended entity.

@@ -224,6 +224,22 @@ rules! {
     VacancyEndsBeforeVotes,
     /// A move leaves a group behind only if the old node has no better copy of it than the new one.
     MoveKeepsTheLastCopy,
+    /// A leader gives each entry its floor.
+    EntriesCarryTheFloor,
+    /// A floor counts in a close only once it is durable.
+    FloorIsSyncedFirst,
+    /// A recovery takes its peers' floors.
+    RecoveryCopiesFloors,
+    /// A replica casts no vote for a barred region's entry below the bar.
+    AbsentRegionsAreBarred,
+    /// A campaign does without a vote for an entry below its floor, if a majority lacks that.
+    CampaignAvoidsLowVotes,
+    /// It waits for the promises that could make such a majority.
+    CampaignWaitsForAll,
+    /// A read at a closed time fences the proposers that have not told of that floor themselves.
+    ClosedReadsFence,
+    /// A bar goes ahead of a promise to the barred region.
+    CandidatesLearnOfTheirBars,
 }
 
 #[cfg(feature = "sabotage")]

@@ -22,6 +22,15 @@ pub struct Missing {
     pub began: Micros,
 }
 
+/// A node has closed a time, and has heard of no slot after `last`.
+pub struct Closed {
+    pub node: Node,
+    pub time: u64,
+    pub last: Slot,
+    /// Whether a read of the group itself has said so.
+    pub is_fenced: bool,
+}
+
 /// A group's log, as the first replica to apply each slot had it.
 #[derive(Default)]
 pub struct Log {
@@ -34,6 +43,7 @@ pub struct Log {
     newest_sent: Vec<Micros>,
     /// The current reads that have been answered.
     reads: Vec<Missing>,
+    closed: Vec<Closed>,
     /// The acknowledged writes that the last salvage could give up, each with the time of its acknowledgement.
     given_up: Vec<(Write, Micros)>,
     /// Whether a salvage was ever allowed to give up a part of this log.
@@ -84,6 +94,10 @@ pub struct Oracle {
     refused_copies: FxHashSet<u64>,
     /// When each write was first acknowledged.
     acknowledged: FxHashMap<u32, Micros>,
+    /// Whether a campaign may be unable to leave out a write below a closed time (known issue 4590).
+    pub has_doubtful_campaigns: bool,
+    /// The slots in which a campaign has proposed an earlier leader's entry again.
+    finished: FxHashSet<(GroupId, Slot)>,
 }
 
 impl Oracle {
@@ -99,6 +113,7 @@ impl Oracle {
 
     pub fn voted(&mut self, node: Node, group: GroupId, vote: &Vote) {
         let Vote { slot, ballot, entry } = vote;
+        self.finished.extend(entry.origin.filter(|it| it.ballot != *ballot).map(|_| (group, *slot)));
         let first = self.proposals.entry((group, *slot, *ballot)).or_insert_with(|| entry.clone());
         assert!(
             first == entry,
@@ -155,6 +170,29 @@ impl Oracle {
             head.lease_regions == log.lease_regions_after(head.applied),
             "agreement: {node} has the wrong lease regions"
         );
+        self.check_closed_times(group, Slot(head.applied.0 - entries.len() as u64));
+    }
+
+    pub fn closed(&mut self, group: GroupId, closed: Closed) {
+        let last = closed.last;
+        self.logs.entry(group).or_default().closed.push(closed);
+        self.check_closed_times(group, last);
+    }
+
+    /// Judges the writes after that slot.
+    fn check_closed_times(&self, group: GroupId, after: Slot) {
+        let Some(log) = self.logs.get(&group).filter(|log| !log.was_cut) else { return };
+        for &(slot, write) in log.rows.0.iter().rev().take_while(|(slot, _)| *slot > after) {
+            let entry = &log.entries[slot.0 as usize - 1].0;
+            let is_known = self.has_doubtful_campaigns && self.finished.contains(&(group, slot));
+            let is_broken =
+                |it: &&Closed| it.last < slot && entry.is_below(it.time) && (it.is_fenced || !is_known);
+            if let Some(Closed { node, time, .. }) = log.closed.iter().find(is_broken) {
+                panic!(
+                    "closed time: {write} applies in {slot:?}, although {node} has closed {time} without it"
+                );
+            }
+        }
     }
 
     /// Every state that a snapshot read can see is that of a prefix of the log.

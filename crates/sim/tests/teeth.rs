@@ -9,6 +9,7 @@ use quorate_sim::sweep::Sweep;
 const STALE: Option<&str> = Some("stale read");
 const LATE: Option<&str> = Some("late write");
 const WRONG: Option<&str> = Some("wrong answer");
+const REOPENED: Option<&str> = Some("closed time");
 const LOST: Option<&str> = Some("durability");
 
 /// The script that needs a rule, and the promise that is broken without it. A new rule needs a line here.
@@ -122,6 +123,15 @@ fn witness(rule: Rule) -> (&'static str, Option<&'static str>) {
         MissingSlotsStayDecided => ("damage/a_lost_group_holds_up_no_recovery", LOST),
         // The checks allow damage to take a group, so the script can only show that the move goes ahead.
         MoveKeepsTheLastCopy => ("damage/a_move_keeps_the_last_readable_copy", None),
+        EntriesCarryTheFloor => ("times/a_closed_time_gains_no_write", REOPENED),
+        FloorIsSyncedFirst => ("times/a_floor_outlasts_a_crash", REOPENED),
+        RecoveryCopiesFloors => ("times/a_floor_outlasts_a_lost_disk", REOPENED),
+        AbsentRegionsAreBarred => ("times/a_barred_leader_gets_no_vote", REOPENED),
+        CampaignAvoidsLowVotes | CampaignWaitsForAll => {
+            ("times/a_campaign_leaves_out_a_write_below_a_closed_time", REOPENED)
+        }
+        ClosedReadsFence => ("times/a_read_at_a_closed_time_fences_an_absent_leader", REOPENED),
+        CandidatesLearnOfTheirBars => ("times/a_candidate_learns_of_its_bar", REOPENED),
         StopWhenSuperseded => ("recovery/a_zombie_stops", STALE),
     }
 }

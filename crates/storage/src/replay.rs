@@ -71,9 +71,9 @@ pub fn replay(parts: &Parts, cut: Cut, bad_blocks: BadBlocks) -> Result<Replayed
                 unrepeated.note_gone(|group| group.shard(parts.format.shards) == shard);
                 shard.partition(parts.format.partitions)
             }
-            Logged::Replica(shard, _) | Logged::ReplicaWithVoid(shard, _) => {
-                shard.partition(parts.format.partitions)
-            }
+            Logged::Replica(shard, _)
+            | Logged::ReplicaWithVoid(shard, _)
+            | Logged::ReplicaWithFloors(shard, _) => shard.partition(parts.format.partitions),
             Logged::Stop(group, _) => parts.partition_of(group),
             Logged::Stamp(partition, _) => partition,
             Logged::NodeValue(..) => Partition(0),

@@ -1,4 +1,4 @@
-//! Passing a barrier in whole shards, as queries without an ancestor, their checks, surveys, backups and watches do.
+//! Passing a barrier, or closing a time, in whole shards, as queries without an ancestor, their checks, surveys, backups and watches do.
 
 use std::time::Duration;
 
@@ -15,17 +15,39 @@ impl Driver {
         every: Duration,
         may_wait: impl Fn(&Host) -> bool,
     ) -> Vec<Shard> {
-        let mut failed = Vec::new();
-        let mut waiting =
+        let begun =
             self.act(|host, now| Vec::from_iter(shards.iter().map(|&it| (it, host.begin_barrier(now, it)))));
+        self.await_shards(begun, every, may_wait, |_, barrier| self.look(|host, _| host.has_passed(barrier?)))
+            .await
+    }
+
+    /// The same for [closing](Host::close) a time, which the cluster's version must allow.
+    pub async fn close(
+        &self,
+        shards: &[Shard],
+        time: u64,
+        every: Duration,
+        may_wait: impl Fn(&Host) -> bool,
+    ) -> Vec<Shard> {
+        let begun = Vec::from_iter(shards.iter().map(|&it| (it, crate::boot_clock())));
+        let is_closed = |shard, began| self.act(|host, now| host.close(now, shard, time, began));
+        self.await_shards(begun, every, may_wait, is_closed).await
+    }
+
+    async fn await_shards<T: Copy>(
+        &self,
+        mut waiting: Vec<(Shard, T)>,
+        every: Duration,
+        may_wait: impl Fn(&Host) -> bool,
+        is_done: impl Fn(Shard, T) -> Option<bool>,
+    ) -> Vec<Shard> {
+        let mut failed = Vec::new();
         loop {
-            self.look(|host, _| {
-                let may_wait = may_wait(host);
-                waiting.retain(|&(shard, barrier)| {
-                    let has_passed = barrier.and_then(|it| host.has_passed(it)).filter(|&it| it || may_wait);
-                    failed.extend(has_passed.is_none().then_some(shard));
-                    has_passed == Some(false)
-                });
+            let may_wait = self.look(|host, _| may_wait(host));
+            waiting.retain(|&(shard, begun)| {
+                let is_done = is_done(shard, begun).filter(|&it| it || may_wait);
+                failed.extend(is_done.is_none().then_some(shard));
+                is_done == Some(false)
             });
             if waiting.is_empty() {
                 return failed;

@@ -90,8 +90,18 @@ pub fn apply_observed<R: Rows>(
         // An attempt that is given up leaves changes in its window that were never made, so it drops the window.
         let (budget, taken) = (Budget::new(effort), std::mem::take(window));
         let rows = Overlay::new(rows);
-        let mut group =
-            Group { rows, catalog, head, slot: first, budget, window: taken, hash: 0, digested: 0, observer };
+        let mut group = Group {
+            rows,
+            catalog,
+            head,
+            slot: first,
+            floor: 0,
+            budget,
+            window: taken,
+            hash: 0,
+            digested: 0,
+            observer,
+        };
         let mut applied = Applied::default();
         match group.apply(entries, &mut applied) {
             Ok(()) => {
@@ -112,6 +122,8 @@ struct Group<'a, R> {
     catalog: &'a Catalog,
     head: Head,
     slot: Slot,
+    /// The current entry's floor.
+    floor: u64,
     budget: Budget,
     window: Window,
     /// The hash of the effects that the current entry has had so far.
@@ -127,6 +139,7 @@ impl<R: Rows> Group<'_, R> {
     fn apply(&mut self, entries: &[Entry], applied: &mut Applied) -> Step<(), R> {
         for entry in entries {
             self.budget.begin_entry(self.slot, entry.txns.len());
+            self.floor = entry.floor;
             for txn in entry.txns.iter() {
                 let outcome = self.once(txn)?.as_deref().map(outcome::seal);
                 self.digest(outcome.as_deref());
@@ -217,7 +230,7 @@ impl<R: Rows> Group<'_, R> {
             &mut self.window,
             &mut self.budget,
         )?;
-        let mut draft = Draft::new(&self.head, proposal.now, format);
+        let mut draft = Draft::new(&self.head, proposal.now, format).above(self.floor);
         let mut committed = Committed::new(draft.version, proposal.fingerprint);
         for change in &proposal.changes {
             committed.push(&draft.add(&self.rows, &self.head, change, &mut self.budget)?);

@@ -59,6 +59,11 @@ impl<'a> Draft<'a> {
         }
     }
 
+    /// Gives it a version above its entry's floor.
+    pub fn above(self, floor: u64) -> Draft<'a> {
+        Draft { version: self.version.max(floor.saturating_add(1)), ..self }
+    }
+
     /// Works out one more mutation, and returns its result. A refusal fails the whole transaction.
     pub fn add<R: Rows>(
         &mut self,

@@ -130,6 +130,9 @@ pub struct ReplicaRecord {
     /// The ballots that no campaign finishes. Version 11 had no such field, so a store keeps it beside the others.
     #[serde(skip)]
     pub void: crate::Void,
+    /// What it has promised in closes. Version 12 had no such field, so that is kept beside the others too.
+    #[serde(skip)]
+    pub floors: crate::Floors,
 }
 
 impl ReplicaRecord {
@@ -162,6 +165,7 @@ impl ReplicaRecord {
             borne_out: None,
             cursors: quorum.each(|_| None),
             void: Default::default(),
+            floors: Default::default(),
         }
     }
 }

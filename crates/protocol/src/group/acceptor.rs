@@ -24,6 +24,7 @@ impl Group {
         // The state is written even if it has not changed, because the reply reports applied slots, and only
         // a sync makes those durable.
         self.promise_openly(cx, ballot);
+        cx.replica.tell_of_bar(cx.env, peer);
         // The reply leaves out the slots that the candidate has released.
         // Script: basics/a_promise_leaves_out_what_the_candidate_has_released
         let mut votes = self.learner.own_votes();
@@ -76,12 +77,13 @@ impl Group {
         if self.learner.has_missed_next() && cx.has_none_to_spare() {
             self.copy.confirmations.note_wanted(cx.now());
         }
+        let vote = Vote { slot, ballot, entry };
         if self.fetches_before_voting(cx, slot) {
             if has_room && self.withheld.last().is_none_or(|last| (last.0, last.1) < (slot, ballot)) {
                 self.withheld.push((slot, ballot, decided));
             }
-        } else if has_room && cx.env.writer.delay(cx.now()) < STALLED_DISK {
-            self.vote(cx, Vote { slot, ballot, entry }, decided, None);
+        } else if has_room && cx.env.writer.delay(cx.now()) < STALLED_DISK && !self.declines(cx, &vote) {
+            self.vote(cx, vote, decided, None);
         }
     }
 
@@ -91,13 +93,18 @@ impl Group {
             return;
         }
         for (slot, ballot, decided) in std::mem::take(&mut self.withheld) {
-            let is_open = slot > self.learner.released.applied && ballot >= self.state.acceptor.promise;
-            if let Some(entry) = self.learner.entry(slot, ballot).filter(|_| is_open).cloned()
-                && cx.env.writer.delay(cx.now()) < STALLED_DISK
-            {
-                self.vote(cx, Vote { slot, ballot, entry }, decided, None);
+            if let Some(vote) = self.open_request(cx, slot, ballot).filter(|vote| !self.declines(cx, vote)) {
+                self.vote(cx, vote, decided, None);
             }
         }
+    }
+
+    /// The vote that an earlier request has asked for, if it can still be cast.
+    pub(super) fn open_request(&self, cx: &Cx, slot: Slot, ballot: Ballot) -> Option<Vote> {
+        let is_open = slot > self.learner.released.applied
+            && ballot >= self.state.acceptor.promise
+            && cx.env.writer.delay(cx.now()) < STALLED_DISK;
+        Some(Vote { slot, ballot, entry: self.learner.entry(slot, ballot).filter(|_| is_open)?.clone() })
     }
 
     /// Casts a vote, or repeats one. A leader's vote asks the replicas in `asking` for theirs.

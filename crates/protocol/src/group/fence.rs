@@ -14,7 +14,7 @@ use super::{Group, IdleGroup};
 use crate::context::Cx;
 use crate::lease::with_margin;
 use crate::rules::Rule;
-use crate::{Ballot, GroupMessage, Incarnation, Instant, NodeId, Slot, Void};
+use crate::{Ballot, GroupMessage, Incarnation, Instant, NodeId, RegionId, Slot, Void};
 
 /// A read need not know of proposals that were made less than this long before it began. So a short hitch costs nothing.
 pub(super) const GRACE: Duration = Duration::from_secs(2);
@@ -28,21 +28,38 @@ impl IdleGroup {
     /// Whatever was proposed before this time, under that ballot or a lower one, is in a slot that the group has heard of, or
     /// will never be executed. The ballot must not be higher than the leader's or its heir's.
     pub(super) fn proposals_known_until(&self, cx: &Cx, ballot: Ballot) -> Instant {
+        let heard = |region, incarnation| cx.replica.votes_known_until(cx.env, region, incarnation);
+        let told = Some(self.told_until).filter(|&until| until > cx.env.links.last_standstill);
+        told.max(self.least_of_proposers(cx, ballot, cx.now(), heard)).unwrap_or_default()
+    }
+
+    /// The same for whatever is ever proposed with a floor below a closed time. A campaign that is not known here has been
+    /// told of that time with a promise. Script: times/a_read_at_a_closed_time_fences_an_absent_leader
+    pub(super) fn knows_proposals_below(&self, cx: &Cx, ballot: Ballot, time: u64) -> bool {
+        let told = |region, incarnation| cx.replica.floor_told_by(cx.env, region, incarnation);
+        self.least_of_proposers(cx, ballot, time, told) >= Some(time) || Rule::ClosedReadsFence.is_off()
+    }
+
+    /// The least that is `known` of the incarnations whose proposals under that ballot or a lower one can still be
+    /// executed, or `all` if there are none.
+    fn least_of_proposers<T: Ord>(
+        &self,
+        cx: &Cx,
+        ballot: Ballot,
+        all: T,
+        known: impl Fn(RegionId, Incarnation) -> Option<T>,
+    ) -> Option<T> {
         if ballot.round == 0 || ballot < self.head.ballot || Rule::FenceAbsentLeaders.is_off() {
-            return cx.now();
+            return Some(all);
         }
         // A later campaign may have finished an old vote before that became void.
         let void = (ballot >= self.leader).then(|| cx.replica.common_void());
         // A takeover alone fences nothing, since a later campaign may find the old votes. Until the log has an entry of
         // that ballot, any region may hold some. Script: late/a_takeover_without_an_entry_is_no_fence
-        let from_leader = self
-            .continues_head(ballot)
-            .then(|| cx.replica.votes_known_until(cx.env, ballot.region, self.only_proposer(void)))
-            .flatten();
-        let from_all =
-            self.has_same_holders(cx, void).then(|| cx.replica.all_votes_known_until(cx.env)).flatten();
-        let told = Some(self.told_until).filter(|&until| until > cx.env.links.last_standstill);
-        told.max(from_leader).max(from_all).unwrap_or_default()
+        let from_leader =
+            self.continues_head(ballot).then(|| known(ballot.region, self.only_proposer(void))).flatten();
+        let of_each = cx.quorum().regions().map(|region| known(region, cx.replica.incarnation(region)));
+        from_leader.max(self.has_same_holders(cx, void).then(|| of_each.min().flatten()).flatten())
     }
 
     /// The incarnation that has every proposal that matters, if no campaign has been won since the head's. A later one

@@ -25,11 +25,11 @@ impl Group {
         slot: Slot,
         ballot: Ballot,
         decided: Slot,
-        named: Forwarded,
+        (named, floor): (Forwarded, u64),
     ) {
         let own = self.queue.copy(named.id, named.serial).filter(|txn| (cx.env.settings.is_intact)(txn));
         if let Some(txn) = own.cloned() {
-            let entry = Entry { txns: [txn].into(), lease_regions: None, origin: Some(named.origin) };
+            let entry = Entry { txns: [txn].into(), lease_regions: None, origin: Some(named.origin), floor };
             self.on_accept(cx, peer, Vote { slot, ballot, entry }, decided);
         } else {
             cx.env.count(Event::ForwardForgotten);

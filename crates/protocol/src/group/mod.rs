@@ -1,6 +1,7 @@
 //! One entity group, while something is under way in it. Each role has a file and a state of its own.
 
 mod acceptor;
+mod barred;
 mod catch_up;
 mod compare;
 mod copy;
@@ -438,8 +439,14 @@ impl Group {
             }
             GroupMessage::AcceptForwarded { slot, ballot, decided, entry, awaited } => {
                 self.awaited = self.awaited.union(awaited);
-                self.on_accept_forwarded(cx, peer, slot, ballot, decided, entry)
+                self.on_accept_forwarded(cx, peer, slot, ballot, decided, (entry, 0))
             }
+            GroupMessage::AcceptForwardedAbove { slot, ballot, decided, entry, awaited, floor } => {
+                self.awaited = self.awaited.union(awaited);
+                self.on_accept_forwarded(cx, peer, slot, ballot, decided, (entry, floor))
+            }
+            GroupMessage::Barred { slot, ballot, floor } => self.on_barred(cx, peer, slot, ballot, floor),
+            GroupMessage::Insist { slot, ballot, decided } => self.on_insist(cx, slot, ballot, decided),
             GroupMessage::AskAgain { slot, ballot } => self.on_ask_again(cx, peer, slot, ballot),
             GroupMessage::Refuse { promise } => self.hear_ballot(cx, promise),
             GroupMessage::Decided { slot } => self.hear_decided(peer, slot),

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Group;
+use super::barred::{Holdings, Sifted, sift};
 use super::learner::Learner;
 use crate::context::Cx;
 use crate::report::Event;
@@ -19,6 +20,8 @@ const SEND_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// While a large entry is still on its way to some replicas, the others are asked only after this long.
 const SEND_AGAIN_IN_TRANSIT_AFTER: Duration = Duration::from_millis(2750);
 const CHOOSE_WITHIN: Duration = Duration::from_millis(500);
+/// A campaign waits this long for the promises that would let it leave out an entry below its floor.
+const SIFT_WITHIN: Duration = Duration::from_millis(1500);
 const FIRST_BACKOFF: Duration = Duration::from_millis(50);
 /// With this many slots in flight, the next waits `SPACING` for more transactions to share it.
 const CROWDED: u64 = 8;
@@ -44,6 +47,8 @@ pub(super) struct Proposer {
     last_proposal: Instant,
     /// The furthest head that the last campaign was told of. This replica may not have fetched that far yet.
     inherited: Head,
+    /// This replica's floor when that campaign ended.
+    pub floor_of_campaign: u64,
     /// When all that is in flight was last sent.
     sent: Option<Sent>,
 }
@@ -95,6 +100,12 @@ struct Promised {
 }
 
 impl Promised {
+    fn votes(&self) -> impl Iterator<Item = Vote> {
+        let vote =
+            |it: &PromisedVote| Some(Vote { slot: it.slot, ballot: it.ballot, entry: it.entry.clone()? });
+        self.votes.iter().filter_map(vote)
+    }
+
     /// Fills in the entries that the learner has. Returns whether every vote that still matters has its entry.
     fn complete(&mut self, learner: &Learner) -> bool {
         self.votes.retain(|vote| vote.slot > learner.released.applied);
@@ -259,8 +270,12 @@ impl Group {
                 *promise = Some(promised);
             }
         }
-        if campaign.is_won(cx) {
-            return self.begin_leading(cx, *campaign);
+        let sifted = self.sift_promises(cx, &campaign);
+        let waits = sifted.is_worth_waiting
+            && cx.now().since(campaign.began) < SIFT_WITHIN
+            && !Rule::CampaignWaitsForAll.is_off();
+        if !waits && campaign.is_won(cx) {
+            return self.begin_leading(cx, *campaign, sifted);
         }
         let due = due(campaign.sent, cx);
         if due != RegionSet::NONE {
@@ -277,26 +292,46 @@ impl Group {
         }
     }
 
+    fn sift_promises(&self, cx: &Cx, campaign: &Campaign) -> Sifted {
+        let promises = campaign.promises.iter().flatten();
+        if promises.clone().count() + 1 < cx.quorum().majority() || cx.replica.floor(cx.region()) == 0 {
+            return Sifted::default();
+        }
+        let holdings = |region, decided, votes: Vec<Vote>| Holdings {
+            region,
+            decided,
+            votes: votes.into_iter().map(|vote| (vote.slot, vote)).collect(),
+        };
+        let decided = furthest(self.learner.released, self.decided()).applied;
+        let own = holdings(cx.region(), decided, self.learner.own_votes());
+        let theirs = promises.map(|it| holdings(it.from.region, it.head.applied, it.votes().collect()));
+        sift(cx, &Vec::from_iter(theirs.chain([own])))
+    }
+
     /// Ends a campaign. One write makes the replica the leader, and records its votes on every slot that may
     /// have been chosen.
     ///
     /// Those slots may go further beyond the decided ones than anybody may propose. The replica then
     /// proposes in the first of them, as Paxos allows for any, but does not lead. The next campaign goes on from
     /// there. Script: basics/a_vote_far_beyond_the_log_is_reached_in_steps
-    fn begin_leading(&mut self, cx: &mut Cx, campaign: Campaign) {
+    fn begin_leading(&mut self, cx: &mut Cx, campaign: Campaign, sifted: Sifted) {
         let mut inherited = furthest(self.learner.released, self.decided());
         let mut votes = self.learner.own_votes();
         for promised in campaign.promises.into_iter().flatten() {
             inherited = furthest(inherited, promised.head);
             self.hear_decided(promised.from, promised.head.applied);
-            let vote = |PromisedVote { slot, ballot, entry }| Some(Vote { slot, ballot, entry: entry? });
-            votes.extend(promised.votes.into_iter().filter_map(vote));
+            votes.extend(promised.votes());
         }
         self.proposer.inherited = inherited;
         let decided = inherited.applied;
         votes.sort_by_key(|vote| vote.ballot);
         let mut likeliest: BTreeMap<Slot, Entry> =
             votes.into_iter().map(|vote| (vote.slot, super::heir::entry_to_finish(cx, vote))).collect();
+        for (slot, instead) in sifted.instead {
+            cx.env.count(Event::LowVoteDropped);
+            likeliest.entry(slot).and_modify(|entry| *entry = instead);
+        }
+        self.proposer.floor_of_campaign = cx.replica.floor(cx.region());
         let mut last = self.forget_what_is_out_of_reach(cx, decided, &mut likeliest);
         let (acceptor, Settings { reach, pipeline, .. }) = (&mut self.state.acceptor, &cx.env.settings);
         if last.since(decided) > *reach {
@@ -361,7 +396,9 @@ impl Group {
             let origin = follows
                 .filter(|_| !txns.is_empty() || is_filling)
                 .map(|follows| Origin { ballot: self.state.leader, follows });
-            self.put(cx, last.next(), Entry { txns: txns.into(), lease_regions, origin });
+            let has_floor = !txns.is_empty() && !Rule::EntriesCarryTheFloor.is_off();
+            let floor = if has_floor { cx.replica.floor(cx.region()) } else { 0 };
+            self.put(cx, last.next(), Entry { txns: txns.into(), lease_regions, origin, floor });
         }
     }
 

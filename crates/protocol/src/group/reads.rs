@@ -30,6 +30,8 @@ pub(super) struct Read {
     footprint: Footprint,
     pub began: Instant,
     doubt: Doubt,
+    /// The closed time that it is to reflect, in place of the present.
+    time: Option<u64>,
 }
 
 /// Whether a read's horizon covers the old proposals that could still be executed.
@@ -43,8 +45,11 @@ enum Doubt {
 }
 
 impl Read {
-    fn is_covered_by(&self, known_until: Instant) -> bool {
-        known_until > self.began - GRACE
+    fn is_covered(&self, cx: &Cx, group: &IdleGroup, ballot: Ballot) -> bool {
+        match self.time {
+            Some(time) => group.knows_proposals_below(cx, ballot, time),
+            None => group.proposals_known_until(cx, ballot) > self.began - GRACE,
+        }
     }
 }
 
@@ -128,14 +133,20 @@ impl Group {
         let is_alone = freshness == Freshness::Provisional
             && !cx.has_majority()
             && !Rule::ProvisionalNeedsMajority.is_off();
-        if !cx.replica.has_peers_for_a_majority() || !self.may_answer(cx) || is_alone {
+        let time = if let Freshness::Closed(time) = freshness { Some(time) } else { None };
+        let is_open = time > Some(cx.replica.closed_until());
+        if !cx.replica.has_peers_for_a_majority() || !self.may_answer(cx) || is_alone || is_open {
             cx.env.count(Event::Elsewhere);
             return cx.env.answer(ticket, Answer::Elsewhere);
+        }
+        if time.is_some() {
+            let read = Read { ticket, footprint, began: cx.now(), doubt: Doubt::Open, time };
+            return self.take_horizon(cx, read, false);
         }
         self.note_read(cx, freshness, &footprint);
         let is_current = matches!(freshness, Freshness::Current | Freshness::Survey | Freshness::Visiting);
         let doubt = if is_current { Doubt::Open } else { Doubt::None };
-        let read = Read { ticket, footprint, began: cx.now(), doubt };
+        let read = Read { ticket, footprint, began: cx.now(), doubt, time };
         if matches!(freshness, Freshness::ForUpdate | Freshness::Provisional) {
             self.prepare_ahead(cx);
         } else if is_current {
@@ -177,7 +188,7 @@ impl Group {
     pub(super) fn take_horizon(&mut self, cx: &mut Cx, mut read: Read, by_lease: bool) {
         if read.doubt != Doubt::None {
             let leader = self.state.leader;
-            let is_covered = read.is_covered_by(self.state.proposals_known_until(cx, leader));
+            let is_covered = read.is_covered(cx, &self.state, leader);
             read.doubt = if is_covered { Doubt::Above(leader) } else { Doubt::Open };
         }
         let slot = self.learner.last_relevant(self.applied(), cx.region(), &read.footprint);
@@ -203,9 +214,7 @@ impl Group {
 
     /// Gives a new horizon to each read whose doubt has ended, since the votes in question may have turned up.
     fn resolve_doubts(&mut self, cx: &Cx) {
-        let is_over = |(ballot, it): &mut (Ballot, Waiting)| {
-            it.read.is_covered_by(self.state.proposals_known_until(cx, *ballot))
-        };
+        let is_over = |(ballot, it): &mut (Ballot, Waiting)| it.read.is_covered(cx, &self.state, *ballot);
         for (_, Waiting { read, by_lease, .. }) in self.reads.in_doubt.extract_if(.., is_over) {
             let slot = self.learner.last_relevant(self.state.head.applied, cx.region(), &read.footprint);
             self.reads.waiting.push(Waiting { read: Read { doubt: Doubt::None, ..read }, slot, by_lease });

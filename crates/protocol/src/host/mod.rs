@@ -1,6 +1,7 @@
 //! One node's part of the protocol, and the only way in.
 
 mod barrier;
+mod close;
 mod digests;
 pub(crate) mod fitness;
 mod groups;
@@ -129,6 +130,7 @@ impl Host {
                     record.has_lost_writes.then(|| crate::Salvage { number, name: host.env.random.draw() });
                 record = ReplicaRecord {
                     salvage: salvage.or(record.salvage),
+                    floors: record.floors,
                     ..ReplicaRecord::founding(Quorum::ONE.each(|_| me))
                 };
             }
@@ -202,6 +204,12 @@ impl Host {
             }
             Message::Shard(shard, ShardMessage::Claim(claim)) if self.replicas.get(shard).is_none() => {
                 self.note_summons(shard, &claim)
+            }
+            // These leave the replica nothing to poll for, and a shard that is always polled counts as behind.
+            Message::Shard(shard, message @ (ShardMessage::Close(_) | ShardMessage::Floors(_))) => {
+                if let Some(replica) = self.replicas.get_mut(shard) {
+                    replica.receive(&mut self.env, peer, message);
+                }
             }
             Message::Shard(shard, message) => {
                 self.with_replica(shard, |replica, env| replica.receive(env, peer, message))

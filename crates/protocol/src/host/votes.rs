@@ -36,7 +36,17 @@ impl Host {
             if let Some(&(_, named)) = forwarder.as_deref().filter(|it| it.0 == peer) {
                 env.count(Event::ForwardNamed);
                 entry = None;
-                let accept = GroupMessage::AcceptForwarded { slot, ballot, decided, entry: named, awaited };
+                let accept = match request.as_ref().map_or(0, |(entry, _)| entry.floor) {
+                    0 => GroupMessage::AcceptForwarded { slot, ballot, decided, entry: named, awaited },
+                    floor => GroupMessage::AcceptForwardedAbove {
+                        slot,
+                        ballot,
+                        decided,
+                        entry: named,
+                        awaited,
+                        floor,
+                    },
+                };
                 env.send(peer, Message::Group(group, accept));
             }
             if let Some(entry) = entry.take_if(|entry| env.lane_for(entry.size()) == Lane::Bulk) {

@@ -1,6 +1,7 @@
 //! One node's replica of one shard: its status, and which nodes count as its four peers.
 
 mod farewell;
+mod floors;
 mod handover;
 mod mandate;
 mod marks;
@@ -16,6 +17,8 @@ mod void;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use floors::Closing;
+pub use floors::Floors;
 pub use mandate::Mandate;
 use marks::Marks;
 pub(crate) use pull::PageBudget;
@@ -107,6 +110,7 @@ pub(crate) struct Replica {
     pub barriers: VecDeque<(u64, GroupId)>,
     recovery: Option<Recovery>,
     succession: Succession,
+    closing: Closing,
     /// The regions whose replica has a new holder, so that groups must forget what they heard from the old
     /// one.
     pub replaced: RegionSet,
@@ -155,6 +159,7 @@ impl Replica {
             barriers: VecDeque::new(),
             recovery: None,
             succession: Succession::resuming(record.void),
+            closing: Closing::resuming(record.floors),
             replaced: RegionSet::NONE,
         };
         if let ReplicaStatus::Recovering { .. } = record.status {
@@ -286,6 +291,8 @@ impl Replica {
             ShardMessage::Recorded { token, grants } => self.on_recorded(env, peer, token, grants),
             ShardMessage::ListGroups(request) => self.on_list_groups(env, peer, request),
             ShardMessage::Listing { token, items, next } => self.on_listing(env, token, items, next),
+            ShardMessage::Close(floors) => self.on_close(env, peer, floors),
+            ShardMessage::Floors(floors) => self.on_floors(env, peer, floors),
         }
     }
 
@@ -293,6 +300,7 @@ impl Replica {
         let grants = self.grants(env, env.now);
         let recorded = Message::Shard(self.shard, ShardMessage::Recorded { token, grants });
         env.writer.flush(env.now);
+        self.tell_floors(env, peer);
         env.writer.after_sync(AfterSync::Send(Lane::Stream, peer, recorded));
     }
 
@@ -327,7 +335,12 @@ impl Replica {
             self.tell_claim(env, peer);
         }
         self.greet_predecessors(env);
+        let epoch = self.epoch;
         self.choose_peers(env);
+        // A region that has been barred would otherwise learn of it from its first writes.
+        if self.has_come_since(peer.region, epoch) && self.peer(peer.region) == Some(peer) {
+            self.tell_floors(env, peer);
+        }
     }
 
     /// An incarnation is on its node's disk before it is in good standing. So a disk that does not know of one that
@@ -420,6 +433,7 @@ impl Replica {
             self.drop_goals(env);
         }
         self.status = status;
+        self.closing.closed = 0;
         self.unused.take_if(|_| status == ReplicaStatus::Good && !Rule::VacancyEndsBeforeVotes.is_off());
         self.succession.begin_again();
         self.witnessed = env.quorum().each(|_| None);
@@ -500,7 +514,7 @@ impl Replica {
         let (enlisted, blank) = (self.enlisted.clone(), ReplicaRecord::blank(table.quorum()));
         let mut record = ReplicaRecord { table, served, salvage, enlisted, cursors, ..blank };
         (record.is_new_holder, record.borne_out) = (self.is_new_holder, self.borne_out);
-        record.void = *self.void();
+        (record.void, record.floors) = (*self.void(), self.closing.floors);
         if let Some(recovery) = &self.recovery
             && let Some((holder, status)) = recovery.ends_as()
         {

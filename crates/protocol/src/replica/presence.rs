@@ -20,11 +20,6 @@ impl Replica {
         known.filter(|known| known.0 == incarnation).map(|(_, until)| until)
     }
 
-    /// This replica knows of every vote that the present holders cast before this time.
-    pub fn all_votes_known_until(&self, env: &Env) -> Option<Instant> {
-        self.known_of_each(env).iter().copied().min().flatten()
-    }
-
     /// It knows of every slot that was chosen before this time, since each has a vote from any majority.
     pub fn chosen_slots_known_until(&self, env: &Env) -> Option<Instant> {
         let mut times = self.known_of_each(env);

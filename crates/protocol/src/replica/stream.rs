@@ -20,6 +20,8 @@ pub(super) struct Stream {
     pub gap: Option<Pull>,
     /// What [`Stream::votes_known_until`] said when the source last changed.
     known_earlier: Option<(Incarnation, Instant)>,
+    /// The floors that this source has last told of.
+    pub floors: crate::Floors,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,7 +49,7 @@ impl Stream {
         self.source.map(|source| source.node)
     }
 
-    fn is_gapless(&self) -> bool {
+    pub fn is_gapless(&self) -> bool {
         self.gap.is_none() || Rule::NoGap.is_off()
     }
 
@@ -69,7 +71,7 @@ impl Stream {
     fn switch(&mut self, env: &Env, source: Option<Source>) {
         self.advance_cursor(env);
         self.known_earlier = self.votes_known_until(env);
-        self.source = source;
+        (self.source, self.floors) = (source, Default::default());
         self.gap = source.map(|source| {
             let usable = |cursor: &Cursor| {
                 cursor.incarnation == source.incarnation || Rule::NewStreamFromTheStart.is_off()

@@ -55,7 +55,7 @@ impl Plan {
             settings.reach = settings.pipeline;
         }
         let nodes = if settings.shards > 1 && quorum != Quorum::ONE && random.percent(30) { 2 } else { 1 };
-        let setup = Setup {
+        let mut setup = Setup {
             pace: pace(random, settings.quorum),
             settings,
             nodes,
@@ -63,6 +63,7 @@ impl Plan {
             link_timeout: random.one_of(&[100 * MILLIS, SECOND, 60 * SECOND]),
             conflicts: seed.is_multiple_of(5),
             strained_until: if seed % 17 == 3 { 5 * SECOND } else { 0 },
+            closes_until: 0,
             forecasters: match seed % 19 {
                 0..3 => Nodes::default(),
                 3..6 => Nodes::of_regions(Rng::with_seed(seed).regions(quorum)),
@@ -71,6 +72,9 @@ impl Plan {
             seed: random.u64(..),
         };
         let length = random.u64(2 * SECOND..12 * SECOND);
+        if matches!(seed % 31, 2 | 4..=8 | 20..=23) {
+            setup.closes_until = length;
+        }
         let (groups, heal_majority_first) = (random.one_of(&[1, 1, 1, 2, 2, 3, 6]), random.percent(40));
         Plan {
             setup,

@@ -79,6 +79,10 @@ pub enum Command {
         #[arg(key, optional)]
         overlap: bool,
     },
+    /// Closes a time in the group's shard, and waits until it is closed.
+    Close(Node, u64),
+    /// Reads all keys at a time that the node has closed, and waits for the answer.
+    ReadAt(Node, u64),
     /// Lets milliseconds pass.
     Run(u64),
     /// Lets time pass until one of these nodes gives that cue.
@@ -216,6 +220,7 @@ fn setup(options: &[(String, String)], base: Option<Settings>) -> Result<Setup, 
         link_timeout: 10 * LIMIT,
         conflicts: false,
         strained_until: 0,
+        closes_until: 0,
         forecasters,
         seed: 0,
     })
@@ -284,6 +289,16 @@ impl Stage {
             }
             Command::Load { readers, writers, rounds, every, overlap } => {
                 return self.load((readers, Keys(if overlap { 2 } else { 1 })), writers, rounds, every);
+            }
+            Command::Close(node, time) => {
+                let (shard, began) = (self.world.shard_of(self.group), self.world.now());
+                self.world.begin_close(node, shard, time);
+                self.wait(|stage| stage.world.host(node).is_some_and(|it| it.closed_until(shard) >= time))?;
+                let tenths = (self.world.now() - began).div_ceil(100 * MILLIS);
+                return Ok(format!("{node} closes {time} within {} ms\n", tenths * 100));
+            }
+            Command::ReadAt(node, time) => {
+                self.request(node, Ask::Read(Keys::ALL, Freshness::Closed(time)), true)?
             }
             Command::Run(millis) => self.pass(millis * MILLIS),
             Command::Until(nodes, cue) => {
@@ -453,6 +468,7 @@ impl Stage {
         let lines = (1..).zip(entries).map(|(slot, (entry, _))| {
             let writes = entry.txns.iter().map(|txn| Write::of(txn).0.to_string());
             let writes = writes.chain((!head.admits(entry)).then(|| "(not executed)".into()));
+            let writes = writes.chain((entry.floor > 0).then(|| format!("(above {})", entry.floor)));
             head = head.after(entry);
             let parts: Vec<String> = writes
                 .chain(entry.lease_regions.map(|regions| format!("(lease regions: {})", letters(regions))))

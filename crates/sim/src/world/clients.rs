@@ -7,7 +7,7 @@ use quorate_protocol::{Answer, Freshness, GroupId, IfAlone, ReadStamp, Slot, Tic
 use super::{Local, Micros, SECOND, World};
 use crate::disk::Mistake;
 use crate::names::{Node, group_number};
-use crate::oracle::Missing;
+use crate::oracle::{Closed, Missing};
 use crate::rows::{Keys, Write};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -165,6 +165,10 @@ impl World {
         let slot = self.disk(node).applied(group);
         let if_alone = match ask {
             Ask::Glance(_) => IfAlone::Tell,
+            Ask::Read(_, Freshness::Closed(time)) => {
+                self.oracle.closed(group, Closed { node, time, last: slot, is_fenced: true });
+                IfAlone::Wait
+            }
             Ask::Read(keys, freshness) if freshness != Freshness::Provisional => {
                 self.oracle.read(node, group, keys, pending.floor, slot);
                 if freshness != Freshness::ForUpdate {

@@ -302,6 +302,7 @@ impl World {
             }),
             Local::Done(done) => self.call(node, |host, now| host.done(now, *done)),
             Local::Request(request) => self.serve(request),
+            Local::Close(close) => self.pursue_close(node, close),
         }
     }
 

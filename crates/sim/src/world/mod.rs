@@ -3,6 +3,7 @@
 //! Nothing here decides to inject a fault or to send a request. Scripts and random runs do.
 
 mod clients;
+mod closes;
 mod cue;
 mod faults;
 mod lag;
@@ -51,6 +52,8 @@ pub struct Setup {
     pub conflicts: bool,
     /// Until then, hosts are told at random how full their links are, and every clogged lane crawls.
     pub strained_until: Micros,
+    /// Until then, nodes close times at random.
+    pub closes_until: Micros,
     /// The nodes whose disks make forecasts. The others decline, as a real one does that is short of memory.
     pub forecasters: Nodes,
     pub seed: u64,
@@ -73,6 +76,7 @@ enum Local {
     Run(Box<Job>, u64),
     Done(Box<Done>),
     Request(Request),
+    Close(closes::Close),
 }
 
 pub struct World {
@@ -179,6 +183,7 @@ impl World {
     fn housekeeping(&mut self) {
         self.follow_map();
         self.strain_at_random();
+        self.close_at_random();
         self.tend_links();
         self.report_damage();
         self.check_timeouts();

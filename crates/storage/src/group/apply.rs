@@ -420,6 +420,6 @@ impl<'a> Decided<'a> {
 
 /// A vote and the chosen entry nearly always share their transactions, which saves comparing them.
 fn is_same(one: &Entry, other: &Entry) -> bool {
-    (one.lease_regions, one.origin) == (other.lease_regions, other.origin)
+    (one.lease_regions, one.origin, one.floor) == (other.lease_regions, other.origin, other.floor)
         && (Arc::ptr_eq(&one.txns, &other.txns) || one.txns == other.txns)
 }

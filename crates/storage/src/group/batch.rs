@@ -45,10 +45,12 @@ pub fn append(parts: &Parts, partition: Partition, batch: Batch) {
                 continue;
             }
             Record::Unvote(..) => continue,
-            Record::Replica(shard, replica) => {
-                let void = replica.void;
-                Logged::ReplicaWithVoid(shard, Box::new((*replica, void)))
-            }
+            Record::Replica(shard, replica) => match (replica.void, replica.floors) {
+                (void, floors) if floors.are_unused() => {
+                    Logged::ReplicaWithVoid(shard, Box::new((*replica, void)))
+                }
+                (void, floors) => Logged::ReplicaWithFloors(shard, Box::new((*replica, void, floors))),
+            },
             Record::Stop(group, stop) => {
                 // A restart would execute the log again, and might not bring back the copy that is to be kept aside.
                 if stop.is_some() {
@@ -98,6 +100,10 @@ impl Memory {
             }
             Logged::ReplicaWithVoid(shard, both) => {
                 let replica = quorate_protocol::ReplicaRecord { void: both.1, ..both.0.clone() };
+                self.metadata.replicas.insert(*shard, replica);
+            }
+            Logged::ReplicaWithFloors(shard, all) => {
+                let replica = quorate_protocol::ReplicaRecord { void: all.1, floors: all.2, ..all.0.clone() };
                 self.metadata.replicas.insert(*shard, replica);
             }
             Logged::Stop(group, Some(stop)) => drop(self.metadata.stopped.insert(*group, *stop)),

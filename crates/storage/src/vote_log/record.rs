@@ -82,6 +82,8 @@ pub enum Logged {
     NodeValue(Bytes, Bytes),
     /// A replica's record, with the field that its encoding leaves out.
     ReplicaWithVoid(Shard, Box<(ReplicaRecord, quorate_protocol::Void)>),
+    /// The same once a time has been closed, from version 13.
+    ReplicaWithFloors(Shard, Box<(ReplicaRecord, quorate_protocol::Void, quorate_protocol::Floors)>),
 }
 
 impl Logged {

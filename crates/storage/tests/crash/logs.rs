@@ -154,14 +154,14 @@ impl Mailbox {
         };
         let readers =
             (random.u8(..8) == 0).then(|| Quorum::FIVE.regions().filter(|_| random.bool()).collect());
-        let chosen = Entry { txns: txns.into(), lease_regions: readers, origin: None };
+        let chosen = Entry { txns: txns.into(), lease_regions: readers, ..Entry::default() };
         let other = upsert(self.id, 9, noise(random.usize(..2000), &mut random), &mut random);
         [
             chosen,
             Entry {
                 txns: [transaction(slot, vec![other], &mut random)].into(),
                 lease_regions: readers,
-                origin: None,
+                ..Entry::default()
             },
         ]
     }

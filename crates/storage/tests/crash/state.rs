@@ -7,7 +7,8 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use quorate_entity::{Catalog, MemoryRows, Rows};
 use quorate_protocol::{
-    AcceptorState, Ballot, Disk, GroupId, Head, ReplicaRecord, Saved, Shard, Slot, Stamp, Stop, Stored, Void,
+    AcceptorState, Ballot, Disk, Floors, GroupId, Head, ReplicaRecord, Saved, Shard, Slot, Stamp, Stop,
+    Stored, Void,
 };
 use quorate_storage::{Reach, Store, View};
 use serde::{Deserialize, Serialize};
@@ -36,9 +37,10 @@ pub struct Acceptor {
     pub stop: Option<Stop>,
 }
 
-/// A record, and apart from it the field that its encoding leaves out.
-pub fn split(record: &ReplicaRecord) -> (ReplicaRecord, Void) {
-    (ReplicaRecord { void: Void::default(), ..record.clone() }, record.void)
+/// A record, and apart from it the fields that its encoding leaves out.
+pub fn split(record: &ReplicaRecord) -> (ReplicaRecord, Void, Floors) {
+    let (void, floors) = Default::default();
+    (ReplicaRecord { void, floors, ..record.clone() }, record.void, record.floors)
 }
 
 /// What the batches of one partition have written.
@@ -46,7 +48,7 @@ pub fn split(record: &ReplicaRecord) -> (ReplicaRecord, Void) {
 pub struct Records {
     pub stamp: Stamp,
     /// As [`split`] gives them.
-    pub replicas: BTreeMap<Shard, (ReplicaRecord, Void)>,
+    pub replicas: BTreeMap<Shard, (ReplicaRecord, Void, Floors)>,
     /// It has an item for each of the partition's groups.
     pub acceptors: BTreeMap<User, Acceptor>,
     /// The copies that have been kept aside.

@@ -41,7 +41,8 @@ impl<R: Rows> Group<'_, R> {
         let mark =
             self.rows.get(&row).map_err(Interrupt::Failed)?.filter(|_| QueueRule::MarkSkipsCopies.holds());
         let before = mark.as_deref().map(Position::of_mark).transpose()?;
-        let (mut draft, mut mark) = (Draft::new(&self.head, parcel.now, Format::Five), None);
+        let (mut draft, mut mark) =
+            (Draft::new(&self.head, parcel.now, Format::Five).above(self.floor), None);
         for (&position, change) in positions.iter().zip(&parcel.changes).filter(|&(&it, _)| Some(it) > before)
         {
             match draft.add(&self.rows, &self.head, change, &mut self.budget) {
@@ -71,7 +72,7 @@ impl<R: Rows> Group<'_, R> {
         }
         if left.letters < before.letters {
             self.unfinished().outbox = Some(left).filter(|it| it.letters > 0);
-            self.adopt(Draft::new(&self.head, removal.now, Format::Five), removal.now)?;
+            self.adopt(Draft::new(&self.head, removal.now, Format::Five).above(self.floor), removal.now)?;
         }
         Ok(self.has_taken(removal))
     }

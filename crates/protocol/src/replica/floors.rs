@@ -1,0 +1,201 @@
+//! Closing times. A time is *closed* at a replica once it has heard of every slot in which an entry with a lower floor
+//! will ever be executed. Times are only numbers here, and no step looks at a wall clock.
+//!
+//! A proposal is its leader's vote. So a region that has told of its floor, behind its votes, hides no proposal and makes
+//! no more. One that does not answer is *barred* by a majority instead (`group/barred.rs`). `docs/protocol.md` has the
+//! argument. Script: times/a_closed_time_gains_no_write
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::Replica;
+use crate::context::Env;
+use crate::report::Event;
+use crate::rules::Rule;
+use crate::writer::AfterSync;
+use crate::{Incarnation, Instant, Lane, Message, NodeId, RegionId, Seq, ShardMessage};
+
+/// A region that has left a close unanswered for this long is barred.
+const BAR_AFTER: Duration = Duration::from_millis(500);
+/// A link loses nothing while it is up, but a peer may have been out of good standing.
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(300);
+
+/// For each region, the least floor that its entries must have for this replica to vote on them. That of the replica's
+/// own region is the floor that it gives its entries, and no other is higher. They only rise.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Floors([u64; 7]);
+
+impl Floors {
+    /// Whether no time has ever been closed, as in every cluster below version 13. Such floors are neither stored nor sent.
+    pub fn are_unused(&self) -> bool {
+        *self == Floors::default()
+    }
+
+    fn of(&self, region: RegionId) -> u64 {
+        self.0.get(region.index()).copied().unwrap_or_default()
+    }
+
+    fn with(mut self, region: RegionId, floor: u64) -> Floors {
+        self.0[region.index()] = floor.max(self.of(region));
+        self
+    }
+
+    /// The higher floor for each region.
+    #[must_use]
+    pub fn union(self, other: Floors) -> Floors {
+        Floors(std::array::from_fn(|index| self.0[index].max(other.0[index])))
+    }
+
+    fn highest(&self) -> u64 {
+        self.0.into_iter().fold(0, u64::max)
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Closing {
+    pub floors: Floors,
+    /// The floors that are durable.
+    saved: Floors,
+    /// The floors that each batch will make durable, in order.
+    saving: Vec<(Seq, Floors)>,
+    /// What the peers have been asked for since that time.
+    asked: (Floors, Instant),
+    /// The highest time that has been found closed since the replica came into good standing.
+    pub closed: u64,
+}
+
+impl Closing {
+    pub fn resuming(floors: Floors) -> Closing {
+        Closing { floors, saved: floors, ..Closing::default() }
+    }
+
+    fn note_synced(&mut self, synced: Seq) {
+        let done = self.saving.partition_point(|&(seq, _)| seq <= synced);
+        self.saved = self.saving.drain(..done).next_back().map_or(self.saved, |(_, floors)| floors);
+    }
+}
+
+impl Replica {
+    /// The least floor of that region's entries on which this replica votes.
+    pub fn floor(&self, region: RegionId) -> u64 {
+        self.closing.floors.of(region)
+    }
+
+    pub fn closed_until(&self) -> u64 {
+        self.closing.closed
+    }
+
+    /// This replica has heard of every proposal with a lower floor that the region makes under that incarnation.
+    pub fn floor_told_by(&self, env: &Env, region: RegionId, incarnation: Incarnation) -> Option<u64> {
+        (incarnation == self.incarnation(region)).then(|| self.floors_told_by(env, region).of(region))
+    }
+
+    fn floors_told_by(&self, env: &Env, region: RegionId) -> Floors {
+        match self.streams.get(region.index()) {
+            _ if region == env.me.region && Rule::FloorIsSyncedFirst.is_off() => self.closing.floors,
+            _ if region == env.me.region => self.closing.saved,
+            Some(stream) if stream.is_gapless() => stream.floors,
+            _ => Floors::default(),
+        }
+    }
+
+    /// Does what is due to close `time` for somebody who has waited since `began`, and returns whether it is closed.
+    pub fn close(&mut self, env: &mut Env, time: u64, began: Instant) -> bool {
+        if time <= self.closing.closed {
+            return true;
+        }
+        self.closing.note_synced(env.writer.synced());
+        let closed = env.quorum().each(|region| self.closed_to(env, region));
+        self.closing.closed = self.closing.closed.max(closed.iter().copied().fold(u64::MAX, u64::min));
+        if time <= self.closing.closed {
+            return true;
+        }
+        let is_overdue = env.now.since(began) > env.patience(BAR_AFTER);
+        let lacking = env.quorum().others(env.me.region).filter(|region| closed[region.index()] < time);
+        let barred = lacking.filter(|&region| is_overdue || self.is_absent(env, region));
+        let wanted = barred.chain([env.me.region]).fold(Floors::default(), |all, it| all.with(it, time));
+        if env.now.since(self.closing.asked.1) > env.patience(ASK_AGAIN_AFTER) {
+            self.closing.asked = (Floors::default(), env.now);
+        }
+        let asked = self.closing.asked.0.union(wanted);
+        if std::mem::replace(&mut self.closing.asked.0, asked) != asked {
+            env.count(Event::CloseAsked);
+            self.raise_floors(env, wanted);
+            self.peers().for_each(|peer| self.tell(env, peer, ShardMessage::Close(wanted)));
+        }
+        false
+    }
+
+    /// Whether it is no use waiting for that region. One that is merely unwell is waited for until it has been late once,
+    /// because a bar costs it the entries that are on their way.
+    fn is_absent(&self, env: &Env, region: RegionId) -> bool {
+        (self.is_below_its_bar(region) || self.peer(region).is_none()) && !self.is_in_touch(env, region)
+    }
+
+    /// Up to what time that region can hide no proposal from this replica.
+    fn closed_to(&self, env: &Env, region: RegionId) -> u64 {
+        let mut told = env.quorum().each(|teller| self.floors_told_by(env, teller).of(region));
+        let by_itself = told[region.index()];
+        told.sort_unstable();
+        by_itself.max(told[env.quorum().spare()])
+    }
+
+    /// Takes the higher floor for each region, and the highest of all for its own.
+    fn raise_floors(&mut self, env: &mut Env, floors: Floors) {
+        let raised = self.closing.floors.union(floors).with(env.me.region, floors.highest());
+        if std::mem::replace(&mut self.closing.floors, raised) != raised {
+            self.closing.note_synced(env.writer.synced());
+            self.closing.saving.pop_if(|(seq, _)| *seq == env.writer.open());
+            self.closing.saving.push((env.writer.open(), raised));
+            self.save(env);
+        }
+    }
+
+    pub(super) fn on_close(&mut self, env: &mut Env, peer: NodeId, floors: Floors) {
+        if self.peer(peer.region) == Some(peer) {
+            self.raise_floors(env, floors);
+            self.tell_floors(env, peer);
+        }
+    }
+
+    /// The floors leave once they are durable, and so behind every vote that has been cast until now.
+    /// Script: times/a_floor_outlasts_a_crash
+    pub(super) fn tell_floors(&self, env: &mut Env, peer: NodeId) {
+        let message = Message::Shard(self.shard, ShardMessage::Floors(self.closing.floors));
+        match self.closing.floors.are_unused() {
+            true => {}
+            false if Rule::FloorIsSyncedFirst.is_off() => env.send(peer, message),
+            false => env.writer.after_sync(AfterSync::Send(Lane::Stream, peer, message)),
+        }
+    }
+
+    /// Tells a peer of its bar, unless it knows. Script: times/a_candidate_learns_of_its_bar
+    pub fn tell_of_bar(&self, env: &mut Env, peer: NodeId) {
+        if self.is_below_its_bar(peer.region) && !Rule::CandidatesLearnOfTheirBars.is_off() {
+            self.tell_floors(env, peer);
+        }
+    }
+
+    pub fn hear_of_bar(&mut self, env: &mut Env, bar: u64) {
+        if bar > self.floor(env.me.region) {
+            self.raise_floors(env, Floors::default().with(env.me.region, bar));
+            self.peers().for_each(|peer| self.tell_floors(env, peer));
+        }
+    }
+
+    fn is_below_its_bar(&self, region: RegionId) -> bool {
+        self.streams[region.index()].floors.of(region) < self.floor(region)
+    }
+
+    /// A replica that recovers takes its peers' bars too, since its predecessor may have been counted in any of them.
+    /// Script: times/a_floor_outlasts_a_lost_disk
+    pub(super) fn on_floors(&mut self, env: &mut Env, peer: NodeId, floors: Floors) {
+        if self.peer(peer.region) == Some(peer) {
+            self.streams[peer.region.index()].floors = floors;
+            self.hear_of_bar(env, floors.of(env.me.region));
+        } else if self.recovery.is_some() && !Rule::RecoveryCopiesFloors.is_off() {
+            self.raise_floors(env, floors);
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! Closes times, and checks that a closed time gains no write.
+
+use quorate_protocol::{Footprint, Freshness, Instant, Lag, Shard, Slot};
+
+use super::{Ask, Local, MILLIS, Request, SECOND, World};
+use crate::names::{self, Node};
+use crate::oracle::Closed;
+use crate::rows::Keys;
+
+/// No run uses more groups than this.
+const GROUPS: u8 = 8;
+
+/// A time that a node is closing.
+#[derive(Clone, Copy)]
+pub(super) struct Close {
+    shard: Shard,
+    time: u64,
+    began: Instant,
+}
+
+impl World {
+    /// The node goes on with it until the time is closed, or five seconds have passed.
+    pub fn begin_close(&mut self, node: Node, shard: Shard, time: u64) {
+        if self.is_awake(node) {
+            let began = self.call(node, |_, now| now);
+            self.pursue_close(node, Close { shard, time, began });
+        }
+    }
+
+    pub(super) fn close_at_random(&mut self) {
+        for node in self.awake().iter().filter(|_| self.now() < self.setup.closes_until).collect::<Vec<_>>() {
+            if self.random.u8(..8) == 0 {
+                let shard = Shard(self.random.u16(..self.setup.settings.shards));
+                // Its wall clock may show anything.
+                let time = self.now() + self.random.u64(1..SECOND);
+                self.begin_close(node, shard, time);
+            }
+        }
+    }
+
+    pub(super) fn pursue_close(&mut self, node: Node, close: Close) {
+        let Close { shard, time, began } = close;
+        match self.call(node, |host, now| (host.close(now, shard, time, began), now.since(began))) {
+            (Some(true), _) => self.note_closed(node, shard, time),
+            (Some(false), waited) if waited.as_secs() < 5 => {
+                self.schedule(node, 5 * MILLIS, Local::Close(close))
+            }
+            _ => {}
+        }
+    }
+
+    /// A read of the whole shard would now wait for the slots that the host lists, and for no others.
+    fn note_closed(&mut self, node: Node, shard: Shard, time: u64) {
+        self.note(format_args!("{node} has closed {time}"));
+        self.count("run: a time was closed");
+        let lagging =
+            self.process(node).host.lagging(&[shard], &Footprint::Everything, 2 * usize::from(GROUPS));
+        let Some(lagging) = lagging else { return };
+        let shards = self.setup.settings.shards;
+        for group in (0..GROUPS).map(names::group).filter(|it| it.shard(shards) == shard) {
+            let last = match lagging.get(&group) {
+                None => self.machines[node.index()].drive.visible.applied(group),
+                Some(&Lag::Until(slot)) => slot,
+                Some(_) => continue,
+            };
+            self.oracle.closed(group, Closed { node, time, last, is_fenced: false });
+            if self.now() < self.setup.closes_until
+                && (last > Slot(0) || group == names::group(0))
+                && self.random.u8(..4) == 0
+            {
+                let ask = Ask::Read(Keys::ALL, Freshness::Closed(time));
+                self.request(Request { node, group, ask });
+            }
+        }
+    }
+}
