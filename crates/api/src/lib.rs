@@ -22,7 +22,7 @@ pub mod wire;
 
 pub use auth::{Access, Grant, Guard, Hash, Pass, Protection, Security};
 pub use datastore::{
-    Answer, Caller, Changes, Library, Method, Naming, Order, failed_harmlessly, project_of, relay,
+    Answer, Caller, Changes, Library, Method, Naming, Order, Sight, failed_harmlessly, project_of, relay,
 };
 pub use message::Message;
 pub use metrics::{Stopwatch, flush as flush_metrics};

@@ -106,6 +106,15 @@ pub enum Request<'a> {
     Unwatch(u64),
 }
 
+/// What a call needs because of the gateway's other calls, which its node may not have seen.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Needs {
+    /// A snapshot read must show every slot that was chosen longer ago.
+    pub max_lag: Option<Duration>,
+    /// The commit is one part of a client's commit, which has so many.
+    pub parts: usize,
+}
+
 /// What a node answers.
 #[derive(Serialize, Deserialize)]
 pub enum Reply {

@@ -156,7 +156,7 @@ impl<R: Replicas> Router<R> {
         let group = (self.replicas.shard_of(request.group), request.group);
         let (floor, request) = match self.floors.get(group, node, uptime()) {
             (floor, None) => (floor, request),
-            (floor, lag) => (floor, &Arc::new(request.with(|it| it.max_lag = lag))),
+            (floor, lag) => (floor, &Arc::new(request.with(|it| it.max_lag = it.max_lag.or(lag).min(lag)))),
         };
         let mut answer = self.read_at(node, request, is_overflow, deadline).await?;
         if answer.0.slot < floor {

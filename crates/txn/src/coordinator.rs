@@ -205,6 +205,11 @@ impl Coordinator {
         self.table.begin(handle.id, tenant, now);
     }
 
+    /// Whether a transaction is open, and no node has answered for it.
+    pub fn is_homeless(&mut self, id: TxnId, now: Instant) -> bool {
+        self.table.touch(id, now).is_some_and(|open| open.held.is_none())
+    }
+
     /// Abandons the transactions that are too old or too idle. Their homes do the same by themselves.
     pub fn expire(&mut self, now: Instant) {
         self.table.expire(now);

@@ -10,7 +10,7 @@ use quorate_worker::attention::{Awake, caught_up};
 use super::Library;
 use super::gateway::Errand;
 use crate::server::Arrivals;
-use crate::wire::Stamps;
+use crate::wire::{Needs, Stamps};
 
 /// What a node knows of the sender of a call.
 #[derive(Clone)]
@@ -28,6 +28,7 @@ pub struct Caller {
     pub(super) stamps: Option<Stamps>,
     /// The region that its gateway is nearest to.
     pub(super) origin: Option<RegionId>,
+    pub(super) needs: Needs,
 }
 
 impl Caller {
@@ -41,6 +42,7 @@ impl Caller {
             errand: None,
             stamps: None,
             origin: None,
+            needs: Needs::default(),
         }
     }
 
@@ -54,8 +56,9 @@ impl Caller {
         errand: Option<Arc<Errand>>,
         stamps: Stamps,
         origin: Option<RegionId>,
+        needs: Needs,
     ) -> Caller {
-        Caller { errand, stamps: Some(stamps), origin, ..self }
+        Caller { errand, stamps: Some(stamps), origin, needs, ..self }
     }
 
     pub(super) fn errand(&self) -> Option<&Errand> {

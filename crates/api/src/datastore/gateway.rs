@@ -27,7 +27,7 @@ use super::{Call, Caller, Datastore, Library, Method, errors, invalid};
 use crate::auth::{Access, Pass};
 use crate::message::Message;
 use crate::transaction::{Handle, TxnStatus, unguessable};
-use crate::wire::Stamps;
+use crate::wire::{Needs, Stamps};
 
 /// A client's call, as a gateway passes it on.
 #[derive(Clone, Serialize, Deserialize)]
@@ -50,6 +50,23 @@ pub struct Order {
     /// It commits a transaction that writes several groups. A hedge would double that work, and abort it if it failed.
     #[serde(skip)]
     pub takes_locks: bool,
+    /// What it shows, if it is a snapshot read.
+    #[serde(skip)]
+    pub sight: Option<Sight>,
+    /// They travel at the end of its frame.
+    #[serde(skip)]
+    pub needs: Needs,
+}
+
+/// The groups that a snapshot read shows.
+#[derive(Clone)]
+pub enum Sight {
+    /// This one, in a state that its node takes anew.
+    One(GroupId),
+    /// Any of these, perhaps in the state of an earlier batch.
+    Some(Vec<GroupId>),
+    /// Any at all.
+    All,
 }
 
 /// The id of a commit that had none, or of the transaction that a read begins.
@@ -76,7 +93,14 @@ impl Order {
             is_provisional: false,
             also_reads: Vec::new(),
             takes_locks: false,
+            sight: None,
+            needs: Needs::default(),
         }
+    }
+
+    /// Whether it is a part of a commit that waits for its project's share.
+    pub fn is_of_a_wide_commit(&self) -> bool {
+        self.needs.parts > quorate_worker::FREE_GROUPS
     }
 
     /// About how many bytes it takes.
@@ -140,7 +164,7 @@ impl Datastore {
         stamps: Stamps,
         origin: Option<RegionId>,
     ) -> Answer {
-        let Order { method, library, request, step, naming, is_provisional, .. } = order;
+        let Order { method, library, request, step, naming, is_provisional, needs, .. } = order;
         let opens_a_home = step == Step::Read(None);
         let is_provisional =
             pass.map_or(is_provisional, |pass| pass.grant.reads_provisionally(is_provisional));
@@ -153,7 +177,7 @@ impl Datastore {
         let errand =
             (step != Step::Plain).then(|| Arc::new(Errand { step, naming, ticket, fate: Mutex::default() }));
         // The caller notices a suspension of the machine from now on, and the boot clock has counted an earlier one.
-        let caller = Caller::new(library, None).on_errand(errand.clone(), stamps, origin);
+        let caller = Caller::new(library, None).on_errand(errand.clone(), stamps, origin, needs);
         let deadline = match method.reads() {
             true => {
                 std::time::Instant::now()

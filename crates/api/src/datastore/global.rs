@@ -59,7 +59,8 @@ impl Call<'_> {
         if let Some(plan) = query.plan() {
             return Ok(splice(&plan.body, None));
         }
-        let reply = self.router.gather(query, how == Consistency::Snapshot, self.deadline).await;
+        let lag = (how == Consistency::Snapshot, self.caller.needs.max_lag);
+        let reply = self.router.gather(query, lag, self.deadline).await;
         let reply = reply.map_err(failed)?;
         reply.check_end().map_err(invalid)?;
         Ok(self.global_message(&reply, time))

@@ -54,7 +54,7 @@ pub use caller::Caller;
 use envelope::Envelope;
 pub use envelope::{Part, next_field};
 pub use errors::{failed_harmlessly, invalid};
-pub use gateway::{Answer, Naming, Order};
+pub use gateway::{Answer, Naming, Order, Sight};
 pub use library::Library;
 use prepare::{Action, Prepared, Sender, prepare};
 use read::Wanted;

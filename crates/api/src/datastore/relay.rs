@@ -22,7 +22,7 @@ use super::prepare::{Action, Bulk, Sender, prepare, set_apart};
 pub use super::read::splice;
 use super::request::MUTATIONS_FIELD;
 use super::results::Results;
-use super::{Library, MAX_INLINE_WEIGHT, Method, Naming, errors};
+use super::{Library, MAX_INLINE_WEIGHT, Method, Naming, Sight, errors};
 use crate::message::Message;
 pub use crate::server::time_limit::lift_time_limit;
 
@@ -43,6 +43,8 @@ pub struct Examined {
     pub intent: Intent,
     /// It is a query without an ancestor.
     pub is_global: bool,
+    /// As in [`Order::sight`](super::Order::sight).
+    pub sight: Option<Sight>,
 }
 
 /// What a request asks for.
@@ -122,6 +124,13 @@ pub fn examine(
     let is_in_transaction = handle.is_some() || begins.is_some();
     let takes_locks = matches!(&prepared.action, Action::Commit(writes) if writes.transactional && spans_groups(&writes.mutations));
     let is_global = matches!(prepared.action, Action::Global(..));
+    let sight = prepared.is_snapshot_read.then(|| match &prepared.action {
+        Action::Read(reads, _) => match &reads[..] {
+            [(group, read)] if read.continuation().is_none() => Sight::One(*group),
+            _ => Sight::Some(reads.iter().map(|it| it.0).collect()),
+        },
+        _ => Sight::All,
+    });
     let intent = match prepared.action {
         Action::Begin(options) => {
             begins = Some((is_read_only(&options), super::read_time::of_transaction(&options)?));
@@ -146,7 +155,7 @@ pub fn examine(
         Action::Rollback => Intent::Rollback,
         _ => Intent::Other,
     };
-    Ok(Examined { database: prepared.database, handle, begins, takes_locks, intent, is_global })
+    Ok(Examined { database: prepared.database, handle, begins, takes_locks, intent, is_global, sight })
 }
 
 fn spans_groups(mutations: &[Mutation]) -> bool {

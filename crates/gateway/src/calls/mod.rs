@@ -96,9 +96,9 @@ impl Calls {
                 Err(why) => return Err(Box::pin(self.unless_a_copy(&order, why)).await),
             }
         }
-        let Examined { database, mut handle, begins, takes_locks, intent, is_global } =
+        let Examined { database, mut handle, begins, takes_locks, intent, is_global, sight } =
             examine(&order, terms).await?;
-        order.takes_locks = takes_locks;
+        (order.takes_locks, order.sight) = (takes_locks, sight);
         let (end, patience) =
             if is_global { (deadline, deadline - Instant::now()) } else { (end, WRITE_LIFE) };
         is_global.then(relay::lift_time_limit);
@@ -113,6 +113,11 @@ impl Calls {
         let call = Call { coordinator: &self.coordinator, nodes, caller, delivery, database, deadline, end };
         // A client that can ask again hears within five seconds.
         let soon = call.within(patience);
+        if matches!(intent, Intent::ReadNothing | Intent::Commit(None))
+            && handle.is_some_and(|it| self.coordinator.lock().is_homeless(it.id, uptime()))
+        {
+            Box::pin(call.check_rights(soon)).await?;
+        }
         let (handle, ask, patience) = match (handle, intent) {
             (_, Intent::Begin) => {
                 return Ok(Message::of(&pb::BeginTransactionResponse {
@@ -184,8 +189,7 @@ impl Calls {
         parts: Vec<Part>,
         takes_locks: bool,
     ) -> Result<Message, Status> {
-        let (library, is_one_of_several, replies) =
-            (call.caller.library, parts.len() > 1, RefCell::new(Vec::new()));
+        let (library, count, replies) = (call.caller.library, parts.len(), RefCell::new(Vec::new()));
         let followed = call.delivery.filter(|_| library.resends());
         if let Some(delivery) = followed
             && !Unread::await_verdicts(self, content, library, delivery, call.within(WRITE_LIFE)).await
@@ -209,7 +213,8 @@ impl Calls {
         let commit = async |Part { group, request, places }| {
             let naming = Some(Naming { terms: *handle, places });
             let mut order = Order { naming, takes_locks, ..Order::plain(Method::Commit, library, request) };
-            let ask = Ask::Part { group, is_one_of_several };
+            order.needs.parts = count;
+            let ask = Ask::Part { group, is_one_of_several: count > 1 };
             let (ending, fate, last) = call.exchange(handle, ask, &mut order, PATIENCE).await;
             let reply = relay::conclude_part(ending, fate, last)?;
             replies.borrow_mut().extend(order.naming.map(|naming| (naming.places, reply)));

@@ -99,6 +99,14 @@ impl<N: Nodes> Call<'_, N> {
         timeout_at(self.end.into(), room.acquire_many(bytes.min(UPLOAD_BYTES) as u32)).await.ok()?.ok()
     }
 
+    /// Fails unless the gateway's token has a right to the project. Only nodes know that, so one is sent a lookup of no keys.
+    pub async fn check_rights(&self, end: Instant) -> Result<(), Status> {
+        let [project_id, database_id] = self.database.map(String::from);
+        let request = pb::LookupRequest { project_id, database_id, ..Default::default() }.encode_to_vec();
+        let order = Order::plain(Method::Lookup, self.caller.library, request.into());
+        self.send(To::Group(None), &order, end).await.1.map(drop)
+    }
+
     fn release(&self, handle: Handle, home: Home) {
         let ([project_id, database_id], transaction) =
             (self.database.map(String::from), handle.to_bytes(self.database));
@@ -116,7 +124,8 @@ impl<N: Nodes> Call<'_, N> {
         // A second copy of a plain commit would cancel the first.
         let may_hedge = (order.method.reads() || order.step != Step::Plain)
             && order.size() <= MAX_HEDGED_BYTES
-            && !order.takes_locks;
+            && !order.takes_locks
+            && !order.is_of_a_wide_commit();
         let (group, sent) = match to {
             To::Group(group) => (group, self.nodes.to_group(group, order, may_hedge, limit).await),
             To::Home(home) => {
@@ -151,7 +160,9 @@ impl<N: Nodes> Call<'_, N> {
                 (Heard { fate, home: None, has_strays, is_passing }, Err(failed_harmlessly(error)))
             }
         };
-        if result.as_ref().is_err_and(|why| why.code() == Code::DeadlineExceeded) {
+        // A library that would send the commit again at its deadline must hear well before.
+        let must_be_early = order.step == Step::Part && self.caller.library.resends_when_late();
+        if !must_be_early && result.as_ref().is_err_and(|why| why.code() == Code::DeadlineExceeded) {
             Box::pin(self.nodes.sleep(left().saturating_sub(TIME_TO_ANSWER))).await;
         }
         (heard, result)

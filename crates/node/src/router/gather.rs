@@ -41,6 +41,8 @@ struct Gather<'a> {
     router: &'a Router,
     query: Arc<GlobalQuery>,
     may_lag: bool,
+    /// The caller's own limit on that.
+    max_lag: Option<Duration>,
     bytes: usize,
     deadline: Instant,
     missing: BTreeSet<Shard>,
@@ -60,10 +62,15 @@ impl Drop for Gather<'_> {
 }
 
 impl Router {
-    /// Answers a query without an ancestor. Unless it `may_lag`, the answer reflects every write that was acknowledged before
+    /// Answers a query without an ancestor. Unless it may `lag`, which can have a limit, the answer reflects every write that was acknowledged before
     /// this call. It fails with [`Error::SnapshotLost`] if it cannot show the same state of each group as its earlier batches.
-    pub async fn gather(&self, query: GlobalQuery, may_lag: bool, deadline: Instant) -> Result<Reply, Error> {
-        let gathering = timeout_at(deadline.into(), self.gather_batch(query, may_lag, None, deadline));
+    pub async fn gather(
+        &self,
+        query: GlobalQuery,
+        lag: (bool, Option<Duration>),
+        deadline: Instant,
+    ) -> Result<Reply, Error> {
+        let gathering = timeout_at(deadline.into(), self.gather_batch(query, lag, None, deadline));
         gathering.await.unwrap_or(Err(Error::Deadline { sent: false }))
     }
 
@@ -78,7 +85,7 @@ impl Router {
         let mut watch =
             earlier.unwrap_or(Watch { parts: Vec::new(), scope: query.scope(), cutoff: Cutoff::default() });
         let gathering =
-            timeout_at(deadline.into(), self.gather_batch(query, false, Some(&mut watch), deadline));
+            timeout_at(deadline.into(), self.gather_batch(query, (false, None), Some(&mut watch), deadline));
         Ok((gathering.await.unwrap_or(Err(Error::Deadline { sent: false }))?, watch))
     }
 
@@ -86,7 +93,7 @@ impl Router {
     async fn gather_batch(
         &self,
         query: GlobalQuery,
-        may_lag: bool,
+        (may_lag, max_lag): (bool, Option<Duration>),
         watch: Option<&mut Watch>,
         deadline: Instant,
     ) -> Result<Reply, Error> {
@@ -97,6 +104,7 @@ impl Router {
                 router: self,
                 query: Arc::new(query),
                 may_lag,
+                max_lag,
                 bytes,
                 deadline,
                 missing,
@@ -215,9 +223,13 @@ impl<'a> Gather<'a> {
         let (peers, deadline, room) =
             (self.router.replicas(), self.deadline, MIN_ROOM.max(self.bytes / nodes));
         let max_lag = match &shards {
-            Shards::Named(shards) if self.may_lag => {
-                self.router.floors.max_lag_of_all(shards, node, uptime())
-            }
+            Shards::Named(shards) if self.may_lag => self
+                .router
+                .floors
+                .max_lag_of_all(shards, node, uptime())
+                .into_iter()
+                .chain(self.max_lag)
+                .min(),
             _ => None,
         };
         let request = GatherRequest {

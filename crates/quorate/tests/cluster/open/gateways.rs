@@ -43,8 +43,7 @@ async fn known_issue_3056_snapshot_reads_through_one_gateway_never_go_backwards(
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue 3107:")]
-async fn known_issue_3107_a_gateway_refuses_an_empty_transaction_in_another_project() {
+async fn a_gateway_refuses_an_empty_transaction_in_another_project() {
     let rig = three_regions(|options| options.secure = true).await;
     let created = rig.command("token create app --access write --project other --json");
     let created: serde_json::Value = serde_json::from_str(&created).unwrap();
@@ -56,7 +55,7 @@ async fn known_issue_3107_a_gateway_refuses_an_empty_transaction_in_another_proj
     eventually("a read is denied", is_denied).await;
     let outcome = async { client.commit(Some(client.begin().await?), Vec::new()).await }.await;
     drop(rig);
-    assert_eq!(outcome.expect_err("known issue 3107: it has committed").code(), Code::PermissionDenied);
+    assert_eq!(outcome.expect_err("it has committed").code(), Code::PermissionDenied);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
