@@ -43,6 +43,6 @@ macro_rules! folders {
 }
 
 folders!(
-    basics, catch_up, clocks, confirm, damage, divergence, health, late, leases, placement, recovery, traps,
-    turns
+    basics, catch_up, clocks, confirm, damage, divergence, health, late, leases, placement, recovery, times,
+    traps, turns
 );
