@@ -187,7 +187,7 @@ impl Client {
     /// Applies the mutations together and at most once, and rides out failures as [`Client::insist`] does.
     ///
     /// A node knows a second copy of a commit only by its transaction's id. Without one, the copy would overwrite what has been
-    /// written since the first. So a new transaction is begun only after `ABORTED`, which says that the last never commits.
+    /// written since the first. So a new transaction may be begun only after `ABORTED`, which says that this one never commits.
     pub fn commit_once(
         &self,
         project: &str,
@@ -195,15 +195,17 @@ impl Client {
         mutations: Vec<pb::Mutation>,
     ) -> Result<Vec<pb::MutationResult>> {
         let beginning = pb::BeginTransactionRequest { database_id: database.into(), ..Default::default() };
-        let mode = pb::commit_request::Mode::Transactional.into();
-        let mut commit =
-            pb::CommitRequest { database_id: database.into(), mode, mutations, ..Default::default() };
-        repeat(INSIST_FOR, is_aborted, || {
-            let begun: pb::BeginTransactionResponse = self.insist(project, "beginTransaction", &beginning)?;
-            commit.transaction_selector =
-                Some(pb::commit_request::TransactionSelector::Transaction(begun.transaction));
-            Ok(self.resend::<pb::CommitResponse>(project, "commit", &commit)?.mutation_results)
-        })
+        let begun: pb::BeginTransactionResponse = self.insist(project, "beginTransaction", &beginning)?;
+        let commit = pb::CommitRequest {
+            database_id: database.into(),
+            mode: pb::commit_request::Mode::Transactional.into(),
+            transaction_selector: Some(pb::commit_request::TransactionSelector::Transaction(
+                begun.transaction,
+            )),
+            mutations,
+            ..Default::default()
+        };
+        Ok(self.resend::<pb::CommitResponse>(project, "commit", &commit)?.mutation_results)
     }
 
     /// A node that has never answered is more likely a wrong address, and is not asked again.
@@ -246,6 +248,11 @@ impl Client {
 /// Whether a node has answered `ABORTED`.
 pub fn is_aborted(error: &anyhow::Error) -> bool {
     error.downcast_ref().is_some_and(quorate_api::RpcStatus::is_aborted)
+}
+
+/// Makes a call again while it is aborted, for as long as [`Client::insist`] would.
+pub fn outlast_aborts<T>(call: impl FnMut() -> Result<T>) -> Result<T> {
+    repeat(INSIST_FOR, is_aborted, call)
 }
 
 /// The `patience` counts from the first failure, since one call that waits for its project's share can outlast it.

@@ -30,6 +30,8 @@ pub struct Replica {
     pub rows: MemoryRows,
     pub catalog: Catalog,
     pub applied: Slot,
+    /// The floor of its next entries.
+    pub floor: u64,
     pub cost: Cell<Cost>,
     /// The hash of what each slot did.
     pub effects: Vec<u64>,
@@ -98,7 +100,7 @@ impl Replica {
     /// The same, where some may be postponed. As a node does, it first tries to be quick.
     pub fn try_apply(&mut self, txns: &[Txn]) -> Vec<Option<Outcome>> {
         self.applied = self.applied.next();
-        let entries = [Entry { txns: txns.into(), ..Entry::default() }];
+        let entries = [Entry { txns: txns.into(), floor: self.floor, ..Entry::default() }];
         let mut window = self.window.0.take();
         let mut apply = |effort| {
             quorate_entity::apply(self, &self.catalog, self.applied, &entries, effort, &mut window).unwrap()

@@ -9,7 +9,7 @@ use quorate_entity::pb;
 use quorate_entity::pb::key::path_element::IdType;
 use quorate_entity::pb::mutation::Operation;
 
-use crate::client::Client;
+use crate::client::{Client, is_aborted, outlast_aborts};
 
 /// A commit takes a round trip between regions, so many must be under way.
 const BATCHES_AT_ONCE: usize = 16;
@@ -18,6 +18,8 @@ const BATCH_ENTITIES: usize = 1000;
 const BATCH_BYTES: usize = 512 << 10;
 /// A transaction locks all its groups, if it has several.
 const BATCH_GROUPS: usize = 256;
+/// One that is aborted is split into so many.
+const SHARES: usize = 8;
 
 pub struct Writer<'scope, 'env> {
     client: &'env Client,
@@ -193,17 +195,49 @@ impl Batch {
                 };
                 client.insist::<pb::ReserveIdsResponse>(project, "reserveIds", &request)?;
             }
-            let results =
-                in_parts(&mutations, &|part| client.commit_once(project, &database_id, part.into()))?;
-            for (mutation, result) in mutations.iter().zip(results) {
-                match result.conflict_detected {
-                    true => written.conflicts.push(key_of(operation_of(mutation)?)?.clone()),
-                    false => written.entities += 1,
-                }
-            }
+            let conflicts = commit_groups(&mutations, true, &|part| {
+                client.commit_once(project, &database_id, part.into())
+            })?;
+            written.entities += (mutations.len() - conflicts.len()) as u64;
+            written.conflicts.extend(conflicts);
         }
         Ok(written)
     }
+}
+
+type Commit<'a> = dyn Fn(&[pb::Mutation]) -> Result<Vec<pb::MutationResult>> + Sync + 'a;
+
+/// Commits mutations of distinct keys, and returns the keys whose base versions did not hold.
+///
+/// Any older transaction that needs one of its locks aborts a wide one, and would do so again. So that is split, down to
+/// single groups, which take no lock. Only the shares of a whole batch get threads of their own.
+fn commit_groups(mutations: &[pb::Mutation], is_whole: bool, commit: &Commit) -> Result<Vec<pb::Key>> {
+    in_parts(mutations, &|part| {
+        let keys: Vec<&pb::Key> = part.iter().map(|it| key_of(operation_of(it)?)).collect::<Result<_>>()?;
+        let mut groups = BTreeMap::<u64, Vec<&pb::Mutation>>::new();
+        keys.iter().zip(part).for_each(|(key, it)| groups.entry(hash(key, 1)).or_default().push(it));
+        let groups = Vec::from_iter(groups.into_values());
+        match if groups.len() > 1 { commit(part) } else { outlast_aborts(|| commit(part)) } {
+            Err(error) if groups.len() > 1 && is_aborted(&error) => {}
+            results => {
+                let conflicts = keys.into_iter().zip(results?).filter(|(_, it)| it.conflict_detected);
+                return Ok(conflicts.map(|(key, _)| key.clone()).collect());
+            }
+        }
+        let shares = groups.chunks(groups.len().div_ceil(SHARES));
+        let commit_share = |share: &[Vec<&pb::Mutation>]| {
+            commit_groups(&Vec::from_iter(share.concat().into_iter().cloned()), false, commit)
+        };
+        let conflicts: Result<Vec<_>> = match is_whole {
+            false => shares.map(commit_share).collect(),
+            true => std::thread::scope(|threads| {
+                let running = Vec::from_iter(shares.map(|share| threads.spawn(move || commit_share(share))));
+                running.into_iter().map(|it| it.join().expect("a commit does not panic")).collect()
+            }),
+        };
+        // Some shares may have applied, so no error from here may invite another split.
+        conflicts.map(|it| it.concat()).context("a part of a batch has failed")
+    })
 }
 
 /// Commits the mutations, in several parts if they would replace too much. Only a node knows how large the stored entities are.
@@ -251,6 +285,29 @@ mod tests {
         let both = (1..=50).map(upsert).chain((1..=50).map(|id| Operation::Delete(key(id))));
         let arranged = super::arrange(both.collect());
         assert!(arranged.len() == 100 && arranged.is_sorted_by_key(|it| matches!(it, Operation::Delete(_))));
+    }
+
+    /// Bug 4760.
+    #[test]
+    fn a_batch_whose_locks_are_always_taken_is_written_group_by_group_and_once() {
+        use super::{IdType, Operation, pb};
+        let element = |id| pb::key::PathElement { kind: "K".into(), id_type: Some(IdType::Id(id)) };
+        let key = |id: i64| pb::Key { partition_id: None, path: vec![element(id % 100), element(id)] };
+        let delete = |id| pb::Mutation { operation: Some(Operation::Delete(key(id))), ..Default::default() };
+        let (mutations, applied) = (Vec::from_iter((0..300).map(delete)), std::sync::Mutex::new(Vec::new()));
+        let commit = |part: &[pb::Mutation]| {
+            let aborted: quorate_api::RpcStatus = prost::Message::decode(&[8, 10][..])?;
+            ensure!(part.len() <= 3, aborted);
+            applied.lock().unwrap().extend_from_slice(part);
+            let result = |it: &pb::Mutation| pb::MutationResult {
+                conflict_detected: *it == delete(207),
+                ..Default::default()
+            };
+            Ok(part.iter().map(result).collect())
+        };
+        assert_eq!(super::commit_groups(&mutations, true, &commit).unwrap(), [key(207)]);
+        let applied = applied.into_inner().unwrap();
+        assert!(applied.len() == 300 && mutations.iter().all(|it| applied.contains(it)));
     }
 
     /// Bug 4100.
