@@ -30,7 +30,8 @@ const RANDOM: i64 = 1 << 52;
 pub(super) const COUNTED: i64 = 1 << 51;
 /// How many ids a worker takes from the counter at once. It loses the rest of them when it stops.
 pub(super) const BLOCK: i64 = 1 << 20;
-/// How many blocks a salvage passes over. No id comes twice unless a cluster takes half as many, or has 32 salvages.
+const BLOCKS: i64 = COUNTED / BLOCK;
+/// How many blocks a salvage passes over. No id comes twice unless a cluster takes half as many, or has 20 salvages.
 const SALVAGE_STEP: i64 = 1 << 26;
 /// The most blocks that are passed over for one that is claimed.
 const MAX_STRIDE: i64 = 1 << 16;
@@ -143,9 +144,15 @@ impl Call<'_> {
                 "no ids were allocated: their counter has just been salvaged. Try again.",
             ));
         }
-        // A counter that format 11 has begun must keep its origin, or it could come to its own early blocks again.
-        let creation = self.node.map().creation.cluster.to_le_bytes();
-        let origin = if salted == count { &creation } else { self.node.config().cluster.id.as_bytes() };
+        // Each cluster starts somewhere else, so that data can be moved from one to another.
+        let mut origin = scatter(&[&self.node.map().creation.cluster.to_le_bytes()]);
+        if salted != count {
+            // Format 11 began at the id in the nodes' files, as did any cluster that its data may have come from, and it recorded
+            // no reservations. So its counter goes on far from there, at a place from which it cannot come round to there again.
+            origin = scatter(&[self.node.config().cluster.id.as_bytes()]) % BLOCKS
+                + BLOCKS / 8
+                + origin % (BLOCKS / 4);
+        }
         block(origin, salvage, count).ok_or_else(|| {
             Status::failed_precondition(
                 "this cluster has allocated all of its ids. Use incomplete keys in commits.",
@@ -166,13 +173,11 @@ impl Call<'_> {
 ///
 /// A salvage may set the counter back, while the blocks that it had counted are still in use. So each salvage moves
 /// all later blocks far on. Its name moves them a little too, since two salvages can have one number.
-fn block(origin: &[u8], salvage: Option<Salvage>, count: i64) -> Option<Range<i64>> {
-    let blocks = COUNTED / BLOCK;
-    // Each cluster starts somewhere else, so that data can be moved from one to another.
+fn block(origin: i64, salvage: Option<Salvage>, count: i64) -> Option<Range<i64>> {
     let moved = salvage
         .map_or(0, |it| i64::from(it.number) * SALVAGE_STEP + (it.name >> 1) as i64 % (SALVAGE_STEP / 2));
-    let first = COUNTED + (scatter(&[origin]) % blocks + moved + count % blocks) % blocks * BLOCK;
-    (1..=blocks).contains(&count).then_some(first..first + BLOCK)
+    let first = COUNTED + (origin % BLOCKS + moved + count % BLOCKS) % BLOCKS * BLOCK;
+    (1..=BLOCKS).contains(&count).then_some(first..first + BLOCK)
 }
 
 pub(super) fn incrementing<const N: usize>(key: pb::Key, names: [&str; N], by: i64) -> pb::Mutation {
@@ -231,16 +236,21 @@ mod tests {
                 }
                 starts.insert(call.take_block().await.unwrap().start);
             }
-            starts.len()
+            let as_format_11 = incrementing(key("Blocks", [1]), ["taken"], 1);
+            call.count::<1>(Scope::new("quorate", "").unwrap(), COUNTER, as_format_11).await.unwrap();
+            (starts.len(), call.take_block().await.unwrap())
         });
-        assert_eq!(taking.await, 40);
+        let (count, after_format_11) = taking.await;
+        assert_eq!(count, 40);
+        // Bug 3088. Format 11 has claimed nothing, and every cluster with this id has had its blocks.
+        let origin = scatter(&[node.config().cluster.id.as_bytes()]);
+        assert!((1..1 << 20).all(|count| block(origin, None, count).unwrap() != after_format_11));
         node.stop(|| false).await;
     }
 
     #[test]
     fn the_counter_of_ids_ends_instead_of_beginning_again() {
-        let last = COUNTED / BLOCK;
-        assert_ne!(block(b"cluster", None, last).unwrap(), block(b"cluster", None, 1).unwrap());
-        assert_eq!(block(b"cluster", None, last + 1), None);
+        assert_ne!(block(7, None, BLOCKS).unwrap(), block(7, None, 1).unwrap());
+        assert_eq!(block(7, None, BLOCKS + 1), None);
     }
 }
