@@ -12,10 +12,12 @@
 //!
 //! See journal/bugs/bug-123-a-committed-transaction-is-rolled-back.md.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use quorate_entity::{Commit, Outcome};
-use quorate_node::Error;
+use quorate_node::{Error, STOPPED};
 use quorate_protocol::{GroupId, NodeId, Txn};
 use quorate_txn::{Fate, Issuer};
 use quorate_worker::CommitRequest;
@@ -27,6 +29,8 @@ use crate::transaction::{Handle, Referral};
 
 /// How many hidden groups hold the fences of one project at one home. Homes share none, so each is led from nearby.
 const GROUPS: u8 = 8;
+/// One that a referral has found stopped gets no new transactions for this long.
+const AVOID_STOPPED_FOR: Duration = Duration::from_secs(600);
 
 /// How far ahead of ours another node's stamps may be, in microseconds. A stamp from the far future
 /// would make a group forget the outcomes that it keeps.
@@ -39,6 +43,11 @@ const REFERRAL_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_WAIT_FOR_ROOM: Duration = Duration::from_secs(4);
 /// The pause after a refusal doubles up to this, so that thousands of cancellations do not keep the worker busy.
 const MAX_PAUSE: Duration = Duration::from_millis(800);
+
+thread_local! {
+    /// When this worker last found each of these hidden groups stopped. Its node need not hold them.
+    static FOUND_STOPPED: RefCell<BTreeMap<GroupId, Instant>> = RefCell::default();
+}
 
 /// How long a cancellation waits for room in its log.
 #[derive(Clone, Copy, PartialEq)]
@@ -67,6 +76,13 @@ impl Call<'_> {
         self.fence_group(handle, self.node.id())
     }
 
+    /// Whether a new transaction had better get another id, since its fence is known to be stopped.
+    pub(super) fn has_stopped_fence(&self, handle: Handle) -> bool {
+        let fence = self.own_fence(handle);
+        let found = FOUND_STOPPED.with_borrow(|found| found.get(&fence).copied());
+        found.is_some_and(|at| at.elapsed() < AVOID_STOPPED_FOR) || self.node.store().is_stopped(fence)
+    }
+
     /// Sends the referral of a transaction that is open here, and does not wait. The first read does this, so that
     /// it overlaps with the reads and the program's work, and gives other writers the least time to come between. It
     /// `is_prepaid` if the transaction has been admitted at its group already, so that a refusal would waste that.
@@ -80,9 +96,14 @@ impl Call<'_> {
             origin: None,
         };
         let (router, deadline) = (self.router.clone(), Instant::now() + REFERRAL_TIMEOUT);
-        AbortOnDropHandle::new(tokio::task::spawn_local(
-            async move { router.commit(request, deadline).await },
-        ))
+        let fence = request.group;
+        AbortOnDropHandle::new(tokio::task::spawn_local(async move {
+            let outcome = router.commit(request, deadline).await;
+            if matches!(&outcome, Err(Error::Unavailable { why, .. }) if why == STOPPED) {
+                FOUND_STOPPED.with_borrow_mut(|found| found.insert(fence, Instant::now()));
+            }
+            outcome
+        }))
     }
 
     /// The home's side. Unless this succeeds, the home must never send the transaction's commit.

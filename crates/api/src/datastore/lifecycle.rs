@@ -13,6 +13,9 @@ use super::{Call, errors, read_time};
 use crate::auth::Access;
 use crate::transaction::{Handle, Open, TxnStatus, unguessable};
 
+/// How many ids are tried for one whose fence is not stopped.
+const MAX_DRAWS: usize = 64;
+
 /// Whether the options ask for a read-only transaction.
 pub fn is_read_only(options: &pb::TransactionOptions) -> bool {
     matches!(options.mode, Some(Mode::ReadOnly(_)))
@@ -30,8 +33,11 @@ impl Call<'_> {
         }
         let begun = self.node.running_time();
         let issuer = Issuer::Node { home: self.node.id(), partition: self.router.worker().first_partition() };
-        let handle =
-            Handle::new(self.database, Terms { issuer, begun, read_only, read_time, secret: unguessable() });
+        let draw = || {
+            Handle::new(self.database, Terms { issuer, begun, read_only, read_time, secret: unguessable() })
+        };
+        let is_usable = |&handle: &Handle| read_only || !self.has_stopped_fence(handle);
+        let handle = std::iter::repeat_with(draw).take(MAX_DRAWS).find(is_usable).unwrap_or_else(draw);
         let is_provisional =
             !read_only && self.pass.is_some_and(|pass| pass.grant.reads_provisionally(false));
         self.transactions.borrow_mut().begin(handle.id, self.tenant, uptime()).is_provisional =
