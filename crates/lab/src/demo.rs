@@ -32,6 +32,7 @@ impl Demo {
         let cluster = Cluster { dir: layout.dir.clone() };
         let binary = options.binary.clone().map_or_else(std::env::current_exe, Ok)?;
         let (is_new, may_salvage) = (!layout.saved.has_been_ready, options.salvage);
+        let keep_tokens = options.keep_tokens;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let (stop, stopped) = oneshot::channel();
         let (report, launched) = oneshot::channel();
@@ -45,7 +46,7 @@ impl Demo {
         let ready = async {
             tokio::select! {
                 ready = demo.wait_for(nodes.clone(), START_TIMEOUT) => ready,
-                failed = attend_to_lost_shards(&binary, demo.dir(), &nodes, may_salvage), if !is_new => failed,
+                failed = attend_to_lost_shards(&binary, demo.dir(), &nodes, may_salvage, keep_tokens), if !is_new => failed,
             }
         };
         tokio::try_join!(creation, ready)?;
@@ -73,6 +74,7 @@ async fn attend_to_lost_shards(
     dir: &Path,
     nodes: &[NodeInfo],
     may_salvage: bool,
+    keep_tokens: bool,
 ) -> Result<()> {
     for node in nodes.iter().cycle() {
         tokio::time::sleep(Duration::from_millis(500)).await;
@@ -88,12 +90,15 @@ async fn attend_to_lost_shards(
         );
         let mut command = tokio::process::Command::new(binary);
         command.args(["cluster", "salvage", "--accept-data-loss", "--endpoint", &node.endpoint]);
+        command.args(keep_tokens.then_some("--keep-tokens"));
         match Credentials::of_demo(dir) {
             Some(secure) => command.env("QUORATE_TOKEN", secure.token).env("QUORATE_CA", secure.ca),
             None => command.env_remove("QUORATE_TOKEN").env_remove("QUORATE_CA"),
         };
         // It says itself why it has failed, as it does until every node has started.
-        command.stdout(std::process::Stdio::null()).kill_on_drop(true).status().await?;
+        let said = String::from_utf8_lossy(&command.kill_on_drop(true).output().await?.stderr).into_owned();
+        ensure!(!said.contains("--keep-tokens"), "{}", said.trim());
+        eprint!("{said}");
     }
     std::future::pending().await
 }

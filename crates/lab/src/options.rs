@@ -59,6 +59,9 @@ pub struct DemoOptions {
     /// Go on with the data that DIR holds, although it is a copy or most of its disks have been lost
     #[arg(long)]
     pub salvage: bool,
+    /// With --salvage: go on honouring its tokens, although their revocations may have been lost
+    #[arg(long, requires = "salvage")]
+    pub keep_tokens: bool,
     /// The contents of the file that names the backup to create the cluster from.
     #[arg(skip)]
     pub seed: Option<String>,

@@ -3,13 +3,14 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use axum::extract::State;
+use axum::extract::{Query, State};
 use axum::{Extension, Json};
 use http::StatusCode;
 use quorate_node::{Command, Damage, Error, LostShard, Member, Node, Progress, Upgrade};
+use serde::Deserialize;
 
 use super::Refusal;
-use crate::auth::{Keeper, Pass};
+use crate::auth::{Book, Keeper, Pass};
 
 const ORDER_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -65,9 +66,42 @@ pub async fn damage(State(node): State<Arc<Node>>) -> Json<Damage> {
 /// The body lists the shards in which the operator accepts a loss of writes.
 pub async fn salvage(
     State(node): State<Arc<Node>>,
+    caller: Option<Extension<Pass>>,
+    Query(Consent { keep_tokens }): Query<Consent>,
     Json(shards): Json<Vec<u16>>,
 ) -> Result<Json<Vec<LostShard>>, Refusal> {
+    if let Some(Extension(pass)) = caller {
+        let doubtful = pool_revocations(&pass).await;
+        // A revocation is final only once a majority of every shard has it, so any shard that is left still has it.
+        let damage = node.membership().damage().await;
+        let is_any_left = damage.lost.len() + damage.waiting.len() < node.map().shards().count();
+        if !(keep_tokens || doubtful.is_empty() || damage.lost.is_empty() || is_any_left) {
+            let why = format!(
+                "only the lost disks may have known that one of these tokens was revoked, and it would work again: {}. Revoke \
+                 those that must not, and then add --keep-tokens. Nothing was salvaged.",
+                doubtful.join(", ")
+            );
+            return Err((StatusCode::CONFLICT, why));
+        }
+    }
     node.membership().salvage(&shards).await.map(Json).map_err(refusal)
+}
+
+#[derive(Deserialize)]
+pub struct Consent {
+    #[serde(default)]
+    keep_tokens: bool,
+}
+
+/// Gives every node the revocations that any has, since the nodes of a salvaged shard confirm each other's books. Returns the
+/// tokens that are still good, but for the caller's.
+async fn pool_revocations(Pass { keeper, hash, .. }: &Pass) -> Vec<String> {
+    keeper.spread(Vec::new()).await;
+    let mut book = keeper.read(Book::clone);
+    keeper.spread(book.tokens().filter(|it| book.grant(it.hash).is_none()).cloned().collect()).await;
+    book.merge(keeper.unproven());
+    let good = book.tokens().filter(|it| it.hash != *hash && book.grant(it.hash).is_some());
+    good.map(|it| format!("{} ({})", it.hash.id(), it.name)).collect()
 }
 
 fn refusal(error: Error) -> Refusal {

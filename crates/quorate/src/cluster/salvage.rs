@@ -21,6 +21,9 @@ pub struct Args {
     /// Give up, for good, every write that was only on the lost disks
     #[arg(long)]
     accept_data_loss: bool,
+    /// Go on honouring all tokens that `quorate token list` shows as good, although a revocation may be among those writes
+    #[arg(long)]
+    keep_tokens: bool,
 }
 
 pub fn run(args: &Args, client: &Client, no_wait: bool, json: bool) -> Result<()> {
@@ -42,7 +45,8 @@ pub fn run(args: &Args, client: &Client, no_wait: bool, json: bool) -> Result<()
     }
     // Only the shards that were described are named, so a loss that has come since is not accepted.
     let described: Vec<u16> = damage.lost.iter().map(|lost| lost.shard).collect();
-    let salvaged: Vec<LostShard> = client.post(PATH, &described)?;
+    let salvaged: Vec<LostShard> =
+        client.post(&format!("{PATH}?keep_tokens={}", args.keep_tokens), &described)?;
     let shards: Vec<u16> = salvaged.iter().map(|lost| lost.shard).collect();
     remark!("Salvaging {}.", numbers(&shards));
     if !no_wait {
