@@ -1,8 +1,9 @@
 //! `quorate cluster init`
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::Write;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
@@ -67,6 +68,22 @@ impl Machine {
         format!("{}:{}", self.host, self.peer_port)
     }
 
+    fn addresses(&self) -> [String; 2] {
+        [self.peer_address(), format!("{}:{}", self.host, self.client_port)]
+    }
+
+    /// Fails if one of its addresses is among these, however that is spelt.
+    pub fn check_apart_from(&self, taken: impl Iterator<Item = String>) -> Result<()> {
+        let own = BTreeSet::from_iter(self.addresses().iter().flat_map(|it| spellings(it)));
+        for address in taken {
+            ensure!(
+                own.is_disjoint(&spellings(&address)),
+                "another node has the address {address}. Nothing was written"
+            );
+        }
+        Ok(())
+    }
+
     /// Fills in all of a node's file that follows from its name and its machine.
     pub fn place(&self, name: &str, config: &mut toml::Table) {
         config.extend(toml! {
@@ -91,6 +108,13 @@ impl Machine {
     fn listen_ip(&self) -> IpAddr {
         self.bare_host().parse().unwrap_or(IpAddr::from([0; 4]))
     }
+}
+
+/// An address, and those that it resolves to. A machine that does not exist yet has only its name.
+fn spellings(address: &str) -> BTreeSet<String> {
+    let resolved = address.to_socket_addrs().into_iter().flatten();
+    let resolved = resolved.map(|it| SocketAddr::new(it.ip().to_canonical(), it.port()).to_string());
+    resolved.chain([address.to_lowercase().replace(".:", ":")]).collect()
 }
 
 pub fn parse_machine(text: &str) -> Result<Machine> {

@@ -50,7 +50,13 @@ pub fn run(Args { machine, out, name }: &Args) -> Result<()> {
         .map(|it| it.address.clone())
         .chain(nodes.iter().filter_map(|(_, it)| it.advertise.clone()));
     let (seeds, address) = (BTreeSet::from_iter(seeds), machine.peer_address());
-    ensure!(!seeds.contains(&address), "another node has the address {address}. Nothing was written");
+    // A node's file has no host for its clients' port but that of its peers'.
+    let of_clients = nodes.iter().filter_map(|(_, node)| {
+        let own =
+            node.advertise.as_ref().or_else(|| Some(&founders().find(|it| it.name == node.name)?.address))?;
+        Some(format!("{}:{}", own.rsplit_once(':')?.0, node.client_listen.port()))
+    });
+    machine.check_apart_from(seeds.iter().cloned().chain(of_clients))?;
 
     let mut config: toml::Table = quorate_node::read_text(model)?.parse()?;
     config.remove("client_advertise");
