@@ -426,8 +426,12 @@ impl Env {
             return self.set_stop(group, Some(stop));
         }
         // A copy that is stopped anyway shares another's verdict only when all have had their say on what that rests on.
+        let shared = accounts.refute(own).filter(|_| is_over || dispute.stop.is_none());
+        // A chosen copy outvotes others only once a majority has it, so a witness that has heard a majority knows of it.
+        // Script: divergence/a_witness_that_hears_only_an_outvoted_copy_keeps_its_own
+        let has_heard_enough = accounts.answered().count() >= self.settings.quorum.majority();
         let refuted =
-            if is_over || dispute.stop.is_none() { accounts.refute(own) } else { accounts.outvote(own) };
+            accounts.outvote(own).or(shared.filter(|&slot| own.installed >= slot || has_heard_enough));
         let outvoted = refuted.map(|slot| Stop::Outvoted(slot, own.after(slot).unwrap_or_default()));
         let open_fork = || accounts.open_fork(own).or_else(|| accounts.doubt(account));
         let stop = match (dispute.reason(), outvoted) {
