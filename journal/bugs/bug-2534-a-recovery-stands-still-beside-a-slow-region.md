@@ -16,5 +16,5 @@ A group looks only once a second, so it could miss the silence, and wait for a r
 
 **The cost.** A peer that stays silent for eight seconds while it owes a reply goes last among the sources, as a slow one does.
 
-**What remains.** Seed 1799448972009464 fails with the same words in seven regions, for another reason: a group that no peer can send is stranded only after 30 fetches, and each round waits 8 s for the slow peer.
-In three, seed 1799448879022268 waits for "a first copy from the nearest peer" after all faults have ended. That is a move which waits for a lost group, and which the simulator's last check does not excuse.
+**A second cause.** Seed 1799448972009464 failed with the same words in seven regions. A group that no peer can send is stranded only after five rounds of fetches, and each round waited 8 s for the slow peer.
+An unhealthy peer is now asked only in the first round and the last, and again once the group is stranded. The test is `a_node_recovers_beside_a_slow_region_and_a_lost_group`. The seed for three regions is [bug 3065](bug-3065-a-move-waits-for-a-lost-group.md).

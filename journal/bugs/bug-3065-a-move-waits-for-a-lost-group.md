@@ -6,8 +6,10 @@
 
 **How it showed.** A replica waits for a first copy after all faults have ended.
 
-**The cause.** Two copies of one group are being repaired, and neither can send what the other lacks. The move's source has a readable, older copy, so the move waits under `MoveKeepsTheLastCopy`. The simulator's `held_up` excuses that wait, and its `unsettled` does not. So the check appears to be at fault, and not the protocol.
+**The cause.** Two copies are damaged at slot 35, and their logs begin at slot 31. The move's source has a sound copy at slot 29. Slot 30 survives only as a vote that the move's target has copied. No link joins the target and the source, and a recovering replica gives no promise, so nobody can get that vote. The simulator's `can_catch_up` counts it all the same. So its operator never takes the group for lost, and never empties the source, as the manual says to.
 
-**What is left.** No fix has been tried yet. That reading needs an independent confirmation before the check is changed.
+An earlier reading blamed a missing excuse in `unsettled`. That was wrong.
 
-**The test** is `known_issue_3065_a_move_ends_beside_a_lost_group`, which is expected to fail.
+**What is left.** `can_catch_up` should count a target's votes only for itself. That changes a check, so it needs an independent confirmation.
+
+**The tests.** `known_issue_3065_a_move_ends_beside_a_lost_group`, which is expected to fail.

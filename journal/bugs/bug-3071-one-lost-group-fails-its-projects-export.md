@@ -1,13 +1,15 @@
 # Bug 3071: one lost group fails its project's export
 
-**This bug is open.**
-
 **Who found it.** [An operator's review](../testing/an-operators-review.md).
 
 **How it showed.** One bad block lost one group under `serve`, and the export of its project failed. In the test, none of twenty sound groups is written.
 
 **The cause.** An export must not silently omit a group, and has no way to pass over one and name it.
 
-**What is left.** No fix has been tried yet. It needs the same as [bug 3859](bug-3859-one-lost-group-stops-every-projects-queries.md).
+**The fix.** A read of a group whose copies are all damaged now fails at once, and says so. The export passes over a stopped or lost group, writes all others, and tries it again for ten seconds. If that fails, it names the group and exits with an error. A file keeps the name `FILE.partial`, and `--resume` begins at the first such group once an operator [gives the group up](../membership/giving-a-lost-group-up.md).
 
-**The test** is `known_issue_3071_an_export_has_the_groups_beside_a_lost_one`, which is expected to fail.
+**What is left.** A group that some region has an older, sound copy of, or that every disk has lost, is only unavailable. The export then names it and ends there.
+
+**The tests.** `an_export_names_a_lost_group_and_ends_once_that_is_given_up`.
+
+**The cost.** An export waits 10 s for a stopped group, and no longer 30 s. A group that comes back in that time is at the end of the file.

@@ -9,7 +9,7 @@ The list of tokens is doubted and excused with the replicas, as after a farewell
 
 **What remains,** for an operator who sets the option: a restored counter still passes its disk if too few peers answer for a recovery, and none of those has seen a later batch. That node sees exactly what it would after [a power cut beside dark regions](../membership/a-reboot-beside-dark-regions.md), which is what the option is for.
 
-**The tests** are `peers_overrule_a_durable_counter_that_was_restored_with_the_data`, `no_disk_that_lacks_a_vote_votes_on_a_restored_counter_while_its_peers_answer`, `a_durable_counter_bears_out_the_tokens_after_two_reboots_beside_dark_regions` and `tests/chart.py`.
+**The tests** are `peers_overrule_a_durable_counter_that_was_restored_with_the_data`, `no_disk_that_lacks_a_vote_votes_on_a_restored_counter_while_its_peers_answer`, `a_durable_counter_bears_out_the_tokens_after_two_reboots_beside_dark_regions` and `tests/chart.py`. `known_issue_3086_a_restored_counter_passes_no_old_disk_beside_dark_regions` shows what remains, and is expected to fail.
 
 **The cost.** With the option, a reboot now takes a recovery, or 5 s beside dark regions. A second crash just between that start's first sync and its counter's leaves the node needing peers or an operator.
 With the chart's defaults, a pod whose machine fails beside dark regions waits for them, and every batch of votes saves a sync.

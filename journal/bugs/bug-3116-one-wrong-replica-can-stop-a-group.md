@@ -6,8 +6,8 @@
 
 **How it showed.** The manual of `c64d4c4` said that one wrong replica can stop a group until an operator chooses, if the logs have been trimmed. It also said that a replica which takes a peer's state before a difference is known may not save its own. `a10b2712` cut both, and the audit found no fix for either.
 
-**The cause.** It has not been traced, and neither case has been reproduced since.
+**The cause.** Two replicas that are behind the trimmed logs take the wrong replica's state while the two right ones are away. Their rechecks stop the group. When all are back, three copies are wrong and two are right, so neither side has a majority of executions.
 
-**What is left.** No fix has been tried yet.
+**What is left.** Counting failed rechecks as witnesses would need their digests in the histories, which is a new message. It was not tried. In the second case, a copy that is replaced has had nothing confirmed beyond the state that replaces it, so no acknowledged write is lost.
 
-**No test shows it.** The simulator excuses stopped groups.
+**The tests.** `known_issue_3116_one_wrong_replica_stops_no_group_once_all_regions_are_back`, which is expected to fail.

@@ -1,13 +1,15 @@
 # Bug 3859: one lost group stops every project's queries
 
-**This bug is open.**
-
 **Who found it.** An independent test of recovery, at `729cc945`.
 
 **How it showed.** One bad block lost one group under `serve`. Every query without an ancestor then got `UNAVAILABLE`, in every project, also after a restart. Deleting the lost entity failed too.
 
-**The cause.** By reading, such a query needs every unsettled group of a shard to be current, and a damaged one declines the whole shard.
+**The cause.** Such a query needs every unsettled group of a shard, unless that group's rows show it to be another project's. A damaged group shows no rows.
 
-**What is left.** No fix has been tried yet. Other projects could pass over the group if its project were kept apart from its rows, and an operator needs a command that gives it up. Its own project's queries must not silently omit it.
+**The fix.** A checkpoint stores a hash of each group's project and namespace beside its state, which a bad block among the rows does not touch. Queries, transactions' checks and scans of other namespaces pass over the group. Its own are refused until an operator [gives the group up](../membership/giving-a-lost-group-up.md).
 
-**The test** is `known_issue_3859_a_lost_group_does_not_stop_another_projects_queries`, which is expected to fail.
+**What is left.** A group has no stored owner if it has never had an entity, or has not been written since version 12. Any entity that can still be read first then stands in. Without one, the group holds up every project's queries until it is given up.
+
+**The tests.** `a_lost_group_stops_only_its_own_projects_queries`.
+
+**The cost.** Up to 11 bytes for each group, which version 12 ignores. A checkpoint hashes one key for each changed group, or reads its old value if no entity has changed. That was not measured.

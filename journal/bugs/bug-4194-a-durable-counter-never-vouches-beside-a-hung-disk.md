@@ -8,6 +8,6 @@
 
 **What remains.** A healthy peer whose bulk lane alone is stuck holds the recovery up, as it does without the setting, if no other can take its place.
 
-**The test** is `a_durable_counter_vouches_beside_a_dark_region_and_a_hung_disk`.
+**The test** is `a_durable_counter_vouches_beside_a_dark_region_and_a_hung_disk`. `known_issue_4194_a_rebooted_node_is_not_held_up_by_a_stuck_bulk_lane_beside_a_dark_region` shows what remains, and is expected to fail.
 
 **The cost.** A very slow peer now also leaves the verdict to the counter, once its claim has been heard.

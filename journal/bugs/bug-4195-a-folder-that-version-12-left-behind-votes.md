@@ -8,6 +8,6 @@
 
 **What remains.** A node that last ran version 12 on a machine must not be started there again, before a reboot, with both an old folder and the setting removed. That is unsafe if it went on elsewhere without a recovery: under version 12, or on its very folder beside dark regions. Nothing on that machine shows this. The changelog has the step.
 
-**The test** is `a_folder_that_was_left_behind_does_not_vote_without_its_durable_counter`.
+**The test** is `a_folder_that_was_left_behind_does_not_vote_without_its_durable_counter`. `known_issue_4195_a_counter_of_version_12_passes_no_old_disk_without_its_durable_partner` shows what remains, and is expected to fail.
 
 **The cost.** A move by copying beside dark regions needs `prepare-move`.

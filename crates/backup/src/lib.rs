@@ -18,6 +18,7 @@
 mod backup;
 mod bucket;
 mod chain;
+mod dealings;
 mod error;
 mod format;
 mod increment;
@@ -30,6 +31,7 @@ mod stretch;
 pub use backup::{Backup, TallyFile};
 pub use bucket::Location;
 pub use chain::{Chain, Draft, Saving};
+pub use dealings::partners_since;
 pub use error::{Error, Result, parse_time, show_time};
 pub use format::{Appended, Exceptions, Label, Origin, Settings, Tally};
 pub use point::{Point, Seed, Survey};

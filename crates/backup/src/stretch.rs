@@ -143,8 +143,20 @@ impl Stretch {
         Ok(Stretch { survey: Survey { earliest: oldest.time, ..stretch.survey }, ..stretch })
     }
 
-    /// Reads the blocks in the order of their least groups, so that it holds about one block of each increment at a time.
+    /// Hands the groups to `take`, some at a time.
     pub fn rebuild(&self, backup: &Backup, take: &dyn Fn(Vec<Restored>) -> Result<()>) -> Result<()> {
+        self.read_pieces(backup, &mut |complete| {
+            let groups = complete.into_iter().map(|(group, pieces)| self.rebuild_one(backup, group, pieces));
+            take(groups.filter_map(Result::transpose).collect::<Result<_>>()?)
+        })
+    }
+
+    /// Reads the blocks in the order of their least groups, so that it holds about one block of each increment at a time.
+    pub fn read_pieces(
+        &self,
+        backup: &Backup,
+        take: &mut dyn FnMut(BTreeMap<GroupId, Pieces>) -> Result<()>,
+    ) -> Result<()> {
         let mut blocks = Vec::new();
         for (file, increment) in self.increments.iter().enumerate() {
             for listings in increment.index.listings.chunk_by(|a, b| a.block == b.block) {
@@ -169,10 +181,7 @@ impl Stretch {
                 }
             }
             let later = rest.first().map(|(least, ..)| waiting.split_off(least)).unwrap_or_default();
-            let complete = std::mem::replace(&mut waiting, later).into_iter();
-            let groups =
-                complete.filter_map(|(group, pieces)| self.rebuild_one(backup, group, pieces).transpose());
-            take(groups.collect::<Result<_>>()?)?;
+            take(std::mem::replace(&mut waiting, later))?;
         }
         Ok(())
     }

@@ -49,6 +49,7 @@ mod cached_listing;
 mod check;
 mod codec;
 mod error;
+mod given_up;
 mod head;
 mod index;
 mod indexed;
@@ -79,6 +80,7 @@ pub use cached_listing::CachedListing;
 pub use check::{Basis, Check, Heed};
 pub use codec::{checksum, strong_hash};
 pub use error::{Corrupt, Invalid, ParseError};
+pub use given_up::GivenUp;
 pub use googleapis_tonic_google_datastore_v1::google::datastore::v1 as pb;
 pub use head::{is_unfinished, replicated_part, without_indexes};
 pub use index::{
@@ -102,6 +104,7 @@ pub use stored::{keys_of, root_of};
 pub use validate::validate_row;
 pub use value::timestamp;
 pub use write::{
-    Applied, Commit, Committed, Fingerprint, Holder, Intent, Mutation, Observer, Outcome, Overlay, Record,
-    Window, apply, apply_observed, is_sealed, later_format, proposed_entities, seal, shared_version, unseal,
+    Applied, Commit, Committed, Dealing, Fingerprint, Holder, Intent, Mutation, Observer, Outcome, Overlay,
+    Record, Window, apply, apply_observed, dealing, is_sealed, later_format, proposed_entities, seal,
+    shared_version, unseal,
 };

@@ -30,7 +30,11 @@ pub async fn open(config: &Config) -> Result<(Store, Vec<Saved>), Error> {
     let open = || block_in_place(|| Store::open(&config.data, &options(config)));
     let opened = open();
     if config.cluster.quorum() == Quorum::ONE {
-        return opened.map_err(|error| refuse_damage(config, error));
+        let (store, saved) = opened.map_err(|error| refuse_damage(config, error))?;
+        // The checkpoint keeps the name out of any gap in the log.
+        let run = rand::random::<[u8; 8]>();
+        block_in_place(|| store.set_local(quorate_storage::RUN, &run).and_then(|()| store.checkpoint()))?;
+        return Ok((store, saved));
     }
     let Err(Error::Damaged(why)) = opened else { return opened };
     let kept = quorate_storage::set_aside(&config.data)?;

@@ -39,7 +39,7 @@ pub use quorate_cluster::{
     SYSTEM_GROUP, Share,
 };
 pub use quorate_protocol::Quorum;
-pub use quorate_route::{Error, WRITE_LIFE};
+pub use quorate_route::{Error, STOPPED, WRITE_LIFE};
 pub use quorate_storage::unprivileged_owner;
 pub use quorate_transport::{
     TlsFiles, check_certificate, check_certificate_request, clean_token, create_authority, earliest_expiry,

@@ -37,6 +37,9 @@ pub(crate) struct Backlog {
     demanded: BTreeSet<GroupId>,
     /// The groups that lack decided slots which no peer can send. They take no place among the admitted ones.
     pub stranded: BTreeSet<GroupId>,
+    /// The admitted groups that have asked every peer for what is damaged or missing. They take no place either, since it is
+    /// many seconds until they are stranded.
+    pub in_vain: BTreeSet<GroupId>,
     pub fetched_bytes: u64,
     /// Whether this host had nothing to catch up on, when that was last reviewed.
     pub is_level: bool,
@@ -134,6 +137,9 @@ impl Backlog {
     /// Returns whether the group has just caught up, without any client's having asked for it.
     pub fn note_applied(&mut self, group: GroupId, applied: Slot) -> bool {
         let has_arrived = self.admitted.get(&group).is_some_and(|&goal| goal <= applied);
+        if has_arrived {
+            self.in_vain.remove(&group);
+        }
         has_arrived && self.admitted.remove(&group).is_some() && !self.demanded.remove(&group)
     }
 
@@ -152,6 +158,7 @@ impl Backlog {
     pub fn forget(&mut self, is_gone: impl Fn(GroupId) -> bool) {
         self.admitted.retain(|&group, _| !is_gone(group));
         self.demanded.retain(|&group| !is_gone(group));
+        self.in_vain.retain(|&group| !is_gone(group));
         self.stranded.retain(|&group| !is_gone(group));
     }
 

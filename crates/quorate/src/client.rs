@@ -184,6 +184,21 @@ impl Client {
         self.resend(project, method, request)
     }
 
+    /// The same, but it ends at once with an error that `is_final`.
+    pub fn insist_unless<T: prost::Message + Default>(
+        &self,
+        project: &str,
+        method: &str,
+        request: &impl prost::Message,
+        is_final: impl Fn(&anyhow::Error) -> bool,
+    ) -> Result<T> {
+        repeat(
+            INSIST_FOR,
+            |error| self.may_pass(error) && !is_final(error),
+            || self.datastore(project, method, request),
+        )
+    }
+
     /// Applies the mutations together and at most once, and rides out failures as [`Client::insist`] does.
     ///
     /// A node knows a second copy of a commit only by its transaction's id. Without one, the copy would overwrite what has been
@@ -208,18 +223,21 @@ impl Client {
         Ok(self.resend::<pb::CommitResponse>(project, "commit", &commit)?.mutation_results)
     }
 
-    /// A node that has never answered is more likely a wrong address, and is not asked again.
     fn resend<T: prost::Message + Default>(
         &self,
         project: &str,
         method: &str,
         request: &impl prost::Message,
     ) -> Result<T> {
-        let may_pass = |error: &anyhow::Error| match error.downcast_ref::<quorate_api::RpcStatus>() {
+        self.insist_unless(project, method, request, |_| false)
+    }
+
+    /// A node that has never answered is more likely a wrong address, and is not asked again.
+    fn may_pass(&self, error: &anyhow::Error) -> bool {
+        match error.downcast_ref::<quorate_api::RpcStatus>() {
             Some(status) => status.may_pass(),
             None => self.has_answered.load(Relaxed),
-        };
-        repeat(INSIST_FOR, may_pass, || self.datastore(project, method, request))
+        }
     }
 
     /// Posts JSON, and returns the answer as it arrives, whatever its status.

@@ -26,4 +26,4 @@ pub use request::{
     AttemptError, CommitRequest, Consistency, ReadRequest, ReadResult, SnapshotId, SnapshotUse,
 };
 pub use router::Router;
-pub use search::ROUTE_TIMEOUT;
+pub use search::{ROUTE_TIMEOUT, STOPPED};

@@ -22,6 +22,9 @@ use crate::{AttemptError, Error, Router, Vantage};
 
 /// Long enough for any failover, and short enough for a client to hear within five seconds.
 pub const ROUTE_TIMEOUT: Duration = Duration::from_millis(4500);
+/// Why a group is unavailable that no replica will serve by itself.
+pub const STOPPED: &str = "this group is stopped, because its replicas differ and no majority of them agrees, or all its \
+                           copies are damaged: an operator must look at `quorate status`";
 /// A node that shows signs of life, but has not answered by now, is hedged.
 const HEDGE_AFTER: Duration = Duration::from_secs(1);
 /// A large commit is slow by nature, and each hedge puts another copy of it on every link and every disk.
@@ -256,9 +259,7 @@ impl<R: Vantage> Router<R> {
             AttemptError::Stopped | AttemptError::OneStopped(_) => {
                 search.stopped = search.stopped.with(node.region);
                 if search.stopped.count() >= self.quorum().majority() {
-                    let why = "this group is stopped, because its replicas differ and no majority of them agrees: \
-                               an operator must look at `quorate status`";
-                    return Err(Error::Unavailable { why: why.into(), sent: search.may_take_effect() });
+                    return Err(Error::Unavailable { why: STOPPED.into(), sent: search.may_take_effect() });
                 }
             }
             AttemptError::Unreachable { .. } => search.silent = search.silent.with(node.region),

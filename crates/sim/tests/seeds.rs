@@ -62,9 +62,9 @@ fn seed_passes(issue: u32, quorum: Quorum, seed: u64) {
     }
 }
 
+/// Bug 2534.
 #[test]
-#[should_panic(expected = "known issue 2534: no recovery beside broken regions")]
-fn known_issue_2534_a_node_recovers_beside_a_slow_region_and_a_lost_group() {
+fn a_node_recovers_beside_a_slow_region_and_a_lost_group() {
     seed_passes(2534, Quorum::SEVEN, 1_799_448_972_009_464);
 }
 

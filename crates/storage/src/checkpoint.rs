@@ -21,7 +21,7 @@ use std::time::{Duration, Instant};
 use quorate_protocol::Shard;
 use rocksdb::WriteBatch;
 
-use crate::damage::mark;
+use crate::damage::{mark, owner};
 use crate::engine::layout::{self, Family, Generation, State};
 use crate::engine::pace::Job;
 use crate::engine::reader::{Reach, Tables};
@@ -203,7 +203,7 @@ fn mark_broken_groups(parts: &Parts, shards: &[(&Shard, &ShardChanges)]) -> Resu
     if has_marked { parts.sync() } else { Ok(()) }
 }
 
-/// Adds one shard's changes to one family, in the order of their keys. Nothing is read, so no bad block can stop it.
+/// Adds one shard's changes to one family, in the order of their keys. No bad block can stop it.
 fn add_shard(parts: &Parts, batch: &mut WriteBatch, family: Family, shard: Shard, changes: &ShardChanges) {
     let (engine, handle) = (&parts.engine, parts.engine.family(family));
     if changes.is_cleared {
@@ -222,7 +222,8 @@ fn add_shard(parts: &Parts, batch: &mut WriteBatch, family: Family, shard: Shard
                     batch.put_cf(handle, layout::acceptor_key(group), value);
                 }
                 if let Some(state) = &changes.state {
-                    let value = postcard::to_slice(state, &mut small).expect("a state is small");
+                    let value = (state, owner::after(parts, group, changes));
+                    let value = postcard::to_slice(&value, &mut small).expect("a state is small");
                     batch.put_cf(handle, layout::head_key(group), value);
                 }
             }

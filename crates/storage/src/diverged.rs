@@ -50,7 +50,7 @@ fn write(data: &Folder, view: &View) -> Result<()> {
 }
 
 /// Makes a durable file of the entities that `fill` puts in it.
-fn save(
+pub fn save(
     data: &Folder,
     name: &str,
     fill: impl FnOnce(&mut dyn FnMut(&[u8]) -> io::Result<()>) -> Result<()>,

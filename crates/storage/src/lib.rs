@@ -40,7 +40,7 @@ mod vote_log;
 mod watch;
 
 pub use cached::Cached;
-pub use damage::DamageReport;
+pub use damage::{DamageReport, Remains};
 pub use engine::Sizes;
 pub use engine::reader::Reach;
 pub use error::{Error, Result};
@@ -51,7 +51,7 @@ pub use folder::{
 pub use group::view::{Checksum, View};
 pub use limits::Options;
 pub use past::{Milestone, Replay};
-pub use restore::{IDENTITY, RESTORED, Restored, restore};
+pub use restore::{IDENTITY, RESTORED, RUN, Restored, restore};
 pub use store::Store;
 pub use transfer::{Founded, rewrite_page, validate_page};
 pub use watch::{Keeps, Watch};

@@ -10,6 +10,7 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 pub use debts::{Debt, Debts};
+use quorate_entity::global::Realm;
 use quorate_entity::{Heed, Holder, Intent};
 use quorate_protocol::{Footprint, GroupId};
 use quorate_route::WAIT_FOR_INTENT;
@@ -47,7 +48,7 @@ impl Worker {
         heed: Heed,
     ) -> Result<bool, AttemptError> {
         let (group, view) = (view.group(), view.clone());
-        let intent = self.find_intent(move |reach| Ok(view.reaching(reach))).await?;
+        let intent = self.find_intent(move |reach| Intent::of(&view.reaching(reach))).await?;
         let Some(Intent { holder, .. }) = intent.filter(|it| it.holds_up(reads, heed)) else {
             return Ok(false);
         };
@@ -77,14 +78,30 @@ impl Worker {
 
     pub(crate) async fn present_intent(&self, group: GroupId) -> Result<Option<Intent>, AttemptError> {
         let store = self.shared.store.clone();
-        self.find_intent(move |reach| store.view(group, reach)).await
+        self.find_intent(move |reach| Intent::of(&store.view(group, reach)?)).await
+    }
+
+    /// The same, but a damaged group has none if it lies outside the realm.
+    pub(crate) async fn intent_within(
+        &self,
+        group: GroupId,
+        realm: Realm,
+    ) -> Result<Option<Intent>, AttemptError> {
+        let store = self.shared.store.clone();
+        self.find_intent(move |reach| {
+            let intent = store.view(group, reach).and_then(|view| Intent::of(&view));
+            if intent.is_err() && reach == Reach::Memory {
+                return Err(Error::WouldBlock);
+            }
+            Ok(store.unless_foreign(group, realm, intent)?.flatten())
+        })
+        .await
     }
 
     async fn find_intent(
         &self,
-        view: impl Fn(Reach) -> Result<View, Error> + Send + 'static,
+        find: impl Fn(Reach) -> Result<Option<Intent>, Error> + Send + 'static,
     ) -> Result<Option<Intent>, AttemptError> {
-        let find = move |reach| Intent::of(&view(reach)?);
         self.or_fail(match find(Reach::Memory) {
             Err(Error::WouldBlock) => self.shared.pools.reads.run(move || find(Reach::Disk)).await,
             found => found,

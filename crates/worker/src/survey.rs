@@ -10,6 +10,7 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use quorate_admission::{Class, Request};
+use quorate_entity::global::Realm;
 use quorate_entity::{Meter, Read, Reply};
 use quorate_protocol::{Answer, Disk, Footprint, Freshness, GroupId, IfAlone, Partition, ReadStamp, Tenant};
 use quorate_storage::{Error, Reach, Store, View};
@@ -179,9 +180,10 @@ fn survey(
         {
             return Ok(Survey { next: Some(from), ..survey });
         }
-        let reply = match examine(store, group, &request.read, unsettled.contains(&group)) {
+        let reply = examine(store, group, &request.read, unsettled.contains(&group));
+        let reply = match store.unless_foreign(group, Realm::of_project(request.read.tenant()), reply) {
             Err(Error::GroupDamaged(_)) => None,
-            reply => reply?,
+            reply => reply?.unwrap_or_else(|| Some(Reply::default())),
         };
         survey.work += Survey::WORK_PER_GROUP + reply.as_ref().map_or(0, |reply| reply.work);
         if reply.as_ref().is_none_or(|reply| !reply.body.is_empty()) {

@@ -258,10 +258,13 @@ impl Worker {
     pub(crate) fn explain(&self, group: GroupId, refusal: Answer) -> AttemptError {
         let driver = self.driver(self.options().partition_of(group));
         match refusal {
-            Answer::Elsewhere => match driver.is_here().then(|| driver.look(|host, _| host.stop(group))) {
-                Some(Some(Stop::Undecided(_))) => AttemptError::Stopped,
-                _ => AttemptError::Elsewhere,
-            },
+            Answer::Elsewhere => {
+                match driver.is_here().then(|| driver.look(|host, _| (host.stop(group), host.is_lost(group))))
+                {
+                    Some((Some(Stop::Undecided(_)), _) | (_, true)) => AttemptError::Stopped,
+                    _ => AttemptError::Elsewhere,
+                }
+            }
             Answer::Shed => {
                 count_refusal(Rejected::new(Class::Commit, quorate_admission::Limit::GroupQueue)).into()
             }

@@ -6,6 +6,7 @@ mod diverged;
 mod group;
 mod health;
 mod index;
+mod lost;
 mod status;
 pub(crate) mod symptoms;
 mod tokens;
@@ -29,6 +30,7 @@ pub use diverged::{KeptCopy, StoppedGroups};
 pub use group::{GroupLog, GroupReplica, LoggedSlot, ReplicaLog};
 pub use health::Health;
 pub use index::{IndexChange, Indexes};
+pub use lost::LostGroup;
 pub use status::{CatchUp, ClusterStatus, Link, Member, NodeStatus, RegionStatus};
 pub(crate) use tokens::REVOKE;
 pub use tokens::{ChangedToken, ListedToken, NewToken, SILENT_NODES};
@@ -56,6 +58,8 @@ enum Question {
     Overrule { group: GroupId },
     Survey { first: GroupId, last: GroupId },
     Watch { groups: Vec<GroupId>, length: Duration },
+    Remains { group: GroupId, is_saved: bool },
+    GiveUp { group: GroupId },
 }
 
 /// The paths under `/admin`. From now on the node also answers the other nodes' questions.
@@ -78,6 +82,7 @@ pub(crate) fn routes(node: &Arc<Node>) -> Router<Arc<Node>> {
         .route(VOUCH, post(status::vouch))
         .route("/admin/verify/{shard}", post(verify::shard))
         .route("/admin/diverged/{group}/keep", post(diverged::keep))
+        .route("/admin/diverged/{group}/give-up", post(lost::give_up))
         .route("/admin/log/{group}", get(group::log))
         .route("/admin/indexes", get(index::list).post(index::change))
         .merge(backup::routes())
@@ -93,6 +98,8 @@ async fn answer(node: &Arc<Node>, question: Question) -> Bytes {
             encode(Ok(()))
         }
         Question::Overrule { group } => encode(diverged::overrule(node, group).await),
+        Question::Remains { group, is_saved } => encode(lost::remains(node, group, is_saved).await),
+        Question::GiveUp { group } => encode(lost::empty(node, group).await),
         Question::Survey { first, last } => {
             let survey = async {
                 // What is still stale after that is reported as behind.

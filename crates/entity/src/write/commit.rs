@@ -242,6 +242,29 @@ pub fn shared_version(txn: &Txn) -> Option<u64> {
     }
 }
 
+/// What a step says of the other groups that it concerns.
+pub enum Dealing {
+    /// The primary locks for this transaction, which has these other participants.
+    Locks(TxnId, Vec<GroupId>),
+    /// The primary commits the transaction that has the step's id.
+    Decides,
+    /// It commits what one of these has decided, or has a message from or for them.
+    With(Vec<GroupId>),
+}
+
+/// That, if this is a step of a transaction over several groups or of a queue.
+pub fn dealing(txn: &Txn) -> Option<Dealing> {
+    let unpacked = unseal(txn).and_then(unpack)?;
+    Some(match *Body::decode(&unpacked)?.2? {
+        Phase::Lock { holder, others } => Dealing::Locks(holder.txn, others?),
+        Phase::Decide(_) => Dealing::Decides,
+        Phase::Resolve { holder, .. } => Dealing::With(vec![holder.primary]),
+        Phase::Deliver { sender, .. } => Dealing::With(vec![sender]),
+        Phase::Remove(letters) => Dealing::With(letters.into_iter().map(|(receiver, _)| receiver).collect()),
+        Phase::Clear { .. } => return None,
+    })
+}
+
 impl<'a> Body<'a> {
     /// Decodes and validates an unpacked body. Returns `None` for garbage, which only a faulty node sends.
     pub fn decode(unpacked: &'a [u8]) -> Option<(Format, Body<'a>, Option<Box<Phase>>)> {

@@ -41,6 +41,17 @@ pub struct DedupTable {
 }
 
 impl DedupTable {
+    /// A table that has lost the outcomes of all transactions that began before `floor`.
+    pub(crate) fn forgetting_before(floor: u64) -> DedupTable {
+        DedupTable { floor, ..DedupTable::default() }
+    }
+
+    /// Every transaction that it has known of began before this.
+    pub(crate) fn end(&self) -> u64 {
+        let stamps = self.inline.iter().map(|(begun, _)| begun).chain(self.spilled.map(|(_, newest)| newest));
+        stamps.map(|begun| begun + 1).fold(self.floor, u64::max)
+    }
+
     /// Whether [`DedupTable::record`] could have made its items.
     pub(crate) fn is_plausible(&self) -> bool {
         self.inline.iter().all(|(_, item)| item.len() > ID_BYTES)

@@ -129,6 +129,11 @@ impl CatchUp {
         self.missing.is_some() && self.misses >= STRANDED_AFTER * peers(cx) && !self.is_repairing()
     }
 
+    /// Whether slots are missing or the copy is being repaired, and a whole round of fetches has brought nothing.
+    pub fn has_asked_in_vain(&self, cx: &Cx) -> bool {
+        (self.missing.is_some() || self.is_repairing()) && self.misses >= peers(cx)
+    }
+
     /// Whether a repair has asked its sources as often, and has had nothing of use.
     pub fn is_repair_in_vain(&self, cx: &Cx) -> bool {
         self.is_repairing() && self.misses >= STRANDED_AFTER * peers(cx)
@@ -380,7 +385,10 @@ impl Group {
             }
             // A recovery may wait until the group is stranded, and each fetch from a mute peer would delay that by seconds.
             // Script: damage/a_mute_peer_does_not_keep_a_recovery_waiting_for_a_lost_group
-            let answers = |peer: &NodeId| !catch_up.mute.contains(peer.region);
+            // So would asking a slow one in the rounds between the first and the last (bug 2534).
+            let is_repeating = (peers(cx)..LAST_RESORT_AFTER * peers(cx)).contains(&catch_up.misses);
+            let is_spent = |peer| is_repeating && !cx.env.is_healthy(peer);
+            let answers = |peer: &NodeId| !catch_up.mute.contains(peer.region) && !is_spent(*peer);
             if catch_up.missing.is_some() && !catch_up.is_stranded(cx) && sources.iter().any(answers) {
                 sources.retain(answers);
             }
@@ -569,6 +577,19 @@ impl Group {
         }
         let keeps_readable = is_less_confirmed && page.next.is_none();
         Some(Work::Install { group: self.id, page, keeps_readable, background: !self.has_clients() })
+    }
+
+    /// Installs a state that no peer has sent. Nothing confirms that until an operator has chosen it.
+    pub(super) fn on_given_up(&mut self, cx: &mut Cx, page: Box<Page>) {
+        let is_damaged = cx.env.disputes.stop(self.id) == Some(Stop::Damaged);
+        let least = if is_damaged { self.applied() } else { self.learner.released.applied.next() };
+        if cx.replica.is_good() && page.head.applied >= least && !self.learner.is_writing {
+            self.catch_up = CatchUp { served_by: Some(cx.region()), ..CatchUp::default() };
+            self.learner.learn_of(page.head.applied);
+            self.learner.leap(page.head);
+            self.learner.is_writing = true;
+            cx.env.start(Work::Replace { group: self.id, page });
+        }
     }
 
     /// A stopped replica that now has the copy of a peer that serves the group may serve it too.

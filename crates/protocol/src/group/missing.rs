@@ -128,6 +128,12 @@ impl Group {
             cx.replica.left_behind.remove(&self.id);
             self.save_acceptor_state(cx);
         }
+        // Script: damage/a_lost_group_keeps_no_other_from_catching_up
+        if self.catch_up.has_asked_in_vain(cx) && cx.env.backlog.admitted.contains_key(&self.id) {
+            cx.env.backlog.in_vain.insert(self.id);
+        } else {
+            cx.env.backlog.in_vain.remove(&self.id);
+        }
         let Some(missing) = self.catch_up.missing.as_ref().filter(|_| self.catch_up.is_stranded(cx)) else {
             cx.env.backlog.stranded.remove(&self.id);
             // A repair that finds no state far enough on holds its entries back, so it would keep its place for ever too.

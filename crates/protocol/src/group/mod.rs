@@ -61,6 +61,8 @@ pub(crate) enum Input {
     Confirm(Ticket, Slot, IfAlone),
     /// An operator has chosen this replica's copy.
     Chosen,
+    /// An operator has given the group up, and this state is to take the place of what is lost.
+    GivenUp(Box<crate::Page>),
     /// A peer has been sent this replica's state, which was not confirmed.
     Exported,
     /// This replica has stopped the group over a difference that nothing has decided yet.
@@ -374,6 +376,7 @@ impl Group {
             }
             Input::Confirm(ticket, slot, if_alone) => self.own_copy().on_confirm(cx, ticket, slot, if_alone),
             Input::Chosen => self.own_copy().on_chosen(cx),
+            Input::GivenUp(page) => self.on_given_up(cx, page),
             Input::Exported if is_good => self.own_copy().seek_confirmation(cx),
             Input::Undecided if is_good => {
                 self.own_copy().seek_confirmation(cx);

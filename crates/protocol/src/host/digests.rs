@@ -11,7 +11,7 @@ use crate::dense_map::DenseMap;
 use crate::group::Input;
 use crate::job::Work;
 use crate::replica::Replica;
-use crate::{Digest, GroupId, Instant, Lane, Message, NodeId, RegionSet, Slot, SlotDigest, Stop};
+use crate::{Digest, GroupId, Instant, Lane, Message, NodeId, Page, RegionSet, Slot, SlotDigest, Stop};
 
 /// Digests leave once a second, or as soon as this many wait, so that sending them is always quick.
 const MAX_UNSENT: usize = 256;
@@ -125,6 +125,33 @@ impl Host {
         }
         self.finish();
         number
+    }
+
+    /// Whether this node's copy of the group is damaged, or lacks slots that no peer can send.
+    pub fn lacks_copy(&self, group: GroupId) -> bool {
+        self.stop(group) == Some(Stop::Damaged) || self.missing_groups().contains(&group)
+    }
+
+    /// Whether this node's copy is damaged, and every region has lately said that it has no readable one.
+    pub fn is_lost(&self, group: GroupId) -> bool {
+        let regions = self.env.disputes.unreadable_beyond(group, Slot(0));
+        regions.is_some_and(|regions| regions.count() == self.env.settings.quorum.count())
+    }
+
+    /// Whether this node's head of the group, readable or not, has every slot that its replica knows of.
+    pub fn has_applied_all(&self, group: GroupId) -> bool {
+        let replica = self.replicas.get(group.shard(self.env.settings.shards));
+        replica.is_some_and(|it| {
+            it.marks.starting_at(group).next() != Some(group) && !it.left_behind.contains(&group)
+        }) && self.groups.has_applied(group, self.groups.busy(group).map_or(Slot(0), |it| it.heard()))
+    }
+
+    /// An operator gives up a group of which this node [lacks a copy](Host::lacks_copy). The caller repeats this until the node no longer does,
+    /// and then [chooses](Host::overrule) its copy, which is the state in that page.
+    pub fn give_up(&mut self, now: Instant, group: GroupId, page: Page) {
+        self.begin(now);
+        self.enter(group, Input::GivenUp(Box::new(page)));
+        self.finish();
     }
 
     /// The regions that have durably stopped the group for the order with that number. It is `None` once a later order

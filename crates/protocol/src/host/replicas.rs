@@ -361,7 +361,9 @@ impl Host {
         // own. Script: recovery/the_stuck_groups_of_one_shard_hold_up_no_other
         let own_places = if replica.is_good() { window.min(1) } else { MIN_WINDOW };
         let (first, last) = shard.bounds(self.env.settings.shards);
-        if admitted.len() >= window && admitted.range(first..=last).take(own_places).count() == own_places {
+        let placed = admitted.len().saturating_sub(backlog.in_vain.len());
+        let own = admitted.range(first..=last).filter(|(group, _)| !backlog.in_vain.contains(group));
+        if placed >= window && own.take(own_places).count() == own_places {
             None
         } else if let Some((group, stored)) = replica.copies.pop_front() {
             self.env.backlog.admit(group, stored.decided());

@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use prost::Message;
-use quorate_backup::{Backup, Point, parse_time, show_time};
+use quorate_backup::{Backup, Point, Restored, parse_time, partners_since, show_time};
 use quorate_entity::pb;
 use quorate_entity::pb::mutation::{ConflictDetectionStrategy, Operation};
+use quorate_protocol::GroupId;
 use serde_json::json;
 
 use super::export::Chunk;
@@ -55,6 +56,9 @@ pub struct Args {
     #[command(flatten)]
     common: Common,
 }
+
+/// So many of the groups that it has dealt with are shown by their keys, and the others by their ids.
+const MAX_NAMED: usize = 10;
 
 /// A group's entities by their encoded keys.
 type Entities = BTreeMap<Vec<u8>, pb::EntityResult>;
@@ -104,7 +108,7 @@ pub fn run(args: Args) -> Result<()> {
     tree::check_complete(&root)?;
     let (name, top) = (show_key(&root), show_key(&pb::Key { path: root.path[..1].into(), ..root.clone() }));
     ensure!(name == top, "{name} is not the root of its group. Use --group {top}");
-    let (past, time) = read_past(&args, &root).context("nothing was restored")?;
+    let (past, time, partners) = read_past(&args, &root).context("nothing was restored")?;
     let mut present = Entities::new();
     let read_at = tree::each_batch(&client, &root, tree::under(&root, ""), |batch| {
         present.extend(batch.into_iter().map(by_key));
@@ -119,6 +123,12 @@ pub fn run(args: Args) -> Result<()> {
     let deleted = differences.len() as u64 - newer;
     let choice =
         format!("{} of {name} had writes after {time}. Add --keep-newer or --discard-newer", count(newer));
+    if !partners.is_empty() && !differences.is_empty() {
+        remark!(
+            "Since {time}, {name} has shared transactions or messages with {partners}. A restore leaves their parts of \
+             those as they are."
+        );
+    }
     if !args.apply {
         for difference in &differences {
             let (key, change) = (show_key(&difference.key), difference.name());
@@ -167,8 +177,8 @@ pub fn run(args: Args) -> Result<()> {
     }
 }
 
-/// The group as the backup has it, and the time of that in words.
-fn read_past(args: &Args, root: &pb::Key) -> Result<(Entities, String)> {
+/// The group as the backup has it, and in words the time of that and its partners since.
+fn read_past(args: &Args, root: &pb::Key) -> Result<(Entities, String, String)> {
     let (backup, group) = (Backup::open(&args.key.locate(&args.from)?)?, quorate_entity::group_of(root)?);
     let (label, target) = (backup.label(), &args.common.target);
     let status = backup::status(target)?;
@@ -180,24 +190,44 @@ fn read_past(args: &Args, root: &pb::Key) -> Result<(Entities, String)> {
     if is_running && args.time.is_some_and(|time| covered < time && time <= status.now) {
         backup::wait(target, Duration::MAX)?;
     }
-    let (point, found) = (Point::choose(&backup, args.time, Some(group))?, Mutex::new(Vec::new()));
-    point.read(
-        &backup,
-        &[group..=group],
-        1,
-        &|groups| {
-            found.lock().expect("no thread panics").extend(groups);
-            Ok(())
-        },
-        &drop,
-    )?;
-    let restored = found.into_inner()?.pop();
+    let restored = read_group(&backup, group, args.time)?;
+    let partners = args.time.map(|time| name_partners(&backup, group, time)).unwrap_or_default();
     let time = args.time.unwrap_or(covered.max(restored.as_ref().map_or(0, |it| it.version)));
     let entities = restored
         .into_iter()
         .flat_map(|it| it.entities)
         .map(|(_, row)| pb::EntityResult::decode(row).map(by_key));
-    Ok((entities.collect::<Result<_, _>>()?, show_time(time)))
+    Ok((entities.collect::<Result<_, _>>()?, show_time(time), partners))
+}
+
+fn read_group(backup: &Backup, group: GroupId, time: Option<u64>) -> Result<Option<Restored>> {
+    let (point, found) = (Point::choose(backup, time, Some(group))?, Mutex::new(Vec::new()));
+    let take = |groups| {
+        found.lock().expect("no thread panics").extend(groups);
+        Ok(())
+    };
+    point.read(backup, &[group..=group], 1, &take, &drop)?;
+    Ok(found.into_inner()?.pop())
+}
+
+/// Only a group's entities have its key, so each name takes reading a whole group.
+fn name_partners(backup: &Backup, group: GroupId, time: u64) -> String {
+    let name = |&partner: &GroupId| {
+        let root = || {
+            let (_, row) = read_group(backup, partner, None).ok()??.entities.pop()?;
+            let key = pb::EntityResult::decode(row).ok()?.entity?.key?;
+            Some(show_key(&pb::Key { path: key.path.get(..1)?.into(), ..key }))
+        };
+        root().unwrap_or_else(|| format!("group {partner}"))
+    };
+    match partners_since(backup, group, time) {
+        Ok(partners) => {
+            let unnamed = partners.iter().skip(MAX_NAMED).map(|partner| format!("group {partner}"));
+            Vec::from_iter(partners.iter().take(MAX_NAMED).map(name).chain(unnamed)).join(", ")
+        }
+        // A bad file of a later time must not keep the group from being restored.
+        Err(why) => format!("any number of groups ({why})"),
+    }
 }
 
 /// An entity that has been written again with the same contents is no difference, so a restore can be repeated.

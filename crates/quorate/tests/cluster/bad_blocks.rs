@@ -12,6 +12,7 @@ use tempfile::TempDir;
 
 use crate::client::key;
 use crate::load::Load;
+use crate::open::{STRONG, insist};
 use crate::operator::SHARDS;
 use crate::recovery::{ends_whole, preload, restart_into_tables, run, to_nodes, was_found_damaged};
 use crate::rig::{BINARY, Rig, eventually, metric};
@@ -72,7 +73,7 @@ fn overwrite(places: &[(PathBuf, usize)], byte: u8) {
     }
 }
 
-fn flip_in_blob(rig: &Rig, region: Region, bytes: &[u8]) {
+pub fn flip_in_blob(rig: &Rig, region: Region, bytes: &[u8]) {
     overwrite(&find_all(rig, region, "blob", bytes), bytes[0] ^ 1);
 }
 
@@ -170,6 +171,30 @@ async fn a_group_that_is_damaged_in_every_region_is_refused_and_listed_and_no_ot
     for (group, region) in (2..=GROUPS).zip(Region::ALL.into_iter().cycle()) {
         assert!(read_part(&rig, region, group).await.is_some());
     }
+    to_nodes(&rig, &[UsWest], |node| Fault::Kill { node }).await;
+    assert!(String::from_utf8_lossy(&rig.try_command(GIVE_UP).stderr).contains("may have a sound copy"));
+    rig.mend().await;
+    can_be_given_up(&rig).await;
+}
+
+const GIVE_UP: &str = "diverged give-up Idle/1 --project test --accept-data-loss";
+
+/// Bug 3084.
+async fn can_be_given_up(rig: &Rig) {
+    eventually("it is given up", async || {
+        let output = rig.try_command(GIVE_UP);
+        print!("{}", String::from_utf8_lossy(&output.stderr));
+        output.status.success()
+    })
+    .await;
+    preload(rig, [(1, 2, 10)].into_iter()).await;
+    eventually("all regions have the same", async || rig.verifies()).await;
+    for region in Region::ALL {
+        let keys = [1, 2].map(|part| key(&[("Idle", 1), ("Part", part)]));
+        let found = insist(async || rig.client(region).lookup(STRONG, keys.to_vec()).await).await;
+        assert_eq!(Vec::from_iter(found.into_iter().map(|it| it.key.unwrap().path)), [keys[1].path.clone()]);
+    }
+    eventually("status passes", async || rig.try_command("status").status.success()).await;
 }
 
 /// Leaves a group whose rows only us-east can read, and whose entries are in no log. All nodes are down afterwards.
@@ -250,4 +275,5 @@ async fn verify_and_status_report_a_group_of_which_no_disk_has_anything_left() {
     let verdict: Verdict = serde_json::from_slice(&output.stdout).unwrap();
     assert!(!output.status.success() && verdict.findings.len() == 1, "{verdict:#?}");
     assert!(String::from_utf8(rig.try_command("status").stdout).unwrap().contains("has damaged groups"));
+    can_be_given_up(&rig).await;
 }

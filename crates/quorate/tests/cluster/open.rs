@@ -2,8 +2,8 @@
 
 mod clocks;
 mod gateways;
-mod lost_groups;
 mod newcomers;
+mod recovery;
 mod taken_back;
 mod transactions;
 
@@ -16,7 +16,7 @@ use crate::client::pb::datastore_client::DatastoreClient;
 use crate::client::pb::read_options::{ConsistencyType, ReadConsistency};
 use crate::rig::{PATIENCE, Rig};
 
-const STRONG: ConsistencyType = ConsistencyType::ReadConsistency(ReadConsistency::Strong as i32);
+pub const STRONG: ConsistencyType = ConsistencyType::ReadConsistency(ReadConsistency::Strong as i32);
 
 /// Runs a race again until it shows its bug, or patience ends. The rounds are numbered from 1.
 async fn ever(mut shows: impl AsyncFnMut(i64) -> bool) -> bool {
@@ -30,7 +30,7 @@ async fn ever(mut shows: impl AsyncFnMut(i64) -> bool) -> bool {
     false
 }
 
-async fn three_regions(adjust: impl FnOnce(&mut quorate_lab::DemoOptions)) -> Rig {
+pub async fn three_regions(adjust: impl FnOnce(&mut quorate_lab::DemoOptions)) -> Rig {
     Rig::start_with(|options| {
         (options.regions, options.shards) = (Some(3), Some(8));
         adjust(options);
@@ -38,12 +38,12 @@ async fn three_regions(adjust: impl FnOnce(&mut quorate_lab::DemoOptions)) -> Ri
     .await
 }
 
-fn connect(endpoint: &str) -> DatastoreClient<Channel> {
+pub fn connect(endpoint: &str) -> DatastoreClient<Channel> {
     DatastoreClient::new(Endpoint::new(format!("http://{endpoint}")).unwrap().connect_lazy())
 }
 
 /// A query without an ancestor.
-fn all_of(kind: &str) -> pb::Query {
+pub fn all_of(kind: &str) -> pb::Query {
     pb::Query { kind: vec![pb::KindExpression { name: kind.into() }], ..Default::default() }
 }
 
@@ -53,7 +53,7 @@ fn outside_a_transaction(mutations: Vec<pb::Mutation>) -> tonic::Request<pb::Com
 }
 
 /// Repeats a call until it succeeds, since a busy machine may refuse it.
-async fn insist<T>(mut call: impl AsyncFnMut() -> tonic::Result<T>) -> T {
+pub async fn insist<T>(mut call: impl AsyncFnMut() -> tonic::Result<T>) -> T {
     let mut answer = None;
     crate::rig::eventually("a call succeeds", async || {
         answer = call().await.inspect_err(|refusal| println!("{refusal}")).ok();

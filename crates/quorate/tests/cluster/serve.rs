@@ -237,11 +237,14 @@ fn a_gap_is_filled_from_a_copy_of_the_same_history_until_the_node_has_gone_on() 
     put_orders(folder, "quorate-data", 1..=12, "first");
     copy_folder(&folder.join("quorate-data"), &folder.join("fork"));
     put_orders(folder, "fork", [1; 3], "abandoned");
+    copy_folder(&folder.join("quorate-data"), &folder.join("wider"));
+    put_orders(folder, "wider", [13], "abandoned");
     put_orders(folder, "quorate-data", 1..=12, "newest");
     copy_folder(&folder.join("quorate-data"), &folder.join("sound"));
     spoil_log(folder, [b"newest-8-", b"newest-9-"]);
 
     assert!(restore(" --from fork/state").is_err_and(|why| why.contains("gone on apart")));
+    assert!(restore(" --from wider/state").is_err_and(|why| why.contains("gone on apart")));
     assert!(restore("").unwrap().contains("may be missing"));
     restore(" --from sound/state").unwrap();
     let server = Server::start(folder, &[]);

@@ -230,3 +230,15 @@ async fn a_node_waits_while_its_counter_dir_is_full() {
     eventually("a write succeeds", async || nodes[0].client().mark(1, 2).await.is_ok()).await;
     run("umount", "--lazy", &[&memory]);
 }
+
+/// Bug 3075.
+#[test]
+fn new_node_refuses_another_spelling_of_a_taken_host() {
+    let folder = tempfile::TempDir::new().unwrap();
+    let run = |line| crate::serve::quorate(folder.path(), line);
+    run("cluster init --secure a=127.0.0.1 b=127.0.0.2 c=127.0.0.3").unwrap();
+    run("cluster new-node a=127.0.0.1").unwrap_err();
+    run("cluster new-node a=localhost").expect_err("two nodes have one address");
+    run("cluster new-node a=LocalHost:9091:8081").expect_err("two nodes have one port for clients");
+    run("cluster new-node a=localhost:9091:8091").unwrap();
+}

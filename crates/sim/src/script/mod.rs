@@ -109,6 +109,8 @@ pub enum Command {
     CutOff(Nodes),
     /// Which of these nodes tell their gateways that they are well.
     Well(Nodes),
+    /// At which of these nodes a durable counter would vouch, since too few peers answer.
+    Lacking(Nodes),
     /// Which of these nodes keep their logs for a peer that is away or behind.
     Keeping(Nodes),
     /// The regions that have confirmed to this node that they follow the last order.
@@ -332,6 +334,11 @@ impl Stage {
                 return Ok(self.those("cut off", nodes, |host| host.cut_off_in(self.group).is_some()));
             }
             Command::Well(nodes) => return Ok(self.those("well", nodes, |host| host.is_well())),
+            Command::Lacking(nodes) => {
+                return Ok(
+                    self.those("lacking peers", nodes, |host| host.open_to_vouching().iter().any(|it| it.1))
+                );
+            }
             Command::Keeping(nodes) => return Ok(self.those("keeping", nodes, |host| host.is_log_needed())),
             Command::Confirmed(node) => {
                 let order = self.world.host(node).zip(self.world.last_order);

@@ -13,6 +13,8 @@
 mod blobs;
 pub mod mark;
 mod mend;
+pub mod owner;
+mod remains;
 mod schedule;
 pub mod scrubber;
 mod tables;
@@ -28,6 +30,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::engine::layout::{self, LAST_GROUP};
 use crate::maintenance::Alarm;
+pub use remains::Remains;
 
 /// A store with more damaged groups than this counts as a lost disk, since each mark takes memory. No table has
 /// the records of so many.

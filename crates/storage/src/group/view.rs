@@ -72,7 +72,7 @@ impl Memory {
         self.capture_with(group, self.changed_record_beneath_mark(group))
     }
 
-    fn capture_with(&self, group: GroupId, record: Option<GroupRecord>) -> Captured {
+    pub(crate) fn capture_with(&self, group: GroupId, record: Option<GroupRecord>) -> Captured {
         let Some(record) = record else { return Captured::Cold(group, self.tables.clone()) };
         let overflow = (!record.overflow().is_empty()).then(|| Overflow {
             changed: self.changed_rows(group, record.state.generation),

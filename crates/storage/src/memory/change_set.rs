@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use quorate_entity::global::Realm;
 use quorate_protocol::{AcceptorState, GroupId, Shard};
 use rustc_hash::FxHashMap;
 
@@ -18,6 +19,8 @@ pub struct GroupChanges {
     pub state: Option<State>,
     /// It is always there if a row of the live generation has changed.
     pub record: Option<GroupRecord>,
+    /// Whose the group is, if a restore has given it no rows that show that.
+    pub realm: Option<Realm>,
     /// For each of the group's two generations.
     pub rows: [ChangedRows; 2],
     /// How many entries have made them.

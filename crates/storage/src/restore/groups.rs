@@ -14,6 +14,7 @@ use xxhash_rust::xxh3::Xxh3Default;
 
 use super::Restored;
 use super::source::Source;
+use crate::damage::owner;
 use crate::engine::layout::{self, Family, State};
 use crate::group::lock::GroupLock;
 use crate::group::record::{ALL_KEYS, GroupRecord};
@@ -69,7 +70,10 @@ pub(super) fn merge_shard(
         }
         listed.into_iter().for_each(|(group, copy)| groups.entry(group).or_default().push(copy));
     }
-    let has_all = is_complete && !replica.has_lost_writes;
+    // A start moves the log into the tables. So a gap loses only writes of the last run, which no store of another run has.
+    let is_own_run = |other: &&Source| sources.iter().any(|own| own.is_in_order && own.run() == other.run());
+    let has_gap = sources.iter().any(|it| it.is_in_order && it.gap.is_some());
+    let has_all = is_complete && (!replica.has_lost_writes || has_gap && !sources.iter().all(is_own_run));
     for (group, copies) in groups {
         if replica.table.quorum() == Quorum::ONE && may_have_forked(group, &copies, has_all) {
             return Err(super::another_history());
@@ -94,9 +98,12 @@ fn may_have_forked(group: GroupId, copies: &[Listed], has_all: bool) -> bool {
         let parts = &copy.filter(|_| ours.min(theirs) > Slot(0))?.source.parts;
         parts.history(group, load::state(parts, group, Reach::Sweep).ok()?).log_digest(ours.min(theirs))
     };
+    // After a crash, a store has its last write only as a vote.
+    let reach = |it: &Listed| it.acceptor_state.unwrap_or_default().highest.max(it.head.applied);
+    let has_more = other.map_or(Slot(0), reach) > own.map_or(Slot(0), reach);
     match (digest(own), digest(other)) {
         (Some(own), Some(other)) if own != other => true,
-        (own, other) => theirs > ours && (has_all || (own.is_some() && other.is_none())),
+        (own, other) => (has_more && has_all) || (theirs > ours && own.is_some() && other.is_none()),
     }
 }
 
@@ -198,6 +205,8 @@ fn merge_rows(group: GroupId, copies: &[Listed], output: &Parts) -> Result<Optio
     let can_mend = sound.is_some() && entries.len() as u64 == newest.head.applied.since(reached);
     let mut state = State { head: newest.head, generation, is_damaged: true, ..state };
     apply::log_passed_entries(output, group, &mut state, entries);
+    let realm = copies.iter().find_map(|copy| owner::stored(&copy.source.parts, group));
+    output.memory_of(group).active.touch(group.shard(output.format.shards), group).realm = realm;
     write(output, group, GroupWrite { record: Some(GroupRecord::empty(state)), ..GroupWrite::default() })?;
     output.memory_of(group).metadata.damaged.entry(group).or_default().is_final = sound.is_none();
     let stale = || Error::GroupDamaged("they lack its newest entries".into());

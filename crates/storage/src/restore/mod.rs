@@ -27,6 +27,9 @@ pub const RESTORED: &str = "restored";
 /// The name under which a node says whose store this is, in words. [`restore`] never mixes two that differ.
 pub const IDENTITY: &str = "identity";
 
+/// The name under which the only node of a cluster keeps a random name of its latest start.
+pub const RUN: &str = "run";
+
 /// What [`restore`] did.
 #[derive(Debug, Default)]
 pub struct Restored {

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use quorate_protocol::GroupId;
 use rocksdb::DB;
 
-use super::{IDENTITY, RESTORED};
+use super::{IDENTITY, RESTORED, RUN};
 use crate::engine::tuning::Tuning;
 use crate::engine::{Engine, Purpose, layout, manifest};
 use crate::folder::{Folder, VERDICT};
@@ -78,6 +78,11 @@ impl Source {
     /// Whose store it is, if its node has said so.
     pub fn identity(&self) -> Option<Bytes> {
         self.parts.node_value(&layout::local_key(IDENTITY))
+    }
+
+    /// The last start of its node on it, if that has named it.
+    pub fn run(&self) -> Option<Bytes> {
+        self.parts.node_value(&layout::local_key(RUN))
     }
 
     /// Whether it is the result of an earlier restore, and its node has not recovered since.

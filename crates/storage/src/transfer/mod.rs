@@ -6,10 +6,23 @@ pub mod install;
 mod page;
 pub mod patch;
 
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
 pub use founding::Founded;
 use page::Content;
 use quorate_entity::{Corrupt, validate_row};
-use quorate_protocol::Page;
+use quorate_protocol::{Digest, Head, Page};
+
+use crate::engine::layout::chain;
+
+/// A state of one page that no execution has led to. Its digest is that of its rows.
+pub fn whole_state(head: Head, log_digest: u64, rows: &BTreeMap<Vec<u8>, Bytes>) -> Page {
+    let rows = Vec::from_iter(rows.iter().map(|(key, value)| (&key[..], &value[..])));
+    let hash = rows.iter().fold(log_digest, |hash, (key, value)| chain(chain(hash, key), value));
+    let rows = Content { log_digest, digest: Digest(hash.to_le_bytes()), rows }.pack();
+    Page { head, from: None, next: None, rows }
+}
 
 /// Whether a page from a peer can be unpacked, and each of its rows read. Installing it does not look at them.
 pub fn validate_page(page: &Page) -> Result<(), Corrupt> {

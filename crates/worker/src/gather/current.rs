@@ -185,9 +185,13 @@ impl Worker {
         }
         if !lagging.is_empty() {
             let (store, query) = (self.shared.store.clone(), query.clone());
-            let is_foreign = move |group| query.rules_out(&store.view(group, Reach::Disk)?, group);
-            let sift =
-                move || lagging.into_iter().filter(|&it| !matches!(is_foreign(it), Ok(true))).collect();
+            let is_foreign = move |group| {
+                let by_rows = store.view(group, Reach::Disk).and_then(|view| query.rules_out(&view, group));
+                store.unless_foreign(group, query.realm(), by_rows)
+            };
+            let sift = move || {
+                lagging.into_iter().filter(|&it| !matches!(is_foreign(it), Ok(None | Some(true)))).collect()
+            };
             lagging = self.shared.pools.reads.run(sift).await;
         }
         self.await_all(

@@ -60,7 +60,7 @@ impl Worker {
         for partition in (0..options.partitions).map(quorate_protocol::Partition) {
             for group in self.shared.store.unfinished_groups(partition) {
                 if shards.contains_key(&group.shard(options.protocol.shards))
-                    && let Some(intent) = self.present_intent(group).await?
+                    && let Some(intent) = self.intent_within(group, query.realm()).await?
                     && intent.holder.tenant == query.tenant()
                     && intent.holds_up(&footprint, heed)
                 {
@@ -149,9 +149,11 @@ impl Worker {
             let mut sifted = Sifted::default();
             for &group in &groups {
                 let ending = &Ending::of(group);
-                let view = store.view(group, Reach::Disk).map_err(ending)?;
+                let own = (store.view(group, Reach::Disk))
+                    .and_then(|view| Ok((!guard.query.rules_out(&view, group)?).then_some(view)));
                 // Another project's group must neither abort the transaction nor hold it up.
-                if !guard.query.rules_out(&view, group).map_err(ending)?
+                if let Some(Some(view)) =
+                    store.unless_foreign(group, guard.query.realm(), own).map_err(ending)?
                     && let Some(bearing) = examine(&store, &view, is_over).map_err(ending)?
                 {
                     guard.is_touched.store(true, SeqCst);

@@ -155,6 +155,15 @@ impl Run<'_> {
         Ok(self.session.watch.earlier_state(group, reach)?.map_or((present, false), |view| (view, true)))
     }
 
+    /// The same, and whether it is in doubt, as it is once it has changed. A group in doubt may turn out to be another project's.
+    fn view_unless_foreign(&self, group: GroupId, is_in_doubt: bool) -> Result<Option<(View, bool)>, Error> {
+        let read = self.view(group).and_then(|(view, has_changed)| {
+            let is_in_doubt = is_in_doubt || has_changed;
+            Ok((!is_in_doubt || !self.is_foreign(&view)?).then_some((view, is_in_doubt)))
+        });
+        Ok(self.store.unless_foreign(group, self.search.query.realm(), read)?.flatten())
+    }
+
     /// Searches a group, unless that has been done. If it has not changed, and `is_in_doubt` is false, an index
     /// answers for its confirmation.
     fn add(&mut self, group: GroupId, is_in_doubt: bool) -> Result<(), Ending> {
@@ -166,14 +175,11 @@ impl Run<'_> {
             return self.check_time();
         }
         let ending = &Ending::of(group);
-        let (view, has_changed) = self.view(group).map_err(ending)?;
-        if is_in_doubt || has_changed {
-            if self.is_foreign(&view).map_err(ending)? {
-                return self.check_time();
-            }
-            if !self.store.is_confirmed(&view).map_err(ending)? {
-                self.found.unconfirmed.push((group, view.head().applied));
-            }
+        let Some((view, is_in_doubt)) = self.view_unless_foreign(group, is_in_doubt).map_err(ending)? else {
+            return self.check_time();
+        };
+        if is_in_doubt && !self.store.is_confirmed(&view).map_err(ending)? {
+            self.found.unconfirmed.push((group, view.head().applied));
         }
         if is_new {
             self.found.version = version_of(&view).map_err(ending)?.unwrap_or(0).max(self.found.version);
@@ -285,10 +291,7 @@ impl Run<'_> {
                 continue;
             }
             let ending = &Ending::of(group);
-            let (present, _) = self.view(group).map_err(ending)?;
-            if self.is_foreign(&present).map_err(ending)? {
-                continue;
-            }
+            let Some((present, _)) = self.view_unless_foreign(group, true).map_err(ending)? else { continue };
             let shown = match carried.remove(&group) {
                 Some(shown) => shown,
                 None => earlier.watch.earlier_state(group, Reach::Disk).map_err(ending)?.map(Arc::new),

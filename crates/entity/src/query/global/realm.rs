@@ -2,7 +2,8 @@
 
 use std::ops::ControlFlow;
 
-use quorate_protocol::GroupId;
+use quorate_protocol::{GroupId, Tenant};
+use serde::{Deserialize, Serialize};
 
 use super::{GlobalQuery, Metadata, row_prefix};
 use crate::message::Partition;
@@ -12,7 +13,7 @@ use crate::stored::Stored;
 use crate::{Rows, codec, tenant_of};
 
 /// A project, or one namespace of one of its databases, as hashes. It only serves to rule groups out, so a collision costs only work.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Realm {
     project: u32,
     /// Zero stands for any.
@@ -22,7 +23,12 @@ pub struct Realm {
 impl Realm {
     pub(super) fn of(partition: Partition) -> Realm {
         let namespace = codec::checksum(&partition.parts()) as u32;
-        Realm { project: tenant_of(partition.project).0 as u32, namespace }
+        Realm { namespace, ..Realm::of_project(tenant_of(partition.project)) }
+    }
+
+    /// All of a project.
+    pub fn of_project(tenant: Tenant) -> Realm {
+        Realm { project: tenant.0 as u32, namespace: 0 }
     }
 
     /// That of a group, if the key in this row of an entity leads to the group. So a row that is stale or wrong never misleads.

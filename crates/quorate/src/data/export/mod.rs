@@ -5,6 +5,7 @@ mod pages;
 
 use std::io::ErrorKind;
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use prost::Message;
@@ -19,6 +20,10 @@ use super::{Common, tree};
 use crate::client::Client;
 use crate::output::{printable, remark};
 use destination::Destination;
+
+/// A stopped group is often served again within seconds.
+const AWAIT_STOPPED_FOR: Duration = Duration::from_secs(10);
+const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 /// Write entities as JSON lines, in Datastore's own form, for `quorate import`.
 ///
@@ -54,6 +59,8 @@ pub struct Chunk {
     entities: u64,
     /// If it ends with a group: the position from which a scan gives all that follows.
     next: Option<u128>,
+    /// The position of a group that is left out here, since it is stopped.
+    stopped: Option<u128>,
 }
 
 impl Chunk {
@@ -66,7 +73,7 @@ impl Chunk {
         Ok(Chunk {
             lines: printable(str::from_utf8(&lines)?).into(),
             entities: results.len() as u64,
-            next: None,
+            ..Chunk::default()
         })
     }
 }
@@ -77,10 +84,13 @@ pub fn run(Args { keys, output, resume, no_wait, selection, common }: Args) -> R
     let (client, scan) =
         (common.target.connect()?, ScanGroupsRequest { with_entities: true, ..selection.request(&common) });
     let mut destination = Destination::open(output.as_deref(), &scan, resume)?;
-    let arrived = if no_wait { Ok(()) } else { await_messages(&client, &common.project) };
-    let exported = arrived.and_then(|()| match keys.is_empty() {
-        true => export_groups(&client, scan, &mut destination),
-        false => export_keys(&client, &keys, &scan, &mut destination),
+    let arrived = if no_wait { Ok(Vec::new()) } else { await_messages(&client, &common.project) };
+    let exported = arrived.and_then(|senders| {
+        match keys.is_empty() {
+            true => export_groups(&client, scan, &mut destination)?,
+            false => export_keys(&client, &keys, &scan, &mut destination)?,
+        }
+        check_none_stopped(&senders).context("it may lack queued messages (--no-wait goes without them)")
     });
     let is_unread = |error: &anyhow::Error| {
         error.downcast_ref::<std::io::Error>().is_some_and(|it| it.kind() == ErrorKind::BrokenPipe)
@@ -94,10 +104,23 @@ pub fn run(Args { keys, output, resume, no_wait, selection, common }: Args) -> R
 }
 
 /// A queued message is an entity only once it has arrived. Any group may have sent one to those that are exported.
-fn await_messages(client: &Client, project: &str) -> Result<()> {
+/// Returns the stopped groups, which cannot tell.
+fn await_messages(client: &Client, project: &str) -> Result<Vec<u128>> {
+    let (mut stopped, mut first_met) = (Vec::new(), None);
     let mut request = ScanGroupsRequest { start: vec![0], kind: "__outbox__".into(), ..Default::default() };
     while !request.start.is_empty() {
-        let page: ScanGroupsResponse = client.insist(project, "scanGroups", &request).context(
+        let page =
+            client.insist_unless(project, "scanGroups", &request, |it| pages::stopped_group(it).is_some());
+        if let Some(group) = page.as_ref().err().and_then(pages::stopped_group) {
+            if first_met.get_or_insert_with(Instant::now).elapsed() < AWAIT_STOPPED_FOR {
+                std::thread::sleep(LOOK_EVERY);
+            } else {
+                stopped.push(group);
+                request.start = (group + 1).to_be_bytes().into();
+            }
+            continue;
+        }
+        let page: ScanGroupsResponse = page.context(
             "cannot make sure that all queued messages have arrived (--no-wait goes without them)",
         )?;
         if !page.has_waited {
@@ -106,7 +129,7 @@ fn await_messages(client: &Client, project: &str) -> Result<()> {
         }
         request.start = page.next;
     }
-    Ok(())
+    Ok(stopped)
 }
 
 fn export_keys(
@@ -131,8 +154,30 @@ fn export_groups(client: &Client, scan: ScanGroupsRequest, destination: &mut Des
     let (start, end) =
         (position(&scan.start)?, if scan.end.is_empty() { u128::MAX } else { position(&scan.end)? });
     let (mut progress, mut reached) = (Progress::new(), destination.resumes_at().unwrap_or(start));
-    pages::read(client, &scan, reached..end, |chunk| {
+    let mut stopped = Vec::new();
+    pages::read(client, &scan, reached..end, |mut chunk| {
         reached = chunk.next.unwrap_or(reached);
+        // An export that is resumed must begin at the first group that was left out.
+        chunk.next = chunk.stopped.or(chunk.next).filter(|_| stopped.is_empty());
+        stopped.extend(chunk.stopped);
         destination.write(&chunk, &mut progress, Some((reached - start) as f64 / (end - start) as f64))
-    })
+    })?;
+    let began = Instant::now();
+    while !stopped.is_empty() && began.elapsed() < AWAIT_STOPPED_FOR {
+        std::thread::sleep(LOOK_EVERY);
+        for group in std::mem::take(&mut stopped) {
+            let only = ScanGroupsRequest { end: (group + 1).to_be_bytes().into(), ..scan.clone() };
+            pages::read(client, &only, group..group + 1, |chunk| {
+                stopped.extend(chunk.stopped);
+                destination.write(&Chunk { next: None, ..chunk }, &mut progress, None)
+            })?;
+        }
+    }
+    check_none_stopped(&stopped).context("some groups are left out, and all others are written")
+}
+
+fn check_none_stopped(stopped: &[u128]) -> Result<()> {
+    let ids = Vec::from_iter(stopped.iter().map(|group| format!("{group:032x}"))).join(", ");
+    ensure!(stopped.is_empty(), "these groups are stopped or lost: {ids}. See `quorate diverged --help`");
+    Ok(())
 }

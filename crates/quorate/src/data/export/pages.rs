@@ -72,13 +72,31 @@ fn read_slice(client: &Client, mut request: ScanGroupsRequest, chunks: &SyncSend
     Ok(())
 }
 
+/// The position of the stopped group for which a page has failed. A page fails only for its first group.
+pub fn stopped_group(error: &anyhow::Error) -> Option<u128> {
+    let message = error.downcast_ref::<quorate_api::RpcStatus>()?.to_string();
+    let (before, _) = message.split_once(&format!(" cannot be read: {}", quorate_node::STOPPED))?;
+    u128::from_str_radix(before.rsplit(' ').next()?, 16).ok()
+}
+
 /// Returns where the next page begins, if there is one.
 fn read_page(
     client: &Client,
     request: &ScanGroupsRequest,
     take: &mut dyn FnMut(Chunk) -> Result<()>,
 ) -> Result<Option<u128>> {
-    let page: ScanGroupsResponse = client.insist(&request.project_id, "scanGroups", request)?;
+    let is_stopped = |error: &anyhow::Error| stopped_group(error).is_some();
+    let page: ScanGroupsResponse =
+        match client.insist_unless(&request.project_id, "scanGroups", request, is_stopped) {
+            Ok(page) => page,
+            Err(error) => {
+                let (group, range) = (stopped_group(&error).ok_or(error)?, request.range()?);
+                let next = group
+                    .checked_add(1)
+                    .filter(|next| range.is_some_and(|it| next.to_be_bytes() <= it.end().0));
+                return take(Chunk { stopped: Some(group), ..Chunk::default() }).map(|()| next);
+            }
+        };
     let mut waiting = Vec::new();
     for group in page.groups {
         if group.entities.is_empty() {

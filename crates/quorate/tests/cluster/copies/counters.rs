@@ -115,3 +115,75 @@ async fn a_durable_counter_vouches_beside_a_dark_region_and_a_hung_disk() {
     rig.inject(Fault::Start { node: node() }).await;
     eventually("they write again", async || rig.client(UsWest).mark(1, 2).await.is_ok()).await;
 }
+
+/// Has the first three nodes write after `before`, which is called while the first is down. All are down afterwards.
+async fn write_unseen_by_the_last_two<T>(
+    nodes: &mut [Machine],
+    before: impl AsyncFnOnce(&mut Machine) -> T,
+) -> T {
+    kill(&mut nodes[3..]).await;
+    nodes[0].kill().await;
+    let kept = before(&mut nodes[0]).await;
+    nodes[0].start();
+    mark(&nodes[0], 2).await;
+    kill(nodes).await;
+    kept
+}
+
+async fn votes_beside_the_last_two(nodes: &mut [Machine]) -> bool {
+    start(&mut nodes[3..]);
+    nodes[0].start();
+    !ends_up_saying(&nodes[0], WAITS).await
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue 3086:")]
+async fn known_issue_3086_a_restored_counter_passes_no_old_disk_beside_dark_regions() {
+    let mut nodes = cluster_with_durable_counters().await;
+    let take = async |node: &mut Machine| (node.duplicate(), fs::read(durable_counter(node)).unwrap());
+    let (snapshot, counter) = write_unseen_by_the_last_two(&mut nodes, take).await;
+    roll_back(&mut nodes[..1], &[snapshot]).await;
+    fs::write(durable_counter(&nodes[0]), counter).unwrap();
+    assert!(!votes_beside_the_last_two(&mut nodes).await, "known issue 3086: an old disk votes");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue 3087:")]
+async fn known_issue_3087_a_volume_that_was_rolled_back_cannot_be_vouched_for() {
+    let mut nodes = cluster().await;
+    let snapshot =
+        write_unseen_by_the_last_two(&mut nodes, async |node: &mut Machine| node.duplicate()).await;
+    roll_back(&mut nodes[..1], &[snapshot]).await;
+    assert!(!votes_beside_the_last_two(&mut nodes).await);
+    let said = nodes[0].order("vouch us-east-1").await;
+    assert!(
+        !said.is_ok_and(|it| it.contains("back in good standing")),
+        "known issue 3087: an old disk votes"
+    );
+}
+
+/// Takes away the last byte of the counter in memory, which version 12 did not write.
+fn leave_counter_as_version_12(node: &Machine) {
+    let path = node.memory().join("quorate-by-hand-us-east-1.counter");
+    let file = fs::read(&path).unwrap();
+    let body = &file[16..][..u64::from_le_bytes(file[8..16].try_into().unwrap()) as usize - 1];
+    let header = [xxhash_rust::xxh3::xxh3_64(body), body.len() as u64].map(u64::to_le_bytes);
+    fs::write(path, [header.as_flattened(), body].concat()).unwrap();
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue 4195:")]
+async fn known_issue_4195_a_counter_of_version_12_passes_no_old_disk_without_its_durable_partner() {
+    let mut nodes = cluster_with_durable_counters().await;
+    let leave = async |node: &mut Machine| {
+        leave_counter_as_version_12(node);
+        swap(node, Machine::memory).await;
+        node.duplicate()
+    };
+    let snapshot = write_unseen_by_the_last_two(&mut nodes, leave).await;
+    roll_back(&mut nodes[..1], &[snapshot]).await;
+    fs::create_dir(nodes[0].memory()).unwrap();
+    swap(&mut nodes[0], Machine::memory).await;
+    nodes[0].settings.clear();
+    assert!(!votes_beside_the_last_two(&mut nodes).await, "known issue 4195: an old disk votes");
+}

@@ -4,10 +4,8 @@ use std::fs;
 
 use quorate_api::Hash;
 use quorate_lab::{Fault, Region};
-use tempfile::TempDir;
 
 use super::{ever, three_regions};
-use crate::serve::quorate;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "known issue 3060:")]
@@ -23,14 +21,4 @@ async fn known_issue_3060_a_node_that_no_operator_has_added_brings_no_admin_toke
         ever(async |_| rig.try_command(&format!("token list --token {token}")).status.success()).await;
     drop(rig);
     assert!(!works, "known issue 3060: a member honours the stranger's token");
-}
-
-#[test]
-#[should_panic(expected = "known issue 3075:")]
-fn known_issue_3075_new_node_refuses_another_spelling_of_a_taken_host() {
-    let folder = TempDir::new().unwrap();
-    let run = |line| quorate(folder.path(), line);
-    run("cluster init --secure a=127.0.0.1 b=127.0.0.2 c=127.0.0.3").unwrap();
-    run("cluster new-node a=127.0.0.1").unwrap_err();
-    run("cluster new-node a=localhost").expect_err("known issue 3075: two nodes have one address");
 }

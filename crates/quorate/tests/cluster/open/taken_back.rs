@@ -2,17 +2,14 @@
 
 use std::path::Path;
 
-use quorate_lab::{Demo, DemoOptions, Fault};
 use tempfile::TempDir;
 use tonic::Code;
 
-use super::{STRONG, insist, three_regions};
+use super::insist;
 use crate::build::{Op, filter, int, join, value};
 use crate::client::{Client, key, pb, upsert};
-use crate::machines::{copy_folder, said};
-use crate::rig::{BINARY, eventually};
 use crate::serve::{Server, quorate};
-use crate::spanning::{set, sum};
+use crate::spanning::set;
 
 /// Returns the backup's URL too.
 fn serve_with_a_backup(folder: &Path) -> (Server, String) {
@@ -56,49 +53,13 @@ async fn known_issue_3055_a_query_of_changes_notices_a_restore_after_the_group_i
     assert!(matches!(deleted, Ok(1) | Err(Code::OutOfRange)), "{deleted:?}");
 }
 
-#[tokio::test]
-#[should_panic(expected = "known issue 3050:")]
-async fn known_issue_3050_restoring_a_group_names_the_other_group_of_a_transaction_that_it_splits() {
-    let folder = TempDir::new().unwrap();
-    let (server, url) = serve_with_a_backup(folder.path());
-    let before = commit(&server, &[set("Account", 1, 100)]).await;
-    commit(&server, &[set("Account", 1, 0), set("Account", 2, 100)]).await;
-    quorate(folder.path(), "backup wait").unwrap();
-
-    let mut restore = std::process::Command::new(BINARY);
-    restore
-        .current_dir(&folder)
-        .args("restore --group Account/1 --project test --apply --discard-newer".split(' '));
-    restore.args(["--from", &url, "--time", &quorate_backup::show_time(before as u64)]);
-    let (Ok(said) | Err(said)) = said(restore.output().unwrap());
-    let total = insist(async || sum(&Client::new(&server.address), STRONG, "Account", [1, 2]).await).await;
-    println!("{said}");
-    assert!(total == 100 || said.contains("Account/2"), "known issue 3050: the sum is silently {total}");
-}
-
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue 3104:")]
-async fn known_issue_3104_a_revoked_token_stays_refused_after_a_salvage() {
-    let (rig, earlier) = (three_regions(|options| options.secure = true).await, TempDir::new().unwrap());
-    let created = rig.command("token create app --access read --project test --json");
-    let created: serde_json::Value = serde_json::from_str(&created).unwrap();
-    for node in &rig.nodes {
-        rig.inject(Fault::Kill { node: node.name.clone() }).await;
-    }
-    copy_folder(&rig.demo.dir().join("."), earlier.path());
-    rig.mend().await;
-    let revoke = format!("token revoke {}", created["id"].as_str().unwrap());
-    eventually("it is revoked", async || rig.try_command(&revoke).status.success()).await;
-    drop(rig);
-
-    let mut options = DemoOptions::new(earlier.path());
-    (options.binary, options.secure, options.salvage) = (Some(BINARY.into()), true, true);
-    options.settings.push("workers=2".into());
-    let _demo = Demo::start(options).await.unwrap();
-    let read = format!("groups --project test --dir . --token {}", created["token"].as_str().unwrap());
-    eventually("the token is refused", async || {
-        let refusal = quorate(earlier.path(), &read).expect_err("known issue 3104: the token works again");
-        refusal.contains("revoked")
-    })
-    .await;
+#[should_panic(expected = "known issue 3050:")]
+async fn known_issue_3050_giving_a_group_up_names_the_other_group_of_a_transaction_that_it_splits() {
+    let folder = TempDir::new().unwrap();
+    let server = Server::start(folder.path(), &[]);
+    commit(&server, &[set("Idle", 1, 100), set("Account", 2, 100)]).await;
+    let _server = crate::lost_groups::lose_a_group(folder.path(), server).await;
+    let said = quorate(folder.path(), "diverged give-up Idle/1 --project test --accept-data-loss").unwrap();
+    assert!(said.contains("Account/2"), "known issue 3050: the other group is not named");
 }

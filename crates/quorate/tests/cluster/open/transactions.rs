@@ -1,19 +1,17 @@
 //! Commits and transactions beside a lost majority, a stopped group or busy rivals.
 
-use std::ops::ControlFlow;
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use quorate_lab::Fault;
 use quorate_lab::Region::{EuEast, EuWest, UsCentral, UsEast, UsWest};
-use quorate_protocol::{Disk, GroupId};
 use tokio::time::{sleep, timeout};
 use tonic::Code;
 
 use super::{all_of, connect, ever, insist, outside_a_transaction, three_regions};
 use crate::build::increment;
 use crate::client::{key, pb, upsert};
-use crate::divergence::{TALLY, group as tallys_group, kill_and_open, plant, with_one_mark};
+use crate::divergence::{TALLY, plant, with_one_mark};
 use crate::recovery::to_nodes;
 use crate::rig::{eventually, metric};
 use crate::spanning::{set, sum};
@@ -71,45 +69,6 @@ async fn known_issue_3070_a_stopped_group_keeps_no_other_locked() {
     let outcome = client.commit(Some(transaction), vec![set("Other", 1, 2)]).await;
     drop(rig);
     outcome.expect("known issue 3070: it is locked");
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue 3115:")]
-async fn known_issue_3115_transactions_commit_while_a_hidden_group_is_stopped() {
-    let rig = three_regions(|_| {}).await;
-    let client = rig.client(UsEast);
-    let commit = async |id| client.commit(Some(client.begin().await?), vec![set("Tally", id, 1)]).await;
-    for _ in 0..4 {
-        insist(async || commit(TALLY).await).await;
-    }
-    // All groups are hidden but that tally's, and the cluster's own, whose id is 0.
-    let mut hidden = Vec::new();
-    let store = kill_and_open(&rig, UsCentral).await;
-    let scan = store.scan(GroupId(1_u128.to_be_bytes()), GroupId([u8::MAX; 16]), &mut |group, _, _| {
-        hidden.extend((group != tallys_group()).then_some(group));
-        ControlFlow::Continue(())
-    });
-    scan.unwrap();
-    drop(store);
-
-    // A group stops if its chosen copy goes away before the others have it.
-    let fails = ever(async |round| {
-        rig.mend().await;
-        rig.inject(Fault::Slow { region: UsWest, ms: 600 }).await;
-        rig.try_command(&format!("diverged keep {} --region us-west", hidden[round as usize % hidden.len()]));
-        rig.inject(Fault::Dark { region: UsWest }).await;
-        sleep(Duration::from_secs(2)).await;
-        let outcomes = join_all((1..=64).map(commit)).await;
-        let is_refused = outcomes
-            .iter()
-            .flat_map(|it| it.as_ref().err())
-            .inspect(|it| println!("{it}"))
-            .any(|it| it.code() == Code::Unavailable);
-        is_refused && metric(rig.node(UsEast), "quorate_groups_stopped").await > 0
-    })
-    .await;
-    drop(rig);
-    assert!(!fails, "known issue 3115: transactions in sound groups get UNAVAILABLE");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -1,0 +1,37 @@
+//! What a group has had to do with others since some time. Restoring it alone takes back only its own part of that.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use quorate_entity::{Dealing, dealing, shared_version};
+use quorate_protocol::{GroupId, TxnId};
+
+use crate::format::Piece;
+use crate::stretch::Stretch;
+use crate::{Backup, Result, increment};
+
+/// The groups that have shared a transaction or a message with this one after that time, as far as the backup has its log.
+/// Of a transaction that another group has decided, only that group is known.
+pub fn partners_since(backup: &Backup, group: GroupId, time: u64) -> Result<BTreeSet<GroupId>> {
+    let shard = group.shard(backup.label().shards);
+    let end = backup.bucket.list(&increment::folder(shard))?.into_keys().next_back().unwrap_or(1);
+    let (mut partners, mut locks, mut decided) = (BTreeSet::new(), BTreeMap::<TxnId, _>::new(), Vec::new());
+    let stretch = Stretch::find(backup, shard, end, Some([u64::MAX, time]), &|it| it == group)?;
+    stretch.read_pieces(backup, &mut |groups| {
+        for (_, piece) in groups.into_values().flatten() {
+            let Some(Piece::Run { entries, .. }) = piece else { continue };
+            for txn in entries.iter().flat_map(|entry| entry.txns.iter()) {
+                let is_later = shared_version(txn) > Some(time);
+                match dealing(txn) {
+                    Some(Dealing::Locks(id, others)) => drop(locks.insert(id, others)),
+                    Some(Dealing::Decides) if is_later => decided.push(txn.id),
+                    Some(Dealing::With(others)) if is_later => partners.extend(others),
+                    _ => {}
+                }
+            }
+        }
+        Ok(())
+    })?;
+    partners.extend(decided.iter().filter_map(|id| locks.get(id)).flatten());
+    partners.remove(&group);
+    Ok(partners)
+}

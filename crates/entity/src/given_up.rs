@@ -1,0 +1,74 @@
+//! The rows of a lost group that an operator has given up.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use quorate_protocol::Slot;
+
+use crate::head::Head;
+use crate::write::{DedupTable, Unfinished};
+use crate::{Record, layout};
+
+/// The state must fit in one page.
+const MAX_BYTES: usize = 60 << 20;
+
+/// It has no entities. It keeps what other groups rely on, as far as that can be read: the transactions that it has committed
+/// for them, the letters that it owes them, and which of their letters it has had.
+pub struct GivenUp {
+    version: u64,
+    running_time: u64,
+    unfinished: Unfinished,
+    rows: BTreeMap<Vec<u8>, Bytes>,
+    bytes: usize,
+}
+
+impl GivenUp {
+    /// For a group that is given up at this stamp, and at this running time of the cluster.
+    pub fn new(now: u64, running_time: u64) -> GivenUp {
+        GivenUp {
+            version: now,
+            running_time,
+            unfinished: Unfinished::default(),
+            rows: BTreeMap::new(),
+            bytes: 0,
+        }
+    }
+
+    /// Takes note of one of the lost group's rows.
+    pub fn offer(&mut self, key: &[u8], value: &[u8]) {
+        match key {
+            layout::HEAD => {
+                // Both clocks can have fallen back.
+                if let Ok(head) = Head::decode(value) {
+                    self.version = self.version.max(head.version + 1);
+                    self.running_time = self.running_time.max(head.dedup.end());
+                }
+                return;
+            }
+            _ if self.bytes > MAX_BYTES => return,
+            [layout::MARK, ..] => {}
+            [layout::OUTBOX, ..] => {
+                self.unfinished.outbox = Some(self.unfinished.outbox.unwrap_or_default().with(value))
+            }
+            [layout::RECORD, ..] => match Record::decode(value) {
+                Ok(Record { holder, commit: Some(_), .. }) => self.unfinished.records.push(holder.txn),
+                _ => return,
+            },
+            _ => return,
+        }
+        self.bytes += key.len() + value.len() + 8;
+        self.rows.insert(key.into(), Bytes::copy_from_slice(value));
+    }
+
+    /// The rows after that slot. Every transaction that has begun by now counts as forgotten, so that none applies twice.
+    pub fn into_rows(self, written: Slot) -> BTreeMap<Vec<u8>, Bytes> {
+        let GivenUp { version, running_time, unfinished, mut rows, .. } = self;
+        let (dedup, unfinished) = (
+            DedupTable::forgetting_before(running_time),
+            (!unfinished.is_empty()).then(|| unfinished.into()),
+        );
+        let head = Head { version, missing_since: version, written, dedup, unfinished, ..Head::unwritten() };
+        rows.insert(layout::HEAD.into(), head.encode());
+        rows
+    }
+}

@@ -1,0 +1,258 @@
+//! Each procedure of `docs/recovery.md`, as it is written there, in a cluster with tokens. None may cost an entity, a token,
+//! a revocation or a retirement, or give an id twice.
+
+use std::collections::BTreeSet;
+use std::fs;
+
+use quorate_lab::Region::{EuEast, EuWest, UsCentral, UsEast, UsWest};
+use quorate_lab::{Credentials, DemoOptions, Fault, NodeInfo, Region};
+use quorate_node::Role;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use ureq::tls::{Certificate, RootCerts, TlsConfig};
+
+use crate::bad_blocks::flip_in_blob;
+use crate::membership::share;
+use crate::operator::SHARDS;
+use crate::recovery::{run, to_nodes};
+use crate::rig::{BINARY, Rig, eventually};
+
+const AMERICA: [Region; 3] = [UsEast, UsCentral, UsWest];
+const EUROPE: [Region; 2] = [EuWest, EuEast];
+const KILL: fn(String) -> Fault = |node| Fault::Kill { node };
+const START: fn(String) -> Fault = |node| Fault::Start { node };
+const RETIRED: &str = "us-west-2";
+const SALVAGE: &str = "cluster salvage --accept-data-loss --via eu-east";
+
+/// A cluster, and what it must keep.
+struct Keeping {
+    rig: Rig,
+    good: String,
+    revoked: Vec<String>,
+    /// Each has been allocated once, and has an entity.
+    ids: BTreeSet<String>,
+}
+
+impl Keeping {
+    async fn start(adjust: impl FnOnce(&mut DemoOptions)) -> Keeping {
+        let rig = Rig::start_with(|options| {
+            (options.secure, options.shards) = (true, Some(SHARDS.into()));
+            adjust(options);
+        });
+        let mut it =
+            Keeping { rig: rig.await, good: String::new(), revoked: Vec::new(), ids: BTreeSet::new() };
+        it.good = it.token().await;
+        it.revoke(it.token().await).await;
+        it.rig.demo.add_node(UsWest).await.unwrap();
+        it.rig.mend().await;
+        it.rig.to_named(&[RETIRED], KILL).await;
+        it.insist(&format!("cluster replace {RETIRED}")).await;
+        it.check().await;
+        it
+    }
+
+    async fn insist(&self, line: &str) -> String {
+        let mut said = Vec::new();
+        eventually(line, async || {
+            let output = self.rig.try_command(line);
+            print!("{}", String::from_utf8_lossy(&output.stderr));
+            said = output.stdout;
+            output.status.success()
+        })
+        .await;
+        String::from_utf8(said).unwrap()
+    }
+
+    /// Repeats a command, which must never succeed, until its complaint has these words.
+    async fn refusal(&self, line: &str, words: &str) -> String {
+        let mut said = String::new();
+        eventually(&format!("{line} says {words}"), async || {
+            let output = self.rig.try_command(line);
+            assert!(!output.status.success(), "{line} has succeeded");
+            said = String::from_utf8(output.stderr).unwrap();
+            said.contains(words)
+        })
+        .await;
+        said
+    }
+
+    async fn token(&self) -> String {
+        self.insist("token create app --access write --all-projects").await.trim().into()
+    }
+
+    async fn revoke(&mut self, token: String) {
+        self.insist(&format!("token revoke {token}")).await;
+        self.revoked.push(token);
+    }
+
+    fn allocate(&self, node: &NodeInfo) -> Option<String> {
+        let authority = fs::read(Credentials::of_demo(self.rig.demo.dir()).unwrap().ca).unwrap();
+        let roots = RootCerts::new_with_certs(&[Certificate::from_pem(&authority).unwrap()]);
+        let config = ureq::Agent::config_builder()
+            .proxy(None)
+            .tls_config(TlsConfig::builder().root_certs(roots).build());
+        let request = ureq::Agent::from(config.build())
+            .post(format!("https://{}/v1/projects/test:allocateIds", node.endpoint));
+        let request =
+            request.header("authorization", format!("Bearer {}", self.good)).content_type("application/json");
+        let mut reply =
+            request.send(json!({ "keys": [{ "path": [{ "kind": "User" }] }] }).to_string()).ok()?;
+        let reply: Value = serde_json::from_reader(reply.body_mut().as_reader()).ok()?;
+        Some(reply["keys"][0]["path"][0]["id"].as_str().unwrap().into())
+    }
+
+    /// Asks every node that runs, and has each add an entity.
+    async fn check(&mut self) {
+        for node in self.rig.demo.nodes().await.unwrap().iter().filter(|it| it.pid.is_some()) {
+            let (at, mut id) = (format!("--via {}", node.name), None);
+            eventually("it gives an id", async || id.insert(self.allocate(node)).is_some()).await;
+            let id = id.flatten().unwrap();
+            self.insist(&format!("put User/{id} name=kept {at} --token {}", self.good)).await;
+            assert!(self.ids.insert(id), "{} has given an id again", node.name);
+            let keys = Vec::from_iter(self.ids.iter().map(|id| format!("User/{id}"))).join(" ");
+            let found = self.insist(&format!("get {keys} {at} --token {}", self.good)).await;
+            assert_eq!(found.matches("kept").count(), self.ids.len(), "{found}");
+            for token in &self.revoked {
+                self.refusal(&format!("get {keys} {at} --token {token}"), "revoked").await;
+            }
+            let members =
+                serde_json::from_str(&self.insist(&format!("cluster list --json {at}")).await).unwrap();
+            assert_eq!(share(&members, RETIRED).0, Role::Retired);
+        }
+    }
+
+    async fn reboot_beside_a_dark_europe(&self) {
+        to_nodes(&self.rig, &EUROPE, KILL).await;
+        to_nodes(&self.rig, &[UsWest], |node| Fault::PowerOff { node }).await;
+        to_nodes(&self.rig, &[UsWest], START).await;
+    }
+
+    /// Replaces the folder of a node that is down with a copy of its files.
+    fn copy_folder(&self, region: Region) {
+        let (data, old) = (&self.rig.node(region).data, &self.rig.demo.dir().join("old"));
+        fs::rename(data, old).unwrap();
+        run("cp", "-r", &[old, data]);
+        fs::remove_dir_all(old).unwrap();
+    }
+
+    async fn await_loss(&self) {
+        let is_lost =
+            async || self.insist("cluster salvage --via eu-east").await.contains("Lost: shards 0-7");
+        eventually("all shards are lost", is_lost).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_reboot_a_new_disk_a_move_and_a_new_machine_keep_everything() {
+    let mut it = Keeping::start(|_| {}).await;
+    to_nodes(&it.rig, &[UsEast], |node| Fault::PowerOff { node }).await;
+    to_nodes(&it.rig, &[UsCentral], |node| Fault::Wipe { node }).await;
+    to_nodes(&it.rig, &[UsEast, UsCentral], START).await;
+    it.insist("verify").await;
+
+    to_nodes(&it.rig, &[UsWest], |node| Fault::PowerOff { node }).await;
+    run(BINARY, "prepare-move --config", &[&it.rig.node(UsWest).config]);
+    it.copy_folder(UsWest);
+    // The new machine has the old one's id and address.
+    run(BINARY, "prepare-move --cancel --config", &[&it.rig.node(UsWest).config]);
+    to_nodes(&it.rig, &[UsWest], START).await;
+    it.check().await;
+
+    to_nodes(&it.rig, &[EuEast], KILL).await;
+    let heir = it.rig.demo.add_node(EuEast).await.unwrap().name;
+    it.insist(&format!("cluster replace eu-east-1 --with {heir}")).await;
+    it.check().await;
+    it.insist("verify").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn vouching_keeps_everything() {
+    let mut it = Keeping::start(|_| {}).await;
+    it.reboot_beside_a_dark_europe().await;
+    it.refusal("vouch us-west-1", "--code").await;
+    let log = fs::read_to_string(&it.rig.node(UsWest).log).unwrap();
+    let line = log.lines().rfind(|line| line.contains("code")).unwrap();
+    let code = line.split(|it: char| !it.is_ascii_hexdigit()).find(|word| word.len() == 32).unwrap();
+    it.insist(&format!("vouch us-west-1 --code {code}")).await;
+    it.check().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_durable_counter_keeps_everything_without_an_operator() {
+    let counters = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let setting = format!("durable_counter_dir={:?}", counters.path());
+    let mut it = Keeping::start(|options| options.settings.push(setting)).await;
+    it.reboot_beside_a_dark_europe().await;
+    it.check().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restoring_three_damaged_stores_keeps_everything() {
+    let mut it = Keeping::start(|_| {}).await;
+    to_nodes(&it.rig, &AMERICA, KILL).await;
+    for region in AMERICA {
+        fs::write(it.rig.node(region).data.join("state/DAMAGED"), "a bad bit").unwrap();
+    }
+    to_nodes(&it.rig, &AMERICA, START).await;
+    it.await_loss().await;
+    to_nodes(&it.rig, &AMERICA, KILL).await;
+    for region in AMERICA {
+        run(BINARY, "restore-store --config", &[&it.rig.node(region).config]);
+    }
+    to_nodes(&it.rig, &AMERICA, START).await;
+    it.check().await;
+}
+
+/// Bug 3104.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_salvage_of_three_lost_disks_brings_no_revoked_token_back() {
+    let mut it = Keeping::start(|_| {}).await;
+    let leaked = it.token().await;
+    it.insist("verify").await;
+    to_nodes(&it.rig, &EUROPE, KILL).await;
+    it.revoke(leaked.clone()).await;
+    to_nodes(&it.rig, &AMERICA, |node| Fault::Wipe { node }).await;
+    to_nodes(&it.rig, &Region::ALL, START).await;
+    it.await_loss().await;
+
+    let id = quorate_api::Hash::of(leaked.as_bytes()).id();
+    assert!(it.refusal(SALVAGE, "--keep-tokens").await.contains(&id));
+    it.insist(&format!("token revoke {id} --via eu-east")).await;
+    it.insist(&format!("{SALVAGE} --keep-tokens")).await;
+    it.check().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_salvage_of_copies_of_a_whole_cluster_keeps_everything() {
+    let mut it = Keeping::start(|_| {}).await;
+    to_nodes(&it.rig, &Region::ALL, |node| Fault::PowerOff { node }).await;
+    Region::ALL.into_iter().for_each(|region| it.copy_folder(region));
+    to_nodes(&it.rig, &Region::ALL, START).await;
+    it.await_loss().await;
+    it.insist(&format!("{SALVAGE} --keep-tokens")).await;
+    it.check().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn choosing_a_copy_and_giving_a_group_up_keep_everything_else() {
+    let mut it = Keeping::start(|_| {}).await;
+    let text = String::from_iter((0..40).map(|_| format!("{:032x}", rand::random::<u128>())));
+    it.insist(&format!("put User/lost text=x{text}")).await;
+    it.insist(&format!("diverged keep User/{} --region us-east", it.ids.first().unwrap())).await;
+    it.insist("verify").await;
+    it.refusal("diverged give-up User/lost --accept-data-loss", "not lost").await;
+    it.check().await;
+
+    // A start moves what the log has into tables.
+    to_nodes(&it.rig, &Region::ALL, |node| Fault::Restart { node }).await;
+    it.insist("verify").await;
+    to_nodes(&it.rig, &Region::ALL, KILL).await;
+    for region in Region::ALL {
+        it.rig.delete_old_log(region);
+        flip_in_blob(&it.rig, region, &text.as_bytes()[..6]);
+    }
+    to_nodes(&it.rig, &Region::ALL, START).await;
+    it.insist("diverged give-up User/lost --accept-data-loss").await;
+    it.insist("verify").await;
+    it.check().await;
+}
