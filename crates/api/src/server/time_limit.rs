@@ -165,6 +165,15 @@ mod tests {
         assert!(seconds(Library::Go) >= 17 && seconds(Library::Java) < 17);
     }
 
+    #[test]
+    #[should_panic(expected = "known issue 4004:")]
+    fn known_issue_4004_javas_new_rollback_has_its_whole_time_after_a_pause() {
+        let before = Instant::now();
+        let limit =
+            TimeLimit::new(Method::Rollback, || Library::Java, Duration::ZERO, Duration::from_secs(20));
+        assert!(limit.end() >= Some(before + ROLLBACK_TIME), "known issue 4004: it has a second");
+    }
+
     #[tokio::test]
     async fn only_a_step_that_lifts_its_limit_outlasts_it() {
         for lifts in [false, true] {

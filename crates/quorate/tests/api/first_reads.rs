@@ -9,6 +9,7 @@ use tonic::{Code, Status};
 
 use crate::Running;
 use crate::calls::{Client, add, code, key};
+use crate::expensive::patiently;
 use crate::over_http::{field, post};
 
 const PYTHON: &str = "gl-python/3.11.7 grpc/1.86.1 gccl/2.27.0";
@@ -117,4 +118,27 @@ async fn a_lookup_that_begins_a_transaction_defers_nothing() {
             Err(refusal) => assert!(number > 3 && refusal.code() == Code::InvalidArgument, "{refusal}"),
         }
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue 3110:")]
+async fn known_issue_3110_a_read_of_nodes_client_begins_a_transaction() {
+    let running = Running::start(|_| {}).await;
+    let answer = patiently(async || read(&running.nodes[0], "lookup", NODE, &begin(), "counter").await).await;
+    assert!(!is_told_to_begin_first(answer), "known issue 3110: it is refused");
+}
+
+/// Go's and Node's clients begin a transaction with each of two first reads, and commit the last.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue 3097:")]
+async fn known_issue_3097_a_library_without_any_of_its_headers_loses_no_update() {
+    let running = Running::start(|_| {}).await;
+    let (node, client) = (&running.nodes[0], Client::plain(&running.nodes[0]));
+    let first_read = async |path| patiently(async || read(node, "lookup", "", &begin(), path).await).await;
+    let (Ok(_lost), Ok(kept)) = (first_read("counter").await, first_read("counter/other").await) else {
+        return;
+    };
+    patiently(async || client.commit(None, &[add("counter", 1)]).await).await.unwrap();
+    let outcome = patiently(async || client.commit(Some(&kept), &[add("counter", 1)]).await).await;
+    assert_eq!(code(outcome), Code::Aborted, "known issue 3097: what it has read had changed");
 }

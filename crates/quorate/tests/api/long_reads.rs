@@ -321,3 +321,50 @@ async fn the_small_answers_that_wide_lookups_gather_are_counted() {
     assert!(codes.contains(&Code::Ok) && !codes.contains(&Code::InvalidArgument), "{codes:?}");
     assert!(growth < 750, "the node's peak memory grew by {growth} MiB");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue 3108:")]
+async fn known_issue_3108_a_long_current_query_outlasts_changes_on_both_sides_of_its_cursor() {
+    let running = Running::start(|_| {}).await;
+    let client = &Client::plain(&running.nodes[0]);
+    rewrite(client, 0).await;
+    add_ballast(client).await;
+    let first = patiently(async || batch(client, Strong, &Bytes::new(), None).await).await.unwrap();
+    rewrite(client, 1).await;
+    let second = patiently(async || batch(client, Strong, &first.end_cursor, None).await).await;
+    assert_ne!(code(second), Code::Aborted, "known issue 3108: it is aborted");
+}
+
+/// Python's later requests lack the end cursor.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue 3109:")]
+async fn known_issue_3109_pythons_query_of_over_4_mib_reaches_its_end_cursor() {
+    let running = Running::start(|_| {}).await;
+    let client = &Client::plain(&running.nodes[0]);
+    write(client, (1..=7).map(|number| put(&format!("ada/{number}"), blob(900_000)))).await;
+    let run = async |query: pb::Query| patiently(async || client.run(query.clone()).await).await;
+    let end_cursor =
+        run(pb::Query { offset: 5, ..mailbox(&Bytes::new(), Some(1)) }).await.unwrap().end_cursor;
+    let first = run(pb::Query { end_cursor, ..mailbox(&Bytes::new(), None) }).await.unwrap();
+    let rest = run(mailbox(&first.end_cursor, None)).await;
+    assert_ne!(code(rest), Code::InvalidArgument, "known issue 3109: the rest is refused");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue 3100:")]
+async fn known_issue_3100_the_queries_into_which_ndb_splits_an_in_show_one_state() {
+    let running = Running::start(|_| {}).await;
+    let client = &Client::plain(&running.nodes[0]);
+    let (mut found, number) = (0, |number| value(ValueType::IntegerValue(number)));
+    for (stored, asked) in [(2, 1), (1, 2)] {
+        write(client, [put("ada", number(stored))]).await;
+        let kind = vec![pb::KindExpression { name: "Counter".into() }];
+        let query = pb::Query {
+            kind,
+            filter: Some(filter("a", Operator::Equal, number(asked))),
+            ..Default::default()
+        };
+        found += patiently(async || client.run(query.clone()).await).await.unwrap().entity_results.len();
+    }
+    assert_eq!(found, 1, "known issue 3100: an entity that has always matched is missed");
+}

@@ -895,3 +895,18 @@ async fn a_displaced_node_makes_no_majority_with_two_that_missed_a_revocation() 
         inject(secure, Fault::Kill { node: name(0) }).await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue 3122:")]
+async fn known_issue_3122_a_cut_off_node_serves_snapshot_reads_to_any_good_token() {
+    let secure = &Secure::start().await;
+    let client = secure.client(4, "mail", Some(&secure.token("--access read --project mail")));
+    let root = crate::expensive::value(pb::value::ValueType::KeyValue(crate::calls::key("a")));
+    let filter = Some(crate::expensive::filter("__key__", pb::property_filter::Operator::HasAncestor, root));
+    let query = pb::Query { filter, ..Default::default() };
+    let read = async || client.run_with(pb::read_options::ReadConsistency::Eventual, query.clone()).await;
+    crate::expensive::patiently(&read).await.unwrap();
+    inject(secure, Fault::Dark { region: secure.running.nodes[4].region }).await;
+    tokio::time::sleep(std::time::Duration::from_secs(7)).await;
+    assert_ne!(code(read().await), Code::Unavailable, "known issue 3122: it is refused");
+}

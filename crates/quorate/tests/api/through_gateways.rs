@@ -278,3 +278,20 @@ async fn a_transaction_is_settled_without_its_home_and_its_gateways_memory_but_n
         [Code::Unknown, Code::Ok]
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue 4057:")]
+async fn known_issue_4057_javas_equal_commit_applies_after_a_proxy_has_reset_an_idle_connection() {
+    let (_running, gateways) = start().await;
+    let gateway = &gateways[0];
+    crate::expensive::patiently(async || Client::plain(gateway).commit(None, &[add("equal", 2)]).await)
+        .await
+        .unwrap();
+    let mut socket = TcpStream::connect(&gateway.endpoint).await.unwrap();
+    add_as_java(&mut socket, "equal", "keep-alive").await;
+    assert!(socket.read(&mut [0; 4096]).await.unwrap() > 0);
+    rustix::net::sockopt::set_socket_linger(&socket, Some(Duration::ZERO)).unwrap();
+    drop(socket);
+    let again = post(gateway, "commit", JAVA, &without_id(vec![add("equal", 1)]).encode_to_vec()).await;
+    assert_ne!(code(again), Code::Unknown, "known issue 4057: it is taken for a copy");
+}

@@ -599,3 +599,21 @@ async fn a_wrong_copy_is_kept_aside_although_its_replica_moves_during_the_repair
     })
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue 3102:")]
+async fn known_issue_3102_a_mistake_that_a_majority_shares_is_not_served() {
+    let rig = with_one_mark().await;
+    for region in [UsWest, EuWest, EuEast] {
+        plant(&rig, region, 41).await;
+    }
+    let client = rig.client(EuWest);
+    eventually("a mark is counted", async || {
+        _ = client.mark(TALLY, 2).await;
+        client.marks(TALLY, 2).await.is_ok_and(|(_, marks)| marks.contains(&2))
+    })
+    .await;
+    let count = crate::open::insist(async || client.count(TALLY).await).await;
+    drop(rig);
+    assert!(count < 41, "known issue 3102: the wrong count is confirmed");
+}

@@ -47,7 +47,7 @@ pub fn all_of(kind: &str) -> pb::Query {
     pb::Query { kind: vec![pb::KindExpression { name: kind.into() }], ..Default::default() }
 }
 
-fn outside_a_transaction(mutations: Vec<pb::Mutation>) -> tonic::Request<pb::CommitRequest> {
+pub fn outside_a_transaction(mutations: Vec<pb::Mutation>) -> tonic::Request<pb::CommitRequest> {
     let (project_id, mode) = ("test".into(), pb::commit_request::Mode::NonTransactional.into());
     tonic::Request::new(pb::CommitRequest { project_id, mode, mutations, ..Default::default() })
 }

@@ -67,6 +67,22 @@ async fn images_of_named_volumes_serve_nothing_but_the_volumes_may_move() {
     assert!(ends_up_saying(&images[0], LOST).await, "the images serve");
 }
 
+#[tokio::test]
+#[should_panic(expected = "known issue 3117:")]
+async fn known_issue_3117_a_cluster_serves_after_its_volumes_have_got_new_names() {
+    let mut nodes = cluster().await;
+    kill(&mut nodes).await;
+    nodes.iter().for_each(|node| node.name_volume("naa.1"));
+    start(&mut nodes);
+    for node in &nodes {
+        assert!(!ends_up_saying(node, LOST).await);
+    }
+    power_off(&mut nodes).await;
+    nodes.iter().for_each(|node| node.name_volume("naa.2"));
+    start(&mut nodes);
+    assert!(!ends_up_saying(&nodes[0], LOST).await, "known issue 3117: they count as images");
+}
+
 /// Only three of the disks have the last write. The spare is not copied.
 #[tokio::test]
 async fn a_whole_cluster_that_was_copied_goes_on_with_everything_and_takes_in_no_original() {
