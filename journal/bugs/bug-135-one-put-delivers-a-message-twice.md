@@ -40,3 +40,10 @@ Without a majority, such a commit fails after ten seconds instead of 4.5, and Go
 [A gateway](../transactions/a-gateway-decides-how-a-transaction-ends.md) closes the open part for every failure of nodes and networks.
 `commits_without_an_id_apply_once_and_do_not_fail_when_their_node_is_killed` and `a_librarys_copy_of_a_commit_is_not_applied_after_a_crash_or_a_hang_up` show it.
 It remains for direct callers, and for a gateway that crashes and loses its list while the application lives on. [Bug 1520](bug-1520-java-sends-a-commit-in-doubt-again.md) ended Java's copy after `DEADLINE_EXCEEDED` for both.
+
+## A list that is deleted
+
+A cleaner of `/dev/shm` can delete the list under a running gateway. That now writes it out again within a quarter of a second (`list/deleted.rs`), and stands still for as long as the copy takes.
+The test is `a_copy_does_not_apply_after_a_crash_although_the_list_had_been_deleted`.
+
+A mark on a disk, by which the next gateway would know that a list is missing, lost. That gateway would have to refuse every commit of Go, Java and ndb outside a transaction for two minutes, and a container that loses its list loses the mark too.

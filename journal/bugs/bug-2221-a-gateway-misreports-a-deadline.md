@@ -1,8 +1,5 @@
 # Bug 2221: a gateway misreports a deadline
 
-**This bug is open.** It is fixed only in part. The case under "Left as it is" remains, and no fix for it has been tried yet.
-No test shows what is open. It is a matter of milliseconds.
-
 **How it showed.** The independent check failed in calm spells once it had transactions over several groups. It excuses a failure only if that names the deadline, within 10 ms of it.
 
 **The causes.** A commit with a deadline of 97 ms was told that its home "does not answer", although that was well, and in another region. And a read that waited for locks was told 24 ms early
@@ -21,4 +18,5 @@ All five have one cause: the search called its own lack of time "unavailable", a
 
 `calls/tests.rs` forces each way on a paused clock. That clock is the stand-in's own, since Tokio's would build every crate a second time.
 
-**Left as it is.** For Java's commit without id and with a deadline under 1.2 s, holding the answer back uses up the margin by which it should come early. A copy that Java then sends is still refused as an echo.
+**Java's short deadlines.** For Java's commit without an id and with a deadline under 1.2 s, holding the answer back used up the margin by which it should come early. Java then timed out, and its copy got `UNKNOWN`, even if nothing had been sent.
+That answer is no longer held back, which costs nothing. The test is `javas_commit_without_an_id_is_not_held_back_until_a_short_deadline`.

@@ -30,3 +30,5 @@ That of bug 135.
 [A gateway](../transactions/a-gateway-decides-how-a-transaction-ends.md) closes the open part for every failure of nodes and networks.
 The tests of bug 135 include an insert.
 It remains for direct callers, and for a gateway that crashes and loses its list while the application lives on. [Bug 1520](bug-1520-java-sends-a-commit-in-doubt-again.md) ended Java's copy after `DEADLINE_EXCEEDED` for both.
+
+A running gateway [puts a deleted list back](bug-135-one-put-delivers-a-message-twice.md#a-list-that-is-deleted).

@@ -8,6 +8,6 @@
 
 **The cause.** A gateway records its commits in a list of its own, which saves a round trip and which nobody else can read. A commit without an id cannot be told from a library's copy of an earlier one.
 
-**What is left.** No fix has been tried yet.
+**What is left.** Another gateway could tell only if every transaction first recorded its primary in a hidden group, as a node's does. That doubles a quick transaction's round trips and slots, and brings bug 3115 to gateways. It has not been built. The refusal of equal commits has no fix.
 
 **The test** is `known_issue_3072_another_gateway_rolls_back_a_transaction_that_never_commits`, which is expected to fail. It covers the `Rollback`.

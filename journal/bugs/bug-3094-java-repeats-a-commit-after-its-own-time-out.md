@@ -1,6 +1,6 @@
 # Bug 3094: Java repeats a commit after its own time-out
 
-**This bug is open.**
+**This bug is open.** It is fixed in part.
 
 **Who found it.** An independent audit of the documents and the journal, at `729cc945`.
 
@@ -8,6 +8,13 @@
 
 **The cause.** The copy looks like a new commit, and in the second case the server has seen its answer delivered. These are what remains of bugs [1520](bug-1520-java-sends-a-commit-in-doubt-again.md) and [1843](bug-1843-java-gives-up-as-the-answer-comes.md).
 
-**What is left.** No fix has been tried yet. No server can see the second case.
+**The fix of a part.** A node notes each commit without an id whose Java client has hung up, or has passed its deadline, before the answer was made. For two minutes it answers Java's equal commits as being in doubt (`given_up.rs`).
+A copy can overtake the hang-up on another worker, so it also asks the kernel about the sockets of equal commits in progress.
+Following each answer until it has been read, as a gateway does, lost. Nodes stand behind balancers, which reset idle connections (bug 4057).
 
-**No test shows it.** That of bug 135 shows such a copy after a broken connection.
+**The tests** are `a_node_refuses_javas_copy_of_a_commit_that_it_had_not_answered`, and the one in `given_up.rs`.
+
+**The cost.** After one Java program has timed out or died in a commit, all Java programs' equal commits outside transactions get `UNKNOWN` at that node for two minutes. Each such commit of Java's is hashed once more.
+
+**What is left.** At a node, it takes a time-out below 18 s, and a copy that reaches another node or a restarted one, or an answer that was on its way. No server can see the case through a gateway.
+The test is `known_issue_3094_javas_copy_does_not_apply_at_another_node`, which is expected to fail.

@@ -1,13 +1,13 @@
 # Bug 3124: a gateway's wide commits escape their share
 
-**This bug is open.**
-
 **Who found it.** An independent audit of the documents and the journal, at `729cc945`.
 
 **How it showed.** Through a gateway, a commit of many groups outside a transaction is not held to its project's share. At a node it is.
 
 **The cause.** By reasoning, a gateway sends each group's part as a commit of its own, so no node sees a wide one.
 
-**What is left.** No fix has been tried yet.
+**The fix.** Before each 500 groups of a commit of over 16, the gateway sends one node a commit of nothing that pays for them, and waits until that has. Paying with each part lost: a deadline would then leave more commits half done, and each node would grant a whole share.
 
-**No test shows it.** It shows only as a rate.
+**The test** is `a_gateways_wide_commits_wait_for_their_projects_share`.
+
+**The cost.** A wide commit takes one more round trip to the nearest node. Beside another project, a gateway's wide commits get 125 groups a second after their burst, as a direct caller's do. Nodes of `729cc945` charge nothing.

@@ -11,3 +11,6 @@
 **The test** is `only_javas_rollback_is_charged_for_a_pause_that_it_may_not_have_waited_through`.
 
 **The cost.** None. Java's `Rollback` still has only a second then.
+
+**That part is open.** The socket says when the request arrived, but a machine that was paused with its network gets an old request as a new one. An answer that comes after Java's 20 s can make it run a committed transaction again (bug 305), which is worse than `UNKNOWN`.
+The test is `known_issue_4004_javas_new_rollback_has_its_whole_time_after_a_pause`, which is expected to fail.

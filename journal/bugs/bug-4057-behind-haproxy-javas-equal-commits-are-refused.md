@@ -6,8 +6,6 @@
 
 **The cause.** By reading, haproxy resets idle connections, and the gateway takes that for a lost answer.
 
-**The fix.** **This bug is open,** and no fix has been tried.
+**The fix.** **This bug is open.** A proxy that has passed the answer on, and one whose client has left without it, send the same reset. To take it for a receipt would let Java's copy apply (bug 1843), so no change was made.
 
-**The test.** None.
-
-**The cost.** None.
+**The test** is `known_issue_4057_javas_equal_commit_applies_after_a_proxy_has_reset_an_idle_connection`, which is expected to fail.

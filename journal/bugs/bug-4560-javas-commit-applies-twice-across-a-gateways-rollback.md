@@ -6,8 +6,8 @@
 
 **The cause.** The new gateway lists an expected copy under a name that includes its library (bug 4172). The old one looks only under the commit's contents.
 
-**The fix.** **This bug is open,** and no fix has been tried. Java's name could be the old one, which would again block other libraries' equal commits after Java's loss.
+**The fix.** While a copy of Java's is expected, the record under the plain contents says so too, with a mark after which only `729cc945` heeds it. Giving Java the plain name lost, since that would block the other libraries' equal commits again.
 
-**The test.** None.
+**The test** is `a_copy_that_only_version_12_must_refuse_blocks_nobody_else`. It reads the record as that release does.
 
-**The cost.** None.
+**The cost.** One more record after each answer that Java loses.

@@ -74,6 +74,7 @@ impl Head {
 
 /// What a gateway asks of a node.
 #[derive(Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "nearly every request is a call")]
 pub enum Request<'a> {
     /// Gives the token, if any, by which all later requests are judged. It may be repeated with another.
     Hello(Option<String>),
@@ -95,6 +96,9 @@ pub enum Request<'a> {
         stamps: Stamps,
         /// The gateway's own region. A write counts for that, whichever region serves it.
         origin: Option<RegionId>,
+        /// Version 12 neither sends nor heeds these.
+        #[serde(deserialize_with = "unless_absent")]
+        needs: Option<Needs>,
     },
     /// A request of the API that the gateway does not understand.
     Foreign(Foreign),
@@ -111,8 +115,8 @@ pub enum Request<'a> {
 pub struct Needs {
     /// A snapshot read must show every slot that was chosen longer ago.
     pub max_lag: Option<Duration>,
-    /// The commit is one part of a client's commit, which has so many.
-    pub parts: usize,
+    /// A commit of nothing pays for so many groups of a wide commit, whose parts follow one by one.
+    pub groups_to_pay_for: usize,
 }
 
 /// What a node answers.
@@ -132,8 +136,8 @@ pub enum Reply {
     Answer(Answer),
     /// The reply to a `Foreign` request: the HTTP status, the content type and the body.
     Foreign(u16, String, Bytes),
-    /// The reply to a `Watch`, and to `MoreChanges`.
-    Changes(WatchResponse),
+    /// The reply to a `Watch`, and to `MoreChanges`, and for how long after it was made it vouches for heartbeats. Version 12 does not say.
+    Changes(WatchResponse, #[serde(deserialize_with = "unless_absent")] Option<Duration>),
 }
 
 impl From<Status> for Reply {

@@ -14,8 +14,6 @@ use crate::{CommitList, list};
 
 /// A commit that arrived this long before a gap may have been unanswered then. No call lasts for over a minute.
 const IN_PROGRESS: Duration = Duration::from_secs(65);
-/// Echoes arrive within this time of the gap's end, or of their client's hanging up.
-const LASTS: Duration = Duration::from_secs(120);
 /// The shortest pauses of the gateway that cause echoes. The first is for Java, whose time-out may end 3 s after its answer
 /// was due. The second is for the other libraries, which wait for 20 s before they take a connection for broken.
 const PAUSES: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(15)];
@@ -39,6 +37,9 @@ struct Record {
 /// A record, and the time after which its client sends no echo, if that is known. Version 12 neither writes nor reads the time.
 type Listing = (Record, Option<Instant>);
 
+/// With this in the place of that time, only version 12 takes the record for given up.
+const ONLY_FOR_VERSION_12: Option<Instant> = Some(Instant(0));
+
 fn read(list: &dyn CommitList, content: [u8; 16]) -> Result<Option<Listing>, String> {
     list::read(list, content).or_else(|_| Ok(list::read(list, content)?.map(|record| (record, None))))
 }
@@ -58,6 +59,8 @@ pub struct Echoes {
 }
 
 impl Echoes {
+    /// Echoes arrive within this time of a gap's end, or of their client's hanging up.
+    pub const LASTS: Duration = Duration::from_secs(120);
     /// A commit whose answer has not been read must be [listed again](Echoes::renew) this often.
     pub const RENEW_EVERY: Duration = Duration::from_secs(45);
 
@@ -82,13 +85,13 @@ impl Echoes {
     }
 
     fn add_gap(&mut self, kind: usize, until: Instant) {
-        let earlier = self.gaps[kind].filter(|gap| self.seen < gap.until + LASTS);
+        let earlier = self.gaps[kind].filter(|gap| self.seen < gap.until + Echoes::LASTS);
         self.gaps[kind] = Some(Gap { from: earlier.map_or(self.seen, |gap| gap.from), until });
     }
 
     /// The latest gap of this kind, if it can still cause echoes.
     fn recent_gap(&self, kind: usize) -> Option<Gap> {
-        self.gaps[kind].filter(|gap| self.seen < gap.until + LASTS)
+        self.gaps[kind].filter(|gap| self.seen < gap.until + Echoes::LASTS)
     }
 
     /// Notes that the gateway runs. Call it several times a second.
@@ -100,7 +103,7 @@ impl Echoes {
         }
         self.seen = now;
         let gaps = (0..PAUSES.len()).filter_map(|kind| self.recent_gap(kind));
-        list.keep_from(gaps.map(|gap| gap.from - IN_PROGRESS).fold(now - LASTS, Instant::min));
+        list.keep_from(gaps.map(|gap| gap.from - IN_PROGRESS).fold(now - Echoes::LASTS, Instant::min));
         while let Some(given_up) = self.unlisted.first_entry() {
             list::write(list, *given_up.key(), 0, given_up.get())?;
             given_up.remove();
@@ -138,12 +141,31 @@ impl Echoes {
         list::write(list, content, 0, &Record { at: now, is_given_up: false }).map(|()| true)
     }
 
+    /// Has a gateway of version 12 that takes the list over refuse this `content`, whose echo is expected under another name.
+    /// The next equal commit that is admitted undoes that.
+    pub fn warn_version_12(
+        &self,
+        list: &mut dyn CommitList,
+        content: [u8; 16],
+        now: Instant,
+    ) -> Result<(), String> {
+        match self.is_expected(list, content, true) {
+            true => Ok(()),
+            false => {
+                list::write(list, content, 0, &(Record { at: now, is_given_up: true }, ONLY_FOR_VERSION_12))
+            }
+        }
+    }
+
     /// Whether a commit that has this `content` may be an echo, as of the last [tick](Echoes::tick).
     pub fn is_expected(&self, list: &dyn CommitList, content: [u8; 16], resends_when_late: bool) -> bool {
         let gap = self.recent_gap(usize::from(!resends_when_late));
         let may_echo = |(Record { at, is_given_up }, end): Listing| {
             let is_before_the_gap = gap.is_some_and(|gap| (gap.from - IN_PROGRESS..gap.until).contains(&at));
-            (is_before_the_gap || (is_given_up && self.seen < at + LASTS))
+            if end == ONLY_FOR_VERSION_12 {
+                return is_before_the_gap;
+            }
+            (is_before_the_gap || (is_given_up && self.seen < at + Echoes::LASTS))
                 && end.is_none_or(|end| self.seen < end)
         };
         self.unlisted.contains_key(&content)
@@ -232,6 +254,19 @@ mod tests {
             assert_eq!(echoes.admit(list, [2; 16], is_java, now), Ok(true), "another commit is no echo");
             echoes.admit(list, [1; 16], is_java, now).unwrap()
         })
+    }
+
+    /// Bug 4560.
+    #[test]
+    fn a_copy_that_only_version_12_must_refuse_blocks_nobody_else() {
+        let (list, now) = (&mut List::new(), Instant(1 << 40));
+        let mut echoes = Echoes::inherit(list, now);
+        echoes.tick(list, now).unwrap();
+        echoes.warn_version_12(list, [1; 16], now).unwrap();
+        assert_eq!(list::read::<(Instant, bool)>(list, [1; 16]), Ok(Some((now, true))));
+        assert!(!echoes.is_expected(list, [1; 16], false));
+        let after_a_crash = Echoes::inherit(list, now + Duration::from_secs(1));
+        assert!(after_a_crash.is_expected(list, [1; 16], false));
     }
 
     /// Bug 4172.

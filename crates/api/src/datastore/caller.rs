@@ -22,6 +22,8 @@ pub struct Caller {
     awake: Awake,
     /// When the client's node stops the call, if that has a limit of its own.
     time_limit: Option<Instant>,
+    /// When the client stops waiting, once the call has reached a node.
+    deadline: Option<Instant>,
     /// The step that a gateway has sent with the call.
     errand: Option<Arc<Errand>>,
     /// Only a call that a gateway or another node has passed on has these.
@@ -39,6 +41,7 @@ impl Caller {
             arrivals,
             awake: Awake::from_now(),
             time_limit: None,
+            deadline: None,
             errand: None,
             stamps: None,
             origin: None,
@@ -49,6 +52,16 @@ impl Caller {
     /// The same, for a call that is stopped at this time, however long its client would wait.
     pub fn answered_by(self, time_limit: Option<Instant>) -> Caller {
         Caller { time_limit, ..self }
+    }
+
+    pub(super) fn waiting_until(self, deadline: Instant) -> Caller {
+        Caller { deadline: Some(deadline), ..self }
+    }
+
+    /// Whether the client of a write has hung up, or its deadline has passed. Any thread may ask.
+    pub(super) fn has_left(&self) -> bool {
+        self.deadline.is_some_and(|it| Instant::now() >= it)
+            || self.arrivals.as_ref().is_some_and(Arrivals::has_ended)
     }
 
     pub(super) fn on_errand(

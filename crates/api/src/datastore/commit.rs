@@ -25,6 +25,8 @@ use crate::message::Message;
 use crate::transaction::{Handle, Open, TxnStatus, unguessable};
 
 const GROUPS_AT_ONCE: usize = 256;
+/// A commit pays for so many groups together with its bytes. No transaction has more, and no library sends more.
+const PREPAID_GROUPS: usize = 500;
 /// A commit is compressed after its token has been checked for the last time, so it must not wait for long.
 const MAX_WAIT_TO_COMPRESS: Duration = Duration::from_secs(3);
 /// The longest reply that all official clients accept.
@@ -95,6 +97,12 @@ pub fn groups_beyond(few: usize, mutations: &[Mutation]) -> Option<usize> {
     (mutations.len() > few).then(count).filter(|&count| count > few)
 }
 
+/// How many groups a gateway pays for before it sends the next part of a commit, if it has `begun` so many of `all`.
+pub fn groups_to_pay_for(begun: usize, all: usize) -> Option<usize> {
+    Some((all - begun).min(PREPAID_GROUPS))
+        .filter(|&groups| begun.is_multiple_of(PREPAID_GROUPS) && groups > FREE_GROUPS)
+}
+
 /// Refuses a commit whose client would reject the reply, and so take it for failed although it had applied.
 pub fn check_reply_size(mutations: &[Mutation]) -> Result<(), Status> {
     if REPLY_TIME_BYTES + mutations.iter().map(Mutation::max_result_bytes).sum::<usize>() > MAX_REPLY_BYTES {
@@ -120,6 +128,11 @@ impl Call<'_> {
             let left = || self.deadline.saturating_duration_since(Instant::now());
             let until = self.caller.errand().map_or(self.deadline, |_| self.deadline - left() * 2 / 3);
             let groups = transactional.then(|| groups_beyond(FREE_GROUPS, &mutations)).flatten().unwrap_or(1);
+            let groups = if self.is_reader() {
+                groups
+            } else {
+                groups.max(self.caller.needs.groups_to_pay_for.min(PREPAID_GROUPS))
+            };
             let paid = self.router.worker().pay_for_commit(self.tenant, (size, groups), until).await;
             if let Some(errand) = self.caller.errand()
                 && paid.is_err_and(|why| why.limit == Limit::Quota || Instant::now() >= until)

@@ -98,11 +98,6 @@ impl Order {
         }
     }
 
-    /// Whether it is a part of a commit that waits for its project's share.
-    pub fn is_of_a_wide_commit(&self) -> bool {
-        self.needs.parts > quorate_worker::FREE_GROUPS
-    }
-
     /// About how many bytes it takes.
     pub fn size(&self) -> usize {
         let root = match &self.step {
@@ -188,6 +183,10 @@ impl Datastore {
         let result = self.call(method, caller, request, pass, Priority::Normal, deadline).await;
         let fate = match errand {
             Some(errand) => *errand.fate.lock(),
+            None if needs.groups_to_pay_for > 0 => match result.as_ref().map_err(Status::code) {
+                Err(Code::Unavailable) if !self.router.is_cut_off() => Fate::Deferred,
+                _ => Fate::Nothing,
+            },
             None if method.writes() => Fate::Unknown,
             None => Fate::Nothing,
         };

@@ -22,6 +22,8 @@ const USER_AGENT: &str = "user-agent";
 const HEADER: &str = "x-goog-api-client";
 /// Every official client over gRPC sends this, for Google's load balancers.
 const ROUTING_HEADER: &str = "x-goog-request-params";
+/// How gRPC's libraries name themselves in a user agent.
+const GRPC_AGENTS: [&str; 3] = ["grpc", "tonic/", "connect-"];
 /// Go's client sends this too.
 const GO_HEADER: &str = "google-cloud-resource-prefix";
 /// Over HTTP, Java's client waits for 20 s, and does not say so. A call may have spent a part of that in the socket.
@@ -57,7 +59,8 @@ impl Library {
             let mut parts = headers.all(header).flat_map(|it| it.split(|&byte| byte == b' '));
             parts.any(|part| part.starts_with(prefix.as_bytes()))
         };
-        let is_routed = |grpc| has(USER_AGENT, grpc) && headers.all(ROUTING_HEADER).next().is_some();
+        let names_a_route = || headers.all(ROUTING_HEADER).next().is_some();
+        let is_routed = |grpc| has(USER_AGENT, grpc) && names_a_route();
         // A generated client gives its program each reply as it is, with every cursor.
         let is_generated = || has(HEADER, "gapic/") && !has(HEADER, "gccl/");
         match headers.all(HEADER).next().is_some() {
@@ -73,6 +76,8 @@ impl Library {
             }
             // Without TLS, ndb does not name itself at all. It is then the one that calls Python's gRPC directly.
             false if is_routed("grpc-python/") => Library::Ndb,
+            // A proxy has replaced the user agent too. Any gRPC library would have named itself there.
+            false if names_a_route() && !GRPC_AGENTS.iter().any(|it| has(USER_AGENT, it)) => Library::Other,
             false => Library::None,
             true if has(HEADER, "gl-python/") => Library::Python,
             true if has(HEADER, "gl-go/") => Library::Go,
@@ -185,6 +190,8 @@ mod tests {
             "gcloud-python/2.9.2 grpc-python/1.86.1",
             "gcloud-golang-datastore/20160401 grpc-go/1.75.0",
             "grpc-node-js/1.14.0",
+            "a-proxy/2.0",
+            "",
         ];
         for found in agents.map(|agent| library(agent, &[])) {
             assert!(found.may_begin_with(Method::RunQuery).is_err(), "{found:?}");

@@ -9,6 +9,7 @@ mod errors;
 mod fence;
 mod forward;
 mod gateway;
+mod given_up;
 mod global;
 mod ids;
 mod indexes;
@@ -104,6 +105,7 @@ pub struct Datastore {
     places_for_rollbacks: Semaphore,
     /// Judges the tokens of calls that other nodes pass on, if this node takes tokens.
     keeper: Option<Arc<Keeper>>,
+    given_up: Arc<given_up::GivenUp>,
 }
 
 /// One call, and what all methods need to know of it.
@@ -140,7 +142,7 @@ struct Incoming {
 impl Datastore {
     /// Gives each of the node's workers its part.
     pub fn start_all(node: &Arc<Node>, keeper: Option<Arc<Keeper>>) -> PerWorker<Datastore> {
-        let shared = node.clone();
+        let (shared, given_up) = (node.clone(), Arc::default());
         node.routers().derive(move |router, workers| {
             let (node, ids) = (shared.clone(), ids::Stock::default());
             let memory = node.config().memory();
@@ -148,8 +150,16 @@ impl Datastore {
                 RefCell::new(Table::with_limits(workers.workers(), |limit| memory.part_of(limit)));
             let places = RESERVED_ROLLBACKS.min(RESERVED_ROLLBACKS_OF_NODE / workers.workers().min(8));
             let (keeper, places_for_rollbacks) = (keeper.clone(), Semaphore::new(places));
-            let datastore =
-                Rc::new(Datastore { node, router, workers, transactions, ids, places_for_rollbacks, keeper });
+            let datastore = Rc::new(Datastore {
+                node,
+                router,
+                workers,
+                transactions,
+                ids,
+                places_for_rollbacks,
+                keeper,
+                given_up: Arc::clone(&given_up),
+            });
             tokio::task::spawn_local(datastore.clone().keep_expiring());
             datastore
         })
@@ -201,6 +211,7 @@ impl Datastore {
             let end = caller.end_of_call(deadline);
             let (library, has_no_id) =
                 (caller.library, method.writes() && !ends_a_transaction && caller.errand().is_none());
+            let caller = caller.waiting_until(deadline);
             let end = if has_no_id { library.end_without_id(end) } else { end };
             let deadline = if method.reads() { deadline } else { end };
             // A plain read is cheap, and its bytes do not tell its retry from another client's new read.
@@ -466,7 +477,7 @@ impl Call<'_> {
                 Ok(Message::of(&pb::BeginTransactionResponse { transaction }))
             }
             // Boxed, so that no call's task has room for another method.
-            Action::Commit(writes) => Box::pin(self.commit(writes, size)).await,
+            Action::Commit(writes) => Box::pin(self.commit_unless_a_copy(writes, size)).await,
             Action::Global(query, options) => Box::pin(self.read(Wanted::Query(query), options)).await,
             Action::Index(call) => Box::pin(self.manage_indexes(*call)).await,
             Action::Scan(scan) => Box::pin(self.scan(*scan)).await,

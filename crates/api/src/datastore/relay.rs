@@ -11,6 +11,7 @@ use quorate_txn::{Ending, Fate, Handle, Primary, Terms};
 use tonic::Status;
 
 use super::commit::Writes;
+pub use super::commit::groups_to_pay_for;
 pub use super::effect::{Effect, Failure, unexamined};
 use super::effect::{cause_of, left_in_doubt, no_answer};
 use super::envelope::{self, Envelope};
@@ -22,6 +23,7 @@ use super::prepare::{Action, Bulk, Sender, prepare, set_apart};
 pub use super::read::splice;
 use super::request::MUTATIONS_FIELD;
 use super::results::Results;
+pub use super::watch::interrupted;
 use super::{Library, MAX_INLINE_WEIGHT, Method, Naming, Sight, errors};
 use crate::message::Message;
 pub use crate::server::time_limit::lift_time_limit;

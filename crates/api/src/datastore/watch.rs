@@ -1,7 +1,7 @@
 //! `Watch`, a method of our own, which tells its caller whenever one of some groups has changed.
 
 use std::rc::Rc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::stream::{self, LocalBoxStream};
@@ -15,8 +15,8 @@ use tonic::Status;
 use super::{Datastore, failed_harmlessly, invalid, refusal};
 use crate::auth::{Access, Pass};
 
-/// The messages of a watch. They end only with an error.
-pub type Changes = LocalBoxStream<'static, Result<WatchResponse, Status>>;
+/// The messages of a watch, each with the time for which it [vouches](Watch::vouches_for). They end only with an error.
+pub type Changes = LocalBoxStream<'static, Result<(WatchResponse, Duration), Status>>;
 
 /// The error of a watch that can go on elsewhere, or later.
 pub fn interrupted(why: impl std::fmt::Display) -> Status {
@@ -46,7 +46,7 @@ impl Datastore {
             if let Some(pass) = &pass {
                 pass.confirm(Instant::now() + WRITE_LIFE).await?;
             }
-            Ok(Some((message.map_err(ended)?, (watch, pass))))
+            Ok(Some(((message.map_err(ended)?, watch.vouches_for()), (watch, pass))))
         };
         let opening = async move {
             let watch = Box::pin(self.open_watch(request, pass.as_ref())).await?;

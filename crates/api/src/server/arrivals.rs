@@ -7,6 +7,7 @@
 //! to a ping shows where those end. HTTP/1.1 has no pings, so there a write begins only if nothing lies behind it.
 
 use std::io::{self, IoSlice};
+use std::os::fd::{AsRawFd, RawFd};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -15,6 +16,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use quorate_node::{WRITE_LIFE, read_silence};
 use quorate_protocol::Instant;
+use quorate_transport::read_parting;
 use quorate_worker::attention::{Attention, UNNOTICED, attentive_until, wait_a_few_beats};
 use quorate_worker::uptime;
 use rustix::io::ioctl_fionread;
@@ -46,6 +48,8 @@ pub struct Arrivals {
 
 #[derive(Default)]
 struct State {
+    /// It is taken out before the socket is closed.
+    socket: Option<RawFd>,
     /// No unread byte arrived before this. It is `None` while the connection sleeps with an empty socket.
     unread_since: Option<Instant>,
     /// The same, when this round of the connection began.
@@ -81,7 +85,12 @@ impl Arrivals {
     /// For a connection that has waited to be accepted `since` then.
     pub fn new(socket: &TcpStream, since: Instant) -> Arrivals {
         let is_behind = ioctl_fionread(socket) != Ok(0);
-        let state = State { unread_since: is_behind.then_some(since), is_behind, ..State::default() };
+        let state = State {
+            socket: Some(socket.as_raw_fd()),
+            unread_since: is_behind.then_some(since),
+            is_behind,
+            ..State::default()
+        };
         Arrivals {
             state: Arc::new(Mutex::new(state)),
             far_behind: Arc::default(),
@@ -122,6 +131,12 @@ impl Arrivals {
             false => self.attention.until(),
         };
         Some(uptime().since(since)).filter(|&behind| behind >= UNNOTICED)
+    }
+
+    /// Whether either side has ended the connection, even if its task has yet to notice. Any thread may ask.
+    pub fn has_ended(&self) -> bool {
+        let state = self.state.lock();
+        state.socket.as_ref().is_none_or(|socket| read_parting(socket).is_some())
     }
 
     /// Whether nothing follows the request that has just been read over HTTP/1.1, not even the connection's end.
@@ -221,6 +236,12 @@ impl Arrivals {
 pub struct Watched {
     pub socket: TcpStream,
     pub arrivals: Arrivals,
+}
+
+impl Drop for Watched {
+    fn drop(&mut self) {
+        self.arrivals.state.lock().socket = None;
+    }
 }
 
 impl AsyncRead for Watched {

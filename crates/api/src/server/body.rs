@@ -70,11 +70,6 @@ pub async fn collect(
     arrivals: &Arrivals,
     backend: &impl Backend,
 ) -> Result<Bytes, Status> {
-    let too_large = || {
-        Status::invalid_argument(
-            "the request is too large: Datastore takes 10 MiB. Nothing was written. Split it up.",
-        )
-    };
     if body.size_hint().lower() > most as u64 {
         return Err(too_large());
     }
@@ -148,6 +143,12 @@ async fn await_admission(
     }
     let _unread = charge.beside(LARGE)?;
     backend.admit_upload(tenant, bytes).await
+}
+
+pub fn too_large() -> Status {
+    Status::invalid_argument(
+        "the request is too large: Datastore takes 10 MiB. Nothing was written. Split it up.",
+    )
 }
 
 fn broken() -> Status {

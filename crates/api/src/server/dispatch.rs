@@ -28,6 +28,7 @@ use super::body::Source;
 use super::connections::{Charge, Connection};
 use super::credit::Credit;
 use super::delivery::Receipts;
+use super::inflate::Compression;
 use super::time_limit::{Greeting, TimeLimit};
 use super::{Backend, Call, Delivery, body, grpc, health, http2, rest, translate};
 use crate::admin::VOUCH;
@@ -113,7 +114,7 @@ impl<B: Backend> Dispatcher<B> {
             // Decoded headers can take tens of KiB, which nobody is charged for. So no call waits with them.
             drop(head);
             let mut charge = self.connection.clone().admit_anonymous_call()?;
-            let request = grpc::unframe(
+            let (request, is_compressed) = grpc::unframe(
                 body::collect(
                     incoming,
                     health::MAX_BYTES,
@@ -125,6 +126,11 @@ impl<B: Backend> Dispatcher<B> {
                 )
                 .await?,
             )?;
+            if is_compressed {
+                return Err(Status::unimplemented(
+                    "a health check, which needs no token, must not be compressed.",
+                ));
+            }
             let reply = health::check(self.backend.is_ready().await, request)?;
             return Ok(body::charged(reply.into_framed(), charge));
         }
@@ -143,23 +149,23 @@ impl<B: Backend> Dispatcher<B> {
         let deadline = Instant::now() + timeout.unwrap_or(MAX_CALL_TIME).min(MAX_CALL_TIME);
         let project = grpc::project(&head).filter(|it| it.len() <= MAX_PROJECT_BYTES).map(str::to_owned);
         let (library, pass) = (Library::of(&head), self.guard().for_grpc(&head));
+        let compression = Compression::of(&head, "grpc-encoding");
         drop(head);
         let allowed = pass.map(|pass| Ok((pass?, method?)));
         let (pass, method) = self.judge(pin!(allowed), limit, &mut incoming, &charge).await?;
         let mut tenant = uploader(project.as_deref(), pass.as_ref());
         charge.bill(tenant);
-        let request = grpc::unframe(
-            body::collect(
-                incoming,
-                body::MAX_BYTES,
-                tenant,
-                &mut charge,
-                &mut limit,
-                &self.arrivals,
-                &*self.backend,
-            )
-            .await?,
-        )?;
+        let framed = body::collect(
+            incoming,
+            body::MAX_BYTES,
+            tenant,
+            &mut charge,
+            &mut limit,
+            &self.arrivals,
+            &*self.backend,
+        )
+        .await?;
+        let request = compression.unframe(framed, (tenant, &mut charge, limit), &*self.backend).await?;
         if project.is_none() {
             // Otherwise the replies of all projects whose clients send no such header would have one share.
             tenant = uploader(project_of(method, &request), pass.as_ref());
@@ -335,6 +341,9 @@ impl<B: Backend> Dispatcher<B> {
             &*self.backend,
         )
         .await?;
+        let request =
+            Compression::of_body(&head.headers, request, (tenant, &mut charge, limit), &*self.backend)
+                .await?;
         let is_json = rest::Encoding::of(&head.headers) != Some(rest::Encoding::Protobuf);
         let request =
             if rest::names_indexes(&head) { rest::index_request(&head, method, &request)? } else { request };

@@ -323,8 +323,9 @@ impl<'a> Conversation<'a> {
                 Err(no_such_watch())
             }
             (_, Err(why)) => Err(why.clone()),
-            (Some(Request::Call { order, expires, stamps, origin }), Ok(charge)) => {
-                self.call(order.into_owned(), expires, stamps, origin, charge).await
+            (Some(Request::Call { order, expires, stamps, origin, needs }), Ok(charge)) => {
+                let order = Order { needs: needs.unwrap_or_default(), ..order.into_owned() };
+                self.call(order, expires, stamps, origin, charge).await
             }
             (None, _) => Err(Status::unimplemented(
                 "this node does not understand the gateway. Nothing was done. Upgrade the nodes.",
@@ -401,9 +402,9 @@ impl<'a> Conversation<'a> {
     }
 
     async fn next_changes(&self, number: u64, mut watch: Changes) -> Result<Reply, Status> {
-        let message = watch.next().await.ok_or_else(no_such_watch)??;
+        let (message, vouches_for) = watch.next().await.ok_or_else(no_such_watch)??;
         self.watches.borrow_mut().insert(number, watch);
-        Ok(Reply::Changes(message))
+        Ok(Reply::Changes(message, Some(vouches_for)))
     }
 
     async fn welcome(&self) -> Result<Reply, Status> {

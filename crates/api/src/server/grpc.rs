@@ -10,8 +10,6 @@ use tonic::Status;
 use crate::fields::Fields;
 use crate::message::HEADER;
 
-pub const COMPRESSED: &str = "compressed requests are not supported. Turn compression off.";
-
 /// `:status: 200` and `content-type: application/grpc`, in HPACK.
 pub const HEAD: &[u8] = b"\x88\x0f\x10\x10application/grpc";
 pub const TRAILERS_OF_SUCCESS: &[u8] = b"\x00\x0bgrpc-status\x010";
@@ -48,10 +46,10 @@ pub fn framed_length(beginning: &[u8]) -> Option<usize> {
     Some(HEADER + u32::from_be_bytes(*beginning.get(1..)?.first_chunk()?) as usize)
 }
 
-pub fn unframe(mut body: Bytes) -> Result<Bytes, Status> {
+/// The one message of a body, and whether it is compressed.
+pub fn unframe(mut body: Bytes) -> Result<(Bytes, bool), Status> {
     match (body.try_get_u8(), body.try_get_u32()) {
-        (Ok(0), Ok(length)) if length as usize == body.len() => Ok(body),
-        (Ok(1), _) => Err(Status::unimplemented(COMPRESSED)),
+        (Ok(flag @ (0 | 1)), Ok(length)) if length as usize == body.len() => Ok((body, flag == 1)),
         _ => Err(Status::invalid_argument("the request is not exactly one gRPC message.")),
     }
 }
@@ -107,7 +105,7 @@ mod tests {
     #[test]
     fn only_one_whole_message_is_taken() {
         let framed = Message::build(0, |out| out.extend(b"abc")).into_framed();
-        assert_eq!(unframe(framed.clone().into()).unwrap(), "abc");
+        assert_eq!(unframe(framed.clone().into()).unwrap(), ("abc".into(), false));
         assert!(unframe(framed.repeat(2).into()).is_err());
         for cut in 0..framed.len() {
             assert!(unframe(Bytes::copy_from_slice(&framed[..cut])).is_err());

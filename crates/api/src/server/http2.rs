@@ -335,7 +335,7 @@ async fn watch_over_grpc(wire: &RefCell<Wire>, id: StreamId, opened: Result<Chan
     wire.borrow_mut().begin_answer(id, grpc::HEAD);
     let error = loop {
         match changes.next().await.expect("a watch ends with an error") {
-            Ok(message) => send_piece(wire, id, Message::of(&message).into_framed().into()).await,
+            Ok((message, _)) => send_piece(wire, id, Message::of(&message).into_framed().into()).await,
             Err(error) => break error,
         }
     };

@@ -14,6 +14,7 @@ mod gateways;
 mod grpc;
 mod health;
 mod http2;
+mod inflate;
 mod listener;
 mod node;
 mod rest;

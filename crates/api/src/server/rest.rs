@@ -3,7 +3,7 @@
 use axum::body::Body;
 use axum::extract::Query;
 use bytes::Bytes;
-use http::header::{CONTENT_ENCODING, CONTENT_TYPE};
+use http::header::CONTENT_TYPE;
 use http::request::Parts;
 use http::{HeaderMap, HeaderValue, Response, StatusCode};
 use prost::Message;
@@ -83,9 +83,6 @@ pub fn parse(head: &Parts) -> Result<(String, Method), Status> {
         return Err(Status::invalid_argument(format!(
             "a call must be a POST with the Content-Type {JSON} or {PROTOBUF}. Nothing was done."
         )));
-    }
-    if head.headers.get(CONTENT_ENCODING).is_some_and(|it| it == "gzip" || it == "deflate") {
-        return Err(Status::invalid_argument(super::grpc::COMPRESSED));
     }
     Ok((unescaped(project), method))
 }

@@ -22,6 +22,7 @@ use tonic::Status;
 use super::body::Source;
 use super::connections::Charge;
 use super::dispatch::{Dispatcher, as_text, uploader, weight_of};
+use super::inflate::Compression;
 use super::rest::Encoding;
 use super::time_limit::TimeLimit;
 use super::{Backend, Delivery, body, grpc, rest};
@@ -81,13 +82,15 @@ impl<B: Backend> Dispatcher<B> {
         )
         .await?;
         self.credit.note_call(tenant);
+        let payer = (tenant, &mut of_request, limit);
         let request = match project.clone() {
             Some(project) => {
+                let request = Compression::of_body(&head.headers, request, payer, backend).await?;
                 backend
                     .in_background(Some(tenant), request.len(), move || from_json(project, &request))
                     .await??
             }
-            None => grpc::unframe(request)?,
+            None => Compression::of(&head.headers, "grpc-encoding").unframe(request, payer, backend).await?,
         };
         let mut changes = self.carry(backend.watch(request, pass), charge)?;
         let first = changes.try_next().await.inspect_err(|why| self.note_outcome(why.code()))?;
@@ -99,7 +102,7 @@ impl<B: Backend> Dispatcher<B> {
         // It would otherwise count as a stranger's for life. Its token could buy as much with one read.
         charge.succeeded();
         let (charge, credit) = (charge.for_watch()?, self.credit.clone());
-        let count = move |_: &WatchResponse| {
+        let count = move |_: &(WatchResponse, Duration)| {
             charge.succeeded();
             credit.note_success();
         };
@@ -139,7 +142,7 @@ pub fn lines(changes: Changes) -> LocalBoxStream<'static, Bytes> {
     let next = async |changes: Option<Changes>| {
         let mut changes = changes?;
         let (line, rest) = match changes.next().await? {
-            Ok(message) => (to_json(&message), Some(changes)),
+            Ok((message, _)) => (to_json(&message), Some(changes)),
             Err(error) => (rest::error_in_json(&error), None),
         };
         Some((Bytes::from(line + "\n"), rest))

@@ -6,7 +6,7 @@ mod send;
 mod tests;
 mod unread;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -53,6 +53,7 @@ impl Calls {
     /// Call it several times a second. It ends old transactions, and notices pauses of the process.
     pub fn tick(&self) {
         self.coordinator.lock().expire(uptime());
+        self.list.lock().put_back_if_deleted();
         // A commit that depends on this write makes it again, and fails if that does.
         _ = self.with_echoes(Echoes::tick);
         let due = self.unread.lock().take_due(uptime());
@@ -63,7 +64,11 @@ impl Calls {
     /// whose answers have not been read.
     pub fn note_stop(&self) {
         self.with_echoes(|echoes, list, now| {
-            self.unread.lock().contents().into_iter().for_each(|it| echoes.expect(list, it, None, now));
+            self.unread
+                .lock()
+                .names()
+                .into_iter()
+                .for_each(|it| unread::expect((echoes, list), it, None, now));
             _ = echoes.stop_in_order(list, now);
         });
     }
@@ -202,6 +207,9 @@ impl Calls {
                 return Ok(false);
             }
             let admitted = echoes.admit(list, content, library.resends_when_late(), now);
+            if admitted == Ok(true) && echoes.is_expected(list, of_library(content, Library::Java), true) {
+                echoes.warn_version_12(list, content, now)?;
+            }
             if let (Ok(true), Some(delivery)) = (&admitted, followed) {
                 Unread::begin(self, content, library, delivery, call.deadline);
             }
@@ -213,14 +221,18 @@ impl Calls {
         let commit = async |Part { group, request, places }| {
             let naming = Some(Naming { terms: *handle, places });
             let mut order = Order { naming, takes_locks, ..Order::plain(Method::Commit, library, request) };
-            order.needs.parts = count;
             let ask = Ask::Part { group, is_one_of_several: count > 1 };
             let (ending, fate, last) = call.exchange(handle, ask, &mut order, PATIENCE).await;
             let reply = relay::conclude_part(ending, fate, last)?;
             replies.borrow_mut().extend(order.naming.map(|naming| (naming.places, reply)));
             Ok(())
         };
-        let result = relay::commit_parts(parts, || PARTS_AT_ONCE, async || Ok(()), commit).await;
+        let begun = Cell::new(0);
+        let pay = async || match relay::groups_to_pay_for(begun.replace(begun.get() + 1), count) {
+            Some(groups) => Box::pin(call.pay_for(groups)).await,
+            None => Ok(()),
+        };
+        let result = relay::commit_parts(parts, || PARTS_AT_ONCE, pay, commit).await;
         if result.as_ref().is_err_and(|failure| failure.effect() == Effect::None) {
             followed.inspect(|delivery| delivery.waive_receipt());
         }

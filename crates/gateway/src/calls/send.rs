@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use prost::Message as _;
-use quorate_api::{Caller, Delivery, Message, Method, Order, failed_harmlessly, wire};
+use quorate_api::{Caller, Delivery, Library, Message, Method, Order, failed_harmlessly, wire};
 use quorate_entity::{pb, tenant_of};
 use quorate_route::Error;
 use quorate_transport::uptime;
@@ -21,6 +21,7 @@ const MAX_HEDGED_BYTES: usize = 64 << 10;
 const DEADLINE_SLACK: Duration = Duration::from_millis(300);
 /// A client is told this long before its deadline that it has passed, so that it still hears what the call has done.
 const TIME_TO_ANSWER: Duration = Duration::from_millis(5);
+const PAY_AGAIN_AFTER: Duration = Duration::from_millis(200);
 /// A node takes large requests in at a limited rate. One that waited there would use up its life, and end in doubt. So each
 /// project has only so many bytes of large commits on their way, and the others wait here.
 const UPLOAD_BYTES: usize = 12 << 20;
@@ -107,6 +108,22 @@ impl<N: Nodes> Call<'_, N> {
         self.send(To::Group(None), &order, end).await.1.map(drop)
     }
 
+    /// Waits for the project's share of a node, for so many groups. No node sees more of a wide commit than single parts.
+    pub async fn pay_for(&self, groups: usize) -> Result<(), Status> {
+        let ([project_id, database_id], mode) =
+            (self.database.map(String::from), pb::commit_request::Mode::NonTransactional.into());
+        let request = pb::CommitRequest { project_id, database_id, mode, ..Default::default() };
+        let mut order = Order::plain(Method::Commit, Library::None, request.encode_to_vec().into());
+        order.needs.groups_to_pay_for = groups;
+        loop {
+            let (heard, paid) = self.send(To::Group(None), &order, self.end).await;
+            if heard.fate != Fate::Deferred || self.nodes.now() + PAY_AGAIN_AFTER >= self.end {
+                return paid.map(drop);
+            }
+            self.nodes.sleep(PAY_AGAIN_AFTER).await;
+        }
+    }
+
     fn release(&self, handle: Handle, home: Home) {
         let ([project_id, database_id], transaction) =
             (self.database.map(String::from), handle.to_bytes(self.database));
@@ -124,8 +141,7 @@ impl<N: Nodes> Call<'_, N> {
         // A second copy of a plain commit would cancel the first.
         let may_hedge = (order.method.reads() || order.step != Step::Plain)
             && order.size() <= MAX_HEDGED_BYTES
-            && !order.takes_locks
-            && !order.is_of_a_wide_commit();
+            && !order.takes_locks;
         let (group, sent) = match to {
             To::Group(group) => (group, self.nodes.to_group(group, order, may_hedge, limit).await),
             To::Home(home) => {

@@ -84,12 +84,21 @@ impl Nodes for Script {
 /// Makes these calls of one transaction. Returns the last one's ending, the code and first sentence of its last failure, and
 /// the millisecond at which it has ended.
 async fn run(asks: &[Ask], deadline_ms: u64, steps: &[(Outcome, u64)]) -> (Ending, Code, String, u128) {
+    run_as(Library::None, asks, deadline_ms, steps).await
+}
+
+async fn run_as(
+    library: Library,
+    asks: &[Ask],
+    deadline_ms: u64,
+    steps: &[(Outcome, u64)],
+) -> (Ending, Code, String, u128) {
     let (folder, began) = (tempfile::tempdir().unwrap(), Instant::now());
     let calls = Calls::new(List::open(&folder.path().join("list")).unwrap(), false);
     let nodes = Script { began, now: began.into(), steps: Vec::from(steps).into_iter().into() };
     let (database, deadline) = (["mail", ""], began + Duration::from_millis(deadline_ms));
     let handle = Handle::new(database, calls.draw_terms(&nodes, false, deadline).await.unwrap());
-    let (coordinator, caller) = (&calls.coordinator, Caller::new(Library::None, None));
+    let (coordinator, caller) = (&calls.coordinator, Caller::new(library, None));
     coordinator.lock().begin(handle, Tenant::default(), uptime());
     let call = Call { coordinator, nodes: &nodes, caller, delivery: None, database, deadline, end: deadline };
     let mut ended = None;
@@ -133,6 +142,14 @@ async fn a_commit_without_an_id_stays_in_doubt_when_a_later_step_has_no_time() {
     for steps in [&[(Unanswered, 0), (Unsent, 1000)][..], &[(Unanswered, 995)]] {
         let (ending, code, _, at) = run(&part, 1000, steps).await;
         assert_eq!((ending, code, at >= 995), (Ending::InDoubt, Code::DeadlineExceeded, true), "{steps:?}");
+    }
+}
+
+#[tokio::test]
+async fn javas_commit_without_an_id_is_not_held_back_until_a_short_deadline() {
+    let part = [Ask::Part { group: GROUP, is_one_of_several: false }];
+    for (deadline, end) in [(100, 75), (1000, 750)] {
+        assert_eq!(run_as(Library::Java, &part, deadline, &[(Unsent, end)]).await.3, u128::from(end));
     }
 }
 

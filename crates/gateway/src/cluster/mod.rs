@@ -14,6 +14,7 @@ mod peer;
 mod search;
 mod seeds;
 mod shares;
+mod shown;
 #[cfg(test)]
 mod tests;
 mod upkeep;
@@ -49,6 +50,7 @@ pub struct Cluster {
     /// A random number. It spreads the links that many gateways keep for watching, over nodes and over workers.
     lot: usize,
     served: Arc<Served>,
+    shown: Arc<shown::Shown>,
     /// Whether half of the seeds have named that cluster. Only the first thread asks.
     is_confirmed: Cell<bool>,
     known: Known,
@@ -68,6 +70,8 @@ struct Known {
     shares: RefCell<FxHashMap<Holders, Shares>>,
     /// Whether a queue stands before all nodes of other regions.
     is_way_abroad_full: Cell<bool>,
+    /// Whether most nodes of most regions have just been late. The cause is then likely to be on the gateway's own side.
+    are_most_late: Cell<bool>,
     /// The running time that was last heard, and when it was asked for.
     running_time: Cell<Option<(u64, Instant)>>,
     /// Why the seeds have not answered, until one has.
@@ -101,6 +105,7 @@ impl Cluster {
             wan_proxy,
             lot: rand::random::<u16>().into(),
             served: Served::new(list, &options.nodes).into(),
+            shown: Arc::default(),
             is_confirmed: false.into(),
             known: Known::default(),
         })
@@ -112,8 +117,8 @@ impl Cluster {
         seeds.extend(
             self.known.peers.borrow().values().filter_map(|peer| peer.state.borrow().address.clone()),
         );
-        let (dialer, region_name, served) =
-            (self.dialer.clone(), self.region_name.clone(), self.served.clone());
+        let (dialer, region_name, served, shown) =
+            (self.dialer.clone(), self.region_name.clone(), self.served.clone(), self.shown.clone());
         let Cluster { wan_proxy, lot, .. } = *self;
         move || {
             Rc::new(Cluster {
@@ -123,6 +128,7 @@ impl Cluster {
                 wan_proxy,
                 lot,
                 served,
+                shown,
                 is_confirmed: true.into(),
                 known: Known::default(),
             })

@@ -58,9 +58,12 @@ pub struct State {
     /// Until then, it counts as holding calls back for full links or for a backlog. That says nothing of the other nodes of its
     /// region: of dozens, one is always short of processor time, and links that they share are found full by each.
     pub spares_until: Instant,
+    /// Until then, it counts as having been late with a pong.
+    pub late_until: Instant,
     /// Whether it has ever been connected and healthy.
     pub has_served: bool,
-    process: u64,
+    /// As in [`Welcome::process`], for all of its links.
+    pub process: u64,
     /// As in [`Pong::active_workers`].
     active_workers: u16,
     /// A second, and how many calls in it have gone through the wrong worker.
@@ -115,6 +118,8 @@ impl Peer {
     /// struggle, as after a power cut, each call would otherwise go to each.
     pub fn may_stand_in_for(&self, other: Grade) -> bool {
         match other >= Grade::CutOff {
+            // Both may be behind one queue, which the copy would join.
+            true if (other, self.grade.get()) == (Grade::Silent, Grade::Quiet) => false,
             true => self.grade.get() < other,
             false => self.grade.get() < Grade::Unwell && self.state.borrow().health.has_room(),
         }

@@ -2,6 +2,7 @@
 //!
 //! A call goes to the best replica of its group. It *fails over* to the next if its node is failing or its link breaks. As
 //! far as the budget allows, it is also *hedged* if it takes unusually long, and tried elsewhere after a refusal.
+//! While most nodes are late, a failover from a late one needs that budget too.
 //!
 //! Every copy that has left is accounted for: the caller hears that nothing was done only if each node has said so.
 
@@ -13,7 +14,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorate_api::wire::{self, Foreign, Reply, Request};
+use quorate_api::wire::{self, Foreign, Needs, Reply, Request};
 use quorate_api::{Answer, Order, failed_harmlessly, project_of};
 use quorate_protocol::{GroupId, Instant, NodeId};
 use quorate_route::{Error, WRITE_LIFE};
@@ -35,6 +36,9 @@ pub(super) const PAUSE: Duration = Duration::from_millis(50);
 /// A transaction begins at a running time that is no older than this.
 const MAX_TIME_AGE: Duration = Duration::from_secs(5);
 
+/// A copy's node, its reply, and to which process it was sent, and when.
+type Running = (Rc<Peer>, Asked, u64, Instant);
+
 /// The copies of one call.
 struct Copies<'a> {
     cluster: &'a Rc<Cluster>,
@@ -42,7 +46,7 @@ struct Copies<'a> {
     order: &'a Order,
     /// When the gateway gives up, by its boot clock. No copy does anything later.
     expires: Instant,
-    running: SmallVec<[(Rc<Peer>, Asked); 2]>,
+    running: SmallVec<[Running; 2]>,
     /// A copy that has ended may have had an effect.
     is_in_doubt: bool,
 }
@@ -64,6 +68,8 @@ impl<'a> Copies<'a> {
         self.running.push((
             peer.clone(),
             link.ask(project.unwrap_or_default(), &self.cluster.wrap(self.order, peer, now, self.expires)),
+            peer.state.borrow().process,
+            now,
         ));
         peer.sent.inc();
         true
@@ -75,13 +81,13 @@ impl<'a> Copies<'a> {
         // A link rouses its calls a little before their time.
         let needs_a_timer = look <= PAUSE || self.running.is_empty();
         let ended = poll_fn(|cx| {
-            let poll = |(place, (_, asked)): (usize, &mut (_, Asked))| match Pin::new(asked).poll(cx) {
+            let poll = |(place, (_, asked, ..)): (usize, &mut Running)| match Pin::new(asked).poll(cx) {
                 Poll::Ready(reply) => Some((place, reply)),
                 Poll::Pending => None,
             };
             let ended = self.running.iter_mut().enumerate().find_map(poll);
             let is_over =
-                ended.is_some() || self.running.iter().any(|(_, asked)| asked.is_roused(now + look));
+                ended.is_some() || self.running.iter().any(|(_, asked, ..)| asked.is_roused(now + look));
             if is_over { Poll::Ready(ended) } else { Poll::Pending }
         });
         let (place, reply) = match needs_a_timer {
@@ -100,7 +106,11 @@ impl<'a> Copies<'a> {
             _ => None,
         };
         self.is_in_doubt |= answer.is_none();
-        Some((self.running.swap_remove(place).0, answer))
+        let (peer, _, process, sent) = self.running.swap_remove(place);
+        if let (Some(sight), Some(Answer { result: Ok(_), .. })) = (&self.order.sight, &answer) {
+            self.cluster.shown.note(sight, process, sent, uptime());
+        }
+        Some((peer, answer))
     }
 
     fn has_strays(&self) -> bool {
@@ -135,7 +145,7 @@ impl Nodes for Rc<Cluster> {
         let (mut asked, mut refused) = (SmallVec::<[NodeId; 4]>::new(), None);
         let (mut now, mut cause) = (began, None);
         while now < copies.expires {
-            let best_running = copies.running.iter().map(|(peer, _)| peer.grade.get()).min();
+            let best_running = copies.running.iter().map(|(peer, ..)| peer.grade.get()).min();
             let is_hedge_due = hedge_at.take_if(|at| now >= *at).is_some();
             let mut look = hedge_at.map_or(copies.expires, |at| at.min(copies.expires)).since(now);
             if best_running.is_none_or(Grade::is_failing) {
@@ -154,7 +164,8 @@ impl Nodes for Rc<Cluster> {
                         return Ok(copies.conclude(node, answer));
                     }
                 }
-                match next.filter(|next| copies.send(next, now)) {
+                let is_free = !(best_running.is_some_and(Grade::is_late) && self.known.are_most_late.get());
+                match next.filter(|next| (is_free || hedging.spend()) && copies.send(next, now)) {
                     Some(next) => {
                         asked.push(next.id);
                         cause.replace("failover").inspect(|cause| count_further_copy(cause));
@@ -300,7 +311,10 @@ impl Cluster {
             .filter_map(|other| Some(stamp(&*self.peer(other)?)))
             .chain([stamp(peer)])
             .collect();
+        let max_lag =
+            order.sight.as_ref().and_then(|it| self.shown.max_lag(it, peer.state.borrow().process, now));
         Request::Call {
+            needs: Some(Needs { max_lag, ..order.needs }),
             order: Cow::Borrowed(order),
             origin: self.known.home.get(),
             expires: peer.state.borrow().readings.translate(expires),

@@ -178,13 +178,35 @@ async fn every_copy_that_may_have_had_an_effect_is_reported() {
     }
 }
 
+/// Bug 2700.
 #[test]
-#[should_panic(expected = "known issue 2700:")]
-fn known_issue_2700_a_call_is_not_copied_to_a_node_that_is_late_too() {
+fn a_call_is_not_copied_to_a_node_that_is_late_too() {
     let other = Peer::new(node(1), "n".into());
     other.grade.set(Grade::Quiet);
     other.state.borrow_mut().health.note_load(true);
-    assert!(!other.may_stand_in_for(Grade::Silent), "known issue 2700: the copy joins the same queue");
+    assert!(!other.may_stand_in_for(Grade::Silent), "the copy joins the same queue");
+}
+
+/// Bug 2700.
+#[tokio::test]
+async fn calls_are_copied_only_within_the_budget_while_most_nodes_are_late_by_turns() {
+    const CALLS: usize = 3000;
+    let test = async |cluster: &Rc<Cluster>| {
+        let other = cluster.peer(node(1)).unwrap();
+        other.state.borrow_mut().late_until = quorate_protocol::Instant(u64::MAX);
+        let answered = Rc::new(Cell::new(0));
+        for _ in 0..CALLS {
+            let (cluster, answered) = (cluster.clone(), answered.clone());
+            spawn_local(async move {
+                ask(&cluster, false).await;
+                answered.set(answered.get() + 1);
+            });
+        }
+        until(|| answered.get() > 200).await;
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        assert!(answered.get() < CALLS / 2, "{} calls were copied", answered.get());
+    };
+    LocalSet::new().run_until(among([Habit::Freezes, Habit::Commits], test)).await;
 }
 
 /// Bug 2551.

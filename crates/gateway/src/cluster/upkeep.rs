@@ -33,6 +33,8 @@ const MAX_IDLE: Duration = Duration::from_secs(60);
 const WATCHED_ABROAD: usize = 3;
 /// A node's word that it has full links or a backlog holds for this long.
 const SPARES_FOR: Duration = Duration::from_secs(1);
+/// Behind one full queue, nodes are late by turns. So each counts as late for this long.
+const LATE_FOR: Duration = Duration::from_secs(1);
 const FIRST_REDIAL: Duration = Duration::from_millis(50);
 pub(super) const LAST_REDIAL: Duration = Duration::from_millis(500);
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
@@ -103,6 +105,12 @@ impl Cluster {
             self.grade(peer, now, elapsed);
         }
         self.adjust_shares(now, elapsed);
+        let is_late = |&&region: &&RegionId| {
+            let nodes = || peers.iter().filter(|it| it.id.region == region);
+            2 * nodes().filter(|it| now < it.state.borrow().late_until).count() > nodes().count()
+        };
+        let regions = self.known.nearest_first.borrow();
+        self.known.are_most_late.set(2 * regions.iter().filter(is_late).count() > regions.len());
     }
 
     fn adjust_shares(&self, now: Instant, elapsed: Duration) {
@@ -183,6 +191,9 @@ impl Cluster {
         // A node that has never answered has not relapsed. It may just be starting, together with the gateway.
         let elapsed = if state.has_served { elapsed } else { Duration::ZERO };
         let grade = state.health.judge(now, elapsed, signs);
+        if grade.is_late() {
+            state.late_until = now + LATE_FOR;
+        }
         state.has_served |= grade == Grade::Healthy && !state.lines.is_empty();
         let before = peer.grade.replace(grade);
         if before != grade {

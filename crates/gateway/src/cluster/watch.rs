@@ -4,15 +4,16 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::{StreamExt, stream};
+use futures_util::stream::{self, LocalBoxStream};
+use futures_util::{StreamExt, TryStreamExt};
 use prost::Message;
 use quorate_api::wire::{self, Reply, Request};
-use quorate_api::{Changes, failed_harmlessly};
+use quorate_api::{Changes, failed_harmlessly, relay};
 use quorate_entity::watch::{Change, WatchRequest, WatchResponse};
 use quorate_protocol::{GroupId, Instant, NodeId};
 use quorate_route::WRITE_LIFE;
 use quorate_transport::uptime;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tonic::{Code, Status};
 
 use super::Cluster;
@@ -22,6 +23,12 @@ use super::search::{PAUSE, refusal};
 
 /// A watch moves to a better node at most this often, since that node must look at all of its groups.
 const REVIEW_EVERY: Duration = Duration::from_secs(15);
+
+/// A node's heartbeat is due after 4 s, and has its way to go.
+const HEARTBEAT_IS_LATE: Duration = Duration::from_millis(4250);
+
+/// A node's message, and until when it vouches for heartbeats, if the node has said so.
+type Vouched = (WatchResponse, Option<Instant>);
 
 struct Watch {
     cluster: Rc<Cluster>,
@@ -60,12 +67,29 @@ impl Cluster {
             let mut watch = watch?;
             Ok(Some((watch.next().await?, Ok(watch))))
         };
-        stream::try_unfold(watch, next).boxed_local()
+        with_heartbeats(stream::try_unfold(watch, next).boxed_local(), HEARTBEAT_IS_LATE)
     }
 }
 
+/// Adds a heartbeat whenever no message has come `within` so long, as while the watch changes nodes. If the last message no
+/// longer vouches for one, the watch ends instead.
+fn with_heartbeats(messages: LocalBoxStream<'static, Result<Vouched, Status>>, within: Duration) -> Changes {
+    let next = move |(mut messages, until): (LocalBoxStream<'static, _>, Option<Instant>)| async move {
+        let next: Option<Vouched> = match until {
+            None => messages.try_next().await?,
+            Some(end) => match timeout(within, messages.try_next()).await {
+                Ok(next) => next?,
+                Err(_) if uptime() < end => Some((WatchResponse::default(), until)),
+                Err(_) => return Err(relay::interrupted("no node has taken the watch over in time")),
+            },
+        };
+        Ok(next.map(|(message, until)| ((message, Duration::ZERO), (messages, until))))
+    };
+    stream::try_unfold((messages, None), next).boxed_local()
+}
+
 impl Watch {
-    async fn next(&mut self) -> Result<WatchResponse, Status> {
+    async fn next(&mut self) -> Result<Vouched, Status> {
         let stays =
             |it: &&Running| uptime().since(it.since) < REVIEW_EVERY || !self.has_better_than(&it.peer);
         let message = match self.running.as_ref().filter(stays) {
@@ -77,7 +101,7 @@ impl Watch {
             Some(message) => message,
             None => Box::pin(self.open()).await?,
         };
-        for &Change { group, version } in &message.changes {
+        for &Change { group, version } in &message.0.changes {
             self.request.groups.get_mut(group as usize).into_iter().for_each(|it| it.version = version);
         }
         Ok(message)
@@ -93,7 +117,7 @@ impl Watch {
     }
 
     /// Has the best node that can run the watch do so, and returns its first message.
-    async fn open(&mut self) -> Result<WatchResponse, Status> {
+    async fn open(&mut self) -> Result<Vouched, Status> {
         self.running = None;
         let (cluster, encoded) = (&self.cluster, Bytes::from(self.request.encode_to_vec()));
         let (began, mut failed) = (uptime(), Vec::new());
@@ -124,9 +148,10 @@ impl Watch {
         &self,
         Running { peer, link, .. }: &Running,
         request: Request<'_>,
-    ) -> Result<WatchResponse, Status> {
+    ) -> Result<Vouched, Status> {
         peer.state.borrow_mut().wanted = uptime();
-        link.used.set(uptime());
+        let asked = uptime();
+        link.used.set(asked);
         let failing = async {
             while !(peer.grade.get().is_failing() && self.has_better_than(peer)) {
                 self.cluster.known.changed.notified().await;
@@ -138,9 +163,25 @@ impl Watch {
             () = failing => None,
         };
         match reply {
-            Some(Reply::Changes(message)) => Ok(message),
+            Some(Reply::Changes(message, vouches_for)) => Ok((message, vouches_for.map(|it| asked + it))),
             Some(Reply::Refusal(code, why)) => Err(refusal(code, why)),
             _ => Err(failed_harmlessly(self.cluster.unavailable(false))),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 3504.
+    #[tokio::test]
+    async fn a_silence_is_filled_with_heartbeats_only_while_a_node_vouches_for_them() {
+        for (seconds, expected) in [(3600, vec![true; 3]), (0, vec![true, false])] {
+            let first = Ok((WatchResponse::default(), Some(uptime() + Duration::from_secs(seconds))));
+            let messages = stream::iter([first]).chain(stream::pending()).boxed_local();
+            let shown = with_heartbeats(messages, Duration::from_millis(1)).take(3).map(|it| it.is_ok());
+            assert_eq!(shown.collect::<Vec<_>>().await, expected);
         }
     }
 }

@@ -4,6 +4,7 @@
 //! written with one system call. So a process that is killed at any moment leaves a whole list, and a list that has been
 //! cut short or changed is known to be damaged. Each record and the header have a checksum.
 
+mod deleted;
 mod shared;
 #[cfg(test)]
 mod tests;
@@ -92,6 +93,8 @@ pub struct ListFile {
     kept_from: Instant,
     /// Why the last record could not be added, if it could not.
     trouble: Option<String>,
+    /// If it has been deleted, no attempt is made to put it back before this time.
+    next_rescue: Instant,
 }
 
 /// The position is a part of the checksum, so that no record of an earlier lap passes for a later one.
@@ -153,9 +156,18 @@ impl ListFile {
             tail: 0,
             owner: None,
         };
-        let ((index, next_drop, trouble), kept_from) = (Default::default(), Instant(u64::MAX));
-        let mut list =
-            ListFile { path: path.into(), file, ring_bytes, header, index, next_drop, kept_from, trouble };
+        let ((index, next_drop, trouble, next_rescue), kept_from) = (Default::default(), Instant(u64::MAX));
+        let mut list = ListFile {
+            path: path.into(),
+            file,
+            ring_bytes,
+            header,
+            index,
+            next_drop,
+            kept_from,
+            trouble,
+            next_rescue,
+        };
         if about.len() > 0 {
             list.load().map_err(|_| {
                 anyhow!(
@@ -269,6 +281,12 @@ impl ListFile {
         Ok(bytes)
     }
 
+    fn write_to(&self, file: &File, position: u64, bytes: &[u8]) -> io::Result<()> {
+        let [(first, length), (second, _)] = self.pieces(position..position + bytes.len() as u64);
+        file.write_all_at(&bytes[..length as usize], first)?;
+        file.write_all_at(&bytes[length as usize..], second)
+    }
+
     fn write_header(&mut self, header: Header) -> io::Result<()> {
         self.file.write_all_at(&seal(&Header { written: SystemTime::now(), ..header }, u64::MAX), 0)?;
         self.header = header;
@@ -330,9 +348,7 @@ impl ListFile {
         if tail + PAGE_BYTES > self.header.head + self.ring_bytes {
             return Err(ErrorKind::StorageFull.into());
         }
-        let [(first, length), (second, _)] = self.pieces(start..tail);
-        self.file.write_all_at(&bytes[..length as usize], first)?;
-        self.file.write_all_at(&bytes[length as usize..], second)?;
+        self.write_to(&self.file, start, &bytes)?;
         self.write_header(Header { tail, ..self.header })?;
         self.index.insert(record.key, (start, bytes.len() as u16));
         Ok(())
@@ -377,7 +393,7 @@ impl ListFile {
             ErrorKind::QuotaExceeded => {
                 "It must hold the last two minutes' commits. Spread them over more gateways"
             }
-            _ => "Delete it, and restart the gateway",
+            _ => "Stop the gateway, delete the list, and start the gateway again",
         };
         format!("cannot use the commit list {}: {error}. {advice}", self.path.display())
     }

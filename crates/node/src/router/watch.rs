@@ -177,6 +177,11 @@ impl Watch {
         }
     }
 
+    /// For how long from now on the last message is recent enough to stand behind a heartbeat.
+    pub fn vouches_for(&self) -> Duration {
+        self.heard.values().min().map_or(MAX_SILENCE, |&heard| (heard + MAX_SILENCE).since(uptime()))
+    }
+
     fn take_in(&mut self, (mut feed, asked, answer): Answered) -> Result<(), WatchError> {
         let heard = self.heard.remove(&feed.number).expect("every feed has a time");
         let Ok(sightings) = answer else {

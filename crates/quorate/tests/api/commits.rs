@@ -16,6 +16,7 @@ use tonic::{Code, Status};
 
 use crate::Running;
 use crate::calls::{Client, add, code, key};
+use crate::expensive::patiently;
 use crate::hostile::{HTTP2_PREFACE, frame, grpc_head};
 use crate::over_http::{field, post, post_part};
 
@@ -269,6 +270,36 @@ async fn a_node_that_stops_waits_for_a_slow_client_to_take_the_answer_to_its_com
     await_frames(&mut socket, vec![(DATA, 1)]).await;
 }
 
+/// Bug 3094. Java's time-out ends while its node waits for a majority. The node is paused, so it finds the copy together with the hang-up.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_refuses_javas_copy_of_a_commit_that_it_had_not_answered() {
+    let running = Running::start(|_| {}).await;
+    let (node, body) = (&running.nodes[0], without_id(vec![add("unread", 1)]).encode_to_vec());
+    let (client, send) = (Client::plain(node), || post(node, "commit", JAVA, &body));
+    for _ in 0..2 {
+        patiently(async || send().await).await.unwrap();
+    }
+    let before = client.get(None, "unread").await.unwrap();
+    let inject = async |fault| running.demo.inject(fault).await.unwrap();
+    for other in &running.nodes[1..] {
+        inject(Fault::Pause { node: other.name.clone() }).await;
+    }
+    let stop = async {
+        sleep(Duration::from_secs(1)).await;
+        inject(Fault::Pause { node: node.name.clone() }).await;
+    };
+    // A node that knows itself to be cut off refuses the first, and the second is then no copy.
+    tokio::select! { () = stop => {}, told = send() => assert!(says_nothing_happened(&told.unwrap_err())) }
+    let resume = async {
+        for node in running.nodes.iter().rev() {
+            inject(Fault::Resume { node: node.name.clone() }).await;
+        }
+    };
+    let (copy, ()) = tokio::join!(patiently(async || send().await), resume);
+    assert!(matches!(code(copy), Code::Unknown | Code::Ok));
+    assert!(patiently(async || client.get(None, "unread").await).await.unwrap() <= before + 1);
+}
+
 /// A client sends a commit again when its connection breaks, and nothing tells the copy from a new commit.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "known issue 135:")]
@@ -411,4 +442,43 @@ async fn cancelled_calls_waste_no_blocks_of_ids() {
     }
     let used = (block(&after).await - first).rem_euclid(1 << 31);
     assert!(used <= 10, "{used} blocks were used");
+}
+
+/// The first answer is ignored, as by a client that has timed out.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue 3094:")]
+async fn known_issue_3094_javas_copy_does_not_apply_at_another_node() {
+    let running = Running::start(|_| {}).await;
+    let body = without_id(vec![add("unread", 1)]).encode_to_vec();
+    for node in &running.nodes[..2] {
+        _ = patiently(async || post(node, "commit", JAVA, &body).await).await;
+    }
+    let count = patiently(async || Client::plain(&running.nodes[0]).get(None, "unread").await).await.unwrap();
+    assert_eq!(count, 1, "known issue 3094: the copy has applied too");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue 3059:")]
+async fn known_issue_3059_a_commit_that_a_proxy_has_held_undoes_no_later_write() {
+    let running = Running::start(|_| {}).await;
+    let (node, proxy) = (&running.nodes[0], tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let by_proxy = NodeInfo { endpoint: proxy.local_addr().unwrap().to_string(), ..node.clone() };
+    let (body, client) = (without_id(deletes("held", 1)).encode_to_vec(), Client::plain(node));
+    let holding = async {
+        let (mut near, mut held) = (proxy.accept().await.unwrap().0, Vec::new());
+        while !held.ends_with(&body) {
+            near.read_buf(&mut held).await.unwrap();
+        }
+        held
+    };
+    let held =
+        tokio::select! { held = holding => held, _ = post(&by_proxy, "commit", "", &body) => unreachable!() };
+    // Promise 15 allows for five seconds after the client has given up.
+    sleep(Duration::from_millis(5500)).await;
+    patiently(async || client.commit(None, &[add("held/0", 1)]).await).await.unwrap();
+    let mut far = TcpStream::connect(&node.endpoint).await.unwrap();
+    far.write_all(&held).await.unwrap();
+    far.read_to_end(&mut Vec::new()).await.unwrap();
+    let count = patiently(async || client.get(None, "held/0").await).await.unwrap();
+    assert_ne!(count, 0, "known issue 3059: the earlier delete has applied last");
 }

@@ -1,5 +1,8 @@
 //! JSON and GQL, as a person with `curl` uses them, at a node and at a gateway.
 
+use std::io::Read;
+
+use flate2::read::GzEncoder;
 use serde_json::{Value, json};
 
 use crate::Running;
@@ -60,10 +63,24 @@ fn use_everything(endpoint: &str, user: &str) {
     let expected = json!({"n": {"integerValue": "1000"}, "bytes": {"integerValue": "7000"}});
     assert_eq!(reply["batch"]["aggregationResults"][0]["aggregateProperties"], expected);
 
-    let compressed =
-        agent().post(format!("http://{endpoint}/v1/projects/demo:lookup")).header("content-encoding", "gzip");
-    let mut refusal = compressed.content_type("application/json").send(b"\x1f\x8b").unwrap();
-    assert!(refusal.body_mut().read_to_string().unwrap().contains("Turn compression off"));
+    // Bug 3110.
+    let gzip = |bytes: &[u8]| {
+        let mut packed = Vec::new();
+        GzEncoder::new(bytes, flate2::Compression::best()).read_to_end(&mut packed).unwrap();
+        packed
+    };
+    let padded = |bytes| gzip((sums.to_string() + &" ".repeat(bytes)).as_bytes());
+    for (body, words) in [
+        (padded(0), "7000"),
+        (padded(1 << 20), "7000"),
+        (padded(11 << 20), "too large"),
+        (padded(0)[..40].to_vec(), "cannot be decompressed"),
+    ] {
+        let request = agent().post(format!("http://{endpoint}/v1/projects/demo:runAggregationQuery"));
+        let request = request.header("content-encoding", "gzip").content_type("application/json");
+        let answer = request.send(&body[..]).unwrap().body_mut().read_to_string().unwrap();
+        assert!(answer.contains(words), "{answer}");
+    }
 
     // Bug 3754.
     let mut many_keys = gql(format!("SELECT * FROM K WHERE a IN ARRAY({}@1)", "KEY(K,1),".repeat(100)));

@@ -1,5 +1,6 @@
 //! `quorate gateway`: its port, its settings, and how it finds healthy nodes.
 
+mod like_a_node;
 mod lost_answers;
 mod relay;
 

@@ -176,6 +176,23 @@ async fn after_an_orderly_stop_only_the_commits_whose_answers_were_lost_are_refu
     assert_eq!(join_all((1..5).map(|tally| scene.count(tally))).await, [1, 2, 2, 2]);
 }
 
+/// Bugs 135 and 307.
+#[tokio::test]
+async fn a_copy_does_not_apply_after_a_crash_although_the_list_had_been_deleted() {
+    let mut scene = Scene::new().await;
+    let (list, client) = (scene.rig.demo.dir().join("list"), Client::new(&scene.endpoint));
+    let transaction = client.begin().await.unwrap();
+    scene.behind.pass_answers(false);
+    let _first = scene.apply(&Program::new(&scene.endpoint, GO), 1, &[]).await;
+    std::fs::remove_file(&list).unwrap();
+    eventually("the list is back", async || list.exists()).await;
+    scene.signal(SIGKILL);
+    scene.behind.pass_answers(true);
+    scene.start_again().await;
+    assert_taken_for_a_copy(Program::new(&scene.endpoint, GO).count(1).await);
+    Client::new(&scene.endpoint).rollback(transaction).await.unwrap();
+}
+
 /// Bug 4174.
 #[tokio::test]
 async fn a_paused_application_finds_its_answer_after_the_gateway_has_stopped() {

@@ -1,0 +1,111 @@
+//! Promises that a gateway keeps as a node does, although its calls reach several nodes, or none.
+
+use pb::read_options::ConsistencyType;
+use pb::read_options::ReadConsistency::Eventual;
+use quorate_lab::Region::{UsCentral, UsEast, UsWest};
+
+use super::*;
+use crate::open::{all_of, connect, insist, outside_a_transaction, three_regions};
+use crate::recovery::to_nodes;
+use crate::spanning::set;
+
+/// Bug 3056.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn snapshot_reads_through_one_gateway_never_go_backwards() {
+    let rig = three_regions(|_| {}).await;
+    let flags =
+        format!("--nodes {},{} --region us-east", rig.node(UsEast).endpoint, rig.node(UsWest).endpoint);
+    let (_gateway, endpoint) = start_ready(rig.demo.dir(), &flags).await;
+    let (gateway, writer) = (Client::new(&endpoint), rig.client(UsEast));
+    let show = async |reader: &Client, tally, count| {
+        insist(async || writer.commit(None, vec![set("Tally", tally, count)]).await).await;
+        let is_shown = async || reader.count_as(Eventual, tally).await.is_ok_and(|it| it == count);
+        eventually("the count is shown", is_shown).await;
+    };
+    for tally in [1, 2] {
+        show(&rig.client(UsWest), tally, 1).await;
+    }
+    rig.inject(Fault::Dark { region: UsWest }).await;
+    show(&gateway, 1, 2).await;
+    to_nodes(&rig, &[UsEast, UsCentral], |node| Fault::Kill { node }).await;
+    assert_eq!(
+        insist(async || gateway.count_as(Eventual, 2).await).await,
+        1,
+        "no other node has shown this group"
+    );
+
+    let eventual = || ConsistencyType::ReadConsistency(Eventual.into());
+    let both = [1, 2].map(|tally| key(&[("Tally", tally)])).into();
+    let (one, several, all) = tokio::join!(
+        gateway.count_as(Eventual, 1),
+        gateway.lookup(eventual(), both),
+        gateway.query(Some(eventual()), all_of("Tally"))
+    );
+    let codes = [one.err(), several.err(), all.err()].map(|it| it.map(|it| it.code()));
+    assert_eq!(codes, [Some(Code::Unavailable); 3], "the only node that is left has an older count");
+    rig.mend().await;
+    assert_eq!(insist(async || gateway.count_as(Eventual, 1).await).await, 2);
+}
+
+/// Bug 3107.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_gateway_refuses_an_empty_transaction_in_another_project() {
+    let rig = three_regions(|options| options.secure = true).await;
+    let created = rig.command("token create app --access write --project other --json");
+    let created: serde_json::Value = serde_json::from_str(&created).unwrap();
+    let (node, token) = (&rig.node(UsEast).endpoint, created["token"].as_str().unwrap());
+    let flags = format!("--nodes {node} --ca certs/ca.pem --token {token}");
+    let (_gateway, endpoint) = start_ready(rig.demo.dir(), &flags).await;
+    let client = Client::new(&endpoint);
+    let is_denied = async || client.count(1).await.unwrap_err().code() == Code::PermissionDenied;
+    eventually("a read is denied", is_denied).await;
+    let outcome = async { client.commit(Some(client.begin().await?), Vec::new()).await }.await;
+    drop(rig);
+    assert_eq!(outcome.expect_err("it has committed").code(), Code::PermissionDenied);
+}
+
+/// Bug 3124. The project's burst covers about 2,700 groups.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_gateways_wide_commits_wait_for_their_projects_share() {
+    let rig = three_regions(|_| {}).await;
+    let flags = format!("--nodes {} --region us-east", rig.node(UsEast).endpoint);
+    let (_gateway, endpoint) = start_ready(rig.demo.dir(), &flags).await;
+    let wide = || Vec::from_iter((1..=510).map(|it| set("Tally", it, 1)));
+    let is_held_back = async || {
+        for node in &rig.nodes {
+            let of_a_neighbour = pb::LookupRequest { project_id: "other".into(), ..Default::default() };
+            _ = connect(&node.endpoint).lookup(of_a_neighbour).await;
+        }
+        let mut request = outside_a_transaction(wide());
+        request.set_timeout(Duration::from_secs(2));
+        connect(&endpoint).commit(request).await.is_err_and(|it| it.message().contains("bulk_write"))
+    };
+    let is_any_held_back =
+        async || futures_util::future::join_all([(); 4].map(|()| is_held_back())).await.contains(&true);
+    eventually("the share is used up", is_any_held_back).await;
+    insist(async || connect(&endpoint).commit(outside_a_transaction(wide())).await).await;
+}
+
+/// Bug 3504.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_gateways_watch_has_heartbeats_while_its_node_is_silent() {
+    let (rig, no_way) = (three_regions(|_| {}).await, closed_port());
+    let relay = Relay::to(&rig.node(UsEast).endpoint).await;
+    let flags =
+        format!("--nodes {} --region us-east --wan-proxy {}", relay.endpoint, no_way.local_addr().unwrap());
+    let (_gateway, endpoint) = start_ready(rig.demo.dir(), &flags).await;
+    let body = r#"{"groups":[{"key":{"path":[{"kind":"Tally","id":"1"}]}}]}"#;
+    let head = format!("Content-Type: application/json\r\nContent-Length: {}", body.len());
+    let mut socket = tokio::net::TcpStream::connect(&endpoint).await.unwrap();
+    socket
+        .write_all(format!("POST /v1/projects/test:watch HTTP/1.0\r\n{head}\r\n\r\n{body}").as_bytes())
+        .await
+        .unwrap();
+    let mut lines = BufReader::new(socket).lines();
+    let mut next_line = async || {
+        tokio::time::timeout(PATIENCE, lines.next_line()).await.expect("it is silent").unwrap().unwrap()
+    };
+    while !next_line().await.contains("changes") {}
+    relay.pass_answers(false);
+    assert_eq!(next_line().await, r#"{"changes":[]}"#);
+}
