@@ -10,6 +10,7 @@ pub mod progress;
 pub mod restore;
 mod tree;
 pub mod watch;
+mod window;
 mod writer;
 
 use anyhow::{Context, Result, ensure};

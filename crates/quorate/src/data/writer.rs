@@ -3,16 +3,16 @@
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::hash::{DefaultHasher, Hasher};
 use std::thread::{Scope, ScopedJoinHandle};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use quorate_entity::pb;
 use quorate_entity::pb::key::path_element::IdType;
 use quorate_entity::pb::mutation::Operation;
 
+use super::window::Window;
 use crate::client::{Client, is_aborted, outlast_aborts};
 
-/// A commit takes a round trip between regions, so many must be under way.
-const BATCHES_AT_ONCE: usize = 16;
 const BATCH_ENTITIES: usize = 1000;
 /// All the batches together stay within what a node takes of one project at a time.
 const BATCH_BYTES: usize = 512 << 10;
@@ -33,13 +33,14 @@ pub struct Writer<'scope, 'env> {
     /// The hashes of all their keys.
     sent_keys: HashSet<u64>,
     written: Written,
+    window: Window,
 }
 
 /// A batch that is under way, with the hashes of what it writes.
 struct Sent<'scope> {
     keys: HashSet<u64>,
     groups: HashSet<u64>,
-    thread: ScopedJoinHandle<'scope, Result<Written>>,
+    thread: ScopedJoinHandle<'scope, (Result<Written>, Duration)>,
 }
 
 /// What has become of the operations that have been acknowledged.
@@ -99,8 +100,9 @@ impl Writer<'_, '_> {
         fill: impl FnOnce(&mut Writer) -> Result<()>,
     ) -> Result<Written> {
         std::thread::scope(|threads| {
-            let (open, open_keys, sent, sent_keys, written) = Default::default();
-            let mut writer = Writer { client, project, threads, open, open_keys, sent, sent_keys, written };
+            let (open, open_keys, sent, sent_keys, written, window) = Default::default();
+            let mut writer =
+                Writer { client, project, threads, open, open_keys, sent, sent_keys, written, window };
             fill(&mut writer)?;
             writer.flush()?;
             Ok(writer.written)
@@ -158,16 +160,18 @@ impl Writer<'_, '_> {
     fn send(&mut self) -> Result<()> {
         // Transactions that share several groups would each get some of the locks, and abort each other.
         let is_rival = |sent: &Sent, open: &Batch| sent.groups.intersection(&open.groups).nth(1).is_some();
-        while self.sent.len() >= BATCHES_AT_ONCE || self.sent.iter().any(|sent| is_rival(sent, &self.open)) {
+        while self.sent.len() >= self.window.size() || self.sent.iter().any(|sent| is_rival(sent, &self.open))
+        {
             self.await_oldest()?;
         }
         let (batch, client, project) = (std::mem::take(&mut self.open), self.client, self.project);
         self.sent_keys.extend(&self.open_keys);
         let (keys, groups) = (std::mem::take(&mut self.open_keys), batch.groups.clone());
+        let began = Instant::now();
         self.sent.push_back(Sent {
             keys,
             groups,
-            thread: self.threads.spawn(move || batch.commit(client, project)),
+            thread: self.threads.spawn(move || (batch.commit(client, project), began.elapsed())),
         });
         Ok(())
     }
@@ -175,7 +179,9 @@ impl Writer<'_, '_> {
     fn await_oldest(&mut self) -> Result<()> {
         let Some(Sent { keys, thread, .. }) = self.sent.pop_front() else { return Ok(()) };
         keys.iter().for_each(|key| _ = self.sent_keys.remove(key));
-        let Written { entities, conflicts } = thread.join().expect("a commit does not panic")?;
+        let (written, took) = thread.join().expect("a commit does not panic");
+        let Written { entities, conflicts } = written?;
+        self.window.note(took);
         self.written.entities += entities;
         self.written.conflicts.extend(conflicts);
         Ok(())

@@ -286,6 +286,17 @@ async fn a_key_value_follows_its_target_whichever_of_them_leaves_out_the_project
     );
 }
 
+/// Bug 4763.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_embedded_entitys_empty_key_stays_empty() {
+    let rig = Rig::with_few_shards().await;
+    let (key, inner) =
+        (key(&json!({ "projectId": "demo" }), "User/ada"), json!({ "entityValue": { "key": {} } }));
+    let file = lines([json!({ "key": key, "properties": { "inner": inner } })]);
+    rig.command(&format!("import {}", rig.save("in", file.clone())));
+    assert_eq!(sorted(&rig.command("export")), sorted(&file));
+}
+
 /// Bug 4107.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_export_fails_if_the_pipe_that_it_was_given_breaks() {

@@ -82,8 +82,10 @@ impl Parser {
     fn move_key(&self, key: &mut pb::Key, origin: &[String; 3]) -> Result<()> {
         let mut moved = pb::Key { partition_id: key.partition_id.clone(), path: Vec::new() };
         let own = dimensions(&mut moved);
-        // A node fills these in alike.
-        if own[0].is_empty() {
+        // A node fills these in alike, and leaves a key without a path alone.
+        if own[0].is_empty() && key.path.is_empty() {
+            return Ok(());
+        } else if own[0].is_empty() {
             own[0].clone_from(&origin[0]);
             if own[1].is_empty() {
                 own[1].clone_from(&origin[1]);
