@@ -1,8 +1,8 @@
 # Closed times
 
-*A design for versions that follow the serial order, and for times that are read only once they are closed. It is not built yet.*
+*A design for versions that follow the serial order, and for times that are read only once they are closed.*
 
-This is the first design. [Its review](the-review-of-closed-times.md) found sixteen faults in it, and has a smaller rule and a plan. Build that, and not the rule below.
+This is the first design. [Its review](the-review-of-closed-times.md) found sixteen faults in it, and has a smaller rule and a plan. [A third entry](closed-times-as-built.md) has what was built.
 The problem and the options that lost still hold.
 
 ## The problem
