@@ -19,7 +19,7 @@ func (r run) examineBackup(e *exam.Exam, cluster *demo.Demo, storms *demo.Storms
 	cluster.Stop()
 	for _, at := range []int64{0, e.Moment} {
 		if err := r.examineRestored(e, cluster, at); errors.Is(err, demo.ErrGap) && gaps.Include(at) {
-			fmt.Println("the middle of the run cannot be restored, since the logs were emptied or lost then")
+			fmt.Println("the middle of the run cannot be restored, since the logs were emptied then")
 		} else if err != nil {
 			return err
 		}

@@ -46,7 +46,7 @@ func (d *Demo) StartBackup(url string) error {
 }
 
 // FinishBackup waits until the backup has all that was acknowledged, and has the store verify it. The cluster must be calm.
-// It returns the gaps that the faults or known issue 3502 explain, and fails on any other.
+// It returns the gaps that the faults explain, and fails on any other.
 func (s *Storms) FinishBackup() (Gaps, error) {
 	var status struct{ Gaps Gaps }
 	for _, command := range []string{"wait", "verify"} {
@@ -64,23 +64,8 @@ func (s *Storms) FinishBackup() (Gaps, error) {
 	if s.Faults["clock"]+s.Faults["standstill"] > 0 {
 		slack = 2 * time.Minute
 	}
-	needless := status.Gaps.check(s.trims, slack)
-	if needless == nil {
-		return status.Gaps, nil
-	}
-	known := slices.Clone(s.trims)
-	for lost := range s.lostLogs.Range {
-		known = append(known, lost.(period))
-	}
-	err := status.Gaps.check(known, slack)
-	if err == nil {
-		fmt.Println("known issue 3502:", needless)
-	}
-	return status.Gaps, err
+	return status.Gaps, status.Gaps.check(s.trims, slack)
 }
-
-// loseLogs notes that some replica is about to be refilled or moved, after which it has no entries.
-func (s *Storms) loseLogs() { s.lostLogs.Store(period{time.Now(), time.Now().Add(time.Minute)}, nil) }
 
 // Restore starts a new demo from the backup, as of a time in microseconds, or else of its end.
 func (d *Demo) Restore(at int64, flags ...string) (*Demo, error) {

@@ -27,7 +27,6 @@ func (s *Storms) damage() bool {
 	random := s.fork()
 	s.episode(nodes[0], s.lasting(), func(m *member, lasts time.Duration) {
 		s.inject("kill", m.Name)
-		s.loseLogs()
 		done, err := damageFile(m.Data, random)
 		s.note("damage %s: %s", m.Name, done)
 		s.fail(err)

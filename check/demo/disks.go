@@ -70,7 +70,6 @@ func (s *Storms) loseDisk(m *member, older bool) harm {
 	m.lost, m.copied = true, m.copied && !older
 	rebooted := s.random.IntN(2) == 0
 	return func(m *member, lasts time.Duration) {
-		s.loseLogs()
 		if older {
 			s.inject("kill", m.Name)
 			s.note("give %s its older folder", m.Name)

@@ -195,7 +195,6 @@ func isUnheardOnlyByTheSilenced(err error, members []*member) bool {
 }
 
 func (s *Storms) cluster(arguments ...string) error {
-	s.loseLogs()
 	return s.demo.Command("cluster", append([]string{"--via", s.running().Name}, arguments...)...)
 }
 

@@ -45,8 +45,6 @@ type Storms struct {
 	clockErrors map[string]time.Duration
 	// trims has the beginning and the end of each fault that has emptied logs.
 	trims []period
-	// lostLogs has a period as its key for each disk that was lost, and each order that moves shards.
-	lostLogs sync.Map
 	// stampsInDoubt means that a clock has been set since timestamps were last checked.
 	stampsInDoubt bool
 	// tokens is nil unless the demo is a secure one.

@@ -6,12 +6,16 @@
 
 **The cause.** That run was not traced. Reading shows three ways to a needless gap: bugs 2300 and 3604, and this one. A region that failed in passing counted as having tried, so a replica without the entries took an image at once.
 
-**The fix.** A gap is left at once only if all regions answer, and lack the same group's entries. Otherwise they get 30 s. The first version kept that time with the keeper's tasks, which every error of the store ends. With a tenth of the requests failing, a backup's end stood still for 100 s, so the node keeps it now. `quorate-check` used to let any gap pass with a warning (3131). It now fails on every gap of the whole run, unless a fault has emptied the logs at that time.
+`quorate-check` was then made to fail on every gap (3131), and did so with seeds 789194886 and 334000309. One region was wiped, one got an older folder and a third moved its shards, while the other two were cut off.
+A replica that is refilled or moved gets states and no entries. So only the old node had them, and it deleted its copy at once. For a while the check excused such gaps, and many more beside them (4580).
 
-**The test** is `a_region_that_fails_in_passing_gets_time_to_close_a_gap`, which tests only the rule.
+**The fix.** The old node keeps its copy until the backup's end has passed the move. If that has not happened in 15 s, or the keeper has trouble, it adds its entries to the chain itself.
+It has not heard whether its last slots are confirmed, so from version 13 it asks the holders. Several regions leave a gap only after rounds have lacked entries for 30 s, even if all holders agree, since the keeper does not know of old copies.
+That time is kept by the node, and not by the keeper's tasks, which every error of the store ends. The check's excuse is gone.
 
-**The price.** Beside a dark region, a real gap holds the backup's end back for 30 s.
+Handing the log to the successor would have needed a new format of the vote log. Having rounds fetch entries from old nodes would have needed a census of all nodes.
 
-**Part of this bug is open.** The stricter check failed in the first whole run of the tests (seed 789194886), with a gap of 42 s. Within it, one region was wiped, one got an older folder and a third moved its shards, while the other two were cut off.
-A replica that is refilled or moved gets states and no entries, so probably no log still had those writes. That was not traced, and no fix has been tried: a move would have to keep the old log until the backup has it.
-The backup listed the gap, so no restore was wrong. The check now reports a gap beside a lost disk or a move as this known issue, and fails on any other. So a part of excuse 3131 remains. No steady test shows this case.
+**The test** is `the_entries_that_only_former_holders_have_leave_no_gap`.
+
+**The price.** While a backup runs, a moved shard frees its disk about 12 s later, or ten minutes if the store fails. A real gap, as after a salvage, holds the end of a backup of several regions back for 30 s.
+Entries can still be lost for the backup if every disk that has them is lost within one round, or is out of reach for those 30 s. The backup lists that gap.

@@ -13,3 +13,6 @@ A clone of the whole volume has the same inode and time. So each tally also has 
 **The tests** are `a_snapshot_of_the_volume_writes_nothing_once_its_original_has_gone_on` and `a_backup_takes_the_writes_that_have_replaced_lost_ones`. It used to expect a copy in the original's place to go on unasked, and now expects the refusal first.
 
 **The price.** A folder that is put back from an archive needs `backup start` again. `status` and the alert say so. A single node with a backup syncs its disk every 2 s.
+
+**What remains open** is the clone that runs first. It has all that the original had, so to the node and to the store it is the original after a restart on another machine, as when a pod moves.
+Telling them apart by the machine would stop the backup at every such restart. The test is `known_issue_3602_the_original_keeps_its_backup_although_a_clone_has_run_first`.

@@ -1,13 +1,13 @@
 # Bug 3607: a slow clock splits transactions in a restore
 
-**This bug is open.**
-
-**Who found it.** An independent test of restores, at `729cc945`.
+**Found by** an independent test of restores, at `729cc945`.
 
 **How it showed.** One node's clock was 0.45 s behind, which the cluster does not correct. Six of 49 restores to the backup's end had parts of transactions, messages that never arrived, or messages that were never sent.
 
-**The cause.** By reading, a step of a transaction or of a delivery gets a stamp below the time of a round that has already passed. So one shard's backup has its step, and another's lacks it.
+**The cause.** A step of a transaction or of a delivery got a stamp below the time of a round that had already passed. So one shard's backup had its step, and another's lacked it.
 
-**What is left.** No fix has been tried yet. The end should be a time that every stamping node is known to have passed. A fixed margin is unsafe, since skews reach 120 s.
+**The fix.** From version 13 a round closes its time before its barrier. It already reported no time at or above an intent. A restore to the end now cuts an entry with a shared step by the versions that it really gives, since a floor can lift a step of a queue above its stamp. See [the decision](../storage/a-backups-time.md). Until `quorate cluster upgrade` the bug remains.
 
-**No test shows it.** One was too unsteady to keep. It committed transactions of seven groups at the slow node, in 64 shards, and restored after each `backup wait`. One run had a split in its fifth restore, and the next had none in two minutes. With right clocks, 36 restores had none.
+**The test.** `a_slow_clock_commits_nothing_below_the_backups_end`. An earlier attempt raced rounds against transactions, and was too unsteady to keep. This one lets the slow node miss the round.
+
+**The cost.** Each round, in idle shards too, takes one more round trip, and a sync at each replica.

@@ -1,13 +1,13 @@
 # Bug 4212: a wrong date hides a gap
 
-**Who found it.** An independent test of the backup's fixes.
+**Found by** an independent test of the fixes to backups.
 
 **How it showed.** A node had run a day ahead. After a later gap, `status` went on calling the present restorable, while restores lacked every write to that group.
 
-**The cause.** The gap is dated by the increments' time, which was in the future. The fix of bug 3612 moved the end on regardless.
+**The cause.** The gap is dated by the increments' time, which was in the future.
 
-**The fix.** The end stays where it was, and `status` says that the backup needs a new URL. It fails after a minute, as for any lag.
+**The fix.** The increments' time is set back with the backup's end, so the gap has true times. See [the decision](../storage/a-backups-time.md). A first fix only stopped the backup, and said so.
 
-**The test** is `after_a_wrong_date_the_end_does_not_move_into_a_gap`, which tests only the rule.
+**The test.** `a_gap_after_a_wrong_date_ends_at_the_true_time`.
 
-**The price.** Such a backup restores no later time until the wrong date has come.
+**The cost.** None.

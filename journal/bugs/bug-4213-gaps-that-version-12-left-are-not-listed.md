@@ -4,10 +4,10 @@
 
 **How it showed.** `backup status` and `verify` listed no gap, and a restore into it was refused.
 
-**The cause.** Gaps are listed only in tallies, and only as they arise.
+**The cause.** Gaps were listed only in tallies, and only as they arose.
 
-**The fix.** **This bug is open,** and no fix has been tried. `verify` reads every gap's mark, and could list them.
+**The fix.** `verify` also finds gaps and breaks in the increments. A keeper does so once if it takes over a tally that does not say that it has them all, as after an upgrade or a rollback.
 
-**The test.** None.
+**The test.** `the_increments_show_every_time_that_is_refused` and `gaps_that_no_tally_lists_are_found_in_the_increments`.
 
-**The cost.** None.
+**The cost.** `verify` reads each index twice, and a keeper all of them once after the upgrade.

@@ -1,13 +1,13 @@
 # Bug 4216: after a fast clock, the latest restore splits transactions
 
-**Who found it.** An independent test of the backup's fixes.
+**Found by** an independent test of the fixes to backups.
 
 **How it showed.** A single node had run 100 s ahead. Until that time came, a restore without `--time` had parts of transactions.
 
-**The cause.** The tally's time never falls, so it no longer cuts all shards at one version.
+**The cause.** The tally's time never fell, so it no longer cut all shards at one version.
 
-**The fix.** None yet. Cutting at the time that the backup has really reached would drop the wrong date's transactions, and all later writes to their groups. It needs a time that is closed whatever clocks show.
+**The fix.** The end is set back to the time that all shards have closed, before any round saves a commit below it. If writes have used the wrong date, the end stays there, and rounds close each new version. That part needs version 13. See [the decision](../storage/a-backups-time.md).
 
-**The test** is `known_issue_4216_the_end_has_whole_transactions_after_a_fast_clock`, which is expected to fail.
+**The test.** `the_end_has_whole_transactions_after_a_fast_clock` and `the_end_has_whole_transactions_after_a_write_under_a_wrong_date`. They replace a test without a node, which could show no fix in the keeper.
 
-**The price.** None.
+**The cost.** One sync for each shard and round, while a single node is written. Its `backup wait` always takes two rounds.

@@ -33,40 +33,6 @@ impl TallyFile {
     }
 }
 
-impl Tally {
-    /// Whether every shard has a base, and has got as far as the last of those, so that a cluster can be restored.
-    pub fn is_whole(&self) -> bool {
-        self.earliest.is_some_and(|earliest| earliest <= self.time)
-    }
-
-    /// The last time that can be restored.
-    pub fn end(&self) -> u64 {
-        self.exceptions.reached.unwrap_or(self.time)
-    }
-
-    /// All that two tallies of one backup say.
-    #[must_use]
-    pub fn merged(self, other: Tally) -> Tally {
-        let (older, mut newer) = if self.written <= other.written { (self, other) } else { (other, self) };
-        (newer.time, newer.exceptions.reached) =
-            (newer.time, newer.exceptions.reached).max((older.time, older.exceptions.reached));
-        newer.earliest = newer.earliest.max(older.earliest);
-        let gaps = &mut newer.exceptions.gaps;
-        gaps.extend(older.exceptions.gaps);
-        gaps.retain(|&(_, end)| Some(end) > newer.earliest);
-        gaps.sort_unstable();
-        gaps.dedup_by(|later, gap| (later.0 < gap.1).then(|| gap.1 = gap.1.max(later.1)).is_some());
-        newer.ends.iter_mut().zip(older.ends).for_each(|(end, other)| *end = other.max(*end));
-        newer
-    }
-
-    /// The same for a tally that is known to follow the other, whatever the clocks have shown.
-    #[must_use]
-    pub fn after(self, earlier: Tally) -> Tally {
-        Tally { written: 0, ..earlier }.merged(self)
-    }
-}
-
 /// A backup whose label has been read.
 pub struct Backup {
     pub(crate) bucket: Bucket,
@@ -209,9 +175,9 @@ impl Backup {
 
     fn read_tally(&self, name: &str) -> Result<Tally> {
         let missing = || self.bucket.damaged(name, "is missing");
-        let (tally, Appended((exceptions, serial))) =
+        let (tally, Appended((exceptions, serial)), Appended((dating, has_all_gaps))) =
             read(&self.bucket, name, &self.seal(name))?.ok_or_else(missing)?;
-        Ok(Tally { exceptions, serial, ..tally })
+        Ok(Tally { exceptions, serial, dating, has_all_gaps, ..tally })
     }
 
     /// The numbers of the tallies in [`WAITS`], in order. Each has all that the one before it says.
@@ -250,7 +216,13 @@ impl Backup {
     /// Writes a tally.
     pub fn put_tally(&self, file: TallyFile, tally: &Tally) -> Result<()> {
         let encode = |name: &str, tally: &Tally| {
-            self.seal(name).begin(&(tally, Appended((&tally.exceptions, tally.serial))))
+            self.seal(name).begin(&(
+                tally,
+                &tally.exceptions,
+                tally.serial,
+                &tally.dating,
+                tally.has_all_gaps,
+            ))
         };
         let put = |tally: &Tally| {
             self.bucket.put(file.name(), vec![encode(file.name(), tally).into()], PutMode::Overwrite)

@@ -4,7 +4,7 @@
 //! that it is given. It uses their entries if the log has them and they continue the tip, and otherwise an image.
 
 use std::collections::BTreeMap;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -15,7 +15,7 @@ use quorate_storage::{Reach, Store, View};
 use rustc_hash::FxHashMap;
 
 use crate::backup::unless_damaged;
-use crate::format::{Base, Chapter, Index, Listing, Piece, Sweep};
+use crate::format::{Base, Chapter, Footnote, Index, Listing, Piece, Sweep};
 use crate::increment::{self, BLOCK_BYTES, Filling, Increment};
 use crate::link::block_on;
 use crate::{Backup, Error, MAX_SKEW_MICROS, Result, TallyFile};
@@ -36,6 +36,9 @@ pub struct Chain {
     chapter: Chapter,
     tips: FxHashMap<GroupId, (Slot, Digest)>,
     newest: u64,
+    footnote: Footnote,
+    /// The cluster's running time, as of the last [`Chain::tidy`].
+    running: u64,
     /// Why the next increment will be a break.
     damage: Option<Error>,
 }
@@ -50,8 +53,9 @@ impl Chain {
         backup.check_id(backup.label().id)?;
         let listed = sizes.last_key_value().map_or(0, |(&number, _)| number);
         let end = listed.max(least_end).max(tally.ends[usize::from(shard.0)]);
-        let (chapter, tips) = Default::default();
-        let mut chain = Chain { backup, shard, end, chapter, tips, newest: 0, damage: None };
+        let (chapter, tips, footnote) = Default::default();
+        let mut chain =
+            Chain { backup, shard, end, chapter, tips, newest: 0, footnote, running: 0, damage: None };
         match (end > 0).then(|| chain.read_indexes(&sizes)) {
             Some(Ok(())) => {}
             Some(Err(error @ Error::Damaged { .. })) => chain.prepare_break(error, &sizes)?,
@@ -59,13 +63,14 @@ impl Chain {
             None => chain.begin_sweep(true),
         }
         // A round without news writes no increment, so a tally may know a later time.
-        chain.chapter.time = chain.chapter.time.max(tally.time);
+        chain.chapter.time = chain.chapter.time.max(tally.end());
         Ok(chain)
     }
 
     fn read_chapter(&mut self, number: u64, sizes: &BTreeMap<u64, u64>) -> Result<()> {
         let increment = block_on(Increment::read(&self.backup, self.shard, number, sizes))?;
         (self.chapter, self.newest) = (increment.index.chapter, increment.newest.unwrap_or(0));
+        self.footnote = increment.footnote;
         Ok(())
     }
 
@@ -76,7 +81,8 @@ impl Chain {
         let first = afresh.or(bases.last().copied()).map_or(1, |base| base.first);
         Increment::read_each(&self.backup, self.shard, first..=self.end, sizes, |increment| {
             note_tips(&mut self.tips, &increment.index.listings);
-            self.newest = self.newest.max(increment.newest.unwrap_or(0));
+            let guess = if increment.index.listings.is_empty() { 0 } else { increment.index.chapter.time };
+            self.newest = self.newest.max(increment.newest.unwrap_or(guess));
             true
         })
     }
@@ -127,6 +133,11 @@ impl Chain {
         self.chapter.time
     }
 
+    /// Forgets that it has passed this time, after [`Tally::set_back`](crate::Tally::set_back).
+    pub fn set_back(&mut self, time: u64) {
+        self.chapter.time = self.chapter.time.min(time);
+    }
+
     /// The earliest time that can be read, unless a first sweep is still under way.
     pub fn earliest(&self) -> Option<u64> {
         self.chapter
@@ -136,7 +147,7 @@ impl Chain {
             .map(|it| it.time)
     }
 
-    /// The highest version that has been saved, which a restore must reach to have all of it. Increments that version 12 wrote do not count.
+    /// The highest version that has been saved, which a restore must reach to have all of it. For an increment of version 12, its time stands in.
     pub fn newest(&self) -> u64 {
         self.newest
     }
@@ -156,6 +167,11 @@ impl Chain {
         self.tips.keys().copied()
     }
 
+    /// How far it has the group.
+    pub fn last_slot(&self, group: GroupId) -> Slot {
+        self.tips.get(&group).map_or(Slot(0), |&(slot, _)| slot)
+    }
+
     /// Whether it has the group at this slot and digest, or leaves the group to its first sweep.
     pub fn has(&self, group: GroupId, state: (Slot, Digest)) -> bool {
         self.awaits_sweep(group) || self.tips.get(&group).copied().unwrap_or_default() == state
@@ -169,7 +185,10 @@ impl Chain {
 
     /// Begins a sweep if one is due, and deletes the increments that only times before `horizon` need. The backup's end stays
     /// readable, however far another shard holds it back.
-    pub fn tidy(&mut self, horizon: u64) -> Result<()> {
+    ///
+    /// `running` is the same period in the cluster's running time. No date can shorten that, so a base must be old by both.
+    pub fn tidy(&mut self, horizon: u64, running: Range<u64>) -> Result<()> {
+        self.running = running.end;
         let Chapter { bases, sweep, later_bytes, .. } = &self.chapter;
         if let (None, Some(last)) = (sweep, bases.last()) {
             let is_long = *later_bytes > last.bytes.max(MIN_LATER_BYTES)
@@ -179,14 +198,18 @@ impl Chain {
                 self.begin_sweep(false);
             }
         }
-        let before = |time: u64| self.chapter.bases.iter().rposition(|base| base.time <= time).unwrap_or(0);
+        let young = self.footnote.ages.iter().find(|&&(_, ended)| ended > running.start);
+        let is_old =
+            |base: &Base, time| base.time <= time && young.is_none_or(|&(first, _)| base.first < first);
+        let before = |time: u64| self.chapter.bases.iter().rposition(|base| is_old(base, time)).unwrap_or(0);
         if before(horizon) > 0
             && self.damage.is_none()
             && let Ok(tally) = self.backup.tally_in(TallyFile::Latest)
-            && let expired @ 1.. = before(horizon.min(tally.time))
+            && let expired @ 1.. = before(horizon.min(tally.end()))
         {
             // Readers go by the last increment's list, so that must lose the bases before their files go.
             self.chapter.bases.drain(..expired);
+            self.footnote.ages.retain(|&(first, _)| first >= self.chapter.bases[0].first);
             self.put(self.next_file())?;
             let (bucket, folder) = (&self.backup.bucket, increment::folder(self.shard));
             let old =
@@ -215,7 +238,7 @@ impl Chain {
     fn put(&mut self, file: Filling) -> Result<()> {
         let mut index =
             Index { chapter: self.chapter.clone(), previous: self.chapter.id, ..Index::default() };
-        let parts = file.finish(&mut index, self.newest);
+        let parts = file.finish(&mut index, self.newest, &self.footnote);
         self.backup.bucket.put(&increment::name(self.shard, self.end + 1), parts, PutMode::Create)?;
         // A rival may have gone on for so long that its file of this number has expired. Then so has the one before.
         let is_afresh = self.chapter.sweep.is_some_and(|it| it.is_first && it.base.first > self.end);
@@ -280,8 +303,7 @@ impl Draft<'_> {
         }
         // A group that nobody has written has no history to lose. Its slots are saved so that its first write has a tip to continue.
         let has_history = version.is_some() || tip.is_some();
-        // Nobody can wait for a version from a wrong date, and a restore to the end has that write anyway.
-        self.note_versions(version.filter(|&version| version <= self.time + MAX_SKEW_MICROS));
+        self.note_versions(version);
         let mut tip = if self.chain.awaits_sweep(group) { state } else { tip.unwrap_or_default() };
         while tip != state
             && let Some((entries, digest)) = store.entries_towards(view, tip, BLOCK_BYTES)
@@ -375,6 +397,7 @@ impl Draft<'_> {
                 }
                 chapter.bases.push(Base { time, ..sweep.base });
                 chapter.later_bytes = 0;
+                self.chain.footnote.ages.push((sweep.base.first, self.chain.running));
             }
         }
     }
@@ -382,13 +405,20 @@ impl Draft<'_> {
     /// Up to when a complete round has brought the shard. Nothing else moves a shard's time on.
     fn complete_until(&self) -> u64 {
         // The old bases are still listed, and lack what has happened to the groups that the sweep has yet to reach.
-        if self.chain.is_broken() { 0 } else { self.time.min(self.whole_until) }
+        let is_broken = self.chain.is_broken();
+        // A restore to this time would lack an acknowledged write, whose version is from a wrong date.
+        if is_broken || self.chain.newest > self.time + MAX_SKEW_MICROS {
+            0
+        } else {
+            self.time.min(self.whole_until)
+        }
     }
 
     /// Writes the last increment, if there is anything to write. If the round is complete, every write that was acknowledged
-    /// before its time has been saved, and so has every group that had an intent then.
-    pub fn finish(mut self, is_complete: bool) -> Result<()> {
+    /// before its time has been saved, and so has every group that had an intent then. The time `closed` was closed before it took its views.
+    pub fn finish(mut self, is_complete: bool, closed: u64) -> Result<()> {
         if is_complete {
+            self.chain.footnote.closed = closed.min(self.complete_until());
             self.chain.chapter.time = self.chain.chapter.time.max(self.complete_until());
         }
         self.count_file();

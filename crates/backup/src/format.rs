@@ -37,7 +37,7 @@ pub struct Label {
 /// How far the whole backup had got at some moment. It may have got further since.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tally {
-    /// Every write that was acknowledged before this time is in the backup, once it [is whole](Tally::is_whole).
+    /// The furthest [end](Tally::end) that the backup has had.
     pub time: u64,
     /// The earliest time that can be restored, if every shard has a base.
     pub earliest: Option<u64>,
@@ -59,6 +59,34 @@ pub struct Tally {
     /// The [`Settings::started`] of a single node's backup, and a number that rises with each tally of its folder. It is appended too.
     #[serde(skip)]
     pub serial: (u64, u64),
+    /// It is appended too.
+    #[serde(skip)]
+    pub dating: Dating,
+    /// Its gaps include those that only the increments show, since version 12 lists none. It is appended last.
+    #[serde(skip)]
+    pub has_all_gaps: bool,
+}
+
+/// How a backup's times, which are versions, stand to what clocks show.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Dating {
+    /// The end is never [set back](Tally::set_back) below this time, which every shard has closed.
+    pub firm: u64,
+    /// When the last complete rounds were asked for. That gives the lag while the end is ahead of the clock.
+    pub asked: u64,
+    /// The last long steps of the end. Any of them may turn out to be that of a wrong date.
+    pub leaps: Vec<(u64, u64)>,
+    /// While a right clock showed the times between those of a pair, writes may have got later versions.
+    pub undated: Vec<(u64, u64)>,
+}
+
+/// What is [`Appended`] to an index, after [`Chain::newest`](crate::Chain::newest).
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Footnote {
+    /// No later increment has a commit with a version up to this.
+    pub closed: u64,
+    /// For each base, its [`Base::first`] and the cluster's running time at its end.
+    pub ages: Vec<(u64, u64)>,
 }
 
 /// The times within a tally's span that cannot be restored.
@@ -66,8 +94,7 @@ pub struct Tally {
 pub struct Exceptions {
     /// Between the two times of each pair, some group's history may be missing. They are in order, and do not overlap.
     pub gaps: Vec<(u64, u64)>,
-    /// How far the backup has really got, if a wrong date has put [`Tally::time`] in the future. That cannot be lowered,
-    /// since a restore to the end must not cut off the versions from that date.
+    /// The end, if it has been [set back](Tally::set_back), and has not passed [`Tally::time`] since.
     pub reached: Option<u64>,
 }
 

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use quorate_protocol::{Digest, GroupId, Shard, Slot};
 
-use crate::format::{Appended, Index, Listing, Piece};
+use crate::format::{Appended, Footnote, Index, Listing, Piece};
 use crate::link::block_on;
 use crate::seal::{self, Seal};
 use crate::{Backup, Error, Result};
@@ -76,11 +76,11 @@ impl Filling {
     }
 
     /// Completes the index, and returns the parts of the file.
-    pub fn finish(mut self, index: &mut Index, newest: u64) -> Vec<Bytes> {
+    pub fn finish(mut self, index: &mut Index, newest: u64, footnote: &Footnote) -> Vec<Bytes> {
         self.close_block();
         (index.chapter.id, index.listings) = (self.id, self.listings);
         index.blocks = self.blocks.iter().map(|block| block.len() as u32).collect();
-        [self.seal.begin(&(index, Appended(Some(newest)))).into()].into_iter().chain(self.blocks).collect()
+        [self.seal.begin(&(index, Some(newest), footnote)).into()].into_iter().chain(self.blocks).collect()
     }
 }
 
@@ -91,6 +91,7 @@ pub struct Increment {
     pub index: Index,
     /// As in [`Chain::newest`](crate::Chain::newest). Version 12 wrote none.
     pub newest: Option<u64>,
+    pub footnote: Footnote,
     /// Where each block begins, and then where the file ends.
     offsets: Vec<u64>,
 }
@@ -115,11 +116,12 @@ impl Increment {
         if end > bytes.len() {
             bytes = read(end as u64).await?;
         }
-        let (index, Appended(newest)): (Index, _) = backup.seal(&name).first_part(&bytes).map_err(damaged)?;
+        let (index, Appended(newest), Appended(footnote)): (Index, _, _) =
+            backup.seal(&name).first_part(&bytes).map_err(damaged)?;
         let mut offsets = vec![end as u64];
         index.blocks.iter().for_each(|&length| offsets.push(offsets[offsets.len() - 1] + u64::from(length)));
         match offsets[offsets.len() - 1] {
-            written if written == size => Ok(Increment { name, number, index, newest, offsets }),
+            written if written == size => Ok(Increment { name, number, index, newest, footnote, offsets }),
             written => {
                 Err(backup.bucket.damaged(&name, format!("has {size} bytes, and was written with {written}")))
             }
@@ -132,6 +134,23 @@ impl Increment {
             || self.index.chapter.sweep.is_some_and(|it| it.is_first && it.base.first == self.number)
     }
 
+    /// If it is a break, the time up to which the increments that end with `last` are complete. Version 12 let the time run on in a break.
+    pub fn complete_before_break(&self, last: &Increment) -> u64 {
+        if self.newest.is_some() { self } else { last }.index.chapter.time
+    }
+
+    /// Reads the indexes of these increments, in order.
+    pub fn read_all(
+        backup: &Backup,
+        shard: Shard,
+        numbers: impl Iterator<Item = u64>,
+        sizes: &BTreeMap<u64, u64>,
+    ) -> impl Iterator<Item = Result<Increment>> {
+        let reading = stream::iter(numbers).map(move |number| Increment::read(backup, shard, number, sizes));
+        let mut reading = reading.buffered(READS_AT_ONCE);
+        std::iter::from_fn(move || block_on(reading.next()))
+    }
+
     /// Hands these increments to `take` in order, until it returns false. Each must continue the one before, or be a break.
     pub fn read_each(
         backup: &Backup,
@@ -140,9 +159,8 @@ impl Increment {
         sizes: &BTreeMap<u64, u64>,
         mut take: impl FnMut(Increment) -> bool,
     ) -> Result<()> {
-        let reading = stream::iter(numbers).map(|number| Increment::read(backup, shard, number, sizes));
-        let (mut reading, mut previous) = (reading.buffered(READS_AT_ONCE), None);
-        while let Some(increment) = block_on(reading.next()).transpose()? {
+        let (mut reading, mut previous) = (Increment::read_all(backup, shard, numbers, sizes), None);
+        while let Some(increment) = reading.next().transpose()? {
             if previous.replace(increment.index.chapter.id).is_some_and(|id| id != increment.index.previous)
                 && !increment.is_break()
             {

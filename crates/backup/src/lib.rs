@@ -21,19 +21,21 @@ mod chain;
 mod dealings;
 mod error;
 mod format;
+mod gaps;
 mod increment;
 mod link;
 mod point;
 mod rebuild;
 mod seal;
 mod stretch;
+mod tally;
 
 pub use backup::{Backup, TallyFile};
 pub use bucket::Location;
 pub use chain::{Chain, Draft, Saving};
 pub use dealings::partners_since;
 pub use error::{Error, Result, parse_time, show_time};
-pub use format::{Appended, Exceptions, Label, Origin, Settings, Tally};
+pub use format::{Appended, Dating, Exceptions, Label, Origin, Settings, Tally};
 pub use point::{Point, Seed, Survey};
 pub use rebuild::Restored;
 

@@ -81,21 +81,42 @@ impl Point {
                 "the backup at {url} ends at {end}, which is before {asked}"
             )));
         }
+        let has_time = |&&(begin, end): &&(u64, u64)| time.is_some_and(|time| begin < time && time < end);
+        if let Some(&(begin, end)) = tally.dating.undated.iter().find(has_time) {
+            let (begin, end) = (show_time(begin), show_time(end));
+            return Err(Error::Refused(format!(
+                "the backup at {url} lacks the history between {begin} and {end}, since a wrong date gave the writes of that \
+                 period later update times. Choose a --time outside that, such as an entity's update time"
+            )));
+        }
         let ends = Mutex::new(BTreeMap::new());
         let wanted = (0..shards).filter(|&shard| only.is_none_or(|group| group.shard(shards).0 == shard));
         in_parallel(wanted.map(Shard), 16, |shard| {
             let listed = backup.bucket.list(&increment::folder(shard))?.into_keys().next_back();
-            let end = listed.unwrap_or(0).max(tally.ends[usize::from(shard.0)]).max(1);
+            let mut end = listed.unwrap_or(0).max(tally.ends[usize::from(shard.0)]).max(1);
+            let (first, last) = shard.bounds(shards);
+            if let Some(time) = time.filter(|_| only.is_none() && may_have_own(&(first..=last))) {
+                end = sound_end(backup, shard, end, time)?;
+            }
             ends.lock().expect("no thread panics").insert(shard.0, end);
             Ok(())
         })?;
-        let whole_until = time.unwrap_or(if only.is_some() { u64::MAX } else { tally.time });
+        let whole_until = time.unwrap_or(if only.is_some() { u64::MAX } else { tally.end() });
         Ok(Point { time, ends: ends.into_inner().expect("no thread panics"), whole_until })
     }
 
     /// Reads the indexes of all the files that the point needs, and so finds those that are missing or cut short.
     pub fn survey(&self, backup: &Backup) -> Result<Survey> {
         self.sum_over_shards(16, |shard| Ok(self.stretches(backup, shard, &[])?[0].survey))
+    }
+
+    /// As [`Backup::gaps_in`], for all of its shards.
+    pub fn gaps(&self, backup: &Backup) -> Result<Vec<(u64, u64)>> {
+        let all = Mutex::new(Vec::new());
+        in_parallel(self.ends.keys().copied().map(Shard), 16, |shard| {
+            backup.gaps_in(shard).map(|gaps| all.lock().expect("no thread panics").extend(gaps))
+        })?;
+        Ok(all.into_inner().expect("no thread panics"))
     }
 
     fn sum_over_shards(
@@ -177,13 +198,9 @@ impl Point {
         shard: Shard,
         ranges: &[&RangeInclusive<GroupId>],
     ) -> Result<Vec<Stretch>> {
-        let is_own = |group: GroupId| group.0.starts_with(OWN_GROUPS);
-        let may_have_own = |range: &&RangeInclusive<GroupId>| {
-            (&range.start().0[..OWN_GROUPS.len()]..=&range.end().0[..OWN_GROUPS.len()]).contains(&OWN_GROUPS)
-        };
         let (first, last) = shard.bounds(backup.label().shards);
-        let own =
-            (may_have_own(&&(first..=last)) && ranges.iter().any(may_have_own)).then_some((true, LATEST));
+        let own = (may_have_own(&(first..=last)) && ranges.iter().copied().any(may_have_own))
+            .then_some((true, LATEST));
         let find = |(are_own, times)| {
             let is_wanted = |group| is_own(group) == are_own && ranges.iter().any(|it| it.contains(&group));
             Stretch::find(backup, shard, self.ends[&shard.0], Some(times), &is_wanted)
@@ -193,6 +210,28 @@ impl Point {
             .chain(own)
             .map(find)
             .collect()
+    }
+}
+
+fn is_own(group: GroupId) -> bool {
+    group.0.starts_with(OWN_GROUPS)
+}
+
+fn may_have_own(range: &RangeInclusive<GroupId>) -> bool {
+    (&range.start().0[..OWN_GROUPS.len()]..=&range.end().0[..OWN_GROUPS.len()]).contains(&OWN_GROUPS)
+}
+
+/// The cluster's own groups are read up to `end`, unless a file is damaged that `time` does not need. The point settles that,
+/// so that all founders make the same groups.
+fn sound_end(backup: &Backup, shard: Shard, end: u64, time: u64) -> Result<u64> {
+    let own = Stretch::find(backup, shard, end, Some(LATEST), &is_own);
+    match own.and_then(|own| own.rebuild(backup, &|_| Ok(()))) {
+        Err(error @ Error::Damaged { .. }) => {
+            let needed = Stretch::find(backup, shard, end, Some([time; 2]), &|_| false)?.last_needed();
+            tracing::warn!(%error, "restoring without the ids that were reserved after that time");
+            Ok(needed)
+        }
+        read => read.map(|()| end),
     }
 }
 

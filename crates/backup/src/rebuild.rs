@@ -112,9 +112,9 @@ impl Rebuild {
                     )));
                 }
                 for entry in &entries {
-                    let late =
-                        entry.txns.iter().filter_map(shared_version).filter(|&it| it > self.whole_until);
-                    let time = late.map(|version| version - 1).fold(self.time, u64::min);
+                    // The entry's stamp can give a step of a queue a later version than the step names.
+                    let is_shared = entry.txns.iter().any(|txn| shared_version(txn).is_some());
+                    let time = if is_shared { self.whole_until } else { self.time };
                     if state.advance(entry, time).map_err(|error| wrong(&error.cause()))?.is_break() {
                         self.is_done = true;
                         return Ok(());

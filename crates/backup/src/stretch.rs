@@ -6,6 +6,7 @@ use futures_util::future::try_join_all;
 use quorate_protocol::{GroupId, Shard};
 use rustc_hash::FxHashSet;
 
+use crate::backup::unless_damaged;
 use crate::format::{Base, Chapter, Listing, Piece};
 use crate::increment::{self, Increment};
 use crate::link::block_on;
@@ -21,8 +22,8 @@ pub struct Stretch {
     increments: Vec<Increment>,
     /// A [`Point`](crate::Point)'s `time` and `whole_until`.
     times: [u64; 2],
-    /// The increments from this place on have a write of that time only if some node has had a wrong date. So they are read,
-    /// but damage to them does not stop the restore. Otherwise one bad file would cost all the history before it.
+    /// If no increment has closed the time, those from this place on have a write of it only if some node has had a wrong date. So they
+    /// are read, but damage to them does not stop the restore. Otherwise one bad file would cost all the history before it.
     spare: usize,
     pub survey: Survey,
 }
@@ -44,15 +45,35 @@ impl Search<'_> {
     /// The bases that an increment lists. If `time` is before them, so are those from before a break whose writer could not read them.
     fn bases(&self, number: u64, time: u64) -> Result<Vec<Base>> {
         let read = |number| block_on(Increment::read(self.backup, self.shard, number, &self.sizes));
-        let Chapter { bases, sweep, .. } = read(number)?.index.chapter;
+        let Chapter { bases, sweep, .. } = match read(number) {
+            Err(damage @ Error::Damaged { .. }) => {
+                // If the time needs this file too, reading the stretch will name it.
+                let earlier =
+                    self.last_readable(number - 1)?.map(|it| self.bases(it.number, time)).transpose()?;
+                return earlier
+                    .filter(|it| it.iter().any(|base| base.time <= time || time == 0))
+                    .ok_or(damage);
+            }
+            increment => increment?.index.chapter,
+        };
         let first = bases.first().copied().or(sweep.map(|it| it.base)).map_or(0, |base| base.first);
         if bases.iter().all(|base| base.time > time)
-            && let Some((&before, _)) = self.sizes.range(..first).next_back()
+            && self.sizes.range(..first).next().is_some()
             && read(first)?.is_break()
         {
-            return Ok([self.bases(before, time)?, bases].concat());
+            return Ok([self.bases(first - 1, time)?, bases].concat());
         }
         Ok(bases)
+    }
+
+    /// The last increment up to `end` whose index is sound.
+    fn last_readable(&self, end: u64) -> Result<Option<Increment>> {
+        let read = |number| block_on(Increment::read(self.backup, self.shard, number, &self.sizes));
+        self.sizes
+            .range(..=end)
+            .rev()
+            .find_map(|(&number, _)| unless_damaged(read(number)).transpose())
+            .transpose()
     }
 
     /// The first base after a break. The last increment need not list it, since a later break may have missed the one file that did.
@@ -65,7 +86,8 @@ impl Search<'_> {
         Ok(found)
     }
 
-    /// An increment's time comes from one clock, so any later one may still have a write of an earlier version. Only a break ends the search.
+    /// An increment's time comes from one clock, so any later one may still have a write of an earlier version. Only a break ends the search,
+    /// or an increment that has closed the time.
     fn stretch_from(
         &self,
         base: Base,
@@ -85,19 +107,22 @@ impl Search<'_> {
                 }
                 increment.index.listings.retain(|listing| is_wanted(listing.group));
                 increment.index.listings.shrink_to_fit();
+                let has_base = increment.index.chapter.bases.last().is_some_and(|it| it.first >= base.first);
+                let is_closed = has_base && increment.footnote.closed >= time;
                 increments.push(increment);
-                true
+                !is_closed
             },
         );
-        // A time that the last increment has not passed may be from a wrong date.
-        let last = block_on(Increment::read(self.backup, self.shard, self.end, &self.sizes))?;
-        let late = time.saturating_add(MAX_SKEW_MICROS)..last.index.chapter.time;
-        let is_late = |it: &Increment| late.contains(&it.index.chapter.time);
-        let spare = increments.iter().position(is_late).map_or(usize::MAX, |late| late + 1);
+        // A late time is from a wrong date if an earlier one follows it, or if the increments never pass it.
+        let last = self.last_readable(self.end)?.map_or(0, |it| it.index.chapter.time);
+        let late = time.saturating_add(MAX_SKEW_MICROS)..last;
+        let first =
+            increments.iter().rposition(|it| it.index.chapter.time < late.start).map_or(0, |it| it + 1);
+        let is_late = increments.get(first).is_some_and(|it| late.contains(&it.index.chapter.time));
+        let spare = if is_late && increments[first].footnote.closed == 0 { first + 1 } else { usize::MAX };
         pass_over_damage(reading, increments.len() >= spare)?;
         if let Some((next, last)) = after_break.as_ref().zip(increments.last()) {
-            // Version 12 let the time run on in a break.
-            let complete = if next.newest.is_some() { next } else { last }.index.chapter.time;
+            let complete = next.complete_before_break(last);
             if complete < whole_until {
                 return match self.base_after(next.number)? {
                     Some(base) if base.time <= whole_until => self.stretch_from(base, times, is_wanted),
@@ -141,6 +166,11 @@ impl Stretch {
         })?;
         let stretch = search.stretch_from(*base, times.unwrap_or(LATEST), is_wanted)?;
         Ok(Stretch { survey: Survey { earliest: oldest.time, ..stretch.survey }, ..stretch })
+    }
+
+    /// The number of the last increment that is not spare.
+    pub fn last_needed(&self) -> u64 {
+        self.increments[self.spare.min(self.increments.len()) - 1].number
     }
 
     /// Hands the groups to `take`, some at a time.

@@ -232,6 +232,16 @@ impl WallClock {
         (is_recent || self.quorum == Quorum::ONE).then(|| self.read())
     }
 
+    /// By how much this clock is ahead of the time that a majority of the regions' clocks has reached.
+    pub fn lead(&self) -> u64 {
+        let (state, now) = (self.state.lock(), now());
+        let recent = state.samples.iter().flatten().filter(|it| is_within(VALID_FOR_US, it.taken, now));
+        let mut offsets = Vec::from_iter(recent.map(|it| it.system).chain([state.correction]));
+        offsets.sort_unstable();
+        let reached = offsets.iter().nth_back(self.quorum.majority() - 1);
+        reached.map_or(0, |&it| state.correction.saturating_sub(it).clamp(0, AGREEMENT_US) as u64)
+    }
+
     /// Whether a majority of the regions has confirmed the time recently.
     pub fn is_settled(&self) -> bool {
         self.confirmed().is_some()

@@ -133,6 +133,11 @@ impl Node {
         self.clock.wall.read()
     }
 
+    /// By how much [`Node::stamp`] is ahead of the time that a majority of the regions' clocks has reached.
+    pub(crate) fn clock_lead(&self) -> u64 {
+        self.clock.wall.lead()
+    }
+
     /// [`Node::confirmed_stamp`], if that needs no wait.
     pub fn stamp_if_confirmed(&self) -> Option<u64> {
         self.clock.wall.confirmed()

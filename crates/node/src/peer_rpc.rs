@@ -77,6 +77,8 @@ pub enum Service {
     ClientAddress,
     /// The rounds of the backup.
     Backup,
+    /// Confirming the last slots of a replica that has moved away, for the backup. It is asked only from version 13.
+    Parting,
 }
 
 impl WorkerRequest {

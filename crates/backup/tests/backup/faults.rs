@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::PathBuf;
 
-use quorate_backup::{Chain, Tally, TallyFile};
+use quorate_backup::{Chain, Point, Tally, TallyFile};
 use quorate_protocol::Shard;
 
 use crate::world::World;
@@ -199,8 +199,9 @@ fn an_awaited_tally_that_arrives_late_takes_nothing_back() {
 #[test]
 fn whatever_befalls_the_files_a_time_is_restored_exactly_or_refused() {
     let mut outcomes = [0; 3];
-    for seed in 0..12 {
+    for seed in 0..20 {
         let mut world = World::new(seed, None);
+        world.closes = seed >= 12;
         let (first, mut gaps, mut has_lost) = (world.write_and_save(), Vec::new(), false);
         for _ in 0..16 {
             let (shard, before) = (world.rng.usize(..2), world.backup.tally().unwrap());
@@ -279,29 +280,84 @@ fn a_time_from_a_wrong_date_excuses_no_missing_file() {
     world.assert_refuses(time, "is missing");
 }
 
-fn entities_at_the_end(world: &World) -> usize {
-    world.read(None).unwrap().values().map(Vec::len).sum()
+/// Bug 4211.
+#[test]
+fn a_wrong_date_excuses_no_missing_file_once_that_date_has_come() {
+    let mut world = World::new(4, None);
+    world.closes = true;
+    world.complete();
+    world.ahead = HOUR;
+    world.write_and_save();
+    world.ahead = 0;
+    let [_, (_, file), (time, _)] = [(); 3].map(|()| (world.write_and_save(), world.newest_file(1)));
+    world.now += 2 * HOUR;
+    world.write_and_save();
+    fs::remove_file(file).unwrap();
+    world.assert_refuses(time, "is missing");
 }
 
+/// Bug 3612.
 #[test]
-#[should_panic(expected = "known issue 4216:")]
-fn known_issue_4216_the_end_has_whole_transactions_after_a_fast_clock() {
-    let mut world = after_a_fast_clock();
-    for message in 1..=20 {
-        world.write_across(message, |_| {});
-        world.round_in(0..1, 0);
-        assert_eq!(entities_at_the_end(&world) % 2, 0, "known issue 4216: half of a transaction");
+fn a_wrong_date_lets_no_history_expire() {
+    let mut world = World::new(4, None);
+    let first = world.write_and_save();
+    for days in [10, 20, 30] {
+        world.ahead = days * 24 * HOUR;
+        world.write_and_save();
+        world.round(world.now + world.ahead - 7 * 24 * HOUR);
+    }
+    world.assert_restores(first);
+}
+
+/// Bug 4215. The first shard has the cluster's own groups.
+#[test]
+fn no_file_after_the_one_that_has_closed_a_time_stops_its_restore() {
+    let mut world = World::new(4, None);
+    world.closes = true;
+    world.write_and_save();
+    let (early, needed) = (world.write_and_save(), world.backup.tally().unwrap().ends);
+    let [_, late] = [(); 2].map(|()| world.write_and_save());
+    for (shard, end) in world.backup.tally().unwrap().ends.into_iter().enumerate() {
+        for file in (needed[shard] + 1..=end).map(|number| world.file(shard, number)) {
+            let sound = fs::read(&file).unwrap();
+            let (last, rest) = sound.split_last().unwrap();
+            for spoiled in [rest.to_vec(), [rest, &[last ^ 1]].concat()] {
+                fs::write(&file, spoiled).unwrap();
+                world.assert_restores(early);
+                world.assert_refuses(late, file.to_str().unwrap());
+                world.verify().unwrap_err();
+            }
+            fs::write(&file, sound).unwrap();
+        }
     }
 }
 
+/// Bug 4213. These tallies list no gaps, like those of version 12.
 #[test]
-#[should_panic(expected = "known issue 4217:")]
-fn known_issue_4217_the_end_has_a_transaction_with_a_version_from_a_wrong_date() {
+fn the_increments_show_every_time_that_is_refused() {
     let mut world = World::new(4, None);
-    world.complete();
+    let first = world.write_and_save();
+    world.write(30);
+    world.move_to_a_replica_without_the_log();
+    let [_, sound] = [(); 2].map(|()| world.write_and_save());
+    world.write_and_save();
+    world.write(30);
+    world.round_without(&world.file(1, 2));
+    let last = world.write_and_save();
+    let gaps = Point::choose(&world.backup, None, None).unwrap().gaps(&world.backup).unwrap();
+    let is_listed = |time| gaps.iter().any(|&(begin, end)| begin < time && time < end);
+    assert!(is_listed(first + 9) && is_listed(last - 9) && !is_listed(sound));
+    (first..=last).step_by(5).filter(|&time| !is_listed(time)).for_each(|time| world.assert_restores(time));
+}
+
+/// Bug 4217.
+#[test]
+fn no_time_is_claimed_that_lacks_a_write_from_a_wrong_date() {
+    let mut world = World::new(4, None);
+    let before = world.complete();
     world.now += HOUR;
     world.write_across(1, |_| {});
     world.now -= HOUR;
     world.complete();
-    assert_eq!(entities_at_the_end(&world), 2, "known issue 4217: the transaction is cut off");
+    assert_eq!(world.backup.tally().unwrap().end(), before);
 }

@@ -37,6 +37,8 @@ pub struct World {
     pub now: u64,
     /// By how much the clock that times the rounds is fast.
     pub ahead: u64,
+    /// Whether rounds close the true time, as they do from version 13.
+    pub closes: bool,
     log: Vec<(u64, GroupId, Txn)>,
 }
 
@@ -62,7 +64,18 @@ impl World {
         let location = Location::new(&format!("file://{}", dir.path().display()), key).unwrap();
         let backup = Arc::new(Backup::open_or_begin(&location, 1, "test", SHARDS).unwrap());
         let (rng, chains, log) = (fastrand::Rng::with_seed(seed), BTreeMap::new(), Vec::new());
-        World { rng, location, backup, dir, store: new_store(), chains, now: 1000, ahead: 0, log }
+        World {
+            rng,
+            location,
+            backup,
+            dir,
+            store: new_store(),
+            chains,
+            now: 1000,
+            ahead: 0,
+            closes: false,
+            log,
+        }
     }
 
     pub fn folder(&self) -> &Path {
@@ -219,7 +232,8 @@ impl World {
     }
 
     pub fn round_of(&self, chain: &mut Chain, shard: Shard, horizon: u64) -> Result<()> {
-        chain.tidy(horizon)?;
+        // The running time is the true one, and the horizon goes by the clock.
+        chain.tidy(horizon, horizon.saturating_sub(self.ahead)..self.now)?;
         let (mut draft, groups) = (chain.draft(0, self.now + self.ahead)?, self.groups(shard));
         let swept =
             draft.chain().sweep().map(|next| &groups[groups.partition_point(|&group| group < next)..]);
@@ -234,7 +248,7 @@ impl World {
         if let Some(swept) = swept {
             draft.swept_to(swept.get(SWEPT_IN_A_ROUND).copied());
         }
-        draft.finish(true)
+        draft.finish(true, if self.closes { self.now } else { 0 })
     }
 
     /// One round in each shard, and then the tallies.

@@ -8,13 +8,15 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use quorate_backup::{Backup, Origin, Restored, show_time};
-use quorate_cluster::{ClusterMap, ID_COUNTER_GROUP};
-use quorate_protocol::Shard;
+use quorate_cluster::{ClusterMap, Holdings, ID_COUNTER_GROUP};
+use quorate_protocol::{NodeId, Shard};
 use quorate_storage::{Founded, Store};
 
-use crate::{Config, StartError, Waiting};
+use crate::peer_rpc::ControlRequest;
+use crate::{Config, Node, StartError, Waiting};
 
 const TELL_EVERY: Duration = Duration::from_secs(5);
+const ASK_EVERY: Duration = Duration::from_secs(2);
 
 /// `shards` are those that the node is about to found.
 pub async fn restore_shards(
@@ -88,4 +90,38 @@ pub async fn restore_shards(
         .map_err(|error| format!("the restore has failed, and this node serves nothing of it: {error}"))?;
     waiting.send_replace(None);
     Ok(())
+}
+
+/// Takes the key and the credentials out of the file `restore_from`, once every founder has restored its shards. Founders on one machine
+/// may share the file. The rest of it stays, so that `quorate cluster create` can still be repeated.
+pub async fn forget_secrets(node: Arc<Node>) {
+    let (Some(path), Ok(Some(mut seed))) = (&node.config().restore_from, node.config().seed()) else {
+        return;
+    };
+    let (key, variables) = (seed.location.key.take(), std::mem::take(&mut seed.location.variables));
+    let is_used = Origin::find(&node.map().sections)
+        .is_ok_and(|it| it.is_some_and(|it| it.is_same_moment(&seed.origin)));
+    if !is_used || (key.is_none() && variables.is_empty()) {
+        return;
+    }
+    let map = node.map();
+    let is_founder = |id: NodeId| usize::from(id.number) < map.creation.tickets[id.region.index()].len();
+    for peer in Vec::from_iter(map.members().map(|it| it.id).filter(|&id| id != node.id() && is_founder(id)))
+    {
+        // A node answers its peers only after its restore.
+        let ask = || {
+            node.membership().ask::<Option<Holdings>>(
+                peer,
+                ControlRequest::Holdings,
+                Instant::now() + ASK_EVERY,
+            )
+        };
+        while !node.map().is_retired(peer) && ask().await.is_err() {
+            tokio::time::sleep(ASK_EVERY).await;
+        }
+    }
+    // It is overwritten in place, since its folder is usually not the node's to change.
+    if let Err(error) = std::fs::write(path, serde_json::to_string(&seed).expect("it is plain data")) {
+        tracing::warn!(%error, "{} still has the backup's secrets, and is no longer needed. Delete it", path.display());
+    }
 }

@@ -7,7 +7,10 @@ mod founding;
 mod keeper;
 mod moves;
 mod owner;
+mod parting;
 mod round;
+mod tallies;
+mod wait;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -15,6 +18,7 @@ use std::time::{Duration, Instant};
 pub(crate) use founding::restore_shards;
 pub(crate) use moves::BeforeMoves;
 use parking_lot::Mutex;
+pub(crate) use parting::Partings;
 use quorate_backup::{Backup, Location, MAX_SKEW_MICROS, Origin, Settings, Tally, TallyFile, show_time};
 use quorate_protocol::Shard;
 use rustc_hash::FxHashMap;
@@ -75,6 +79,9 @@ pub struct RunningBackup {
     /// The times between those of each pair are excepted.
     #[serde(default)]
     pub gaps: Vec<(u64, u64)>,
+    /// The lag counts from this time, and otherwise from the last one that can be restored.
+    #[serde(default)]
+    pub saved_until: Option<u64>,
     /// Why it is not getting on.
     pub trouble: Option<String>,
 }
@@ -97,12 +104,13 @@ pub struct Backups {
     trouble: Mutex<Option<String>>,
     /// From when to when this node has seen a shard's rounds leave out groups. A store that often fails must not reset that.
     lacking: Mutex<FxHashMap<Shard, std::ops::Range<Instant>>>,
+    recent_tally: tokio::sync::Mutex<Option<(Instant, Answer<Tally>)>>,
 }
 
 impl Backups {
     /// From now on the node follows the map's settings, and makes the rounds that it is asked for.
     pub fn start(node: &Arc<Node>) -> Arc<Backups> {
-        let (opened, followed, covered, trouble, lacking, silent) = Default::default();
+        let (opened, followed, covered, trouble, lacking, silent, recent_tally) = Default::default();
         let [threads, sweeping] = [THREADS, 1].map(Semaphore::new).map(Arc::new);
         let round_threads = Semaphore::new(ROUND_THREADS);
         let backups = Arc::new(Backups {
@@ -116,11 +124,16 @@ impl Backups {
             covered,
             trouble,
             lacking,
+            recent_tally,
         });
         let this = backups.clone();
         node.handle(Service::Backup, move |ask, _| this.clone().answer(ask));
+        let this = backups.clone();
+        node.handle(Service::Parting, move |question, _| this.clone().answer_parting(question));
         node.control().spawn(backups.clone().probe_store());
         node.control().spawn(backups.clone().keep());
+        node.control().spawn(founding::forget_secrets(node.clone()));
+        _ = node.membership().partings.backups.set(Arc::downgrade(&backups));
         backups
     }
 
@@ -216,10 +229,11 @@ impl Backups {
                 timeout(MAX_SILENCE, tally).await.unwrap_or_else(|_| Err(silence_of(&settings.location.url)));
             let tally = tally.unwrap_or_else(|why| Tally { trouble: Some(why), ..Tally::default() });
             let Settings { location, id, retention_s, started, .. } = settings;
-            let covers = tally.earliest.map(|first| (first, tally.end()));
-            let covers =
-                covers.filter(|&(first, last)| first <= last && last <= self.node.stamp() + MAX_SKEW_MICROS);
-            let (gaps, trouble) = (tally.exceptions.gaps.clone(), self.trouble_with(tally, started));
+            // Such an end is about to be set back.
+            let is_valid = tally.is_whole() && !self.is_ahead(tally.written);
+            let covers = tally.earliest.filter(|_| is_valid).map(|first| (first, tally.end()));
+            let saved_until = covers.and(Some(tally.saved_until()));
+            let (gaps, trouble) = (tally.gaps_with([]), self.trouble_with(tally, started));
             let is_encrypted = location.key.is_some();
             running = Some(RunningBackup {
                 url: location.url,
@@ -228,6 +242,7 @@ impl Backups {
                 retention_s,
                 covers,
                 gaps,
+                saved_until,
                 trouble,
             });
         }
@@ -241,12 +256,8 @@ impl Backups {
             let why = self.trouble.lock().clone().unwrap_or("see the nodes' logs".into());
             format!("no node has recorded its progress for {} s: {why}", age.as_secs())
         });
-        let last = tally.end().max(tally.earliest.unwrap_or(0));
-        let future = (last > now + MAX_SKEW_MICROS).then(|| {
-            format!(
-                "a wrong date has put it at {}. If this lasts, start a backup at a new URL",
-                show_time(last)
-            )
+        let future = self.is_ahead(tally.written).then(|| {
+            format!("its progress was last recorded under the wrong date {}", show_time(tally.written))
         });
         tally.trouble.or(silence).or(future)
     }

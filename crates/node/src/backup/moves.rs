@@ -43,8 +43,7 @@ impl BeforeMoves {
             return false;
         }
         let rounds = new.into_iter().map(|shard| {
-            let ask =
-                Ask { settings: settings.clone(), shard, least_end: 0, covered: 0, may_leave_gap: false };
+            let ask = Ask::after(&Progress::default(), &settings, shard, 0);
             complete_round(membership, writers(&map, shard), ask, deadline)
         });
         let has_failed = timeout_at(deadline.into(), join_all(rounds)).await.is_err();

@@ -1,7 +1,8 @@
 //! A *round*: one replica brings a shard's increments up to date.
 //!
 //! The order of its steps is what makes its time true. It reads the clock and the chain, and only then passes a barrier. So
-//! the replica knows of every write that was acknowledged by that time, and of every slot that the chain has.
+//! the replica knows of every write that was acknowledged by that time, and of every slot that the chain has. From version 13 it
+//! also closes the time before the barrier, so that no slow clock can give a later commit a version up to it.
 
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
@@ -15,7 +16,7 @@ use quorate_backup::{Appended, Chain, Draft, Error, Result, Saving, Settings, Ta
 use quorate_cluster::{ClusterMap, SYSTEM_GROUP};
 use quorate_protocol::{AcceptorState, Disk, GroupId, NodeId, Shard};
 use quorate_storage::{Reach, View};
-use quorate_worker::Worker;
+use quorate_worker::{AttemptError, Worker};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -24,10 +25,11 @@ use super::{Answer, Backups, text};
 use crate::Node;
 
 const BARRIER_TIMEOUT: Duration = Duration::from_secs(2);
-const GROUP_TIMEOUT: Duration = Duration::from_secs(3);
+const LOOK_EVERY: Duration = Duration::from_millis(5);
+pub const GROUP_TIMEOUT: Duration = Duration::from_secs(3);
 /// A replica with more stale or busy groups than this leaves the round to another.
 const MAX_UNSETTLED: usize = 8192;
-const GROUPS_AT_ONCE: usize = 512;
+pub const GROUPS_AT_ONCE: usize = 512;
 /// The images that one round adds, unless a single group has more.
 const SWEEP_STEP_BYTES: usize = 16 << 20;
 /// A round waits this long for its turn to take images, and then saves only what has changed.
@@ -48,6 +50,10 @@ pub struct Ask {
     pub covered: u64,
     /// As in [`Saving::may_leave_gap`]. A break needs it too.
     pub may_leave_gap: bool,
+    /// The round closes at least this time, whatever its clock shows.
+    pub goal: Appended<u64>,
+    /// The backup's end has been set back, so the chain's own time counts only up to `covered`.
+    pub is_set_back: Appended<bool>,
 }
 
 /// How far a shard's increments have got. The fields are those of its [`Chain`].
@@ -61,6 +67,11 @@ pub struct Progress {
     /// Why the round has had to leave out some group.
     pub trouble: Option<String>,
     pub newest: Appended<u64>,
+    /// As in [`Dating::firm`](quorate_backup::Dating::firm).
+    pub firm: Appended<u64>,
+    /// As in [`Ask`]. The node that asks keeps it.
+    #[serde(skip)]
+    pub is_set_back: bool,
     /// When the last round that left out nothing was asked for, by the clock of the node that asks.
     #[serde(skip)]
     pub asked: u64,
@@ -84,6 +95,18 @@ impl Followed {
 }
 
 impl Ask {
+    pub fn after(known: &Progress, settings: &Settings, shard: Shard, goal: u64) -> Ask {
+        Ask {
+            settings: settings.clone(),
+            shard,
+            least_end: known.end,
+            covered: known.time,
+            may_leave_gap: false,
+            goal: Appended(goal),
+            is_set_back: Appended(known.is_set_back),
+        }
+    }
+
     pub fn encode(&self) -> Bytes {
         postcard::to_stdvec(self).expect("a question is plain data").into()
     }
@@ -146,26 +169,33 @@ impl Backups {
 
     /// An error drops the chain, so the next round begins with what the files say.
     async fn round(&self, ask: Ask) -> Answer<Progress> {
-        let (&Ask { shard, mut least_end, mut covered, may_leave_gap, .. }, node) = (&ask, self.node.clone());
+        let (&Ask { shard, mut least_end, mut covered, may_leave_gap, goal, is_set_back, .. }, node) =
+            (&ask, self.node.clone());
         let followed = self.followed.lock().entry(shard).or_default().clone();
         let mut followed = followed.lock().await;
         followed.asked = Some(Instant::now());
-        let time = node.confirmed_stamp(Instant::now() + BARRIER_TIMEOUT).await.map_err(text)?;
+        node.confirmed_stamp(Instant::now() + BARRIER_TIMEOUT).await.map_err(text)?;
+        let (now, running) = (self.common_time(), node.running_time());
+        let time = now.max(goal.0);
+        // Closing a wrong date would put all later versions there. So a clock that no other has checked closes only what versions have used.
+        let can_close = node.membership().versions().cluster >= 13;
+        let firm = if self.has_one_clock() || !can_close { goal.0 } else { time };
+        let closed = if can_close { firm } else { 0 };
         // This only spares a replica that is of no use the loading of the chain.
         if followed.chain.is_none() {
-            pass_barrier(&node, shard).await?;
+            pass_barrier(&node, shard, 0).await?;
         }
 
         let kept = followed.chain.take().filter(|(settings, ..)| *settings == ask.settings);
-        let (store, horizon) =
-            (node.store().clone(), time.saturating_sub(ask.settings.retention_s.saturating_mul(1_000_000)));
+        let (store, retention) = (node.store().clone(), ask.settings.retention_s.saturating_mul(1_000_000));
+        let plausible = self.last_plausible_time();
         let thread = self.round_threads.acquire().await;
         let loading = self.with_backup(&ask.settings, move |backup, _| {
             // A gap must not seem to begin before a time that somebody else has been promised.
             if may_leave_gap {
                 let tally = backup.sound_tallies(&TallyFile::BOTH)?;
                 (least_end, covered) =
-                    (least_end.max(tally.ends[usize::from(shard.0)]), covered.max(tally.time));
+                    (least_end.max(tally.ends[usize::from(shard.0)]), covered.max(tally.end()));
             }
             let (mut chain, left_out) = match kept {
                 Some((_, chain, left_out)) if chain.end() >= least_end && !chain.has_been_continued()? => {
@@ -176,7 +206,13 @@ impl Backups {
                     (Chain::load(backup, shard, least_end)?, BTreeSet::new())
                 }
             };
-            chain.tidy(horizon).map(|()| (chain, left_out, covered))
+            // A round under a wrong date may have ended before any tally told of it.
+            if is_set_back.0 || chain.time() > plausible {
+                chain.set_back(covered);
+            }
+            chain
+                .tidy(now.saturating_sub(retention), running.saturating_sub(retention)..running)
+                .map(|()| (chain, left_out, covered))
         });
         let (mut chain, left_out, covered) = loading.await?;
         drop(thread);
@@ -186,7 +222,7 @@ impl Backups {
             return Ok(Progress { time: chain.time().max(covered), ..Progress::of(&chain, Some(damage)) });
         }
 
-        let unsettled = match pass_barrier(&node, shard).await {
+        let unsettled = match pass_barrier(&node, shard, closed).await {
             Ok(unsettled) => unsettled,
             Err(why) => {
                 followed.chain = Some((ask.settings, chain, left_out));
@@ -208,11 +244,11 @@ impl Backups {
                 node.control().spawn(async move { (tokio::time::sleep_until(rested).await, turn) });
             }
             let Round { draft, left_out, trouble, .. } = round;
-            draft.finish(trouble.is_none())?;
+            draft.finish(trouble.is_none(), closed)?;
             Ok((chain, left_out, trouble))
         });
         let (chain, left_out, trouble) = working.await?;
-        let progress = Progress::of(&chain, trouble);
+        let progress = Progress { firm: Appended(firm.min(chain.time())), ..Progress::of(&chain, trouble) };
         *followed =
             Followed { chain: Some((settings, chain, left_out)), asked: Some(Instant::now()), damage: None };
         Ok(progress)
@@ -228,18 +264,58 @@ fn on_owner<R: Send + 'static, F: Future<Output = R> + 'static>(
     node.workers().owners().call(options.partition_of(group), start)
 }
 
-/// Returns the groups whose copies on this disk may lack an acknowledged write.
-async fn pass_barrier(node: &Node, shard: Shard) -> Answer<BTreeSet<GroupId>> {
+/// Returns the groups whose copies on this disk may lack an acknowledged write, or a version or an intent up to `closed`.
+async fn pass_barrier(node: &Node, shard: Shard, closed: u64) -> Answer<BTreeSet<GroupId>> {
     let ((first, last), deadline) =
-        (shard.bounds(node.config().cluster.shards), Instant::now() + BARRIER_TIMEOUT);
+        (shard.bounds(node.config().cluster.shards), || Instant::now() + BARRIER_TIMEOUT);
     let passing = move |worker: Rc<Worker>| async move {
-        worker.pass_barrier(first..=last, MAX_UNSETTLED, deadline).await
+        let driver = worker.drivers().find(|it| it.covers(shard)).ok_or(AttemptError::Elsewhere)?;
+        let until = deadline();
+        if closed > 0
+            && !driver.close(&[shard], closed, LOOK_EVERY, |_| Instant::now() < until).await.is_empty()
+        {
+            return Err(AttemptError::Elsewhere);
+        }
+        worker.pass_barrier(first..=last, MAX_UNSETTLED, deadline()).await
     };
     match on_owner(node, first, passing).await {
         Ok(unsettled) if unsettled.len() < MAX_UNSETTLED => Ok(unsettled),
         Ok(_) => Err("its replica is far behind".into()),
         Err(_) => Err("its replica is out of service, or reaches no majority".into()),
     }
+}
+
+/// See [`Worker::confirmed_view`].
+pub async fn confirmed_view(
+    node: &Node,
+    group: GroupId,
+    is_unsettled: bool,
+    deadline: Instant,
+) -> Option<View> {
+    let ask =
+        move |worker: Rc<Worker>| async move { worker.confirmed_view(group, is_unsettled, deadline).await };
+    timeout(GROUP_TIMEOUT, on_owner(node, group, ask)).await.ok()?.ok()
+}
+
+/// Compares the whole shard with the chain. After a salvage, or in an older copy of a single node's folder, a group may be
+/// missing, or have other writes in the slots that the backup has.
+pub fn differing_groups(node: &Node, chain: &Chain, shard: Shard) -> Result<FxHashSet<GroupId>> {
+    let store = node.store();
+    let mut groups = FxHashSet::from_iter(chain.groups());
+    let (first, last) = shard.bounds(node.config().cluster.shards);
+    store.scan(first, last, &mut |group, AcceptorState { confirmed, .. }, head| {
+        match confirmed.slot == head.applied && chain.has(group, (confirmed.slot, confirmed.digest)) {
+            true => groups.remove(&group),
+            false => groups.insert(group),
+        };
+        ControlFlow::Continue(())
+    })?;
+    // A scan shows only the digests that have been confirmed.
+    groups.retain(|&group| {
+        let milestone = store.view(group, Reach::Sweep).map(|view| view.milestone());
+        !milestone.is_ok_and(|it| chain.has(group, (it.head.applied, it.digest)))
+    });
+    Ok(groups)
 }
 
 /// The part of a round that may block.
@@ -263,7 +339,7 @@ impl Round<'_> {
             .extend(unfinished.into_iter().filter(|it| it.shard(self.node.config().cluster.shards) == shard));
         match store.take_moved(shard) {
             Some(moved) => groups.extend(moved),
-            None => groups.extend(self.differing_groups()?),
+            None => groups.extend(differing_groups(self.node, chain, shard)?),
         }
         let groups = Vec::from_iter(groups.into_iter().filter(|&group| !chain.awaits_sweep(group)));
         for groups in groups.chunks(GROUPS_AT_ONCE) {
@@ -272,27 +348,6 @@ impl Round<'_> {
             }
         }
         Ok(())
-    }
-
-    /// Compares the whole shard with the chain. After a salvage, or in an older copy of a single node's folder, a group may be
-    /// missing, or have other writes in the slots that the backup has.
-    fn differing_groups(&self) -> Result<FxHashSet<GroupId>> {
-        let (store, chain) = (self.node.store(), self.draft.chain());
-        let mut groups = FxHashSet::from_iter(chain.groups());
-        let (first, last) = self.ask.shard.bounds(self.node.config().cluster.shards);
-        store.scan(first, last, &mut |group, AcceptorState { confirmed, .. }, head| {
-            match confirmed.slot == head.applied && chain.has(group, (confirmed.slot, confirmed.digest)) {
-                true => groups.remove(&group),
-                false => groups.insert(group),
-            };
-            ControlFlow::Continue(())
-        })?;
-        // A scan shows only the digests that have been confirmed.
-        groups.retain(|&group| {
-            let milestone = store.view(group, Reach::Sweep).map(|view| view.milestone());
-            !milestone.is_ok_and(|it| chain.has(group, (it.head.applied, it.digest)))
-        });
-        Ok(groups)
     }
 
     /// Takes the next images, and returns their size. It stops at a group that it cannot save.
@@ -347,12 +402,8 @@ impl Round<'_> {
             groups.map(|group| (group, (!is_unsettled(group)).then(|| from_disk(group)).flatten())),
         );
         let from_worker = async |(group, view): &mut (GroupId, Option<View>)| {
-            let (group, is_unsettled) = (*group, is_unsettled(*group));
-            let ask = move |worker: Rc<Worker>| async move {
-                worker.confirmed_view(group, is_unsettled, deadline).await
-            };
-            let answer = timeout(GROUP_TIMEOUT, on_owner(self.node, group, ask)).await;
-            *view = answer.ok().and_then(|view| Some(view.ok()?.reaching(reach)));
+            let answer = confirmed_view(self.node, *group, is_unsettled(*group), deadline).await;
+            *view = answer.map(|view| view.reaching(reach));
         };
         self.node
             .control()

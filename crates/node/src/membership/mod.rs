@@ -103,6 +103,7 @@ pub struct Membership {
     declared: tokio::sync::Mutex<Option<declared::Declared>>,
     readiness: Arc<Readiness>,
     home: Arc<HomeKeeper>,
+    pub(crate) partings: crate::backup::Partings,
 }
 
 impl Parts {
@@ -122,8 +123,16 @@ impl Membership {
         tokio::spawn(home.clone().keep(readiness.clone()));
         tokio::spawn(home.clone().share_proof_of_rollback());
 
-        let membership =
-            Arc::new(Membership { node, client, copy, changing, declared: None.into(), readiness, home });
+        let membership = Arc::new(Membership {
+            node,
+            client,
+            copy,
+            changing,
+            declared: None.into(),
+            readiness,
+            home,
+            partings: Default::default(),
+        });
         tokio::spawn(membership.clone().keep_replicas());
         tokio::spawn(membership.clone().await_first_service());
         tokio::spawn(membership.clone().settle_presumption());

@@ -111,15 +111,18 @@ impl Membership {
         let census = self.census(holders, SUCCESSORS_ANSWER_WITHIN).await;
         for shard in shards {
             let Some(&successor) = census.replica(holder(shard), shard) else { continue };
+            let is_saved = self.partings.has_ended(map, shard, &successor);
             let delete = move |driver: &Driver| {
-                if driver
-                    .look(|host, _| host.replica(shard))
-                    .is_some_and(|own| has_been_succeeded(&own, &successor))
-                {
+                let own = driver.look(|host, _| host.replica(shard));
+                let is_succeeded = own.is_some_and(|own| has_been_succeeded(&own, &successor));
+                if is_succeeded && is_saved {
                     driver.delete_shard(shard);
                 }
+                is_succeeded
             };
-            self.node.workers.on_shard(shard, delete).await;
+            if self.node.workers.on_shard(shard, delete).await && !is_saved {
+                self.partings.begin(shard, &successor);
+            }
         }
     }
 

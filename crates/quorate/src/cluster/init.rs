@@ -184,7 +184,7 @@ pub fn run(args: &Args) -> Result<()> {
     if seed.is_some() {
         let file = out.join(SEED);
         say!(
-            "Each node then reads its part of the backup. {} has the secrets for that: delete it once all serve.",
+            "Each node then reads its part of the backup. {} has the secrets for that. The nodes clear their copies once all serve: delete any other then.",
             file.display()
         )?;
     }

@@ -1,11 +1,15 @@
 //! An entity together with its descendants: reading them, and `quorate delete --recursive`.
 
+use std::io::{Read, Seek, Write};
+
 use anyhow::{Context, Result, ensure};
+use prost::Message;
 use quorate_entity::pb;
 use quorate_entity::pb::mutation::Operation;
 use quorate_entity::pb::query_result_batch::MoreResultsType;
 use quorate_entity::pb::read_options::ConsistencyType;
 use serde_json::json;
+use tempfile::SpooledTempFile;
 
 use super::Common;
 use super::notation::{filter, show_key};
@@ -13,6 +17,8 @@ use super::progress::{Progress, count};
 use super::writer::Writer;
 use crate::client::{Client, is_aborted};
 use crate::output::say;
+
+const MAX_LIST_IN_MEMORY: usize = 32 << 20;
 
 /// Refuses a key that ends with a kind.
 pub fn check_complete(key: &pb::Key) -> Result<()> {
@@ -71,23 +77,43 @@ pub fn each_batch(
     }
 }
 
+/// Writes the keys at and under `key` to a file without a name, and returns it with the length of each batch. All are listed before the
+/// first is deleted, since a query that has lost its state in a restart can go on only if its earlier results are unchanged.
+fn list_keys(
+    client: &Client,
+    key: &pb::Key,
+    progress: &mut Progress,
+) -> Result<(SpooledTempFile, Vec<usize>)> {
+    let only_keys = pb::Projection { property: Some(pb::PropertyReference { name: "__key__".into() }) };
+    let mut list = SpooledTempFile::new(MAX_LIST_IN_MEMORY);
+    let (mut lengths, mut listed) = (Vec::new(), 0);
+    each_batch(client, key, pb::Query { projection: vec![only_keys], ..under(key, "") }, |entity_results| {
+        listed += entity_results.len() as u64;
+        progress.show("listed", listed, None);
+        let batch = pb::QueryResultBatch { entity_results, ..Default::default() }.encode_to_vec();
+        lengths.push(batch.len());
+        list.write_all(&batch).context("cannot write a temporary file. Set TMPDIR")
+    })?;
+    list.rewind()?;
+    Ok((list, lengths))
+}
+
 /// Deletes what each key had at and under it when its turn came.
 pub(super) fn delete(keys: &[pb::Key], common: &Common) -> Result<()> {
     keys.iter().try_for_each(check_complete)?;
     let client = common.target.connect()?;
     for key in keys {
-        let only_keys = pb::Projection { property: Some(pb::PropertyReference { name: "__key__".into() }) };
-        let (query, mut progress) =
-            (pb::Query { projection: vec![only_keys], ..under(key, "") }, Progress::new());
+        let mut progress = Progress::new();
+        let (mut list, lengths) = list_keys(&client, key, &mut progress)
+            .with_context(|| format!("nothing of {} was deleted", show_key(key)))?;
         let deleting = Writer::run(&client, &common.project, |writer| {
-            each_batch(&client, key, query, |batch| {
+            lengths.into_iter().try_for_each(|length| {
                 progress.show("deleted", writer.written(), None);
-                batch
-                    .into_iter()
-                    .filter_map(|it| it.entity?.key)
-                    .try_for_each(|key| writer.add(Operation::Delete(key)))
+                let mut batch = vec![0; length];
+                list.read_exact(&mut batch)?;
+                let results = pb::QueryResultBatch::decode(&batch[..])?.entity_results.into_iter();
+                results.filter_map(|it| it.entity?.key).try_for_each(|key| writer.add(Operation::Delete(key)))
             })
-            .map(drop)
         });
         drop(progress);
         let key = show_key(key);

@@ -228,7 +228,8 @@ fn show(status: &BackupStatus, json: bool) -> Result<Option<String>> {
         }
         return Ok(Some("no backup is running. Start one with `quorate backup start --to URL`".into()));
     };
-    let lag = running.covers.map(|(_, last)| Duration::from_micros(status.now.saturating_sub(last)));
+    let saved_until = running.saved_until.or(running.covers.map(|(_, last)| last));
+    let lag = saved_until.map(|last| Duration::from_micros(status.now.saturating_sub(last)));
     if json {
         let (earliest, latest) =
             running.covers.map(|(first, last)| (show_time(first), show_time(last))).unzip();
@@ -272,8 +273,9 @@ fn show_gaps(gaps: &[(u64, u64)]) -> Result<()> {
 fn verify(location: &Location, json: bool) -> Result<()> {
     let backup = Backup::open(location)?;
     let tally = backup.tally()?;
-    let (latest, gaps) = (show_time(tally.end()), tally.exceptions.gaps);
-    let found = Point::choose(&backup, None, None)?.verify(&backup, threads(), &shard_counter("verified"))?;
+    let point = Point::choose(&backup, None, None)?;
+    let found = point.verify(&backup, threads(), &shard_counter("verified"))?;
+    let (latest, gaps) = (show_time(tally.end()), tally.gaps_with(point.gaps(&backup)?));
     let (files, earliest) = (found.files, show_time(found.earliest));
     if json {
         return say!(

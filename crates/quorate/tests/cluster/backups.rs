@@ -1,6 +1,9 @@
 //! `quorate backup`, `quorate restore` and `--restore-from`, to a folder and to SeaweedFS's S3 server.
 
+mod dates;
 mod faults;
+mod moves;
+mod procedures;
 mod store;
 
 use std::collections::BTreeSet;
@@ -57,7 +60,7 @@ impl Desk {
 
     fn shell(&self, line: &str) -> Command {
         let mut command = Command::new("sh");
-        command.args(["-c", &format!("quorate() {{ {BINARY} \"$@\"; }}; {line}")]);
+        command.args(["-c", &format!("quorate() {{ {BINARY} \"$@\" $FLAGS; }}; {line}")]);
         command.current_dir(self.path()).envs(self.variables.clone());
         command
     }
@@ -79,11 +82,15 @@ impl Desk {
 
     /// Starts `serve` or `demo`, and returns once it is ready.
     fn start(&self, arguments: &str) -> Running {
+        self.try_start(arguments).unwrap()
+    }
+
+    fn try_start(&self, arguments: &str) -> Option<Running> {
         let mut child =
             self.shell(&format!("exec {BINARY} {arguments}")).stdout(Stdio::piped()).spawn().unwrap();
         let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
-        assert!(lines.any(|line| line.unwrap().starts_with("Quorate is ready")));
-        Running(child, if arguments.starts_with("demo") { Signal::TERM } else { Signal::KILL })
+        let running = Running(child, if arguments.starts_with("demo") { Signal::TERM } else { Signal::KILL });
+        lines.any(|line| line.unwrap().starts_with("Quorate is ready")).then_some(running)
     }
 
     fn serve(&self, flags: &str) -> Running {

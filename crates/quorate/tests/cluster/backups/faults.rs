@@ -3,44 +3,50 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use quorate_backup::{Backup, Chain, Location, parse_time, show_time};
+use quorate_backup::{Backup, Chain, Location, Tally, TallyFile, parse_time, show_time};
+use quorate_lab::Fault;
 use quorate_lab::Region::{EuWest, UsEast};
 use serde_json::Value;
 
 use super::store::{Fate, Store};
 use super::{Desk, Running, Signal, now};
 use crate::client::{key, upsert};
-use crate::leases::{FakeClock, libfaketime};
+use crate::leases::FakeClock;
 use crate::rig::{BINARY, Rig, eventually};
 
-const URL: &str = "s3://mail/backup";
+pub const URL: &str = "s3://mail/backup";
 
 impl Desk {
-    fn with_store() -> (Desk, Arc<Store>) {
+    pub(super) fn with_store() -> (Desk, Arc<Store>) {
         let store = Store::start();
         let secrets = ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"].map(|name| (name, "made-up".into()));
         let variables = secrets.into_iter().chain([("AWS_ENDPOINT_URL", store.endpoint.clone())]).collect();
         (Desk { variables, ..Desk::new() }, store)
     }
 
-    fn status(&self, flags: &str) -> Value {
+    pub(super) fn status(&self, flags: &str) -> Value {
         serde_json::from_str(&self.run(&format!("quorate backup status --json {flags} 2> /dev/null || true")))
             .unwrap()
     }
 
-    fn latest(&self, flags: &str) -> u64 {
+    pub(super) fn latest(&self, flags: &str) -> u64 {
         self.status(flags)["latest"].as_str().map_or(0, |time| parse_time(time).unwrap())
     }
 
     /// The export of a node that is restored with these flags.
-    fn restored(&self, flags: &str) -> String {
+    pub(super) fn restored(&self, flags: &str) -> String {
+        self.try_restore(flags).unwrap()
+    }
+
+    fn try_restore(&self, flags: &str) -> Option<String> {
         self.run("rm -rf restored");
-        let _server = self.serve(&format!("--dir restored --restore-from {flags}"));
-        self.run("quorate export --dir restored")
+        let _server =
+            self.try_start(&format!("serve --listen 127.0.0.1:0 --dir restored --restore-from {flags}"))?;
+        Some(self.run("quorate export --dir restored"))
     }
 }
 
-fn micros_now() -> u64 {
+pub fn micros_now() -> u64 {
     parse_time(&now()).unwrap()
 }
 
@@ -63,6 +69,35 @@ async fn wait_covers_the_versions_that_a_fast_clock_has_given() {
         desk.run(&format!("quorate backup wait {at}"));
         assert!(desk.latest(&at) >= version as u64);
     }
+}
+
+/// Bug 3607. The slow node is down while the backup passes a time, and comes back beside only one right clock, which cannot correct it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_slow_clock_commits_nothing_below_the_backups_end() {
+    let (desk, clock) =
+        (Desk { variables: vec![("FLAGS", "--project test".into())], ..Desk::new() }, FakeClock::new());
+    let rig = Rig::start_with(|options| {
+        (options.regions, options.shards) = (Some(3), Some(4));
+        clock.give_to("us-east-1", options);
+    })
+    .await;
+    let [slow, right, other] = &rig.nodes[..] else { unreachable!() };
+    let at = format!("--endpoint {}", right.endpoint);
+    rig.inject(Fault::Kill { node: slow.name.clone() }).await;
+    desk.run(&format!("quorate backup start --to {} {at} && quorate backup wait {at}", desk.url()));
+    let end = desk.latest(&at);
+    clock.set("-100");
+    rig.inject(Fault::Kill { node: other.name.clone() }).await;
+    rig.inject(Fault::Start { node: slow.name.clone() }).await;
+    let (client, all) =
+        (rig.client(UsEast), Vec::from_iter((1..=7).map(|id| upsert(key(&[("Account", id)])))));
+    eventually("the slow node commits", async || client.commit(None, all.clone()).await.is_ok()).await;
+    let version = client.commit(None, all).await.unwrap().mutation_results[0].version as u64;
+    assert!(version > end, "{} is below the end {}", show_time(version), show_time(end));
+    rig.mend().await;
+    desk.run(&format!("quorate backup wait {at}"));
+    assert_eq!(desk.restored(&format!("{} --time {}", desk.url(), show_time(end))), "");
+    assert_eq!(desk.restored(&desk.url()).lines().count(), 7);
 }
 
 /// Bug 3606.
@@ -118,6 +153,26 @@ async fn a_snapshot_writes_nothing(starts_again: bool) {
     desk.refuses("quorate delete User/ada && quorate backup wait", "has been copied or moved");
     desk.refuses("quorate backup status", "has been copied or moved");
     assert!(desk.restored(&url).contains("ada"));
+}
+
+/// The clone is all that the original was, and so passes for it after a restart.
+#[test]
+#[should_panic(expected = "known issue 3602:")]
+fn known_issue_3602_the_original_keeps_its_backup_although_a_clone_has_run_first() {
+    let desk = Desk::new();
+    let (url, server) = (desk.url(), desk.serve(""));
+    desk.run(&format!("quorate put User/ada && quorate backup start --to {url} && quorate backup wait"));
+    drop(server);
+    desk.run("cp -r quorate-data original");
+    let clone = desk.serve("");
+    _ = desk.try_run("quorate delete User/ada && quorate backup wait");
+    drop(clone);
+    desk.run("rm -r quorate-data/* && cp -r original/* quorate-data");
+    let _original = desk.serve("");
+    assert!(
+        desk.try_run("quorate backup wait").is_ok(),
+        "known issue 3602: the original has lost its backup"
+    );
 }
 
 /// Bug 4105.
@@ -210,12 +265,8 @@ async fn after_a_wrong_date_the_backup_claims_only_what_it_has() {
     let server = desk.serve("");
     desk.run(&format!("quorate put User/ada n=1 && quorate backup start --to {URL} && quorate backup wait"));
     drop(server);
-    let usual = desk.variables.clone();
-    let wrong = [("FAKETIME", "+2d".into()), ("FAKETIME_DONT_FAKE_MONOTONIC", "1".into())];
-    desk.variables.extend(wrong.into_iter().chain([("LD_PRELOAD", libfaketime().display().to_string())]));
-    let server = desk.serve("");
-    desk.variables = usual;
-    desk.run("quorate put User/bob && quorate backup wait");
+    let server = desk.serve_ahead("+2d");
+    desk.run("quorate backup wait");
     drop(server);
 
     let _server = desk.serve("");
@@ -329,4 +380,82 @@ fn every_time_that_was_called_restorable_has_exactly_the_acknowledged_writes() {
     let lost = store.files.lock().unwrap().keys().find(|name| name.ends_with("/0000000002")).unwrap().clone();
     store.files.lock().unwrap().remove(&lost);
     desk.refuses("quorate backup verify", &format!("{lost} is missing"));
+}
+
+/// The same rule in three regions, with transactions over several groups. The store also denies files that it has, goes on failing
+/// during the restores, and in the end loses a file.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn beside_a_failing_store_a_restore_is_exact_or_refused() {
+    let (mut desk, store) = Desk::with_store();
+    desk.variables.push(("FLAGS", "--project test".into()));
+    let rig = Rig::start_with(|it| (it.regions, it.shards) = (Some(3), Some(2))).await;
+    let (at, client) = (format!("--endpoint {}", rig.node(UsEast).endpoint), rig.client(UsEast));
+    desk.run(&format!("quorate backup start --to {URL} {at} && quorate backup wait {at}"));
+    let restore = |time| desk.try_restore(&format!("{URL} --time {}", show_time(time)));
+    let (mut states, lost) = (Vec::new(), "backup/shards/00001/0000000003");
+    for step in 1..=5 {
+        let mut rng = fastrand::Rng::with_seed(step as u64);
+        rig.inject(Fault::Kill { node: rig.nodes[rng.usize(1..3)].name.clone() }).await;
+        let all = Vec::from_iter((1..=8).map(|id| upsert(key(&[("Account", id), ("Step", step)]))));
+        eventually("it commits", async || client.commit(None, all.clone()).await.is_ok()).await;
+        let state = desk.run(&format!("quorate export {at}"));
+        states.push((micros_now(), state));
+        store.decide_by(move |request| match rng.u8(..60) {
+            _ if step == 2 && request.method == "PUT" => Fate::Status(507),
+            0 => Fate::Status(500),
+            1 => Fate::Unanswered,
+            2 => Fate::Delayed(Duration::from_millis(rng.u64(..1000))),
+            3 if request.method != "PUT" => Fate::Status(404),
+            4..12 => Fate::Stale,
+            _ => Fate::Served,
+        });
+        _ = desk.try_run(&format!("timeout 5 {BINARY} backup wait {at}"));
+        let (time, state) = states.last().unwrap();
+        assert!(restore(*time).is_none_or(|it| it == *state), "step {step}");
+        assert!(
+            desk.try_restore(URL)
+                .is_none_or(|it| it.is_empty() || states.iter().any(|(_, state)| it == *state))
+        );
+        rig.mend().await;
+    }
+    store.decide_by(|_| Fate::Served);
+    for step in [6, 7] {
+        client
+            .commit(None, (1..=8).map(|id| upsert(key(&[("Account", id), ("Step", step)]))).collect())
+            .await
+            .unwrap();
+        desk.run(&format!("quorate backup wait {at}"));
+    }
+    assert!(!desk.run(&format!("quorate backup verify {at}")).contains("gap"));
+    states.iter().for_each(|(time, state)| assert_eq!(restore(*time).as_ref(), Some(state)));
+    drop(rig);
+    store.files.lock().unwrap().remove(lost).unwrap();
+    desk.refuses(&format!("quorate backup verify --from {URL}"), &format!("{lost} is missing"));
+    assert!(states.iter().all(|(time, state)| restore(*time).is_none_or(|it| it == *state)));
+    assert_eq!(desk.try_restore(URL), None);
+}
+
+/// Bug 4213.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn gaps_that_no_tally_lists_are_found_in_the_increments() {
+    let desk = Desk::new();
+    let (url, server) = (desk.url(), desk.serve(""));
+    let start = format!("quorate backup start --to {url}");
+    desk.run(&format!("quorate put User/ada && {start}"));
+    drop(server);
+    desk.run("cp -r quorate-data older");
+    drop((desk.serve(""), desk.run("quorate put User/ada/Message/1 && quorate backup wait")));
+    let older = desk.serve("--dir older");
+    desk.run(&format!("{start} --dir older && quorate backup wait --dir older"));
+    drop(older);
+    tokio::task::block_in_place(|| {
+        let backup = Backup::open(&Location::new(&url, None).unwrap()).unwrap();
+        let as_in_12 =
+            Tally { exceptions: Default::default(), has_all_gaps: false, ..backup.tally().unwrap() };
+        desk.run("rm backup/waits/*");
+        TallyFile::BOTH.into_iter().for_each(|file| backup.put_tally(file, &as_in_12).unwrap());
+    });
+    assert!(desk.run(&format!("quorate backup verify --from {url}")).contains("has a gap"));
+    let _older = desk.serve("--dir older");
+    eventually("status lists the gap", async || desk.status("--dir older")["gaps"][0].is_array()).await;
 }

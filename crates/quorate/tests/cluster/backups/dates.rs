@@ -1,0 +1,118 @@
+//! The backup of a single node that has run with its clock ahead.
+
+use quorate_backup::show_time;
+
+use super::faults::micros_now;
+use super::{Desk, Running, now};
+use crate::client::{key, upsert};
+use crate::leases::libfaketime;
+use crate::rig::{BINARY, eventually};
+
+impl Desk {
+    pub(super) fn serve_ahead(&mut self, by: &str) -> Running {
+        let usual = self.variables.clone();
+        let wrong = [("FAKETIME", by.into()), ("FAKETIME_DONT_FAKE_MONOTONIC", "1".into())];
+        self.variables.extend(wrong.into_iter().chain([("LD_PRELOAD", libfaketime().display().to_string())]));
+        let server = self.serve("");
+        self.variables = usual;
+        server
+    }
+
+    /// Starts a backup, keeps a copy of the folder as `older`, and then runs this under the wrong date.
+    fn after_running_ahead(by: &str, line: &str) -> Desk {
+        let mut desk = Desk { variables: vec![("FLAGS", "--project test".into())], ..Desk::new() };
+        let server = desk.serve("");
+        desk.run(&format!(
+            "quorate put User/1 && quorate backup start --to {} && quorate backup wait",
+            desk.url()
+        ));
+        drop(server);
+        desk.run("cp -r quorate-data older");
+        let _server = desk.serve_ahead(by);
+        desk.run(line);
+        desk
+    }
+}
+
+/// The keeper's rounds are spread over ten seconds, so the node dies when some shards have a transaction, and others do not.
+async fn the_end_has_whole_transactions(desk: Desk) {
+    let (server, client) = (desk.serve(""), desk.client("quorate-data"));
+    let files = || desk.run("find backup/shards -type f").lines().count();
+    let to_all =
+        |message| Vec::from_iter((1..=20).map(|id| upsert(key(&[("Account", id), ("Message", message)]))));
+    client.commit(None, to_all(1)).await.unwrap();
+    desk.run("quorate backup wait");
+    // The keeper's first rounds come all at once.
+    for message in 2..=3 {
+        let before = files();
+        client.commit(None, to_all(message)).await.unwrap();
+        eventually("some shards have it", async || files() > before + 2).await;
+    }
+    drop(server);
+    let count = desk.restored(&desk.url()).matches("Message").count();
+    assert!([20, 40, 60].contains(&count), "{count}");
+}
+
+/// Bug 4216.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_end_has_whole_transactions_after_a_fast_clock() {
+    the_end_has_whole_transactions(Desk::after_running_ahead("+100", "quorate backup wait")).await;
+}
+
+/// Bug 4216.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_end_has_whole_transactions_after_a_write_under_a_wrong_date() {
+    the_end_has_whole_transactions(Desk::after_running_ahead(
+        "+2d",
+        "quorate put User/2 && quorate backup wait",
+    ))
+    .await;
+}
+
+/// Bugs 4217 and 3612.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn writes_after_one_from_a_wrong_date_are_restored_or_their_time_is_refused() {
+    for line in ["quorate put User/1", "quorate put User/1 && quorate backup wait"] {
+        let desk = Desk::after_running_ahead("+2d", line);
+        let (_server, url, client) = (desk.serve(""), desk.url(), desk.client("quorate-data"));
+        let mut promised = Vec::new();
+        for n in 1..=2 {
+            client
+                .commit(None, [1, 2].map(|id| upsert(key(&[("User", id), ("Sent", n)]))).into())
+                .await
+                .unwrap();
+            desk.run(&format!(
+                "quorate put User/2/Draft/{n} && quorate backup wait && quorate backup status"
+            ));
+            promised.push((show_time(desk.latest("")), desk.run("quorate export")));
+        }
+        assert_eq!(desk.restored(&url), promised[1].1);
+        for (time, state) in promised {
+            assert_eq!(desk.restored(&format!("{url} --time {time}")), state);
+        }
+        let restore = format!("timeout 60 {BINARY} serve --memory --listen 127.0.0.1:0 --restore-from {url}");
+        desk.refuses(&format!("{restore} --time {}", now()), "a wrong date");
+        assert!(desk.run("quorate backup verify").contains("has a gap"));
+
+        // An end in the future must not hide that nothing is saved.
+        desk.run("mv backup/shards away && touch backup/shards && quorate put User/3");
+        eventually("the lag shows", async || desk.status("")["lag_seconds"].as_f64() > Some(13.0)).await;
+    }
+}
+
+/// Bug 4212.
+#[test]
+fn a_gap_after_a_wrong_date_ends_at_the_true_time() {
+    let desk = Desk::after_running_ahead("+2d", "quorate backup wait");
+    let (server, url) = (desk.serve(""), desk.url());
+    desk.run("quorate put User/1/Message/lost && quorate backup wait");
+    drop(server);
+    let _older = desk.serve("--dir older");
+    desk.run(&format!(
+        "quorate backup start --to {url} --dir older && quorate put User/1/Message/kept --dir older"
+    ));
+    let (time, all) = (now(), desk.run("quorate export --dir older"));
+    desk.run("quorate backup wait --dir older");
+    assert!(desk.latest("--dir older") < micros_now());
+    assert_eq!([desk.restored(&url), desk.restored(&format!("{url} --time {time}"))], [all.clone(), all]);
+}

@@ -1,0 +1,259 @@
+//! Each procedure of `docs/backup.md`, as it is written there, and again after an interruption.
+
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::process::Stdio;
+use std::sync::mpsc::{Receiver, Sender, channel};
+
+use serde_json::json;
+
+use super::store::Fate;
+use super::{Desk, Running, Signal, now};
+use crate::exports::{key, lines};
+use crate::rig::{BINARY, eventually};
+
+const MANUAL: &str = include_str!("../../../../../docs/backup.md");
+const RESTORE: &str = "--restore-from s3://acme/mail --key-file backup.key";
+
+/// The commands under a heading of the manual.
+fn commands(heading: &str) -> Vec<&'static str> {
+    let section = MANUAL.split("\n## ").find(|it| it.starts_with(heading)).unwrap();
+    let code = section.lines().filter_map(|line| line.strip_prefix("    ")).filter(|it| !it.starts_with('{'));
+    code.map(|line| line.split(" #").next().unwrap().trim()).collect()
+}
+
+impl Desk {
+    /// Ada's keys are long, so that 5,000 of them take several replies and commits.
+    fn fill(&self, messages: usize) -> String {
+        let paths = (1..=messages).map(|n| format!("User/ada/Message/{n:x>1400}"));
+        let paths = paths.chain(["User/ada/Event/1", "User/bob/Event/1"].map(String::from));
+        let entities = paths.map(|path| json!({ "key": key(&json!({}), &path) }));
+        std::fs::write(self.path().join("in"), lines(entities)).unwrap();
+        self.run("quorate import --project mail in");
+        self.mail()
+    }
+
+    fn mail(&self) -> String {
+        self.run("quorate export --project mail")
+    }
+
+    fn start_backup(&self) {
+        self.run(&commands("Continuous backup")[..4].join(" && "));
+    }
+
+    fn spawn(&self, line: &str) -> Running {
+        let line = line.replacen("quorate", &format!("exec {BINARY}"), 1);
+        Running(self.shell(&line).stdout(Stdio::null()).spawn().unwrap(), Signal::KILL)
+    }
+
+    /// Starts a command, and returns once its second call of `method` is on its way. That and all later ones wait until the rest
+    /// of the result is dropped.
+    fn hold_at_second(&self, method: &str, line: &str) -> (Running, (Sender<()>, Receiver<Sender<()>>)) {
+        let (listener, (announce, calls)) = (TcpListener::bind("127.0.0.1:0").unwrap(), channel());
+        let command = self.spawn(&format!("{line} --endpoint {}", listener.local_addr().unwrap()));
+        let (folder, call) = (self.path().join("quorate-data"), format!(":{method} HTTP"));
+        let relay = move |mut client: TcpStream| -> Option<()> {
+            let mut node =
+                TcpStream::connect(quorate_lab::Served::address(&folder).into_iter().next()?).ok()?;
+            let (mut answers, mut back) = (node.try_clone().ok()?, client.try_clone().ok()?);
+            std::thread::spawn(move || {
+                (std::io::copy(&mut answers, &mut back), back.shutdown(Shutdown::Both))
+            });
+            let mut bytes = vec![0; 1 << 16];
+            loop {
+                let length = client.read(&mut bytes).ok().filter(|&length| length > 0)?;
+                if String::from_utf8_lossy(&bytes[..length]).contains(&call) {
+                    let (hold, released) = channel::<()>();
+                    _ = announce.send(hold);
+                    _ = released.recv();
+                }
+                node.write_all(&bytes[..length]).ok()?;
+            }
+        };
+        std::thread::spawn(move || {
+            for (client, relay) in listener.incoming().flatten().zip(std::iter::repeat(relay)) {
+                std::thread::spawn(move || relay(client));
+            }
+        });
+        let next = || calls.recv_timeout(std::time::Duration::from_secs(120)).unwrap();
+        drop(next());
+        (command, (next(), calls))
+    }
+
+    /// Kills a command once its first commit has taken effect, and before its second.
+    async fn interrupt(&self, line: &str) {
+        let (before, (command, _held)) = (self.mail(), self.hold_at_second("commit", line));
+        eventually("the first commit takes effect", async || self.mail() != before).await;
+        drop(command);
+        // The held commit is never sent.
+        std::mem::forget(_held);
+    }
+}
+
+#[test]
+fn a_backup_is_made_and_restored_as_the_manual_says() {
+    let (desk, _store) = Desk::with_store();
+    let (_server, all) = (desk.serve(""), desk.fill(3));
+    let said = desk.run(&commands("Continuous backup").join(" && "));
+    assert!(
+        ["(encrypted, retention 30days)", "is sound", "Stopped"].iter().all(|it| said.contains(it)),
+        "{said}"
+    );
+    for (command, dir) in
+        [("serve --listen 127.0.0.1:0", "one"), ("demo --port 0 --regions 3 --shards 4", "three")]
+    {
+        let _restored = desk.start(&format!("{command} --dir {dir} {RESTORE}"));
+        assert_eq!(desk.run(&format!("quorate export --project mail --dir {dir}")), all);
+    }
+}
+
+/// The node dies at each of the first writes to the store, which takes effect.
+#[test]
+fn a_backups_start_is_interrupted_and_run_again() {
+    let (desk, store) = Desk::with_store();
+    let (mut server, all, manual) = (desk.serve(""), desk.fill(3), commands("Continuous backup"));
+    desk.run(manual[0]);
+    for file in ["probe", "label", "latest", "shards", "waits"] {
+        let ((tell, told), mut has_struck) = (channel(), false);
+        store.decide_by(move |it| match has_struck {
+            true => Fate::Status(500),
+            false if it.method == "PUT" && it.target.contains(file) => {
+                has_struck = tell.send(()).is_ok();
+                Fate::Unanswered
+            }
+            false => Fate::Served,
+        });
+        let command = desk.spawn(manual[1]);
+        told.recv().unwrap();
+        drop((command, server));
+        store.decide_by(|it| if it.target.contains("shards") { Fate::Status(500) } else { Fate::Served });
+        server = desk.serve("");
+    }
+    store.decide_by(|_| Fate::Served);
+    desk.run(&manual[1..].join(" && "));
+    let _restored = desk.serve(&format!("--dir new {RESTORE}"));
+    assert_eq!(desk.run("quorate export --project mail --dir new"), all);
+}
+
+/// The restore dies when its node first asks for a file, and so has made its folder.
+#[test]
+fn a_single_nodes_restore_is_interrupted_and_run_again() {
+    let ((desk, store), (tell, told)) = (Desk::with_store(), channel());
+    let (server, all) = (desk.serve(""), desk.fill(3));
+    desk.start_backup();
+    drop(server);
+    let folder = desk.path().join("new/state");
+    store.decide_by(move |it| match folder.exists() && it.target.contains("shards/00009") {
+        true => (tell.send(()), Fate::Status(500)).1,
+        false => Fate::Served,
+    });
+    let restoring = desk.spawn(&format!("quorate serve --listen 127.0.0.1:0 --dir new {RESTORE}"));
+    told.recv().unwrap();
+    drop(restoring);
+    store.decide_by(|_| Fate::Served);
+    desk.refuses(&format!("timeout 60 {BINARY} serve --listen 127.0.0.1:0 --dir new"), "has not ended");
+    let _restored = desk.serve(&format!("--dir new {RESTORE}"));
+    assert_eq!(desk.run("quorate export --project mail --dir new"), all);
+}
+
+/// Bug 3106.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn founders_restore_a_cluster_and_then_keep_none_of_the_backups_secrets() {
+    let ((desk, _store), hosts) = (Desk::with_store(), [(); 3].map(|()| crate::machines::new_host()));
+    let (_server, all) = (desk.serve(""), desk.fill(3));
+    desk.start_backup();
+    desk.run(&format!(
+        "quorate cluster init --shards 4 a={} b={} c={} --out new {RESTORE}",
+        hosts[0], hosts[1], hosts[2]
+    ));
+    desk.run(r#"sed -i '1i counter_dir = "."' new/*.toml && grep made-up new/restore.json"#);
+    let _nodes = ["a", "b", "c"].map(|n| desk.spawn(&format!("quorate node --config new/{n}-1.toml")));
+    let create = "quorate cluster create --config new/a-1.toml";
+    desk.run(create);
+    let read = format!(
+        "export QUORATE_ENDPOINT={}:8081; quorate status --wait >&2 && quorate export --project mail",
+        hosts[0]
+    );
+    assert_eq!(desk.run(&read), all);
+    let is_clean = |file: String| file.contains(r#""key":null"#) && !file.contains("made-up");
+    eventually("the secrets are gone", async || is_clean(desk.run("cat new/restore.json"))).await;
+    desk.run(create);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_group_is_restored_as_the_manual_says_also_after_an_interruption() {
+    let (desk, _store) = Desk::with_store();
+    let (_server, all) = (desk.serve(""), desk.fill(5000));
+    desk.start_backup();
+    let [show, apply] = commands("Restoring one group").try_into().unwrap();
+    let show = show.replace("2027-01-08T14:05:00Z", &now());
+    let apply = apply.replace("quorate restore ...", &show);
+    for is_interrupted in [false, true] {
+        desk.run("quorate delete --project mail --recursive User/ada");
+        assert!(desk.run(&show).contains("Nothing was changed") && desk.mail().lines().count() == 1);
+        if is_interrupted {
+            desk.interrupt(&apply).await;
+            assert!(desk.mail() != all);
+        }
+        assert!(desk.run(&apply).contains("To return to it") && desk.mail() == all);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_export_puts_a_group_back_as_the_manual_says_also_after_interruptions() {
+    let desk = Desk::new();
+    let (_server, all) = (desk.serve(""), desk.fill(5000));
+    let [whole, events, ada, delete, import] = commands("Export").try_into().unwrap();
+    drop(desk.hold_at_second("runQuery", whole));
+    assert!(!desk.path().join("mail.jsonl").exists());
+    desk.run(&[whole, events, ada].join(" && "));
+    assert!(desk.run("cat mail.jsonl") == all && desk.run("cat events.jsonl").lines().count() == 2);
+    for is_interrupted in [false, true] {
+        desk.run(
+            "quorate put --project mail User/ada/Event/1 n=2 && quorate put --project mail User/ada/Event/2",
+        );
+        for line in [delete, import] {
+            if is_interrupted {
+                desk.interrupt(line).await;
+            }
+            desk.run(line);
+        }
+        assert!(desk.mail() == all);
+    }
+}
+
+/// Runs a command, and `meanwhile` before its second query. Then the node restarts. Returns whether the command has succeeded.
+fn rides_out_a_restart(desk: &Desk, line: &str, meanwhile: &str) -> (bool, Running) {
+    let (original, url) = (desk.serve(""), desk.url());
+    desk.fill(5000);
+    desk.run(&format!("quorate backup start --to {url} && quorate backup wait"));
+    drop(original);
+    // Like an old group, a restored one has no log from which its earlier states could be made again.
+    desk.run("rm -r quorate-data");
+    let server = desk.serve(&format!("--restore-from {url}"));
+    let (mut command, held) = desk.hold_at_second("runQuery", line);
+    desk.run(meanwhile);
+    drop((server, held));
+    let server = desk.serve("");
+    let has_succeeded = command.0.wait().unwrap().success();
+    // Its process id is free again.
+    std::mem::forget(command);
+    (has_succeeded, server)
+}
+
+/// Bug 4111. The pause lets any deletes of the first batch take effect.
+#[test]
+fn a_recursive_delete_rides_out_the_restart_of_a_single_node() {
+    let desk = Desk::new();
+    let (has_succeeded, _server) =
+        rides_out_a_restart(&desk, "quorate delete --project mail --recursive User/ada", "sleep 1");
+    assert!(has_succeeded && desk.mail().lines().count() == 1);
+}
+
+#[test]
+#[should_panic(expected = "known issue 3611:")]
+fn known_issue_3611_the_export_of_a_group_that_is_written_rides_out_the_restart_of_a_single_node() {
+    let write = "quorate delete --project mail --recursive User/ada";
+    let export = "quorate export --project mail User/ada";
+    assert!(rides_out_a_restart(&Desk::new(), export, write).0, "known issue 3611: the export fails");
+}
