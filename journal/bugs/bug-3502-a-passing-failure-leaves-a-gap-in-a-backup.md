@@ -10,12 +10,12 @@
 A replica that is refilled or moved gets states and no entries. So only the old node had them, and it deleted its copy at once. For a while the check excused such gaps, and many more beside them (4580).
 
 **The fix.** The old node keeps its copy until the backup's end has passed the move. If that has not happened in 15 s, or the keeper has trouble, it adds its entries to the chain itself.
-It has not heard whether its last slots are confirmed, so from version 13 it asks the holders. Several regions leave a gap only after rounds have lacked entries for 30 s, even if all holders agree, since the keeper does not know of old copies.
-That time is kept by the node, and not by the keeper's tasks, which every error of the store ends. The check's excuse is gone.
+It has not heard whether its last slots are confirmed, so from version 13 it asks the holders. The keeper leaves a gap at once only if all regions lack the same group's entries, and a census has found no old copy with more. Otherwise they get 30 s.
+A first version had no census, and relied on those 30 s. When the store came back after longer than that, the keeper's image won the race against the old node. So the keeper now has old nodes save first. That time is kept by the node, and not by the keeper's tasks, which every error of the store ends. The check's excuse is gone.
 
-Handing the log to the successor would have needed a new format of the vote log. Having rounds fetch entries from old nodes would have needed a census of all nodes.
+Handing the log to the successor would have needed a new format of the vote log.
 
 **The test** is `the_entries_that_only_former_holders_have_leave_no_gap`.
 
-**The price.** While a backup runs, a moved shard frees its disk about 12 s later, or ten minutes if the store fails. A real gap, as after a salvage, holds the end of a backup of several regions back for 30 s.
+**The price.** While a backup runs, a moved shard frees its disk about 12 s later, or ten minutes if the store fails. Beside a silent node, a real gap holds the backup's end back for 30 s.
 Entries can still be lost for the backup if every disk that has them is lost within one round, or is out of reach for those 30 s. The backup lists that gap.

@@ -156,7 +156,8 @@ impl Backups {
         gaps
     }
 
-    /// Has one region after another make a round, until one has left out no group. `goal` is as in [`Ask`].
+    /// Has one region after another make a round, until one has left out no group. If none has, they try again after the former holders.
+    /// A gap is left only once [`is_gap_due`]. `goal` is as in [`Ask`].
     pub(super) async fn advance(
         &self,
         settings: &Settings,
@@ -166,8 +167,10 @@ impl Backups {
     ) -> Progress {
         let mut holders = writers(&self.node.map(), shard);
         let (mut trouble, asked, is_set_back) = (None, self.node.stamp(), known.is_set_back);
-        for may_leave_gap in [false, true] {
-            let mut have_left_out = Vec::new();
+        let mut has_leftovers = true;
+        for pass in 1..=3 {
+            let may_leave_gap = pass == 3;
+            let (mut have_left_out, mut reasons) = (Vec::new(), Vec::new());
             for &holder in &holders {
                 let ask = Ask { may_leave_gap, ..Ask::after(&known, settings, shard, goal) };
                 let reply = self
@@ -182,6 +185,7 @@ impl Backups {
                     }
                     Ok(progress) => {
                         have_left_out.push(holder);
+                        reasons.extend(progress.trouble.clone());
                         known = Progress { asked: known.asked, is_set_back, ..progress };
                         trouble = None;
                         known.trouble.take().unwrap_or_default()
@@ -191,12 +195,17 @@ impl Backups {
                 let name = self.node.membership().name_of(holder);
                 trouble.get_or_insert_with(|| format!("shard {} at {name}: {why}", shard.0));
             }
-            if have_left_out.is_empty()
-                || !(self.has_one_clock() || self.note_lack(shard) > AWAIT_ENTRIES_FOR)
-            {
+            if reasons.is_empty() {
                 break;
             }
-            holders = have_left_out;
+            let lacked_for = self.note_lack(shard);
+            if pass == 1 {
+                has_leftovers = !self.gather_leftovers(shard).await;
+            } else if is_gap_due(&reasons, holders.len() + usize::from(has_leftovers), lacked_for) {
+                holders = have_left_out;
+            } else {
+                break;
+            }
         }
         Progress { trouble, ..known }
     }
@@ -208,5 +217,28 @@ impl Backups {
         let since = lately.map_or(now, |seen| seen.start);
         lacking.insert(shard, since..now);
         now - since
+    }
+}
+
+/// Whether to give up on entries, after some of the `asked` replicas have left out groups for these reasons.
+fn is_gap_due(reasons: &[String], asked: usize, lacked_for: Duration) -> bool {
+    let is_unanimous = reasons.len() == asked && reasons.iter().all(|reason| *reason == reasons[0]);
+    is_unanimous || lacked_for > AWAIT_ENTRIES_FOR
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 3502.
+    #[test]
+    fn a_region_that_fails_in_passing_gets_time_to_close_a_gap() {
+        let is_due = |reasons: &[&str], seconds| {
+            is_gap_due(&Vec::from_iter(reasons.iter().map(text)), 3, Duration::from_secs(seconds))
+        };
+        assert!(is_due(&["trimmed"; 3], 0));
+        for reasons in [&["trimmed"; 2][..], &["trimmed", "trimmed", "cannot be read"]] {
+            assert!(!is_due(reasons, 10) && is_due(reasons, 40));
+        }
     }
 }

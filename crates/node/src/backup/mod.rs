@@ -105,12 +105,14 @@ pub struct Backups {
     /// From when to when this node has seen a shard's rounds leave out groups. A store that often fails must not reset that.
     lacking: Mutex<FxHashMap<Shard, std::ops::Range<Instant>>>,
     recent_tally: tokio::sync::Mutex<Option<(Instant, Answer<Tally>)>>,
+    recent_census: tokio::sync::Mutex<Option<(Instant, Arc<quorate_cluster::Census>)>>,
 }
 
 impl Backups {
     /// From now on the node follows the map's settings, and makes the rounds that it is asked for.
     pub fn start(node: &Arc<Node>) -> Arc<Backups> {
-        let (opened, followed, covered, trouble, lacking, silent, recent_tally) = Default::default();
+        let (opened, followed, covered, trouble, lacking, silent, recent_tally, recent_census) =
+            Default::default();
         let [threads, sweeping] = [THREADS, 1].map(Semaphore::new).map(Arc::new);
         let round_threads = Semaphore::new(ROUND_THREADS);
         let backups = Arc::new(Backups {
@@ -125,6 +127,7 @@ impl Backups {
             trouble,
             lacking,
             recent_tally,
+            recent_census,
         });
         let this = backups.clone();
         node.handle(Service::Backup, move |ask, _| this.clone().answer(ask));

@@ -10,10 +10,11 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use quorate_backup::{Chain, Result, Saving, Settings, Tally, TallyFile};
-use quorate_cluster::{ClusterMap, SYSTEM_GROUP};
-use quorate_protocol::{Digest, GroupId, Holder, ReplicaState, Shard, Slot};
+use quorate_cluster::{Census, ClusterMap, SYSTEM_GROUP};
+use quorate_protocol::{Digest, GroupId, Holder, NodeId, ReplicaState, Shard, Slot};
 use quorate_storage::{Reach, View};
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
@@ -26,6 +27,8 @@ const MAX_PARTING: Duration = Duration::from_secs(600);
 /// A healthy backup has passed the move by then, from the other regions' logs. That spares two nodes the loading of the chain.
 const AWAIT_ROUNDS_FOR: Duration = Duration::from_secs(15);
 const LOOK_EVERY: Duration = Duration::from_secs(2);
+/// A node that gives a shard up meanwhile is in the census as its holder.
+const CENSUS_LASTS: Duration = Duration::from_secs(10);
 
 /// A node's partings. The mover asks for them, and [`Backups`] carries them out.
 #[derive(Default)]
@@ -63,12 +66,32 @@ impl Partings {
     }
 }
 
+/// What one node asks another. The answer is a list of truth values.
+#[derive(Serialize, Deserialize)]
+enum Question {
+    /// Which of these states can a holder confirm? The old copy has not heard so of its last slots.
+    Confirm(Vec<(GroupId, (Slot, Digest))>),
+    /// Has a former holder now saved all that it can?
+    Save(Shard),
+}
+
+impl Question {
+    /// The answer is empty if there is none.
+    async fn ask(&self, node: &Node, to: NodeId, patience: Duration) -> Vec<bool> {
+        if node.membership().versions().cluster < 13 {
+            return Vec::new();
+        }
+        let question = postcard::to_stdvec(self).expect("a question is plain data").into();
+        let reply = node.call(to, Service::Parting, question, Instant::now() + patience).await;
+        reply.ok().and_then(|reply| postcard::from_bytes(&reply).ok()).unwrap_or_default()
+    }
+}
+
 fn tip_of(view: &View) -> (Slot, Digest) {
     (view.head().applied, view.milestone().digest)
 }
 
 impl Backups {
-    /// Says which of some states this holder can confirm. The old copy has not heard so of its last slots.
     pub(super) async fn answer_parting(self: Arc<Self>, question: Bytes) -> Bytes {
         let (node, deadline) = (&self.node, Instant::now() + GROUP_TIMEOUT);
         let confirms = async |(group, tip)| {
@@ -77,9 +100,14 @@ impl Backups {
                 tip_of(&view) == tip || node.store().entries_towards(&view, tip, 0).is_some()
             })
         };
-        let tips: Vec<(GroupId, (Slot, Digest))> = postcard::from_bytes(&question).unwrap_or_default();
-        let confirmed = join_all(tips.into_iter().map(confirms)).await;
-        postcard::to_stdvec(&confirmed).expect("an answer is plain data").into()
+        let answer = match (postcard::from_bytes(&question), Settings::find(&node.map().sections)) {
+            (Ok(Question::Confirm(tips)), _) => join_all(tips.into_iter().map(confirms)).await,
+            (Ok(Question::Save(shard)), Ok(Some(settings))) => {
+                vec![self.save_leftover(&settings, shard).await.is_ok()]
+            }
+            _ => Vec::new(),
+        };
+        postcard::to_stdvec(&answer).expect("an answer is plain data").into()
     }
 
     async fn part_with(&self, shard: Shard) {
@@ -93,6 +121,31 @@ impl Backups {
             }
             sleep(LOOK_EVERY).await;
         }
+    }
+
+    /// Has the nodes that still have an old copy of the shard save their entries. Returns whether it is certain that none has more.
+    pub(super) async fn gather_leftovers(&self, shard: Shard) -> bool {
+        let (census, map) = (self.recent_census().await, self.node.map());
+        let former =
+            census.replicas(shard).filter(|(node, it)| !it.is_obsolete && !map.holders(shard).contains(node));
+        let former = Vec::from_iter(former.map(|(node, _)| node));
+        let mut is_certain = map.members().all(|it| map.is_retired(it.id) || census.has_answered(it.id));
+        // One's entries may only continue another's.
+        for node in former.repeat(former.len()) {
+            is_certain &= Question::Save(shard).ask(&self.node, node, MAX_PARTING).await == [true];
+        }
+        is_certain
+    }
+
+    async fn recent_census(&self) -> Arc<Census> {
+        let mut recent = self.recent_census.lock().await;
+        if let Some((_, census)) = recent.as_ref().filter(|(taken, _)| taken.elapsed() < CENSUS_LASTS) {
+            return census.clone();
+        }
+        let map = self.node.map();
+        let nodes = Vec::from_iter(map.members().map(|it| it.id).filter(|&id| !map.is_retired(id)));
+        let census = Arc::new(self.node.membership().census(nodes, LOOK_EVERY).await);
+        recent.insert((Instant::now(), census)).1.clone()
     }
 
     /// All of a node's partings share one reading.
@@ -139,15 +192,9 @@ fn save_entries(node: &Node, mut chain: Chain, shard: Shard) -> Result<bool> {
 fn those_confirmed(node: &Node, shard: Shard, views: Vec<View>) -> Vec<View> {
     let (mut confirmed, others): (Vec<_>, Vec<_>) =
         views.into_iter().partition(|view| node.store().is_confirmed(view).unwrap_or(false));
-    if !others.is_empty() && node.membership().versions().cluster >= 13 {
-        let tips = Vec::from_iter(others.iter().map(|view| (view.group(), tip_of(view))));
-        let question = Bytes::from(postcard::to_stdvec(&tips).expect("a question is plain data"));
-        let ask = async |holder| {
-            let reply = node
-                .call(holder, Service::Parting, question.clone(), Instant::now() + 2 * GROUP_TIMEOUT)
-                .await;
-            reply.ok().and_then(|reply| postcard::from_bytes::<Vec<bool>>(&reply).ok()).unwrap_or_default()
-        };
+    if !others.is_empty() {
+        let question = Question::Confirm(others.iter().map(|view| (view.group(), tip_of(view))).collect());
+        let ask = |holder| question.ask(node, holder, 2 * GROUP_TIMEOUT);
         let answers = node.control().block_on(join_all(node.map().holders(shard).into_iter().map(ask)));
         let is_confirmed = |place| answers.iter().any(|answer| answer.get(place) == Some(&true));
         confirmed.extend(

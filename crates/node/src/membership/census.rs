@@ -45,7 +45,7 @@ impl Membership {
     }
 
     /// Asks these nodes at once, and keeps trying those that do not answer for `max_wait`.
-    pub(super) async fn census(&self, nodes: impl IntoIterator<Item = NodeId>, max_wait: Duration) -> Census {
+    pub(crate) async fn census(&self, nodes: impl IntoIterator<Item = NodeId>, max_wait: Duration) -> Census {
         let deadline = Instant::now() + max_wait;
         let ask = async |node| {
             if node == self.node.id {
