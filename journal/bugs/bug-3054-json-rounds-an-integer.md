@@ -13,4 +13,12 @@ So no list of fields is needed, and ids, limits and versions are covered too.
 
 **The cost** is one more pass over the bytes of each JSON request, which we have not measured.
 
-**What remains.** An export loses a NaN's sign and payload, since Datastore's JSON has only one NaN. Go's `math.NaN()` has a payload. So refusing those would stop ordinary exports, and a spelling of our own would make them unreadable to other tools.
+**A NaN's bits.** An export lost a NaN's sign and payload, since Datastore's JSON has only one NaN. It now gives any other one more member, `nanBits`, which `import` reads. The API's own JSON stays Google's.
+
+| Option | Why it lost |
+|---|---|
+| Refuse such an export | Go's `math.NaN()` has a payload, so ordinary exports would stop |
+| A spelling such as `"NaN(0x1)"` | No other tool could read the value, where most pass over a member |
+| Store only one NaN | Then gRPC would lose the bits too |
+
+The tests are `an_export_keeps_every_bit_of_a_nan` and `a_project_is_copied_exactly_and_parts_of_it_are_exported_and_deleted`. Each exported line is searched once, and one with a NaN is parsed again. A strict parser must be told to ignore unknown fields.

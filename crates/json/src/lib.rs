@@ -11,6 +11,7 @@
 
 #![warn(missing_docs)]
 
+mod nan;
 mod pieces;
 mod rounding;
 #[cfg(test)]
@@ -37,6 +38,9 @@ pub enum Error {
         "a number would be rounded to become an integer. Write a whole number of 64 bits, without a decimal point or an exponent"
     )]
     Rounded,
+    /// They give the bits of a NaN wrongly.
+    #[error("nanBits must be the 16 hexadecimal digits of a NaN")]
+    NanBits,
     /// They are not its protobuf form.
     #[error(transparent)]
     Protobuf(#[from] prost::DecodeError),

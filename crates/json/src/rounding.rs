@@ -33,6 +33,6 @@ fn is_rounded(number: &str) -> bool {
         && number.parse::<f64>().is_ok_and(|double| {
             double.fract() == 0.0
                 && double.abs() < 1e20
-                && digits(number) != digits(&(double as i128).to_string())
+                && digits(number) != digits(&(double as i64).to_string())
         })
 }

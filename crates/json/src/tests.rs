@@ -100,11 +100,39 @@ fn an_integer_is_exact_or_refused_and_a_double_is_the_nearest() {
         "1.00000000000000000001",
         "-9223372036854775809",
         "1e-400",
+        "9223372036854775808.0",
     ];
     for text in rounded {
         assert!(parse("integerValue", text).unwrap_err().to_string().contains("rounded"), "{text}");
         let nearest = json!(text.parse::<f64>().unwrap().to_string()).to_string();
         assert_eq!(parse("doubleValue", text).unwrap(), parse("doubleValue", &nearest).unwrap());
         assert!(parse("stringValue", &format!(r#""\":{text}""#)).unwrap().ends_with(text.as_bytes()));
+    }
+}
+
+/// Bug 3054.
+#[test]
+fn an_export_keeps_every_bit_of_a_nan() {
+    let form = Form::of("Value").unwrap();
+    for bits in [0x7ff8_u64 << 48, 0xfff8 << 48, (0x7ff8 << 48) + 1, (0x7ff0 << 48) + 1, u64::MAX] {
+        let (encoded, mut written) = ([&[3 << 3 | 1][..], &bits.to_le_bytes()].concat(), Vec::new());
+        form.write_exact_json(&encoded, &mut written).unwrap();
+        assert_eq!(form.to_exact_protobuf(&written).unwrap(), encoded);
+        assert_eq!(form.to_protobuf(&written).is_ok(), bits == 0x7ff8 << 48);
+
+        let nan: Value = serde_json::from_slice(&std::mem::take(&mut written)).unwrap();
+        let list = json!({"arrayValue": {"values": [{"doubleValue": "NaN"}, nan, value(&mut Rng::with_seed(bits), 3)]}});
+        let nested =
+            json!({"entityValue": {"properties": {"doubleValue": nan, "nanBits": list}}}).to_string();
+        form.write_exact_json(&form.to_exact_protobuf(nested.as_bytes()).unwrap(), &mut written).unwrap();
+        assert_eq!(String::from_utf8(written).unwrap(), nested);
+    }
+    for wrong in [
+        r#"{"doubleValue":"NaN","nanBits":"3ff0000000000000"}"#,
+        r#"{"doubleValue":1,"nanBits":"7ff8000000000001"}"#,
+        r#"{"doubleValue":"NaN","nanBits":1}"#,
+        r#"{"arrayValue":{"values":[{"doubleValue":"NaN","nanBits":"7ff8000000000001"},{"integerValue":9007199254740993.0}]}}"#,
+    ] {
+        form.to_exact_protobuf(wrong.as_bytes()).expect_err(wrong);
     }
 }

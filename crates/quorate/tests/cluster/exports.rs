@@ -66,6 +66,7 @@ fn odd_entities(project: &str) -> String {
         json!({ "nullValue": null }),
         json!({ "nullValue": null, "excludeFromIndexes": true }),
         json!({ "booleanValue": false }),
+        json!({ "doubleValue": "NaN", "nanBits": "fff8000000001234", "meaning": 1 }),
         json!({ "stringValue": "" }),
         json!({ "stringValue": "\0\r\n\"é\u{feff}🙂", "meaning": 15, "excludeFromIndexes": true }),
         json!({ "blobValue": "" }),

@@ -67,7 +67,7 @@ impl Chunk {
     pub fn of(results: Vec<pb::EntityResult>) -> Result<Chunk> {
         let (form, mut lines) = (Form::of("Entity").expect("Datastore has entities"), Vec::new());
         for entity in results.iter().flat_map(|result| &result.entity) {
-            form.write_json(&entity.encode_to_vec(), &mut lines)?;
+            form.write_exact_json(&entity.encode_to_vec(), &mut lines)?;
             lines.push(b'\n');
         }
         Ok(Chunk {

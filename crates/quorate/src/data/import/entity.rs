@@ -37,7 +37,7 @@ fn dimensions(key: &mut pb::Key) -> [&mut String; 3] {
 impl Parser {
     pub fn parse(&self, line: &[u8]) -> Result<Parsed> {
         let encoded =
-            Form::of("Entity").expect("Datastore has entities").to_protobuf(line).map_err(|error| {
+            Form::of("Entity").expect("Datastore has entities").to_exact_protobuf(line).map_err(|error| {
                 anyhow!(
                     "it is not an entity in Datastore's JSON form: {}",
                     error.to_string().replace("at line 1 column", "at column")
