@@ -6,8 +6,8 @@
 
 **The cause.** `Collector::finish` takes a part for cut once it has as many results as its limit.
 
-**The fix.** **This bug is open,** and no fix has been tried.
+**The fix.** A part of metadata has no results, so only the size of its names decides that.
 
-**The test.** None.
+**The test.** The test of metadata in `global_queries.rs` asks each of the three kinds with a limit of 0.
 
 **The cost.** None.

@@ -251,3 +251,11 @@ fn a_random_filter_is_read_back_and_no_part_of_its_text_panics() {
         }
     }
 }
+
+/// Bug 4733.
+#[test]
+fn a_space_without_width_is_no_part_of_a_name() {
+    for space in ['\u{180e}', '\u{200b}', '\u{2060}', '\u{feff}'] {
+        assert!(run(&gql(&format!("SELECT * FROM K{space}"))).is_err(), "{space:?}");
+    }
+}

@@ -59,7 +59,8 @@ fn take<'a>(first: char, rest: &mut &'a str) -> Result<Token<'a>, String> {
 }
 
 fn is_in_word(it: char) -> bool {
-    it.is_ascii_alphanumeric() || matches!(it, '_' | '$') || !(it.is_ascii() || it.is_whitespace())
+    let is_space = it.is_whitespace() || matches!(it, '\u{180e}' | '\u{200b}' | '\u{2060}' | '\u{feff}');
+    it.is_ascii_alphanumeric() || matches!(it, '_' | '$') || !(it.is_ascii() || is_space)
 }
 
 fn word<'a>(rest: &mut &'a str) -> &'a str {

@@ -62,7 +62,7 @@ impl Library {
         let names_a_route = || headers.all(ROUTING_HEADER).next().is_some();
         let is_routed = |grpc| has(USER_AGENT, grpc) && names_a_route();
         // A generated client gives its program each reply as it is, with every cursor.
-        let is_generated = || has(HEADER, "gapic/") && !has(HEADER, "gccl/");
+        let is_generated = || (has(HEADER, "gapic/") || has(HEADER, "gdcl/")) && !has(HEADER, "gccl/");
         match headers.all(HEADER).next().is_some() {
             _ if has(USER_AGENT, "google-cloud-ndb/") => Library::Ndb,
             false if has(USER_AGENT, "quorate-command/") => Library::Command,
@@ -203,6 +203,10 @@ mod tests {
     fn the_generated_clients_of_node_and_java_hand_out_unfinished_cursors() {
         let hands_out = |name| library("", &[name]).hands_out_unfinished_cursors();
         assert!(hands_out("gax/5.0.0 gapic/10.0.0 gl-node/20.20.2"));
+        assert!(
+            hands_out("gdcl/8.0.0 gl-node/20.20.2") && hands_out("gl-java/17.0.15 gdcl/2.7.0"),
+            "bug 4730"
+        );
         assert!(hands_out("gl-java/17.0.15 gapic/2.37.0 gax/2.76.0"));
         assert!(!hands_out("gax/5.0.0 gapic/10.0.0 gl-node/20.20.2 gccl/10.0.0"));
         assert!(!hands_out("gl-java/17.0.15 gccl/2.37.0 gax/2.76.0"));

@@ -414,6 +414,9 @@ async fn metadata_lists_the_namespaces_kinds_and_indexed_properties() {
     let of = |kind| all(kind, Vec::new(), &[]);
     assert_eq!(mail.keys(&of("__namespace__")).await, ["__namespace__/1", "__namespace__/shop"]);
     assert_eq!(mail.keys(&of("__kind__")).await, ["__kind__/Message", "__kind__/User"]);
+    for kind in ["__namespace__", "__kind__", "__property__"] {
+        assert!(mail.keys(&pb::Query { limit: Some(0), ..of(kind) }).await.is_empty(), "bug 4233");
+    }
     let partition_id = Some(pb::PartitionId { namespace_id: "shop".into(), ..Default::default() });
     let in_shop = mail.ask(&of("__kind__"), pb::RunQueryRequest { partition_id, ..Default::default() }).await;
     assert_eq!(names(&in_shop.unwrap().entity_results), ["__kind__/Other"]);

@@ -255,7 +255,10 @@ impl<'a> Collector<'a> {
                 None => self.part.figures.note_scan(false),
             }
         }
-        let is_cut = self.best.len() >= self.capacity || self.part.names.size() > self.room;
+        let is_cut = match self.global.metadata() {
+            Some(_) => self.part.names.size() > self.room,
+            None => self.best.len() >= self.capacity,
+        };
         // Some of the names are of no use without the others.
         let names = if is_cut { Names::default() } else { self.part.names };
         Part { is_cut, names, results: self.best.into_values().collect(), ..self.part }
