@@ -17,3 +17,5 @@ at most, and never delays one that takes longer by itself. A query that can retu
 **The test** is `a_long_read_is_answered_if_there_is_no_time_for_its_second_evaluation`.
 
 **The cost.** A read whose evaluation takes over 0.75 s is not checked, and less is enough if it has waited for a thread or has a short deadline. That is now a part of [bug 502](bug-502-a-bit-flips-where-one-node-works-alone.md).
+
+**Since then** [a right answer has been put first](bug-502-a-bit-flips-where-one-node-works-alone.md), and the first option has replaced this fix and its test.

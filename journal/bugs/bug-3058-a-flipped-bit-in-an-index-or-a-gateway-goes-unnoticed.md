@@ -1,6 +1,6 @@
 # Bug 3058: a flipped bit in an index or a gateway goes unnoticed
 
-**This bug is open.**
+**This bug is fixed in part.**
 
 **Who found it.** An independent audit of the documents and the journal, at `729cc945`.
 
@@ -8,6 +8,12 @@
 
 **The cause.** Neither has checksums, as rows in memory do.
 
-**What is left.** No fix has been tried yet.
+**The fix for the index.** Each entry ends with a checksum. A search ends between two entries that it has been compared with, so it is right if those two are sound. Every seek and insertion checks them, and a removal checks its own entry.
+An index that fails is dropped, another region answers that query, and the next one builds it again. A scrubber would have left a window, and checking all entries for each query would cost as much as a scan.
 
-**No test shows it.** One would have to flip a chosen bit in a running process.
+**The test** is `a_flipped_bit_in_an_entry_hides_no_group`, which flips each bit of each entry.
+
+**The cost** is 4 bytes an entry, beside about 140, and a second search of the tree for each seek.
+
+**What remains** is of the two kinds in [bug 502](bug-502-a-bit-flips-where-one-node-works-alone.md), whose test stands for it. The lists of groups beside an index, and a gateway's tables, are bookkeeping.
+A gateway passes requests and replies on as the client's own bytes, so it lengthens the two windows that no server can close. A checksum there would shorten them for calls that wait, and has not been built.

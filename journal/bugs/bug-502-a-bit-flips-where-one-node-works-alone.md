@@ -21,8 +21,9 @@ kernel always has a copy beyond them. Only a checksum from client to client ends
 The first window includes the time that a request waits as bytes, and its decoding. The second includes the time that a finished message waits for its connection. A call that is passed to its transaction's home has both windows at two nodes.
 They could be made shorter, but not closed.
 
-**A long read** goes without its second evaluation if that would take too much of its time ([1020](bug-1020-a-long-read-runs-out-of-time-in-its-check.md)). A bit that flips while it is evaluated
-can then give a wrong answer, which may also be cached until the rows that it covers change. To insist on the check was tried, and it made valid reads fail on a busy node.
+**A long read** used to go without its second evaluation, since insisting on it had made valid reads fail ([1020](bug-1020-a-long-read-runs-out-of-time-in-its-check.md)). That part is fixed. Once a read is told to hurry, after 0.5 s at most, it is certain where its batch will end.
+So its check begins then, on a second thread (`worker/long_read.rs`), and no answer leaves without it. With a spare core that costs half a second at most. Without one, a read that takes over half of its time is refused.
+The tests are `a_row_that_changes_in_a_read_with_no_time_for_its_check_is_not_served` and `a_check_that_begins_when_a_read_is_hurried_gives_the_same_answer`.
 
 **The program's own bookkeeping** is not covered either: its code, stacks, pointers and lengths, slots, ballots, the handles of transactions and blocks of ids, and the little that RocksDB holds
 [outside its cache](bug-451-a-flipped-bit-in-a-cached-key-hides-a-row.md) or on the way into a memtable. Single values among these could be given checksums, and that has not been tried. It cannot be done for all, since a check
@@ -30,4 +31,4 @@ is itself code, pointers and a result in the same memory. Each check here also a
 
 Memory with error correction is the remedy for all of these.
 
-**The tests** are `known_issue_502_a_request_that_changes_before_it_is_decoded_is_committed` and `known_issue_502_a_row_that_changes_in_a_read_with_no_time_for_its_check_is_served`.
+**The test** of what remains is `known_issue_502_a_request_that_changes_before_it_is_decoded_is_committed`.

@@ -43,8 +43,6 @@ pub enum Signal {
     Proceed,
     /// The read should return a partial batch as soon as it can, and otherwise go on.
     Hurry,
-    /// The read should hurry, and there is no time left to check its answer by a second evaluation.
-    SkipCheck,
     /// Nobody is waiting for the answer any more.
     Abandon,
 }
@@ -57,6 +55,10 @@ pub enum Stopped {
     /// The meter's owner sent [`Signal::Abandon`].
     Abandoned,
 }
+
+/// Where an evaluation ends its batch.
+#[derive(Clone, Copy)]
+pub struct Pauses(u64);
 
 /// The work that one read has done, and may do. Once a meter has stopped, it stays stopped: every loop
 /// of the read ends early, and [`read_metered`](crate::read_metered) discards what they found.
@@ -72,6 +74,7 @@ pub struct Meter<'a> {
     goes_on: Option<u64>,
     stopped: Cell<Option<Stopped>>,
     owner: &'a dyn Fn() -> Signal,
+    on_hurry: &'a dyn Fn(Pauses),
 }
 
 impl<'a> Meter<'a> {
@@ -83,13 +86,25 @@ impl<'a> Meter<'a> {
     /// A meter that allows `most` units of work, and consults `owner` at the start and then several times in a millisecond.
     pub fn new(most: u64, owner: &'a dyn Fn() -> Signal) -> Meter<'a> {
         let (spent, checked_until, hurried, went_on, goes_on, stopped) = Default::default();
-        Meter { most, spent, checked_until, hurried, went_on, goes_on, stopped, owner }
+        Meter { most, spent, checked_until, hurried, went_on, goes_on, stopped, owner, on_hurry: &|_| {} }
     }
 
-    /// A meter for evaluating a finished read again. It ends the batch where this one did, or stops at [`Signal::SkipCheck`].
+    /// A meter for evaluating a finished read again. It ends the batch where this one did.
     /// The work may differ, since the store steps over more or fewer deleted rows as it is written to and compacted.
-    pub(crate) fn again(&self) -> Meter<'a> {
-        Meter { goes_on: Some(self.went_on.get()), ..Meter::new(self.most, self.owner) }
+    pub fn again(&self) -> Meter<'a> {
+        Meter::new(self.most, self.owner).repeating(Pauses(self.went_on.get()))
+    }
+
+    /// Makes it end its batch where another evaluation does.
+    #[must_use]
+    pub fn repeating(self, Pauses(times): Pauses) -> Meter<'a> {
+        Meter { goes_on: Some(times), ..self }
+    }
+
+    /// Has it tell where its batch will end, as soon as a [`Signal::Hurry`] has decided that.
+    #[must_use]
+    pub fn when_hurried(self, on_hurry: &'a dyn Fn(Pauses)) -> Meter<'a> {
+        Meter { on_hurry, ..self }
     }
 
     /// A meter that allows `most` units of work, however long they take.
@@ -128,8 +143,8 @@ impl<'a> Meter<'a> {
         }
         match (self.owner)() {
             Signal::Proceed => {}
-            Signal::SkipCheck if self.goes_on.is_some() => return self.stop(Stopped::Abandoned),
-            Signal::Hurry | Signal::SkipCheck => self.hurried.set(true),
+            Signal::Hurry if self.hurried.replace(true) => {}
+            Signal::Hurry => (self.on_hurry)(Pauses(self.went_on.get())),
             Signal::Abandon => return self.stop(Stopped::Abandoned),
         }
         self.checked_until.set(self.most.min(spent.saturating_add(CONSULT_EVERY)));

@@ -11,7 +11,7 @@ use quorate_protocol::{Footprint, GroupId, Tenant};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-pub use self::evaluate::{Unanswered, read, read_metered};
+pub use self::evaluate::{Unanswered, compare_evaluations, evaluate_once, read, read_metered};
 pub use self::reply::Reply;
 use crate::error::require;
 use crate::lookup::{LookupKeys, count_earlier_replies, defer};
@@ -320,12 +320,21 @@ impl Read {
     /// Whether its answer is made of the group's version. That also rises when no entity changes, as when a message is sent, so
     /// neither a footprint nor a read set covers it.
     pub fn shows_version(&self) -> bool {
-        let listing = match &*self.request {
-            Request::Listing(listing) => listing,
-            Request::Aggregation(aggregation) => &aggregation.over,
-            _ => return false,
-        };
-        listing.query.history() == Some(History::Version)
+        self.listing().is_some_and(|it| it.query.history() == Some(History::Version))
+    }
+
+    /// If it asks what has been deleted since some version of a written group, that version.
+    pub fn follows_from(&self) -> Option<u64> {
+        let listing = self.listing().filter(|it| it.query.history() == Some(History::Deletions))?;
+        Some(listing.query.since()).filter(|&since| since > crate::head::UNWRITTEN)
+    }
+
+    fn listing(&self) -> Option<&Listing> {
+        match &*self.request {
+            Request::Listing(listing) => Some(listing),
+            Request::Aggregation(aggregation) => Some(&aggregation.over),
+            _ => None,
+        }
     }
 
     /// Whether its answer may be kept as a [`CachedListing`](crate::CachedListing).

@@ -11,7 +11,7 @@
 //! | The same, as a long read | about 2 s | scans of large groups |
 //!
 //! A read that ends within its budget is evaluated once more as a check, which takes as long again. A long read
-//! goes without that check if it would take too much of its time.
+//! has another thread for that (`long_read`).
 
 use std::pin::Pin;
 use std::rc::Rc;
@@ -20,10 +20,11 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use quorate_admission::{Class, Limit, Rejected, Request};
-use quorate_entity::{Meter, Reply, Signal, Stopped, Unanswered, read_metered};
+use quorate_entity::{Meter, Read, Reply, Signal, Stopped, Unanswered, read_metered};
 use quorate_protocol::Tenant;
 use quorate_storage::{Error, Reach, Store, View};
 
+use crate::long_read::read_at_length;
 use crate::{AttemptError, Permit, ReadRequest, Worker};
 
 /// The most work that a read may do on a thread that others are waiting for, in about nanoseconds.
@@ -37,9 +38,6 @@ const MEDIUM: u64 = 8 << 20;
 /// A long query returns a partial batch after this time, if it can. With its second evaluation, that is about when another
 /// region would be asked as well.
 const HURRY_AFTER: Duration = Duration::from_millis(500);
-/// A long read gives up its second evaluation after this part of the time that it had when it began. The rest is for its
-/// confirmation and its reply, and for calls that have to read more than once.
-const CHECK_WITHIN: f64 = 1.0 / 3.0;
 /// An expensive read that has no thread by then is refused, in time for its client to hear why.
 const MAX_WAIT: Duration = Duration::from_secs(3);
 /// What sending one byte of a reply costs the workers, in nanoseconds.
@@ -58,20 +56,21 @@ struct Attempt {
 
 impl Attempt {
     fn run(self, meter: &Meter) -> Result<(Result<Reply, Unanswered>, View), Error> {
+        self.run_by(|view, read| read_metered(view, view.head().applied, read, meter))
+    }
+
+    fn run_by<T>(self, read: impl FnOnce(&View, &Read) -> Result<T, Error>) -> Result<(T, View), Error> {
         let take_view = || self.store.view(self.request.group, Reach::Disk);
         let view = self.view.map_or_else(take_view, Ok)?.reaching(Reach::Disk);
-        Ok((
-            read_metered(&view, view.head().applied, &self.request.read, meter)?,
-            view.reaching(Reach::Memory),
-        ))
+        Ok((read(&view, &self.request.read)?, view.reaching(Reach::Memory)))
     }
 }
 
 /// What a long read should do once it has `taken` so much of its `time`.
 fn pace(taken: Duration, time: Duration) -> Signal {
-    if taken >= time.mul_f64(CHECK_WITHIN) {
-        Signal::SkipCheck
-    } else if taken >= HURRY_AFTER {
+    if taken >= time {
+        Signal::Abandon
+    } else if taken >= HURRY_AFTER.min(time / 3) {
         Signal::Hurry
     } else {
         Signal::Proceed
@@ -196,19 +195,27 @@ impl Worker {
             return Ok((result.map_err(|_| AttemptError::Elsewhere)?, view));
         }
         let (mut wish, start_by) = (None, deadline.min(Instant::now() + MAX_WAIT));
-        for (class, budget) in [(Class::MediumRead, MEDIUM), (Class::LongRead, Meter::MAX_WORK)] {
+        for class in [Class::MediumRead, Class::LongRead] {
             let attempt = attempt();
             let asked = Request::new(class, request.read.tenant()).holding(request.read.size()).by(start_by);
             let done = self.run_in_background(asked, move |is_abandoned| {
                 let began = Instant::now();
                 let time = deadline.saturating_duration_since(began);
-                attempt.run(&Meter::new(budget, &|| match began.elapsed() {
-                    taken if is_abandoned() || taken >= time => Signal::Abandon,
-                    taken if budget > MEDIUM => pace(taken, time),
-                    _ => Signal::Proceed,
-                }))
+                let owner = || match pace(began.elapsed(), time) {
+                    _ if is_abandoned() => Signal::Abandon,
+                    Signal::Hurry if class == Class::MediumRead => Signal::Proceed,
+                    signal => signal,
+                };
+                let mut beside = Duration::ZERO;
+                let done = match class {
+                    Class::MediumRead => attempt.run(&Meter::new(MEDIUM, &owner)),
+                    _ => attempt.run_by(|view, read| read_at_length(view, read, &owner, &mut beside)),
+                };
+                (done, beside)
             });
-            match self.or_fail(done.await?)? {
+            let (done, beside) = done.await?;
+            self.admission().charge(class, request.read.tenant(), beside);
+            match self.or_fail(done)? {
                 (Ok(reply), view) => return Ok((reply, view)),
                 (Err(Unanswered { why: Stopped::Abandoned, .. }), _) => {
                     return Err(Rejected::new(class, Limit::Quota).into());

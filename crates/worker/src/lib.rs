@@ -36,6 +36,7 @@ mod group_commit;
 mod intents;
 mod jobs;
 mod links;
+mod long_read;
 mod mailbox;
 mod owners;
 mod past;

@@ -39,7 +39,7 @@ impl Query {
     }
 
     /// The version above which all of its results are, or zero.
-    fn since(&self) -> u64 {
+    pub fn since(&self) -> u64 {
         let of_clause = |clause: &Vec<_>| {
             let bounds = conditions_on(clause, VERSION_PROPERTY).filter_map(|on| match on.test {
                 Test::Above => ordered::as_integer(&on.value),

@@ -29,25 +29,40 @@ pub fn read<R: Rows>(rows: &R, applied: Slot, read: &Read) -> Result<Reply, R::E
 /// Answers from `rows`, which show the log up to `applied`, unless `meter` stops first.
 ///
 /// Nothing has a checksum between the rows and the reply, so the read is evaluated twice. If the two replies differ, the
-/// result is one that is not [sound](Reply::is_sound). The meter counts only the first evaluation. If its owner stops the
-/// second, the first reply is returned unchecked, since a check must not fail a read that has been answered in time.
+/// result is one that is not [sound](Reply::is_sound). The meter counts only the first evaluation.
 pub fn read_metered<R: Rows>(
     rows: &R,
     applied: Slot,
     read: &Read,
     meter: &Meter,
 ) -> Result<Result<Reply, Unanswered>, R::Error> {
-    let reply = answer(rows, applied, read, meter)?;
-    if let Some(why) = meter.stopped() {
-        return Ok(Err(Unanswered { why, work: reply.work, wish: reply.wish }));
+    match evaluate_once(rows, applied, read, meter)? {
+        Ok(reply) => Ok(compare_evaluations(reply, evaluate_once(rows, applied, read, &meter.again())?)),
+        unanswered => Ok(unanswered),
     }
-    let again = meter.again();
-    let second = answer(rows, applied, read, &again)?;
-    Ok(match again.stopped() {
-        None if !reply.is_same_as(&second) => Ok(Reply { work: reply.work, ..Reply::default() }),
-        None | Some(Stopped::Abandoned) => Ok(reply),
-        Some(why @ Stopped::Work) => Err(Unanswered { why, work: reply.work, wish: reply.wish }),
+}
+
+/// One of the two evaluations of [`read_metered`].
+pub fn evaluate_once<R: Rows>(
+    rows: &R,
+    applied: Slot,
+    read: &Read,
+    meter: &Meter,
+) -> Result<Result<Reply, Unanswered>, R::Error> {
+    let reply = answer(rows, applied, read, meter)?;
+    Ok(match meter.stopped() {
+        Some(why) => Err(Unanswered { why, work: reply.work, wish: reply.wish }),
+        None => Ok(reply),
     })
+}
+
+/// What comes of both.
+pub fn compare_evaluations(first: Reply, second: Result<Reply, Unanswered>) -> Result<Reply, Unanswered> {
+    match second {
+        Ok(second) if first.is_same_as(&second) => Ok(first),
+        Ok(_) => Ok(Reply { work: first.work, ..Reply::default() }),
+        Err(Unanswered { why, .. }) => Err(Unanswered { why, work: first.work, wish: first.wish }),
+    }
 }
 
 /// The reply is incomplete if `meter` has stopped.
@@ -57,12 +72,7 @@ pub(crate) fn answer<R: Rows>(
     read: &Read,
     meter: &Meter,
 ) -> Result<Reply, R::Error> {
-    let listing = match &*read.request {
-        Request::Listing(listing) => Some(&**listing),
-        Request::Aggregation(aggregation) => Some(&aggregation.over),
-        _ => None,
-    };
-    let Some((listing, history)) = listing.and_then(|it| Some((it, it.query.history()?))) else {
+    let Some((listing, history)) = read.listing().and_then(|it| Some((it, it.query.history()?))) else {
         return answer_from(rows, applied, read, meter);
     };
     Ok(match listing.rows_of(history, rows, read.options.may_lag, meter)? {
@@ -70,8 +80,7 @@ pub(crate) fn answer<R: Rows>(
         None => {
             let HeadSummary { version, is_unfinished, .. } = HeadSummary::load(rows)?;
             let (slot, work) = (applied, meter.spent());
-            Reply { is_too_far_behind: true, slot, version, is_unfinished, work, ..Reply::default() }
-                .sealed(read)
+            Reply { slot, version, is_unfinished, work, ..Reply::default() }.out_of_range(read)
         }
     })
 }

@@ -55,6 +55,13 @@ impl Reply {
     /// Several clients refuse a message of over 4 MiB. This leaves room for the id of a transaction.
     pub const MAX_BYTES: usize = (4 << 20) - 1024;
 
+    /// What takes its place if the group cannot tell what it has deleted since the version that `read` names.
+    #[must_use]
+    pub fn out_of_range(self, read: &Read) -> Reply {
+        let Reply { slot, version, is_unfinished, work, .. } = self;
+        Reply { is_too_far_behind: true, slot, version, is_unfinished, work, ..Reply::default() }.sealed(read)
+    }
+
     /// Gives it its checksums, once `read` has been answered.
     pub(crate) fn sealed(self, read: &Read) -> Reply {
         Reply { request: read.checksum(), checksum: self.checksum(), ..self }
@@ -79,7 +86,8 @@ impl Reply {
         if self.is_too_far_behind {
             return Err(Invalid::OutOfRange(format!(
                 "the group cannot tell what has been deleted since that version. It is too far behind, since only the last \
-                 {KEPT_DELETIONS} deletions are kept, or it is not one of this group's. Read all the entities again"
+                 {KEPT_DELETIONS} deletions are kept, or it is not one of this group's, or an operator may have taken \
+                 writes back since. Read all the entities again"
             )));
         }
         require!(

@@ -147,13 +147,13 @@ fn a_row_that_changes_while_a_read_is_evaluated_is_not_served() {
     }
 }
 
+/// Bug 502. The owner is asked at the start of each evaluation.
 #[test]
-#[should_panic(expected = "known issue 502:")]
-fn known_issue_502_a_row_that_changes_in_a_read_with_no_time_for_its_check_is_served() {
-    let (replica, read) = (with_ada(), lookup(&["User/ada"]));
-    let rows = Flipping { rows: &replica, copies_to_go: Cell::new(0) };
-    let reply = read_metered(&rows, replica.applied, &read, &Meter::new(u64::MAX, &|| Signal::SkipCheck));
-    assert!(!reply.unwrap().unwrap().answers(&read), "known issue 502: a changed row is served");
+fn a_row_that_changes_in_a_read_with_no_time_for_its_check_is_not_served() {
+    let (replica, read, signal) = (with_ada(), lookup(&["User/ada"]), Cell::new(Signal::Hurry));
+    let (rows, owner) =
+        (Flipping { rows: &replica, copies_to_go: Cell::new(0) }, || signal.replace(Signal::Abandon));
+    assert!(read_metered(&rows, replica.applied, &read, &Meter::new(u64::MAX, &owner)).unwrap().is_err());
 }
 
 /// The changed request is byte for byte one that another client might have sent, so no server can refuse it.

@@ -91,26 +91,22 @@ fn every_kind_of_long_read_is_counted_and_stops_when_it_is_told() {
     }
 }
 
-/// Bug 1020. The owner's time is counted in its looks, and the read has half as much again as one evaluation takes.
+/// Bugs 502 and 1020. The check of a long read begins while that is still running, and so must know where its batch will end.
 #[test]
-fn a_long_read_is_answered_if_there_is_no_time_for_its_second_evaluation() {
-    let (replica, looks) = (dear_group(8), Cell::new(0));
-    let read = Read::aggregation(scope(), None, aggregation(dear_query(), "tags")).unwrap().1;
-    let answer_with = |signal_at: &dyn Fn(u32) -> Signal| {
-        looks.set(0);
-        let owner = || signal_at(looks.replace(looks.get() + 1));
-        replica.metered(&read, &Meter::new(Meter::MAX_WORK, &owner)).unwrap().body
-    };
-    let (checked, one_evaluation) = (answer_with(&|_| Signal::Proceed), looks.get() / 2);
-    let time = one_evaluation * 3 / 2;
-    for skip_from in [1, one_evaluation + 2] {
-        let signal_at = |look| match look {
-            _ if look >= time => Signal::Abandon,
-            _ if look >= skip_from => Signal::SkipCheck,
-            _ => Signal::Proceed,
+fn a_check_that_begins_when_a_read_is_hurried_gives_the_same_answer() {
+    let replica = dear_group(8);
+    let count = Read::aggregation(scope(), None, aggregation(dear_query(), "tags")).unwrap().1;
+    for (read, hurry_from) in
+        [count, listing(&dear_query())].iter().flat_map(|it| [0, 3, 20].map(|look| (it, look)))
+    {
+        let (looks, check) = (Cell::new(0), Cell::new(None));
+        let owner =
+            || if looks.replace(looks.get() + 1) >= hurry_from { Signal::Hurry } else { Signal::Proceed };
+        let begin = |pauses| {
+            check.set(replica.metered(read, &Meter::allowing(Meter::MAX_WORK).repeating(pauses)).ok())
         };
-        assert_eq!(answer_with(&signal_at), checked);
-        assert_eq!(looks.get(), skip_from.max(one_evaluation) + 1, "it has gone on checking");
+        let first = replica.metered(read, &Meter::new(Meter::MAX_WORK, &owner).when_hurried(&begin));
+        assert_eq!(first.unwrap().body, check.take().unwrap().body);
     }
 }
 

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Bound;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -46,6 +46,8 @@ pub struct Index {
     bytes: AtomicUsize,
     /// `None` if it has outgrown the memory.
     content: Mutex<Option<Content>>,
+    /// A bit has flipped in one of its entries, so the next query builds it again.
+    is_damaged: AtomicBool,
 }
 
 #[derive(Default)]
@@ -66,21 +68,37 @@ struct Content {
     bytes: usize,
 }
 
-/// An [entry](GlobalIndex), a byte that is not `0xff`, and its group's id.
+/// An [entry](GlobalIndex), a byte that is not `0xff`, its group's id, and a checksum of those.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Entry(Arc<[u8]>);
 
+type Checksum = [u8; 4];
+
+fn checksum(bytes: &[u8]) -> Checksum {
+    (xxhash_rust::xxh3::xxh3_64(bytes) as u32).to_le_bytes()
+}
+
 impl Entry {
     fn new(columns: &[u8], group: GroupId) -> Entry {
-        Entry([columns, &[0], &group.0].concat().into())
+        let mut bytes = [columns, &[0], &group.0].concat();
+        bytes.extend(checksum(&bytes));
+        Entry(bytes.into())
+    }
+
+    fn content(&self) -> &[u8] {
+        &self.0[..self.0.len() - size_of::<Checksum>()]
+    }
+
+    fn is_sound(&self) -> bool {
+        self.0.ends_with(&checksum(self.content()))
     }
 
     pub fn columns(&self) -> &[u8] {
-        &self.0[..self.0.len() - 1 - size_of::<GroupId>()]
+        &self.0[..self.content().len() - 1 - size_of::<GroupId>()]
     }
 
     pub fn group(&self) -> GroupId {
-        GroupId(*self.0.last_chunk().expect("an entry ends with its group"))
+        GroupId(*self.content().last_chunk().expect("an entry ends with its group"))
     }
 
     /// The least bytes that come after it.
@@ -167,6 +185,9 @@ impl Indexes {
             self.make_room().0
         };
         let result = content.catch_up(inquiry, definition, shards, &has_room);
+        if matches!(result, Err(Ending::Overrun)) {
+            return Err(index.discard(&mut guard));
+        }
         let receipt = Receipt {
             index: Arc::downgrade(&index),
             version: content.version,
@@ -182,8 +203,9 @@ impl Indexes {
 
     fn find(&self, store: &Store, definition: &GlobalIndex) -> Arc<Index> {
         let mut all = self.0.lock();
-        if let Some((index, used)) =
-            all.get_mut(definition).filter(|(index, _)| index.watch.weight().is_some())
+        if let Some((index, used)) = all
+            .get_mut(definition)
+            .filter(|(index, _)| index.watch.weight().is_some() && !index.is_damaged.load(Relaxed))
         {
             *used = Instant::now();
             return index.clone();
@@ -191,7 +213,13 @@ impl Indexes {
         let watch =
             store.watch(&definition.row_prefix(), Some(definition.realm()), Keeps::Ids(MAX_CHANGED_GROUPS));
         let content = Mutex::new(Some(Content::default()));
-        let index = Arc::new(Index { definition: definition.clone(), watch, bytes: 0.into(), content });
+        let index = Arc::new(Index {
+            definition: definition.clone(),
+            watch,
+            bytes: 0.into(),
+            content,
+            is_damaged: false.into(),
+        });
         let _replaced = all.insert(definition.clone(), (index.clone(), Instant::now()));
         drop(all);
         index
@@ -231,14 +259,32 @@ impl Index {
 
     /// The first entry from `start` on, if it comes before `end`.
     pub fn first_in(&self, start: &[u8], end: &[u8]) -> Result<Option<Entry>, Ending> {
-        let content = self.content.lock();
-        let entries = &content.as_ref().ok_or(Ending::Overrun)?.entries;
-        let first = entries.range::<[u8], _>((Bound::Included(start), Bound::Unbounded)).next();
-        Ok(first.filter(|entry| &entry.0[..] < end).cloned())
+        let mut content = self.content.lock();
+        match content.as_ref().ok_or(Ending::Overrun)?.seek(start) {
+            Ok(first) => Ok(first.filter(|entry| &entry.0[..] < end).cloned()),
+            Err(_) => Err(self.discard(&mut content)),
+        }
+    }
+
+    fn discard(&self, content: &mut Option<Content>) -> Ending {
+        tracing::error!(
+            "an index has changed in memory, and is built again; this machine's memory may be bad"
+        );
+        self.is_damaged.store(true, Relaxed);
+        *content = None;
+        Ending::Overrun
     }
 }
 
 impl Content {
+    /// The first entry from `start` on. A search ends between two entries that it has been compared with, so if those
+    /// are sound, no flipped bit has misled it.
+    fn seek(&self, start: &[u8]) -> Result<Option<&Entry>, Ending> {
+        let before = self.entries.range::<[u8], _>((Bound::Unbounded, Bound::Excluded(start))).next_back();
+        let first = self.entries.range::<[u8], _>((Bound::Included(start), Bound::Unbounded)).next();
+        before.into_iter().chain(first).all(Entry::is_sound).then_some(first).ok_or(Ending::Overrun)
+    }
+
     fn size(&self) -> usize {
         let groups = self.unindexed.capacity() + self.unconfirmed.capacity();
         self.bytes + groups * BYTES_PER_GROUP + self.unread.capacity() * size_of::<GroupId>()
@@ -266,7 +312,7 @@ impl Content {
                         return Ok(false);
                     }
                 }
-                self.read(inquiry.store, definition, group).map_err(Ending::Failed)?;
+                self.read(inquiry.store, definition, group)?;
                 self.unread.pop();
             } else if let Some(shard) = wanted.find(|shard| !self.shards.contains(shard)) {
                 let (groups, emptied_by) =
@@ -282,7 +328,7 @@ impl Content {
     }
 
     /// Replaces a group's entries by those of its present state.
-    fn read(&mut self, store: &Store, definition: &GlobalIndex, group: GroupId) -> Result<(), Error> {
+    fn read(&mut self, store: &Store, definition: &GlobalIndex, group: GroupId) -> Result<(), Ending> {
         let mut look = || {
             let view = store.view(group, Reach::Sweep)?;
             let entries = definition.entries(&view, group, MAX_BYTES_OF_GROUP)?;
@@ -293,26 +339,63 @@ impl Content {
         };
         let (entries, unconfirmed) = match look() {
             Err(Error::GroupDamaged(_)) => (None, None),
-            result => result?,
+            result => result.map_err(Ending::Failed)?,
         };
-        for entry in self.of_group.remove(&group).unwrap_or_default() {
-            self.bytes -= entry.size();
-            self.entries.remove(&entry);
-        }
         self.unindexed.remove(&group);
         self.unconfirmed.remove(&group);
         self.readings += 1;
-        let Some(entries) = entries else {
-            self.unindexed.insert(group);
-            return Ok(());
-        };
-        self.unconfirmed.extend(unconfirmed.map(|slot| (group, (slot, self.readings))));
-        if !entries.is_empty() {
-            let entries: Box<[_]> = entries.iter().map(|columns| Entry::new(columns, group)).collect();
-            self.bytes += entries.iter().map(Entry::size).sum::<usize>();
-            self.entries.extend(entries.iter().cloned());
-            self.of_group.insert(group, entries);
+        match entries {
+            Some(_) => self.unconfirmed.extend(unconfirmed.map(|slot| (group, (slot, self.readings)))),
+            None => _ = self.unindexed.insert(group),
         }
+        self.replace(group, &entries.unwrap_or_default())
+    }
+
+    /// It fails as [`Content::seek`] does, since an entry that a flipped bit has misplaced could never be found.
+    fn replace(&mut self, group: GroupId, entries: &[Vec<u8>]) -> Result<(), Ending> {
+        for entry in self.of_group.remove(&group).unwrap_or_default() {
+            self.bytes -= entry.size();
+            (entry.is_sound() && self.entries.remove(&entry)).then_some(()).ok_or(Ending::Overrun)?;
+        }
+        let entries: Box<[_]> = entries.iter().map(|columns| Entry::new(columns, group)).collect();
+        for entry in &entries {
+            self.seek(&entry.0)?;
+            self.bytes += entry.size();
+            self.entries.insert(entry.clone());
+        }
+        self.of_group.extend((!entries.is_empty()).then_some((group, entries)));
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::FileExt;
+
+    use super::*;
+
+    /// Bug 3058.
+    #[test]
+    fn a_flipped_bit_in_an_entry_hides_no_group() {
+        const GROUPS: u8 = 40;
+        let memory = std::fs::File::options().write(true).open("/proc/self/mem").unwrap();
+        let add = |content: &mut Content, number: u8| content.replace(GroupId([number; 16]), &[vec![number]]);
+        let bits = 8 * Entry::new(&[0], GroupId::default()).0.len();
+        for (victim, bit) in (0..GROUPS.into()).flat_map(|victim| (0..=bits).map(move |bit| (victim, bit))) {
+            let mut content = Content::default();
+            assert!((0..GROUPS).all(|number| add(&mut content, 2 * number).is_ok()));
+            if let Some(byte) = content.entries.iter().nth(victim).unwrap().0.get(bit / 8) {
+                memory.write_all_at(&[byte ^ 1 << (bit % 8)], std::ptr::from_ref(byte) as u64).unwrap();
+            }
+            let content = std::hint::black_box(&mut content);
+            let mut is_noticed = add(content, GROUPS + 1).is_err();
+            for number in (0..GROUPS).map(|it| 2 * it).chain((!is_noticed).then_some(GROUPS + 1)) {
+                match content.seek(&[number]) {
+                    Ok(found) => assert_eq!(found.map(Entry::group), Some(GroupId([number; 16]))),
+                    Err(_) => is_noticed = true,
+                }
+            }
+            assert_eq!(is_noticed, bit < bits);
+        }
     }
 }
