@@ -158,6 +158,12 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "The backup lacks the last {{ $value }} s of writes. `quorate backup status` says why."
+      - alert: QuorateBackgroundWorkFails
+        expr: quorate_failing_background_tasks > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Some background work of {{ $labels.instance }} keeps failing. `quorate status` says which, and why."
       - alert: QuorateCertificateExpiresSoon
         expr: quorate_certificate_seconds_left < 60 * 86400
         labels: { severity: warning }

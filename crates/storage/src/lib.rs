@@ -14,6 +14,7 @@
 
 mod cached;
 mod checkpoint;
+pub mod chores;
 mod damage;
 mod diverged;
 mod engine;

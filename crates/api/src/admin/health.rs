@@ -72,6 +72,7 @@ fn trouble(member: &Member) -> Option<&'static str> {
         (status.stopped_groups.count > 0, "has stopped groups"),
         (status.damage.damaged_groups > 0, "has damaged groups"),
         (status.stale_groups >= FAR_BEHIND || status.waiting_for.contains_key(CATCHING_UP), "is catching up"),
+        (status.failing.as_ref().is_some_and(|it| !it.is_empty()), "has background work that fails"),
     ];
     troubles.into_iter().find_map(|(applies, trouble)| applies.then_some(trouble))
 }

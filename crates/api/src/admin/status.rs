@@ -110,6 +110,9 @@ pub struct NodeStatus {
     pub calls: Calls,
     /// The hot groups among those that it leads.
     pub hot: Vec<Hot>,
+    /// Its background work that has been failing for long, and why. Nodes of version 12 do not tell.
+    #[serde(default, deserialize_with = "crate::wire::unless_absent")]
+    pub failing: Option<Vec<String>>,
 }
 
 /// A group that takes more than about 20 transactions a second.
@@ -256,6 +259,7 @@ pub async fn of_node(node: &Arc<Node>) -> NodeStatus {
         disk_free_bytes: node.disk_space().await.map(|space| space.free),
         indexes,
         calls: Calls::so_far(),
+        failing: Some(quorate_storage::chores::lasting_failures()),
         hot: report.hot.iter().filter(|it| it.leader == node.id().region).map(|it| hot(node, it)).collect(),
     }
 }

@@ -33,6 +33,9 @@ pub async fn scrape(
     page.one("kept_store_bytes", "What those take.", kept.iter().map(|store| store.bytes).sum::<u64>());
     let help = "For how long the backup has lacked acknowledged writes. NaN without one, and unless this node holds shard 0.";
     page.one("backup_lag_seconds", help, backups.lag().map_or(f64::NAN, |lag| lag.as_secs_f64()));
+    let help =
+        "The kinds of background work that have been failing for over 10 s. `quorate status` says why.";
+    page.one("failing_background_tasks", help, quorate_storage::chores::lasting_failures().len());
     page.replicas(&report);
     page.work(&report);
     page.divergence(&report);

@@ -78,10 +78,12 @@ async fn keep_certificate(node: &Node, tls: &Mutex<Option<TlsAcceptor>>) {
     loop {
         tokio::select! {
             _ = day.tick() => tls::expiry_warning(node).into_iter().for_each(|it| tracing::warn!("{it}")),
-            _ = reload.tick() => match tls::reload(node.config()) {
-                Ok(fresh) => *tls.lock() = fresh,
-                Err(error) => tracing::warn!(%error, "the old certificate stays in use"),
-            },
+            _ = reload.tick() => {
+                let fresh = tls::reload(node.config()).map_err(|error| format!("{error}; the old certificate stays in use"));
+                if let Some(fresh) = quorate_storage::chores::note("reloading the certificate", fresh) {
+                    *tls.lock() = fresh;
+                }
+            }
         }
     }
 }

@@ -13,9 +13,11 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use quorate_cluster::Member;
 use quorate_protocol::RegionId;
+use quorate_storage::chores;
 use quorate_storage::{Error, Store};
 use quorate_transport::peers::{Addresses, Arrivals};
 use rand::seq::IteratorRandom;
+use tokio::task::spawn_blocking;
 
 use super::Membership;
 
@@ -86,14 +88,18 @@ impl Membership {
                     (self.node.store.clone(), (self.node.peers.addresses(), self.node.peers.arrivals()));
                 if known != saved {
                     let save = move || save_addresses(&store, &known).map(|()| known);
-                    if let Ok(Ok(known)) = tokio::task::spawn_blocking(save).await {
+                    if let Ok(Some(known)) =
+                        spawn_blocking(|| chores::note("saving the peers' addresses", save())).await
+                    {
                         saved = known;
                     }
                 }
                 let (store, moves) = (self.node.store.clone(), self.node.peers.seen_moves());
                 if moves != saved_moves {
                     let save = move || save_moves(&store, &moves).map(|()| moves);
-                    if let Ok(Ok(moves)) = tokio::task::spawn_blocking(save).await {
+                    if let Ok(Some(moves)) =
+                        spawn_blocking(|| chores::note("saving the peers' moves", save())).await
+                    {
                         saved_moves = moves;
                     }
                 }

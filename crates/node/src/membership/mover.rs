@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use quorate_cluster::{ClusterMap, Place, SYSTEM_GROUP, Step, has_been_succeeded};
 use quorate_protocol::{Host, Mandate, NodeId, Shard};
+use quorate_storage::chores;
 use quorate_worker::Driver;
 
 use super::Membership;
@@ -47,8 +48,7 @@ impl Membership {
         let (mut round, mut backup) = (None, BeforeMoves::default());
         while !self.node.workers.failure().has_happened() {
             let map = self.map();
-            if let Err(error) = self.follow(&map, &mut round, &mut backup).await {
-                tracing::debug!(%error, "cannot change the map now");
+            if chores::note("moving shards", self.follow(&map, &mut round, &mut backup).await).is_none() {
                 self.help_the_map_back().await;
             }
             let is_involved = |place: Place| {

@@ -65,7 +65,9 @@ impl Router {
             let senders = &router.couriers.senders;
             let next = || senders.borrow_mut().get_mut(&sender)?.take();
             while let Some(version) = next() {
-                _ = deliver(&Round::of(&router), sender, version).await;
+                if let Err(error) = deliver(&Round::of(&router), sender, version).await {
+                    tracing::debug!(%error, %sender, "a delivery has failed");
+                }
             }
             senders.borrow_mut().remove(&sender);
         });

@@ -6,7 +6,9 @@ use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use prometheus::{IntGaugeVec, register_int_gauge_vec};
+use quorate_protocol::GroupId;
 use quorate_route::{ROUTE_TIMEOUT, Settler};
+use quorate_storage::chores;
 use quorate_txn::spanning::{finish, settle};
 use quorate_worker::{Debt, Debts};
 use tokio::task::spawn_local;
@@ -56,6 +58,17 @@ impl<K: Ord> Agenda<K> {
     }
 }
 
+impl<T> Agenda<(GroupId, T)> {
+    /// Fails if the last pass has found debts that the replicas should have ended by now. Any region may end one, so this
+    /// goes by what is left, and not by this node's own attempts.
+    fn check_progress(&self) -> Result<(), String> {
+        let mut stuck = self.earlier.iter().filter(|(_, (seen, _))| seen.elapsed() > 2 * PATIENCE);
+        stuck.next().map_or(Ok(()), |((group, _), _)| {
+            Err(format!("group {group} and {} more make no progress", stuck.count()))
+        })
+    }
+}
+
 impl Router {
     pub(super) async fn keep_finishing(self: Rc<Self>) {
         let patience = PATIENCE + LOOK_EVERY * self.replicas().me.region.index() as u32;
@@ -81,6 +94,9 @@ impl Router {
             senders.end_pass();
             overdue.set(locks.end_pass() as i64);
             queued.set(letters as i64);
+            let worker = self.worker().index();
+            chores::note(&format!("delivering messages at worker {worker}"), senders.check_progress());
+            chores::note(&format!("finishing transactions at worker {worker}"), locks.check_progress());
         }
     }
 
@@ -89,10 +105,11 @@ impl Router {
         let router = self.clone();
         spawn_local(async move {
             let logs = &Settler(&router.routes, Instant::now() + 2 * ROUTE_TIMEOUT);
-            match others {
+            let ending = match others {
                 Some(others) => finish(logs, holder, &others, known).await,
                 None => settle(logs, holder, group).await,
-            }
+            };
+            ending.inspect_err(|error| tracing::debug!(%error, %group, "a transaction could not be finished"))
         });
     }
 }

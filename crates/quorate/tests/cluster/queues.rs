@@ -102,6 +102,23 @@ async fn with_a_silent_receiver() -> (Rig, Client, i64) {
     (rig, home, (1..).find(|it| !is_at_first_nodes(it)).unwrap())
 }
 
+/// Bug 4680.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_delivery_that_keeps_failing_shows_in_the_status_and_the_metrics() {
+    let (rig, home, silent) = with_a_silent_receiver().await;
+    let sender = key(&[("User", (1..).find(is_at_first_nodes).unwrap())]);
+    let letter = send(sender, upsert(key(&[("User", silent), ("Late", 1)])));
+    eventually("it is sent", async || home.commit(None, vec![letter.clone()]).await.is_ok()).await;
+    let failing = async || crate::rig::metric(&rig.nodes[0], "quorate_failing_background_tasks").await;
+    tokio::time::sleep(std::time::Duration::from_secs(15)).await;
+    eventually("the metric rises", async || failing().await > 0).await;
+    let status = || String::from_utf8(rig.try_command("status").stdout).unwrap();
+    eventually("the status tells", async || status().contains("delivering messages")).await;
+    rig.mend().await;
+    await_arrival(&home, "Late", 1).await;
+    eventually("the metric falls", async || failing().await == 0).await;
+}
+
 /// Bug 4006. If each page waited for the silent receiver, the others' messages would take five minutes.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_silent_receiver_holds_up_only_its_own_messages() {

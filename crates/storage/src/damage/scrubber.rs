@@ -64,10 +64,7 @@ pub fn run(parts: &Parts) {
     while parts.engine.findings.alarm.wait_until(Instant::now() + rest)
         && parts.engine.check_writable().is_ok()
     {
-        rest = scrubber.work().unwrap_or_else(|error| {
-            tracing::warn!(%error, "the scrubber's work failed, and will be tried again");
-            10 * RETRY_AFTER
-        });
+        rest = crate::chores::note("scrubbing", scrubber.work()).unwrap_or(10 * RETRY_AFTER);
     }
 }
 

@@ -223,10 +223,7 @@ impl Maintenance {
                 }
                 let may_run = task.outlives_failure || self.parts.engine.check_writable().is_ok();
                 let rest = if may_run { (task.step)(self) } else { Ok(Rest::until_woken(Duration::ZERO)) };
-                let rest = rest.unwrap_or_else(|error| {
-                    tracing::warn!(%error, task = task.name, "background work failed, and will be tried again");
-                    Rest::exactly(IDLE_ROUND)
-                });
+                let rest = crate::chores::note(task.name, rest).unwrap_or(Rest::exactly(IDLE_ROUND));
                 (*earliest, *latest) = (Instant::now() + rest.least, Instant::now() + rest.most);
             }
             let next = schedule.iter().map(|(_, latest)| *latest).min().expect("there are tasks");
