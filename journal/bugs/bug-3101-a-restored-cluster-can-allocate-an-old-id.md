@@ -1,6 +1,6 @@
 # Bug 3101: a restored cluster can allocate an old id
 
-**This bug is open.**
+**This bug is fixed in part.**
 
 **Who found it.** An independent audit of the documents and the journal, at `729cc945`.
 
@@ -8,6 +8,12 @@
 
 **The cause.** A new cluster begins at a random one of 2^31 blocks of ids, and knows only the blocks that the backup has.
 
-**What is left.** No fix has been tried yet.
+**The fix.** Whenever a cluster takes a block, it marks that *tract* of 65,536 blocks and the next with its name. A restore keeps the marks, and a counter passes over tracts that have another's. So the two clusters share no id while the old one stays within those.
 
-**No test shows it.** The overlap takes a small chance, which a test cannot steer.
+Giving the new cluster the old counter and a fixed step would have made two restores of one backup collide.
+
+**The test** is the end of `a_counter_that_comes_to_claimed_blocks_passes_over_them`.
+
+**The cost** is two more commits, beside the claim, for each 2^20 ids and each worker's start.
+
+**What remains.** A new cluster cannot avoid what it has no trace of: an original that had taken no block under version 13 by the backup's end, whose counter was salvaged afterwards, or that it was not restored from. The chance is as before, about one in 2^31 for each block that either has taken. No test can steer it.

@@ -19,7 +19,7 @@ use quorate_worker::in_own_task;
 use tokio::sync::Mutex;
 use tonic::Status;
 
-use super::reservations::MAX_CHECKED;
+use super::reservations::{MAX_CHECKED, TRACT};
 use super::{Call, invalid};
 use crate::message::Message;
 use crate::transaction::unguessable;
@@ -33,8 +33,6 @@ pub(super) const BLOCK: i64 = 1 << 20;
 const BLOCKS: i64 = COUNTED / BLOCK;
 /// How many blocks a salvage passes over. No id comes twice unless a cluster takes half as many, or has 20 salvages.
 const SALVAGE_STEP: i64 = 1 << 26;
-/// The most blocks that are passed over for one that is claimed.
-const MAX_STRIDE: i64 = 1 << 16;
 const COUNTER: GroupId = quorate_node::ID_COUNTER_GROUP;
 /// How long to wait behind a call that is fetching a block.
 const MAX_WAIT_FOR_BLOCK: Duration = Duration::from_secs(1);
@@ -107,10 +105,12 @@ impl Call<'_> {
         let mut stride = 1;
         loop {
             let block = self.next_block(stride).await?;
-            if self.claim(&block).await? {
-                return Ok(block);
-            }
-            stride = (4 * stride).min(MAX_STRIDE);
+            let name = self.node.map().creation.cluster as i64;
+            stride = match tokio::try_join!(self.mark_tracts(&block, name), self.claim(&block))? {
+                (true, true) => return Ok(block),
+                (true, false) => (4 * stride).min(TRACT),
+                (false, _) => TRACT,
+            };
         }
     }
 
@@ -236,12 +236,17 @@ mod tests {
                 }
                 starts.insert(call.take_block().await.unwrap().start);
             }
+            // Bug 3101. The counter is just behind the last block that a backup knows of.
+            let originals = call.next_block(4 * TRACT).await.unwrap();
+            assert!(call.claim(&originals).await.unwrap() && call.mark_tracts(&originals, 7).await.unwrap());
+            let (first, second) = (call.take_block().await.unwrap(), call.take_block().await.unwrap());
+            let steps = [first.start - originals.start, second.start - first.start];
             let as_format_11 = incrementing(key("Blocks", [1]), ["taken"], 1);
             call.count::<1>(Scope::new("quorate", "").unwrap(), COUNTER, as_format_11).await.unwrap();
-            (starts.len(), call.take_block().await.unwrap())
+            (starts.len(), steps.map(|it| it.rem_euclid(COUNTED) / BLOCK), call.take_block().await.unwrap())
         });
-        let (count, after_format_11) = taking.await;
-        assert_eq!(count, 40);
+        let (count, [passed_over, next_step], after_format_11) = taking.await;
+        assert_eq!((count, passed_over > TRACT, next_step), (40, true, 1));
         // Bug 3088. Format 11 has claimed nothing, and every cluster with this id has had its blocks.
         let origin = scatter(&[node.config().cluster.id.as_bytes()]);
         assert!((1..1 << 20).all(|count| block(origin, None, count).unwrap() != after_format_11));

@@ -31,6 +31,8 @@ const PAGE: i64 = 64;
 const PLACES: &str = "at";
 /// The property that counts a block's claims. It is in the page of the block's number, which has no counted ids.
 const CLAIMS: &str = "claims";
+/// So many consecutive blocks are a *tract*. A cluster marks the one that it takes blocks from, and the next.
+pub const TRACT: i64 = 1 << 16;
 
 /// The most ids that [`Call::unreserved`] takes. Their pages must fit in one lookup.
 pub const MAX_CHECKED: i64 = 512 * PAGE;
@@ -113,6 +115,26 @@ impl Call<'_> {
     pub(super) async fn claim(&self, block: &Range<i64>) -> Result<bool, Status> {
         let count = ids::incrementing(page_key(block.start / BLOCK), [CLAIMS], 1);
         Ok(self.count(scope(self.tenant)?, ledger_of(block.start), count).await? == [1])
+    }
+
+    /// Marks a block's tract and the next with a cluster's `name`, and returns whether the first has no other mark. The original
+    /// of a restored cluster may have claimed more blocks in its tracts than its backup tells.
+    pub(super) async fn mark_tracts(&self, block: &Range<i64>, name: i64) -> Result<bool, Status> {
+        let mark = async |tract: i64| {
+            let number = tract * TRACT + tract % LEDGERS;
+            let marks = [
+                ("least", TransformType::Minimum(ids::integer(name))),
+                ("most", TransformType::Maximum(ids::integer(name))),
+            ];
+            self.count(
+                scope(self.tenant)?,
+                ledger_of(number * BLOCK),
+                ids::transforming(page_key(number), marks),
+            )
+            .await
+        };
+        let tract = block.start / BLOCK / TRACT;
+        Ok(try_join_all([tract, tract + 1].map(mark)).await?[0] == [name; 2])
     }
 
     /// Those of some ids of one block that nobody had reserved when this was called.
