@@ -129,6 +129,9 @@ impl Floors {
     }
 }
 
+/// While a replica is made to catch up for a read, its own copy is tried again this often.
+const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(750);
+
 impl<R: Replicas> Router<R> {
     /// One attempt at a read that needs no kept snapshot.
     pub(super) async fn read_once(
@@ -168,7 +171,21 @@ impl<R: Replicas> Router<R> {
             // This makes the replica catch up. It shows every slot that has been shown anywhere, unless an operator has
             // given that slot up, by a salvage or by choosing another copy.
             let newest = Arc::new(request.with(|it| it.consistency = Consistency::Newest));
-            answer = Box::pin(self.read_at(node, &newest, is_overflow, deadline)).await?;
+            // Without a majority that never ends, but the replica may still catch up from the peers that it has.
+            let by_itself = async {
+                loop {
+                    tokio::time::sleep(LOOK_AGAIN_AFTER).await;
+                    match self.read_at(node, request, is_overflow, deadline).await {
+                        Ok(answer) if answer.0.slot >= floor => break answer,
+                        Ok((_, Some(snapshot))) => self.drop_snapshot(snapshot),
+                        _ => {}
+                    }
+                }
+            };
+            answer = tokio::select! {
+                answer = Box::pin(self.read_at(node, &newest, is_overflow, deadline)) => answer?,
+                answer = Box::pin(by_itself) => answer,
+            };
             if answer.0.slot < floor {
                 self.floors.state.lock().remove(request.group);
             }
@@ -177,6 +194,9 @@ impl<R: Replicas> Router<R> {
         Ok(answer)
     }
 }
+
+#[cfg(test)]
+mod catching_up;
 
 #[cfg(test)]
 mod tests {
