@@ -144,16 +144,16 @@ impl Group {
             return self.take_horizon(cx, read, false);
         }
         self.note_read(cx, freshness, &footprint);
-        let is_current = matches!(freshness, Freshness::Current | Freshness::Survey | Freshness::Visiting);
+        let is_current = !matches!(freshness, Freshness::Provisional | Freshness::Watching);
         let doubt = if is_current { Doubt::Open } else { Doubt::None };
         let read = Read { ticket, footprint, began: cx.now(), doubt, time };
         if matches!(freshness, Freshness::ForUpdate | Freshness::Provisional) {
             self.prepare_ahead(cx);
         } else if is_current {
             self.lead_again(cx);
-            if !self.state.knows_recent_proposals(cx) {
-                self.forestall_doubt(cx);
-            }
+        }
+        if is_current && !self.state.knows_recent_proposals(cx) {
+            self.forestall_doubt(cx);
         }
         if self.is_lease_region(cx)
             && cx.env.settings.lease_policy != LeasePolicy::None

@@ -171,9 +171,7 @@ impl World {
             }
             Ask::Read(keys, freshness) if freshness != Freshness::Provisional => {
                 self.oracle.read(node, group, keys, pending.floor, slot);
-                if freshness != Freshness::ForUpdate {
-                    self.oracle.read_current(group, Missing { node, keys, began: pending.sent });
-                }
+                self.oracle.read_current(group, Missing { node, keys, began: pending.sent });
                 IfAlone::Wait
             }
             _ => IfAlone::Wait,
