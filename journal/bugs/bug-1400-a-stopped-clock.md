@@ -97,4 +97,21 @@ A watch or an export that meets a group with a write under way waits for one mor
 **The tests** are the script `clocks/a_direct_read_relies_on_no_lease` and `a_node_whose_clocks_stood_still_gives_no_stale_read_to_a_direct_caller`. The simulator excuses a read only under the switch, which no random run with a standstill has.
 The check no longer keeps its clients away from a node that wakes, and leaves that cut off for a whole second. Runs and tests that stop no clock, and are about leases, set the switch, so that their reads still use leases.
 
-`known_issue_1400_a_gateway_that_was_paused_with_its_node_gets_no_stale_read` shows the stale read that remains. One rule has not been tried: a stamp from the node's own boot counts only for the grants of peers with that boot too. Gateways would have to name their boot.
+## A stamp from the paused machine
+
+A gateway or a neighbour on the node's own machine is paused with it, so its stamp proves nothing. **Such a read now counts as a direct one** (`is_witness`). Clocks already had names, from the machine's boot. A gateway adds its own to its first frame, where earlier nodes ignore it.
+
+The stamp still counts if the node has heard a peer of another region with that clock, and none with another. Then the whole cluster pauses at once, as the demo does.
+A read that is passed on used to keep only its first stamp. Now both must hold, since the gateway may share the second node's machine.
+
+It costs such a gateway the round trip in the table above. The test is `a_gateway_and_a_neighbour_that_were_paused_with_a_node_get_no_stale_read`, on real processes. It replaces a simulated one, since the rule is outside the protocol.
+Two virtual machines that are paused together, a container with a time namespace, and a gateway of version 12 are not told apart.
+
+## Tokens and abandoned commits
+
+Every current read that a woken node cannot vouch for now takes a barrier, whose pongs end the confirmation of its tokens. What is left to a revoked token is data from before the pause: by snapshot reads, or with a forged stamp.
+The node is then in the very state that it would have had without a pause, in which it must answer those reads alone. So only a round trip for each snapshot read would close this, and those must stay local.
+
+A leader that wakes is in the same position when it votes for a waiting commit. A barrier before each proposal would double the time of a write, and the pause could still fall between the two.
+
+`known_issue_1400_a_node_that_was_paused_with_its_clocks_refuses_a_revoked_token` is expected to fail.

@@ -77,6 +77,7 @@ impl Head {
 #[allow(clippy::large_enum_variant, reason = "nearly every request is a call")]
 pub enum Request<'a> {
     /// Gives the token, if any, by which all later requests are judged. It may be repeated with another.
+    /// From version 13, the first is followed by the name of the gateway's clock.
     Hello(Option<String>),
     /// Asks for a [`Pong`].
     Ping,

@@ -110,6 +110,18 @@ impl ReadStamp {
     /// The read relies on no clock, and so on no lease.
     pub const BARRIER: ReadStamp = ReadStamp { reading: Instant(u64::MAX), elapsed: Duration::ZERO };
 
+    /// The stamp for which a grant counts only if it does for both of these.
+    #[must_use]
+    pub fn and(self, other: ReadStamp) -> ReadStamp {
+        match (self, other) {
+            (ReadStamp::NONE, only) | (only, ReadStamp::NONE) => only,
+            _ => {
+                let reading = self.reading.max(other.reading);
+                ReadStamp { reading, elapsed: self.latest_start().max(other.latest_start()).since(reading) }
+            }
+        }
+    }
+
     /// The most that the node's clock would have shown when the read began, had it never stopped since the reading.
     pub(crate) fn latest_start(self) -> Instant {
         let elapsed = micros(self.elapsed);
@@ -149,6 +161,15 @@ mod tests {
         assert_eq!(lost(&yardstick, 7200, 1000), None);
         yardstick.mark(at(7200), at(1000));
         assert_eq!(lost(&yardstick, 7400, 1000), Some(400));
+    }
+
+    #[test]
+    fn a_pause_that_one_of_two_stamps_has_missed_still_counts() {
+        let stamp =
+            |reading, elapsed| ReadStamp { reading: at(reading), elapsed: Duration::from_millis(elapsed) };
+        let (paused, awake) = (stamp(7100, 500), stamp(7000, 4000));
+        assert_eq!([paused.and(awake), awake.and(paused)], [stamp(7100, 4100); 2]);
+        assert_eq!([awake.and(ReadStamp::NONE), awake.and(ReadStamp::BARRIER)], [awake, ReadStamp::BARRIER]);
     }
 
     #[test]

@@ -102,10 +102,10 @@ impl ReadRequest {
     }
 
     /// The same request from a caller that has read the [`uptime`](crate::uptime) of `node`. It is then current even if
-    /// a node's clock has stood still. An earlier stamp stays, since that caller's own clock may have done so too.
+    /// a node's clock has stood still. An earlier stamp must hold as well, since either caller may have been paused with the node.
     #[must_use]
     pub fn stamped(self, node: NodeId, stamp: ReadStamp) -> ReadRequest {
-        ReadRequest { stamp: self.stamp.or(Some((node, stamp))), ..self }
+        ReadRequest { stamp: Some((node, self.stamp_at(node).and(stamp))), ..self }
     }
 
     /// The stamp that holds at that node. A reading of another node's clock says nothing about its leases.

@@ -223,26 +223,3 @@ fn making_old_incarnations_void_loses_no_write_and_brings_none_back() {
     rules::switch_off(Some(Rule::VoidVotesAreDropped));
     assert!(failures(heirs, 1000).any(|(_, failure)| failure.starts_with("missed write")));
 }
-
-#[test]
-#[should_panic(expected = "known issue 1400:")]
-fn known_issue_1400_a_gateway_that_was_paused_with_its_node_gets_no_stale_read() {
-    let script = "cluster readers=all trusts_own_clock=false
-write a x=1
-run 1000
-stamp 500
-share_machine
-isolate a
-freeze a
-run 1000
-write c x=2
-resume a
-read a x
----
-";
-    let played = quorate_sim::script::Script::play(script).map_err(|failure| failure.to_string());
-    assert!(
-        !played.as_ref().is_err_and(|failure| failure.contains("stale read")),
-        "known issue 1400: {played:?}"
-    );
-}

@@ -44,6 +44,6 @@ pub use socket::{Backlog, Parting, connect, read_age, read_backlog, read_parting
 pub use text::{clean_token, read_text};
 pub use tls::{check_certificate, client_trusting};
 pub use uptime::{
-    boot_clock, clock_name, deadline_by_boot_clock, make_up_for, micros_since_1970, stamp_by_boot_clock,
-    uptime,
+    boot_clock, clock_name, deadline_by_boot_clock, is_witness, make_up_for, micros_since_1970,
+    stamp_by_boot_clock, uptime,
 };

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::fs;
 use std::sync::LazyLock;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, UNIX_EPOCH};
 
 use nix::time::{ClockId, clock_gettime};
@@ -28,6 +28,10 @@ static SET_TO: AtomicU64 = AtomicU64::new(0);
 static CORRECTIONS: Mutex<Corrections> = Mutex::new(Corrections(VecDeque::new()));
 /// For the peers that are called. Each partition's host has its own for its links.
 static YARDSTICKS: Mutex<BTreeMap<NodeId, Yardstick>> = Mutex::new(BTreeMap::new());
+/// Whether a peer with another clock than this node's has been heard.
+static HAS_HEARD_ANOTHER: AtomicBool = AtomicBool::new(false);
+/// A bit for each region in which a peer with this node's clock has been heard.
+static SHARED_WITH: AtomicU64 = AtomicU64::new(0);
 
 /// The clock that leases depend on. Unlike [`std::time::Instant`], it goes on while the machine is suspended. It is
 /// never set forward, which would cut short the wait for another node's lease.
@@ -70,6 +74,13 @@ pub fn clock_name() -> ClockName {
     ClockName(*NAME)
 }
 
+/// Whether a stamp by the clock of this name can show that the clock of this node, `me`, has stood still while its peers went on.
+/// One by the node's own machine cannot. It does all the same if the whole cluster is on that machine, and so is paused with it.
+pub fn is_witness(name: ClockName, me: NodeId) -> bool {
+    let spans_regions = SHARED_WITH.load(SeqCst) & !(1 << me.region.index()) != 0;
+    name != clock_name() || (spans_regions && !HAS_HEARD_ANOTHER.load(SeqCst))
+}
+
 /// Sets [`uptime`] forward, as far as that has not been done. Every partition and connection reports the same pause.
 pub fn make_up_for(lost: LostTime) {
     let mut corrections = CORRECTIONS.lock();
@@ -100,7 +111,7 @@ impl Corrections {
 /// A reading of both of a node's clocks.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Clocks {
-    name: ClockName,
+    pub name: ClockName,
     boot: Instant,
     ahead: u64,
 }
@@ -117,6 +128,10 @@ impl Clocks {
     /// Makes up for any time that this reading of a peer's shows to be lost here. `asked` is a reading of this node's
     /// clocks from before it was taken, if one is known.
     pub fn compare(self, peer: NodeId, asked: Option<Clocks>) {
+        match self.name == clock_name() {
+            true => _ = SHARED_WITH.fetch_or(1 << peer.region.index(), SeqCst),
+            false => HAS_HEARD_ANOTHER.store(true, SeqCst),
+        }
         let mut yardsticks = YARDSTICKS.lock();
         let (yardstick, now) = (yardsticks.entry(peer).or_default(), boot_clock());
         yardstick.follow(self.name);

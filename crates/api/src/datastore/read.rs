@@ -71,6 +71,9 @@ impl Call<'_> {
         let first = self.router.replicas().first_choice(self.node.shard_of(request.group));
         let stamp =
             stamps.iter().find(|(node, _)| *node == first).map_or(ReadStamp::BARRIER, |(_, stamp)| *stamp);
+        if stamp == ReadStamp::NONE {
+            return request;
+        }
         // A check must be current as of now, and not as of the call's beginning.
         request.stamped(
             first,

@@ -135,7 +135,8 @@ impl Dialer {
 
 async fn greet(mut connection: Connection, token: Option<String>) -> Result<Dialed, Status> {
     let (asked, has_token) = (uptime(), token.is_some());
-    connection.send(&(Head::of(1), Request::Hello(token.clone()))).await.map_err(unreachable)?;
+    let hello = (Head::of(1), Request::Hello(token.clone()), quorate_transport::clock_name());
+    connection.send(&hello).await.map_err(unreachable)?;
     match connection.inbox.next::<(u64, Reply)>().await {
         Ok((_, Reply::Welcome(welcome))) => Ok(Dialed { connection, welcome, asked, token }),
         Ok((_, Reply::Refusal(code, _))) if code == Code::Unauthenticated as i32 => Err(bad_token(has_token)),

@@ -18,7 +18,7 @@ use crate::rig::{BINARY, PATIENCE, Rig, eventually};
 pub use relay::Relay;
 
 /// `quorate gateway`, in this folder, on a free port unless the flags name one.
-fn command(dir: &Path, flags: &str) -> Command {
+pub fn command(dir: &Path, flags: &str) -> Command {
     let mut command = Command::new(BINARY);
     command.current_dir(dir).args(["gateway", "--list", "list"]).args(flags.split(' '));
     command.args((!flags.contains("--listen")).then_some("--listen=127.0.0.1:0"));
@@ -28,7 +28,11 @@ fn command(dir: &Path, flags: &str) -> Command {
 
 /// Starts a gateway, and returns its address with it.
 pub async fn start(dir: &Path, flags: &str) -> (Child, String) {
-    let mut child = command(dir, flags).spawn().unwrap();
+    spawn(&mut command(dir, flags)).await
+}
+
+pub async fn spawn(command: &mut Command) -> (Child, String) {
+    let mut child = command.spawn().unwrap();
     let first = BufReader::new(child.stderr.take().unwrap()).lines().next_line().await.unwrap().unwrap();
     (child, first.split_once("address=").expect(&first).1.to_owned())
 }

@@ -394,16 +394,8 @@ async fn a_large_commit_that_was_cancelled_while_it_waited_for_room_does_not_und
     assert_no_commit_undoes_a_deletion(&rig, async || {}).await;
 }
 
-/// A cluster in which the monotonic clock of us-east leaves out long pauses, and the folder of the library that does that.
-pub async fn start_with_pausing_clocks(stops_boot_clock: bool) -> (Rig, tempfile::TempDir) {
-    start_regions_with_pausing_clocks(stops_boot_clock, 1).await
-}
-
-/// Each region has so many nodes. The first of us-east leaves its pauses out of its clocks.
-pub async fn start_regions_with_pausing_clocks(
-    stops_boot_clock: bool,
-    nodes: u16,
-) -> (Rig, tempfile::TempDir) {
+/// A folder with the library that leaves long pauses out of the clocks, and its path.
+pub fn build_pausing_clocks(stops_boot_clock: bool) -> (tempfile::TempDir, std::path::PathBuf) {
     let flag = format!("-DSTOPS_BOOT_CLOCK={}", u8::from(stops_boot_clock));
     let scratch = tempfile::tempdir().unwrap();
     let (source, library) = (scratch.path().join("suspend.c"), scratch.path().join("suspend.so"));
@@ -411,9 +403,26 @@ pub async fn start_regions_with_pausing_clocks(
     let compiled =
         Command::new("cc").args([&flag, "-shared", "-fPIC", "-o"]).args([&library, &source]).status();
     assert!(compiled.unwrap().success());
-    let preload = (format!("{UsEast}-1"), "LD_PRELOAD".into(), library.into());
+    (scratch, library)
+}
+
+/// A cluster in which the monotonic clock of us-east leaves out long pauses, and the folder of the library that does that.
+pub async fn start_with_pausing_clocks(stops_boot_clock: bool) -> (Rig, tempfile::TempDir) {
+    start_regions_with_pausing_clocks(stops_boot_clock, 1, false).await
+}
+
+/// Each region has so many nodes. The first of us-east leaves its pauses out of its clocks, or all do if that region `is_one_machine`.
+pub async fn start_regions_with_pausing_clocks(
+    stops_boot_clock: bool,
+    nodes: u16,
+    is_one_machine: bool,
+) -> (Rig, tempfile::TempDir) {
+    let (scratch, library) = build_pausing_clocks(stops_boot_clock);
     let rig = Rig::start_with(|options| {
-        options.environment.push(preload);
+        for name in (1..=if is_one_machine { nodes } else { 1 }).map(|number| format!("{UsEast}-{number}")) {
+            options.environment.push((name.clone(), "LD_PRELOAD".into(), library.clone().into()));
+            options.environment.extend(is_one_machine.then(|| (name, "OWN_MACHINE".into(), "1".into())));
+        }
         options.nodes_per_region = Some(nodes);
     })
     .await;

@@ -115,7 +115,7 @@ async fn a_holders_wall_clock_moves_by_hours() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_node_whose_clocks_stood_still_gives_no_stale_read_through_its_neighbour() {
     const TALLIES: std::ops::Range<i64> = 1..20;
-    let (rig, _scratch) = crate::late_writes::start_regions_with_pausing_clocks(true, 2).await;
+    let (rig, _scratch) = crate::late_writes::start_regions_with_pausing_clocks(true, 2, false).await;
     let (home, neighbour) = (rig.client(UsEast), crate::client::Client::new(&rig.nodes[5].endpoint));
     try_join_all(TALLIES.map(|tally| home.mark(tally, 1))).await.unwrap();
     crate::gateways::read_until_leased(&neighbour, TALLIES, &[rig.node(UsEast)]).await;
@@ -163,6 +163,49 @@ async fn a_node_whose_clocks_stood_still_gives_no_stale_read_to_a_direct_caller(
     assert!(!counts.contains(&Some(1)), "{counts:?}");
     rig.mend().await;
     eventually("the node serves again", async || home.count(1).await.ok() == Some(2)).await;
+}
+
+/// Bug 1400. A region's two nodes and its gateway wake together, and hear nobody else.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_gateway_and_a_neighbour_that_were_paused_with_a_node_get_no_stale_read() {
+    use nix::sys::signal::{Signal, kill};
+
+    const TALLIES: std::ops::Range<i64> = 1..20;
+    let (rig, scratch) = crate::late_writes::start_regions_with_pausing_clocks(true, 2, true).await;
+    let (nodes, closed) = ([&rig.nodes[0], &rig.nodes[5]], crate::gateways::closed_port());
+    let flags = format!(
+        "--nodes {} --region us-east --wan-proxy {}",
+        nodes[0].endpoint,
+        closed.local_addr().unwrap()
+    );
+    let mut gateway = crate::gateways::command(rig.demo.dir(), &flags);
+    gateway.env("LD_PRELOAD", scratch.path().join("suspend.so")).env("OWN_MACHINE", "1");
+    let (gateway, endpoint) = crate::gateways::spawn(&mut gateway).await;
+    let signal = |signal| kill(nix::unistd::Pid::from_raw(gateway.id().unwrap() as i32), signal).unwrap();
+    let clients = [&endpoint, &nodes[1].endpoint].map(|it| crate::client::Client::new(it));
+    let read_all = || join_all(clients.iter().flat_map(|client| TALLIES.map(|tally| client.count(tally))));
+    let set_all = async |region, count| {
+        let (client, all) =
+            (rig.client(region), Vec::from_iter(TALLIES.map(|it| crate::spanning::set("Tally", it, count))));
+        crate::open::insist(async || client.commit(None, all.clone()).await).await
+    };
+    set_all(UsEast, 1).await;
+    // Stamps are made of readings that are half a second old.
+    for _ in 0..4 {
+        eventually("the reads succeed", async || read_all().await.iter().all(Result::is_ok)).await;
+        tokio::time::sleep(Duration::from_millis(500)).await;
+    }
+
+    signal(Signal::SIGSTOP);
+    join_all(nodes.map(|it| rig.inject(Fault::Pause { node: it.name.clone() }))).await;
+    rig.inject(Fault::Dark { region: UsEast }).await;
+    tokio::join!(set_all(UsWest, 2), tokio::time::sleep(Duration::from_millis(4200)));
+    join_all(nodes.map(|it| rig.inject(Fault::Resume { node: it.name.clone() }))).await;
+    signal(Signal::SIGCONT);
+    let counts = Vec::from_iter(read_all().await.into_iter().map(Result::ok));
+    assert!(!counts.contains(&Some(1)), "{counts:?}");
+    rig.mend().await;
+    eventually("the region serves again", async || clients[0].count(1).await.ok() == Some(2)).await;
 }
 
 /// A stamp from hours ago would give a new entity a wrong time.

@@ -47,8 +47,6 @@ pub enum Fault {
     Resume(Nodes),
     /// From now on a gateway stamps every read, with a reading that it asked for so many milliseconds before. Zero ends that.
     Stamp(u64),
-    /// From now on that gateway is on its node's machine, and its clock stands still with the node's.
-    ShareMachine,
     /// Makes these clocks 5% faster than the others, or stops that.
     Hurry(Nodes, bool),
     /// Syncs do not return.
@@ -223,7 +221,6 @@ impl World {
                 (nodes & self.awake()).iter().for_each(|node| self.process(node).paused = true)
             }
             Fault::Freeze(node) => self.freeze(node),
-            Fault::ShareMachine => self.gateway_shares_machine = true,
             Fault::Stamp(millis) => self.stamp_age = millis * MILLIS,
             Fault::Resume(nodes) => (nodes & all).iter().for_each(|node| self.resume(node)),
             Fault::Hurry(nodes, fast) => {

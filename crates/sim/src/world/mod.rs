@@ -105,7 +105,6 @@ pub struct World {
     next_ticket: u64,
     /// How old the reading is that reads are stamped with, or zero if they are not.
     stamp_age: Micros,
-    gateway_shares_machine: bool,
     /// Paths taken, by the world and by processes that have ended.
     counts: BTreeMap<String, u64>,
 }
@@ -133,7 +132,6 @@ impl World {
             placements: rows.iter().map(|row| row.map(Placement::founding)).collect(),
             next_ticket: 0,
             stamp_age: 0,
-            gateway_shares_machine: false,
             counts: BTreeMap::new(),
             setup,
         };

@@ -93,9 +93,6 @@ impl World {
         }
         let asked = self.now().saturating_sub(self.stamp_age);
         let reading = match self.standstill(node).filter(|it| it.ended > Some(asked)) {
-            _ if self.gateway_shares_machine => {
-                self.machines[node.index()].clock.read(self.now()) - Duration::from_micros(self.stamp_age)
-            }
             Some(standstill) => standstill.clock_before.read(asked.min(standstill.began)),
             None => self.machines[node.index()].clock.read(asked),
         };

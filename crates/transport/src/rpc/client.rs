@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
-use quorate_protocol::{NodeId, PeerClock};
+use quorate_protocol::{ClockName, NodeId, PeerClock, ReadStamp};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -28,7 +28,7 @@ use crate::attempts::Attempts;
 use crate::frame::{Connection, Inbox, Outbox, decode};
 use crate::handshake::{Dialed, Purpose, Transport};
 use crate::readings::{Reading, Readings};
-use crate::uptime::{Clocks, uptime};
+use crate::uptime::{Clocks, is_witness, uptime};
 use quorate_cluster::Directory;
 
 /// How often a silent peer is pinged while calls wait for it.
@@ -97,11 +97,12 @@ struct Conversation {
     round_trip_us: AtomicU64,
     clock: Mutex<Option<PeerClock>>,
     clock_heard: Notify,
+    me: NodeId,
     peer: NodeId,
     /// When the [`TIMED_PING`] was sent that has not been answered yet.
     timed_ping: Mutex<Option<Clocks>>,
-    /// Of the peer's [`uptime`], from the answers to those.
-    readings: Mutex<Readings>,
+    /// Of the peer's [`uptime`], from the answers to those, after the name of its clock.
+    readings: Mutex<(ClockName, Readings)>,
 }
 
 impl Client {
@@ -215,7 +216,7 @@ impl Client {
         let connections = async {
             loop {
                 let Dialed { connection, round_trip, .. } = self.connect(peer, &channel).await;
-                let conversation = Arc::new(Conversation::new(peer, round_trip));
+                let conversation = Arc::new(Conversation::new(self.me, peer, round_trip));
                 channel.state.send_replace(State::Up(conversation.clone()));
                 let (error, ()) = tokio::join!(conversation.run(connection, &channel), sleep(REDIAL_EVERY));
                 tracing::debug!(peer = self.directory.name(peer), ?error, "lost a connection for calls");
@@ -304,7 +305,7 @@ impl Drop for Call<'_> {
 }
 
 impl Conversation {
-    fn new(peer: NodeId, round_trip: Duration) -> Conversation {
+    fn new(me: NodeId, peer: NodeId, round_trip: Duration) -> Conversation {
         Conversation {
             outbox: Outbox::default(),
             waiting: Mutex::new(Some(FxHashMap::default())),
@@ -315,6 +316,7 @@ impl Conversation {
             round_trip_us: (round_trip.as_micros() as u64).into(),
             clock: Mutex::new(None),
             clock_heard: Notify::new(),
+            me,
             peer,
             timed_ping: Mutex::new(None),
             readings: Mutex::default(),
@@ -328,7 +330,7 @@ impl Conversation {
         expires: Option<quorate_protocol::Instant>,
     ) -> Result<A, Failure> {
         let (call, answer) = self.begin().ok_or(Failure::Unreachable { sent: false })?;
-        let stamp = Some(self.readings.lock().stamp(uptime()));
+        let stamp = Some(self.stamp());
         self.outbox.send(&(Header { id: call.id, time_left, expires, stamp }, question));
         let lost = Failure::Unreachable { sent: true };
         decode(&answer.await.map_err(|_| lost)?).map_err(|_| lost)
@@ -405,13 +407,21 @@ impl Conversation {
         }
     }
 
+    /// Nodes on one machine are paused together, so neither can tell that of the other.
+    fn stamp(&self) -> ReadStamp {
+        let (name, readings) = &*self.readings.lock();
+        if is_witness(*name, self.me) { readings.stamp(uptime()) } else { ReadStamp::NONE }
+    }
+
     /// Takes in the reading that came with the answer to a call. One that is further on than expected may show that this
     /// node's clock has stood still. That is put right first, or the reading would give old writes new deadlines.
     fn hear_clock(&self, id: u64, theirs: Clocks) {
         let (mut clock, reading, mut now) = (self.clock.lock(), theirs.uptime(), uptime());
         let asked = if id == TIMED_PING { self.timed_ping.lock().take() } else { None };
         if let Some(asked) = asked {
-            self.readings.lock().add(Reading { theirs: reading, asked: asked.uptime(), arrived: now });
+            let (name, readings) = &mut *self.readings.lock();
+            *name = theirs.name;
+            readings.add(Reading { theirs: reading, asked: asked.uptime(), arrived: now });
         }
         if asked.is_some() || clock.is_none_or(|known| reading.since(known.at_least(now)) > UNSURPRISING) {
             theirs.compare(self.peer, asked);
@@ -484,7 +494,8 @@ mod tests {
             _ = arrived.send((responder.deadline, responder.expires));
         }));
         let peer = quorate_cluster::testing::cluster(1, 1).members().next().unwrap().id;
-        let (conversation, caller) = (Arc::new(Conversation::new(peer, Duration::ZERO)), connection(caller));
+        let (conversation, caller) =
+            (Arc::new(Conversation::new(peer, peer, Duration::ZERO)), connection(caller));
         tokio::spawn(conversation.clone().listen(caller.inbox));
         let pumping = conversation.clone();
         tokio::spawn(async move { pumping.outbox.pump(caller.writer).await });
