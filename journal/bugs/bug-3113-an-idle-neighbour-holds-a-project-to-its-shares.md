@@ -10,4 +10,4 @@
 
 **What is left.** [The variants that were tried](../speed/a-share-beside-an-idle-project.md) either harmed the neighbour or stayed slow. The last is a patch that was never run.
 
-**No test shows it.** It shows only as a rate.
+**The test** is `known_issue_3113_an_import_writes_a_thousand_groups_a_second_beside_an_idle_project`, in simulated time. It is expected to fail.

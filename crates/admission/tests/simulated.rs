@@ -670,3 +670,29 @@ fn a_project_is_behind_while_its_pause_is_long_and_following_a_peer_leaves_no_en
     };
     assert_eq!([1, 1, 10_000].map(&mut after), [(false, true), (true, true), (true, true)]);
 }
+
+/// A batch of an import has 250 groups, each of which is charged 2 ms. Nothing is loaded, and the neighbour calls twice a second.
+#[test]
+#[should_panic(expected = "known issue 3113:")]
+fn known_issue_3113_an_import_writes_a_thousand_groups_a_second_beside_an_idle_project() {
+    let (mut rig, mut groups) = (Rig::new(Settings::default()), 0);
+    for _ in 0..120 {
+        rig.note(MODEST);
+        while groups < 60_000 && rig.controller.debt(rig.now, Class::BulkWrite, GREEDY).is_none() {
+            rig.controller.charge(rig.now, Class::BulkWrite, GREEDY, 250 * 2000);
+            groups += 250;
+        }
+        rig.pass(millis(500), Load::default());
+    }
+    assert_eq!(groups, 60_000, "known issue 3113: the import has written too few groups in a minute");
+}
+
+#[test]
+#[should_panic(expected = "known issue 3083:")]
+fn known_issue_3083_what_one_worker_admits_fits_in_a_small_nodes_memory() {
+    let mut rig = Rig::new(Settings { memory: Memory { mib: 512 }, workers: 1, ..Settings::default() });
+    let classes = [Class::Call, Class::Forwarded, Class::LargeCommit, Class::Commit, Class::Reply];
+    let held: usize =
+        classes.map(|class| rig.fill(Request::new(class, GREEDY).holding(MIB)).len()).iter().sum();
+    assert!(held < 512, "known issue 3083: one project's requests hold {held} MiB");
+}

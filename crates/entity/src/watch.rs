@@ -85,6 +85,12 @@ impl Sighting {
     }
 }
 
+/// How much longer an encoded request is than usual for its groups. The limits on watched groups bound only the usual part.
+pub fn bytes_beyond_usual(request: &[u8]) -> usize {
+    const USUAL_BYTES: usize = 96;
+    request.len().saturating_sub(USUAL_BYTES * wire::delimited(request, GROUPS).take(MAX_GROUPS).count())
+}
+
 fn malformed(why: prost::DecodeError) -> Invalid {
     Invalid::Argument(format!("this is not a Watch request: {why}"))
 }

@@ -75,6 +75,7 @@ impl Gateway {
 impl Backend for Gateway {
     const ROUTES_FOREIGN_CALLS: bool = true;
     const FOLLOWS_ANSWERS: bool = true;
+    const KEEPS_WATCHED_KEYS: bool = true;
 
     fn guard(&self) -> &Guard {
         &self.guard

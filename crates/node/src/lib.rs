@@ -32,6 +32,7 @@ pub use error::{Refused, Standby, StartError, Waiting};
 pub use membership::{
     Created, Membership, Provenance, Upgrade, Versions, await_vacancy, create_cluster, prepare_move,
 };
+pub use memory::available_mib;
 pub use node::Node;
 pub use peer_rpc::Service;
 pub use quorate_cluster::{

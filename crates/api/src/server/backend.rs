@@ -40,6 +40,8 @@ pub trait Backend: 'static {
     const ROUTES_FOREIGN_CALLS: bool = false;
     /// Whether it needs to know if its answers are read.
     const FOLLOWS_ANSWERS: bool = false;
+    /// Whether a watch keeps its request for as long as it lasts.
+    const KEEPS_WATCHED_KEYS: bool = false;
 
     /// What shares the thread's time among connections, if anything does.
     fn admission(&self) -> Option<&Admission> {

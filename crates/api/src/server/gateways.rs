@@ -10,6 +10,7 @@ use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -17,7 +18,7 @@ use futures_util::{FutureExt, StreamExt};
 use http::HeaderMap;
 use http::header::{AUTHORIZATION, CONTENT_TYPE, HOST};
 use http_body_util::Full;
-use quorate_protocol::{Host, Instant, ReplicaStatus};
+use quorate_protocol::{ClockName, Host, Instant, Quorum, ReadStamp, ReplicaStatus};
 use quorate_transport::frame::{self, Connection, Inbox, Outbox};
 use quorate_txn::Report;
 use quorate_worker::uptime;
@@ -131,7 +132,8 @@ impl<'a> Conversation<'a> {
             return timeout(HANDSHAKE, refuse(connection, Status::failed_precondition(why))).await?;
         }
         let hello = timeout(HANDSHAKE, connection.inbox.frame()).await??;
-        let (Head { number, .. }, Request::Hello(token)) = frame::decode(&hello)? else {
+        let Ok(((Head { number, .. }, Request::Hello(token)), clock)) = postcard::take_from_bytes(&hello)
+        else {
             return Err(io::ErrorKind::InvalidData.into());
         };
         self.show(token.as_deref());
@@ -143,7 +145,7 @@ impl<'a> Conversation<'a> {
         }
         connection.inbox.trust();
         let (mut reading, mut writing) = (
-            pin!(self.read(connection.inbox)),
+            pin!(self.read(connection.inbox, frame::decode(clock).ok())),
             pin!(self.outbox.pump_keeping(connection.writer, KEPT_BUFFER)),
         );
         let (mut calls, mut must_end, mut last_ended) = (Tasks::new(), false, uptime());
@@ -200,8 +202,8 @@ impl<'a> Conversation<'a> {
         .await
     }
 
-    /// Answers warm reads, and puts the other requests in `arrived`. It ends only with an error.
-    async fn read(&self, mut inbox: Inbox) -> io::Result<()> {
+    /// Answers warm reads, and puts the other requests in `arrived`. It ends only with an error. `clock` is the gateway's.
+    async fn read(&self, mut inbox: Inbox, clock: Option<ClockName>) -> io::Result<()> {
         loop {
             // The round that gets rid of the backlog asks for another.
             poll_fn(|_| if self.is_clogged() { Poll::Pending } else { Poll::Ready(()) }).await;
@@ -217,8 +219,13 @@ impl<'a> Conversation<'a> {
             let mut pass = self.pass().now_or_never().and_then(Result::ok);
             while let Some(frame) = inbox.pop()? {
                 let (head, rest): (Head, _) = postcard::take_from_bytes(&frame).map_err(io::Error::other)?;
-                let (request, admitted) =
+                let (mut request, admitted) =
                     (frame::decode(rest).ok(), std::mem::replace(&mut admitted, Ok(())));
+                if let Some(Request::Call { stamps, .. }) =
+                    request.as_mut().filter(|_| !self.is_witness(clock))
+                {
+                    Arc::make_mut(stamps).iter_mut().for_each(|(_, stamp)| *stamp = ReadStamp::NONE);
+                }
                 let is_answered = match (&request, &pass) {
                     (Some(Request::Call { order, expires, stamps, .. }), Some(pass))
                         if uptime() < self.warm_until.get().min(*expires) =>
@@ -241,6 +248,13 @@ impl<'a> Conversation<'a> {
                 }
             }
         }
+    }
+
+    /// Whether the stamps by a gateway's clock count. If not, its reads are those of a direct caller.
+    fn is_witness(&self, clock: Option<ClockName>) -> bool {
+        let node = &self.dispatcher.backend.node;
+        node.quorum() == Quorum::ONE
+            || clock.is_none_or(|clock| quorate_transport::is_witness(clock, node.id()))
     }
 
     /// Answers a call if it is a warm read, and the connection has room for its reply.
@@ -382,7 +396,7 @@ impl<'a> Conversation<'a> {
         match request {
             Request::Watch(number, request) => {
                 let changes = self.dispatcher.backend.watch(request, pass);
-                self.next_changes(number, self.dispatcher.carry(changes, self.charge(0)?)?).await
+                self.next_changes(number, self.dispatcher.carry(changes, self.charge(0)?, 0)?).await
             }
             Request::MoreChanges(number) => {
                 let watch = self.watches.borrow_mut().remove(&number).ok_or_else(no_such_watch)?;

@@ -110,7 +110,7 @@ pub async fn accept_clients(
 ) {
     accept_until(
         listener,
-        (1, quorate_admission::Memory::AMPLE),
+        (1, quorate_admission::Memory { mib: quorate_node::available_mib() }),
         (std::future::pending(), shutdown),
         MAX_DRAIN + MAX_LINGER,
         hand_over,

@@ -92,17 +92,23 @@ impl<B: Backend> Dispatcher<B> {
             }
             None => Compression::of(&head.headers, "grpc-encoding").unframe(request, payer, backend).await?,
         };
-        let mut changes = self.carry(backend.watch(request, pass), charge)?;
+        let kept = if B::KEEPS_WATCHED_KEYS { watch::bytes_beyond_usual(&request) } else { 0 };
+        let mut changes = self.carry(backend.watch(request, pass), charge, kept)?;
         let first = changes.try_next().await.inspect_err(|why| self.note_outcome(why.code()))?;
         Ok(stream::iter(first.map(Ok)).chain(changes).boxed_local())
     }
 
     /// Has each message count as a good call of this connection, and ends the watch when the connection is to end.
-    pub(super) fn carry(&self, changes: Changes, charge: Charge) -> Result<Changes, Status> {
+    pub(super) fn carry(
+        &self,
+        changes: Changes,
+        charge: Charge,
+        kept_bytes: usize,
+    ) -> Result<Changes, Status> {
         // It would otherwise count as a stranger's for life. Its token could buy as much with one read.
         charge.succeeded();
-        let (charge, credit) = (charge.for_watch()?, self.credit.clone());
         let count = move |_: &(WatchResponse, Duration)| {
+        let (charge, credit) = (charge.for_watch(kept_bytes)?, self.credit.clone());
             charge.succeeded();
             credit.note_success();
         };

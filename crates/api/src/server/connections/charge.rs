@@ -70,9 +70,9 @@ impl Charge {
 
     /// From now on it is for a watch, which holds twice as much as a call. Watches do not end by themselves, so they leave
     /// a quarter of each limit to other calls, and have an account apart from their project's.
-    pub fn for_watch(mut self) -> Result<Charge, Full> {
+    pub fn for_watch(mut self, kept_bytes: usize) -> Result<Charge, Full> {
         self.bill(Tenant(!self.tenant.unwrap_or_default().0));
-        self.add_with_margin(CALL_BYTES, |held| held + held / 3).map(|()| self)
+        self.add_with_margin(CALL_BYTES + kept_bytes, |held| held + held / 3).map(|()| self)
     }
 
     fn add_with_margin(&mut self, bytes: usize, with_margin: impl Fn(usize) -> usize) -> Result<(), Full> {

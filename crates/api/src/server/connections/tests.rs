@@ -88,7 +88,7 @@ fn watches_leave_room_for_other_calls() {
             call.bill(Default::default());
             call
         };
-        let watches = Vec::from_iter(clients.iter().cycle().map_while(|it| call(it).for_watch().ok()));
+        let watches = Vec::from_iter(clients.iter().cycle().map_while(|it| call(it).for_watch(0).ok()));
         assert_eq!(watches.len() / 1000, if connections == 1 { 9 } else { 59 });
         assert!(call(&clients[0]).add(10 << 20).is_ok());
     }
