@@ -1,13 +1,28 @@
 # Bug 3055: a follower keeps writes that were taken back
 
-**This bug is open.**
-
 **Who found it.** An independent audit of the documents, at `729cc945`. An independent test of watches reproduced it.
 
 **How it showed.** A client kept a copy of a group by queries of changes. The cluster was restored to an earlier time, or salvaged from earlier folders, and the group was written once. The client's next query succeeded, and its copy stayed wrong, in three runs of three. An operator's choice of a copy can do the same.
 
 **The cause.** A query of changes and a watch notice a version that was given up only while it is above the group's. The next write ends that.
 
-**What is left.** No fix has been tried yet. A group could record the ranges of versions that were given up.
+**The fix.** A query of `__deleted__` gets `OUT_OF_RANGE` for a version that may have been given up. A watch needs no change, since it only says when to ask.
 
-**The test** is `known_issue_3055_a_query_of_changes_notices_a_restore_after_the_group_is_written_again`, which is expected to fail. It covers a restore.
+- **A restored group** notes the versions between its restored one and its next commit (`Head::given_up`). So a follower at the restored version goes on, and the gap also covers what the original wrote while the restore ran. A `base_version` in the gap now conflicts for a missing entity too.
+- **A salvage** cannot visit every group, so the map notes its time for each shard (`Breaks`). An earlier version is refused unless the group still has it. A replica knows of a salvage before it serves, and doubts all other versions until the map has the time. That also covers `restore-store` on a single node.
+- **A choice of a copy** notes its time for its group. Copies can differ at one version, so that one is refused as well.
+
+| Option | Why it lost |
+|---|---|
+| One range for a restored cluster, up to its founding | The original usually serves until the restore has ended, which is later |
+| The time in a salvage's name | Replicas must arrive at the same name without talking |
+| The command that salvages writes the time | The shard serves before the map can be written, and the command may be interrupted |
+| Each group's first commit after a salvage notes the gap | Applying would have to know of the salvage, so every transaction or entry would need a new field |
+
+**The tests** are in `followers.rs`, with `a_version_that_a_salvage_has_lost_is_out_of_range` and `only_versions_from_before_a_break_are_doubted`.
+
+**The cost.** A restored group's head has up to 18 more bytes. After a salvage, each follower in those shards begins anew once or twice, even if it has lost nothing. A salvage under an earlier release counts as made at the upgrade.
+After a choice, followers read the whole group until it is written. `quorate diverged keep` needs a majority for the map.
+
+**What remains.** Versions are times, and name no cluster. So a version that the original makes after the restored group's first write is not noticed, nor one that was ahead of the clocks when a salvage was noted.
+The mail server's followers now begin anew, but it keeps its `UIDVALIDITY`.

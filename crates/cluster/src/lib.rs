@@ -6,6 +6,7 @@
 
 #![warn(missing_docs)]
 
+mod breaks;
 mod census;
 mod commands;
 mod creation;
@@ -20,6 +21,7 @@ mod placement;
 mod salvage;
 pub mod testing;
 
+pub use breaks::Breaks;
 pub use census::{Census, Holdings};
 pub use commands::{Command, Progress, Share, retirement_notice};
 pub use creation::{Creation, CreationAnswer, CreationStep, FounderTicket};

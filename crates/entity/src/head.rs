@@ -1,5 +1,7 @@
 //! A group's head: the one row that every write to the group reads and rewrites.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use quorate_protocol::Slot;
 use serde::de::DeserializeOwned;
@@ -13,6 +15,8 @@ use crate::{Corrupt, Rows, codec, layout};
 const FORMAT: u8 = 3;
 /// The format of a head that is followed by its [`Unfinished`].
 const UNFINISHED: u8 = 4;
+/// This is added to either format if the row ends with [`Head::given_up`].
+const RESTORED: u8 = 0x80;
 const WHAT: &str = "a group's head";
 
 /// The version of a group that nobody has written.
@@ -36,6 +40,9 @@ pub struct Head {
     /// What is left of transactions over several groups and of queues, if anything is.
     #[serde(skip)]
     pub unfinished: Option<Box<Unfinished>>,
+    /// In a restored cluster, the versions that only the original can have had: those between the restored one and the next.
+    #[serde(skip)]
+    pub given_up: Range<u64>,
 }
 
 /// The first fields of a [`Head`], which are all that a read needs.
@@ -57,7 +64,21 @@ pub struct Summary<I> {
 
 /// Whether the group with this value in its head's row has an intent, a record, or letters to send.
 pub fn is_unfinished(head: &[u8]) -> bool {
-    head.first() == Some(&UNFINISHED)
+    head.first().is_some_and(|format| format & !RESTORED == UNFINISHED)
+}
+
+/// What follows the format in a head's row.
+fn content(row: &[u8]) -> Result<&[u8], Corrupt> {
+    match row {
+        [format, content @ ..] if [FORMAT, UNFINISHED].contains(&(format & !RESTORED)) => Ok(content),
+        _ => Err(Corrupt(WHAT)),
+    }
+}
+
+fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, Corrupt> {
+    let taken;
+    (taken, *bytes) = postcard::take_from_bytes(bytes).map_err(|_| Corrupt(WHAT))?;
+    Ok(taken)
 }
 
 impl Head {
@@ -71,6 +92,7 @@ impl Head {
             dedup: DedupTable::default(),
             recent: RecentChanges::default(),
             unfinished: None,
+            given_up: 0..0,
         }
     }
 
@@ -82,20 +104,30 @@ impl Head {
 
     /// Decodes and checks the value of the head's row.
     pub fn decode(row: &[u8]) -> Result<Head, Corrupt> {
-        let whole = |(head, unfinished)| Head { unfinished: Some(unfinished), ..head };
-        let head = match is_unfinished(row) {
-            true => codec::decode(UNFINISHED, row, WHAT).map(whole)?,
-            false => codec::decode(FORMAT, row, WHAT)?,
-        };
+        let rest = &mut content(row)?;
+        let mut head: Head = take(rest)?;
+        if is_unfinished(row) {
+            head.unfinished = Some(take(rest)?);
+        }
+        if row[0] & RESTORED != 0 {
+            head.given_up = take(rest)?;
+        }
         if head.dedup.is_plausible() && head.recent.is_plausible() { Ok(head) } else { Err(Corrupt(WHAT)) }
     }
 
     /// The value of the head's row.
     pub fn encode(&self) -> Bytes {
         match &self.unfinished {
-            Some(unfinished) => codec::encode(UNFINISHED, &(self, unfinished)),
-            None => codec::encode(FORMAT, self),
+            Some(unfinished) if self.given_up.is_empty() => codec::encode(UNFINISHED, &(self, unfinished)),
+            None if self.given_up.is_empty() => codec::encode(FORMAT, self),
+            Some(unfinished) => codec::encode(UNFINISHED | RESTORED, &(self, unfinished, &self.given_up)),
+            None => codec::encode(FORMAT | RESTORED, &(self, &self.given_up)),
         }
+    }
+
+    /// Gives it the version of a commit.
+    pub fn raise(&mut self, version: u64) {
+        (self.version, self.given_up.end) = (version, self.given_up.end.min(version));
     }
 }
 
@@ -109,11 +141,7 @@ impl HeadVersion {
 impl<I: Default + DeserializeOwned> Summary<I> {
     /// Decodes the start of the value of a head's row.
     pub fn decode(row: &[u8]) -> Result<Self, Corrupt> {
-        let is_unfinished = is_unfinished(row);
-        Ok(Summary {
-            is_unfinished,
-            ..codec::decode(if is_unfinished { UNFINISHED } else { FORMAT }, row, WHAT)?
-        })
+        Ok(Summary { is_unfinished: is_unfinished(row), ..take(&mut content(row)?)? })
     }
 
     /// Reads the start of the group's head, and leaves the rest undecoded.

@@ -18,11 +18,12 @@ pub fn is_of_queue(row: &[u8]) -> bool {
 }
 
 /// The head's row of a group that begins, at slot `written`, with entities of up to this version and these rows of queues. It has no outcomes,
-/// since no transaction of another cluster may count in this one.
-pub fn founding_head(version: u64, written: Slot, queues: &[(Vec<u8>, Bytes)]) -> Bytes {
+/// since no transaction of another cluster may count in this one. From version 13 it `notes_the_gap` after that version.
+pub fn founding_head(version: u64, written: Slot, queues: &[(Vec<u8>, Bytes)], notes_the_gap: bool) -> Bytes {
     let letters = queues.iter().filter(|(row, _)| row.first() == Some(&layout::OUTBOX));
     let outbox = letters.fold(Backlog::default(), |outbox, (_, letter)| outbox.with(letter));
     let unfinished =
         (outbox.letters > 0).then(|| Unfinished { outbox: Some(outbox), ..Unfinished::default() }.into());
-    Head { version, missing_since: version, written, unfinished, ..Head::unwritten() }.encode()
+    let given_up = if notes_the_gap { version.saturating_add(1)..u64::MAX } else { 0..0 };
+    Head { version, missing_since: version, written, unfinished, given_up, ..Head::unwritten() }.encode()
 }

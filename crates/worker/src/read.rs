@@ -68,11 +68,32 @@ impl Worker {
         request: &Arc<ReadRequest>,
         deadline: Instant,
     ) -> Result<ReadResult, AttemptError> {
-        let result = match request.consistency {
+        let mut result = match request.consistency {
             Consistency::Provisional(_) => Box::pin(self.read_provisionally(request, deadline)).await?,
             _ => self.read_own_group(request, deadline).await?,
         };
+        if self.may_follow_lost_writes(request.group, &request.read, &result.0) {
+            result.0 = result.0.out_of_range(&request.read);
+        }
         request.is_sound().then_some(result).ok_or(AttemptError::Elsewhere)
+    }
+
+    /// Whether a read asks for the changes since a version that an operator may have taken back.
+    pub(crate) fn may_follow_lost_writes(
+        &self,
+        group: GroupId,
+        read: &quorate_entity::Read,
+        reply: &Reply,
+    ) -> bool {
+        let Some(known) = read.follows_from() else { return false };
+        let shard = group.shard(self.options().protocol.shards);
+        let salvage =
+            self.driver(self.options().partition_of(group)).look(|host, _| host.replica(shard)?.salvage);
+        self.shared
+            .directory
+            .map()
+            .breaks()
+            .is_none_or(|it| it.doubt((shard, salvage), group, known, reply.version))
     }
 
     pub(crate) async fn read_own_group(

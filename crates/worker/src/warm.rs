@@ -38,6 +38,7 @@ impl Worker {
         let is_whole = reply.unfinished.is_none() && reply.needs_room.is_none() && reply.check_end().is_ok();
         let is_answered = is_whole
             && !reply.is_unfinished
+            && !self.may_follow_lost_writes(group, read, &reply)
             && driver.is_current(group, reply.slot, read.footprint(), stamp)
             && read.is_meant_for(group, false)
             && reply.answers(read);

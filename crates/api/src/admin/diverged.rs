@@ -91,8 +91,19 @@ pub async fn keep(
         );
         return Err((StatusCode::CONFLICT, why));
     }
+    // The first note outlasts a crash of this node. The second also covers what other copies have shown in between.
+    let tell_followers = async |effect| {
+        let why = |why| {
+            format!("the choice cannot be noted in the cluster's map: {why}. {effect}. Run the command again")
+        };
+        node.membership()
+            .note_choice(group)
+            .await
+            .map_err(|error| (StatusCode::SERVICE_UNAVAILABLE, why(error)))
+    };
+    tell_followers("No copy was chosen").await?;
     match ask(&node, holder, &Question::Overrule { group }, QUICK_TIMEOUT).await {
-        Ok(told) => Ok(Json(KeptCopy { node: name, told })),
+        Ok(told) => tell_followers("The copy was chosen").await.map(|()| Json(KeptCopy { node: name, told })),
         Err(why) => Err((StatusCode::CONFLICT, format!("{name} could not impose its copy: {why}"))),
     }
 }

@@ -263,7 +263,7 @@ impl<R: Rows> Group<'_, R> {
             self.head.missing_since = draft.version;
         }
         self.digest_and_add(draft.version.wrapping_sub(self.head.version));
-        self.head.version = draft.version;
+        self.head.raise(draft.version);
         if !draft.revisions.is_empty() {
             let rows: SmallVec<[&[u8]; 8]> = draft.revisions.keys().copied().collect();
             self.head.recent.record(&mut self.rows.changes, self.slot, now, &rows);

@@ -155,6 +155,9 @@ pub fn deleted_since<R: Rows>(
     let load =
         |key: &[u8]| Ok::<_, R::Error>(rows.get(key)?.as_deref().map(DeletionPage::decode).transpose()?);
     let mut deleted = Vec::new();
+    if head.given_up.contains(&since) {
+        return Ok(None);
+    }
     if since >= head.missing_since {
         return Ok(Some(deleted));
     }

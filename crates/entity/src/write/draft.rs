@@ -150,7 +150,10 @@ impl<'a> Draft<'a> {
         if !may_be_missing || version == 0 {
             return Ok(may_be_missing);
         }
-        if version > head.version || self.revisions.contains_key(&change.row[..]) {
+        if version > head.version
+            || head.given_up.contains(&version)
+            || self.revisions.contains_key(&change.row[..])
+        {
             return Ok(false);
         }
         if version >= head.missing_since {

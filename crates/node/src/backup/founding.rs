@@ -47,7 +47,7 @@ pub async fn restore_shards(
     let ranges = Vec::from_iter(ranges.map(|(first, last)| first..=last));
     // Without its version, an emptied group would seem to have been empty at any `read_time`. Founders of version 12 leave
     // it out, and all founders must make the same groups.
-    let keeps_emptied = map.cluster_version >= 13;
+    let (keeps_emptied, cluster_version) = (map.cluster_version >= 13, map.cluster_version);
     let (store, progress) = (store.clone(), waiting.clone());
     waiting.send_replace(Some(format!("it is restoring {}", location.url)));
     let restoring = tokio::task::spawn_blocking(move || {
@@ -58,9 +58,10 @@ pub async fn restore_shards(
             let groups = groups.into_iter().filter(|it| it.group != ID_COUNTER_GROUP);
             let groups =
                 groups.filter(|it| keeps_emptied || !(it.entities.is_empty() && it.queues.is_empty()));
-            Ok(store.found(&Vec::from_iter(
-                groups.map(|it| Founded::new(it.group, it.version, &it.entities, &it.queues)),
-            ))?)
+            Ok(store
+                .found(&Vec::from_iter(groups.map(|it| {
+                    Founded::new(it.group, it.version, &it.entities, &it.queues, cluster_version)
+                })))?)
         };
         let (began, told) = (Instant::now(), Mutex::new((0, Instant::now())));
         let tell = |all| {

@@ -6,6 +6,7 @@
 
 mod addresses;
 mod bootstrap;
+mod breaks;
 mod census;
 mod commands;
 mod create;
@@ -134,6 +135,7 @@ impl Membership {
             partings: Default::default(),
         });
         tokio::spawn(membership.clone().keep_replicas());
+        tokio::spawn(membership.clone().keep_noting_salvages());
         tokio::spawn(membership.clone().await_first_service());
         tokio::spawn(membership.clone().settle_presumption());
         tokio::spawn(membership.clone().gossip());

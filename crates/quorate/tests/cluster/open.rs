@@ -1,8 +1,12 @@
 //! Bugs that are open. Each test asserts the right behaviour, and is expected to fail.
 
 mod clocks;
+mod cursors;
 mod gateways;
+mod ids;
 mod newcomers;
+mod newcomers;
+mod pauses;
 mod recovery;
 mod taken_back;
 mod transactions;

@@ -280,6 +280,28 @@ async fn a_version_that_a_salvage_has_lost_is_out_of_range() {
     rig.salvage().await;
     let endpoint = &rig.node(EuEast).endpoint;
     assert_refused(Watch::open(endpoint, &[lost]).await, Code::OutOfRange, &format!("has version {kept}"));
+    crate::followers::assert_is_given_up(&rig.client(EuEast), lost).await;
+}
+
+/// Bug 3083. A gateway keeps the keys, so that it can move a watch to another node.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_gateway_counts_the_long_keys_of_its_watches() {
+    let folder = tempfile::tempdir().unwrap();
+    let server = crate::serve::Server::start(folder.path(), &[]);
+    let (_gateway, endpoint) =
+        crate::gateways::start_ready(folder.path(), &format!("--nodes {}", server.address)).await;
+    let long = |id| WatchedGroup { key: key(&[(&"K".repeat(1500), id)]).encode_to_vec().into(), version: 0 };
+    let (groups, mut open) = (Vec::from_iter((1..=1300).map(long)), Vec::new());
+    while let Ok(mut watch) = Watch::of(&endpoint, groups.clone()).await
+        && watch.message().await.is_ok()
+    {
+        open.push(watch);
+        assert!(open.len() < 140, "the gateway keeps over 256 MiB of keys");
+    }
+    assert!(open.len() > 10, "{}", open.len());
+    eventually("an ordinary watch opens", async || Watch::open(&endpoint, &[0]).await.is_ok()).await;
+    open.clear();
+    eventually("there is room again", async || Watch::of(&endpoint, groups.clone()).await.is_ok()).await;
 }
 
 /// One watch that must never end, and whose versions must rise.

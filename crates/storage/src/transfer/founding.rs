@@ -33,8 +33,9 @@ impl Founded {
         version: u64,
         entities: &[(Vec<u8>, Bytes)],
         queues: &[(Vec<u8>, Bytes)],
+        cluster_version: u32,
     ) -> Founded {
-        let head_row = (HEAD_ROW.to_vec(), founding_head(version, SLOT, queues));
+        let head_row = (HEAD_ROW.to_vec(), founding_head(version, SLOT, queues, cluster_version >= 13));
         let rows =
             entities.iter().chain([&head_row]).chain(queues).map(|(key, value)| (&key[..], &value[..]));
         let (mut parts, mut bytes, mut hash) = (vec![Vec::new()], 0, 0);

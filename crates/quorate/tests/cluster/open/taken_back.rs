@@ -26,15 +26,16 @@ async fn commit(server: &Server, mutations: &[pb::Mutation]) -> i64 {
 
 #[tokio::test]
 #[should_panic(expected = "known issue 3055:")]
-async fn known_issue_3055_a_query_of_changes_notices_a_restore_after_the_group_is_written_again() {
+async fn known_issue_3055_a_query_of_changes_refuses_a_version_that_the_original_made_after_the_restore() {
     let folder = TempDir::new().unwrap();
     let (original, url) = serve_with_a_backup(folder.path());
     let message = |id| [upsert(key(&[("User", 1), ("Message", id)]))];
     let time = quorate_backup::show_time(commit(&original, &message(1)).await as u64);
-    let known = commit(&original, &message(2)).await;
     quorate(folder.path(), "backup wait").unwrap();
 
     let restored = Server::start(folder.path(), &["--dir", "new", "--restore-from", &url, "--time", &time]);
+    commit(&restored, &message(3)).await;
+    let known = commit(&original, &message(2)).await;
     commit(&restored, &message(3)).await;
     let changes = async |kind: &str, since| {
         let root = value(pb::value::ValueType::KeyValue(key(&[("User", 1)])));

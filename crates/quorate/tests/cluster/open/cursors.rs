@@ -1,0 +1,51 @@
+//! Requests that go on from the cursor of an unfinished batch, and that a node cannot tell from others.
+
+use tempfile::TempDir;
+
+use crate::client::pb::read_options::{ConsistencyType, ReadConsistency};
+use crate::client::{Client, key, pb, upsert, write};
+use crate::serve::Server;
+
+fn part(number: i64) -> pb::Key {
+    key(&[("Tally", 1), ("Part", number)])
+}
+
+/// Reads the first batch of parts 1 to 6, renames part 1 to 9, and returns the batch's cursor.
+async fn read_a_batch_and_rename(client: &Client, how: Option<ConsistencyType>) -> prost::bytes::Bytes {
+    let properties = [("body".to_owned(), crate::build::filler(1_000_000))];
+    let large = |number| write(pb::Entity { key: Some(part(number)), properties: properties.clone().into() });
+    client.commit(None, (1..=6).map(large).collect()).await.unwrap();
+    let batch = client.batch_as(how, 1, Default::default()).await.unwrap();
+    let deletion = crate::build::mutation(pb::mutation::Operation::Delete(part(1)));
+    client.commit(None, vec![deletion, upsert(part(9))]).await.unwrap();
+    batch.end_cursor
+}
+
+fn shows_the_new_name(batch: pb::QueryResultBatch) -> bool {
+    batch.entity_results.into_iter().any(|it| it.entity.unwrap().key.unwrap().path == part(9).path)
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue 4731:")]
+async fn known_issue_4731_a_snapshot_query_from_a_stored_cursor_does_not_go_backwards() {
+    let (folder, how) =
+        (TempDir::new().unwrap(), ConsistencyType::ReadConsistency(ReadConsistency::Eventual.into()));
+    let server = Server::start(folder.path(), &[]);
+    let client = Client::new(&server.address);
+    let cursor = read_a_batch_and_rename(&client, Some(how.clone())).await;
+    assert_eq!(client.lookup(how.clone(), vec![part(9)]).await.unwrap().len(), 1);
+    let page = client.batch_as(Some(how), 1, cursor).await;
+    assert!(page.map_or(true, shows_the_new_name), "known issue 4731: it lacks what a lookup has shown");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue 4735:")]
+async fn known_issue_4735_a_query_that_goes_on_in_a_transaction_shows_one_state() {
+    let folder = TempDir::new().unwrap();
+    let server = Server::start(folder.path(), &[]);
+    let client = Client::new(&server.address);
+    let cursor = read_a_batch_and_rename(&client, None).await;
+    let rest =
+        client.batch_as(Some(ConsistencyType::Transaction(client.begin().await.unwrap())), 1, cursor).await;
+    assert!(!rest.is_ok_and(shows_the_new_name), "known issue 4735: the query has shown both names");
+}
