@@ -178,6 +178,13 @@ pub fn lookup<R: Rows>(
     Ok(Ok(response))
 }
 
+impl Reply {
+    /// Whether this reply to a lookup calls an entity missing, and so shows the group's version.
+    pub fn has_missing(&self) -> bool {
+        wire::delimited(&self.body, MISSING).next().is_some()
+    }
+}
+
 /// Adds an `EntityResult` that has only a key and the group's version to the missing ones of a response.
 fn put_missing(response: &mut Vec<u8>, key: &[u8], version: u64) {
     let entity = stored::key_only(key);

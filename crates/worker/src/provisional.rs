@@ -80,7 +80,10 @@ impl Worker {
             apply(&view, &store.catalog(), applied.next(), &entries, Effort::Quick, &mut Window::default());
         rows.changes = ahead.ok().filter(|ahead| ahead.effects.len() == entries.len())?.changes;
         let reply = read_metered(&rows, applied, read, &Meter::allowing(MAX_WORK)).ok()?.ok()?;
-        // What is read past an intent would only abort its transaction.
-        (reply.body.len() <= LARGE_REPLY && !reply.is_unfinished).then_some((reply, view))
+        // What is read past an intent would only abort its transaction. No commit checks the version of a missing entity.
+        (reply.body.len() <= LARGE_REPLY
+            && !reply.is_unfinished
+            && (entries.is_empty() || !reply.has_missing()))
+        .then_some((reply, view))
     }
 }
