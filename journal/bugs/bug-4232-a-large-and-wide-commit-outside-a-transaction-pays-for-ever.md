@@ -6,8 +6,10 @@
 
 **The cause.** By reading, such a commit pays for its bytes, and then for each group, which waits for that debt. A gateway's parts each pay by themselves, and each retry pays for the first ones again.
 
-**The fix.** **This bug is open,** and no fix has been tried. A node could pay for the first 500 groups with the bytes. A gateway needs one payment for all parts, as for bug 3124.
+**The fix.** A node pays for the first 500 groups together with the bytes, as it does for a transaction.
 
-**The test.** None.
+**The test.** `large_commits_over_many_groups_get_through_outside_a_transaction`.
 
-**The cost.** None.
+**The cost.** Up to 500 groups of one commit now start without waiting for their project's share one by one. Its next commit waits instead.
+
+**What remains.** A gateway's parts still pay each by itself. That needs one payment for all parts, as bug 3124 does.

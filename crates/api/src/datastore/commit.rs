@@ -25,8 +25,6 @@ use crate::message::Message;
 use crate::transaction::{Handle, Open, TxnStatus, unguessable};
 
 const GROUPS_AT_ONCE: usize = 256;
-/// A commit pays for so many groups together with its bytes. No transaction has more, and no library sends more.
-const PREPAID_GROUPS: usize = 500;
 /// A commit is compressed after its token has been checked for the last time, so it must not wait for long.
 const MAX_WAIT_TO_COMPRESS: Duration = Duration::from_secs(3);
 /// The longest reply that all official clients accept.
@@ -127,7 +125,7 @@ impl Call<'_> {
             // A gateway's copy must keep most of its short life for the log. The gateway sends another if the wait is longer.
             let left = || self.deadline.saturating_duration_since(Instant::now());
             let until = self.caller.errand().map_or(self.deadline, |_| self.deadline - left() * 2 / 3);
-            let groups = transactional.then(|| groups_beyond(FREE_GROUPS, &mutations)).flatten().unwrap_or(1);
+            let groups = groups_beyond(FREE_GROUPS, &mutations).map_or(1, |it| it.min(PREPAID_GROUPS));
             let groups = if self.is_reader() {
                 groups
             } else {
@@ -330,9 +328,9 @@ impl Call<'_> {
     }
 
     async fn commit_groups(&self, groups: Groups, results: &mut Results) -> Result<(), Status> {
-        let (wanted, is_wide) = (groups.len().min(GROUPS_AT_ONCE), groups.len() > FREE_GROUPS);
+        let (wanted, begun) = (groups.len().min(GROUPS_AT_ONCE), std::cell::Cell::new(0));
         let results = RefCell::new(results);
-        let pay = async || match is_wide {
+        let pay = async || match begun.replace(begun.get() + 1) >= PREPAID_GROUPS {
             true => self
                 .router
                 .worker()

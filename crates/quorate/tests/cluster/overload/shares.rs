@@ -68,3 +68,25 @@ async fn large_transactions_over_many_groups_commit_through_a_gateway() {
     })
     .await
 }
+
+/// Tries to put 8 MB into 20 groups, outside a transaction and with a deadline.
+async fn put_widely(endpoint: &str, deadline: Duration) -> bool {
+    let mutations = (1..=20).map(|group| put_noise(group, 1, 400_000)).collect();
+    let mut request = crate::open::outside_a_transaction(mutations);
+    request.set_timeout(deadline);
+    crate::open::connect(endpoint).commit(request).await.inspect_err(|it| println!("{it}")).is_ok()
+}
+
+/// Bug 4232.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn large_commits_over_many_groups_get_through_outside_a_transaction() {
+    let folder = tempfile::tempdir().unwrap();
+    let server = Server::start(folder.path(), &[]);
+    beside_a_neighbour(&[&server.address], async {
+        for _ in 0..2 {
+            eventually("it commits", async || put_widely(&server.address, Duration::from_secs(3)).await)
+                .await;
+        }
+    })
+    .await
+}
