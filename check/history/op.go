@@ -65,8 +65,6 @@ type Op struct {
 	Excuse Excuse `json:"excuse,omitempty"`
 	// Library names the client library that a commit without an id has imitated, if any.
 	Library string `json:"library,omitempty"`
-	// ForWrite marks what a read-write transaction has read, or the condition of a write.
-	ForWrite bool `json:"for_write,omitempty"`
 	// Global marks a query without an ancestor, which cannot keep an absent replica's failed write from applying later.
 	// InCalm says that no replica was absent.
 	Global bool `json:"global,omitempty"`

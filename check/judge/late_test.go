@@ -28,12 +28,11 @@ func TestAWriteInDoubtMayNotUndoOneThatWasSentLater(t *testing.T) {
 func TestAWriteInDoubtMayNotApplyOnceALateReadHasMissedIt(t *testing.T) {
 	late := int64(Margin+fence) + 2
 	for _, c := range []struct {
-		began                           int64
-		forWrite, global, inCalm, legal bool
+		began                 int64
+		global, inCalm, legal bool
 	}{
 		{began: late - 1, legal: true},
 		{began: late},
-		{began: late, forWrite: true, legal: true},
 		{began: late, global: true, legal: true},
 		{began: late, global: true, inCalm: true},
 	} {
@@ -41,7 +40,7 @@ func TestAWriteInDoubtMayNotApplyOnceALateReadHasMissedIt(t *testing.T) {
 		draft.ID, draft.Adds = 1, cells{history.Count: 1}
 		miss := read(c.began, late+1, cells{"x": history.Absent})
 		audit := read(late+2, late+3, cells{"x": 1, history.Count: 1})
-		miss.ForWrite, miss.Global, miss.InCalm, audit.Log = c.forWrite, c.global, c.inCalm, []int64{1}
+		miss.Global, miss.InCalm, audit.Log = c.global, c.inCalm, []int64{1}
 		if violation := Group([]*history.Op{draft, miss, audit}, false); (violation == nil) != c.legal {
 			t.Errorf("%+v: got %v", c, violation)
 		}

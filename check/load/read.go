@@ -69,8 +69,7 @@ func (a action) view(node *client.Node, mode client.Mode) *client.View {
 		kind = history.Snapshot
 	}
 	op := a.group.newRead(kind, string(mode))
-	op.ForWrite = mode == client.ReadWrite
-	provisional := op.ForWrite && node.Host.Gateway && a.load.options.Provisional
+	provisional := mode == client.ReadWrite && node.Host.Gateway && a.load.options.Provisional
 	return &client.View{Node: node, Mode: mode, Provisional: provisional, Timeout: a.timeout(), Op: op}
 }
 

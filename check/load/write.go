@@ -64,7 +64,7 @@ func (a action) conditionalWrite(node *client.Node) *history.Op {
 	a.put(node, op)
 	if answer := op.Last(); answer.Code == refusal {
 		answer.Code = history.OK
-		a.group.Record(&history.Op{Group: op.Group, Kind: history.Read, How: "refused " + op.How, Call: op.Call, ForWrite: true,
+		a.group.Record(&history.Op{Group: op.Group, Kind: history.Read, How: "refused " + op.How, Call: op.Call,
 			Reads: history.Cells{cell: otherwise}, Answers: []history.Answer{answer}})
 	}
 	return op

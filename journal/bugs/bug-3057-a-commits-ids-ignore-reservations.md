@@ -8,6 +8,11 @@
 
 **The cause.** Such ids are derived from the transaction's id, so that any node gives a repeated commit the same ones. They are not compared with the reservations.
 
-**What is left.** No fix has been tried yet.
+**Why it is open.** A commit could draw its id just before `ReserveIds` is called, with the same chance of 2^-52 for each reserved sibling. So no check can make a program safe, and the insert's `ALREADY_EXISTS` has to stay. These were considered, and not built:
 
-**No test shows it.** The id is one of 2^52, and a client learns it only by committing.
+| Option | What stands against it |
+|---|---|
+| Read the reservations in each such commit | Datastore's own ids are in this range, so an import would record each of them for good, at 160 µs. Every such commit would also need one of 16 other groups, and two copies of it could differ |
+| Draw from `AllocateIds`' blocks | A commit that is sent again to another node would get other ids |
+
+**The test** is `known_issue_3057_a_commit_allocates_no_reserved_id`, which is expected to fail.

@@ -8,6 +8,9 @@
 
 **The cause.** A certificate is all that joining takes, and a spare is trusted like any member. A node learns of a retirement only from a member that knows of it.
 
-**What is left.** No fix has been tried yet. Joining could need an operator's consent.
+**What is left.** Two fixes were considered, and neither was built.
+
+- Members could ignore the tokens of a node that nobody has added. That would pass the test and protect nothing: such a node can serve its holder without tokens, and pass any read, commit or change of the map on.
+- Joining could wait for `quorate cluster add`. Then no spare could join by itself, as the documented growth and the automatic rebuilds need. A stolen certificate of a member would still work under that member's name.
 
 **The test** is `known_issue_3060_a_node_that_no_operator_has_added_brings_no_admin_token`, which is expected to fail. It covers joining.

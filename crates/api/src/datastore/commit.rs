@@ -25,6 +25,8 @@ use crate::message::Message;
 use crate::transaction::{Handle, Open, TxnStatus, unguessable};
 
 const GROUPS_AT_ONCE: usize = 256;
+/// A commit pays for so many groups together with its bytes. No transaction has more, and no library sends more.
+const PREPAID_GROUPS: usize = 500;
 /// A commit is compressed after its token has been checked for the last time, so it must not wait for long.
 const MAX_WAIT_TO_COMPRESS: Duration = Duration::from_secs(3);
 /// The longest reply that all official clients accept.

@@ -107,8 +107,8 @@ impl<B: Backend> Dispatcher<B> {
     ) -> Result<Changes, Status> {
         // It would otherwise count as a stranger's for life. Its token could buy as much with one read.
         charge.succeeded();
-        let count = move |_: &(WatchResponse, Duration)| {
         let (charge, credit) = (charge.for_watch(kept_bytes)?, self.credit.clone());
+        let count = move |_: &(WatchResponse, Duration)| {
             charge.succeeded();
             credit.note_success();
         };

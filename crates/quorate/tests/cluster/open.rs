@@ -5,7 +5,6 @@ mod cursors;
 mod gateways;
 mod ids;
 mod newcomers;
-mod newcomers;
 mod pauses;
 mod recovery;
 mod taken_back;

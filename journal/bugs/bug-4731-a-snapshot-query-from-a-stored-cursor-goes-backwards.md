@@ -1,0 +1,13 @@
+# Bug 4731: a snapshot query from a stored cursor goes backwards
+
+**Found by** an independent test of the core, at `91b13ed6`. `729cc945` has it too.
+
+**How it showed.** At one node, an `EVENTUAL` lookup showed a write, and a later `EVENTUAL` query from Python's page token did not.
+
+**The cause.** That request is byte for byte the library's own request for the next batch, which must show the first batch's state.
+
+**The fix.** **This bug is open.** Treating it as a current read is treated would abort long snapshot scans of busy groups, which work today.
+
+**The test.** `known_issue_4731_a_snapshot_query_from_a_stored_cursor_does_not_go_backwards`, which is expected to fail.
+
+**The cost.** None.
