@@ -1,6 +1,7 @@
 //! A read of one group, as it is checked and handed on. `evaluate.rs` makes its [`Reply`].
 
 mod evaluate;
+mod period;
 mod reply;
 
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 pub use self::evaluate::{Unanswered, compare_evaluations, evaluate_once, read, read_metered};
+pub use self::period::Period;
 pub use self::reply::Reply;
 use crate::error::require;
 use crate::lookup::{LookupKeys, count_earlier_replies, defer};
@@ -245,6 +247,16 @@ impl Read {
     #[must_use]
     pub fn within(self, bytes: usize) -> Read {
         self.with(|options| options.room = bytes.min(Reply::MAX_BYTES))
+    }
+
+    /// The bytes that [`Read::within`] has allowed.
+    pub fn room(&self) -> usize {
+        self.options.room
+    }
+
+    /// Whether it is [lagging](Read::lagging).
+    pub fn may_lag(&self) -> bool {
+        self.options.may_lag
     }
 
     /// Lets a lookup defer the keys that do not fit in its reply. That is right only if the client will ask for them in

@@ -20,6 +20,7 @@ use crate::{Invalid, Meter, Rows, layout, pb, root_of};
 const GROUPS: u32 = 1;
 const ROOT: u32 = 1;
 const ENTITIES: u32 = 2;
+const VERSION: u32 = 3;
 const MAX_NAME_BYTES: usize = 1500;
 /// The work that an entity counts as, beside one unit for each byte. So a limit on work bounds the size of a reply.
 const WORK_PER_ENTITY: usize = 32;
@@ -60,6 +61,11 @@ pub struct ScanGroupsRequest {
     /// The namespace.
     #[prost(string, tag = "10")]
     pub namespace_id: String,
+    /// Unless it is zero, each group is shown at its last version up to this time, in microseconds since 1970.
+    /// Nodes send it beside the request, whose encoding version 12 must know.
+    #[prost(uint64, tag = "11")]
+    #[serde(skip)]
+    pub read_time: u64,
 }
 
 /// The first groups of the range, in the order of their positions. There may be none, although more follow.
@@ -74,6 +80,9 @@ pub struct ScanGroupsResponse {
     /// The request was [of outboxes](ScanGroupsRequest::is_of_outboxes), and the cluster's version knows what that means.
     #[prost(bool, tag = "3")]
     pub has_waited: bool,
+    /// A `read_time` that covers all that the page's groups have, deletions included. It is zero if no such time can be read.
+    #[prost(uint64, tag = "4")]
+    pub covered_by: u64,
 }
 
 /// A group that has entities.
@@ -85,6 +94,9 @@ pub struct ScannedGroup {
     /// All its entities in the order of their keys, or else none. Then an ancestor query gets them.
     #[prost(message, repeated, tag = "2")]
     pub entities: Vec<pb::EntityResult>,
+    /// If they were too large, its version. A query with that as its `read_time` shows the same state.
+    #[prost(uint64, tag = "3")]
+    pub version: u64,
 }
 
 /// The number that a position stands for.
@@ -167,6 +179,8 @@ impl ScanGroupsRequest {
         if size <= room {
             entities.sort_unstable();
             entities.iter().for_each(|(_, entity)| wire::put_bytes(&mut scanned, ENTITIES, &[entity]));
+        } else {
+            prost::encoding::uint64::encode(VERSION, &crate::version_of(rows)?.unwrap_or(0), &mut scanned);
         }
         let mut response = Vec::new();
         if !scanned.is_empty() {

@@ -64,6 +64,7 @@ pub struct WallClock {
     correction: AtomicI64,
     running_offset: AtomicI64,
     confirmed_at: AtomicU64,
+    lead: AtomicU64,
 }
 
 struct State {
@@ -122,6 +123,14 @@ impl State {
             || !is_within(WAIT_FOR_MORE_US, *self.ignorant_since.get_or_insert(now), now)
     }
 
+    fn lead(&self, now: Instant) -> u64 {
+        let recent = self.samples.iter().flatten().filter(|it| is_within(VALID_FOR_US, it.taken, now));
+        let mut offsets = Vec::from_iter(recent.map(|it| it.system).chain([self.correction]));
+        offsets.sort_unstable();
+        let reached = offsets.iter().nth_back(self.samples.quorum().majority() - 1);
+        reached.map_or(0, |&it| self.correction.saturating_sub(it).clamp(0, AGREEMENT_US) as u64)
+    }
+
     fn confirmed_correction(&self, now: Instant) -> Option<i64> {
         self.confirmed_at.filter(|&moment| is_within(VALID_FOR_US, moment, now)).map(|_| self.correction)
     }
@@ -176,9 +185,9 @@ impl WallClock {
             running_offset: None,
             ignorant_since: None,
         });
-        let (correction, running_offset, confirmed_at) = Default::default();
+        let (correction, lead, running_offset, confirmed_at) = Default::default();
         let at_boot = micros_since_1970().saturating_sub(now().0);
-        WallClock { at_boot, quorum, state, correction, running_offset, confirmed_at }
+        WallClock { at_boot, quorum, state, correction, lead, running_offset, confirmed_at }
     }
 
     /// Goes on from the times that the node had stored.
@@ -232,14 +241,14 @@ impl WallClock {
         (is_recent || self.quorum == Quorum::ONE).then(|| self.read())
     }
 
+    /// The same, but no later than what a majority of all clocks show. With regions out of reach, a minority can put the confirmed time ahead.
+    pub fn surely_passed(&self) -> Option<u64> {
+        self.confirmed().map(|time| time.saturating_sub(self.lead()))
+    }
+
     /// By how much this clock is ahead of the time that a majority of the regions' clocks has reached.
     pub fn lead(&self) -> u64 {
-        let (state, now) = (self.state.lock(), now());
-        let recent = state.samples.iter().flatten().filter(|it| is_within(VALID_FOR_US, it.taken, now));
-        let mut offsets = Vec::from_iter(recent.map(|it| it.system).chain([state.correction]));
-        offsets.sort_unstable();
-        let reached = offsets.iter().nth_back(self.quorum.majority() - 1);
-        reached.map_or(0, |&it| state.correction.saturating_sub(it).clamp(0, AGREEMENT_US) as u64)
+        self.lead.load(SeqCst)
     }
 
     /// Whether a majority of the regions has confirmed the time recently.
@@ -285,6 +294,7 @@ impl WallClock {
         }
         state.set_running_time(running, received);
         // In this order, a reader that finds the time confirmed never applies an older offset.
+        self.lead.store(state.lead(received), SeqCst);
         self.correction.store(state.correction, SeqCst);
         self.running_offset.store(state.running_offset.unwrap_or_default(), SeqCst);
         self.confirmed_at.store(state.confirmed_at.unwrap_or_default().0, SeqCst);

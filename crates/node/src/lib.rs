@@ -47,5 +47,5 @@ pub use quorate_transport::{
     issue_certificate, issue_certificate_for_clients, parse_certificates, parse_private_key, read_backlog,
     read_silence, read_text,
 };
-pub use router::{Gathered, PageSize, Router, Watch, WatchError};
+pub use router::{Cut, Gathered, PageSize, RECENT_MICROS, Router, Watch, WatchError};
 pub use start::{check_folder, control_runtime, listen};

@@ -143,6 +143,11 @@ impl Node {
         self.clock.wall.confirmed()
     }
 
+    /// A recent time that is not in the future, whatever a minority of clocks shows.
+    pub fn surely_passed(&self) -> Option<u64> {
+        self.clock.wall.surely_passed()
+    }
+
     /// For how long the cluster has been running, in microseconds, whatever wall clocks have shown. A transaction's
     /// beginning is given in this time. Ask for it after [`Node::confirmed_stamp`] has succeeded.
     pub fn running_time(&self) -> u64 {

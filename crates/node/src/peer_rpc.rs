@@ -43,6 +43,12 @@ pub enum WorkerRequest {
     Feed(FeedRequest),
     /// Lets the feed with this number go. It gets no answer.
     CloseFeed(u64),
+    /// From version 13 on, this stands for a read. Its answer also has [`quorate_entity::Reply::holds_until`].
+    DatedRead { request: Arc<ReadRequest>, is_overflow: bool },
+    /// A check of a guard that first closes this time. It needs version 13.
+    CloseAndCheckGuard(u64, quorate_entity::Heed, quorate_entity::global::Cutoff, u64),
+    /// A survey at this time. It needs version 13.
+    SurveyAt { request: SurveyRequest, is_overflow: bool, time: u64 },
 }
 
 /// What one node's control plane asks another's.
@@ -104,12 +110,18 @@ impl WorkerRequest {
 
     fn size(&self) -> usize {
         match self {
-            WorkerRequest::Read { request, .. } => request.read.size(),
+            WorkerRequest::Read { request, .. } | WorkerRequest::DatedRead { request, .. } => {
+                request.read.size()
+            }
             WorkerRequest::Commit { request, .. } => request.txn.body.len(),
-            WorkerRequest::Survey { request, .. } => request.read.size(),
+            WorkerRequest::Survey { request, .. } | WorkerRequest::SurveyAt { request, .. } => {
+                request.read.size()
+            }
             WorkerRequest::Transaction(bytes) => bytes.len(),
             WorkerRequest::Gather(request) => request.query.size(),
-            WorkerRequest::CheckGuard(.., cutoff) => cutoff.size(),
+            WorkerRequest::CheckGuard(.., cutoff) | WorkerRequest::CloseAndCheckGuard(_, _, cutoff, _) => {
+                cutoff.size()
+            }
             WorkerRequest::Feed(FeedRequest::Open(.., groups)) => size_of_val(&**groups),
             WorkerRequest::DropSession(_)
             | WorkerRequest::Feed(FeedRequest::Next(_))

@@ -82,7 +82,8 @@ impl Node {
         crate::backup::restore_shards(&store, &config, &map, shards, waiting).await?;
         membership::found_replicas(&store, &mut counter, &map, id, ticket, &mut saved)?;
         let has_served = origin.judge(&store, &config, &mut saved, &verdicts)?;
-        store.keep_history(Duration::from_secs(config.history_s.min(3600) as u64));
+        // A read of several groups may need the states of a moment ago.
+        store.keep_history(Duration::from_secs(config.history_s.clamp(10, 3600) as u64));
         let presumption = Presumption::load(&store, id.region, &saved, &verdicts)?;
         let provenance = Provenance::load(&store, &saved, &presumption)?;
         let mut known = membership::load_addresses(&store)?;

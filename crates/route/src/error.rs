@@ -51,6 +51,15 @@ impl Error {
         Error::Invalid(Invalid::Argument(why.to_string()))
     }
 
+    /// The error for a read at a time that the node has chosen, and not its client.
+    #[must_use]
+    pub fn of_a_cut(self) -> Error {
+        let Error::NoHistory = self else { return self };
+        let why =
+            "one of the read's groups has changed too much meanwhile to be shown at one time with the others";
+        Error::Unavailable { why: why.into(), sent: false }
+    }
+
     pub(crate) fn too_much_work() -> Error {
         Error::refusal(
             "the read exceeds the limit on the work of one request, which is about two seconds of one core, or \

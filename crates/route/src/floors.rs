@@ -145,6 +145,12 @@ impl<R: Replicas> Router<R> {
             Consistency::Snapshot => {
                 Box::pin(self.read_from_floor(node, request, is_overflow, deadline)).await
             }
+            // A snapshot read of several groups has read this one again. A time may lie within a slot, so none can be named.
+            _ if request.read.may_lag() => {
+                let answer = Box::pin(self.read_at(node, request, is_overflow, deadline)).await?;
+                self.floors.note_all_shown(&[self.replicas.shard_of(request.group)], node, uptime());
+                Ok(answer)
+            }
             _ => self.read_at(node, request, is_overflow, deadline).await,
         }
     }

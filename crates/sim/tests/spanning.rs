@@ -38,6 +38,12 @@ fn trap(rule: SpanRule) -> (&'static str, &'static str) {
             ("begin U wa; run U; begin T ra wb", "no newer than what it has read")
         }
         SpanRule::VersionIsShared => ("begin U wa; run U; begin T wab", "several versions"),
+        SpanRule::CloseBeforeTheCheck => {
+            ("begin V wb; run V; begin T ra wb; run T; begin U wa", "above a write that it has missed")
+        }
+        SpanRule::CutsWaitForIntents => {
+            ("begin T wab; run T but resolve; cut C; run C", "has gained a write")
+        }
     }
 }
 
@@ -123,6 +129,7 @@ fn transactions_over_several_groups_keep_their_promises() {
         "cancel hears Forgotten",
         "check meets an intent",
         "commit hears Blocked",
+        "cut meets an intent",
         "decide hears Cancelled",
         "lock hears Aborted",
         "lock hears Blocked",

@@ -231,7 +231,9 @@ mod tests {
         let groups = [1, 2, 3, 4].map(|user| [(); 2].map(|()| write(&store, user, 2500))[1].clone());
         let newest = &groups[0];
         let fill = |snapshots: &mut Snapshots| {
-            Vec::from_iter((0..6144).map(|_| snapshots.keep(newest.clone(), Tenant(0), Reader::Query, None)))
+            Vec::from_iter(
+                (0..6144).map(|_| snapshots.keep((newest.clone(), 0), Tenant(0), Reader::Query, None)),
+            )
         };
         let numbers = workers.each_mut().map(|(_, snapshots)| fill(snapshots));
         let mut made = 0;

@@ -47,8 +47,7 @@ impl Worker {
         reads: &Footprint,
         heed: Heed,
     ) -> Result<bool, AttemptError> {
-        let (group, view) = (view.group(), view.clone());
-        let intent = self.find_intent(move |reach| Intent::of(&view.reaching(reach))).await?;
+        let (group, intent) = (view.group(), self.intent_in(view).await?);
         let Some(Intent { holder, .. }) = intent.filter(|it| it.holds_up(reads, heed)) else {
             return Ok(false);
         };
@@ -74,6 +73,11 @@ impl Worker {
             Ok(())
         };
         timeout(WAIT_FOR_INTENT, release).await.unwrap_or(Err(AttemptError::Locked(holder)))
+    }
+
+    pub(crate) async fn intent_in(&self, view: &View) -> Result<Option<Intent>, AttemptError> {
+        let view = view.clone();
+        self.find_intent(move |reach| Intent::of(&view.reaching(reach))).await
     }
 
     pub(crate) async fn present_intent(&self, group: GroupId) -> Result<Option<Intent>, AttemptError> {

@@ -19,7 +19,7 @@ impl Worker {
     ) -> Result<(View, quorate_protocol::Slot), AttemptError> {
         let (store, group) = (self.shared.store.clone(), request.group);
         let holds_up =
-            |it: &Intent| it.version <= time && it.holds_up(&Footprint::Everything, request.heed());
+            |it: &Intent| it.may_commit_by(time) && it.holds_up(&Footprint::Everything, request.heed());
         if let Some(intent) = self.present_intent(group).await?.filter(holds_up) {
             self.await_release(group, intent.holder, Heed::Wait).await?;
         }

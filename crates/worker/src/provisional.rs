@@ -58,7 +58,8 @@ impl Worker {
             if let Some((reply, view)) = self.look_ahead(driver, request) {
                 self.meters.borrow_mut().reads += 1;
                 let kept = (snapshot == SnapshotUse::Keep).then(|| {
-                    let number = self.snapshots.borrow_mut().keep(view, tenant, Reader::Transaction, turn);
+                    let number =
+                        self.snapshots.borrow_mut().keep((view, 0), tenant, Reader::Transaction, turn);
                     SnapshotId { node: self.options().me, partition, number }
                 });
                 return Ok((reply, kept));

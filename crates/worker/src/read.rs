@@ -125,7 +125,8 @@ impl Worker {
             admission.admit(Request::new(Class::Commit, tenant).costing(crate::commit::FIXED_COST)).await?;
         }
         let freshness = match consistency {
-            Consistency::Current | Consistency::Newest | Consistency::At(_) => {
+            &Consistency::At(time) if self.closes_times() => Some(Freshness::Closed(time)),
+            Consistency::Current | Consistency::Newest | Consistency::At(_) | Consistency::Closing(_) => {
                 Some(if request.is_visiting { Freshness::Visiting } else { Freshness::Current })
             }
             Consistency::ForUpdate(_) => Some(Freshness::ForUpdate),
@@ -134,6 +135,11 @@ impl Worker {
         };
         let driver = self.driver(partition);
         let (deletions, stops) = (driver.deletions(), driver.stops(group));
+        if let Some(Freshness::Closed(time)) = freshness {
+            Box::pin(self.close_for(group, time, deadline)).await?;
+        }
+        // This is asked before the replica catches up, since the slots that it hears of later may be below a later time.
+        let mut holds_until = self.closed_for(group, freshness);
         let place = self.place_for(request, deadline);
         // Later reads may look at anything in a kept snapshot, so it may skip no write in flight.
         let skips_none =
@@ -155,6 +161,9 @@ impl Worker {
         };
         if answer != Answer::Readable {
             return Err(self.explain(group, answer));
+        }
+        if let Consistency::Closing(time) = *consistency {
+            Box::pin(self.close_and_apply(group, time, footprint(), deadline)).await?;
         }
         // Nothing that has been read may leave before other replicas have confirmed the state that it shows. A snapshot
         // read that nobody can confirm is given an earlier view to read instead.
@@ -178,6 +187,7 @@ impl Worker {
                 reply.body = Box::pin(self.count_reply(tenant, reply.body)).await?;
             }
             if confirm(head.applied).await?.is_none() {
+                reply.holds_until = if reply.is_unfinished { 0 } else { holds_until };
                 return Ok((reply, None));
             }
         }
@@ -207,12 +217,22 @@ impl Worker {
                 return Err(AttemptError::Elsewhere);
             }
             drop(reply);
+            holds_until = 0;
             (reply, view) =
                 Box::pin(self.read_earlier(request, view, confirmed, is_same_copy, deadline)).await?;
         }
         if view.group() != request.group {
             return Err(AttemptError::Elsewhere);
         }
+        if let Consistency::At(time) = *consistency {
+            holds_until = holds_until.min(time);
+        } else if reply.is_unfinished
+            && let Some(intent) = Box::pin(self.intent_in(&view)).await?
+            && intent.may_commit_by(holds_until)
+        {
+            holds_until = intent.version - 1;
+        }
+        reply.holds_until = holds_until;
         let reader = match snapshot {
             SnapshotUse::Keep => Some(Reader::Transaction),
             SnapshotUse::KeepIfUnfinished => reply.unfinished.map(|_| Reader::Query),
@@ -221,7 +241,12 @@ impl Worker {
         let kept = reader.map(|reader| SnapshotId {
             node: self.options().me,
             partition,
-            number: self.snapshots.borrow_mut().keep(view, tenant, reader, place.map(Place::keep)),
+            number: self.snapshots.borrow_mut().keep(
+                (view, holds_until),
+                tenant,
+                reader,
+                place.map(Place::keep),
+            ),
         });
         Ok((reply, kept))
     }
@@ -233,13 +258,14 @@ impl Worker {
         id: SnapshotId,
         deadline: Instant,
     ) -> Result<ReadResult, AttemptError> {
-        let view =
+        let (view, holds_until) =
             self.snapshots.borrow_mut().view(id.number, request.group).ok_or(AttemptError::SnapshotLost)?;
-        let reply = match self.evaluate(request, Ok(view), deadline)? {
+        let mut reply = match self.evaluate(request, Ok(view), deadline)? {
             Evaluation::Done(reply, _) => reply,
             Evaluation::Pending(pending) => pending.await?.0,
         };
         self.snapshots.borrow_mut().note_batch(id.number, reply.expects_more());
+        reply.holds_until = holds_until;
         Ok((reply, Some(id)))
     }
 

@@ -73,6 +73,8 @@ pub struct Shared {
     pub group_commit: GroupCommit,
     pub failure: Failure,
     pub(crate) gatherer: crate::gather::Gatherer,
+    /// For each shard, whether it has been read since [`crate::Worker::keep_closed`] last looked.
+    pub(crate) was_read: Vec<AtomicBool>,
     pub(crate) feeds: crate::watch::Feeds,
     /// The node's replicas take no new work, because it is about to stop.
     pub is_stopping: AtomicBool,

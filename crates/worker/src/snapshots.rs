@@ -52,6 +52,8 @@ impl Reader {
 pub struct Snapshot {
     reader: Reader,
     view: View,
+    /// As in [`quorate_entity::Reply::holds_until`].
+    holds_until: u64,
     tenant: Tenant,
     taken: Instant,
     used: Instant,
@@ -80,18 +82,24 @@ impl Snapshots {
     }
 
     /// Keeps a view. Numbers are random, so that one from before a restart finds nothing.
-    pub fn keep(&mut self, view: View, tenant: Tenant, reader: Reader, turn: Option<Turn>) -> u64 {
+    pub fn keep(
+        &mut self,
+        (view, holds_until): (View, u64),
+        tenant: Tenant,
+        reader: Reader,
+        turn: Option<Turn>,
+    ) -> u64 {
         let (number, now, view) = (rand::random(), Instant::now(), view.only_for_reading());
         self.make_room(1);
-        self.kept.insert(number, Snapshot { reader, view, tenant, taken: now, used: now, turn });
+        self.kept.insert(number, Snapshot { reader, view, holds_until, tenant, taken: now, used: now, turn });
         number
     }
 
-    /// The view with that number, if it is still kept and shows that group. This counts as a use of it.
-    pub fn view(&mut self, number: u64, group: GroupId) -> Option<View> {
+    /// The view with that number and the time until which it holds, if it is still kept and shows that group. This counts as a use of it.
+    pub fn view(&mut self, number: u64, group: GroupId) -> Option<(View, u64)> {
         let snapshot = self.kept.get_mut(&number).filter(|snapshot| snapshot.view.group() == group)?;
         snapshot.used = Instant::now();
-        Some(snapshot.view.clone())
+        Some((snapshot.view.clone(), snapshot.holds_until))
     }
 
     /// Takes note of whether a read of the snapshot has left something to ask for. That means nothing to a transaction's.

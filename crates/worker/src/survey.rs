@@ -37,7 +37,7 @@ pub struct SurveyRequest {
 /// What a replica has found in the first groups of a range.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Survey {
-    /// The groups that have an answer or may have one, in order.
+    /// The groups that have an answer or may have one, in order. Some others are there for their versions.
     pub findings: Vec<Finding>,
     /// Where the rest of the range begins, if the survey has not covered all of it.
     pub next: Option<GroupId>,
@@ -69,27 +69,36 @@ impl Survey {
 
 impl Worker {
     /// Makes a survey at this node's replica, on whichever worker owns the shard. It may be dropped at any time.
-    pub async fn survey(&self, request: SurveyRequest, deadline: Instant) -> Result<Survey, AttemptError> {
+    /// With a `time`, it closes that in place of the barrier, and only names the groups that have changed since.
+    pub async fn survey(
+        &self,
+        request: SurveyRequest,
+        time: Option<u64>,
+        deadline: Instant,
+    ) -> Result<Survey, AttemptError> {
         let partition = self.options().partition_of(*request.range.start());
         let survey =
-            move |worker: Rc<Worker>| async move { worker.survey_own_shard(request, deadline).await };
+            move |worker: Rc<Worker>| async move { worker.survey_own_shard(request, time, deadline).await };
         self.shared.owners.call(partition, survey).await
     }
 
     async fn survey_own_shard(
         &self,
         request: SurveyRequest,
+        time: Option<u64>,
         deadline: Instant,
     ) -> Result<Survey, AttemptError> {
         let partition = self.options().partition_of(*request.range.start());
         let driver = self.driver(partition);
         let deletions = driver.deletions();
         self.check_majority(*request.range.start())?;
-        let unsettled = self.pass_barrier(request.range.clone(), MAX_UNSETTLED, deadline).await?;
+        let unsettled = self.find_unsettled(request.range.clone(), time, MAX_UNSETTLED, deadline).await?;
         let (store, asked) =
             (self.shared.store.clone(), Request::new(Class::LongRead, request.read.tenant()));
         let survey = self
-            .run_in_background(asked.by(deadline), move |_| survey(&store, partition, &request, &unsettled))
+            .run_in_background(asked.by(deadline), move |_| {
+                survey(&store, partition, &request, time, &unsettled)
+            })
             .await?;
         // A shard that has moved away and been deleted meanwhile would look empty.
         (driver.deletions() == deletions).then_some(self.or_fail(survey)?).ok_or(AttemptError::Elsewhere)
@@ -103,13 +112,27 @@ impl Worker {
         most: usize,
         deadline: Instant,
     ) -> Result<BTreeSet<GroupId>, AttemptError> {
+        self.find_unsettled(range, None, most, deadline).await
+    }
+
+    /// The same, unless it is `closing` a time. Then the groups are those whose copies may lack a version or an intent up to that.
+    pub async fn find_unsettled(
+        &self,
+        range: RangeInclusive<GroupId>,
+        closing: Option<u64>,
+        most: usize,
+        deadline: Instant,
+    ) -> Result<BTreeSet<GroupId>, AttemptError> {
         self.check_in_service()?;
         let first = *range.start();
         let (driver, shard) =
             (self.driver(self.options().partition_of(first)), first.shard(self.options().protocol.shards));
         let is_sound = || !self.shared.failure.has_happened();
-        let failed =
-            driver.pass_barriers(&[shard], LOOK_EVERY, |_| Instant::now() < deadline && is_sound()).await;
+        let may_wait = |_: &_| Instant::now() < deadline && is_sound();
+        let failed = match closing {
+            Some(time) => driver.close(&[shard], time, LOOK_EVERY, may_wait).await,
+            None => driver.pass_barriers(&[shard], LOOK_EVERY, may_wait).await,
+        };
         (failed.is_empty() && is_sound()).then_some(()).ok_or(AttemptError::Elsewhere)?;
         Ok(driver.look(|host, _| host.unsettled(range, most)))
     }
@@ -157,6 +180,7 @@ fn survey(
     store: &Store,
     partition: Partition,
     request: &SurveyRequest,
+    time: Option<u64>,
     unsettled: &BTreeSet<GroupId>,
 ) -> Result<Survey, Error> {
     let (began, (first, last)) = (Instant::now(), request.range.clone().into_inner());
@@ -173,20 +197,22 @@ fn survey(
     groups.extend(unsettled);
     let end = unsettled.last().filter(|_| unsettled.len() == MAX_UNSETTLED);
 
-    let (mut survey, mut previous) = (Survey::default(), None);
+    let (mut survey, mut previous, mut highest) = (Survey::default(), None, 0);
     for group in groups {
         let from = previous.replace(group).map_or(first, |previous| boundary(previous, group));
         if from > first && (survey.work >= request.work || began.elapsed() > MAX_TIME || end == Some(&group))
         {
             return Ok(Survey { next: Some(from), ..survey });
         }
-        let reply = examine(store, group, &request.read, unsettled.contains(&group));
+        let reply = examine(store, group, &request.read, time, unsettled.contains(&group));
         let reply = match store.unless_foreign(group, Realm::of_project(request.read.tenant()), reply) {
             Err(Error::GroupDamaged(_)) => None,
             reply => reply?.unwrap_or_else(|| Some(Reply::default())),
         };
         survey.work += Survey::WORK_PER_GROUP + reply.as_ref().map_or(0, |reply| reply.work);
-        if reply.as_ref().is_none_or(|reply| !reply.body.is_empty()) {
+        // The asker is to learn the highest version, which may be that of a deletion.
+        if reply.as_ref().is_none_or(|reply| !reply.body.is_empty() || reply.version > highest) {
+            highest = reply.as_ref().map_or(0, |reply| reply.version).max(highest);
             survey.findings.push(Finding { group, reply, from });
         }
     }
@@ -202,19 +228,29 @@ pub(crate) fn view_on_disk(store: &Store, group: GroupId) -> Result<(View, bool)
 }
 
 /// The group's answer, if this disk alone can give it.
-fn examine(store: &Store, group: GroupId, read: &Read, is_unsettled: bool) -> Result<Option<Reply>, Error> {
+fn examine(
+    store: &Store,
+    group: GroupId,
+    read: &Read,
+    time: Option<u64>,
+    is_unsettled: bool,
+) -> Result<Option<Reply>, Error> {
     let (view, is_confirmed) = view_on_disk(store, group)?;
     let (read, applied) = (read.clone().for_group(group), view.head().applied);
+    if read.rules_out(&view)? {
+        return Ok(Some(Reply::default()));
+    }
     if !is_unsettled
         && is_confirmed
         && let Ok(reply) =
             quorate_entity::read_metered(&view, applied, &read, &Meter::allowing(Meter::BATCH_WORK))?
         && reply.answers(&read)
         && !reply.is_unfinished
+        && time.is_none_or(|time| reply.version <= time)
     {
         return Ok(Some(reply));
     }
-    Ok(read.rules_out(&view)?.then(Reply::default))
+    Ok(None)
 }
 
 /// The roundest id that is after `previous` and not after `group`. Clients are told where a survey has stopped, and a whole

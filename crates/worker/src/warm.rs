@@ -5,7 +5,7 @@
 
 use quorate_admission::Class;
 use quorate_entity::{Meter, Read, Reply, read_metered};
-use quorate_protocol::{GroupId, Head, ReadStamp};
+use quorate_protocol::{Freshness, GroupId, Head, ReadStamp};
 use quorate_storage::Reach;
 
 use crate::Worker;
@@ -25,7 +25,7 @@ impl Worker {
         let may_serve =
             |head: Head| head.applied == slot && head.lease_regions.contains(self.options().me.region);
         let store = &self.shared.store;
-        let reply = match store.cached_listing(group, read) {
+        let mut reply = match store.cached_listing(group, read) {
             Some((reply, head)) => may_serve(head).then_some(reply)?,
             None => {
                 let view = store.view(group, Reach::Memory).ok().filter(|view| may_serve(view.head()))?;
@@ -43,6 +43,7 @@ impl Worker {
             && read.is_meant_for(group, false)
             && reply.answers(read);
         self.meters.borrow_mut().reads += usize::from(is_answered);
+        reply.holds_until = self.closed_for(group, Some(Freshness::Current));
         is_answered.then_some(reply)
     }
 }

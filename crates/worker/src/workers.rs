@@ -50,6 +50,7 @@ impl Workers {
         assert!((1..=saved.len()).contains(&workers), "every worker has a partition");
         let each = PerWorker::vacant(event_loop::start(workers)?);
         let shared = Arc::new(Shared {
+            was_read: (0..options.protocol.shards).map(|_| false.into()).collect(),
             owners: Owners::new(each.clone(), &options),
             spread: Spread::new(options.min_workers..=workers, Instant::now()).into(),
             active_workers: workers.into(),

@@ -1,7 +1,7 @@
 //! Queries and aggregations without an ancestor.
 
 use quorate_entity::global::GlobalQuery;
-use quorate_entity::{Invalid, Read, Reply, pb};
+use quorate_entity::{Invalid, Period, Read, Reply, pb};
 use quorate_node::Error;
 use quorate_protocol::GroupId;
 use quorate_worker::Consistency;
@@ -52,24 +52,22 @@ impl Call<'_> {
         how: Consistency,
     ) -> Result<Message, Status> {
         if let Consistency::At(time) = how {
-            self.at(time)?;
             query = query.at(time);
         }
-        let time = query.time();
         if let Some(plan) = query.plan() {
             return Ok(splice(&plan.body, None));
         }
         let lag = (how == Consistency::Snapshot, self.caller.needs.max_lag);
         let reply = self.router.gather(query, lag, self.deadline).await;
-        let reply = reply.map_err(failed)?;
+        let (reply, period) = reply.map_err(failed)?;
         reply.check_end().map_err(invalid)?;
-        Ok(self.global_message(&reply, time))
+        Ok(self.global_message(&reply, period, how))
     }
 
-    /// The message for the reply to a query that has asked for this `read_time`, or for none.
-    pub(super) fn global_message(&self, reply: &Reply, time: Option<u64>) -> Message {
+    /// The message for the reply to a query, which is true at these times.
+    pub(super) fn global_message(&self, reply: &Reply, period: Period, how: Consistency) -> Message {
         let mut body = reply.body.to_vec();
-        read_time::put(self.method, time.unwrap_or_else(|| self.node.stamp()), &mut body, 0);
+        read_time::put(self.method, self.time_within(period, how, 0), &mut body, 0);
         splice(&body, None)
     }
 }

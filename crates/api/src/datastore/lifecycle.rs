@@ -27,7 +27,9 @@ impl Call<'_> {
         // A reader's transactions are read-only, because any other kind may put a cancellation in a log.
         let (read_only, read_time) =
             (is_read_only(&options) || self.is_reader(), read_time::of_transaction(&options)?);
-        read_time.map(|time| self.at(time)).transpose()?;
+        if let Some(time) = read_time {
+            Box::pin(self.at(time)).await?;
+        }
         if !read_only {
             self.stamp().await?;
         }

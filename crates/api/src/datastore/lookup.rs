@@ -44,24 +44,17 @@ struct Pending {
 
 impl Call<'_> {
     /// Protobuf merges messages that are joined end to end, so the groups' responses make one.
-    pub(super) async fn read_groups(
-        &self,
-        reads: Vec<(GroupId, Read)>,
-        how: Consistency,
-    ) -> Result<Message, Status> {
-        self.read_groups_by(reads, how, true, async |group, read| self.read_group(group, how, read).await)
-            .await
-    }
-
-    /// The same, with each group read by `read_one`. Unless it `may_defer`, it fails if it cannot answer for all.
+    ///
+    /// Each group is read by `read_one`. Unless the lookup `may_defer`, it fails if it cannot answer for all. It also returns the replies
+    /// that it has joined.
     pub(super) async fn read_groups_by(
         &self,
         reads: Vec<(GroupId, Read)>,
         how: Consistency,
         may_defer: bool,
         read_one: impl AsyncFn(GroupId, Read) -> Result<Reply, Status>,
-    ) -> Result<Message, Status> {
-        let groups = reads.len();
+    ) -> Result<(Message, Vec<(GroupId, Reply)>), Status> {
+        let (groups, mut answered) = (reads.len(), Vec::new());
         let pending = |(group, read): (_, Read)| Pending {
             group,
             keys: read.deferred_size(),
@@ -117,6 +110,7 @@ impl Call<'_> {
                     None => {
                         size += needs;
                         uncounted += if reply.body.len() <= LARGE_REPLY { reply.body.len() } else { 0 };
+                        answered.push(asked.group);
                         bodies.push(reply);
                     }
                 }
@@ -146,10 +140,11 @@ impl Call<'_> {
             return Err(errors::lookup_too_large());
         }
         let deferred = Read::defer_all(pending.iter().map(|one| &one.read));
-        join(&bodies, size + read_time::MAX_BYTES, |out| {
+        let message = join(&bodies, size + read_time::MAX_BYTES, |out| {
             out.extend_from_slice(&deferred);
             read_time::put(self.method, self.time_of(&bodies, how, 0), out, 0);
-        })
+        })?;
+        Ok((message, answered.into_iter().zip(bodies).collect()))
     }
 }
 

@@ -35,7 +35,9 @@ impl Call<'_> {
         let how = match options.and_then(|options| options.consistency_type) {
             None => Consistency::Current,
             Some(ConsistencyType::ReadConsistency(number)) => consistency(number)?,
-            Some(ConsistencyType::ReadTime(time)) => self.at(read_time::micros(time)?)?,
+            Some(ConsistencyType::ReadTime(time)) => {
+                Box::pin(self.at_for(read_time::micros(time)?, &reads)).await?
+            }
             Some(ConsistencyType::Transaction(_)) => {
                 let handle = self.handle.expect("the request names a transaction");
                 return Ok(splice(&Box::pin(self.read_within(handle, reads, true)).await?, None));
@@ -144,7 +146,7 @@ impl Call<'_> {
         let lock = snapshot.is_none().then_some(lock);
 
         let (how, read) = match handle.read_time {
-            Some(time) => (self.at(time)?, read),
+            Some(time) => (Box::pin(self.at(time)).await?, read),
             _ if handle.read_only => (Consistency::Current, read),
             _ if is_provisional => (Consistency::Provisional(handle.id), read.provisional()),
             _ if self.is_reader() => (Consistency::Current, read.observing()),

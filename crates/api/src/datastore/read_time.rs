@@ -1,24 +1,29 @@
 //! `read_time`, in requests and in replies.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
+
+use futures_util::{StreamExt, TryStreamExt};
 
 use prost::Message as _;
 use prost::encoding::{WireType, decode_key, decode_varint, encode_key, encode_varint, skip_field};
-use quorate_entity::{Reply, pb, timestamp};
-use quorate_node::Node;
+use quorate_entity::{Check, Heed, Period, Read, Reply, pb, timestamp};
+use quorate_node::RECENT_MICROS;
 use quorate_worker::Consistency;
 use tonic::Status;
 
-use super::{Call, Method};
+use super::read::Wanted;
+use super::{Call, Datastore, Method, errors, in_slices};
+use crate::transaction::Handle;
 
 const MAX_AGE_MICROS: u64 = 3_600_000_000;
 /// A client's clock may be this far ahead of the cluster's.
 const MAX_LEAD_MICROS: u64 = 2_000_000;
 /// Another node's stamps may be this far ahead, so a time within that may be right.
 const MAX_DOUBT_MICROS: u64 = 120_000_000;
-/// A commit with a stamp this old has been seen by a current read, or never applies. One without an id is sent for ten seconds
+/// Where no recent time is kept closed, a commit with a stamp this old has been seen by a current read, or never applies. One without an id is sent for ten seconds
 /// under one stamp, a read may miss a proposal for two more, and clocks differ.
 const SETTLED_AFTER_MICROS: u64 = 20_000_000;
+const GROUPS_AT_ONCE: usize = 128;
 /// The number of `batch` in the responses to both sorts of query.
 const BATCH_FIELD: u32 = 1;
 
@@ -43,13 +48,49 @@ pub fn of_transaction(options: &pb::TransactionOptions) -> Result<Option<u64>, S
 
 impl Call<'_> {
     /// The consistency of a read at this time, which must be in the last hour.
-    pub(super) fn at(&self, time: u64) -> Result<Consistency, Status> {
+    ///
+    /// The read closes the time, and so puts all later versions above it. It therefore waits until a confirmed clock has got there.
+    pub(super) async fn at(&self, time: u64) -> Result<Consistency, Status> {
+        self.check_time(time)?;
+        if self.router.closes_times() {
+            let now = self.node.confirmed_stamp(self.deadline).await.map_err(errors::failed_harmlessly)?;
+            self.check_time(time)?;
+            if time > now {
+                tokio::time::sleep(Duration::from_micros((time - now).min(MAX_LEAD_MICROS))).await;
+            }
+        }
+        Ok(Consistency::At(time))
+    }
+
+    /// The same, but it also takes the version of a group that is read, whatever this node's clock shows. A reply may have had that time.
+    pub(super) async fn at_for(&self, time: u64, wanted: &Wanted) -> Result<Consistency, Status> {
+        let (refusal, reads) = match (self.at(time).await, wanted) {
+            (Err(refusal), Wanted::Groups(reads)) if self.router.may_close(time) => (refusal, reads),
+            (result, _) => return result,
+        };
+        // A time that no group has reached must not be closed.
+        let how = if time > self.node.stamp() { Consistency::Current } else { Consistency::At(time) };
+        let ask = |&(group, _): &(_, Read)| {
+            self.read_group(group, how, Read::check(self.tenant, group, Check::of_version(Heed::Wait)))
+        };
+        let replies = in_slices(reads).map(ask).buffered(self.widen(reads.len().min(GROUPS_AT_ONCE)));
+        let is_reached = replies.try_any(async |reply| reply.version >= time).await?;
+        is_reached.then_some(Consistency::At(time)).ok_or(refusal)
+    }
+
+    /// The consistency of a transaction's reads of several groups.
+    pub(super) async fn consistency_of(&self, handle: Handle) -> Result<Consistency, Status> {
+        match handle.read_time {
+            Some(time) => self.at(time).await,
+            None => Ok(Consistency::Current),
+        }
+    }
+
+    fn check_time(&self, time: u64) -> Result<(), Status> {
         let confirmed = self.node.stamp_if_confirmed();
         let now = confirmed.unwrap_or_else(|| self.node.stamp());
         match time {
-            _ if (now.saturating_sub(MAX_AGE_MICROS)..=now + MAX_LEAD_MICROS).contains(&time) => {
-                Ok(Consistency::At(time))
-            }
+            _ if (now.saturating_sub(MAX_AGE_MICROS)..=now + MAX_LEAD_MICROS).contains(&time) => Ok(()),
             _ if confirmed.is_none() || (now..now + MAX_DOUBT_MICROS).contains(&time) => {
                 Err(Status::unavailable(
                     "read_time is not in the last hour by this node's clock, which may be wrong. Try again.",
@@ -62,25 +103,35 @@ impl Call<'_> {
         }
     }
 
-    /// A time at which a read would give these replies again, if they are of one group. Their state was current `age` microseconds before the call,
+    /// A time at which a read would give these replies again. Their state was current `age` microseconds before the call,
     /// or at some time since its transaction began.
     pub(super) fn time_of(&self, replies: &[Reply], how: Consistency, age: u64) -> u64 {
+        // A snapshot read passes over intents of any age.
+        let may_be_locked = how == Consistency::Snapshot && replies.iter().any(|it| it.is_unfinished);
+        self.time_within(Period::of(replies), how, if may_be_locked { u64::MAX } else { age })
+    }
+
+    /// The same for states that share this period.
+    pub(super) fn time_within(&self, period: Period, how: Consistency, age: u64) -> u64 {
         let of_transaction = self.handle.map_or(0, |it| self.node.running_time().saturating_sub(it.begun));
-        time_of(self.node, replies, how, self.began, age.max(of_transaction))
+        time_within(self.datastore, period, how, self.began, age.max(of_transaction))
     }
 }
 
-/// [`Call::time_of`], where there is no call.
-pub fn time_of(node: &Node, replies: &[Reply], how: Consistency, began: Instant, age: u64) -> u64 {
-    let version = replies.iter().map(|reply| reply.version).max().unwrap_or(0);
+/// [`Call::time_within`], where there is no call.
+pub fn time_within(datastore: &Datastore, period: Period, how: Consistency, began: Instant, age: u64) -> u64 {
+    // The clock is read first, so that a pause of the process only makes the time earlier.
+    let (now, router) = (datastore.node.surely_passed().unwrap_or(0), &datastore.router);
     match how {
         Consistency::At(time) => time,
-        Consistency::Snapshot => version,
+        // It is recent, but not so recent that another node would wait for it. Of old times, only a version can be read.
+        _ if router.keeps_times_closed() => Some(period.nearest(now.saturating_sub(RECENT_MICROS / 2)))
+            .filter(|&time| now.saturating_sub(time) < MAX_AGE_MICROS / 2)
+            .unwrap_or(period.from),
+        Consistency::Snapshot if !router.closes_times() => period.from,
         _ => {
-            // In this order, a pause of the process only makes the time earlier.
-            let now = node.stamp_if_confirmed().unwrap_or(0);
             let age = age.saturating_add(began.elapsed().as_micros() as u64 + SETTLED_AFTER_MICROS);
-            version.max(now.saturating_sub(age))
+            period.from.max(now.saturating_sub(age))
         }
     }
 }

@@ -28,26 +28,42 @@ pub struct Scan {
     pub read: Read,
     range: Option<RangeInclusive<GroupId>>,
     groups: usize,
+    time: Option<u64>,
 }
 
 impl Scan {
     pub fn new(scope: Scope, request: ScanGroupsRequest) -> Result<Scan, Invalid> {
         let groups = if request.limit == 0 { usize::MAX } else { request.limit as usize };
-        Ok(Scan { range: request.range()?, groups, read: Read::scan(scope, request)?.within(GROUP_BYTES) })
+        let time = (request.read_time != 0).then_some(request.read_time);
+        Ok(Scan {
+            time,
+            range: request.range()?,
+            groups,
+            read: Read::scan(scope, request)?.within(GROUP_BYTES),
+        })
     }
 }
 
 impl Call<'_> {
-    pub(super) async fn scan(&self, Scan { read, range, groups }: Scan) -> Result<Message, Status> {
+    pub(super) async fn scan(&self, Scan { read, range, groups, time }: Scan) -> Result<Message, Status> {
         let Some(range) = range else { return Ok(Message::of(&ScanGroupsResponse::default())) };
         // A replica of version 12 would look through all its groups, and find no message.
         let has_waited = read.scans_outboxes();
         if has_waited && self.node.membership().versions().cluster < SCANS_OF_OUTBOXES_SINCE {
             return Ok(Message::of(&ScanGroupsResponse::default()));
         }
-        let page = self.router.scatter(&read, range, PageSize { groups, work: PAGE_BYTES }, self.deadline);
+        if self.router.closes_times() {
+            self.node.confirmed_stamp(self.deadline).await.map_err(failed_harmlessly)?;
+        }
+        if let Some(time) = time {
+            self.check_time_of_scan(time).await?;
+        }
+        let page =
+            self.router.scatter(&read, range, time, PageSize { groups, work: PAGE_BYTES }, self.deadline);
         let page = page.await.map_err(failed_harmlessly)?;
+        let covering = page.version.max(self.node.surely_passed().unwrap_or(0));
         let end = ScanGroupsResponse {
+            covered_by: if self.router.may_close(covering) { covering } else { 0 },
             groups: Vec::new(),
             next: page.next.map(|id| id.0.into()).unwrap_or_default(),
             has_waited,
@@ -61,6 +77,16 @@ impl Call<'_> {
         }
         let size = page.replies.iter().map(|reply| reply.body.len()).sum::<usize>() + end.encoded_len();
         join(&page.replies, size, |out| end.encode_raw(out))
+    }
+
+    /// A scan may last for longer than an hour, and needs no history for the groups that stay as they were. So no time is too old.
+    async fn check_time_of_scan(&self, time: u64) -> Result<(), Status> {
+        if !self.router.closes_times() {
+            return Err(Status::failed_precondition(
+                "a scan takes a read_time only after `quorate cluster upgrade`.",
+            ));
+        }
+        self.at(time.max(self.node.stamp())).await.map(drop)
     }
 
     /// Waits until the letters that were `found` in an outbox have left it, which they do only once they have arrived.

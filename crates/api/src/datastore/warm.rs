@@ -5,7 +5,7 @@
 use std::time::Instant;
 
 use quorate_entity::pb::read_options::{ConsistencyType, ReadConsistency};
-use quorate_entity::tenant_of;
+use quorate_entity::{Period, tenant_of};
 use quorate_protocol::{ReadStamp, Tenant};
 use quorate_txn::Step;
 use quorate_worker::Consistency;
@@ -51,7 +51,7 @@ impl Datastore {
         let stamp = stamps.iter().find(|(node, _)| *node == self.node.id()).map(|(_, stamp)| *stamp);
         let reply = worker.read_warm(*group, read, stamp.filter(|it| *it != ReadStamp::BARRIER)?)?;
         let (size, replies) = (reply.body.len() + read_time::MAX_BYTES, [reply]);
-        let time = read_time::time_of(&self.node, &replies, Consistency::Current, began, 0);
+        let time = read_time::time_within(self, Period::of(&replies), Consistency::Current, began, 0);
         let message = join(&replies, size, |out| read_time::put(method, time, out, HEADER)).ok()?;
         pass.map_or(Ok(()), |pass| pass.recheck_for_result(false)).ok()?;
         self.router.note_answer();

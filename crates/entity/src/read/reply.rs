@@ -38,6 +38,9 @@ pub struct Reply {
     pub slot: Slot,
     /// The group's version in that state.
     pub version: u64,
+    /// The group has no later version up to this time, and will never get one. It is 0 if the replica has not told.
+    #[serde(skip)]
+    pub holds_until: u64,
     /// The group may have an [`Intent`](crate::Intent) in that state, for which a current read may have to wait.
     pub is_unfinished: bool,
     /// The work that the read took, as its [`Meter`](crate::Meter) counted it.

@@ -5,6 +5,7 @@
 //! `apply/phases.rs` takes the steps, and `txn/src/spanning` sends them.
 
 use bytes::Bytes;
+use quorate_protocol::rules::SpanRule;
 use quorate_protocol::{Footprint, GroupId, Tenant, TxnId};
 use serde::{Deserialize, Serialize};
 
@@ -175,6 +176,11 @@ impl Intent {
     /// The group's intent, if it has one.
     pub fn of<R: Rows>(rows: &R) -> Result<Option<Intent>, R::Error> {
         Ok(Unfinished::of(rows)?.and_then(|it| it.intent))
+    }
+
+    /// Whether it may commit at this time or earlier, so that the group's state at that time is not known yet.
+    pub fn may_commit_by(&self, time: u64) -> bool {
+        self.version <= time && SpanRule::CutsWaitForIntents.holds()
     }
 
     /// What it does to the group's entities, if it commits at this version.

@@ -10,14 +10,14 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use quorate_admission::{Class, Request};
 use quorate_entity::global::{Cutoff, GlobalQuery, Part, Unmerged};
-use quorate_entity::{Heed, Reply};
+use quorate_entity::{Heed, Period, Reply};
 use quorate_protocol::{NodeId, RegionSet, Shard};
 use quorate_route::{ROUTE_TIMEOUT, Settler, Vantage};
 use quorate_txn::spanning::{Checked, Doubt, Watch, settle};
-use quorate_worker::{AttemptError, GatherRequest, Gathering, Permit, Shards, uptime};
+use quorate_worker::{AttemptError, Covered, GatherRequest, Gathering, Permit, Shards, uptime};
 use tokio::time::{sleep, timeout_at};
 
-use super::Router;
+use super::{Cut, Router};
 use crate::Error;
 use crate::peer_rpc::WorkerRequest;
 
@@ -47,6 +47,8 @@ struct Gather<'a> {
     deadline: Instant,
     missing: BTreeSet<Shard>,
     parts: Vec<Part>,
+    /// The times at which all those are true, unless a node of version 12 has answered.
+    period: Option<Period>,
     /// These count the memory of the large parts.
     permits: Vec<Permit>,
     sessions: Sessions,
@@ -69,7 +71,7 @@ impl Router {
         query: GlobalQuery,
         lag: (bool, Option<Duration>),
         deadline: Instant,
-    ) -> Result<Reply, Error> {
+    ) -> Result<(Reply, Period), Error> {
         let gathering = timeout_at(deadline.into(), self.gather_batch(query, lag, None, deadline));
         gathering.await.unwrap_or(Err(Error::Deadline { sent: false }))
     }
@@ -81,7 +83,7 @@ impl Router {
         query: GlobalQuery,
         earlier: Option<Watch>,
         deadline: Instant,
-    ) -> Result<(Reply, Watch), Error> {
+    ) -> Result<((Reply, Period), Watch), Error> {
         let mut watch =
             earlier.unwrap_or(Watch { parts: Vec::new(), scope: query.scope(), cutoff: Cutoff::default() });
         let gathering =
@@ -89,14 +91,14 @@ impl Router {
         Ok((gathering.await.unwrap_or(Err(Error::Deadline { sent: false }))?, watch))
     }
 
-    /// New guards replace those of the `watch`, which answer if there are any.
-    async fn gather_batch(
+    /// Has every shard covered once.
+    async fn collect(
         &self,
         query: GlobalQuery,
         (may_lag, max_lag): (bool, Option<Duration>),
-        watch: Option<&mut Watch>,
+        watch: Option<&Watch>,
         deadline: Instant,
-    ) -> Result<Reply, Error> {
+    ) -> Result<Gather<'_>, Error> {
         let shards = self.replicas().config.cluster.shards;
         let begin = |query: GlobalQuery, bytes| {
             let (missing, parts, sessions) = ((0..shards).map(Shard).collect(), Vec::new(), Vec::new());
@@ -109,6 +111,7 @@ impl Router {
                 deadline,
                 missing,
                 parts,
+                period: Some(Period::ALWAYS),
                 permits: Vec::new(),
                 sessions,
                 guards: watch.is_some().then(Vec::new),
@@ -122,7 +125,7 @@ impl Router {
         });
         let bytes = if query.is_batch() { BATCH_BYTES } else { WHOLE_BYTES };
         let mut gather = begin(query, bytes);
-        if let Some(frozen) = watch.as_ref().map(|watch| &watch.parts).filter(|guards| !guards.is_empty()) {
+        if let Some(frozen) = watch.map(|watch| &watch.parts).filter(|guards| !guards.is_empty()) {
             gather.resume(frozen, Shards::OfGuard).await?;
             gather.missing.is_empty().then_some(()).ok_or(Error::SnapshotLost)?;
         } else if let Some(earlier) = &earlier {
@@ -136,6 +139,27 @@ impl Router {
             }
         }
         gather.cover_the_rest().await?;
+        Ok(gather)
+    }
+
+    /// New guards replace those of the `watch`, which answer if there are any. Without one, the answer is that of [one time](Cut).
+    async fn gather_batch(
+        &self,
+        query: GlobalQuery,
+        lag: (bool, Option<Duration>),
+        watch: Option<&mut Watch>,
+        deadline: Instant,
+    ) -> Result<(Reply, Period), Error> {
+        let mut gather = self.collect(query.clone(), lag, watch.as_deref(), deadline).await?;
+        if let Some(period) = gather.period.filter(|_| watch.is_none() && query.time().is_none())
+            && let Cut::At(time) = self.cut_for(period, deadline).await?
+        {
+            drop(gather);
+            gather =
+                Box::pin(self.collect(query.at(time), lag, None, deadline)).await.map_err(Error::of_a_cut)?;
+        }
+        let period = gather.query.time().map(|time| Period { from: time, until: time }).or(gather.period);
+        let period = period.unwrap_or(Period { from: self.clock.wall.read(), until: 0 });
         let (query, parts) = (gather.query.clone(), std::mem::take(&mut gather.parts));
         let size: usize = parts.iter().map(Part::size).sum();
         let note = postcard::to_stdvec(&gather.sessions).expect("a vector grows");
@@ -152,7 +176,7 @@ impl Router {
                 if let Some(watch) = watch {
                     (watch.parts, watch.cutoff) = (gather.guards.take().unwrap_or_default(), cutoff);
                 }
-                Ok(reply)
+                Ok((reply, period))
             }
             Err(Unmerged::TooLarge) => Err(Error::refusal(format!(
                 "the query needs more than {} MiB of results at once. Nothing was read. Narrow it with filters, or take \
@@ -166,16 +190,27 @@ impl Router {
         }
     }
 
-    /// Checks that a query without an ancestor has had the same answer since it was watched.
-    pub async fn check_watch(&self, watch: &Watch, heed: Heed, deadline: Instant) -> Result<Checked, Error> {
+    /// Checks that a query without an ancestor has had the same answer since it was watched. If it is `closing` a time, all
+    /// shards close that first.
+    pub async fn check_watch(
+        &self,
+        watch: &Watch,
+        heed: Heed,
+        closing: Option<u64>,
+        deadline: Instant,
+    ) -> Result<Checked, Error> {
         let (peers, give_up) = (self.replicas(), deadline.min(Instant::now() + ROUTE_TIMEOUT));
         let check_once = async |&(node, number): &(NodeId, u64)| {
             let answer = match node == peers.me {
-                true => peers.worker.check_guard(number, heed, &watch.cutoff, give_up).await,
+                true => peers.worker.check_guard(number, heed, &watch.cutoff, closing, give_up).await,
                 false => {
-                    WorkerRequest::CheckGuard(number, heed, watch.cutoff.clone())
-                        .ask(&peers.client, node, give_up)
-                        .await
+                    let question = match closing {
+                        Some(time) => {
+                            WorkerRequest::CloseAndCheckGuard(number, heed, watch.cutoff.clone(), time)
+                        }
+                        None => WorkerRequest::CheckGuard(number, heed, watch.cutoff.clone()),
+                    };
+                    question.ask(&peers.client, node, give_up).await
                 }
             };
             match answer {
@@ -260,9 +295,8 @@ impl<'a> Gather<'a> {
     async fn take(
         &mut self,
         node: NodeId,
-        part: Part,
-        shards: &[Shard],
-        [session, guard]: [Option<u64>; 2],
+        Covered { part, ref shards, session, guard }: Covered,
+        period: Option<Period>,
     ) -> Result<(), Error> {
         self.guards.iter_mut().for_each(|guards| guards.extend(guard.map(|number| (node, number))));
         if shards.iter().all(|shard| self.missing.contains(shard)) {
@@ -276,6 +310,7 @@ impl<'a> Gather<'a> {
             if self.may_lag {
                 self.router.floors.note_all_shown(shards, node, uptime());
             }
+            self.period = self.period.zip(period).map(|(ours, theirs)| ours.and(theirs));
             self.parts.push(part);
         }
         Ok(())
@@ -287,8 +322,9 @@ impl<'a> Gather<'a> {
         let mut result = Ok(());
         for (&(node, _), answer) in earlier.iter().zip(join_all(asked).await) {
             match answer {
-                Ok(Gathering::Done { part, shards, session, guard }) => {
-                    result = result.and(self.take(node, part, &shards, [session, guard]).await)
+                Ok(Gathering::Done(covered)) => result = result.and(self.take(node, covered, None).await),
+                Ok(Gathering::Dated(covered, period)) => {
+                    result = result.and(self.take(node, covered, Some(period)).await)
                 }
                 Ok(Gathering::Broken) => result = Err(Error::SnapshotLost),
                 Err(AttemptError::Refused(why)) => result = Err(self.router.refusal_by(node, why, false)),
@@ -326,8 +362,12 @@ impl<'a> Gather<'a> {
             }
             let Some((node, shards, answer)) = running.next().await else { return Ok(()) };
             let declined = match answer {
-                Ok(Gathering::Done { part, shards, session, guard }) => {
-                    self.take(node, part, &shards, [session, guard]).await?;
+                Ok(Gathering::Done(covered)) => {
+                    self.take(node, covered, None).await?;
+                    continue;
+                }
+                Ok(Gathering::Dated(covered, period)) => {
+                    self.take(node, covered, Some(period)).await?;
                     continue;
                 }
                 // A node's history is as short for all its shards, whichever it has stumbled over first (bug 2482).

@@ -1,6 +1,7 @@
 //! Takes a worker's reads and commits to a replica that can answer them, and serves those of other nodes.
 
 mod courier;
+mod cuts;
 mod gather;
 mod peers;
 mod scatter;
@@ -31,6 +32,7 @@ use crate::clock::Clock;
 use crate::peer_rpc::WorkerRequest;
 use crate::reachability::{NO_MAJORITY, Reachability};
 use crate::{Config, Error};
+pub use cuts::{Cut, RECENT_MICROS};
 use peers::Peers;
 pub use scatter::{Gathered, PageSize};
 pub use watch::{Watch, WatchError};
@@ -78,6 +80,9 @@ impl Router {
         });
         spawn_local(router.clone().keep_connections_warm());
         spawn_local(router.clone().keep_finishing());
+        if router.worker().index() == 0 {
+            spawn_local(router.clone().keep_closing());
+        }
         router
     }
 

@@ -98,11 +98,19 @@ impl Replicas for Peers {
         if node == self.me {
             return self.worker.read(request, deadline).await;
         }
-        let question = WorkerRequest::Read { request: request.clone(), is_overflow };
         let (client, worker, tenant) = (self.client.clone(), self.worker.clone(), request.read.tenant());
+        let request = request.clone();
         // The reply must be counted when it arrives, which may be seconds before its connection's task runs.
         let asking = async move {
-            let (mut reply, snapshot): ReadResult = question.ask(&client, node, deadline).await?;
+            let ((mut reply, snapshot), holds_until): (ReadResult, u64) = match worker.closes_times() {
+                true => {
+                    WorkerRequest::DatedRead { request, is_overflow }.ask(&client, node, deadline).await?
+                }
+                false => {
+                    (WorkerRequest::Read { request, is_overflow }.ask(&client, node, deadline).await?, 0)
+                }
+            };
+            reply.holds_until = holds_until;
             reply.body = worker.count_reply(tenant, reply.body).await?;
             Ok((reply, snapshot))
         };

@@ -29,6 +29,8 @@ pub struct Gathered {
     pub replies: Vec<Reply>,
     /// Where the rest of the range begins, if there is any.
     pub next: Option<GroupId>,
+    /// No group that the read may be meant for has a higher version, even if its answer is empty.
+    pub version: u64,
 }
 
 /// When a page is full.
@@ -42,42 +44,65 @@ pub struct PageSize {
 
 impl Router {
     /// Makes a read in the first groups of a range. Each answer reflects every write that was acknowledged before this
-    /// call. A group or a shard that cannot be read ends the page, and is an error only if it is the first.
+    /// call, or else is that of this `time`. A group or a shard that cannot be read ends the page, and is an error only if it is the first.
     pub async fn scatter(
         &self,
         read: &Read,
         range: RangeInclusive<GroupId>,
+        time: Option<u64>,
         size: PageSize,
         deadline: Instant,
     ) -> Result<Gathered, Error> {
         let (first, last) = range.into_inner();
-        let gathered = Gathered { replies: Vec::new(), next: Some(first) };
+        let gathered = Gathered { replies: Vec::new(), next: Some(first), version: 0 };
         let hurry =
             Instant::now() + MAX_PAGE_TIME.min(deadline.saturating_duration_since(Instant::now()) / 2);
-        let mut page = Page { router: self, read, first, last, left: size, hurry, deadline, gathered };
+        let mut page = Page { router: self, read, time, first, last, left: size, hurry, deadline, gathered };
         match page.fill().await {
             Err(Some(error)) if !page.has_advanced() => Err(error),
             _ => Ok(page.gathered),
         }
     }
 
-    async fn survey(&self, shard: Shard, request: SurveyRequest, deadline: Instant) -> Result<Survey, Error> {
+    async fn survey(
+        &self,
+        shard: Shard,
+        request: SurveyRequest,
+        time: Option<u64>,
+        deadline: Instant,
+    ) -> Result<Survey, Error> {
         let (peers, request) = (self.replicas(), &request);
         let attempt = |node, is_overflow, deadline| async move {
             if node == peers.me {
-                return peers.worker.survey(request.clone(), deadline).await;
+                return peers.worker.survey(request.clone(), time, deadline).await;
             }
-            WorkerRequest::Survey { request: request.clone(), is_overflow }
-                .ask(&peers.client, node, deadline)
-                .await
+            let question = match time {
+                Some(time) => WorkerRequest::SurveyAt { request: request.clone(), is_overflow, time },
+                None => WorkerRequest::Survey { request: request.clone(), is_overflow },
+            };
+            question.ask(&peers.client, node, deadline).await
         };
         self.route(request.read.tenant(), shard, false, deadline, attempt).await
     }
 
-    async fn read_unsettled(&self, read: &Read, group: GroupId, deadline: Instant) -> Result<Reply, Error> {
+    async fn read_unsettled(
+        &self,
+        read: &Read,
+        group: GroupId,
+        time: Option<u64>,
+        deadline: Instant,
+    ) -> Result<Reply, Error> {
         let read = read.clone().for_group(group).within(ROOM_OF_ONE_GROUP);
         match self
-            .read(ReadRequest::new(group, Consistency::Current, SnapshotUse::None, read), deadline)
+            .read(
+                ReadRequest::new(
+                    group,
+                    time.map_or(Consistency::Current, Consistency::At),
+                    SnapshotUse::None,
+                    read,
+                ),
+                deadline,
+            )
             .await
         {
             Err(Error::Unavailable { why, sent }) => {
@@ -92,6 +117,7 @@ impl Router {
 struct Page<'a> {
     router: &'a Router,
     read: &'a Read,
+    time: Option<u64>,
     first: GroupId,
     last: GroupId,
     left: PageSize,
@@ -122,7 +148,7 @@ impl Page<'_> {
 
     /// Surveys one shard, and then as many at once as are likely to fit.
     async fn fill(&mut self) -> Result<(), Ending> {
-        let &mut Page { router, read, last, deadline, .. } = self;
+        let &mut Page { router, read, time, last, deadline, .. } = self;
         let (shards, mut at_once) = (router.replicas().config.cluster.shards, 1);
         while let Some(first) = self.gathered.next.filter(|_| at_once > 0) {
             let (work, mut largest) = (self.left.work / at_once, 1);
@@ -132,7 +158,7 @@ impl Page<'_> {
                 let request =
                     SurveyRequest { range: first.max(start)..=last.min(end), read: read.clone(), work };
                 let beyond = (end < last).then(|| Shard(shard.0 + 1).bounds(shards).0);
-                Ok((router.survey(shard, request, deadline).await?, beyond))
+                Ok((router.survey(shard, request, time, deadline).await?, beyond))
             };
             let mut surveys = stream::iter(wave).map(survey).buffered(at_once as usize);
             while let Some((Survey { findings, next, work }, beyond)) =
@@ -152,9 +178,9 @@ impl Page<'_> {
     }
 
     async fn add(&mut self, findings: Vec<Finding>) -> Result<(), Ending> {
-        let &mut Page { router, read, deadline, .. } = self;
+        let &mut Page { router, read, time, deadline, .. } = self;
         let unsettled = Vec::from_iter(findings.iter().filter(|it| it.reply.is_none()).map(|it| it.group));
-        let reads = stream::iter(unsettled).map(|group| router.read_unsettled(read, group, deadline));
+        let reads = stream::iter(unsettled).map(|group| router.read_unsettled(read, group, time, deadline));
         let mut reads = reads.buffered(GROUPS_AT_ONCE);
         for Finding { reply, from, .. } in findings {
             self.gathered.next = Some(from);
@@ -166,6 +192,7 @@ impl Page<'_> {
                 None => self.await_next(reads.next()).await?.expect("each unsettled group is read"),
             };
             self.left.work = self.left.work.saturating_sub(reply.work);
+            self.gathered.version = self.gathered.version.max(reply.version);
             if !reply.body.is_empty() {
                 self.left.groups -= 1;
                 self.gathered.replies.push(reply);

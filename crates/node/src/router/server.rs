@@ -46,8 +46,14 @@ impl Router {
         let holds = size + quorate_admission::TASK_BYTES / 2;
         let forwarded =
             |tenant| Request::new(Class::Forwarded, tenant).holding(holds).costing(1).by(deadline);
+        let is_dated = matches!(request, WorkerRequest::DatedRead { .. });
+        let time = match request {
+            WorkerRequest::CloseAndCheckGuard(.., time) | WorkerRequest::SurveyAt { time, .. } => Some(time),
+            _ => None,
+        };
         match request {
-            WorkerRequest::Read { request, is_overflow } => {
+            WorkerRequest::Read { request, is_overflow }
+            | WorkerRequest::DatedRead { request, is_overflow } => {
                 let mut request = Arc::unwrap_or_clone(request).stamped(self.replicas().me, stamp);
                 request.is_visiting = peer.region != self.replicas().me.region;
                 let (request, mut _permit) = (Arc::new(request), None);
@@ -57,14 +63,20 @@ impl Router {
                 };
                 if let Some(answer) = responder.unless_abandoned(reading).await {
                     let bytes = answer.as_ref().map_or(0, |(reply, _)| reply.body.len());
+                    if !is_dated {
+                        return Box::pin(responder.send_when_drained(bytes, answer, || Err(no_room()))).await;
+                    }
+                    let holds_until = answer.as_ref().map_or(0, |(reply, _)| reply.holds_until);
+                    let answer = answer.map(|result| (result, holds_until));
                     responder.send_when_drained(bytes, answer, || Err(no_room())).await;
                 }
             }
-            WorkerRequest::Survey { request, is_overflow } => {
+            WorkerRequest::Survey { request, is_overflow }
+            | WorkerRequest::SurveyAt { request, is_overflow, .. } => {
                 let mut _permit = None;
                 let surveying = async {
                     _permit = Some(self.admit(forwarded(request.read.tenant()), is_overflow).await?);
-                    Box::pin(self.worker().survey(request, deadline)).await
+                    Box::pin(self.worker().survey(request, time, deadline)).await
                 };
                 if let Some(answer) = responder.unless_abandoned(surveying).await {
                     let bytes = answer.as_ref().map_or(0, Survey::size);
@@ -78,7 +90,11 @@ impl Router {
                     Box::pin(self.worker().gather(&request, &self.settler(deadline), deadline)).await
                 };
                 if let Some(answer) = responder.unless_abandoned(gathering).await {
-                    let bytes = if let Ok(Gathering::Done { part, .. }) = &answer { part.size() } else { 0 };
+                    let bytes = if let Ok(Gathering::Done(it) | Gathering::Dated(it, _)) = &answer {
+                        it.part.size()
+                    } else {
+                        0
+                    };
                     Box::pin(responder.send_when_drained(bytes, answer, || Err(no_room()))).await;
                 }
             }
@@ -103,8 +119,9 @@ impl Router {
                     responder.send_when_drained(bytes, answer, || Err(no_room())).await;
                 }
             }
-            WorkerRequest::CheckGuard(number, heed, cutoff) => {
-                let checking = Box::pin(self.worker().check_guard(number, heed, &cutoff, deadline));
+            WorkerRequest::CheckGuard(number, heed, cutoff)
+            | WorkerRequest::CloseAndCheckGuard(number, heed, cutoff, _) => {
+                let checking = Box::pin(self.worker().check_guard(number, heed, &cutoff, time, deadline));
                 if let Some(answer) = responder.unless_abandoned(checking).await {
                     let may_be_old = self.replicas().directory.map().cluster_version < GUARDS_TELL_VERSIONS;
                     responder.send(answer.map(|checked| match checked {

@@ -39,6 +39,10 @@ rules! {
     VersionAboveWhatWasRead,
     /// All participants give a commit the version that the primary has given it.
     VersionIsShared,
+    /// A commit closes its version in the groups that it has only read, before it checks them for the last time.
+    CloseBeforeTheCheck,
+    /// A read at a time waits for an intent that may commit at that time or earlier.
+    CutsWaitForIntents,
 }
 
 switched_by_thread!(SpanRule);

@@ -110,7 +110,7 @@ pub fn run(args: Args) -> Result<()> {
     ensure!(name == top, "{name} is not the root of its group. Use --group {top}");
     let (past, time, partners) = read_past(&args, &root).context("nothing was restored")?;
     let mut present = Entities::new();
-    let read_at = tree::each_batch(&client, &root, tree::under(&root, ""), |batch| {
+    let read_at = tree::each_batch(&client, &root, tree::under(&root, ""), 0, |batch| {
         present.extend(batch.into_iter().map(by_key));
         Ok(())
     })?;

@@ -39,19 +39,22 @@ pub fn under(key: &pb::Key, kind: &str) -> pb::Query {
 }
 
 /// Hands each batch of a query under `key` to `take`. Together they show one state of the group, whose version is returned.
+/// That is the state at `time`, unless this is 0.
 pub fn each_batch(
     client: &Client,
     key: &pb::Key,
     mut query: pb::Query,
+    time: u64,
     mut take: impl FnMut(Vec<pb::EntityResult>) -> Result<()>,
 ) -> Result<i64> {
     let partition = key.partition_id.clone().unwrap_or_default();
-    let mut first_time = None;
+    let (time, mut first_time) = ((time != 0).then(|| quorate_entity::timestamp(time)), None);
     loop {
         let mut request = pb::RunQueryRequest {
             database_id: partition.database_id.clone(),
             partition_id: Some(partition.clone()),
             query_type: Some(pb::run_query_request::QueryType::Query(query.clone())),
+            read_options: Some(pb::ReadOptions { consistency_type: time.map(ConsistencyType::ReadTime) }),
             ..Default::default()
         };
         let run =
@@ -87,13 +90,19 @@ fn list_keys(
     let only_keys = pb::Projection { property: Some(pb::PropertyReference { name: "__key__".into() }) };
     let mut list = SpooledTempFile::new(MAX_LIST_IN_MEMORY);
     let (mut lengths, mut listed) = (Vec::new(), 0);
-    each_batch(client, key, pb::Query { projection: vec![only_keys], ..under(key, "") }, |entity_results| {
-        listed += entity_results.len() as u64;
-        progress.show("listed", listed, None);
-        let batch = pb::QueryResultBatch { entity_results, ..Default::default() }.encode_to_vec();
-        lengths.push(batch.len());
-        list.write_all(&batch).context("cannot write a temporary file. Set TMPDIR")
-    })?;
+    each_batch(
+        client,
+        key,
+        pb::Query { projection: vec![only_keys], ..under(key, "") },
+        0,
+        |entity_results| {
+            listed += entity_results.len() as u64;
+            progress.show("listed", listed, None);
+            let batch = pb::QueryResultBatch { entity_results, ..Default::default() }.encode_to_vec();
+            lengths.push(batch.len());
+            list.write_all(&batch).context("cannot write a temporary file. Set TMPDIR")
+        },
+    )?;
     list.rewind()?;
     Ok((list, lengths))
 }

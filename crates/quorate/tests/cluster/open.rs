@@ -1,6 +1,5 @@
 //! Bugs that are open. Each test asserts the right behaviour, and is expected to fail.
 
-mod clocks;
 mod cursors;
 mod gateways;
 mod ids;
@@ -22,7 +21,7 @@ use crate::rig::{PATIENCE, Rig};
 pub const STRONG: ConsistencyType = ConsistencyType::ReadConsistency(ReadConsistency::Strong as i32);
 
 /// Runs a race again until it shows its bug, or patience ends. The rounds are numbered from 1.
-async fn ever(mut shows: impl AsyncFnMut(i64) -> bool) -> bool {
+pub async fn ever(mut shows: impl AsyncFnMut(i64) -> bool) -> bool {
     let deadline = Instant::now() + 2 * PATIENCE;
     for round in (1..).take_while(|_| Instant::now() < deadline) {
         if shows(round).await {

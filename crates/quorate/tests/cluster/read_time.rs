@@ -1,6 +1,7 @@
 //! Lookups, queries and read-only transactions at an earlier time.
 
-mod unclosed;
+mod clocks;
+mod cuts;
 
 use std::time::{Duration, SystemTime};
 
@@ -123,9 +124,9 @@ async fn a_transaction_at_a_recent_time_reads_each_group_in_one_state() {
     assert!(reads_repeat(read).await);
 }
 
+/// Bug 2533.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue 2533:")]
-async fn known_issue_2533_a_query_without_an_ancestor_at_a_recent_time_fits_a_lookup() {
+async fn a_query_without_an_ancestor_at_a_recent_time_fits_a_lookup() {
     let read = async |client: &Client, within, tally, is_second: bool| {
         let root = key(&[("Tally", tally)]);
         if !is_second {
@@ -135,5 +136,5 @@ async fn known_issue_2533_a_query_without_an_ancestor_at_a_recent_time_fits_a_lo
         let mut batch = client.query(Some(within), pb::Query { kind, ..Default::default() }).await.unwrap();
         Vec::from_iter(batch.entity_results.pop().and_then(|newest| newest.entity))
     };
-    assert!(reads_repeat(read).await, "known issue 2533: the query shows another state");
+    assert!(reads_repeat(read).await, "the query shows another state");
 }

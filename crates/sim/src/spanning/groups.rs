@@ -36,12 +36,17 @@ pub enum Asked {
     Read(Read),
     /// A read that ignores intents.
     Snapshot(Read),
+    /// Closes this time, and then reads.
+    Closing(u64, Read),
+    /// Closes this time, and notes the entity's state at it among the [cuts](Groups::cuts).
+    Cut(u64),
 }
 
 pub enum Answer {
     Outcome(Outcome),
     Reply(Box<Reply>),
     Locked(Holder),
+    Noted,
 }
 
 pub struct Request {
@@ -80,6 +85,8 @@ pub struct Groups {
     pub writes: [Vec<Write>; GROUPS + 1],
     /// The state of each group at each of its versions.
     pub states: [Vec<Log>; GROUPS + 1],
+    /// Each time at which a group has been read, with that group, and the state that was shown.
+    pub cuts: Vec<(u64, usize, Option<Write>)>,
     /// It counts events, and so orders them in real time.
     pub running_time: u64,
     /// It may stand still or go back.
@@ -98,6 +105,11 @@ pub fn found(reply: &Reply) -> Option<Write> {
     let result = pb::LookupResponse::decode(&reply.body[..]).unwrap().found.pop()?;
     let ValueType::IntegerValue(by) = result.entity?.properties.remove("n")?.value_type? else { return None };
     Some(Write { by: by as usize, version: result.version as u64 })
+}
+
+/// The last of these states up to a time.
+pub fn state_at(writes: &[Write], time: u64) -> Option<Write> {
+    writes.iter().rfind(|it| it.version <= time).copied()
 }
 
 /// Sends a request, and waits for its answer.
@@ -176,9 +188,20 @@ impl Groups {
 
     /// A read heeds intents as `worker/src/intents.rs` does.
     fn answer(&mut self, request: &mut Request) -> Option<Answer> {
-        let (Log { rows, slot }, sort) = (&self.logs[request.group], request.sort);
+        if let Asked::Closing(time, _) | Asked::Cut(time) = request.asked {
+            self.logs[request.group].floor = time.max(self.logs[request.group].floor);
+        }
+        let (Log { rows, slot, .. }, sort) = (&self.logs[request.group], request.sort);
         let read = match &request.asked {
-            Asked::Read(read) | Asked::Snapshot(read) => read,
+            Asked::Read(read) | Asked::Snapshot(read) | Asked::Closing(_, read) => read,
+            &Asked::Cut(time) if Intent::of(rows).unwrap().is_some_and(|it| it.may_commit_by(time)) => {
+                self.reached.insert("cut meets an intent".into());
+                return None;
+            }
+            &Asked::Cut(time) => {
+                self.cuts.push((time, request.group, state_at(&self.writes[request.group], time)));
+                return Some(Answer::Noted);
+            }
             Asked::Append(txn) => {
                 let outcome = self.append(request.group, txn.clone());
                 let name =
@@ -187,7 +210,7 @@ impl Groups {
                 return Some(Answer::Outcome(outcome));
             }
         };
-        let is_current = matches!(request.asked, Asked::Read(_));
+        let is_current = !matches!(request.asked, Asked::Snapshot(_));
         let intent =
             Intent::of(rows).unwrap().filter(|it| is_current && it.holds_up(&read.footprint(), read.heed()));
         let Some(Intent { holder, .. }) =

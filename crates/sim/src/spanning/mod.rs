@@ -7,6 +7,7 @@
 //! |---|---|
 //! | `begin T ra rbc wab` | T reads `a`, then `b` and `c` in one call, and then writes `a` and `b`. With `direct` it has a fence |
 //! | `begin T wa sbbc`, `deliver D a` | T also sends two messages from `a` to `b`, and one to `c`; D delivers what `a` has sent |
+//! | `cut C` | C reads all groups at the present time |
 //! | `run T`, `run T but lock b` | Delivers T's requests until there are no more, or only those of that sort, and for that group |
 //! | `step T` | Delivers only the requests that T has made so far, as one round trip would |
 //! | `lose T`, `tire T` | T's waiting requests fail; T waits for rivals no longer |
@@ -73,7 +74,10 @@ fn run_at_random(seed: u64, has_queues: bool) -> Result<Reached, String> {
         random.shuffle(&mut letters);
         String::from_iter(&letters[..random.choice([1, 1, 2, 2, 3]).unwrap()])
     };
-    for _ in 0..600 {
+    for step in 1..=600 {
+        if step % 50 == 0 {
+            world.obey("cut somebody");
+        }
         let (new, group) = (world.works.len(), &some(&mut random)[..1]);
         let old = new.saturating_sub(random.usize(1..5));
         if new == 0 || random.u8(..100) < pace {
@@ -130,6 +134,7 @@ impl World {
             }
             ["settle", name, ..] => self.start("", node("").sweep(group(name))),
             ["deliver", name, sender] => self.start(name, node(name).deliver(group(sender))),
+            ["cut", name] => self.start(name, node(name).cut()),
             ["tire", _] => work.unwrap().is_tired.set(true),
             ["forget", name] => groups.borrow_mut().forget(group(name)),
             ["run", name, ref but @ ..] => self.deliver(|it| it.sender == name && !it.is(but.get(1..))),
@@ -200,6 +205,7 @@ impl World {
         let acknowledged = self.works.iter().filter(|work| work.acknowledged.get().is_some());
         groups.reached.extend(acknowledged.map(|work| format!("{} commits", work.name)));
         oracle::judge(&self.works, &groups.writes)?;
+        oracle::judge_times(&self.works, &groups)?;
         letters::judge(&self.works, &groups)?;
         let is_finished = (0..GROUPS).all(|group| groups.debts(group).is_empty());
         is_finished.then_some(groups.reached).ok_or("a group stays unfinished".into())

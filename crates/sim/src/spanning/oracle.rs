@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use super::groups::Write;
+use super::groups::{Groups, Write, state_at};
 use super::works::Work;
 
 pub fn judge(works: &[Rc<Work>], writes: &[Vec<Write>]) -> Result<(), String> {
@@ -46,4 +46,20 @@ pub fn judge(works: &[Rc<Work>], writes: &[Vec<Write>]) -> Result<(), String> {
         }
     }
     Ok(())
+}
+
+/// Versions alone must tell the serial order, and the state at a time must never change once it has been read.
+pub fn judge_times(works: &[Rc<Work>], Groups { writes, cuts, .. }: &Groups) -> Result<(), String> {
+    for &Write { by, version } in writes.iter().flatten() {
+        if works[by]
+            .shown
+            .borrow()
+            .iter()
+            .any(|&(group, shown)| state_at(&writes[group], version - 1) != shown)
+        {
+            return Err(format!("{} is above a write that it has missed", works[by].name));
+        }
+    }
+    let is_lasting = |&(time, group, shown): &(_, usize, _)| state_at(&writes[group], time) == shown;
+    cuts.iter().all(is_lasting).then_some(()).ok_or("a time that was read has gained a write".into())
 }

@@ -10,7 +10,7 @@ use quorate_protocol::{Footprint, GroupId, Slot, Tenant, Txn, TxnId};
 use quorate_txn::spanning::{self, Checked, Claim, Committer, Logs, Plan, States};
 use quorate_txn::{Fate, Reads, Seen};
 
-use super::groups::{Answer, Asked, FENCE, Groups, Lost, Write, ask, found, id_of};
+use super::groups::{Answer, Asked, FENCE, GROUPS, Groups, Lost, Write, ask, found, id_of};
 use crate::transactions::nodes::{COUNTER, lookup, set};
 
 /// One transaction, and what its client has been told.
@@ -109,6 +109,13 @@ impl Node {
         Ok((shown, Reads { groups, ..Reads::default() }))
     }
 
+    /// Reads all groups at the present time, or at the highest version if that is later.
+    pub async fn cut(self) -> Result<(), Lost> {
+        let time =
+            self.groups.borrow().writes.iter().flatten().map(|it| it.version).fold(self.stamp(), u64::max);
+        try_join_all((0..GROUPS).map(|group| self.ask("cut", id_of(group), Asked::Cut(time)))).await.map(drop)
+    }
+
     /// Only a gateway sends a commit to two nodes.
     pub async fn commit_again(self, work: Rc<Work>) -> Result<(), Lost> {
         if work.is_direct { Ok(()) } else { self.commit(&work).await }
@@ -197,19 +204,30 @@ impl Logs for Node {
     }
 }
 
-impl States for Home<'_> {
-    type Error = Lost;
-
-    async fn check(&self, claim: &Claim, heed: Heed) -> Result<Checked, Lost> {
+impl Home<'_> {
+    async fn check_by(
+        &self,
+        claim: &Claim,
+        heed: Heed,
+        asked: impl Fn(Read) -> Asked,
+    ) -> Result<Checked, Lost> {
         let Claim::Group(group, reads, basis) = claim.clone() else { unreachable!("no work has a query") };
         let read = Read::check(Tenant::default(), group, Check { reads, basis, heed });
-        Ok(match self.0.ask("check", group, Asked::Read(read)).await? {
+        Ok(match self.0.ask("check", group, asked(read)).await? {
             Answer::Reply(reply) if !reply.is_other_state => {
                 Checked::Holds { slot: reply.slot, version: reply.version }
             }
             Answer::Locked(holder) => Checked::Blocked(group, holder),
             _ => Checked::Changed,
         })
+    }
+}
+
+impl States for Home<'_> {
+    type Error = Lost;
+
+    async fn check(&self, claim: &Claim, heed: Heed) -> Result<Checked, Lost> {
+        self.check_by(claim, heed, Asked::Read).await
     }
 
     async fn end_of_patience(&self) {
@@ -228,6 +246,17 @@ impl Logs for Home<'_> {
 impl Committer for Home<'_> {
     async fn stamp(&self) -> Result<u64, Lost> {
         Ok(self.0.stamp())
+    }
+
+    fn may_close(&self, _: u64) -> bool {
+        true
+    }
+
+    /// No promise may rest on it.
+    async fn close_early(&self, _: GroupId, _: u64) {}
+
+    async fn close_and_check(&self, claim: &Claim, heed: Heed, version: u64) -> Result<Checked, Lost> {
+        self.check_by(claim, heed, |read| Asked::Closing(version, read)).await
     }
 
     async fn pack(&self, group: GroupId, step: Commit) -> Result<Txn, Lost> {

@@ -31,6 +31,8 @@ type Reply = Box<dyn FnOnce(&mut World, Answer)>;
 pub struct Log {
     pub rows: MemoryRows,
     pub slot: Slot,
+    /// The latest time that has been closed.
+    pub floor: u64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -119,7 +121,8 @@ impl Log {
     }
 
     pub fn append(&mut self, txn: Txn) -> Outcome {
-        let (entries, catalog) = ([Entry { txns: [txn].into(), ..Entry::default() }], Catalog::default());
+        let (entries, catalog) =
+            ([Entry { txns: [txn].into(), floor: self.floor, ..Entry::default() }], Catalog::default());
         self.slot = self.slot.next();
         let applied = quorate_entity::apply(
             &self.rows,

@@ -4,13 +4,16 @@
 //! its own with its Lock, and the others are unchanged from their reads until their checks. The transaction takes its place in the
 //! serial order there.
 //!
+//! Its version agrees with that place. It is above all that the transaction has read, and every later write to any of that gets a higher
+//! one: in a participant because the lock keeps it out until then, and elsewhere because the version is closed before the last check.
+//!
 //! Only the primary's outcome is ever reported. So several nodes may run the same commit at once, as they do when a gateway fails over.
 
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::pin::pin;
 
-use futures_util::future::{join_all, try_join};
+use futures_util::future::{join_all, pending, select, try_join};
 use futures_util::stream::{FuturesUnordered, TryStreamExt};
 use quorate_entity::{Commit, Committed, Fingerprint, Heed, Holder, Invalid, Mutation, Outcome};
 use quorate_protocol::rules::SpanRule;
@@ -25,6 +28,15 @@ use crate::{Fate, Reads};
 pub trait Committer: Logs + States<Error = Error<Self>> {
     /// A stamp of the present time that a majority has confirmed.
     async fn stamp(&self) -> Result<u64, Error<Self>>;
+
+    /// Whether a version can be closed. Otherwise a later write to a group that has only been read may get a lower one.
+    fn may_close(&self, version: u64) -> bool;
+
+    /// Begins to close a version in a group, so that the check finds that done. It is dropped once all participants are locked.
+    async fn close_early(&self, group: GroupId, version: u64);
+
+    /// As [`States::check`], at replicas that first close this version. So a write that the check misses has a higher one.
+    async fn close_and_check(&self, claim: &Claim, heed: Heed, version: u64) -> Result<Checked, Error<Self>>;
 
     /// Encodes a step for this group. It can have megabytes.
     async fn pack(&self, group: GroupId, step: Commit) -> Result<Txn, Error<Self>>;
@@ -154,10 +166,10 @@ impl<C: Committer> Run<'_, C> {
         let (&Run { home, holder, .. }, others) = (self, plan.others());
         let is_locked =
             |claim: &Claim| matches!(claim, Claim::Group(group, ..) if plan.parts.contains_key(group));
-        let mut unlocked = Vec::from_iter(claims.iter().filter(|claim| !is_locked(claim)));
+        let mut unlocked = Vec::from_iter(claims.iter().filter(|claim| !is_locked(claim)).cloned());
         unlocked.retain(|_| SpanRule::ReadGroupsAreChecked.holds());
         if !SpanRule::CheckAfterLocks.holds() {
-            all(unlocked.drain(..).map(|claim| self.check(claim))).await?;
+            self.check_all(&mut std::mem::take(&mut unlocked), None).await?;
         }
         let now = home.stamp().await?;
         let locks = plan.parts.into_iter().map(|(group, (places, mutations))| {
@@ -170,13 +182,19 @@ impl<C: Committer> Run<'_, C> {
                 !SpanRule::ReferralsBeforeTheDecision.holds() || home.lead_to(holder.primary).await?;
             if is_led { Ok(()) } else { Err(Stop::Refused(Outcome::Cancelled)) }
         };
-        let ((), locked) = try_join(referrals, all(locks)).await?;
+        let closes = unlocked.iter().filter(|_| home.may_close(now)).filter_map(|claim| match *claim {
+            Claim::Group(group, ..) => Some(home.close_early(group, now)),
+            _ => None,
+        });
+        let meanwhile = async {
+            join_all(closes).await;
+            pending().await
+        };
+        let ((), locked) =
+            select(pin!(try_join(referrals, all(locks))), pin!(meanwhile)).await.factor_first().0?;
 
-        let mut least = all(unlocked.into_iter().map(|claim| self.check(claim))).await?;
-        least.retain(|_| SpanRule::VersionAboveWhatWasRead.holds());
-        least.extend(locked.iter().map(|(_, results)| results.version));
-        // A read at a time that has passed thus finds each participant's intent or its result.
-        let version = least.into_iter().fold(home.stamp().await?, u64::max);
+        let least = locked.iter().map(|(_, results)| results.version).fold(now, u64::max);
+        let version = self.find_version(least, unlocked).await?;
         let parts = locked.iter().map(|(places, results)| (&places[..], results));
         let results =
             Committed::join(version, plan.fingerprint, parts).ok_or(Stop::Refused(Outcome::Cancelled))?;
@@ -201,12 +219,43 @@ impl<C: Committer> Run<'_, C> {
         }
     }
 
-    /// Returns the least version that comes after what was read.
-    async fn check(&self, claim: &Claim) -> Result<u64, Stop<Error<C>>> {
-        let mut met = None;
+    /// Checks what has only been read, and returns the commit's version.
+    async fn find_version(&self, least: u64, mut claims: Vec<Claim>) -> Result<u64, Stop<Error<C>>> {
+        let closing = |version| {
+            (self.home.may_close(version) && SpanRule::CloseBeforeTheCheck.holds()).then_some(version)
+        };
+        let mut closed = closing(least);
+        let version = least.max(self.check_all(&mut claims, closed).await?);
+        // A busy group's version is above each time that is closed. But what is still unchanged is below this one, so twice is enough.
+        if closed != Some(version) && closing(version).is_some() {
+            closed = Some(version);
+            self.check_all(&mut claims, closed).await?;
+        }
+        // Where no time is closed, only a late stamp lets a read at a time that has passed find each participant's intent or result.
+        let now = self.home.stamp().await?;
+        Ok(if closed == Some(version) && !claims.is_empty() { version } else { version.max(now) })
+    }
+
+    /// Returns the least version that comes after all that was read.
+    async fn check_all(&self, claims: &mut [Claim], closing: Option<u64>) -> Result<u64, Stop<Error<C>>> {
+        let versions = all(claims.iter_mut().map(|claim| self.check(claim, closing))).await?;
+        let highest = versions.into_iter().max().filter(|_| SpanRule::VersionAboveWhatWasRead.holds());
+        Ok(highest.map_or(0, |version| version.saturating_add(1)))
+    }
+
+    /// Returns a version that is no lower than anything that was read. The claim then says that nothing has changed since this check.
+    async fn check(&self, claim: &mut Claim, closing: Option<u64>) -> Result<u64, Stop<Error<C>>> {
+        let (heed, mut met) = (Heed::Report(self.holder.txn), None);
         loop {
-            match self.home.check(claim, Heed::Report(self.holder.txn)).await? {
-                Checked::Holds { version, .. } => return Ok(version.saturating_add(1)),
+            let checked = match closing {
+                Some(version) => self.home.close_and_check(claim, heed, version).await?,
+                None => self.home.check(claim, heed).await?,
+            };
+            match checked {
+                Checked::Holds { slot, version } => {
+                    claim.renew(slot);
+                    return Ok(version);
+                }
                 // A wait would help only if the rival failed, and meanwhile the rival may need this one's locks.
                 Checked::Blocked(_, rival) if self.yields_to(rival) => return Err(Stop::Refused(conflict())),
                 Checked::Blocked(group, rival) => self.displace(group, rival, &mut met).await?,

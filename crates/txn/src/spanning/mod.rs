@@ -68,6 +68,18 @@ pub enum Claim {
     Query(Watch),
 }
 
+impl Claim {
+    /// Takes note that it still held after this slot. Returns its group, if that is news.
+    fn renew(&mut self, slot: Slot) -> Option<GroupId> {
+        let Claim::Group(group, _, basis) = self else { return None };
+        if matches!(*basis, Basis::Slot(since) if since >= slot) {
+            return None;
+        }
+        *basis = Basis::Slot(slot);
+        Some(*group)
+    }
+}
+
 /// What nodes keep in order to notice every change that bears on a query without an ancestor.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Watch {

@@ -59,11 +59,8 @@ async fn all_hold<S: States>(
     let answers = try_join_all(claims.iter().map(|claim| states.check(claim, Heed::Wait))).await?;
     for (claim, answer) in claims.iter_mut().zip(answers) {
         let Checked::Holds { slot, .. } = answer else { return Ok(false) };
-        if let Claim::Group(group, _, basis) = claim
-            && !matches!(*basis, Basis::Slot(since) if since >= slot)
-        {
-            *basis = Basis::Slot(slot);
-            renew(*group, slot);
+        if let Some(group) = claim.renew(slot) {
+            renew(group, slot);
         }
     }
     Ok(true)

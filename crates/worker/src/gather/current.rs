@@ -10,7 +10,7 @@ use futures_util::{StreamExt, stream};
 use quorate_entity::global::GlobalQuery;
 use quorate_entity::{Heed, Holder};
 use quorate_protocol::{
-    Answer, Freshness, GroupId, Host, IfAlone, Partition, ReadStamp, ReplicaStatus, Shard, Slot,
+    Answer, Footprint, Freshness, GroupId, Host, IfAlone, Partition, ReadStamp, ReplicaStatus, Shard, Slot,
 };
 use quorate_storage::Reach;
 use quorate_txn::spanning::{Logs, settle};
@@ -40,6 +40,17 @@ pub struct Held {
 
 pub fn deletions(held: &BTreeMap<Partition, Held>) -> BTreeMap<Shard, u32> {
     held.values().flat_map(|held| held.shards.clone()).collect()
+}
+
+/// How replicas come to know of the slots that a query needs.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Knowledge {
+    /// It may lag, and so needs none.
+    Needless,
+    /// They have closed its time.
+    Closed,
+    /// They pass a barrier.
+    Barrier,
 }
 
 /// The shards that are declined, unless there are none.
@@ -93,15 +104,41 @@ impl Worker {
         looks.await.is_ok()
     }
 
+    /// Closes a time in all these shards.
+    pub(super) async fn close_all(&self, held: &BTreeMap<Partition, Held>, time: u64) -> Declining<()> {
+        let closing = self.on_partitions(held.clone(), move |_, driver, held| async move {
+            let shards = Vec::from_iter(held.shards.into_keys());
+            unless_any(driver.close(&shards, time, LOOK_EVERY, may_wait()).await)
+        });
+        closing.await.map(drop)
+    }
+
+    /// A time that all these shards have closed. If a query of this footprint `may_lag`, it is 0 unless they have applied all that they know of.
+    pub(super) async fn closed_in_all(
+        &self,
+        held: &BTreeMap<Partition, Held>,
+        footprint: Footprint,
+        may_lag: bool,
+    ) -> u64 {
+        let times = self.on_partitions(held.clone(), move |_, driver, held| async move {
+            let shards = Vec::from_iter(held.shards.into_keys());
+            let lags = || {
+                driver.look(|host, _| host.lagging(&shards, &footprint, 0).is_none_or(|it| !it.is_empty()))
+            };
+            Ok(if may_lag && lags() { 0 } else { driver.closed(&shards) })
+        });
+        times.await.ok().and_then(|times| times.into_values().min()).unwrap_or(0)
+    }
+
     pub(super) async fn make_all_current(
         &self,
         held: &BTreeMap<Partition, Held>,
         query: &Arc<GlobalQuery>,
-        may_lag: bool,
+        knowledge: Knowledge,
     ) -> Declining<()> {
         let shared = query.clone();
         let current = self.on_partitions(held.clone(), move |worker, driver, held| async move {
-            worker.make_current(&driver, &held, &shared, may_lag).await
+            worker.make_current(&driver, &held, &shared, knowledge).await
         });
         current.await.map(drop)
     }
@@ -152,16 +189,14 @@ impl Worker {
         driver: &Driver,
         held: &Held,
         query: &Arc<GlobalQuery>,
-        may_lag: bool,
+        knowledge: Knowledge,
     ) -> Declining<()> {
         let (shards, footprint) = (Vec::from_iter(held.shards.keys().copied()), query.footprint());
-        let mut lagging = if may_lag {
+        let mut lagging = if knowledge == Knowledge::Needless {
             driver.look(|host, _| host.unserved(&shards).collect())
         } else {
-            if !is_off("QueriesPassABarrier") {
-                let end = Instant::now() + MAX_WAIT;
-                let may_wait = |host: &Host| Instant::now() < end && host.cut_off_from().is_none();
-                unless_any(driver.pass_barriers(&shards, LOOK_EVERY, may_wait).await)?;
+            if knowledge == Knowledge::Barrier && !is_off("QueriesPassABarrier") {
+                unless_any(driver.pass_barriers(&shards, LOOK_EVERY, may_wait()).await)?;
             }
             let began = Instant::now();
             let lagging = driver.look(|host, _| host.lagging(&shards, &footprint, GROUPS_AT_ONCE));
@@ -240,6 +275,12 @@ impl Worker {
         });
         unless_any(answers.buffer_unordered(GROUPS_AT_ONCE).collect::<Vec<_>>().await.into_iter().flatten())
     }
+}
+
+/// Says for how long a wait for other regions that begins now may go on.
+fn may_wait() -> impl Fn(&Host) -> bool {
+    let end = Instant::now() + MAX_WAIT;
+    move |host| Instant::now() < end && host.cut_off_from().is_none()
 }
 
 /// Whether a test build has been told to break this rule (`make test-planted-bugs`).

@@ -17,6 +17,7 @@ use quorate_protocol::{GroupId, Shard, Slot};
 use quorate_storage::{Error, Reach, Store, View};
 use quorate_txn::spanning::Checked;
 
+use super::current::Knowledge;
 use super::search::Ending;
 use super::sessions::Session;
 use crate::{AttemptError, Worker};
@@ -49,12 +50,13 @@ impl super::Gatherer {
 }
 
 impl Worker {
-    /// The intents in these shards that write the query's kind, as this node has them now.
+    /// The intents in these shards that write the query's kind, as this node has them now, but for those that commit after `time`.
     pub(super) async fn intents_for(
         &self,
         query: &GlobalQuery,
         shards: &BTreeMap<Shard, u32>,
         heed: Heed,
+        time: Option<u64>,
     ) -> Result<Vec<(GroupId, Holder)>, AttemptError> {
         let (options, footprint, mut found) = (self.options(), query.footprint(), Vec::new());
         for partition in (0..options.partitions).map(quorate_protocol::Partition) {
@@ -63,6 +65,7 @@ impl Worker {
                     && let Some(intent) = self.intent_within(group, query.realm()).await?
                     && intent.holder.tenant == query.tenant()
                     && intent.holds_up(&footprint, heed)
+                    && time.is_none_or(|time| intent.may_commit_by(time))
                 {
                     found.push((group, intent.holder));
                 }
@@ -83,12 +86,13 @@ impl Worker {
     }
 
     /// Tells whether the answer to a transaction's query has stayed the same in the shards of the guard with this number.
-    /// It fails with [`AttemptError::SnapshotLost`] if this node has not kept enough to tell.
+    /// It first closes the time that it is `closing`. It fails with [`AttemptError::SnapshotLost`] if this node has not kept enough to tell.
     pub async fn check_guard(
         &self,
         number: u64,
         heed: Heed,
         cutoff: &Cutoff,
+        closing: Option<u64>,
         deadline: Instant,
     ) -> Result<Checked, AttemptError> {
         self.check_in_service()?;
@@ -99,9 +103,14 @@ impl Worker {
         let held =
             self.hold_all(&shards, false).await.ok().filter(|it| super::deletions(it) == session.shards);
         let held = held.ok_or(AttemptError::Elsewhere)?;
-        self.make_all_current(&held, &query, false).await.map_err(|_| AttemptError::Elsewhere)?;
+        if let Some(time) = closing {
+            self.close_all(&held, time).await.map_err(|_| AttemptError::Elsewhere)?;
+        }
+        self.make_all_current(&held, &query, Knowledge::Barrier)
+            .await
+            .map_err(|_| AttemptError::Elsewhere)?;
 
-        let mut intents = self.intents_for(&query, &session.shards, heed).await?;
+        let mut intents = self.intents_for(&query, &session.shards, heed, None).await?;
         let (holders, asked) = (BTreeMap::from_iter(intents.clone()), query.clone());
         let locked = self.sift(&guard, holders.keys().copied().collect(), deadline, move |_, view, _| {
             let intent = Intent::of(view)?.filter(|intent| intent.holder == holders[&view.group()]);

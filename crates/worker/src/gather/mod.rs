@@ -1,6 +1,6 @@
 //! A node's part of a query without an ancestor, for some of its shards.
 //!
-//! 1. Each partition passes one barrier, and waits for the slots and intents that it then knows of and that write the query's kind (`current.rs`).
+//! 1. Each partition passes one barrier, or closes the query's time, and waits for the slots and intents that it then knows of and that write the query's kind (`current.rs`).
 //! 2. The node takes a snapshot of that kind, and searches it in the background (`search.rs`), led by indexes (`indexes.rs`) and the roster (`roster.rs`).
 //! 3. It waits until all states are confirmed on which the answer rests, also those that have no results.
 //! 4. If more batches may follow, it keeps the snapshot, by which the next batch tells what has changed (`sessions.rs`).
@@ -20,14 +20,14 @@ use std::time::{Duration, Instant};
 
 use quorate_admission::{Class, Request};
 use quorate_entity::global::{GlobalQuery, Part};
-use quorate_entity::{Heed, Holder};
+use quorate_entity::{Heed, Holder, Period};
 use quorate_protocol::{GroupId, Shard, Tenant};
 use quorate_txn::spanning::Logs;
 use serde::{Deserialize, Serialize};
 
 use crate::{AttemptError, Worker};
 use allowance::Allowance;
-use current::{Declining, deletions};
+use current::{Declining, Knowledge, deletions};
 use indexes::Indexes;
 use roster::Roster;
 use search::{Ending, Found, Search};
@@ -68,20 +68,24 @@ pub enum Shards {
     OfGuard(u64),
 }
 
+/// What a node has found in all the shards that it was asked for.
+#[derive(Serialize, Deserialize)]
+pub struct Covered {
+    /// What their groups have of the answer.
+    pub part: Part,
+    /// The shards.
+    pub shards: Vec<Shard>,
+    /// The number of the session that it has kept, which is to be dropped unless the query goes on.
+    pub session: Option<u64>,
+    /// The number of the guard that it has kept, which is dropped as a session is.
+    pub guard: Option<u64>,
+}
+
 /// A node's answer to a [`GatherRequest`].
 #[derive(Serialize, Deserialize)]
 pub enum Gathering {
     /// It has covered all the shards.
-    Done {
-        /// What their groups have of the answer.
-        part: Part,
-        /// The shards.
-        shards: Vec<Shard>,
-        /// The number of the session that it has kept, which is to be dropped unless the query goes on.
-        session: Option<u64>,
-        /// The number of the guard that it has kept, which is dropped as a session is.
-        guard: Option<u64>,
-    },
+    Done(Covered),
     /// It cannot cover these shards now, or no longer has the session.
     Declined(Vec<Shard>),
     /// It no longer has some group's state at the query's time.
@@ -91,6 +95,8 @@ pub enum Gathering {
     /// It has waited in vain for the intents of these transactions in these groups. Only a node of `729cc945` leaves it to the
     /// asker to settle them.
     Locked(Vec<(GroupId, Holder)>),
+    /// From version 13 on, this stands for [`Gathering::Done`]. It adds the times at which the part is true.
+    Dated(Covered, Period),
 }
 
 /// What a node keeps for queries without an ancestor.
@@ -164,10 +170,24 @@ impl Worker {
             return Ok(Err(shards));
         }
         let may_lag = frozen.is_some() || (may_lag && self.all_lag_at_most(&held, request.max_lag).await);
-        or_decline!(self.make_all_current(&held, query, may_lag).await);
-        if !may_lag {
-            let intents = self.intents_for(query, &deletions, Heed::Wait).await?;
+        let closing = query.time().filter(|_| self.closes_times());
+        let knowledge = match closing {
+            Some(time) => or_decline!(self.close_all(&held, time).await.map(|()| Knowledge::Closed)),
+            None if may_lag => Knowledge::Needless,
+            None => Knowledge::Barrier,
+        };
+        let mut until = match closing {
+            Some(time) => time,
+            None if frozen.is_some() => 0,
+            None => self.closed_in_all(&held, query.footprint(), may_lag).await,
+        };
+        or_decline!(self.make_all_current(&held, query, knowledge).await);
+        if knowledge != Knowledge::Needless {
+            let intents = self.intents_for(query, &deletions, Heed::Wait, query.time()).await?;
             or_decline!(self.outlast(intents, logs).await);
+        } else if until > 0 && !self.intents_for(query, &deletions, Heed::Wait, Some(until)).await?.is_empty()
+        {
+            until = 0;
         }
 
         let (shared, most_unread) = (self.shared.clone(), Some(FEW_UNLISTED));
@@ -183,8 +203,9 @@ impl Worker {
         };
         // From here on, only the tables have the snapshot, which bound what all snapshots hold.
         let before = if let Shards::OfSession(number) = request.shards { Some(number) } else { None };
-        let session =
-            query.is_batch().then(|| gatherer.sessions.keep(searched.carrying(found.carried, before)));
+        let session = query
+            .is_batch()
+            .then(|| gatherer.sessions.keep(searched.carrying(found.carried, found.rewound, before)));
         let guard = request.is_guarded.then(|| gatherer.guards.keep(searched.guarding(query, found.version)));
         drop(searched);
         let confirmed = self.confirm_in_all(held, &found.unconfirmed).await;
@@ -192,7 +213,9 @@ impl Worker {
             confirmed.inspect_err(|_| session.into_iter().chain(guard).for_each(|it| self.drop_session(it)))
         );
         found.receipts.into_iter().for_each(indexes::Receipt::note_confirmed);
-        Ok(Ok(Gathering::Done { part: found.part, shards, session, guard }))
+        let (covered, period) =
+            (Covered { part: found.part, shards, session, guard }, Period { from: found.version, until });
+        Ok(Ok(if self.closes_times() { Gathering::Dated(covered, period) } else { Gathering::Done(covered) }))
     }
 
     /// Runs a search. If that needs much work of the roster, the node does that first, and charges no project.

@@ -46,6 +46,8 @@ pub struct Found {
     /// For those of them that indexes have shown.
     pub receipts: Vec<Receipt>,
     pub carried: Carried,
+    /// The groups whose states in the snapshot were later than the query's time.
+    pub rewound: Vec<GroupId>,
     /// No state on which the part rests has a higher version, whether or not it has results.
     pub version: u64,
 }
@@ -205,8 +207,16 @@ impl Run<'_> {
     }
 
     /// The state that the query shows of a group that is in this one. It is confirmed if this one is.
-    fn at_its_time(&self, view: View) -> Result<View, Ending> {
-        let (Some(time), group) = (self.search.query.time(), view.group()) else { return Ok(view) };
+    fn at_its_time(&mut self, view: View) -> Result<View, Ending> {
+        let (time, group) = (self.search.query.time(), view.group());
+        if time.is_some() && version_of(&view).map_err(Ending::of(group))? > time {
+            self.found.rewound.push(group);
+        }
+        self.at(time, view)
+    }
+
+    fn at(&self, time: Option<u64>, view: View) -> Result<View, Ending> {
+        let (Some(time), group) = (time, view.group()) else { return Ok(view) };
         let past = self.store.view_at(&view, time, self.is_over).map_err(Ending::of(group))?;
         self.check_time()?;
         past.ok_or(Ending::Forgotten)
@@ -220,10 +230,17 @@ impl Run<'_> {
             let (groups, emptied_by) = inquiry.groups(shard, query.realm(), query.time().is_some())?;
             self.found.version = self.found.version.max(emptied_by);
             for group in groups {
-                if self.collector.is_done() {
-                    return Ok(());
+                match self.collector.is_done() {
+                    false => self.add(group, true)?,
+                    true if query.time().is_some() => return Ok(()),
+                    // A second round may need more groups, and its time must cover what has been acknowledged in those.
+                    true => {
+                        let version = self.store.view(group, Reach::Sweep).and_then(|view| version_of(&view));
+                        self.found.version =
+                            version.map_err(Ending::of(group))?.unwrap_or(0).max(self.found.version);
+                        self.check_time()?;
+                    }
                 }
-                self.add(group, true)?;
             }
         }
         Ok(())
@@ -286,7 +303,11 @@ impl Run<'_> {
     fn compare_with(&mut self, earlier: &Session) -> Result<(), Ending> {
         let (query, mut carried) = (&self.search.query, (*earlier.carried).clone());
         let astride = query.only_group_astride();
-        for group in earlier.watch.changed().ok_or(Ending::Overrun)? {
+        let mut changed = FxHashSet::from_iter(earlier.watch.changed().ok_or(Ending::Overrun)?);
+        if earlier.time != query.time() {
+            changed.extend(&earlier.rewound[..]);
+        }
+        for group in changed {
             if !self.covers(group) || astride.is_some_and(|astride| astride != group) {
                 continue;
             }
@@ -294,11 +315,13 @@ impl Run<'_> {
             let Some((present, _)) = self.view_unless_foreign(group, true).map_err(ending)? else { continue };
             let shown = match carried.remove(&group) {
                 Some(shown) => shown,
-                None => earlier.watch.earlier_state(group, Reach::Disk).map_err(ending)?.map(Arc::new),
+                None => {
+                    let kept = earlier.watch.earlier_state(group, Reach::Disk).map_err(ending)?;
+                    Some(Arc::new(self.at(earlier.time, kept.unwrap_or_else(|| present.clone()))?))
+                }
             };
-            let before = shown.as_deref().map(|view| self.at_its_time(view.clone())).transpose()?;
             let now = self.at_its_time(present)?;
-            let change = query.compare(group, before.as_ref(), &now, self.meter).map_err(ending)?;
+            let change = query.compare(group, shown.as_deref(), &now, self.meter).map_err(ending)?;
             self.check_time()?;
             match change {
                 Change::Followed => {}

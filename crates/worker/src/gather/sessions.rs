@@ -38,6 +38,10 @@ pub struct Session {
     pub shards: BTreeMap<Shard, u32>,
     /// The last batch's snapshot.
     pub watch: Arc<Watch>,
+    /// The time at which that batch has shown the snapshot's groups, if it had one.
+    pub time: Option<u64>,
+    /// The groups that it has taken back to that time.
+    pub rewound: Arc<Vec<GroupId>>,
     /// The exceptions to that.
     pub carried: Arc<Carried>,
     /// The number of the session of the batch before.
@@ -54,6 +58,8 @@ impl Session {
             tenant: query.tenant(),
             shards,
             watch: store.watch(&query.row_prefix(), Some(query.realm()), Keeps::States(MAX_STATES)),
+            time: query.time(),
+            rewound: Arc::default(),
             carried: Arc::default(),
             before: None,
             guard: None,
@@ -61,8 +67,8 @@ impl Session {
     }
 
     /// The session once its batch has been found. The one `before` has left a session with this number.
-    pub fn carrying(&self, carried: Carried, before: Option<u64>) -> Session {
-        Session { carried: Arc::new(carried), before, ..self.clone() }
+    pub fn carrying(&self, carried: Carried, rewound: Vec<GroupId>, before: Option<u64>) -> Session {
+        Session { carried: Arc::new(carried), rewound: Arc::new(rewound), before, ..self.clone() }
     }
 
     /// A session with the same snapshot, for a transaction that has run this query on states of up to this version.
@@ -75,7 +81,7 @@ impl Session {
     fn weight(&self) -> Option<usize> {
         let carried =
             self.carried.values().flatten().try_fold(0, |sum, view| (!view.is_burden()).then_some(sum + 1));
-        Some(self.watch.weight()? + carried? + self.carried.len() / IDS_PER_STATE)
+        Some(self.watch.weight()? + carried? + (self.carried.len() + self.rewound.len()) / IDS_PER_STATE)
     }
 }
 

@@ -5,13 +5,13 @@ use std::rc::Rc;
 use std::time::Instant;
 
 use futures_util::future::{try_join, try_join_all};
-use quorate_entity::{Commit, Committed, Heed, Holder, Outcome};
+use quorate_entity::{Check, Commit, Committed, Heed, Holder, Outcome, Read};
 use quorate_node::{Error, Router};
 use quorate_protocol::{GroupId, Txn, TxnId};
 use quorate_route::WRITE_LIFE;
 use quorate_txn::spanning::{self, Checked, Claim, Committer, Failure, Logs, Plan, States};
 use quorate_txn::{Fate, Reads, Step};
-use quorate_worker::{CommitRequest, Debt, FREE_GROUPS, uptime};
+use quorate_worker::{CommitRequest, Consistency, Debt, FREE_GROUPS, ReadRequest, SnapshotUse, uptime};
 use tonic::Status;
 
 use crate::datastore::gateway::misfit;
@@ -196,7 +196,7 @@ impl States for Home<'_> {
     type Error = Status;
 
     async fn check(&self, claim: &Claim, heed: Heed) -> Result<Checked, Status> {
-        self.call.check_claim(claim, heed, self.end).await.map_err(|error| self.failed(error))
+        self.call.check_claim(claim, heed, None, self.end).await.map_err(|error| self.failed(error))
     }
 
     async fn end_of_patience(&self) {
@@ -207,6 +207,20 @@ impl States for Home<'_> {
 impl Committer for Home<'_> {
     async fn stamp(&self) -> Result<u64, Status> {
         self.call.stamp().await
+    }
+
+    fn may_close(&self, version: u64) -> bool {
+        self.call.router.may_close(version)
+    }
+
+    async fn close_early(&self, group: GroupId, version: u64) {
+        let read = Read::check(self.call.tenant, group, Check::of_version(Heed::Wait));
+        let request = ReadRequest::new(group, Consistency::At(version), SnapshotUse::None, read);
+        _ = self.call.router.read(request, self.end).await;
+    }
+
+    async fn close_and_check(&self, claim: &Claim, heed: Heed, version: u64) -> Result<Checked, Status> {
+        self.call.check_claim(claim, heed, Some(version), self.end).await.map_err(|error| self.failed(error))
     }
 
     async fn pack(&self, group: GroupId, step: Commit) -> Result<Txn, Status> {

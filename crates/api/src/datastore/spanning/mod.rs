@@ -53,14 +53,23 @@ impl Drop for Kept {
 }
 
 impl Call<'_> {
-    async fn check_claim(&self, claim: &Claim, heed: Heed, deadline: Instant) -> Result<Checked, Error> {
+    async fn check_claim(
+        &self,
+        claim: &Claim,
+        heed: Heed,
+        closing: Option<u64>,
+        deadline: Instant,
+    ) -> Result<Checked, Error> {
         let (group, check) = match claim.clone() {
             Claim::Group(group, reads, basis) => (group, Check { reads, basis, heed }),
             Claim::Version(group, _) => (group, Check::of_version(heed)),
-            Claim::Query(watch) => return Box::pin(self.router.check_watch(&watch, heed, deadline)).await,
+            Claim::Query(watch) => {
+                return Box::pin(self.router.check_watch(&watch, heed, closing, deadline)).await;
+            }
         };
         let read = Read::check(self.tenant, group, check);
-        let request = self.stamped(ReadRequest::new(group, Consistency::Current, SnapshotUse::None, read));
+        let how = closing.map_or(Consistency::Current, Consistency::Closing);
+        let request = self.stamped(ReadRequest::new(group, how, SnapshotUse::None, read));
         match self.router.read(request, deadline).await {
             Ok((Reply { is_other_state: true, .. }, _)) => Ok(Checked::Changed),
             Ok((reply, _)) if matches!(*claim, Claim::Version(_, read) if read != reply.version) => {

@@ -43,7 +43,7 @@ impl States for Checker<'_> {
     type Error = Status;
 
     async fn check(&self, claim: &Claim, heed: Heed) -> Result<Checked, Status> {
-        let checked = self.0.check_claim(claim, heed, self.0.deadline).await;
+        let checked = self.0.check_claim(claim, heed, None, self.0.deadline).await;
         if let Ok(Checked::Unknown(doubt)) = checked {
             self.1.set(Some(doubt));
         }
@@ -65,7 +65,7 @@ impl Call<'_> {
         may_defer: bool,
     ) -> Result<Bytes, Status> {
         spanning::check_width(reads.len()).map_err(errors::invalid)?;
-        let how = handle.read_time.map_or(Ok(Consistency::Current), |time| self.at(time))?;
+        let how = self.consistency_of(handle).await?;
         let make = async |is_provisional, snapshots: &[(GroupId, SnapshotId)]| {
             // Neither the past nor what has been checked already needs a check.
             let is_new = how == Consistency::Current && snapshots.is_empty();
@@ -104,7 +104,7 @@ impl Call<'_> {
             };
             let message = match &reads[..] {
                 [(group, read)] => self.only_reply(read_one(*group, read.clone()).await?, how)?,
-                _ => self.read_groups_by(reads.clone(), how, may_defer, read_one).await?,
+                _ => self.read_groups_by(reads.clone(), how, may_defer, read_one).await?.0,
             };
             Ok(((message, kept.into_inner()), seen.into_inner()))
         };
@@ -137,16 +137,17 @@ impl Call<'_> {
             if !self.is_open(handle) {
                 return Err(self.refuse_read(handle).await);
             }
-            let how = handle.read_time.map_or(Ok(Consistency::Current), |time| self.at(time))?;
+            let how = self.consistency_of(handle).await?;
             return self.query_globally(query, how).await.map(body_of);
         }
         let gather = async |earlier| {
-            let (reply, watch) = self.router.gather_watched(query.clone(), earlier, self.deadline).await?;
+            let ((reply, period), watch) =
+                self.router.gather_watched(query.clone(), earlier, self.deadline).await?;
             let mut kept = Kept::new(self.router);
             kept.guards.clone_from(&watch.parts);
             reply.check_end()?;
             Ok((
-                (self.global_message(&reply, None), kept),
+                (self.global_message(&reply, period, Consistency::Current), kept),
                 Reads { watches: vec![watch], ..Reads::default() },
             ))
         };

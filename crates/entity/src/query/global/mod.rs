@@ -186,9 +186,9 @@ impl GlobalQuery {
         matches!(self.asked, Asked::Listing(_)) && self.metadata().is_none()
     }
 
-    /// What all batches of one query have in common, and those of no other.
+    /// What all batches of one query have in common, and those of no other. Each may have its own time.
     pub fn identity(&self) -> [u8; 16] {
-        codec::with_encoded(&(&self.namespace, self.listing().fingerprint, self.time), codec::strong_hash)
+        codec::with_encoded(&(&self.namespace, self.listing().fingerprint), codec::strong_hash)
     }
 
     /// If it asks for the rest after an unfinished batch, what [`GlobalQuery::answer`] has put in that batch's cursor.

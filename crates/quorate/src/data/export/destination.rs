@@ -31,6 +31,9 @@ pub struct Destination {
 #[derive(Serialize, Deserialize)]
 struct Bookmark {
     scan: ScanGroupsRequest,
+    /// The time at which they were read, unless it is 0.
+    #[serde(default)]
+    time: u64,
     next: Option<u128>,
     bytes: u64,
     entities: u64,
@@ -38,7 +41,7 @@ struct Bookmark {
 
 impl Destination {
     pub fn open(output: Option<&Path>, scan: &ScanGroupsRequest, resume: bool) -> Result<Destination> {
-        let written = Bookmark { scan: scan.clone(), next: None, bytes: 0, entities: 0 };
+        let written = Bookmark { scan: scan.clone(), time: 0, next: None, bytes: 0, entities: 0 };
         let Some(path) = output.filter(|&path| path != "-" && path != "/dev/stdout") else {
             let file = io::stdout().as_fd().try_clone_to_owned()?.into();
             return Ok(Destination { file, path: None, written, saved: None });
@@ -74,6 +77,19 @@ impl Destination {
         };
         file.set_len(written.bytes)?;
         Ok(Destination { file, path: Some(path), written, saved })
+    }
+
+    /// The time of the export that this one goes on with, or else the one that `find` gives.
+    pub fn time(&mut self, find: impl FnOnce() -> Result<u64>) -> Result<u64> {
+        if self.saved.is_none() {
+            self.written.time = find()?;
+        }
+        Ok(self.written.time)
+    }
+
+    /// Takes note that the groups are no longer all of one time.
+    pub fn give_up_time(&mut self) {
+        self.written.time = 0;
     }
 
     pub fn resumes_at(&self) -> Option<u128> {

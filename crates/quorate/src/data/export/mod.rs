@@ -1,6 +1,7 @@
 //! `quorate export`.
 
 mod destination;
+mod moment;
 mod pages;
 
 use std::io::ErrorKind;
@@ -28,7 +29,7 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// Write entities as JSON lines, in Datastore's own form, for `quorate import`.
 ///
 /// Without a key, --database or --namespace, it writes the whole project. The result has every write that
-/// was acknowledged before the command began. Each group is shown at one moment, but not all at the same.
+/// was acknowledged before the command began. It shows all groups at one time, and so no part of a transaction.
 #[derive(clap::Args)]
 #[command(
     after_help = "Examples:\n  quorate export User/ada > ada.jsonl\n  quorate export --kind Message --output mail.jsonl"
@@ -46,6 +47,9 @@ pub struct Args {
     /// Do not wait for queued messages to arrive. The export then lacks those that have not
     #[arg(long)]
     no_wait: bool,
+    /// Show each group at its own moment. That needs no earlier states, but may hold part of a transaction over several groups
+    #[arg(long)]
+    group_by_group: bool,
     #[command(flatten)]
     selection: Selection,
     #[command(flatten)]
@@ -78,19 +82,28 @@ impl Chunk {
     }
 }
 
-pub fn run(Args { keys, output, resume, no_wait, selection, common }: Args) -> Result<()> {
+pub fn run(Args { keys, output, resume, no_wait, group_by_group, selection, common }: Args) -> Result<()> {
     let keys = common.keys(&keys)?;
     keys.iter().try_for_each(tree::check_complete).context("to export a kind, use --kind")?;
-    let (client, scan) =
+    let (client, mut scan) =
         (common.target.connect()?, ScanGroupsRequest { with_entities: true, ..selection.request(&common) });
     let mut destination = Destination::open(output.as_deref(), &scan, resume)?;
     let arrived = if no_wait { Ok(Vec::new()) } else { await_messages(&client, &common.project) };
     let exported = arrived.and_then(|senders| {
+        if group_by_group {
+            destination.give_up_time();
+        } else {
+            scan.read_time = destination.time(|| find_time(&client, &keys, &scan))?;
+        }
         match keys.is_empty() {
             true => export_groups(&client, scan, &mut destination)?,
             false => export_keys(&client, &keys, &scan, &mut destination)?,
         }
         check_none_stopped(&senders).context("it may lack queued messages (--no-wait goes without them)")
+    });
+    let exported = exported.map_err(|error| match format!("{error:#}").contains("read_time") {
+        true => error.context("the export's time can no longer be read (--group-by-group goes without one)"),
+        false => error,
     });
     let is_unread = |error: &anyhow::Error| {
         error.downcast_ref::<std::io::Error>().is_some_and(|it| it.kind() == ErrorKind::BrokenPipe)
@@ -101,6 +114,15 @@ pub fn run(Args { keys, output, resume, no_wait, selection, common }: Args) -> R
         Err(error) => return Err(error.context(destination.abandon())),
     }
     Ok(())
+}
+
+fn find_time(client: &Client, keys: &[pb::Key], scan: &ScanGroupsRequest) -> Result<u64> {
+    let scans = match keys {
+        [] => vec![scan.clone()],
+        [_] => return Ok(0),
+        _ => keys.iter().map(|key| moment::scan_of(&scan.project_id, key)).collect::<Result<_>>()?,
+    };
+    moment::covering(client, scans)
 }
 
 /// A queued message is an entity only once it has arrived. Any group may have sent one to those that are exported.
@@ -141,7 +163,7 @@ fn export_keys(
     let mut progress = Progress::new();
     for key in keys {
         let before = destination.entities();
-        tree::each_batch(client, key, tree::under(key, &scan.kind), |batch| {
+        tree::each_batch(client, key, tree::under(key, &scan.kind), scan.read_time, |batch| {
             destination.write(&Chunk::of(batch)?, &mut progress, None)
         })?;
         let is_there = destination.entities() > before || !scan.kind.is_empty();

@@ -79,29 +79,37 @@ pub fn stopped_group(error: &anyhow::Error) -> Option<u128> {
     u128::from_str_radix(before.rsplit(' ').next()?, 16).ok()
 }
 
+/// Asks for a page. If its first group is stopped, it returns that, and an empty page that ends after it.
+pub fn ask(client: &Client, request: &ScanGroupsRequest) -> Result<(ScanGroupsResponse, Option<u128>)> {
+    let is_stopped = |error: &anyhow::Error| stopped_group(error).is_some();
+    let error = match client.insist_unless(&request.project_id, "scanGroups", request, is_stopped) {
+        Ok(page) => return Ok((page, None)),
+        Err(error) => error,
+    };
+    let (group, range) = (stopped_group(&error).ok_or(error)?, request.range()?);
+    let next = group
+        .checked_add(1)
+        .map(u128::to_be_bytes)
+        .filter(|next| range.is_some_and(|it| *next <= it.end().0));
+    Ok((
+        ScanGroupsResponse { next: next.map(Vec::from).unwrap_or_default(), ..Default::default() },
+        Some(group),
+    ))
+}
+
 /// Returns where the next page begins, if there is one.
 fn read_page(
     client: &Client,
     request: &ScanGroupsRequest,
     take: &mut dyn FnMut(Chunk) -> Result<()>,
 ) -> Result<Option<u128>> {
-    let is_stopped = |error: &anyhow::Error| stopped_group(error).is_some();
-    let page: ScanGroupsResponse =
-        match client.insist_unless(&request.project_id, "scanGroups", request, is_stopped) {
-            Ok(page) => page,
-            Err(error) => {
-                let (group, range) = (stopped_group(&error).ok_or(error)?, request.range()?);
-                let next = group
-                    .checked_add(1)
-                    .filter(|next| range.is_some_and(|it| next.to_be_bytes() <= it.end().0));
-                return take(Chunk { stopped: Some(group), ..Chunk::default() }).map(|()| next);
-            }
-        };
+    let (page, stopped) = ask(client, request)?;
     let mut waiting = Vec::new();
     for group in page.groups {
         if group.entities.is_empty() {
             let root = group.root.context("the node has listed a group without its key")?;
-            tree::each_batch(client, &root, tree::under(&root, &request.kind), |batch| {
+            let time = if request.read_time == 0 { 0 } else { group.version };
+            tree::each_batch(client, &root, tree::under(&root, &request.kind), time, |batch| {
                 waiting.extend(batch);
                 take(Chunk::of(std::mem::take(&mut waiting))?)
             })?;
@@ -109,6 +117,6 @@ fn read_page(
         waiting.extend(group.entities);
     }
     let next = (!page.next.is_empty()).then(|| position(&page.next)).transpose()?;
-    take(Chunk { next, ..Chunk::of(waiting)? })?;
+    take(Chunk { next: next.filter(|_| stopped.is_none()), stopped, ..Chunk::of(waiting)? })?;
     Ok(next)
 }

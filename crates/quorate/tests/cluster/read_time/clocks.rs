@@ -6,16 +6,16 @@ use quorate_lab::Region::{UsCentral, UsEast, UsWest};
 use quorate_lab::{Fault, Region};
 use tokio::time::sleep;
 
-use super::{connect, ever, insist, three_regions};
 use crate::client::{key, pb};
 use crate::leases::FakeClock;
+use crate::open::{connect, insist, three_regions};
 use crate::recovery::to_nodes;
 use crate::rig::Rig;
 use crate::spanning::{set, sum};
 
+/// Bug 4003.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue 4003:")]
-async fn known_issue_4003_a_time_that_every_clock_has_passed_shows_whole_transactions() {
+async fn a_time_that_every_clock_has_passed_shows_whole_transactions() {
     let clock = FakeClock::new();
     // That is less than the cluster corrects.
     clock.set("-0.45");
@@ -34,15 +34,15 @@ async fn known_issue_4003_a_time_that_every_clock_has_passed_shows_whole_transac
         writer.commit(None, vec![set(kind, 1, 0), set(kind, 2, 100)]).await?;
         tonic::Result::<_>::Ok(first + sum(&reader, within, kind, [2]).await?)
     };
-    let is_split =
-        ever(async |round| total(&format!("Account{round}")).await.is_ok_and(|it| it != 100)).await;
-    drop(rig);
-    assert!(!is_split, "known issue 4003: a reader has seen half of a transfer");
+    let mut kinds = (1..).map(|round| format!("Account{round}"));
+    for _ in 0..3 {
+        assert_eq!(insist(async || total(&kinds.next().unwrap()).await).await, 100);
+    }
 }
 
+/// Bug 1840.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue 1840:")]
-async fn known_issue_1840_two_fast_clocks_of_five_give_no_reply_a_time_in_the_future() {
+async fn two_fast_clocks_of_five_give_no_reply_a_time_in_the_future() {
     let clock = FakeClock::new();
     clock.set("+100");
     let fast = ["us-east-1", "us-central-1"];
@@ -59,12 +59,9 @@ async fn known_issue_1840_two_fast_clocks_of_five_give_no_reply_a_time_in_the_fu
         ..Default::default()
     };
     let mut client = connect(&rig.node(UsEast).endpoint);
-    let is_ahead = ever(async |_| {
+    for _ in 0..30 {
         sleep(Duration::from_millis(100)).await;
         let time = insist(async || client.lookup(lookup.clone()).await).await.into_inner().read_time;
-        time.is_some_and(|time| SystemTime::try_from(time).unwrap() > SystemTime::now())
-    })
-    .await;
-    drop(rig);
-    assert!(!is_ahead, "known issue 1840: a reply's time has not come yet");
+        assert!(SystemTime::try_from(time.unwrap()).unwrap() <= SystemTime::now());
+    }
 }

@@ -1,0 +1,79 @@
+//! A lookup of several groups outside a transaction. It shows all of each transaction or none, by a [`Cut`].
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+
+use quorate_entity::{Period, Read, Reply};
+use quorate_node::{Cut, Error};
+use quorate_protocol::GroupId;
+use quorate_worker::{Consistency, ReadRequest, SnapshotUse};
+use tonic::Status;
+
+use super::read::Reads;
+use super::{Call, errors};
+use crate::message::Message;
+
+/// So often the groups are read again, if their time cannot be closed.
+const MAX_REPEATS: usize = 8;
+
+/// The answers of which one round's message is made.
+type Answers = BTreeMap<GroupId, Reply>;
+
+impl Call<'_> {
+    pub(super) async fn read_groups(&self, reads: Reads, how: Consistency) -> Result<Message, Status> {
+        let (message, mut answers) = self.read_round(&reads, [how; 2], Answers::new()).await?;
+        if matches!(how, Consistency::At(_)) {
+            return Ok(message);
+        }
+        let cut = self.router.cut_for(Period::of(answers.values()), self.deadline).await;
+        let time = match cut.map_err(errors::failed_harmlessly)? {
+            Cut::Needless => return Ok(message),
+            Cut::At(time) => Some(time),
+            Cut::TooFarAhead => None,
+        };
+        drop(message);
+        let Some(time) = time else { return Box::pin(self.read_until_unchanged(&reads, answers)).await };
+        answers.retain(|_, reply| Period::of([&*reply]).includes(time));
+        let round = self.read_round(&reads, [how, Consistency::At(time)], answers);
+        Ok(Box::pin(round).await?.0)
+    }
+
+    /// A transaction that one round shows has locked all its groups before the next begins, so that shows it in all of them.
+    async fn read_until_unchanged(&self, reads: &Reads, mut earlier: Answers) -> Result<Message, Status> {
+        for _ in 0..MAX_REPEATS {
+            let versions = BTreeMap::from_iter(earlier.into_iter().map(|(group, it)| (group, it.version)));
+            let (message, answers) =
+                self.read_round(reads, [Consistency::Current; 2], Answers::new()).await?;
+            if answers.iter().all(|(group, reply)| versions.get(group) == Some(&reply.version)) {
+                return Ok(message);
+            }
+            earlier = answers;
+        }
+        Err(Status::unavailable(
+            "the lookup's groups keep changing, and wrong clocks have left one of them with a version in the future. \
+             Try again, or look that group up by itself.",
+        ))
+    }
+
+    /// Reads the groups once, but for those whose answers are `known`. The client has `asked` for one consistency, and `how` is this round's.
+    async fn read_round(
+        &self,
+        reads: &Reads,
+        [asked, how]: [Consistency; 2],
+        known: Answers,
+    ) -> Result<(Message, Answers), Status> {
+        let known = RefCell::new(known);
+        let explain = |error: Error| if asked == how { error } else { error.of_a_cut() };
+        let read_one = async |group, read: Read| {
+            let known = known.borrow_mut().remove(&group).filter(|it| it.body.len() <= read.room());
+            if let Some(reply) = known {
+                return Ok(reply);
+            }
+            let request = self.stamped(ReadRequest::new(group, how, SnapshotUse::None, read));
+            let answer = self.router.read(request, self.deadline).await;
+            Ok(answer.map_err(|error| errors::failed_harmlessly(explain(error)))?.0)
+        };
+        let (message, answers) = self.read_groups_by(reads.clone(), asked, true, read_one).await?;
+        Ok((message, answers.into_iter().collect()))
+    }
+}

@@ -1,0 +1,75 @@
+//! Which times this node asks to have closed. docs/protocol.md says what a closed time is.
+//!
+//! A read of several groups first reads each as it is. If those states share a [time](Period), they stand. Otherwise it makes a *cut*:
+//! it reads the groups again at a time that covers all that it has seen. That time is closed, so no write can spoil the second round.
+
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use quorate_entity::Period;
+use quorate_route::Vantage;
+
+use super::Router;
+use crate::Error;
+
+/// Confirmed clocks differ by no more than this. A higher version comes from a majority of wrong clocks, and closing it would
+/// move all later versions of a shard there.
+const MAX_AHEAD_MICROS: u64 = 120_000_000;
+/// A reply's `read_time` is to be no older than this, since its client may read other groups at that time.
+pub const RECENT_MICROS: u64 = 20_000_000;
+/// The times that are closed in the background are multiples of this, so that one write to each disk serves all regions.
+const STEP_MICROS: u64 = RECENT_MICROS / 4;
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+
+/// What a read of several groups does after its first round.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Cut {
+    /// It has its answer.
+    Needless,
+    /// It reads at this time.
+    At(u64),
+    /// It has seen a version that is too far ahead to be closed.
+    TooFarAhead,
+}
+
+impl Router {
+    /// Whether the cluster's version has closed times.
+    pub fn closes_times(&self) -> bool {
+        self.worker().closes_times()
+    }
+
+    /// Whether replicas nearly always know of a recent time that is closed. One region has nobody to contradict a wrong date.
+    pub fn keeps_times_closed(&self) -> bool {
+        self.closes_times() && self.replicas().config.cluster.regions.len() > 1
+    }
+
+    /// No commit is sent this long after its stamp, so these closes change no version.
+    pub(super) async fn keep_closing(self: Rc<Self>) {
+        loop {
+            tokio::time::sleep(LOOK_EVERY).await;
+            if let Some(now) = self.clock.wall.surely_passed().filter(|_| self.keeps_times_closed()) {
+                let time = now.saturating_sub(RECENT_MICROS / 2);
+                self.worker().keep_closed(time - time % STEP_MICROS).await;
+            }
+        }
+    }
+
+    /// Whether a version may be closed.
+    pub fn may_close(&self, version: u64) -> bool {
+        self.closes_times()
+            && self.clock.wall.confirmed().is_some_and(|now| version <= now + MAX_AHEAD_MICROS)
+    }
+
+    /// The cut for a read whose states share this period.
+    pub async fn cut_for(&self, period: Period, deadline: Instant) -> Result<Cut, Error> {
+        let now = self.clock.wall.surely_passed().filter(|_| self.keeps_times_closed()).unwrap_or(0);
+        let is_recent =
+            period.until >= now.saturating_sub(RECENT_MICROS) || self.replicas().lacks_a_majority();
+        if !self.closes_times() || (period.includes(period.from) && is_recent) {
+            return Ok(Cut::Needless);
+        }
+        self.clock.confirmed_stamp(deadline).await?;
+        let time = period.from.max(now.saturating_sub(RECENT_MICROS / 2));
+        Ok(if self.may_close(time) { Cut::At(time) } else { Cut::TooFarAhead })
+    }
+}

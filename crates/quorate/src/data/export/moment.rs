@@ -1,0 +1,48 @@
+//! Finding the one time at which an export reads all its groups.
+//!
+//! No clock can tell it, since an acknowledged write may have a version that is ahead of any. So the groups are scanned once for their versions.
+
+use anyhow::Result;
+use quorate_entity::scan::ScanGroupsRequest;
+use quorate_entity::{Read, Scope, pb};
+
+use crate::client::Client;
+use crate::output::remark;
+
+/// A time that covers every write to the groups of these scans that has been acknowledged. It is 0 if the cluster can name none.
+pub fn covering(client: &Client, scans: Vec<ScanGroupsRequest>) -> Result<u64> {
+    let mut time = 0;
+    for scan in scans {
+        let mut request = ScanGroupsRequest { with_entities: false, ..scan };
+        loop {
+            let (page, stopped) = super::pages::ask(client, &request)?;
+            if page.covered_by == 0 && stopped.is_none() {
+                remark!(
+                    "This export shows each group at its own moment, because the cluster awaits `quorate cluster upgrade`, \
+                     or wrong clocks have left a group with a version in the future."
+                );
+                return Ok(0);
+            }
+            (time, request.start) = (time.max(page.covered_by), page.next);
+            if request.start.is_empty() {
+                break;
+            }
+        }
+    }
+    Ok(time)
+}
+
+/// The scan of one key's group.
+pub fn scan_of(project: &str, key: &pb::Key) -> Result<ScanGroupsRequest> {
+    let database = key.partition_id.as_ref().map_or("", |it| &it.database_id);
+    let (group, _) = Read::lookups(Scope::new(project, database)?, vec![key.clone()], None)?.remove(0);
+    let end = u128::from_be_bytes(group.0).checked_add(1);
+    Ok(ScanGroupsRequest {
+        start: group.0.into(),
+        end: end.map(|end| end.to_be_bytes().into()).unwrap_or_default(),
+        project_id: project.into(),
+        all_databases: true,
+        all_namespaces: true,
+        ..Default::default()
+    })
+}

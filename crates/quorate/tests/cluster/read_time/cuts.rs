@@ -1,0 +1,217 @@
+//! Cutting several groups at one time.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, SystemTime};
+
+use futures_util::future::join_all;
+use pb::read_options::{ConsistencyType, ReadConsistency};
+use quorate_lab::Region::{UsCentral, UsEast, UsWest};
+use quorate_lab::{Fault, Region};
+
+use super::lookup;
+use crate::client::{integer, key, pb, put_noise};
+use crate::leases::FakeClock;
+use crate::open::{all_of, connect, ever, insist, three_regions};
+use crate::rig::{Rig, eventually};
+use crate::spanning::{set, sum};
+
+const EVENTUAL: ConsistencyType = ConsistencyType::ReadConsistency(ReadConsistency::Eventual as i32);
+const STRONG: ConsistencyType = ConsistencyType::ReadConsistency(ReadConsistency::Strong as i32);
+
+fn counts<'a>(entities: impl IntoIterator<Item = &'a pb::Entity>) -> BTreeSet<i64> {
+    entities.into_iter().map(|it| integer(&it.properties["count"])).collect()
+}
+
+/// The clock of us-east is fast, and that of us-central is slow, by less than the cluster corrects.
+async fn with_clocks_apart() -> (Rig, [FakeClock; 2]) {
+    let (slow, fast) = (FakeClock::new(), FakeClock::new());
+    slow.set("-0.45");
+    fast.set("+0.45");
+    let rig = three_regions(|options| {
+        slow.give_to("us-central-1", options);
+        fast.give_to("us-east-1", options);
+    })
+    .await;
+    (rig, [slow, fast])
+}
+
+/// Does `work` while transactions keep giving `Pair/1` to `Pair/8` one new count.
+async fn beside_transactions(rig: &Rig, work: impl Future<Output = ()>) {
+    let client = rig.client(UsEast);
+    let all = |count| (1..=8).map(|group| set("Pair", group, count)).collect();
+    insist(async || client.commit(None, all(0)).await).await;
+    let mut writing = tokio::task::JoinSet::new();
+    writing.spawn(async move {
+        for count in 1.. {
+            _ = client.commit(None, all(count)).await;
+        }
+    });
+    work.await
+}
+
+/// Bug 3052.
+#[tokio::test]
+async fn two_reads_at_one_time_agree() {
+    let rig = Rig::start().await;
+    let client = rig.client(UsEast);
+    for group in 1..=2 {
+        let at = ConsistencyType::ReadTime((SystemTime::now() + Duration::from_millis(1500)).into());
+        let read = async || insist(async || sum(&client, at.clone(), "A", [group]).await).await;
+        let first = read().await;
+        insist(async || client.commit(None, vec![set("A", group, 1)]).await).await;
+        assert_eq!(read().await, first);
+    }
+}
+
+/// Bugs 3053 and 3095.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn every_reply_shows_all_of_a_transaction_or_none_and_repeats_at_its_time() {
+    let rig = Rig::start_with(|it| (it.regions, it.nodes_per_region) = (Some(3), Some(2))).await;
+    let keys = Vec::from_iter((1..=8).map(|group| key(&[("Pair", group)])));
+    let read = async |region, how, is_lookup| {
+        if is_lookup {
+            let request = pb::LookupRequest { keys: keys.clone(), ..lookup(Some(how)) };
+            let reply = connect(&rig.node(region).endpoint).lookup(request).await?.into_inner();
+            return Ok((reply.found, reply.read_time.unwrap()));
+        }
+        let batch = rig.client(region).query(Some(how), all_of("Pair")).await?;
+        Ok((batch.entity_results, batch.read_time.unwrap()))
+    };
+    let examine = async |(how, is_lookup): (ConsistencyType, bool)| {
+        let mut last = 0;
+        while last < 12 {
+            let (found, time) = insist(async || read(UsEast, how.clone(), is_lookup).await).await;
+            let counts = Vec::from_iter(counts(found.iter().flat_map(|it| &it.entity)));
+            assert!(found.len() == 8 && counts.len() == 1 && counts[0] >= last, "{how:?} shows {counts:?}");
+            if std::mem::replace(&mut last, counts[0]) < last && last > 6 {
+                let again = insist(async || read(UsWest, ConsistencyType::ReadTime(time), is_lookup).await);
+                assert_eq!(again.await, (found, time));
+            }
+        }
+    };
+    let ways = [(STRONG, true), (STRONG, false), (EVENTUAL, true), (EVENTUAL, false)];
+    beside_transactions(&rig, async { drop(join_all(ways.map(examine)).await) }).await
+}
+
+/// Bug 3091. The first group is too large to come with its page.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_export_has_all_of_a_transaction_or_none() {
+    let rig = Rig::with_few_shards().await;
+    let mut large = [1, 2].map(|part| put_noise(1, part, 600_000));
+    for mutation in &mut large {
+        let Some(pb::mutation::Operation::Upsert(entity)) = &mut mutation.operation else { unreachable!() };
+        entity.key.as_mut().unwrap().path[0].kind = "Pair".into();
+    }
+    insist(async || rig.client(UsEast).commit(None, large.to_vec()).await).await;
+    beside_transactions(&rig, async {
+        for keys in ["", " Pair/1 Pair/2 Pair/3 Pair/4 Pair/5 Pair/6 Pair/7 Pair/8"].repeat(2) {
+            let lines = rig.command(&format!("export{keys} --project test"));
+            let count =
+                |line| serde_json::from_str::<serde_json::Value>(line).unwrap()["properties"]["count"].take();
+            let counts = Vec::from_iter(lines.lines().map(count).filter(|it| !it.is_null()));
+            assert_eq!((lines.lines().count(), &counts), (10, &vec![counts[0].clone(); 8]));
+        }
+    })
+    .await
+}
+
+/// Bug 3650. The closing's node has a slow clock, so its own stamp is below the receipt.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_write_is_above_a_transaction_that_has_missed_it() {
+    let (rig, _clocks) = with_clocks_apart().await;
+    let (adder, closer) = (rig.client(UsEast), rig.client(UsCentral));
+    let version = |reply: pb::CommitResponse| reply.mutation_results[0].version;
+    for batch in 1..=4 {
+        let receipt = insist(async || {
+            let transaction = adder.begin().await?;
+            let within = ConsistencyType::Transaction(transaction.clone());
+            match batch % 2 {
+                0 => drop(adder.query(Some(within), all_of("Closing")).await?),
+                _ => drop(adder.lookup(within, vec![key(&[("Closing", batch)])]).await?),
+            }
+            adder.commit(Some(transaction), vec![set("Receipt", batch, 1)]).await
+        })
+        .await;
+        let closing = insist(async || closer.commit(None, vec![set("Closing", batch, 1)]).await).await;
+        assert!(version(receipt) < version(closing), "receipt {batch} follows its closing");
+    }
+
+    // An export's time must cover a deletion whose version is ahead of its own node's clock.
+    let operation = Some(pb::mutation::Operation::Delete(key(&[("Receipt", 1)])));
+    let deletion = pb::Mutation { operation, ..Default::default() };
+    insist(async || adder.commit(None, vec![deletion.clone()]).await).await;
+    assert_eq!(rig.command("export --project test --kind Receipt --via us-central").lines().count(), 3);
+}
+
+/// Bug 3501.
+#[tokio::test]
+async fn a_snapshot_replys_time_can_be_read() {
+    let rig = Rig::start().await;
+    let mut raw = connect(&rig.node(UsEast).endpoint);
+    eventually("its time is recent", async || {
+        let time = insist(async || raw.lookup(lookup(Some(EVENTUAL))).await).await.into_inner().read_time;
+        insist(async || raw.lookup(lookup(time.map(ConsistencyType::ReadTime))).await).await;
+        SystemTime::try_from(time.unwrap()).unwrap().elapsed().unwrap() < Duration::from_secs(20)
+    })
+    .await;
+    // Without a closed time, a reply has its group's version, however old that is.
+    let unwritten = ConsistencyType::ReadTime(quorate_entity::timestamp(1));
+    insist(async || raw.lookup(lookup(Some(unwritten.clone()))).await).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue 4600:")]
+async fn known_issue_4600_the_batches_of_a_query_show_all_of_a_transaction_or_none() {
+    let rig = three_regions(|_| {}).await;
+    let client = rig.client(UsEast);
+    for group in 1..=6 {
+        insist(async || client.commit(None, vec![put_noise(group, 1, 900_000)]).await).await;
+    }
+    let first = insist(async || client.query(None, pb::Query::default()).await).await;
+    assert_eq!(first.more_results(), pb::query_result_batch::MoreResultsType::NotFinished);
+    insist(async || client.commit(None, vec![set("A", 1, 1), set("z", 1, 1)]).await).await;
+    let (mut shown, mut last) = (first.entity_results.len(), first);
+    while last.more_results() == pb::query_result_batch::MoreResultsType::NotFinished {
+        let rest = pb::Query { start_cursor: last.end_cursor, ..Default::default() };
+        last = insist(async || client.query(None, rest.clone()).await).await;
+        shown += last.entity_results.len();
+    }
+    assert_ne!(shown, 7, "known issue 4600: it shows the last without the first");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue 4601:")]
+async fn known_issue_4601_a_reply_in_a_transaction_over_several_groups_repeats_at_its_time() {
+    let (rig, _clocks) = with_clocks_apart().await;
+    let (fast, slow) = (rig.client(UsEast), rig.client(UsCentral));
+    let differs = async |kind: &str| {
+        fast.commit(None, vec![set(kind, 1, 1)]).await?;
+        let within = ConsistencyType::Transaction(slow.begin().await?);
+        let first = slow.query(Some(within), all_of(kind)).await?;
+        slow.commit(None, vec![set(kind, 2, 1)]).await?;
+        let again = fast.query(first.read_time.map(ConsistencyType::ReadTime), all_of(kind)).await?;
+        tonic::Result::<_>::Ok(again.entity_results != first.entity_results)
+    };
+    let has_differed = ever(async |round| differs(&format!("K{round}")).await.is_ok_and(|it| it)).await;
+    drop(rig);
+    assert!(!has_differed, "known issue 4601: they differ");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue 3068:")]
+async fn known_issue_3068_earlier_states_outlast_a_rolling_restart() {
+    let rig = Rig::start_with(|it| (it.regions, it.shards) = (Some(3), Some(3))).await;
+    let client = rig.client(UsEast);
+    let time = client.commit(None, vec![set("A", 1, 1)]).await.unwrap().mutation_results[0].update_time;
+    client.commit(None, vec![set("A", 1, 2)]).await.unwrap();
+    for region in &Region::ALL[..3] {
+        // The log no longer begins with the group's first write, as in any cluster that has run for long.
+        rig.inject(Fault::Restart { node: rig.name(*region) }).await;
+        rig.mend().await;
+        rig.inject(Fault::Kill { node: rig.name(*region) }).await;
+        rig.delete_old_log(*region);
+        rig.mend().await;
+    }
+    let earlier = sum(&rig.client(UsEast), ConsistencyType::ReadTime(time.unwrap()), "A", [1]).await;
+    assert_eq!(earlier.expect("known issue 3068: it is refused"), 1);
+}

@@ -1,0 +1,99 @@
+//! Closing a time in this node's replicas. They then know of every slot that can give a version up to that time, other than by an intent.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use futures_util::future::join_all;
+use quorate_protocol::{Answer, Footprint, Freshness, GroupId, Host, Lag, Partition, ReadStamp, Shard};
+
+use crate::{AttemptError, Driver, Worker};
+
+const LOOK_EVERY: Duration = Duration::from_millis(2);
+/// Nobody waits for a close in the background, and the next follows soon.
+const LOOK_IDLY_EVERY: Duration = Duration::from_millis(100);
+const MAX_IDLE_WAIT: Duration = Duration::from_secs(3);
+/// Floors never fall. So a jump of the date by more than this moves none, unless its shard is in use.
+const MAX_UNASKED_RISE_MICROS: u64 = 120_000_000;
+
+impl Driver {
+    /// The latest time that all these shards are known to have closed.
+    pub(crate) fn closed(&self, shards: &[Shard]) -> u64 {
+        self.look(|host, _| shards.iter().map(|&shard| host.closed_until(shard)).min().unwrap_or(0))
+    }
+}
+
+impl Worker {
+    /// Whether the cluster's version has closed times.
+    pub fn closes_times(&self) -> bool {
+        self.shared.directory.map().cluster_version >= 13
+    }
+
+    /// Closes a time in the shard of a group of this worker's.
+    pub(crate) async fn close_for(
+        &self,
+        group: GroupId,
+        time: u64,
+        deadline: Instant,
+    ) -> Result<(), AttemptError> {
+        let (options, may_wait) =
+            (self.options(), |host: &Host| Instant::now() < deadline && host.cut_off_from().is_none());
+        let shards = [group.shard(options.protocol.shards)];
+        let failed =
+            self.driver(options.partition_of(group)).close(&shards, time, LOOK_EVERY, may_wait).await;
+        self.check_majority(group)?;
+        failed.is_empty().then_some(()).ok_or(AttemptError::Elsewhere)
+    }
+
+    /// The same, and it waits until the group has all writes up to that time which bear on these `reads`.
+    pub(crate) async fn close_and_apply(
+        &self,
+        group: GroupId,
+        time: u64,
+        reads: Footprint,
+        deadline: Instant,
+    ) -> Result<(), AttemptError> {
+        self.close_for(group, time, deadline).await?;
+        let reading = self.driver(self.options().partition_of(group)).ask(None, |host, now, ticket| {
+            host.read(now, ticket, group, Freshness::Closed(time), reads, ReadStamp::NONE)
+        });
+        match reading.await {
+            Answer::Readable => Ok(()),
+            refusal => Err(self.explain(group, refusal)),
+        }
+    }
+
+    /// Closes a time that has passed in all of this node's shards, so that a reply can have a recent time without a wait.
+    pub async fn keep_closed(&self, time: u64) {
+        let close = move |partition| {
+            self.shared.owners.call(partition, move |worker| async move {
+                let (options, driver) = (worker.options(), worker.driver(partition));
+                let is_due = |&shard: &Shard| {
+                    let floor = driver.look(|host, _| host.floor(shard));
+                    let was_read = worker.shared.was_read[usize::from(shard.0)].swap(false, Relaxed);
+                    was_read || floor == 0 || time <= floor.saturating_add(MAX_UNASKED_RISE_MICROS)
+                };
+                let shards = (0..options.protocol.shards)
+                    .map(Shard)
+                    .filter(|it| it.partition(options.partitions) == partition);
+                let (due, end) = (Vec::from_iter(shards.filter(is_due)), Instant::now() + MAX_IDLE_WAIT);
+                driver.close(&due, time, LOOK_IDLY_EVERY, |_| Instant::now() < end).await;
+            })
+        };
+        join_all((0..self.options().partitions).map(Partition).map(close)).await;
+    }
+
+    /// A closed time, up to which a read that begins now will find every entry of this group applied. It is 0 if there is none.
+    pub(crate) fn closed_for(&self, group: GroupId, freshness: Option<Freshness>) -> u64 {
+        let options = self.options();
+        let shard = group.shard(options.protocol.shards);
+        let was_read = &self.shared.was_read[usize::from(shard.0)];
+        if !was_read.load(Relaxed) {
+            was_read.store(true, Relaxed);
+        }
+        self.driver(options.partition_of(group)).look(|host, _| {
+            let catches_up = freshness.is_some_and(|it| it != Freshness::Provisional);
+            let is_level = catches_up || !host.still_lags(group, &Footprint::Everything, &mut Lag::Loading);
+            if is_level { host.closed_until(shard) } else { 0 }
+        })
+    }
+}
