@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log"
 	"net/http"
+	"slices"
 	"time"
 
 	"cloud.google.com/go/datastore"
@@ -26,15 +27,22 @@ type changes struct {
 	complete bool // Every message that is not in written has been deleted.
 }
 
+// repairsPerLook ends a look beside an import that goes on putting mail back.
+const repairsPerLook = 3
+
 func (a account) changesSince(folderKey *datastore.Key, since int64) (changes, error) {
 	c, r, err := a.look(folderKey, since)
-	if err == nil && r.isDue() {
+	for n := 0; n < repairsPerLook && err == nil && r.isDue(); n++ {
 		if err = r.carryOut(a, folderKey); err == nil || err == errNoTarget {
-			if since != 0 { // Only the folder itself has been examined.
-				return a.changesSince(folderKey, 0)
-			}
-			c, _, err = a.look(folderKey, 0)
+			c, r, err = a.look(folderKey, 0)
 		}
+	}
+	if len(r.renumbered) > 0 { // They stay hidden until the next look, which must see everything.
+		hidden := map[int64]bool{}
+		for _, key := range r.renumbered {
+			hidden[key.ID] = true
+		}
+		c.version, c.written = 0, slices.DeleteFunc(c.written, func(m *message) bool { return hidden[m.Key.ID] })
 	}
 	return c, err
 }

@@ -27,6 +27,7 @@ type folder struct {
 	NextUID   int64
 	FirstName string    `datastore:",noindex"` // It gets that name again if the user has none for it.
 	Written   time.Time `datastore:",noindex"`
+	version   time.Time // Only trueFolder sets it.
 }
 
 var (
@@ -54,8 +55,7 @@ func (a account) editFolder(key *datastore.Key, edit func(*txn, *folder) error) 
 				return err
 			}
 			before := f
-			f.Validity, f.NextUID = max(f.Validity, least.Validity), max(f.NextUID, least.NextUID)
-			err := f.passMessages(tx) // The counter may have been put back since.
+			err := f.correct(tx, least)
 			if err == nil {
 				err = edit(tx, &f)
 			}

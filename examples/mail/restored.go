@@ -7,6 +7,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -42,7 +43,7 @@ func versions(tx *txn, kind string, folderKey *datastore.Key) (map[int64]time.Ti
 
 // expunged returns the UIDs whose deletion the group remembers, and whether it remembers all since some time.
 func expunged(tx *txn, folderKey *datastore.Key, since time.Time) (uids map[int64]bool, isWhole bool, err error) {
-	_, err = tx.query(deletedSince(folderKey, max(0, since.UnixMicro())).Limit(1), nil)
+	_, err = tx.query(deletedSince(folderKey, max(1, since.UnixMicro())).Limit(1), nil)
 	if isWhole = err == nil; !isWhole && status.Code(err) != codes.OutOfRange {
 		return nil, false, err
 	}
@@ -62,7 +63,7 @@ func trueFolder(tx *txn, key *datastore.Key) (f folder, isDue bool, err error) {
 	}
 	times, err := versions(tx, "Folder", key)
 	version := times[key.ID]
-	if err != nil || version.Truncate(time.Millisecond).Equal(f.Written) {
+	if f.version = version; err != nil || version.Truncate(time.Millisecond).Equal(f.Written) {
 		return f, false, err
 	}
 	used, isWhole, err := expunged(tx, key, f.Written)
@@ -76,8 +77,22 @@ func trueFolder(tx *txn, key *datastore.Key) (f folder, isDue bool, err error) {
 	}
 	if isDue = isPutBack(f.Written, version); isDue && !isWhole {
 		f.Validity, f.NextUID = max(f.Validity+1, version.Unix()), f.NextUID+skippedUIDs
+	} else if f.Written.IsZero() && !isWhole { // Nothing tells whether an undated folder has been put back.
+		f.NextUID = max(f.NextUID, highUID())
 	}
 	return f, isDue || f.NextUID != stored, err
+}
+
+// correct does that within a transaction that writes, which began with the true folder as it was a moment ago.
+// It looks at the deletions only if the folder has since got a version that this server has not given it.
+func (f *folder) correct(tx *txn, earlier folder) error {
+	times, err := versions(tx, "Folder", f.Key)
+	now := earlier
+	if err == nil && !f.Written.After(earlier.Written) && !times[f.Key.ID].Equal(earlier.version) {
+		now, _, err = trueFolder(tx, f.Key)
+	}
+	f.Validity, f.NextUID = max(f.Validity, earlier.Validity, now.Validity), max(f.NextUID, earlier.NextUID, now.NextUID)
+	return cmp.Or(err, f.passMessages(tx))
 }
 
 // passMessages raises the counter above every message that exists.
@@ -95,8 +110,10 @@ func firstUID(tx *txn, root *datastore.Key) (int64, error) {
 	if keys, err := tx.query(deletedSince(root, 0).Limit(1), nil); len(keys) == 0 {
 		return 1, err
 	}
-	return skippedUIDs + time.Now().Unix()%(1<<30), nil
+	return highUID(), nil
 }
+
+func highUID() int64 { return skippedUIDs + time.Now().Unix()%(1<<30) }
 
 // A repair is what must be done before a folder is shown.
 type repair struct {

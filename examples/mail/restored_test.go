@@ -109,14 +109,7 @@ func putBackAndCompare(t *testing.T, way string, keepsNewer, forgets bool) {
 	}
 	putBack()
 	if forgets {
-		c = login(t, usEast, address)
-		c.is("CREATE Many")
-		c.has(appending("Many", note), "t OK")
-		c.has("SELECT Many", "t OK")
-		for range 12 {
-			c.has("COPY 1:* Many", "t OK")
-		}
-		c.has("DELETE Many", "t OK")
+		forget(t, address)
 	}
 	login(t, usEast, address).has(appending(inbox, "Subject: appended\r\n\r\n"), "t OK")
 	deliver("latest")
@@ -158,22 +151,84 @@ func TestAnOpenSessionIsToldOfAMessageThatComesBack(t *testing.T) {
 	c.is("FETCH 1:* UID", "* 1 FETCH (UID 2)", "* 2 FETCH (UID 3)")
 }
 
-// Bug 4270. Once the server has begun to look at the folder, a rival gets a UID, and an import takes the counter back.
-func TestAnImportDuringAnAppendOverwritesNothing(t *testing.T) {
-	address, rival := withNotes(t, 1)
-	putBack := save(t, address, "import")
-	meddle := sync.OnceFunc(func() {
-		rival.has(appending(inbox, note), "t OK")
-		putBack()
-	})
-	a := meddled(t, func(_, reply any) error {
-		if _, is := reply.(*datastorepb.LookupResponse); is {
-			meddle()
+// Bugs 4270 and 4584. Once the server has begun to look at the folder, a rival gets a UID, and an import takes the counter back.
+func TestAnImportDuringAnAppendRepeatsNoUID(t *testing.T) {
+	t.Parallel()
+	for _, flag := range []string{`\Seen`, `\Deleted`} {
+		t.Run(flag[1:], func(t *testing.T) {
+			address, rival := withNotes(t, 1)
+			putBack := save(t, address, "import")
+			meddle := sync.OnceFunc(func() {
+				rival.has(appending(inbox, note), "t OK")
+				rival.has("UID STORE 2 +FLAGS ("+flag+")", "t OK")
+				rival.has("EXPUNGE", "t OK")
+				putBack()
+			})
+			a := meddled(t, func(_, reply any) error {
+				if _, is := reply.(*datastorepb.LookupResponse); is {
+					meddle()
+				}
+				return nil
+			}).account(address)
+			if uid := must(a.append(a.inbox(), newMessage(time.Now()), []byte(note))).UID; uid != 3 {
+				t.Error("its UID is", uid)
+			}
+		})
+	}
+}
+
+// Bug 4583. Each commit of a repair is followed by another message that comes back.
+func TestMailThatComesBackDuringARepairNeverShowsUnderItsOldUID(t *testing.T) {
+	const count = 8
+	address, c := withNotes(t, count)
+	var saved []*message
+	keys := must(db.client.GetAll(t.Context(), datastore.NewQuery("Message").Ancestor(db.account(address).inbox()), &saved))
+	c.is("CREATE Archive")
+	c.has("MOVE 1:* Archive", "t OK")
+	var back atomic.Int32
+	bringBack := func() {
+		if n := back.Add(1); n <= count {
+			must(db.client.Put(t.Context(), keys[n-1], saved[n-1]))
+		}
+	}
+	bringBack()
+	c = loginAt(t, meddled(t, func(request, _ any) error {
+		if writes(request) {
+			bringBack()
 		}
 		return nil
-	}).account(address)
-	if uid := must(a.append(a.inbox(), newMessage(time.Now()), []byte(note))).UID; uid != 3 {
-		t.Error("its UID is", uid)
+	}), address)
+	c.has("SELECT INBOX", "t OK")
+	for range count {
+		c.has(fmt.Sprint("UID SEARCH UID 1:", count), "* SEARCH\n")
+		c.has("NOOP", "t OK")
+	}
+	c.has("SELECT INBOX", fmt.Sprintf("* %d EXISTS", count))
+}
+
+// forget gives a user's group more deletions than it remembers.
+func forget(t *testing.T, address string) {
+	c := login(t, usEast, address)
+	c.is("CREATE Many")
+	c.has(appending("Many", note), "t OK")
+	c.has("SELECT Many", "t OK")
+	for range 12 {
+		c.has("COPY 1:* Many", "t OK")
+	}
+	c.has("DELETE Many", "t OK")
+}
+
+// Bug 4276.
+func TestAnUndatedFolderThatIsPutBackRepeatsNoUID(t *testing.T) {
+	address, c := withNotes(t, 2)
+	a, f := db.account(address), folder{}
+	must(0, db.client.Get(t.Context(), a.inbox(), &f))
+	c.is(`STORE 2 +FLAGS.SILENT (\Deleted)`)
+	c.is("EXPUNGE", "* 2 EXPUNGE")
+	forget(t, address)
+	must(db.client.Put(t.Context(), a.inbox(), &struct{ Validity, NextUID int64 }{f.Validity, 2}))
+	if data := must(a.append(a.inbox(), newMessage(time.Now()), []byte(note))); data.UID <= 2 || int64(data.UIDValidity) != f.Validity {
+		t.Errorf("it has got %+v", data)
 	}
 }
 

@@ -8,6 +8,6 @@
 
 **The fix.** The transaction itself also raises the counter above every message that exists. Making the whole correction there was tried first: its query of deletions conflicts with every delivery, and a `SELECT` starved for 90 s.
 
-**The test.** `TestAnImportDuringAnAppendOverwritesNothing`.
+**The test.** `TestAnImportDuringAnAppendRepeatsNoUID`.
 
 **The cost.** One more query, which finds nothing, in each transaction that gives UIDs.

@@ -8,6 +8,6 @@
 
 **The fix.** **This bug is open,** and no fix has been tried. Running the restore again removes them. The server could remove a message whose chunks are missing, but an import may write a message before its chunks.
 
-**The test.** None.
+**The test.** `TestKnownIssue4275AListedMessageHasItsBytes`, which makes that state directly.
 
 **The cost.** None.

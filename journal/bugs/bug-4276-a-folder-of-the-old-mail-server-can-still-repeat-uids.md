@@ -6,8 +6,8 @@
 
 **The cause.** Such a folder has no time of writing, and the delete overruns the record of deletions. So nothing shows that it was put back.
 
-**The fix.** **This bug is open.** A new UIDVALIDITY for every folder without a time would mend it, and would stop every user's mbsync at the upgrade. Export again after the upgrade.
+**The fix.** An undated folder whose group has forgotten deletions goes on at a high UID, taken from the clock. A new UIDVALIDITY would have stopped every user's mbsync at the upgrade. Undated messages that come back still keep their UIDs, so a mail program that has seen them expunged may not fetch them again.
 
-**The test.** None.
+**The test.** `TestAnUndatedFolderThatIsPutBackRepeatsNoUID`.
 
-**The cost.** None.
+**The cost.** Such a folder has a quarter fewer UIDs left, at most.

@@ -6,8 +6,8 @@
 
 **The cause.** The group's versions stayed ahead of the time, so the server took its own writes for put back, and repaired them again and again.
 
-**The fix.** A look repairs only once, and a version in the future counts as no evidence.
+**The fix.** A look repairs only a few times, and a version in the future counts as no evidence.
 
 **The test.** `TestAFolderOpensWhileVersionsAreAheadOfTheClock`.
 
-**The cost.** A review found two cases in which a mailbox that is put back may now go unnoticed: [4582 and 4583](../transactions/a-mailbox-that-is-put-back.md#what-remains). The test does not reach the rule about versions in the future.
+**The cost.** A review found two cases in which a mailbox that is put back may now go unnoticed: 4582 and 4583. The test does not reach the rule about versions in the future.

@@ -8,6 +8,6 @@
 
 **The fix.** **This bug is open,** and no fix has been tried. Give mbsync a new local folder, or use one of the other three ways, which keep the UIDVALIDITY.
 
-**The test.** None.
+**The test.** `TestKnownIssue4278AMailboxThatIsPutBackKeepsItsValidity`.
 
 **The cost.** None.

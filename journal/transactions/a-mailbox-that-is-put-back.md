@@ -29,12 +29,7 @@ If the group has forgotten deletions since that time, such a message gets a new 
 - A restored or salvaged *cluster* keeps its versions and shows no deletions. The server can notice that only once the store records the versions that were given up (bug 3055).
 - A folder that is renamed to a deleted one's name may have a lower UIDVALIDITY than that had. It does differ. Raising it would make every rename a new download.
 - `SEARCH SMALLER 0` matches everything, since go-imap passes it on as no criterion.
-
-An independent review of the code suspects three more. None has been reproduced.
-
-- **4582.** While a version is 10 s ahead of the mail server's clock, a state that is put back is ignored, and the next write erases the evidence. After over 2,048 deletions, UIDs can then repeat, so that clients miss mail.
-- **4583.** A second look does not repair. Mail that is imported meanwhile shows under its expunged UID until the next full look.
-- **4584.** The race of 4270 still reuses a UID if the rival's message is expunged meanwhile. A user who is made again twice can get overlapping UIDs, so that an import overwrites new mail.
+- Bugs 4275, 4278, 4582 and 4584.
 
 ## The cost
 
