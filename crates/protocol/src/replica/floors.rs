@@ -18,6 +18,8 @@ use crate::{Incarnation, Instant, Lane, Message, NodeId, RegionId, Seq, ShardMes
 
 /// A region that has left a close unanswered for this long is barred.
 const BAR_AFTER: Duration = Duration::from_millis(500);
+/// One that is in touch gets this long, because a bar costs it the entries that are on their way.
+const BAR_IN_TOUCH_AFTER: Duration = Duration::from_millis(1100);
 /// A link loses nothing while it is up, but a peer may have been out of good standing.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(300);
 
@@ -38,6 +40,12 @@ impl Floors {
 
     fn with(mut self, region: RegionId, floor: u64) -> Floors {
         self.0[region.index()] = floor.max(self.of(region));
+        self
+    }
+
+    /// Without that region's own floor, which is no bar.
+    fn bars_by(mut self, region: RegionId) -> Floors {
+        self.0[region.index()] = 0;
         self
     }
 
@@ -100,20 +108,30 @@ impl Replica {
         }
     }
 
-    /// Does what is due to close `time` for somebody who has waited since `began`, and returns whether it is closed.
-    pub fn close(&mut self, env: &mut Env, time: u64, began: Instant) -> bool {
+    /// Does what is due to close `time` for somebody who has waited since `began`, and returns whether it is closed, or
+    /// `None` if that is left to another replica.
+    pub fn close(&mut self, env: &mut Env, time: u64, began: Instant) -> Option<bool> {
         if time <= self.closing.closed {
-            return true;
+            return Some(true);
         }
         self.closing.note_synced(env.writer.synced());
         let closed = env.quorum().each(|region| self.closed_to(env, region));
         self.closing.closed = self.closing.closed.max(closed.iter().copied().fold(u64::MAX, u64::min));
         if time <= self.closing.closed {
-            return true;
+            return Some(true);
         }
-        let is_overdue = env.now.since(began) > env.patience(BAR_AFTER);
+        let has_waited = |span| env.now.since(began) > env.patience(span);
         let lacking = env.quorum().others(env.me.region).filter(|region| closed[region.index()] < time);
-        let barred = lacking.filter(|&region| is_overdue || self.is_absent(env, region));
+        let is_silent = |region| self.peer(region).is_none_or(|peer| !env.is_reachable(peer));
+        let mut overdue = lacking.clone().filter(|&region| has_waited(BAR_AFTER) || is_silent(region));
+        if overdue.any(|region| self.is_own_link_bad(env, region)) && self.has_better_placed_peer(env) {
+            env.count(Event::ClosePassedOn);
+            return None;
+        }
+        let barred = lacking.filter(|&region| match self.is_in_touch(env, region) {
+            true => has_waited(BAR_IN_TOUCH_AFTER),
+            false => has_waited(BAR_AFTER) || self.is_below_its_bar(region) || self.peer(region).is_none(),
+        });
         let wanted = barred.chain([env.me.region]).fold(Floors::default(), |all, it| all.with(it, time));
         if env.now.since(self.closing.asked.1) > env.patience(ASK_AGAIN_AFTER) {
             self.closing.asked = (Floors::default(), env.now);
@@ -124,13 +142,20 @@ impl Replica {
             self.raise_floors(env, wanted);
             self.peers().for_each(|peer| self.tell(env, peer, ShardMessage::Close(wanted)));
         }
-        false
+        Some(false)
     }
 
-    /// Whether it is no use waiting for that region. One that is merely unwell is waited for until it has been late once,
-    /// because a bar costs it the entries that are on their way.
-    fn is_absent(&self, env: &Env, region: RegionId) -> bool {
-        (self.is_below_its_bar(region) || self.peer(region).is_none()) && !self.is_in_touch(env, region)
+    fn is_own_link_bad(&self, env: &Env, region: RegionId) -> bool {
+        let is_heard = self.gapless().any(|peer| peer.region == region && env.is_healthy(peer));
+        !is_heard && self.is_in_touch(env, region) && self.is_trusted(env, region)
+    }
+
+    /// Whether some peer would have to bar no healthy region. Script: times/a_cut_link_bars_nobody
+    fn has_better_placed_peer(&self, env: &Env) -> bool {
+        self.peers().filter(|peer| env.is_healthy(*peer) || self.is_trusted(env, peer.region)).any(|peer| {
+            let mut healthy = env.quorum().others(peer.region).filter(|&it| self.is_trusted(env, it));
+            healthy.all(|region| self.is_trusted_by(env, peer, region))
+        })
     }
 
     /// Up to what time that region can hide no proposal from this replica.
@@ -152,9 +177,14 @@ impl Replica {
         }
     }
 
+    /// Script: times/a_close_costs_its_own_region_no_write
+    fn take_floors(&mut self, env: &mut Env, peer: NodeId, theirs: Floors) {
+        self.raise_floors(env, theirs.bars_by(peer.region).with(env.me.region, theirs.highest()));
+    }
+
     pub(super) fn on_close(&mut self, env: &mut Env, peer: NodeId, floors: Floors) {
         if self.peer(peer.region) == Some(peer) {
-            self.raise_floors(env, floors);
+            self.take_floors(env, peer, floors);
             self.tell_floors(env, peer);
         }
     }
@@ -195,7 +225,7 @@ impl Replica {
             self.streams[peer.region.index()].floors = floors;
             self.hear_of_bar(env, floors.of(env.me.region));
         } else if self.recovery.is_some() && !Rule::RecoveryCopiesFloors.is_off() {
-            self.raise_floors(env, floors);
+            self.take_floors(env, peer, floors);
         }
     }
 }

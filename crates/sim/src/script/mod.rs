@@ -81,6 +81,8 @@ pub enum Command {
     },
     /// Closes a time in the group's shard, and waits until it is closed.
     Close(Node, u64),
+    /// The same, but it does not wait.
+    BeginClose(Node, u64),
     /// Reads all keys at a time that the node has closed, and waits for the answer.
     ReadAt(Node, u64),
     /// Lets milliseconds pass.
@@ -298,6 +300,9 @@ impl Stage {
                 self.wait(|stage| stage.world.host(node).is_some_and(|it| it.closed_until(shard) >= time))?;
                 let tenths = (self.world.now() - began).div_ceil(100 * MILLIS);
                 return Ok(format!("{node} closes {time} within {} ms\n", tenths * 100));
+            }
+            Command::BeginClose(node, time) => {
+                self.world.begin_close(node, self.world.shard_of(self.group), time)
             }
             Command::ReadAt(node, time) => {
                 self.request(node, Ask::Read(Keys::ALL, Freshness::Closed(time)), true)?
