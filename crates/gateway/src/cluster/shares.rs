@@ -1,6 +1,6 @@
 //! Dividing the groups that some nodes hold together, by how long calls wait at each. It does no I/O.
 //!
-//! The home has a *share* of them, which is whole unless it has been absent or is by far the slowest. The other nodes divide the
+//! The home has a *share* of them, which is whole unless it has been absent or is by far the slowest, or for long one of the two slowest. The other nodes divide the
 //! rest by their *weights*. At first the nearest has all the weight, and a node at which calls wait passes some to all the others.
 //! See journal/network/waits-and-not-busy-time.md.
 
@@ -23,6 +23,8 @@ const FORGOTTEN_IN: Duration = Duration::from_secs(5);
 /// A share or a weight falls by this exponent in a second while calls wait so much too long, and more slowly while they wait less.
 const FASTEST_CUT: f64 = 3.0;
 const FAR_TOO_LONG: Duration = Duration::from_millis(50);
+/// A stand-in that is overloaded has passed nine tenths of its weight on by then. One that is still slow is so by itself.
+const STAND_IN_IS_RELIEVED_IN: Duration = Duration::from_millis(1500);
 /// A region without weight counts with this to the power of its place, so that distance decides among such regions.
 const LEAST_WEIGHT: f64 = 1e-4;
 
@@ -50,12 +52,19 @@ pub struct Shares {
     of_home: f64,
     /// For how long that has been cut, since it last stayed whole.
     trouble: Duration,
+    /// For how long, without a break, calls have waited far longer at the home than at all others but one.
+    nearly_slowest_for: Duration,
     weights: [f64; MAX_REGIONS],
 }
 
 impl Default for Shares {
     fn default() -> Shares {
-        Shares { of_home: 1.0, trouble: Duration::ZERO, weights: [0.0; MAX_REGIONS] }
+        Shares {
+            of_home: 1.0,
+            trouble: Duration::ZERO,
+            nearly_slowest_for: Duration::ZERO,
+            weights: [0.0; MAX_REGIONS],
+        }
     }
 }
 
@@ -111,12 +120,21 @@ impl Shares {
 
     fn adjust_home(&mut self, elapsed: Duration, home: Standing, others: &[(RegionId, Standing)]) {
         let peaks = others.iter().filter_map(|(_, standing)| Some(standing.waits()?.1));
+        let (longest, next_longest) =
+            peaks.clone().fold((HARMLESS_WAIT, HARMLESS_WAIT), |(longest, next), peak| {
+                (longest.max(peak), next.max(peak.min(longest)))
+            });
+        // Only with such waits is a stand-in relieved at full speed.
+        let is_nearly_slowest =
+            home.waits().is_some_and(|(wait, _)| wait > HOME_ADVANTAGE * next_longest + FAR_TOO_LONG);
+        self.nearly_slowest_for = (self.nearly_slowest_for + elapsed) * u32::from(is_nearly_slowest);
         let usual = match peaks.clone().count() {
             0 => Duration::MAX,
             _ if !self.is_whole() => tolerable(peaks),
-            // Only the slowest node begins to give its own calls away. Otherwise those that stand in would do so in turn.
+            // Only the slowest node begins at once to give its own calls away. Otherwise those that stand in would do so in turn.
             serving if serving < others.len() => Duration::MAX,
-            _ => peaks.fold(HARMLESS_WAIT, Duration::max),
+            _ if self.nearly_slowest_for >= STAND_IN_IS_RELIEVED_IN => next_longest,
+            _ => longest,
         };
         let tolerated = usual.saturating_mul(HOME_ADVANTAGE);
         match home {
@@ -211,12 +229,30 @@ mod tests {
         assert_eq!(run(&mut shares, 150, without_home), [0, 100, 0, 0, 0]);
     }
 
+    /// Bug 2553.
     #[test]
-    #[should_panic(expected = "known issue 2553:")]
-    fn known_issue_2553_the_second_of_two_starved_holders_gives_groups_away_too() {
+    fn the_second_of_two_starved_holders_gives_groups_away_too() {
         let nodes = [150.0, 0.0, 0.0, 0.0, 100.0].map(serving);
         let kept = run(&mut Shares::default(), 100, |region, _| nodes[region])[0];
-        assert!(kept < 100, "known issue 2553: it keeps all its groups beside three idle nodes");
+        assert!(kept < 100, "it keeps all its groups beside three idle nodes");
+    }
+
+    #[test]
+    fn a_stand_in_is_relieved_before_it_gives_its_own_groups_away() {
+        // The other gateway's home is starved. This one's is its nearest region, and has room for few of its calls.
+        for room in [0, 10, 25, 50] {
+            let (mut theirs, mut ours) = (Shares::default(), Shares::default());
+            let standing = |region: usize, part: u32| {
+                let wait = |room| (20.0 * f64::from(part.saturating_sub(room))).min(350.0);
+                serving(wait([20, room, 100, 100, 100][region]))
+            };
+            for _ in 0..600 {
+                let parts = run(&mut theirs, 1, standing);
+                let seen = [1, 0, 2, 3, 4].map(|region| standing(region, parts[region]));
+                run(&mut ours, 1, |region, _| seen[region]);
+                assert!(ours.is_whole(), "{room}: {parts:?}");
+            }
+        }
     }
 
     #[test]
