@@ -30,6 +30,7 @@ struct Tally {
     done: usize,
     /// Commits that had to wait, or were refused.
     held: usize,
+    refused: usize,
     longest_queue: Duration,
 }
 
@@ -70,6 +71,7 @@ impl Wan {
                     controller.adjust(now, &Load { links, ..Load::default() });
                 }
                 for (_, answer) in controller.take_decided() {
+                    tally.refused += usize::from(answer.is_err());
                     match answer {
                         Ok(grant) => self.queued.push_back((region, grant)),
                         Err(refusal) if self.is_of_cores => assert_eq!(refusal.limit, Limit::Turn),
@@ -184,6 +186,23 @@ fn known_issue_2552_machines_that_are_all_stopped_in_fits_hold_no_commits_back()
     let mut wan = Wan { is_of_cores: true, ..Wan::new() };
     let tally = wan.run(10_000, 100.0, |_, time| if time % 400 < 100 { 5 } else { 55 });
     assert_eq!(tally.held, 0, "known issue 2552: commits wait for a delay that they do not cause");
+}
+
+/// Pings wait for 40 to 60 ms at each of their ends, and no worker is busy enough to count as saturated.
+#[test]
+#[should_panic(expected = "known issue 3114:")]
+fn known_issue_3114_no_commit_is_refused_for_links_that_have_room() {
+    let tally = Wan::new().run(10_000, 100.0, |_, time| (time / 4).min(80 + time / 50 * 17 % 41));
+    assert_eq!(tally.refused, 0, "known issue 3114: starved cores are taken for full links");
+}
+
+/// The link has room for all commits, and the queue is that of what the region fetches.
+#[test]
+#[should_panic(expected = "known issue 3069:")]
+fn known_issue_3069_a_returning_region_refuses_no_commit_for_the_queue_of_its_fetches() {
+    let mut wan = Wan { is_coming_back: true, ..Wan::new() };
+    let tally = wan.run(10_000, 100.0, |_, time| (time / 4).min(400 + time / 4 % 300));
+    assert_eq!(tally.refused, 0, "known issue 3069: commits give way to a queue that they do not cause");
 }
 
 /// A transaction asks when it first reads, and holds nothing until it commits.

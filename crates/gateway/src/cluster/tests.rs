@@ -224,6 +224,28 @@ async fn a_node_that_holds_calls_back_stops_further_copies_only_of_its_own_group
     }
 }
 
+#[tokio::test]
+#[should_panic(expected = "known issue 2551:")]
+async fn known_issue_2551_one_silent_worker_does_not_move_the_calls_of_another() {
+    let test = async |cluster: &Rc<Cluster>| {
+        let (home, now) = (cluster.peer(node(0)).unwrap(), quorate_transport::uptime());
+        let (mut state, silence) = (peer::State::default(), Duration::from_millis(200));
+        let pong = Pong { active_workers: 2, ..Pong::default() };
+        let welcome = Welcome { cluster: 1, node: home.id, process: 1, workers: 2, pong, identity: None };
+        for worker in 0..2 {
+            state.add(peer::Lane::Worker(worker), Rc::default(), &welcome, now, now);
+        }
+        state.health.measure(Duration::ZERO, &welcome.pong);
+        state.lines[1].awaits_pong = true;
+        let signs = state.signs(now + silence, now);
+        home.grade.set(state.health.judge(now + silence, silence, signs));
+        // The chart has one partition, so every group is the first worker's.
+        cluster.choose(Some(GroupId([1; 16])), &[]).unwrap().id
+    };
+    let chosen = LocalSet::new().run_until(among([Habit::Commits; 2], test)).await;
+    assert_eq!(chosen, node(0), "known issue 2551: the calls of a worker that answers go abroad");
+}
+
 /// Bug 2221.
 #[tokio::test]
 async fn nodes_that_can_serve_are_not_blamed_for_a_call_that_has_no_time() {

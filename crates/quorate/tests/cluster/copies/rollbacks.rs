@@ -231,6 +231,38 @@ async fn known_issue_262_three_rollbacks_in_place_that_no_survivor_has_seen_past
     assert!(is_noticed, "known issue 262: the nodes recover without the write");
 }
 
+/// Only the first region's second node has seen past the snapshots. It is away when they return, and holds only half of the shards.
+#[tokio::test]
+#[should_panic(expected = "known issue 1760:")]
+async fn known_issue_1760_no_shard_recovers_before_the_proof_of_a_rollback_arrives() {
+    let mut nodes = cluster().await;
+    let added = add("us-east-2", &nodes).await;
+    nodes.push(added);
+    kill(&mut nodes).await;
+    let snapshots = Vec::from_iter(nodes[2..5].iter().map(Machine::duplicate));
+    start(&mut nodes[2..]);
+    all_become_ready(&nodes[2..]).await;
+    let groups = 2..26;
+    for group in groups.clone() {
+        eventually("it is written", async || nodes[2].client().mark(group, 1).await.is_ok()).await;
+        tokio::time::sleep(Duration::from_millis(125)).await;
+    }
+    nodes[5].kill().await;
+    roll_back(&mut nodes[2..5], &snapshots).await;
+    start(&mut nodes[..5]);
+    let some_shard_serves = async || {
+        let client = nodes[0].client();
+        let counts = futures_util::future::join_all(groups.clone().map(|group| client.count(group))).await;
+        assert!(
+            !counts.iter().any(|it| matches!(it, Ok(0))),
+            "known issue 1760: a shard serves without its write"
+        );
+        counts.iter().any(Result::is_ok)
+    };
+    let is_noticed = async || nodes[2].readiness().await.is_err_and(|why| why.contains(LOST));
+    eventually("a shard serves, or is lost", async || some_shard_serves().await || is_noticed().await).await;
+}
+
 /// Bug 460. The two regions that saw the node stop are lost.
 #[tokio::test]
 async fn a_restart_needs_no_witness_of_a_single_stop() {
