@@ -144,15 +144,12 @@ async fn accept_until(
             () = &mut shutdown => break,
             () = &mut dismissal => connections.ask_to_end(),
             _ = second.tick() => connections.sweep(),
-            accepted = accept(&mut listener) => match accepted {
-                Ok((socket, since, place)) => {
+            accepted = accept(&mut listener) => match quorate_storage::chores::note("accepting clients", accepted) {
+                Some((socket, since, place)) => {
                     let (head_start, registration) = (HeadStart::new(since, serving_since), connections.open());
                     hand_over(Accepted { socket, since, head_start, place: Some(place), registration });
                 }
-                Err(error) => {
-                    tracing::warn!(%error, "cannot accept a client");
-                    sleep(Duration::from_millis(50)).await;
-                }
+                None => sleep(Duration::from_millis(50)).await,
             }
         }
     }

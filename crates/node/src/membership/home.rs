@@ -251,9 +251,13 @@ impl HomeKeeper {
         loop {
             if here != *self.home.lock() && self.has_recovered(&readiness).await {
                 let (here, store) = (here.clone(), self.node.store.clone());
-                if let Ok(Ok(here)) =
-                    tokio::task::spawn_blocking(move || here.save(&store).map(|()| here)).await
-                {
+                let save = move || {
+                    quorate_storage::chores::note(
+                        "saving where this folder is",
+                        here.save(&store).map(|()| here),
+                    )
+                };
+                if let Ok(Some(here)) = tokio::task::spawn_blocking(save).await {
                     *self.home.lock() = here;
                 }
             }
