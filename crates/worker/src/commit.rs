@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures_util::future::LocalBoxFuture;
 use quorate_admission::{Class, Limit, Priority, Rejected, Request};
 use quorate_entity::Outcome;
-use quorate_protocol::{Answer, GroupId, Partition, RegionId, Tenant};
+use quorate_protocol::{Answer, GroupId, Partition, RegionId, Tenant, TxnId};
 use quorate_route::WriteLife;
 use quorate_transport::deadline_by_boot_clock;
 use tokio::time::sleep;
@@ -33,6 +33,8 @@ pub const FREE_GROUPS: usize = 16;
 const MICROS_PER_GROUP: u64 = 2000;
 /// Each small commit pays for this much of a large one, so that a busy project's few large writes never wait.
 const BYTES_EARNED_BY_A_SMALL_COMMIT: usize = 2 << 10;
+/// A part of a commit that waits for its share looks this often whether another part has been admitted.
+const LOOK_FOR_TAB_EVERY: Duration = Duration::from_millis(20);
 
 fn cost_of(bytes: usize) -> Duration {
     Duration::from_nanos(bytes as u64 * NANOS_PER_BYTE)
@@ -144,21 +146,37 @@ impl Worker {
 
     /// Call it once before a commit of `bytes` to so many `groups` is stamped. A large or a wide one waits until its project is
     /// out of debt. It pays for both at once, since a second payment would wait for the debt of the first, and might never be made.
+    /// For the same reason, of the calls that are each `part_of` one commit, only the first waits.
     pub async fn pay_for_commit(
         &self,
         tenant: Tenant,
+        part_of: Option<TxnId>,
         (bytes, groups): (usize, usize),
         deadline: Instant,
     ) -> Result<(), Rejected> {
         let micros = |bytes| cost_of(bytes).as_micros() as u64;
         let bytes = if bytes > self.options().protocol.large_entry { bytes } else { 0 };
-        let cost = micros(bytes) + if groups > FREE_GROUPS { MICROS_PER_GROUP * groups as u64 } else { 0 };
+        let groups = if groups > FREE_GROUPS { groups } else { 0 };
+        let cost = micros(bytes) + MICROS_PER_GROUP * groups as u64;
         if cost == 0 {
             self.admission().refund(Class::BulkWrite, tenant, micros(BYTES_EARNED_BY_A_SMALL_COMMIT));
             return Ok(());
         }
         let request = Request::new(Class::BulkWrite, tenant).holding(bytes).costing(cost);
-        self.admission().admit(request.by(deadline)).await?;
+        let on_tab = async {
+            let Some(commit) = part_of else { return std::future::pending().await };
+            while !self.shared.tabs.lock().add(tenant, commit, (bytes, groups)) {
+                sleep(LOOK_FOR_TAB_EVERY).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = on_tab => self.admission().charge(Class::BulkWrite, tenant, Duration::from_micros(cost)),
+            admitted = self.admission().admit(request.by(deadline)) => {
+                admitted?;
+                part_of.into_iter().for_each(|commit| self.shared.tabs.lock().open(tenant, commit, (bytes, groups)));
+            }
+        }
         // Every replica stores the commits of all regions. A flood would make each region overdraw at the same
         // moment, so a commit that overdraws goes at a random point of the time that it takes to pay for it.
         if let Some(debt) = self.admission().debt(Class::BulkWrite, tenant).filter(|_| bytes > 0) {

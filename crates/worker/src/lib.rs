@@ -49,6 +49,7 @@ mod signal;
 mod snapshots;
 mod spread;
 mod survey;
+mod tabs;
 mod turns;
 mod validate;
 mod vigour;

@@ -61,6 +61,7 @@ impl Workers {
             failure: Failure::default(),
             gatherer: Default::default(),
             feeds: Default::default(),
+            tabs: Default::default(),
             is_stopping: false.into(),
             cpu_percent: 0.into(),
             made_bytes: Arc::default(),

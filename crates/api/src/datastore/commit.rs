@@ -133,7 +133,8 @@ impl Call<'_> {
             } else {
                 groups.max(self.caller.needs.groups_to_pay_for.min(PREPAID_GROUPS))
             };
-            let paid = self.router.worker().pay_for_commit(self.tenant, (size, groups), until).await;
+            let part_of = self.caller.errand().filter(|_| !transactional).map(|_| id);
+            let paid = self.router.worker().pay_for_commit(self.tenant, part_of, (size, groups), until).await;
             if let Some(errand) = self.caller.errand()
                 && paid.is_err_and(|why| why.limit == Limit::Quota || Instant::now() >= until)
             {

@@ -168,7 +168,7 @@ impl Courier for Round<'_> {
         let Some(parcel) = page.parcels.first() else { return Ok(page) };
         // The project is charged as for a commit of the same mutations.
         let paying =
-            self.router.worker().pay_for_commit(parcel.txn.tenant, (bytes, page.parcels.len()), soon());
+            self.router.worker().pay_for_commit(parcel.txn.tenant, None, (bytes, page.parcels.len()), soon());
         let mut paying = pin!(paying.map(|paid| paid.map_err(|why| self.router.refusal(why))));
         if let Some(paid) = paying.as_mut().now_or_never() {
             return paid.map(|()| page);

@@ -18,7 +18,7 @@ mod sessions;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use quorate_admission::{Class, Request};
+use quorate_admission::{Class, Priority, Request};
 use quorate_entity::global::{GlobalQuery, Part};
 use quorate_entity::{Heed, Holder, Period};
 use quorate_protocol::{GroupId, Shard, Tenant};
@@ -255,7 +255,8 @@ impl Worker {
     ) -> Result<Result<T, Ending>, AttemptError> {
         let work = Arc::new(work);
         for class in [Class::MediumRead, Class::LongRead] {
-            let (asked, work) = (Request::new(class, tenant).by(deadline), work.clone());
+            // These may wait for a minute, so they queue apart from the project's reads of one group, which have seconds.
+            let (asked, work) = (Request::new(class, tenant).with(Priority::Bulk).by(deadline), work.clone());
             let working = self.run_in_background(asked, move |is_abandoned| {
                 let medium = (class == Class::MediumRead).then(|| Allowance::begin(Instant::now()));
                 let is_over = |now| medium.as_ref().map_or(now >= deadline, |it| it.is_used_up(now));
