@@ -19,10 +19,11 @@ use parking_lot::Mutex;
 use quorate_protocol::{Instant, PerRegion, Quorum, RegionId};
 use quorate_storage::Store;
 use quorate_transport::micros_since_1970;
-use quorate_worker::{Admission, boot_clock as now};
+use quorate_worker::boot_clock as now;
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, disk, stalled};
+use crate::stalled::Stalls;
+use crate::{Error, disk};
 
 /// Smaller differences are mostly the network's, and following them would only add jitter.
 const TOLERATED_SKEW_US: i64 = 500_000;
@@ -305,7 +306,7 @@ impl WallClock {
 pub struct Clock {
     pub wall: WallClock,
     node_name: String,
-    admission: Admission,
+    pub stalls: Stalls,
 }
 
 impl Clock {
@@ -313,10 +314,10 @@ impl Clock {
     pub fn start(
         quorum: Quorum,
         node_name: String,
-        admission: Admission,
+        stalls: Stalls,
         store: Arc<Store>,
     ) -> quorate_storage::Result<Arc<Clock>> {
-        let clock = Arc::new(Clock { wall: WallClock::new(quorum), node_name, admission });
+        let clock = Arc::new(Clock { wall: WallClock::new(quorum), node_name, stalls });
         if let Some(times) = store.local_value(STORED_AS)? {
             clock.wall.resume(times, now());
         }
@@ -345,7 +346,8 @@ impl Clock {
             {
                 let (store, times) =
                     (store.clone(), postcard::to_stdvec(&[wall, running]).expect("a vector grows"));
-                _ = disk::on_storing_thread(move || store.set_local(STORED_AS, &times)).await;
+                let stored = disk::on_storing_thread(move || store.set_local(STORED_AS, &times)).await;
+                quorate_storage::chores::note("saving the time", stored);
                 due = running + STORE_EVERY_US;
             }
             tokio::time::sleep(LOOK_EVERY).await;
@@ -354,7 +356,7 @@ impl Clock {
 
     /// See [`Node::confirmed_stamp`](crate::Node::confirmed_stamp).
     pub async fn confirmed_stamp(&self, deadline: std::time::Instant) -> Result<u64, Error> {
-        let stamp = stalled::wait_briefly_for(&self.admission, || self.wall.confirmed(), deadline).await;
+        let stamp = self.stalls.wait_unless_cut_off(|| self.wall.confirmed(), deadline).await;
         stamp.ok_or_else(|| Error::Unavailable {
             why: format!("no majority of the regions has confirmed the clock of {} recently", self.node_name),
             sent: false,

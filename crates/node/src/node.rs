@@ -22,7 +22,7 @@ use tokio::time::{sleep, timeout, timeout_at};
 
 use crate::clock::Clock;
 use crate::peer_rpc::{ControlRequest, Service, failure};
-use crate::{Config, Error, Membership, Router, disk, stalled};
+use crate::{Config, Error, Membership, Router, disk};
 
 /// How long a stopping node goes on taking calls. It is enough for peers to hear that the node has resigned, and for
 /// short transactions to commit.
@@ -162,7 +162,12 @@ impl Node {
 
     /// Waits up to two seconds for something that the next exchange with a majority will bring.
     pub async fn wait_briefly_for<T>(&self, look: impl Fn() -> Option<T>, deadline: Instant) -> Option<T> {
-        stalled::wait_briefly_for(self.workers.admission(), look, deadline).await
+        self.clock.stalls.wait(look, deadline).await
+    }
+
+    /// The same, but a node that knows itself to be cut off does not wait.
+    pub async fn wait_unless_cut_off<T>(&self, look: impl Fn() -> Option<T>, deadline: Instant) -> Option<T> {
+        self.clock.stalls.wait_unless_cut_off(look, deadline).await
     }
 
     /// Ends when a stopping node waits no longer for its calls, shortly before it closes their connections. It is for

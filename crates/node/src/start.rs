@@ -18,6 +18,7 @@ use tokio::runtime::{Builder, Runtime};
 use crate::clock::Clock;
 use crate::membership::{self, Home, Origin, Parts, Presumption, Provenance, RETIRED};
 use crate::reachability::Reachability;
+use crate::stalled::Stalls;
 use crate::{ClusterConfig, Config, Membership, Node, Refused, Router, StartError, Waiting, disk, notices};
 
 /// The name under which a store records which node it belongs to.
@@ -102,7 +103,7 @@ impl Node {
         let clock = Clock::start(
             config.cluster.quorum(),
             config.name.clone(),
-            workers.admission().clone(),
+            Stalls { workers: workers.clone(), reachability: reachability.clone() },
             store.clone(),
         )?;
         let routers = workers.each().derive({

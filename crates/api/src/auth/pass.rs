@@ -44,7 +44,7 @@ impl Pass {
             look().or_else(|| (is_confirmed && !is_unproven()).then(|| look().flatten()))
         };
         let judged = match judge() {
-            None => Box::pin(keeper.node.wait_briefly_for(judge, Instant::now() + super::LEASE)).await,
+            None => Box::pin(keeper.node.wait_unless_cut_off(judge, Instant::now() + super::LEASE)).await,
             judged => judged,
         };
         let grant = judged.ok_or_else(unconfirmed)?.ok_or_else(unauthenticated)?;
@@ -69,7 +69,7 @@ impl Pass {
     /// three kinds below.
     pub async fn confirm(&self, deadline: Instant) -> Result<(), Status> {
         let look = || self.keeper.is_confirmed().then_some(());
-        let confirmed = self.keeper.node.wait_briefly_for(look, deadline).await;
+        let confirmed = self.keeper.node.wait_unless_cut_off(look, deadline).await;
         self.recheck()?;
         confirmed.ok_or_else(unconfirmed)
     }

@@ -123,9 +123,10 @@ impl Host {
         is_cut_off.then_some(silent)
     }
 
-    /// The same, if this host has the group's replica in good standing. Otherwise its links say nothing of that group.
+    /// The same, if this host has the group's replica, in good standing or recovering. Otherwise its links say nothing of that group.
     pub fn cut_off_in(&self, group: GroupId) -> Option<RegionSet> {
         let replica = || self.replicas.get(group.shard(self.env.settings.shards));
-        self.cut_off_from().filter(|_| replica().is_some_and(|it| it.is_good()))
+        self.cut_off_from()
+            .filter(|_| replica().is_some_and(|it| it.status != crate::ReplicaStatus::Superseded))
     }
 }

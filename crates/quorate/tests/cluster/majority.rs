@@ -361,3 +361,30 @@ async fn a_snapshot_query_without_an_ancestor_does_not_go_backwards() {
     })
     .await;
 }
+
+/// Bug 4701. Without the fix, every write waits for 2 s, and every read for 4.5 s.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_reboots_in_a_dark_region_comes_to_refuse_at_once() {
+    let rig = Rig::start_with(|it| (it.regions, it.shards) = (Some(3), Some(16))).await;
+    let (client, node) = (rig.client(UsEast), || rig.name(UsEast));
+    client.mark(QUIET, 1).await.unwrap();
+    for fault in [dark(&rig, UsEast), Fault::PowerOff { node: node() }, Fault::Start { node: node() }] {
+        rig.inject(fault).await;
+    }
+    rig.await_start(UsEast).await;
+    let client = rig.client(UsEast);
+    for writes in [true, false] {
+        let is_refused_at_once = async || {
+            let began = Instant::now();
+            let refusal = match writes {
+                true => client.commit(None, vec![put_noise(1, 1, 10)]).await.unwrap_err(),
+                false => client.count(QUIET).await.unwrap_err(),
+            };
+            refusal.code() == Code::Unavailable && began.elapsed().as_secs() < 1
+        };
+        eventually(if writes { "a write is refused at once" } else { "a read is too" }, is_refused_at_once)
+            .await;
+    }
+    rig.mend().await;
+    assert_eq!(client.mark(QUIET, 2).await.unwrap(), 2);
+}
