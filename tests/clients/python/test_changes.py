@@ -3,16 +3,20 @@
 import json
 import os
 import re
+import runpy
 import urllib.error
 import urllib.request
 import uuid
 from pathlib import Path
+from types import SimpleNamespace
 
 import grpc
 import pytest
 from google.api_core import exceptions
 from google.cloud import datastore
 from google.cloud.datastore.query import PropertyFilter
+from google.cloud.datastore_v1 import LookupRequest, LookupResponse
+from grpc_tools import protoc
 
 HOST = os.environ["DATASTORE_EMULATOR_HOST"]
 PAGE = Path(__file__).parents[3] / "docs/watching.md"
@@ -106,3 +110,33 @@ def test_googles_grpc_reads_a_watch_and_cancels_it(client, user):
         cancelled.cancel()
         deliver(client, user, [1])
         assert next(filter(None, kept)) == next(call(request, timeout=60))
+
+
+@pytest.fixture(scope="module")
+def generated(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("generated")
+    assert protoc.main(["protoc", f"-I{PAGE.parent}", f"--python_out={folder}", "quorate_python.proto"]) == 0
+    return SimpleNamespace(**runpy.run_path(folder / "quorate_python_pb2.py"))
+
+
+def test_generated_code_works_beside_googles_client(user, generated):
+    """Bug 3074."""
+    words = lambda name: re.sub(r"(//|import ).*", "", PAGE.with_name(name).read_text()).split()
+    assert words("quorate_python.proto") == [re.sub(r"^google\..*", "bytes", it) for it in words("quorate.proto")]
+    key = user.to_protobuf()
+    request = generated.WatchRequest(project_id="demo", groups=[{"key": type(key).serialize(key)}])
+    with grpc.insecure_channel(HOST) as channel:
+        first = next(channel.unary_stream("/quorate.v1.Quorate/Watch")(request.SerializeToString(), timeout=60))
+    assert generated.WatchResponse.FromString(first).changes[0].version == 1
+
+
+@pytest.mark.parametrize("compression", [grpc.Compression.Gzip, grpc.Compression.Deflate])
+def test_compressed_requests(client, generated, compression):
+    """Bug 3110. gRPC compresses only what then becomes shorter."""
+    key = client.key("User", "a" * 1000).to_protobuf()
+    lookup = LookupRequest.serialize(LookupRequest(project_id="demo", keys=[key]))
+    watch = generated.WatchRequest(project_id="demo", groups=[{"key": type(key).serialize(key)}])
+    with grpc.insecure_channel(HOST, compression=compression) as channel:
+        reply = channel.unary_unary("/google.datastore.v1.Datastore/Lookup")(lookup, timeout=60)
+        assert LookupResponse.deserialize(reply).missing[0].entity.key.path == key.path
+        assert next(channel.unary_stream("/quorate.v1.Quorate/Watch")(watch.SerializeToString(), timeout=60))

@@ -180,3 +180,12 @@ def test_equal_commits_all_apply_through_orderly_restarts(tmp_path, gateway):
     for library in LIBRARIES:
         stored = [f"{box} {message.id}" for box, message in programs.stored(library)]
         assert sorted(stored) == sorted(programs.told(library).splitlines()), library
+
+
+def test_gos_equal_commits_all_apply_after_its_own_cancellations(tmp_path, gateway):
+    with Programs(tmp_path, gateway, CANCELS="1") as programs:
+        for _ in range(5):
+            programs.go_on()
+
+    stored = {f"{box} {message.id}" for box, message in programs.stored("go")}
+    assert set(programs.told("go").splitlines()) <= stored

@@ -18,6 +18,9 @@ use super::link::{Asked, Link};
 const DETOURS_FOR_A_LINK: u32 = 8;
 /// A link is clogged once its ping has waited behind answers for this much longer than its path takes.
 const CLOGGED_AFTER: Duration = Duration::from_millis(250);
+/// What has been given to a link cannot be taken back. If its queue grew to a call's whole life, it would carry only calls that have
+/// expired, and their retries would keep it so.
+const MAX_QUEUE: Duration = quorate_route::WRITE_LIFE.checked_div(3).expect("it is not zero");
 
 /// A link for large requests is closed after this long without a sign of life. A node may leave a request unread for as long as
 /// that lives, and the ping behind it too.
@@ -60,6 +63,8 @@ pub struct State {
     pub spares_until: Instant,
     /// Until then, it counts as having been late with a pong.
     pub late_until: Instant,
+    /// When one of its links was last given a new token.
+    pub token_renewed: Instant,
     /// Whether it has ever been connected and healthy.
     pub has_served: bool,
     /// As in [`Welcome::process`], for all of its links.
@@ -83,6 +88,11 @@ pub struct Line {
 }
 
 impl Line {
+    /// For how long answers have kept coming ahead of the pong that is due.
+    fn queue(&self) -> Duration {
+        self.link.heard.get().since(self.pinged) * u32::from(self.awaits_pong)
+    }
+
     /// Closes a link for large requests that has stayed silent since it was given one. Its pings wait behind those requests, and
     /// so say nothing of the node's health. A silence counts only from when the gateway has been `attentive`.
     pub fn probe_bulk(&mut self, now: Instant, attentive: Instant) {
@@ -199,7 +209,12 @@ impl State {
     /// Whether a ping is stuck behind answers that keep coming. Its pong would tell of that queue only seconds later.
     pub fn is_clogged(&self) -> bool {
         let limit = self.health.path().map_or(Duration::MAX, |path| path + CLOGGED_AFTER);
-        self.lines.iter().any(|line| line.awaits_pong && line.link.heard.get().since(line.pinged) > limit)
+        self.lines.iter().any(|line| line.queue() > limit)
+    }
+
+    /// Whether this link has so long a queue that it must be given no more calls.
+    pub fn is_full(&self, link: &Rc<Link>) -> bool {
+        self.lines.iter().any(|line| Rc::ptr_eq(&line.link, link) && line.queue() > MAX_QUEUE)
     }
 
     /// How long calls wait at its slowest worker.

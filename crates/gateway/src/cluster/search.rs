@@ -33,6 +33,9 @@ use crate::metrics::count_further_copy;
 
 /// A call that has nowhere to go looks again after this long, if nothing changes sooner.
 pub(super) const PAUSE: Duration = Duration::from_millis(50);
+/// A call waits so long for a full link, which seems so for a moment after a pause too. Calls that waited longer would fill it again at once.
+const MAX_HOLD: Duration = Duration::from_millis(250);
+const LINK_IS_FULL: &str = "the gateway is given more than its connection to a node carries: spread the clients over more machines, or add nodes";
 /// A transaction begins at a running time that is no older than this.
 const MAX_TIME_AGE: Duration = Duration::from_secs(5);
 
@@ -49,6 +52,8 @@ struct Copies<'a> {
     running: SmallVec<[Running; 2]>,
     /// A copy that has ended may have had an effect.
     is_in_doubt: bool,
+    /// When a copy was first held back because its link was full.
+    held_since: Option<Instant>,
 }
 
 impl<'a> Copies<'a> {
@@ -57,13 +62,26 @@ impl<'a> Copies<'a> {
             Limit::Read(deadline) => uptime() + deadline.saturating_duration_since(std::time::Instant::now()),
             Limit::Write(life) => life.expires(),
         };
-        Copies { cluster, group, order, expires, running: SmallVec::new(), is_in_doubt: false }
+        Copies {
+            cluster,
+            group,
+            order,
+            expires,
+            running: SmallVec::new(),
+            is_in_doubt: false,
+            held_since: None,
+        }
     }
 
     /// Sends a copy, unless the node has no link with room for it yet.
     fn send(&mut self, peer: &Rc<Peer>, now: Instant) -> bool {
         let is_large = self.order.size() > wire::LARGE;
         let Some(link) = self.cluster.link_to(peer, self.group, is_large, now) else { return false };
+        // A transaction that has a home would be aborted, and its work so far wasted.
+        if self.order.step.ticket().is_none() && peer.state.borrow().is_full(&link) {
+            self.held_since.get_or_insert(now);
+            return false;
+        }
         let project = is_large.then(|| project_of(self.order.method, &self.order.request)).flatten();
         self.running.push((
             peer.clone(),
@@ -76,7 +94,7 @@ impl<'a> Copies<'a> {
     }
 
     /// Waits until a copy ends, the cluster changes, or it is time to `look` again. Returns the copy's node and its
-    /// answer, which is `None` if its link has broken.
+    /// answer, which is `None` if its link has broken, or the token that it has refused has been replaced.
     async fn wait(&mut self, now: Instant, look: Duration) -> Option<(Rc<Peer>, Option<Answer>)> {
         // A link rouses its calls a little before their time.
         let needs_a_timer = look <= PAUSE || self.running.is_empty();
@@ -110,7 +128,14 @@ impl<'a> Copies<'a> {
         if let (Some(sight), Some(Answer { result: Ok(_), .. })) = (&self.order.sight, &answer) {
             self.cluster.shown.note(sight, process, sent, uptime());
         }
-        Some((peer, answer))
+        let is_unauthenticated = |it: &Answer| {
+            it.result.as_ref().is_err_and(|why| why.0 == Code::Unauthenticated as i32)
+                && !it.may_take_effect()
+        };
+        Some((
+            peer.clone(),
+            answer.filter(|it| !(is_unauthenticated(it) && self.cluster.has_a_newer_token(&peer, sent))),
+        ))
     }
 
     fn has_strays(&self) -> bool {
@@ -169,6 +194,14 @@ impl Nodes for Rc<Cluster> {
                     Some(next) => {
                         asked.push(next.id);
                         cause.replace("failover").inspect(|cause| count_further_copy(cause));
+                    }
+                    None if best_running.is_none()
+                        && copies.held_since.is_some_and(|it| now.since(it) >= MAX_HOLD) =>
+                    {
+                        return Err(Error::Unavailable {
+                            why: LINK_IS_FULL.into(),
+                            sent: copies.has_strays(),
+                        });
                     }
                     None => look = look.min(PAUSE),
                 }

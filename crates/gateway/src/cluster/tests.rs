@@ -209,6 +209,25 @@ async fn calls_are_copied_only_within_the_budget_while_most_nodes_are_late_by_tu
     LocalSet::new().run_until(among([Habit::Freezes, Habit::Commits], test)).await;
 }
 
+/// Bug 2700.
+#[tokio::test]
+async fn a_call_is_refused_unsent_if_its_link_has_seconds_of_queue() {
+    let test = async |cluster: &Rc<Cluster>| {
+        let order = Order::plain(Method::Commit, Library::None, Default::default());
+        for _ in 0..40 {
+            let limit = Limit::Read(Instant::now() + Duration::from_millis(500));
+            if let Err(Error::Unavailable { why, sent: false }) =
+                cluster.to_group(Some(GroupId([1; 16])), &order, false, limit).await
+                && why.contains("more than its connection")
+            {
+                return true;
+            }
+        }
+        false
+    };
+    assert!(LocalSet::new().run_until(among([Habit::Clogs; 2], test)).await);
+}
+
 /// Bug 2551.
 #[tokio::test]
 async fn a_node_that_holds_calls_back_stops_further_copies_only_of_its_own_groups() {

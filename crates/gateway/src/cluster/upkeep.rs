@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use quorate_api::wire::{Pong, Reply, Request};
+use quorate_api::wire::{Condition, Pong, Reply, Request};
 use quorate_protocol::{Instant, NodeId, Partition, RegionId};
 use quorate_transport::uptime;
 use tokio::task::spawn_local;
@@ -249,7 +249,10 @@ impl Cluster {
         let (cluster, peer, link) = (self.clone(), peer.clone(), line.link.clone());
         let asking = link.ask("", &Request::Ping);
         spawn_local(async move {
-            let Some(Reply::Pong(pong)) = asking.await else { return link.close() };
+            let Some(Reply::Pong(mut pong)) = asking.await else { return link.close() };
+            if pong.condition == Condition::Refusing && cluster.has_a_newer_token(&peer, now) {
+                pong.condition = Condition::Unwell;
+            }
             peer.state.borrow_mut().hear(&link, &pong, uptime());
             cluster.learn(&peer, &link, &pong, now);
         });
@@ -382,13 +385,21 @@ impl Cluster {
         }
     }
 
+    /// Whether a node that has refused the token of what was `sent` then has been given another since.
+    pub(super) fn has_a_newer_token(&self, peer: &Peer, sent: Instant) -> bool {
+        self.renew_token();
+        peer.state.borrow().token_renewed >= sent
+    }
+
     /// Gives every link the token that the file has now. Calls in progress keep the old one.
     fn renew_token(&self) {
         let Ok(token @ Some(_)) = self.dialer.token() else { return };
         for peer in self.known.peers.borrow().values() {
-            for line in peer.state.borrow().lines.iter().filter(|line| line.link.token.borrow().is_some()) {
+            let state = &mut *peer.state.borrow_mut();
+            for line in state.lines.iter().filter(|line| line.link.token.borrow().is_some()) {
                 if line.link.token.replace(token.clone()) != token {
                     line.link.tell(&Request::Hello(token.clone()));
+                    state.token_renewed = uptime();
                 }
             }
         }

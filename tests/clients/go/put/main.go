@@ -10,6 +10,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"cloud.google.com/go/datastore"
 )
@@ -34,6 +35,11 @@ func main() {
 					_, err := client.Put(context.Background(), incomplete, &datastore.PropertyList{{Name: "number", Value: int64(number)}})
 					fmt.Println(box, number, cmp.Or[any](err, "OK"))
 					continue
+				}
+				if os.Getenv("CANCELS") != "" {
+					doomed, cancel := context.WithCancel(context.Background())
+					time.AfterFunc(time.Duration(number%20)*50*time.Microsecond, cancel)
+					_, _ = client.Put(doomed, incomplete, &struct{}{})
 				}
 				key, err := client.Put(context.Background(), incomplete, &struct{}{})
 				if err != nil {

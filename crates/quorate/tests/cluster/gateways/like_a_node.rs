@@ -64,6 +64,35 @@ async fn a_gateway_refuses_an_empty_transaction_in_another_project() {
     assert_eq!(outcome.expect_err("it has committed").code(), Code::PermissionDenied);
 }
 
+/// Bug 4762.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_call_is_refused_for_a_token_that_was_replaced_before_it_was_revoked() {
+    let rig = three_regions(|options| options.secure = true).await;
+    let install = |name| {
+        let created = rig.command(&format!("token create app{name} --access write --project test --json"));
+        let token = serde_json::from_str::<serde_json::Value>(&created).unwrap()["token"]
+            .as_str()
+            .unwrap()
+            .to_owned();
+        std::fs::write(rig.demo.dir().join("app.token"), &token).unwrap();
+        token
+    };
+    let mut token = install(0);
+    let flags = format!("--nodes {} --ca certs/ca.pem --token-file app.token", rig.node(UsEast).endpoint);
+    let (_gateway, endpoint) = start_ready(rig.demo.dir(), &flags).await;
+    let reading = tokio::spawn(async move {
+        let client = Client::new(&endpoint);
+        while !client.count(1).await.is_err_and(|it| it.code() == Code::Unauthenticated) {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    });
+    for name in 1..=3 {
+        let old = std::mem::replace(&mut token, install(name));
+        rig.command(&format!("token revoke {old}"));
+    }
+    assert!(!reading.is_finished(), "a call was refused");
+}
+
 /// Bug 3124. The project's burst covers about 2,700 groups.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_gateways_wide_commits_wait_for_their_projects_share() {
