@@ -8,7 +8,7 @@
 
 **The fix.** A checkpoint stores a hash of each group's project and namespace beside its state, which a bad block among the rows does not touch. Queries, transactions' checks and scans of other namespaces pass over the group. Its own are refused until an operator [gives the group up](../membership/giving-a-lost-group-up.md).
 
-**What is left.** A group has no stored owner if it has never had an entity, or has not been written since version 12. Any entity that can still be read first then stands in. Without one, the group holds up every project's queries until it is given up.
+**What is left.** A group has no stored owner if it has never had an entity, or has been neither written nor read by `quorate verify` since version 12. Any entity that can still be read first then stands in. Without one, the group holds up every project's queries until it is given up.
 
 **The tests.** `a_lost_group_stops_only_its_own_projects_queries`.
 

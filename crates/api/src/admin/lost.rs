@@ -7,10 +7,10 @@ use axum::Json;
 use axum::extract::{Path, State};
 use futures_util::future::try_join_all;
 use http::StatusCode;
-use quorate_entity::GivenUp;
+use quorate_entity::{GivenUp, version_of};
 use quorate_node::Node;
 use quorate_protocol::{GroupId, NodeId, Slot};
-use quorate_storage::Remains;
+use quorate_storage::{Reach, Remains};
 use serde::{Deserialize, Serialize};
 
 use super::{Answer, QUICK_TIMEOUT, Question, Refusal, ask, diverged, from_store, name_of, parse_group};
@@ -111,6 +111,10 @@ pub async fn empty(node: &Arc<Node>, group: GroupId) -> Answer<()> {
                 .await;
         }
         tokio::time::sleep(LOOK_EVERY).await;
+    }
+    let version = from_store(node, group, move |store| version_of(&store.view(group, Reach::Disk)?)).await?;
+    if version < Some(now) {
+        return Err("its copy has been repaired meanwhile".into());
     }
     tracing::warn!(%group, "an operator has given a lost group up, and it is empty now");
     diverged::overrule(node, group).await.map(drop)

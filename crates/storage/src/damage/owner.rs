@@ -2,15 +2,21 @@
 //!
 //! A checkpoint appends the group's [`Realm`] to its state in the family `groups`, where earlier versions do not look.
 
+use std::time::Duration;
+
 use quorate_entity::global::Realm;
 use quorate_entity::is_entity;
 use quorate_protocol::GroupId;
 
 use super::remains;
 use crate::engine::layout::{self, Family, State};
+use crate::group::lock::GroupLock;
+use crate::group::record::GroupRecord;
+use crate::group::write::GroupWrite;
 use crate::memory::change_set::GroupChanges;
+use crate::memory::usage::Class;
 use crate::parts::Parts;
-use crate::{Error, Result, Store};
+use crate::{Error, Result, Store, View};
 
 /// The realm that a checkpoint stores with a group's changes. A group has none until it has had a client's entity.
 pub fn after(parts: &Parts, group: GroupId, changes: &GroupChanges) -> Option<Realm> {
@@ -36,6 +42,25 @@ pub fn stored(parts: &Parts, group: GroupId) -> Option<Realm> {
 }
 
 impl Store {
+    /// Has the next checkpoint store the realm of a group that has none, since version 12 has last written it.
+    pub fn note_owner(&self, view: &View) -> Result<()> {
+        let (parts, group) = (&*self.parts, view.group());
+        if stored(parts, group).is_some() {
+            return Ok(());
+        }
+        let Some(realm) = Realm::of_group(group, view)? else { return Ok(()) };
+        parts.usage.wait_for_room(Class::Heavy, &parts.engine)?;
+        let (lock, GroupRecord { state, .. }) = GroupLock::acquire_record(parts, group)?;
+        // The group's shard may have been deleted since the view was taken.
+        if state.head.applied < view.head().applied {
+            return Ok(());
+        }
+        lock.commit(GroupWrite::default(), (Class::Heavy, Duration::ZERO), false, |memory, _| {
+            let changes = memory.active.touch(group.shard(parts.format.shards), group);
+            (changes.state, changes.realm) = (Some(state), Some(realm));
+        })
+    }
+
     /// Turns the failure to read a damaged group into `None`, if that group is known to lie outside the realm.
     pub fn unless_foreign<T>(&self, group: GroupId, realm: Realm, read: Result<T>) -> Result<Option<T>> {
         // Version 12 has stored no realms.
@@ -46,5 +71,52 @@ impl Store {
             Err(Error::GroupDamaged(_)) if is_foreign() => Ok(None),
             read => read.map(Some),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quorate_entity::pb::key::{PathElement, path_element::IdType};
+    use quorate_entity::{Commit, Mutation, Scope, pb, tenant_of};
+    use quorate_protocol::{Entry, Head, Slot, TxnId};
+
+    use super::*;
+    use crate::{Options, Reach};
+
+    #[test]
+    fn a_group_of_version_12_gets_an_owner_and_keeps_it_when_it_is_emptied() {
+        let options = Options { shards: 1, partitions: 1, cache_bytes: 16 << 20 };
+        let store = Store::open(crate::NOWHERE.as_ref(), &options).unwrap().0;
+        let write = |slot, operation| {
+            let given = pb::Mutation { operation: Some(operation), ..Default::default() };
+            let mutation = Mutation::new(Scope::new("mail", "").unwrap(), given, || 0).unwrap();
+            let (group, head) = (mutation.group, Head { applied: Slot(slot), ..Head::default() });
+            let txn =
+                Commit::new(TxnId([slot as u8; 16]), 1, 1, Default::default(), vec![mutation]).into_txn();
+            store.apply(group, &[Entry { txns: [txn].into(), ..Entry::default() }], head).unwrap();
+            store.checkpoint().unwrap();
+            store.view(group, Reach::Disk).unwrap()
+        };
+        let key = pb::Key {
+            partition_id: None,
+            path: vec![PathElement { kind: "K".into(), id_type: Some(IdType::Id(1)) }],
+        };
+        let view = write(
+            1,
+            pb::mutation::Operation::Upsert(pb::Entity { key: Some(key.clone()), ..Default::default() }),
+        );
+        let (engine, mut as_version_12) = (&store.parts.engine, rocksdb::WriteBatch::default());
+        let state = layout::encode(&view.record().state);
+        as_version_12.put_cf(engine.family(Family::Groups), layout::head_key(view.group()), state);
+        engine.db.write_without_wal(as_version_12).unwrap();
+        let is_of = |project: &str| {
+            stored(&store.parts, view.group())
+                .map(|it| it.overlaps(Realm::of_project(tenant_of(project.as_bytes()))))
+        };
+        assert_eq!(is_of("mail"), None);
+
+        store.note_owner(&view).and_then(|()| store.checkpoint()).unwrap();
+        write(2, pb::mutation::Operation::Delete(key));
+        assert_eq!(["mail", "shop"].map(is_of), [Some(true), Some(false)]);
     }
 }

@@ -56,7 +56,10 @@ pub fn survey(store: &Store, first: GroupId, last: GroupId, missing: &BTreeSet<G
     for group in BTreeSet::from_iter(
         found.into_iter().chain(missing.iter().copied().filter(|it| (first..=last).contains(it))),
     ) {
-        let examine = |view: View| Ok((sight(store, &view)?, store.check_indexes(&view)?));
+        let examine = |view: View| {
+            store.note_owner(&view)?;
+            Ok((sight(store, &view)?, store.check_indexes(&view)?))
+        };
         match unless_damaged(store.view(group, Reach::Sweep).and_then(examine))? {
             Some((sighting, has_right_indexes)) if !missing.contains(&group) => {
                 groups.push(sighting);
