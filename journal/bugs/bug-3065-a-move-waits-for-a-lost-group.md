@@ -1,7 +1,5 @@
 # Bug 3065: a move waits for a lost group
 
-**This bug is open.**
-
 **Who found it.** The simulator, with seed 1799448879022268 in three regions. An independent test of storage traced it.
 
 **How it showed.** A replica waits for a first copy after all faults have ended.
@@ -10,6 +8,7 @@
 
 An earlier reading blamed a missing excuse in `unsettled`. That was wrong.
 
-**What is left.** `can_catch_up` should count a target's votes only for itself. That changes a check, so it needs an independent confirmation.
+**The fix** is in the simulator, whose check asked for what the protocol never promised. `can_catch_up` no longer counts the votes of a move's target for that move's source. An independent review traced the seed again, and refused a wider rule that would have hidden them from other regions too.
+So one case is excused in which all of a group's bytes still exist. Without the move, that group is lost just the same. The manual now says to keep the source's folder.
 
-**The tests.** `known_issue_3065_a_move_ends_beside_a_lost_group`, which is expected to fail.
+**The test** is `a_move_ends_beside_a_lost_group`.

@@ -58,7 +58,7 @@ fn a_rebooted_node_recovers_beside_a_slow_region() {
 fn seed_passes(issue: u32, quorum: Quorum, seed: u64) {
     let sweep = Sweep { seeds: seed..seed + 1, threads: 1, without: None, most_failures: 1 };
     if let Some((_, failure)) = sweep.random_runs_for(quorum).failures.into_iter().next() {
-        panic!("known issue {issue}: {failure}");
+        panic!("bug {issue}: {failure}");
     }
 }
 
@@ -68,9 +68,9 @@ fn a_node_recovers_beside_a_slow_region_and_a_lost_group() {
     seed_passes(2534, Quorum::SEVEN, 1_799_448_972_009_464);
 }
 
+/// Bug 3065.
 #[test]
-#[should_panic(expected = "known issue 3065: no recovery")]
-fn known_issue_3065_a_move_ends_beside_a_lost_group() {
+fn a_move_ends_beside_a_lost_group() {
     seed_passes(3065, Quorum::THREE, 1_799_448_879_022_268);
 }
 

@@ -277,3 +277,27 @@ async fn verify_and_status_report_a_group_of_which_no_disk_has_anything_left() {
     assert!(String::from_utf8(rig.try_command("status").stdout).unwrap().contains("has damaged groups"));
     can_be_given_up(&rig).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_sound_copy_that_cannot_catch_up_is_saved_when_its_group_is_given_up() {
+    let rig = with_idle_groups(1, 5000, |_| {}).await;
+    let (bytes, stale, others) = (sample(&rig, 1).await, Region::EuEast, &Region::ALL[..4]);
+    to_nodes(&rig, &[stale], |node| Fault::Kill { node }).await;
+    preload(&rig, [(1, 3, 10)].into_iter()).await;
+    for &region in others {
+        let part = vec![key(&[("Idle", 1), ("Part", 3)])];
+        insist(async || rig.client(region).lookup(STRONG, part.clone()).await).await;
+        // An apply becomes durable with its node's next vote.
+        insist(async || rig.client(region).mark(region.index() as i64 + 1, 1).await).await;
+    }
+    for &region in others {
+        to_nodes(&rig, &[region], |node| Fault::Restart { node }).await;
+        rig.await_start(region).await;
+        to_nodes(&rig, &[region], |node| Fault::Kill { node }).await;
+        rig.delete_old_log(region);
+        flip_in_blob(&rig, region, &bytes);
+    }
+    rig.mend().await;
+    can_be_given_up(&rig).await;
+    assert!(fs::read_dir(rig.node(stale).data.join("diverged")).unwrap().count() > 0);
+}

@@ -375,11 +375,15 @@ fn keepers(world: &World, group: GroupId, regions: RegionSet) -> Vec<Node> {
 /// the highest ballot.
 fn can_catch_up(world: &World, group: GroupId, node: Node, sources: &[Node], votes_count: bool) -> bool {
     let copies = || sources.iter().filter_map(|&source| world.disk(source).groups.get(&group));
+    // No link joins a move's source to its target, and the target gives no promise that could carry its votes (bug 3065).
+    let target = world.node_for(world.shard_of(group), node.region());
+    let voters = || sources.iter().filter(|&&source| source == node || source != target);
+    let voted = || voters().filter_map(|&source| world.disk(source).groups.get(&group));
     let entries = world.oracle.logs.get(&group).into_iter().flat_map(|log| &log.entries);
     (1..).map(Slot).zip(entries).skip(world.disk(node).applied(group).0 as usize).all(
         |(slot, (chosen, _))| {
             let votes =
-                copies().flat_map(|copy| copy.undecided()).filter(|vote| vote.slot == slot && votes_count);
+                voted().flat_map(|copy| copy.undecided()).filter(|vote| vote.slot == slot && votes_count);
             copies().any(|copy| copy.has_logged(slot))
                 || votes.max_by_key(|vote| vote.ballot).is_some_and(|vote| vote.entry == *chosen)
         },
