@@ -72,3 +72,29 @@ impl GivenUp {
         rows
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use quorate_protocol::{GroupId, TxnId};
+
+    use super::*;
+    use crate::{Holder, MemoryRows, Position};
+
+    #[test]
+    fn only_what_other_groups_rely_on_is_kept() {
+        let (mut state, other) = (GivenUp::new(9, 9), GroupId([1; 16]));
+        let [committed, undecided] = [1, 2].map(|id| TxnId([id; 16]));
+        for (txn, commit) in [(committed, Some((5, crate::Fingerprint::of(&[])))), (undecided, None)] {
+            let holder = Holder { txn, begun: 1, primary: GroupId::default(), tenant: Default::default() };
+            state.offer(&layout::record_row(txn), &Record { holder, others: vec![other], commit }.encode());
+        }
+        let (mark, letter) = (layout::mark_row(other), layout::outbox_row(other, Position::default()));
+        for key in [&mark, &letter, &layout::intent_row(0), &layout::kind_prefix("User").to_vec()] {
+            state.offer(key, b"row");
+        }
+        let rows = MemoryRows(state.into_rows(Slot(3)));
+        assert!(rows.0.keys().eq([&layout::record_row(committed)[..], layout::HEAD, &mark, &letter]));
+        let unfinished = Head::load(&rows).unwrap().unwrap().unfinished.unwrap();
+        assert_eq!((unfinished.records, unfinished.outbox.unwrap().letters), (vec![committed], 1));
+    }
+}

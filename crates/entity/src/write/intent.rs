@@ -222,7 +222,7 @@ impl Record {
         codec::decode(FORMAT, value, RECORD.0)
     }
 
-    pub(super) fn encode(&self) -> Bytes {
+    pub(crate) fn encode(&self) -> Bytes {
         codec::encode(FORMAT, self)
     }
 }

@@ -249,6 +249,9 @@ impl Backups {
         });
         let (chain, left_out, trouble) = working.await?;
         let progress = Progress { firm: Appended(firm.min(chain.time())), ..Progress::of(&chain, trouble) };
+        // A sweep that is held up must not be asked to go on at once.
+        let progress =
+            Progress { is_sweeping: chain.sweep().is_some_and(|next| !left_out.contains(&next)), ..progress };
         *followed =
             Followed { chain: Some((settings, chain, left_out)), asked: Some(Instant::now()), damage: None };
         Ok(progress)
@@ -381,11 +384,29 @@ impl Round<'_> {
         let why = match view {
             Some(view) if self.draft.save(self.node.store(), &view, how)? => return Ok(true),
             Some(_) => "has entries that are no longer in the log",
+            None if self.has_all_of(group) => {
+                self.left_out.insert(group);
+                return Ok(false);
+            }
             None => "cannot be read",
         };
         self.left_out.insert(group);
         self.trouble.get_or_insert_with(|| format!("group {group} {why}"));
         Ok(false)
+    }
+
+    /// Whether the chain has every write of a group that cannot be read. Such a group holds up only the sweep, so that its last
+    /// image does not expire.
+    fn has_all_of(&self, group: GroupId) -> bool {
+        let (node, chain) = (self.node, self.draft.chain());
+        let look = move |driver: &quorate_worker::Driver| driver.look(|host, _| host.has_applied_all(group));
+        chain.earliest().is_some()
+            && node.control().block_on(node.workers().on_shard(self.ask.shard, look))
+            && node
+                .store()
+                .latest_states(group)
+                .is_ok_and(|states| states.iter().any(|&it| chain.has(group, it)))
+            && !node.store().unfinished_groups(node.workers().options().partition_of(group)).contains(&group)
     }
 
     /// A view of each group that a majority has confirmed, and that has all that was known at the barrier. The map is left out: it

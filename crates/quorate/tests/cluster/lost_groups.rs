@@ -11,6 +11,7 @@ use quorate_lab::Region::{UsCentral, UsEast, UsWest};
 use quorate_protocol::{Disk, GroupId};
 use tempfile::TempDir;
 
+use crate::build::{Op, filter, int, join, value};
 use crate::client::{Client, key, pb, put_noise};
 use crate::divergence::{TALLY, group as tallys_group, kill_and_open};
 use crate::open::{STRONG, all_of, connect, insist, three_regions};
@@ -119,7 +120,7 @@ async fn a_group_that_is_given_up_neither_repeats_nor_denies_an_earlier_commit()
     let (server, write) = (Server::start(folder.path(), &[]), vec![put_noise(1, 9, 1)]);
     let client = Client::new(&server.address);
     let transaction = insist(async || client.begin().await).await;
-    insist(async || client.commit(Some(transaction.clone()), write.clone()).await).await;
+    let known = insist(async || client.commit(Some(transaction.clone()), write.clone()).await).await;
     let server = lose_a_group(folder.path(), server).await;
     quorate(folder.path(), &format!("{GIVE_UP} --accept-data-loss")).unwrap();
     let client = Client::new(&server.address);
@@ -128,12 +129,17 @@ async fn a_group_that_is_given_up_neither_repeats_nor_denies_an_earlier_commit()
         tonic::Code::Unknown
     );
     client.rollback(transaction).await.unwrap_err();
+    let root = filter("__key__", Op::HasAncestor, value(pb::value::ValueType::KeyValue(key(&[("Idle", 1)]))));
+    let since = filter("__version__", Op::GreaterThan, int(known.mutation_results[0].version));
+    let filter = Some(join(pb::composite_filter::Operator::And, vec![root, since]));
+    let deleted = client.query(None, pb::Query { filter, ..all_of("__deleted__") }).await;
+    assert_eq!(deleted.unwrap_err().code(), tonic::Code::OutOfRange);
     assert_eq!(insist(async || count(&server, "test", "Part").await).await, 0);
 }
 
+/// Bug 3609.
 #[tokio::test]
-#[should_panic(expected = "known issue 3609:")]
-async fn known_issue_3609_a_backup_goes_on_beside_a_lost_group() {
+async fn a_backup_goes_on_beside_a_lost_group_and_brings_it_back() {
     let folder = TempDir::new().unwrap();
     let (folder, url) = (folder.path(), format!("file://{}/backup", folder.path().display()));
     let server = Server::start(folder, &[]);
@@ -142,7 +148,7 @@ async fn known_issue_3609_a_backup_goes_on_beside_a_lost_group() {
     let server = lose_a_group(folder, server).await;
     let client = Client::new(&server.address);
     insist(async || client.commit(None, (1..=40).map(|id| set("Account", id, 1)).collect()).await).await;
-    quorate(folder, "backup wait").expect("known issue 3609: it stands still");
+    quorate(folder, "backup wait").unwrap();
     let restored = Server::start(folder, &["--dir", "new", "--restore-from", &url]);
     assert_eq!(
         insist(async || sum(&Client::new(&restored.address), STRONG, "Account", 1..=40).await).await,
