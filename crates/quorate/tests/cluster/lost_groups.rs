@@ -106,8 +106,11 @@ async fn an_export_names_a_lost_group_and_ends_once_that_is_given_up() {
     drop(server);
     let server = Server::start(folder, &[]);
     assert_eq!(insist(async || count(&server, "test", "Part").await).await, 0);
-    quorate(folder, export).unwrap();
+    // The group has no state at the time at which the export began.
+    assert!(quorate(folder, export).unwrap_err().contains("--group-by-group"));
+    quorate(folder, &format!("{export} --group-by-group")).unwrap();
     assert_eq!(sound("all"), 20);
+    assert_eq!(quorate(folder, "export --project test").unwrap().lines().count(), 20);
     // The running time has fallen back in the crash.
     eventually("it is written", async || quorate(folder, "put Idle/1/Part/2 --project test").is_ok()).await;
     assert!(quorate(folder, &format!("{GIVE_UP} --accept-data-loss")).unwrap_err().contains("not lost"));
