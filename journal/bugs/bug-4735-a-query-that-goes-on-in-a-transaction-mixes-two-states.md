@@ -6,8 +6,9 @@
 
 **The cause.** Python asks for each batch in whichever transaction is open then. A transaction's query shows that transaction's state, whatever its cursor came from.
 
-**The fix.** **This bug is open.** Demanding that the earlier batches still hold would abort, at every try, a job that changes what it has read, with a transaction for each page.
+**The fix.** Such a batch follows the rule of bug 415: either the earlier state has the same batch, or the transaction's state has the same earlier batches. Otherwise it gets `ABORTED`.
+The earlier state is read at the version in the cursor, since its snapshot may have ended with its transaction. Demanding only the second would have aborted every job that changes what it has read.
 
-**The test.** `known_issue_4735_a_query_that_goes_on_in_a_transaction_shows_one_state`, which is expected to fail.
+**The test.** `a_query_that_goes_on_in_a_transaction_shows_one_state_or_is_aborted`.
 
-**The cost.** None.
+**The cost.** A batch in another state is read two or three times. A job that changes what it has read is aborted once the history no longer has its first state, as it is outside transactions.

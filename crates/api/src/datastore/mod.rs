@@ -3,6 +3,7 @@
 mod batches;
 mod caller;
 mod commit;
+mod continued;
 mod cut;
 mod effect;
 mod envelope;

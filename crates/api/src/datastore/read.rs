@@ -102,7 +102,15 @@ impl Call<'_> {
         wanted: Wanted,
         may_defer: bool,
     ) -> Result<Bytes, Status> {
-        match self.try_read_within(handle, wanted, may_defer).await {
+        let continued = match &wanted {
+            Wanted::Groups(reads) => reads.first().filter(|(_, read)| read.may_be_new()).cloned(),
+            Wanted::Query(_) => None,
+        };
+        let result = match (self.try_read_within(handle, wanted, may_defer).await, continued) {
+            (Ok(body), Some(read)) => Box::pin(self.tie_to_earlier_batches(read, body)).await,
+            (result, _) => result,
+        };
+        match result {
             Err(error) if error.code() == Code::Aborted && !self.close(handle, TxnStatus::Abandoned) => {
                 Err(self.refuse_read(handle).await)
             }

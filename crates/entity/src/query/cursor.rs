@@ -50,7 +50,7 @@ pub struct Continuation {
     /// As [`Reply::write_note`](crate::Reply::write_note) left it, and otherwise all zeros.
     pub note: CursorNote,
     /// The version of the state that the last batch showed.
-    pub(super) version: u64,
+    pub version: u64,
     /// The last request's limit, and how many results its batch had.
     pub(super) limit: Option<(usize, usize)>,
     /// The query's end, which the Python client sends only with its first request.

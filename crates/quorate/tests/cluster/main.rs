@@ -10,6 +10,7 @@ mod bench;
 mod client;
 mod copies;
 mod creation;
+mod cursors;
 mod decay;
 mod demo;
 mod devices;

@@ -1,6 +1,5 @@
 //! Bugs that are open. Each test asserts the right behaviour, and is expected to fail.
 
-mod cursors;
 mod gateways;
 mod ids;
 mod newcomers;

@@ -10,10 +10,15 @@ fn part(number: i64) -> pb::Key {
     key(&[("Tally", 1), ("Part", number)])
 }
 
+fn large(number: i64) -> pb::Mutation {
+    write(pb::Entity {
+        key: Some(part(number)),
+        properties: [("body".into(), crate::build::filler(1_000_000))].into(),
+    })
+}
+
 /// Reads the first batch of parts 1 to 6, renames part 1 to 9, and returns the batch's cursor.
 async fn read_a_batch_and_rename(client: &Client, how: Option<ConsistencyType>) -> prost::bytes::Bytes {
-    let properties = [("body".to_owned(), crate::build::filler(1_000_000))];
-    let large = |number| write(pb::Entity { key: Some(part(number)), properties: properties.clone().into() });
     client.commit(None, (1..=6).map(large).collect()).await.unwrap();
     let batch = client.batch_as(how, 1, Default::default()).await.unwrap();
     let deletion = crate::build::mutation(pb::mutation::Operation::Delete(part(1)));
@@ -38,14 +43,26 @@ async fn known_issue_4731_a_snapshot_query_from_a_stored_cursor_does_not_go_back
     assert!(page.map_or(true, shows_the_new_name), "known issue 4731: it lacks what a lookup has shown");
 }
 
+/// Bug 4735. A job that changes only what it has read can still take each batch in another transaction.
 #[tokio::test]
-#[should_panic(expected = "known issue 4735:")]
-async fn known_issue_4735_a_query_that_goes_on_in_a_transaction_shows_one_state() {
+async fn a_query_that_goes_on_in_a_transaction_shows_one_state_or_is_aborted() {
     let folder = TempDir::new().unwrap();
     let server = Server::start(folder.path(), &[]);
     let client = Client::new(&server.address);
+    let within = |transaction| Some(ConsistencyType::Transaction(transaction));
     let cursor = read_a_batch_and_rename(&client, None).await;
-    let rest =
-        client.batch_as(Some(ConsistencyType::Transaction(client.begin().await.unwrap())), 1, cursor).await;
-    assert!(!rest.is_ok_and(shows_the_new_name), "known issue 4735: the query has shown both names");
+    let rest = client.batch_as(within(client.begin().await.unwrap()), 1, cursor).await;
+    assert_eq!(rest.map(shows_the_new_name).map_err(|it| it.code()), Err(tonic::Code::Aborted));
+
+    client.commit(None, (10..=15).map(large).collect()).await.unwrap();
+    let (mut cursor, mut sizes) = (prost::bytes::Bytes::new(), Vec::new());
+    for _ in 0..4 {
+        let transaction = client.begin().await.unwrap();
+        let batch = client.batch_as(within(transaction.clone()), 1, cursor).await.unwrap();
+        sizes.push(batch.entity_results.len());
+        let emptied = batch.entity_results.into_iter().map(|it| upsert(it.entity.unwrap().key.unwrap()));
+        client.commit(Some(transaction), emptied.collect()).await.unwrap();
+        cursor = batch.end_cursor;
+    }
+    assert_eq!(sizes, [3, 4, 3, 2]);
 }
