@@ -38,9 +38,6 @@ func (e *Exam) calmSpell(ctx context.Context) time.Duration {
 // judgeService holds an ordinary group's record against every calm spell.
 func (e *Exam) judgeService(group *load.Group) {
 	for _, span := range e.calmSpells {
-		for _, op := range group.Ops() {
-			op.InCalm = op.InCalm || op.Global && op.Call >= span.From && op.Last().At <= span.To
-		}
 		e.report(group, judge.Served(group.Ops(), span, load.LongTimeout))
 	}
 }

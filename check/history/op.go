@@ -66,9 +66,7 @@ type Op struct {
 	// Library names the client library that a commit without an id has imitated, if any.
 	Library string `json:"library,omitempty"`
 	// Global marks a query without an ancestor, which cannot keep an absent replica's failed write from applying later.
-	// InCalm says that no replica was absent.
 	Global bool `json:"global,omitempty"`
-	InCalm bool `json:"in_calm,omitempty"`
 	// Loose marks a read of a bank that is in no transaction and has no read_time. Each branch may be of another moment.
 	Loose bool `json:"loose,omitempty"`
 	// ReadTime is the read_time of its requests, and ReplyTime that of its only reply. Like versions, they are in microseconds.

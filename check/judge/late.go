@@ -50,7 +50,7 @@ func (run *serial) checkMissedWrites(ops []*history.Op) *Violation {
 		}
 		ended := lastChance(write)
 		for _, read := range ops {
-			counts := read.Kind == history.Read && (!read.Global || read.InCalm) && read.Call-int64(fence) > ended && read.Success() != nil
+			counts := read.Kind == history.Read && read.Call-int64(fence) > ended && read.Success() != nil
 			if counts && run.position[read] <= n && run.lastShowing(read, len(run.writes)) == n {
 				return broken(NoLateWrites, "The write applied although this read, over eight seconds after its failure, had missed it.", write, read)
 			}

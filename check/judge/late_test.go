@@ -28,19 +28,18 @@ func TestAWriteInDoubtMayNotUndoOneThatWasSentLater(t *testing.T) {
 func TestAWriteInDoubtMayNotApplyOnceALateReadHasMissedIt(t *testing.T) {
 	late := int64(Margin+fence) + 2
 	for _, c := range []struct {
-		began                 int64
-		global, inCalm, legal bool
+		began         int64
+		global, legal bool
 	}{
 		{began: late - 1, legal: true},
 		{began: late},
-		{began: late, global: true, legal: true},
-		{began: late, global: true, inCalm: true},
+		{began: late, global: true},
 	} {
 		draft := write(0, 1, history.Unavailable, nil, cells{"x": 1})
 		draft.ID, draft.Adds = 1, cells{history.Count: 1}
 		miss := read(c.began, late+1, cells{"x": history.Absent})
 		audit := read(late+2, late+3, cells{"x": 1, history.Count: 1})
-		miss.Global, miss.InCalm, audit.Log = c.global, c.inCalm, []int64{1}
+		miss.Global, audit.Log = c.global, []int64{1}
 		if violation := Group([]*history.Op{draft, miss, audit}, false); (violation == nil) != c.legal {
 			t.Errorf("%+v: got %v", c, violation)
 		}

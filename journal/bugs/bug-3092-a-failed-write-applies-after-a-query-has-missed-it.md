@@ -1,13 +1,18 @@
 # Bug 3092: a failed write applies after a query has missed it
 
-**This bug is open.**
-
 **Who found it.** An independent audit of the documents and the journal, at `729cc945`.
 
 **How it showed.** Only their leader had voted for some commits when their calls ended. Eight seconds later a query without an ancestor missed them, and they applied once the leader was back. By the documents, a read-write transaction's read can miss them too, and a failed write can undo one that was sent up to 5 s after its call ended.
 
 **The cause.** Since [bug 774](bug-774-a-late-write-leaves-a-cache-stale.md) a current read of a group fences an absent leader. These two sorts of read do not.
 
-**What is left.** No fix has been tried yet. They could fence it too.
+**The fix.** A read-write transaction's read fences as any current read does.
 
-**The test** is `known_issue_3092_a_failed_commit_that_a_query_without_an_ancestor_has_missed_never_applies`, which is expected to fail. It covers the query.
+A query without an ancestor cannot name its groups. If some region's votes have been unknown for 2 s, it closes the present time instead, unless one of the last 2 s is closed. That bars the absent region's proposals in whole shards.
+The closes in the background would not do, since they lag by over 10 s. Closing for every query would cost a healthy cluster a round to its farthest region.
+
+**The tests** are the script `late/a_write_that_a_transaction_has_missed_never_applies`, and `a_failed_commit_that_a_query_without_an_ancestor_has_missed_never_applies`. The simulator and the check no longer excuse either sort of read.
+
+**The cost.** While a region is absent, a transaction's first read of a group that it has led waits for an empty entry. Queries take one more round trip and a sync every 2 s, and need a confirmed clock. We have not measured that.
+
+**What remains.** The query's part needs version 13, and has the gap of every closed time (bug 4590). It also misses proposals that only a replaced disk has, or whose leader had closed a time ahead of the other clocks.

@@ -6,7 +6,7 @@
 
 **The cause.** That request is byte for byte the library's own request for the next batch, which must show the first batch's state.
 
-**The fix.** **This bug is open.** Treating it as a current read is treated would abort long snapshot scans of busy groups, which work today.
+**The fix.** **This bug is open.** Treating it as a current read is treated would abort long snapshot scans of busy groups, which work today. Trying that first, and falling back to the old state, would still go backwards, and would no longer show a scan its first state.
 
 **The test.** `known_issue_4731_a_snapshot_query_from_a_stored_cursor_does_not_go_backwards`, which is expected to fail.
 

@@ -277,10 +277,11 @@ impl<'a> Gather<'a> {
             reserved: false,
         };
         let logs = self.router.settler(deadline);
+        let clock = &self.router.clock;
         async move {
             loop {
                 let answer = match node == peers.me {
-                    true => peers.worker.gather(&request, &logs, deadline).await,
+                    true => peers.worker.gather(&request, &logs, clock.wall.surely_passed(), deadline).await,
                     false => WorkerRequest::Gather(request.clone()).ask(&peers.client, node, deadline).await,
                 };
                 let Ok(Gathering::Locked(intents)) = answer else { return answer };

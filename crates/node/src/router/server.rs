@@ -87,7 +87,13 @@ impl Router {
                 let mut _permit = None;
                 let gathering = async {
                     _permit = Some(self.admit(forwarded(request.query.tenant()), false).await?);
-                    Box::pin(self.worker().gather(&request, &self.settler(deadline), deadline)).await
+                    Box::pin(self.worker().gather(
+                        &request,
+                        &self.settler(deadline),
+                        self.clock.wall.surely_passed(),
+                        deadline,
+                    ))
+                    .await
                 };
                 if let Some(answer) = responder.unless_abandoned(gathering).await {
                     let bytes = if let Ok(Gathering::Done(it) | Gathering::Dated(it, _)) = &answer {

@@ -119,6 +119,14 @@ impl Host {
         self.env.owners.of(id).or_else(|| self.groups.busy(id)?.owner()).is_some_and(|owner| owner != tenant)
     }
 
+    /// Whether an absent region may hold a proposal that is older than `age`, and that no barrier would show.
+    pub fn may_miss_proposals(&self, now: Instant, shard: Shard, age: Duration) -> bool {
+        self.replicas
+            .get(shard)
+            .and_then(|it| it.proposals_known_until(&self.env))
+            .is_none_or(|it| now.since(it) > age)
+    }
+
     /// Begins a barrier, unless this node has no replica of the shard.
     pub fn begin_barrier(&mut self, now: Instant, shard: Shard) -> Option<ShardBarrier> {
         self.begin(now);

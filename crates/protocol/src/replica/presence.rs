@@ -27,6 +27,11 @@ impl Replica {
         times[env.quorum().spare()]
     }
 
+    /// It knows of every proposal that any region made before this time.
+    pub fn proposals_known_until(&self, env: &Env) -> Option<Instant> {
+        self.known_of_each(env).into_iter().min().flatten()
+    }
+
     fn known_of_each(&self, env: &Env) -> PerRegion<Option<Instant>> {
         env.quorum().each(|region| self.votes_known_until(env, region, self.incarnation(region)))
     }

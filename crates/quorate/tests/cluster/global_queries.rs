@@ -2,6 +2,7 @@
 
 mod checks;
 mod freshness;
+mod late_writes;
 mod neighbours;
 
 use std::collections::BTreeMap;

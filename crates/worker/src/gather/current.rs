@@ -27,6 +27,8 @@ const READ_AFTER: Duration = Duration::from_millis(400);
 const MAX_READ: Duration = Duration::from_millis(600);
 /// A node that has not applied the end of a settled transaction by then leaves the query to another region.
 const APPLIED_WITHIN: Duration = Duration::from_millis(200);
+/// A query need not know of proposals that were made less than this long before it, as a read of one group need not.
+const GRACE: Duration = Duration::from_secs(2);
 /// So many of a partition's groups are read or confirmed at once. If more need a read, another region is quicker.
 const GROUPS_AT_ONCE: usize = 256;
 
@@ -111,6 +113,30 @@ impl Worker {
             unless_any(driver.close(&shards, time, LOOK_EVERY, may_wait()).await)
         });
         closing.await.map(drop)
+    }
+
+    /// Keeps the old proposals of absent regions from applying after a query has missed them. A query cannot name its groups,
+    /// and so cannot fence them one by one. It closes the present time instead, which a confirmed clock must give as `now`.
+    pub(super) async fn bar_the_absent(
+        &self,
+        held: &BTreeMap<Partition, Held>,
+        now: Option<u64>,
+    ) -> Declining<()> {
+        let barring = self.on_partitions(held.clone(), move |_, driver, held| async move {
+            let lately = now.map_or(u64::MAX, |now| now.saturating_sub(GRACE.as_micros() as u64));
+            let is_in_doubt = |host: &Host, shard| {
+                host.closed_until(shard) < lately
+                    && host.may_miss_proposals(crate::boot_clock(), shard, GRACE)
+            };
+            let shards = Vec::from_iter(
+                held.shards.into_keys().filter(|&it| driver.look(|host, _| is_in_doubt(host, it))),
+            );
+            match now {
+                Some(now) => unless_any(driver.close(&shards, now, LOOK_EVERY, may_wait()).await),
+                None => unless_any(shards),
+            }
+        });
+        barring.await.map(drop)
     }
 
     /// A time that all these shards have closed. If a query of this footprint `may_lag`, it is 0 unless they have applied all that they know of.

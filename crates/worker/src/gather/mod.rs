@@ -126,10 +126,11 @@ impl Worker {
         &self,
         request: &GatherRequest,
         logs: &impl Logs,
+        now: Option<u64>,
         deadline: Instant,
     ) -> Result<Gathering, AttemptError> {
         self.check_in_service()?;
-        Ok(self.try_gather(request, logs, deadline).await?.unwrap_or_else(Gathering::Declined))
+        Ok(self.try_gather(request, logs, now, deadline).await?.unwrap_or_else(Gathering::Declined))
     }
 
     /// Lets a session go before it expires.
@@ -142,6 +143,7 @@ impl Worker {
         &self,
         request: &GatherRequest,
         logs: &impl Logs,
+        now: Option<u64>,
         deadline: Instant,
     ) -> Result<Declining<Gathering>, AttemptError> {
         macro_rules! or_decline {
@@ -176,6 +178,9 @@ impl Worker {
             None if may_lag => Knowledge::Needless,
             None => Knowledge::Barrier,
         };
+        if knowledge == Knowledge::Barrier && self.closes_times() {
+            or_decline!(self.bar_the_absent(&held, now).await);
+        }
         let mut until = match closing {
             Some(time) => time,
             None if frozen.is_some() => 0,

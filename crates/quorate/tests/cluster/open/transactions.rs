@@ -4,52 +4,16 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use quorate_lab::Fault;
-use quorate_lab::Region::{EuEast, EuWest, UsCentral, UsEast, UsWest};
-use tokio::time::{sleep, timeout};
+use quorate_lab::Region::{EuEast, EuWest, UsEast, UsWest};
+use tokio::time::timeout;
 use tonic::Code;
 
-use super::{all_of, connect, ever, insist, outside_a_transaction, three_regions};
+use super::{connect, ever, insist, outside_a_transaction, three_regions};
 use crate::build::increment;
 use crate::client::{key, pb, upsert};
 use crate::divergence::{TALLY, plant, with_one_mark};
-use crate::recovery::to_nodes;
 use crate::rig::{eventually, metric};
 use crate::spanning::{set, sum};
-
-/// Only the leader has voted for these commits, and it is away during the query.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue 3092:")]
-async fn known_issue_3092_a_failed_commit_that_a_query_without_an_ancestor_has_missed_never_applies() {
-    // Five seconds after a cancellation, and three more before a read counts, as `docs/guarantees.md` says.
-    const MARGIN: Duration = Duration::from_secs(8);
-    let rig = three_regions(|_| {}).await;
-    let (leader, reader) = (rig.client(UsEast), rig.client(UsWest));
-    let appears = ever(async |round| {
-        let (late, users) = (format!("Late{round}"), 16 * round..16 * (round + 1));
-        let put = async |user, kind: &str| {
-            leader.commit(None, vec![upsert(key(&[("User", user), (kind, 1)]))]).await
-        };
-        let write_all =
-            || join_all(users.clone().map(async |user| insist(async || put(user, "Other").await).await));
-        let count =
-            async || insist(async || reader.query(None, all_of(&late)).await).await.entity_results.len();
-        write_all().await;
-        write_all().await;
-        rig.inject(Fault::Dark { region: UsEast }).await;
-        _ = timeout(Duration::from_secs(1), join_all(users.clone().map(|user| put(user, &late)))).await;
-        // What the links hold up is lost with their ends.
-        to_nodes(&rig, &[UsEast, UsCentral, UsWest], |node| Fault::Kill { node }).await;
-        to_nodes(&rig, &[UsCentral, UsWest], |node| Fault::Start { node }).await;
-        sleep(MARGIN).await;
-        let before = count().await;
-        rig.mend().await;
-        write_all().await;
-        count().await > before
-    })
-    .await;
-    drop(rig);
-    assert!(!appears, "known issue 3092: failed commits applied after a query had missed them");
-}
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "known issue 3070:")]

@@ -1,0 +1,43 @@
+//! A write that has failed never applies once a query has missed it.
+
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use quorate_lab::Fault;
+use quorate_lab::Region::{UsCentral, UsEast, UsWest};
+use tokio::time::{sleep, timeout};
+
+use crate::client::{key, pb, upsert};
+use crate::open::{all_of, insist, three_regions};
+use crate::recovery::to_nodes;
+
+/// Bug 3092. Only the leader has voted for these commits, and it is away during the query.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_failed_commit_that_a_query_without_an_ancestor_has_missed_never_applies() {
+    // Five seconds after a cancellation, and three more before a read counts, as `docs/guarantees.md` says.
+    const MARGIN: Duration = Duration::from_secs(8);
+    let rig = three_regions(|_| {}).await;
+    let (leader, reader) = (rig.client(UsEast), rig.client(UsWest));
+    let (late, users) = ("Late", 1..=32);
+    let put =
+        async |user, kind: &str| leader.commit(None, vec![upsert(key(&[("User", user), (kind, 1)]))]).await;
+    let write_all =
+        || join_all(users.clone().map(async |user| insist(async || put(user, "Other").await).await));
+    let count = async || insist(async || reader.query(None, all_of(late)).await).await.entity_results.len();
+    write_all().await;
+    write_all().await;
+    // This gives the leader's entries a floor that no close in the background passes for ten seconds.
+    let version = insist(async || put(1, "Other").await).await.mutation_results[0].version;
+    let at = Some(pb::read_options::ConsistencyType::ReadTime(quorate_entity::timestamp(version as u64)));
+    insist(async || leader.query(at.clone(), all_of(late)).await).await;
+    rig.inject(Fault::Dark { region: UsEast }).await;
+    _ = timeout(Duration::from_secs(1), join_all(users.clone().map(|user| put(user, late)))).await;
+    // What the links hold up is lost with their ends.
+    to_nodes(&rig, &[UsEast, UsCentral, UsWest], |node| Fault::Kill { node }).await;
+    to_nodes(&rig, &[UsCentral, UsWest], |node| Fault::Start { node }).await;
+    sleep(MARGIN).await;
+    let before = count().await;
+    rig.mend().await;
+    write_all().await;
+    assert_eq!(count().await, before, "failed commits applied after a query had missed them");
+}
