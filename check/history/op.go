@@ -65,7 +65,7 @@ type Op struct {
 	Excuse Excuse `json:"excuse,omitempty"`
 	// Library names the client library that a commit without an id has imitated, if any.
 	Library string `json:"library,omitempty"`
-	// Global marks a query without an ancestor, which cannot keep an absent replica's failed write from applying later.
+	// Global marks a query without an ancestor.
 	Global bool `json:"global,omitempty"`
 	// Loose marks a read of a bank that is in no transaction and has no read_time. Each branch may be of another moment.
 	Loose bool `json:"loose,omitempty"`
