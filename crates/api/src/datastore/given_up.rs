@@ -82,10 +82,10 @@ impl Drop for Running<'_> {
 }
 
 impl Call<'_> {
-    /// [`Call::commit`] for a client that has called this node itself.
+    /// [`Call::commit`] for a client that has called this node itself, and names no transaction.
     pub(super) async fn commit_unless_a_copy(&self, writes: Writes, size: usize) -> Result<Message, Status> {
         let caller = self.caller.clone();
-        if self.handle.is_some() || !caller.library.resends_when_late() || writes.mutations.is_empty() {
+        if !caller.library.resends_when_late() || writes.mutations.is_empty() {
             return self.commit(writes, size).await;
         }
         let (content, writes) =

@@ -14,6 +14,7 @@ mod gateway;
 mod given_up;
 mod global;
 mod ids;
+mod in_progress;
 mod indexes;
 mod library;
 mod lifecycle;
@@ -108,6 +109,7 @@ pub struct Datastore {
     /// Judges the tokens of calls that other nodes pass on, if this node takes tokens.
     keeper: Option<Arc<Keeper>>,
     given_up: Arc<given_up::GivenUp>,
+    commits: in_progress::CommitsInProgress,
 }
 
 /// One call, and what all methods need to know of it.
@@ -161,6 +163,7 @@ impl Datastore {
                 places_for_rollbacks,
                 keeper,
                 given_up: Arc::clone(&given_up),
+                commits: Default::default(),
             });
             tokio::task::spawn_local(datastore.clone().keep_expiring());
             datastore
@@ -479,6 +482,10 @@ impl Call<'_> {
                 Ok(Message::of(&pb::BeginTransactionResponse { transaction }))
             }
             // Boxed, so that no call's task has room for another method.
+            Action::Commit(writes) if self.handle.is_some() => {
+                let _in_progress = self.datastore.commits.begin(writes.id, self.deadline).await;
+                Box::pin(self.commit(writes, size)).await
+            }
             Action::Commit(writes) => Box::pin(self.commit_unless_a_copy(writes, size)).await,
             Action::Global(query, options) => Box::pin(self.read(Wanted::Query(query), options)).await,
             Action::Index(call) => Box::pin(self.manage_indexes(*call)).await,

@@ -17,6 +17,7 @@ use super::effect::{cause_of, left_in_doubt, no_answer};
 use super::envelope::{self, Envelope};
 pub use super::errors::{may_be_an_echo, of_a_read, unlisted};
 use super::gateway::Place;
+pub use super::in_progress::CommitsInProgress;
 use super::lifecycle::is_read_only;
 pub use super::parts::commit_parts;
 use super::prepare::{Action, Bulk, Sender, prepare, set_apart};

@@ -34,6 +34,7 @@ pub struct Calls {
     echoes: Mutex<Echoes>,
     pub list: List,
     unread: Mutex<AllUnread>,
+    commits: relay::CommitsInProgress,
     reads_provisionally: bool,
 }
 
@@ -47,7 +48,14 @@ impl Calls {
             tracing::warn!("the safety rule {name} is switched off, so this cluster gives wrong answers");
             quorate_txn::Rule::ALL.into_iter().find(|rule| format!("{rule:?}") == name)
         }));
-        Calls { coordinator, echoes, list, unread: Mutex::default(), reads_provisionally }
+        Calls {
+            coordinator,
+            echoes,
+            list,
+            unread: Mutex::default(),
+            commits: Default::default(),
+            reads_provisionally,
+        }
     }
 
     /// Call it several times a second. It ends old transactions, and notices pauses of the process.
@@ -157,6 +165,7 @@ impl Calls {
             }
             (Some(handle), Intent::Rollback) => (handle, Ask::Rollback, PATIENCE),
         };
+        let _in_progress = if method.writes() { self.commits.begin(handle.id, end).await } else { None };
         let (ending, _, last) = Box::pin(call.exchange(handle, ask, &mut order, patience)).await;
         let reply = relay::conclude(method, ending, last)?;
         Ok(if begun.is_some() { relay::splice(reply.bytes(), begun.as_ref()) } else { reply })

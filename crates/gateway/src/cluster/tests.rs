@@ -228,6 +228,24 @@ async fn a_call_is_refused_unsent_if_its_link_has_seconds_of_queue() {
     assert!(LocalSet::new().run_until(among([Habit::Clogs; 2], test)).await);
 }
 
+#[tokio::test]
+#[should_panic(expected = "known issue 2700:")]
+async fn known_issue_2700_a_link_is_not_given_far_more_than_it_can_carry() {
+    let test = async |cluster: &Rc<Cluster>| {
+        let order = Order::plain(Method::Commit, Library::None, Default::default());
+        let call = async |_| {
+            let limit = Limit::Read(Instant::now() + Duration::from_secs(1));
+            cluster
+                .to_group(Some(GroupId([1; 16])), &order, false, limit)
+                .await
+                .is_err_and(|it| it.may_take_effect())
+        };
+        futures_util::future::join_all((0..1000).map(call)).await.into_iter().filter(|&it| it).count()
+    };
+    let in_doubt = LocalSet::new().run_until(among([Habit::Clogs; 2], test)).await;
+    assert!(in_doubt < 500, "known issue 2700: {in_doubt} calls have joined the queue");
+}
+
 /// Bug 2551.
 #[tokio::test]
 async fn a_node_that_holds_calls_back_stops_further_copies_only_of_its_own_groups() {

@@ -139,6 +139,16 @@ impl Router {
             }
         }
         gather.cover_the_rest().await?;
+        // One node may have most of the results.
+        while earlier.is_none()
+            && watch.is_none_or(|watch| watch.parts.is_empty())
+            && gather.query.needs_more_room(&gather.parts)
+            && gather.bytes < BATCH_BYTES * gather.parts.len()
+            && gather.parts.iter().map(Part::size).sum::<usize>() < BATCH_BYTES * 3 / 4
+        {
+            gather = begin(GlobalQuery::clone(&gather.query), 4 * gather.bytes);
+            gather.cover_the_rest().await?;
+        }
         Ok(gather)
     }
 

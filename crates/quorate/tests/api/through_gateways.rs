@@ -41,6 +41,7 @@ async fn transactions_tell_the_truth_through_a_gateway() {
         reads_see_one_state(one, other),
         racing_ends_agree(one, other),
         mistakes_leave_it_open(one),
+        a_commit_that_is_sent_twice_at_once_succeeds(one),
         a_commit_of_many_groups_has_its_results_in_order(one),
         a_read_may_begin_a_transaction(one),
     );

@@ -22,6 +22,7 @@ async fn transactions_tell_the_truth_at_any_node() {
         reads_see_one_state(home, other),
         racing_ends_agree(home, other),
         mistakes_leave_it_open(home),
+        a_commit_that_is_sent_twice_at_once_succeeds(home),
     );
     the_log_decides_once_the_home_is_gone(&running, home, other).await;
 }
@@ -101,6 +102,18 @@ pub async fn racing_ends_agree(home: &Client, other: &Client) {
         committed += i64::from(first.is_ok());
     }
     assert_eq!(home.get(None, "raced").await.unwrap(), committed);
+}
+
+/// Bug 4593. A commit of several groups takes longer than a cancellation.
+pub async fn a_commit_that_is_sent_twice_at_once_succeeds(home: &Client) {
+    let mutations = [add("twice", 1), add("twice too", 1)];
+    for mutations in [&mutations[..1], &mutations] {
+        let transaction = &home.begin().await.unwrap();
+        home.get(Some(transaction), "twice").await.unwrap();
+        let commit = || home.commit(Some(transaction), mutations);
+        let (first, second) = tokio::join!(commit(), commit());
+        assert_eq!(first.unwrap(), second.unwrap());
+    }
 }
 
 pub async fn mistakes_leave_it_open(home: &Client) {

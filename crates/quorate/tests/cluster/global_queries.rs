@@ -379,6 +379,19 @@ async fn the_batches_of_a_query_show_one_state_of_each_group_or_fail() {
     );
 }
 
+/// Bug 3109.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_query_with_an_end_cursor_fills_its_reply_from_one_node() {
+    let rig = three_nodes().await;
+    let (mail, all) = (Mail::at(&rig.nodes[0].endpoint), all("K", Vec::new(), &[]));
+    for id in 1..=4 {
+        mail.write([upsert(&format!("G/1/K/{id}"), &[("body", filler(900_000))])]).await;
+    }
+    let end_cursor = mail.results(&all).await.unwrap().pop().unwrap().cursor;
+    let batch = mail.ask(&pb::Query { end_cursor, ..all }, Default::default()).await.unwrap();
+    assert_eq!((batch.entity_results.len(), batch.more_results() == NotFinished), (4, false));
+}
+
 /// Bug 2635. The group has more than one node's share of the memory for a query.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_aggregation_needs_no_room_for_what_it_does_not_look_at() {

@@ -35,6 +35,14 @@ impl GlobalQuery {
         Ok((figures.explain(self.listing().explain, is_aggregation, reply), cutoff))
     }
 
+    /// Whether a part has lacked room, in a query whose client may lose its end cursor, and so be refused any further batch.
+    pub fn needs_more_room(&self, parts: &[Part]) -> bool {
+        let Asked::Listing(listing) = &self.asked else { return false };
+        listing.may_lose_its_rest
+            && listing.query.end != Edge::LAST
+            && parts.iter().any(|part| part.is_cut && part.results.len() < listing.needs())
+    }
+
     /// Also returns the edge at which it has stopped early, if it has.
     fn merge(&self, parts: &[Part], note: &[u8]) -> Result<(Reply, Option<Edge>), Unmerged> {
         let meter = Meter::allowing(u64::MAX);
