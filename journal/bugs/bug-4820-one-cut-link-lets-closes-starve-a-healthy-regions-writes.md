@@ -6,8 +6,8 @@
 
 **The cause.** The closer had all others bar the region that it could not hear, at every close. The review had warned of that.
 
-**The fix.** A replica whose own link is at fault leaves the close to a peer that trusts every healthy region. If there is none, as with three cut links, it still bars, but only after 1.1 s. Frequent closes can then still slow that region's writes.
+**The fix.** A replica that is asked to bar a region which it hears first tells that region of the floor. It sets the bar once the slots that it had heard of by the answer are applied, or after 0.8 s. The first fix made bug 4824.
 
-**The test.** The script `a_cut_link_bars_nobody`.
+**The test.** The script `a_cut_link_costs_no_write`.
 
-**The cost.** Such a close is made in another region.
+**The cost.** Such a close takes about two more round trips.

@@ -204,7 +204,7 @@ events! {
     Inherited "lead_inherited",
     MadeVoid "incarnations_made_void",
     CloseAsked "close_asked",
-    ClosePassedOn "close_passed_on",
+    BarPutOff "bar_put_off",
     VoteBarred "vote_barred",
     VoteInsisted "vote_insisted",
     LowVoteDropped "low_vote_dropped",

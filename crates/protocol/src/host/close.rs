@@ -14,7 +14,7 @@ impl Host {
         self.can_pass(shard).then_some(())?;
         let is_closed = self.replicas.get_mut(shard)?.close(&mut self.env, time, began);
         self.finish();
-        is_closed
+        Some(is_closed)
     }
 
     /// The highest time that [`Host::close`] has found closed, since the replica came into good standing.

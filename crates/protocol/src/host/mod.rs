@@ -205,10 +205,11 @@ impl Host {
             Message::Shard(shard, ShardMessage::Claim(claim)) if self.replicas.get(shard).is_none() => {
                 self.note_summons(shard, &claim)
             }
-            // These leave the replica nothing to poll for, and a shard that is always polled counts as behind.
+            // These usually leave the replica nothing to poll for, and a shard that is always polled counts as behind.
             Message::Shard(shard, message @ (ShardMessage::Close(_) | ShardMessage::Floors(_))) => {
                 if let Some(replica) = self.replicas.get_mut(shard) {
                     replica.receive(&mut self.env, peer, message);
+                    self.unfinished.extend(replica.has_bars_to_set().then_some(shard));
                 }
             }
             Message::Shard(shard, message) => {

@@ -324,7 +324,7 @@ impl Host {
                 self.unfinished.insert(shard);
             }
             self.forget_replaced(shard);
-            self.advance_succession(shard);
+            self.advance_what_awaits_slots(shard);
         }
         let has_backlog =
             |it: &Replica| it.is_good() && !it.marks.is_empty() && self.env.settings.catch_up_window > 0;
@@ -334,15 +334,13 @@ impl Host {
         self.env.send_background_fetches();
     }
 
-    fn advance_succession(&mut self, shard: Shard) {
+    fn advance_what_awaits_slots(&mut self, shard: Shard) {
         let (groups, shards) = (&self.groups, self.env.settings.shards);
-        let heard = groups.heard().filter(|(group, _)| group.shard(shards) == shard);
+        let heard = || groups.heard().filter(|(group, _)| group.shard(shards) == shard);
         let has_applied = |group, slot| groups.has_applied(group, slot);
-        if self
-            .replicas
-            .get_mut(shard)
-            .is_some_and(|it| it.advance_succession(&mut self.env, heard, has_applied))
-        {
+        let Some(replica) = self.replicas.get_mut(shard) else { return };
+        replica.advance_bars(&mut self.env, heard(), has_applied);
+        if replica.advance_succession(&mut self.env, heard(), has_applied) || replica.has_bars_to_set() {
             self.unfinished.insert(shard);
         }
     }

@@ -18,8 +18,6 @@ use crate::{Incarnation, Instant, Lane, Message, NodeId, RegionId, Seq, ShardMes
 
 /// A region that has left a close unanswered for this long is barred.
 const BAR_AFTER: Duration = Duration::from_millis(500);
-/// One that is in touch gets this long, because a bar costs it the entries that are on their way.
-const BAR_IN_TOUCH_AFTER: Duration = Duration::from_millis(1100);
 /// A link loses nothing while it is up, but a peer may have been out of good standing.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(300);
 
@@ -34,17 +32,16 @@ impl Floors {
         *self == Floors::default()
     }
 
-    fn of(&self, region: RegionId) -> u64 {
+    pub(super) fn of(&self, region: RegionId) -> u64 {
         self.0.get(region.index()).copied().unwrap_or_default()
     }
 
-    fn with(mut self, region: RegionId, floor: u64) -> Floors {
+    pub(super) fn with(mut self, region: RegionId, floor: u64) -> Floors {
         self.0[region.index()] = floor.max(self.of(region));
         self
     }
 
-    /// Without that region's own floor, which is no bar.
-    fn bars_by(mut self, region: RegionId) -> Floors {
+    pub(super) fn without(mut self, region: RegionId) -> Floors {
         self.0[region.index()] = 0;
         self
     }
@@ -55,7 +52,7 @@ impl Floors {
         Floors(std::array::from_fn(|index| self.0[index].max(other.0[index])))
     }
 
-    fn highest(&self) -> u64 {
+    pub(super) fn highest(&self) -> u64 {
         self.0.into_iter().fold(0, u64::max)
     }
 }
@@ -108,30 +105,20 @@ impl Replica {
         }
     }
 
-    /// Does what is due to close `time` for somebody who has waited since `began`, and returns whether it is closed, or
-    /// `None` if that is left to another replica.
-    pub fn close(&mut self, env: &mut Env, time: u64, began: Instant) -> Option<bool> {
+    /// Does what is due to close `time` for somebody who has waited since `began`, and returns whether it is closed.
+    pub fn close(&mut self, env: &mut Env, time: u64, began: Instant) -> bool {
         if time <= self.closing.closed {
-            return Some(true);
+            return true;
         }
         self.closing.note_synced(env.writer.synced());
         let closed = env.quorum().each(|region| self.closed_to(env, region));
         self.closing.closed = self.closing.closed.max(closed.iter().copied().fold(u64::MAX, u64::min));
         if time <= self.closing.closed {
-            return Some(true);
+            return true;
         }
-        let has_waited = |span| env.now.since(began) > env.patience(span);
+        let is_overdue = env.now.since(began) > env.patience(BAR_AFTER);
         let lacking = env.quorum().others(env.me.region).filter(|region| closed[region.index()] < time);
-        let is_silent = |region| self.peer(region).is_none_or(|peer| !env.is_reachable(peer));
-        let mut overdue = lacking.clone().filter(|&region| has_waited(BAR_AFTER) || is_silent(region));
-        if overdue.any(|region| self.is_own_link_bad(env, region)) && self.has_better_placed_peer(env) {
-            env.count(Event::ClosePassedOn);
-            return None;
-        }
-        let barred = lacking.filter(|&region| match self.is_in_touch(env, region) {
-            true => has_waited(BAR_IN_TOUCH_AFTER),
-            false => has_waited(BAR_AFTER) || self.is_below_its_bar(region) || self.peer(region).is_none(),
-        });
+        let barred = lacking.filter(|&region| is_overdue || self.is_absent(env, region));
         let wanted = barred.chain([env.me.region]).fold(Floors::default(), |all, it| all.with(it, time));
         if env.now.since(self.closing.asked.1) > env.patience(ASK_AGAIN_AFTER) {
             self.closing.asked = (Floors::default(), env.now);
@@ -139,23 +126,16 @@ impl Replica {
         let asked = self.closing.asked.0.union(wanted);
         if std::mem::replace(&mut self.closing.asked.0, asked) != asked {
             env.count(Event::CloseAsked);
-            self.raise_floors(env, wanted);
+            self.take_close(env, env.me.region, wanted);
             self.peers().for_each(|peer| self.tell(env, peer, ShardMessage::Close(wanted)));
         }
-        Some(false)
+        false
     }
 
-    fn is_own_link_bad(&self, env: &Env, region: RegionId) -> bool {
-        let is_heard = self.gapless().any(|peer| peer.region == region && env.is_healthy(peer));
-        !is_heard && self.is_in_touch(env, region) && self.is_trusted(env, region)
-    }
-
-    /// Whether some peer would have to bar no healthy region. Script: times/a_cut_link_bars_nobody
-    fn has_better_placed_peer(&self, env: &Env) -> bool {
-        self.peers().filter(|peer| env.is_healthy(*peer) || self.is_trusted(env, peer.region)).any(|peer| {
-            let mut healthy = env.quorum().others(peer.region).filter(|&it| self.is_trusted(env, it));
-            healthy.all(|region| self.is_trusted_by(env, peer, region))
-        })
+    /// Whether it is no use waiting for that region. One that is merely unhealthy is waited for until it has been late once.
+    fn is_absent(&self, env: &Env, region: RegionId) -> bool {
+        let peer = self.gapless().find(|&peer| peer.region == region && env.is_reachable(peer));
+        peer.is_none_or(|peer| self.is_below_its_bar(region) && !env.is_healthy(peer))
     }
 
     /// Up to what time that region can hide no proposal from this replica.
@@ -167,7 +147,7 @@ impl Replica {
     }
 
     /// Takes the higher floor for each region, and the highest of all for its own.
-    fn raise_floors(&mut self, env: &mut Env, floors: Floors) {
+    pub(super) fn raise_floors(&mut self, env: &mut Env, floors: Floors) {
         let raised = self.closing.floors.union(floors).with(env.me.region, floors.highest());
         if std::mem::replace(&mut self.closing.floors, raised) != raised {
             self.closing.note_synced(env.writer.synced());
@@ -177,14 +157,9 @@ impl Replica {
         }
     }
 
-    /// Script: times/a_close_costs_its_own_region_no_write
-    fn take_floors(&mut self, env: &mut Env, peer: NodeId, theirs: Floors) {
-        self.raise_floors(env, theirs.bars_by(peer.region).with(env.me.region, theirs.highest()));
-    }
-
     pub(super) fn on_close(&mut self, env: &mut Env, peer: NodeId, floors: Floors) {
         if self.peer(peer.region) == Some(peer) {
-            self.take_floors(env, peer, floors);
+            self.take_close(env, peer.region, floors);
             self.tell_floors(env, peer);
         }
     }
@@ -225,7 +200,7 @@ impl Replica {
             self.streams[peer.region.index()].floors = floors;
             self.hear_of_bar(env, floors.of(env.me.region));
         } else if self.recovery.is_some() && !Rule::RecoveryCopiesFloors.is_off() {
-            self.take_floors(env, peer, floors);
+            self.raise_floors(env, floors.without(peer.region).with(env.me.region, floors.highest()));
         }
     }
 }

@@ -1,5 +1,6 @@
 //! One node's replica of one shard: its status, and which nodes count as its four peers.
 
+mod bars;
 mod farewell;
 mod floors;
 mod handover;
@@ -111,6 +112,7 @@ pub(crate) struct Replica {
     recovery: Option<Recovery>,
     succession: Succession,
     closing: Closing,
+    owed: bars::OwedBars,
     /// The regions whose replica has a new holder, so that groups must forget what they heard from the old
     /// one.
     pub replaced: RegionSet,
@@ -160,6 +162,7 @@ impl Replica {
             recovery: None,
             succession: Succession::resuming(record.void),
             closing: Closing::resuming(record.floors),
+            owed: Default::default(),
             replaced: RegionSet::NONE,
         };
         if let ReplicaStatus::Recovering { .. } = record.status {

@@ -2,7 +2,7 @@
 
 use super::Replica;
 use crate::context::Env;
-use crate::{Ballot, GroupId, Incarnation, Instant, NodeId, PerRegion, RegionId, Slot};
+use crate::{Ballot, GroupId, Incarnation, Instant, PerRegion, RegionId, Slot};
 
 impl Replica {
     /// This replica knows of every vote that the region cast before this time, under that incarnation.
@@ -43,16 +43,6 @@ impl Replica {
         *marked = ballot.max(*marked);
     }
 
-    /// Whether some peer that can be heard finds that region healthy.
-    pub(super) fn is_trusted(&self, env: &Env, region: RegionId) -> bool {
-        self.peers().any(|peer| self.is_trusted_by(env, peer, region))
-    }
-
-    pub(super) fn is_trusted_by(&self, env: &Env, peer: NodeId, region: RegionId) -> bool {
-        let link = env.links.get(peer).filter(|_| env.is_reachable(peer));
-        link.zip(self.holder(region)).is_some_and(|(link, holder)| link.trusts(holder))
-    }
-
     /// Whether that replica can send its votes to this one, or to a peer. No read relies on it.
     pub fn is_in_touch(&self, env: &Env, region: RegionId) -> bool {
         let Some(holder) = self.holder(region) else { return false };
@@ -60,7 +50,8 @@ impl Replica {
             // It says itself that it is not in good standing.
             return false;
         }
+        let trusts = |peer| env.is_reachable(peer) && env.links.get(peer).is_some_and(|it| it.trusts(holder));
         // To a node that is not well, every peer seems late.
-        env.is_healthy(holder) || self.is_trusted(env, region) || (env.is_reachable(holder) && !env.is_well())
+        env.is_healthy(holder) || self.peers().any(trusts) || (env.is_reachable(holder) && !env.is_well())
     }
 }
