@@ -10,6 +10,6 @@
 
 **What is left.** A group has no stored owner if it has never had an entity, or has been neither written nor read by `quorate verify` since version 12. Any entity that can still be read first then stands in. Without one, the group holds up every project's queries until it is given up.
 
-**The tests.** `a_lost_group_stops_only_its_own_projects_queries`.
+**The tests.** `a_lost_group_stops_only_its_own_projects_queries`. `known_issue_3859_a_stopped_group_without_entities_holds_up_no_other_project` is expected to fail.
 
 **The cost.** Up to 11 bytes for each group, which version 12 ignores. A checkpoint hashes one key for each changed group, or reads its old value if no entity has changed. That was not measured.

@@ -15,7 +15,7 @@ use crate::build::{Op, filter, int, join, value};
 use crate::client::{Client, key, pb, put_noise};
 use crate::divergence::{TALLY, group as tallys_group, kill_and_open};
 use crate::open::{STRONG, all_of, connect, insist, three_regions};
-use crate::rig::{eventually, metric};
+use crate::rig::{Rig, eventually, metric};
 use crate::serve::{Server, quorate};
 use crate::spanning::{set, sum};
 
@@ -62,10 +62,10 @@ pub async fn lose_a_group(folder: &Path, server: Server) -> Server {
 
 const GIVE_UP: &str = "diverged give-up Idle/1 --project test";
 
-async fn count(server: &Server, project: &str, kind: &str) -> tonic::Result<usize> {
+async fn count(endpoint: &str, project: &str, kind: &str) -> tonic::Result<usize> {
     let query_type = Some(pb::run_query_request::QueryType::Query(all_of(kind)));
     let request = pb::RunQueryRequest { project_id: project.into(), query_type, ..Default::default() };
-    Ok(connect(&server.address).run_query(request).await?.into_inner().batch.unwrap().entity_results.len())
+    Ok(connect(endpoint).run_query(request).await?.into_inner().batch.unwrap().entity_results.len())
 }
 
 /// Bug 3859.
@@ -74,12 +74,12 @@ async fn a_lost_group_stops_only_its_own_projects_queries() {
     let folder = TempDir::new().unwrap();
     let server = lose_a_group(folder.path(), Server::start(folder.path(), &[])).await;
     quorate(folder.path(), "put Order/1 paid=true --project shop").unwrap();
-    assert_eq!(insist(async || count(&server, "shop", "Order").await).await, 1);
+    assert_eq!(insist(async || count(&server.address, "shop", "Order").await).await, 1);
     drop(server);
     let server = Server::start(folder.path(), &[]);
-    assert_eq!(insist(async || count(&server, "shop", "Order").await).await, 1);
+    assert_eq!(insist(async || count(&server.address, "shop", "Order").await).await, 1);
     assert_eq!(quorate(folder.path(), "export --project shop").unwrap().lines().count(), 1);
-    assert_eq!(count(&server, "test", "Part").await.unwrap_err().code(), tonic::Code::Unavailable);
+    assert_eq!(count(&server.address, "test", "Part").await.unwrap_err().code(), tonic::Code::Unavailable);
 }
 
 /// Bugs 3071 and 3084.
@@ -105,7 +105,7 @@ async fn an_export_names_a_lost_group_and_ends_once_that_is_given_up() {
     quorate(folder, &format!("{GIVE_UP} --accept-data-loss")).unwrap();
     drop(server);
     let server = Server::start(folder, &[]);
-    assert_eq!(insist(async || count(&server, "test", "Part").await).await, 0);
+    assert_eq!(insist(async || count(&server.address, "test", "Part").await).await, 0);
     // The group has no state at the time at which the export began.
     assert!(quorate(folder, export).unwrap_err().contains("--group-by-group"));
     quorate(folder, &format!("{export} --group-by-group")).unwrap();
@@ -114,7 +114,7 @@ async fn an_export_names_a_lost_group_and_ends_once_that_is_given_up() {
     // The running time has fallen back in the crash.
     eventually("it is written", async || quorate(folder, "put Idle/1/Part/2 --project test").is_ok()).await;
     assert!(quorate(folder, &format!("{GIVE_UP} --accept-data-loss")).unwrap_err().contains("not lost"));
-    assert_eq!(insist(async || count(&server, "test", "Part").await).await, 1);
+    assert_eq!(insist(async || count(&server.address, "test", "Part").await).await, 1);
 }
 
 #[tokio::test]
@@ -137,7 +137,7 @@ async fn a_group_that_is_given_up_neither_repeats_nor_denies_an_earlier_commit()
     let filter = Some(join(pb::composite_filter::Operator::And, vec![root, since]));
     let deleted = client.query(None, pb::Query { filter, ..all_of("__deleted__") }).await;
     assert_eq!(deleted.unwrap_err().code(), tonic::Code::OutOfRange);
-    assert_eq!(insist(async || count(&server, "test", "Part").await).await, 0);
+    assert_eq!(insist(async || count(&server.address, "test", "Part").await).await, 0);
 }
 
 /// Bug 3609.
@@ -157,7 +157,7 @@ async fn a_backup_goes_on_beside_a_lost_group_and_brings_it_back() {
         insist(async || sum(&Client::new(&restored.address), STRONG, "Account", 1..=40).await).await,
         40
     );
-    assert_eq!(insist(async || count(&restored, "test", "Part").await).await, 5);
+    assert_eq!(insist(async || count(&restored.address, "test", "Part").await).await, 5);
 
     let before = quorate_backup::show_time(std::time::UNIX_EPOCH.elapsed().unwrap().as_micros() as u64);
     quorate(folder, &format!("backup start --to {url} --retention 1d")).unwrap();
@@ -169,7 +169,7 @@ async fn a_backup_goes_on_beside_a_lost_group_and_brings_it_back() {
         quorate(folder, &restore).inspect_err(|why| print!("{why}")).is_ok()
     })
     .await;
-    assert_eq!(insist(async || count(&server, "test", "Part").await).await, 5);
+    assert_eq!(insist(async || count(&server.address, "test", "Part").await).await, 5);
 }
 
 /// Bug 3050.
@@ -198,13 +198,14 @@ async fn restoring_a_group_names_the_other_groups_of_the_transactions_that_it_sp
     }
 }
 
-/// Bug 3115.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn transactions_commit_while_a_hidden_group_is_stopped() {
+async fn commit_tally(client: &Client, id: i64) -> tonic::Result<pb::CommitResponse> {
+    client.commit(Some(client.begin().await?), vec![set("Tally", id, 1)]).await
+}
+
+/// A cluster, and one of the hidden groups of us-east's transactions.
+async fn with_a_hidden_group() -> (Rig, GroupId) {
     let rig = three_regions(|_| {}).await;
-    let client = rig.client(UsEast);
-    let commit = async |id| client.commit(Some(client.begin().await?), vec![set("Tally", id, 1)]).await;
-    insist(async || commit(TALLY).await).await;
+    insist(async || commit_tally(&rig.client(UsEast), TALLY).await).await;
     eventually("every node has it", async || rig.try_command("verify").status.success()).await;
     // All groups are hidden but that tally's, and the cluster's own, whose id is 0.
     let (mut hidden, store) = (None, kill_and_open(&rig, UsCentral).await);
@@ -214,16 +215,42 @@ async fn transactions_commit_while_a_hidden_group_is_stopped() {
     });
     scan.unwrap();
     drop(store);
+    (rig, hidden.unwrap())
+}
 
-    // A group stops if its chosen copy goes away before the others have it.
+/// A group stops if its chosen copy goes away before the others have it.
+async fn try_to_stop(rig: &Rig, group: GroupId) {
+    rig.mend().await;
+    rig.inject(Fault::Slow { region: UsWest, ms: 600 }).await;
+    rig.try_command(&format!("diverged keep {group} --region us-west"));
+    rig.inject(Fault::Dark { region: UsWest }).await;
+}
+
+/// Bug 3115.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn transactions_commit_while_a_hidden_group_is_stopped() {
+    let (rig, hidden) = with_a_hidden_group().await;
+    let client = &rig.client(UsEast);
     eventually("the group is stopped during the commits", async || {
-        rig.mend().await;
-        rig.inject(Fault::Slow { region: UsWest, ms: 600 }).await;
-        rig.try_command(&format!("diverged keep {} --region us-west", hidden.unwrap()));
-        rig.inject(Fault::Dark { region: UsWest }).await;
-        join_all((1..=64).map(|id| insist(move || commit(id)))).await;
-        let outcomes = join_all((1..=64).map(commit)).await;
+        try_to_stop(&rig, hidden).await;
+        join_all((1..=64).map(|id| insist(move || commit_tally(client, id)))).await;
+        let outcomes = join_all((1..=64).map(|id| commit_tally(client, id))).await;
         outcomes.iter().all(Result::is_ok) && metric(rig.node(UsEast), "quorate_groups_stopped").await > 0
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue 3859:")]
+async fn known_issue_3859_a_stopped_group_without_entities_holds_up_no_other_project() {
+    let (rig, hidden) = with_a_hidden_group().await;
+    let is_refused = crate::open::ever(async |_| {
+        try_to_stop(&rig, hidden).await;
+        insist(async || commit_tally(&rig.client(UsEast), 1).await).await;
+        count(&rig.node(UsEast).endpoint, "shop", "Order").await.is_err()
+            && metric(rig.node(UsEast), "quorate_groups_stopped").await > 0
+    })
+    .await;
+    drop(rig);
+    assert!(!is_refused, "known issue 3859: its query is refused");
 }
