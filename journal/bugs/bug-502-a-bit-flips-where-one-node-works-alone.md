@@ -23,6 +23,7 @@ They could be made shorter, but not closed.
 
 **A long read** used to go without its second evaluation, since insisting on it had made valid reads fail ([1020](bug-1020-a-long-read-runs-out-of-time-in-its-check.md)). That part is fixed. Once a read is told to hurry, after 0.5 s at most, it is certain where its batch will end.
 So its check begins then, on a second thread (`worker/long_read.rs`), and no answer leaves without it. With a spare core that costs half a second at most. Without one, a read that takes over half of its time is refused.
+On three shared cores, a count over JSON of 400 entities of 19,000 values took 0.91 and 0.95 s, against 0.77 to 0.85 before. Counts of 5 and 150 took 0.05 and 0.36 s, as before.
 The tests are `a_row_that_changes_in_a_read_with_no_time_for_its_check_is_not_served` and `a_check_that_begins_when_a_read_is_hurried_gives_the_same_answer`.
 
 **The program's own bookkeeping** is not covered either: its code, stacks, pointers and lengths, slots, ballots, the handles of transactions and blocks of ids, and the little that RocksDB holds
