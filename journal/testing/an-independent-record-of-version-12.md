@@ -5,7 +5,7 @@ An independent recorder and judge, which is not part of this repository, ran clu
 No acknowledged write or message was lost, no current read was stale, and transactions without a `read_time` always had a strictly serial order. Every run exits 1, for the complaints below.
 The six cores were shared with builds; the machine's load was about 100 whenever it was looked at.
 
-[A patch](an-independent-record-of-version-12.patch) tightens six of its allowances, and adds `-regions 3|7` (C19), narrow links, and probes of U5, Q13, Q18, L1 and L6. The probes cover a few cases of each.
+[A patch](the-independent-recorder.patch) tightens six of its allowances, and adds `-regions 3|7` (C19), narrow links, and probes of U5, Q13, Q18, L1 and L6. The probes cover a few cases of each.
 The original judge misses all nine new corruptions. The new one catches all 101, on the calm record. The probes, C19 and the new check of an early `UNKNOWN` from `Rollback` have no corruption.
 One rule was corrected: a `Rollback` that quotes a refusal rightly has `UNKNOWN`. It is now charged to C11 if it gives up within 9 s, and no longer to L4. r1 to r3 were judged before that.
 
