@@ -19,3 +19,4 @@ And there is no proof if the survivors lose power before they have saved a later
 The simulator's hosts pass no proof on, so only the real nodes are tested.
 
 **The test.** `a_rollback_that_shows_in_one_shard_stops_them_all`. Without the fix it finds one of four shards lost.
+`known_issue_1760_no_shard_recovers_before_the_proof_of_a_rollback_arrives` shows what remains, with the only peer that has the proof away. It is expected to fail.

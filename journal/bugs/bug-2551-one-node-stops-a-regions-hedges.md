@@ -1,7 +1,7 @@
 # Bug 2551: one node stops a region's hedges
 
 **This bug is open.** It is fixed only in part. The last three rows of the table remain, and no fix for them has been tried yet.
-No test shows what is open. They were found by reading, and no run has shown them.
+They were found by reading, and no run has shown them. `known_issue_2551_one_silent_worker_does_not_move_the_calls_of_another` shows that of the stalled core, and is expected to fail.
 
 **How it showed.** By reading the gateway for what changes with 36 nodes in a region. It was not seen in a run.
 

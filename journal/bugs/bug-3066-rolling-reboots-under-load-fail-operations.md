@@ -10,4 +10,4 @@
 
 **What is left.** That entry says what was tried. Nothing has been since.
 
-**No test shows it.** It takes minutes of load near saturation.
+**The test** is `known_issue_3066_the_groups_of_a_leader_that_reboots_are_read_without_a_slot_each`, in the simulator. It shows the cause, and is expected to fail. The failures themselves take minutes of load near saturation.

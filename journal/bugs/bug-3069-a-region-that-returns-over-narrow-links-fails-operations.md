@@ -10,4 +10,4 @@
 
 **What is left.** Since that fix, the case has been run only at a quarter of the size.
 
-**No test shows it.** It takes millions of groups under load.
+**The test** is `known_issue_3069_a_returning_region_refuses_no_commit_for_the_queue_of_its_fetches`, which is expected to fail. On a simulated link, it shows one way in which operations fail then: commits are refused while fetches keep a queue of 0.4 to 0.7 s. That queue is assumed, and the test does not show how it arises.

@@ -8,6 +8,6 @@
 
 **The cause.** [A link's queue is judged by pings](../network/full-links.md), and those then wait 40 to 60 ms at their two ends.
 
-**What is left.** No fix has been tried yet.
+**What is left.** No fix has been tried yet. Smoothing the delays [gained nothing](../network/waits-and-not-busy-time.md#when-every-machine-is-robbed) for bug 2552, which has the same cause. A ping would have to say how long it waited at each end.
 
-**No test shows it.** It depends on how the cores are shared.
+**The test** is `known_issue_3114_no_commit_is_refused_for_links_that_have_room`, in simulated time. It is expected to fail.

@@ -45,7 +45,7 @@ An independent review moved the reading of the clock behind that question, becau
 
 **What remains** cannot be mended by a node, short of refusing reads that may be fresh, or closing connections unanswered.
 
-- Connections may arrive faster than a starved node can greet them. They then wait ever longer for their rounds, in which their calls' limits run too. Closing the oldest was not tried.
+- Connections may arrive faster than a starved node can greet them. They then wait ever longer for their rounds, in which their calls' limits run too. [Closing the oldest](../network/closing-late-newcomers.md) did not help.
 - A node that does not run cannot answer. If it is paused or starved past a read's limit, the read ends late.
 - The kernel dates only a connection's newest bytes. If other bytes have followed an unread call, the call looks the same as one that came with them, and keeps its extra second. So does a call that has waited at its client for the node's greeting.
 - A call can wait at its client for one connection's handshake, and then be sent over another that has become free or was greeted earlier, as Go's HTTP client does. Nothing in a request says when it was made, so the node sees a new call.
