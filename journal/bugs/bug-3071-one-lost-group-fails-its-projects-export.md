@@ -6,7 +6,7 @@
 
 **The cause.** An export must not silently omit a group, and has no way to pass over one and name it.
 
-**The fix.** A read of a group whose copies are all damaged now fails at once, and says so. The export passes over a stopped or lost group, writes all others, and tries it again for ten seconds. If that fails, it names the group and exits with an error. A file keeps the name `FILE.partial`, and `--resume --group-by-group` begins at the first such group once an operator [gives the group up](../membership/giving-a-lost-group-up.md).
+**The fix.** A read of a group whose copies are all damaged now fails at once, and says so. The export passes over a stopped or lost group, writes all others, and tries it again for ten seconds. If that fails, it names the group and exits with an error. A file keeps the name `FILE.partial`, and the export succeeds once an operator [gives the group up](../membership/giving-a-lost-group-up.md).
 
 **What is left.** A group that some region has an older, sound copy of, or that every disk has lost, is only unavailable. The export then names it and ends there.
 

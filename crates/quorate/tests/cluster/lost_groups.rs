@@ -106,11 +106,8 @@ async fn an_export_names_a_lost_group_and_ends_once_that_is_given_up() {
     drop(server);
     let server = Server::start(folder, &[]);
     assert_eq!(insist(async || count(&server.address, "test", "Part").await).await, 0);
-    // The group has no state at the time at which the export began.
-    assert!(quorate(folder, export).unwrap_err().contains("--group-by-group"));
-    quorate(folder, &format!("{export} --group-by-group")).unwrap();
+    quorate(folder, export).unwrap();
     assert_eq!(sound("all"), 20);
-    assert_eq!(quorate(folder, "export --project test").unwrap().lines().count(), 20);
     // The running time has fallen back in the crash.
     eventually("it is written", async || quorate(folder, "put Idle/1/Part/2 --project test").is_ok()).await;
     assert!(quorate(folder, &format!("{GIVE_UP} --accept-data-loss")).unwrap_err().contains("not lost"));
@@ -138,6 +135,23 @@ async fn a_group_that_is_given_up_neither_repeats_nor_denies_an_earlier_commit()
     let deleted = client.query(None, pb::Query { filter, ..all_of("__deleted__") }).await;
     assert_eq!(deleted.unwrap_err().code(), tonic::Code::OutOfRange);
     assert_eq!(insist(async || count(&server.address, "test", "Part").await).await, 0);
+}
+
+/// Bug 4852.
+#[tokio::test]
+async fn a_message_to_a_lost_group_keeps_no_other_from_being_exported() {
+    let folder = TempDir::new().unwrap();
+    let (folder, export) = (folder.path(), "export --project test --output all --resume");
+    let server = lose_a_group(folder, Server::start(folder, &[])).await;
+    let (client, letter) =
+        (Client::new(&server.address), crate::build::send(key(&[("Sound", 1)]), put_noise(1, 9, 1)));
+    insist(async || client.commit(None, vec![letter.clone()]).await).await;
+    let complaint = quorate(folder, export).unwrap_err();
+    let lines = |file| fs::read_to_string(folder.join(file)).unwrap().lines().count();
+    assert!(lines("all.partial") == 20 && complaint.contains("stopped or lost"), "{complaint}");
+    quorate(folder, &format!("{GIVE_UP} --accept-data-loss")).unwrap();
+    eventually("it is exported", async || quorate(folder, export).is_ok()).await;
+    assert_eq!(lines("all"), 21);
 }
 
 /// Bug 3609.

@@ -25,6 +25,7 @@ pub struct Destination {
     written: Bookmark,
     /// When the bookmark was last saved or loaded.
     saved: Option<Instant>,
+    can_resume: bool,
 }
 
 /// The first `bytes` of the partial file have all the groups of the scan before `next`.
@@ -44,7 +45,7 @@ impl Destination {
         let written = Bookmark { scan: scan.clone(), time: 0, next: None, bytes: 0, entities: 0 };
         let Some(path) = output.filter(|&path| path != "-" && path != "/dev/stdout") else {
             let file = io::stdout().as_fd().try_clone_to_owned()?.into();
-            return Ok(Destination { file, path: None, written, saved: None });
+            return Ok(Destination { file, path: None, written, saved: None, can_resume: true });
         };
         Destination::open_file(path, written, resume)
             .with_context(|| format!("cannot write {}", path.display()))
@@ -53,7 +54,13 @@ impl Destination {
     fn open_file(path: &Path, new: Bookmark, resume: bool) -> Result<Destination> {
         let replaced = path.metadata().ok();
         if replaced.as_ref().is_some_and(|it| !it.is_file()) {
-            return Ok(Destination { file: File::create(path)?, path: None, written: new, saved: None });
+            return Ok(Destination {
+                file: File::create(path)?,
+                path: None,
+                written: new,
+                saved: None,
+                can_resume: true,
+            });
         }
         let path = path.canonicalize().unwrap_or_else(|_| path.into());
         let file = File::options().append(true).create(true).open(path.with_added_extension(PARTIAL))?;
@@ -76,7 +83,7 @@ impl Destination {
             (new, None)
         };
         file.set_len(written.bytes)?;
-        Ok(Destination { file, path: Some(path), written, saved })
+        Ok(Destination { file, path: Some(path), written, saved, can_resume: true })
     }
 
     /// The time of the export that this one goes on with, or else the one that `find` gives.
@@ -90,6 +97,12 @@ impl Destination {
     /// Takes note that the groups are no longer all of one time.
     pub fn give_up_time(&mut self) {
         self.written.time = 0;
+    }
+
+    /// What follows may lack messages, so no later run may take it for a part of a whole export.
+    pub fn forbid_resuming(&mut self) -> Result<()> {
+        self.can_resume = false;
+        Ok(self.path.iter().try_for_each(|path| remove(&path.with_added_extension(BOOKMARK)))?)
     }
 
     pub fn resumes_at(&self) -> Option<u128> {
@@ -109,7 +122,7 @@ impl Destination {
             progress.show("exported", self.written.entities, share);
         }
         let is_due = chunk.next.is_some() && self.saved.is_none_or(|saved| saved.elapsed() >= SAVE_EVERY);
-        if let Some(path) = self.path.as_ref().filter(|_| is_due) {
+        if let Some(path) = self.path.as_ref().filter(|_| is_due && self.can_resume) {
             self.file.sync_data()?;
             let mut bookmark = tempfile::NamedTempFile::new_in(folder_of(path))?;
             bookmark.write_all(&serde_json::to_vec(&self.written)?)?;
@@ -132,7 +145,13 @@ impl Destination {
     pub fn abandon(self) -> String {
         match self.path {
             None => "the export is incomplete".into(),
-            Some(_) if self.saved.is_some() => {
+            Some(path) if !self.can_resume && self.written.entities > 0 => {
+                format!(
+                    "the export is incomplete, and {} has what could be read",
+                    path.with_added_extension(PARTIAL).display()
+                )
+            }
+            Some(_) if self.saved.is_some() && self.can_resume => {
                 "the export is incomplete, and --resume goes on with it".into()
             }
             Some(path) => {

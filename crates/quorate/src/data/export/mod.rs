@@ -89,7 +89,17 @@ pub fn run(Args { keys, output, resume, no_wait, group_by_group, selection, comm
         (common.target.connect()?, ScanGroupsRequest { with_entities: true, ..selection.request(&common) });
     let mut destination = Destination::open(output.as_deref(), &scan, resume)?;
     let arrived = if no_wait { Ok(Vec::new()) } else { await_messages(&client, &common.project) };
-    let exported = arrived.and_then(|senders| {
+    // A stopped sender or receiver must not keep all other groups from being written.
+    let (proceeding, arrived) = match arrived {
+        Err(error) if !error.downcast_ref().is_some_and(quorate_api::RpcStatus::may_pass) => {
+            (Err(error), Ok(()))
+        }
+        arrived => (Ok(()), arrived.and_then(|senders| check_none_stopped(&senders))),
+    };
+    let exported = proceeding.and_then(|()| {
+        if arrived.is_err() {
+            destination.forbid_resuming()?;
+        }
         if group_by_group {
             destination.give_up_time();
         } else {
@@ -99,7 +109,7 @@ pub fn run(Args { keys, output, resume, no_wait, group_by_group, selection, comm
             true => export_groups(&client, scan, &mut destination)?,
             false => export_keys(&client, &keys, &scan, &mut destination)?,
         }
-        check_none_stopped(&senders).context("it may lack queued messages (--no-wait goes without them)")
+        arrived.context("it may lack queued messages (--no-wait goes without them)")
     });
     let exported = exported.map_err(|error| match format!("{error:#}").contains("read_time") {
         true => error.context("the export's time can no longer be read (--group-by-group goes without one)"),
