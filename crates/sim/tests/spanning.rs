@@ -107,6 +107,16 @@ fn a_read_that_rivals_spoil_is_made_again_only_while_there_is_time() {
     assert!(!commits("begin T wab; run T; run U but read a; tire U"));
 }
 
+/// Bug 4736. Each of two nodes locks one group.
+#[test]
+fn a_commit_that_two_nodes_run_has_one_request_time() {
+    let commits = |ms| {
+        run_script(&format!("begin T wab; run T but lock b; wait {ms}; again T U; run U"))
+            .map(|it| it.contains("T commits"))
+    };
+    assert_eq!([0, 5].map(commits), [Ok(true), Ok(false)]);
+}
+
 /// The home dies before each sort of step, and all outcomes may be forgotten before anybody settles.
 #[test]
 fn a_transaction_whose_home_dies_is_whole_and_frees_its_groups() {

@@ -12,6 +12,7 @@
 
 #![allow(rustdoc::private_intra_doc_links, reason = "the opening page is a map of the private modules")]
 
+mod bases;
 mod cached;
 mod checkpoint;
 pub mod chores;

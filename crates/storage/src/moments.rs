@@ -121,13 +121,30 @@ impl Store {
         let mut old = old.filter_map(|view| view.unless_damaged().ok());
         let base = old.find(|view| is_early(view) == Ok(true)).unwrap_or_else(|| View::empty(group));
 
+        let recent = self.parts.bases.lock().exchange(&present, Instant::now());
+        let is_nearer =
+            |view: &View| view.head().applied > base.head().applied && present.may_go_back_to(view);
+        if let Some(nearer) = recent.into_iter().find(|view| is_nearer(view) && is_early(view) == Ok(true))
+            && let Ok(Some(past)) = self.advance_to(time, [&nearer, &present], must_stop)
+        {
+            return Ok(Some(past));
+        }
+        self.advance_to(time, [&base, &present], must_stop)
+    }
+
+    fn advance_to(
+        &self,
+        time: u64,
+        [base, present]: [&View; 2],
+        must_stop: &dyn Fn() -> bool,
+    ) -> Result<Option<View>> {
         let Some(replay) =
-            self.replay([&base, &present], must_stop, |replay, entry| replay.advance(entry, time))?
+            self.replay([base, present], must_stop, |replay, entry| replay.advance(entry, time))?
         else {
             return Ok(None);
         };
         let (head, changes) = (replay.milestone().head, replay.into_parts().1);
-        let mut write = GroupWrite::derived(&base, || Ok(Some(changes.clone())))?.expect("there are changes");
+        let mut write = GroupWrite::derived(base, || Ok(Some(changes.clone())))?.expect("there are changes");
         write.record.iter_mut().for_each(|record| record.state.head = head);
         Ok(Some(base.taken_back(&self.parts, write)))
     }

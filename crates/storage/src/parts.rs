@@ -74,6 +74,7 @@ pub struct Parts {
     /// The same for the checks of open transactions.
     pub retraced_log_age_s: AtomicU64,
     pub moments: Mutex<Moments>,
+    pub bases: Mutex<crate::bases::Bases>,
     pub exports: Exports,
     pub indexer: Indexer,
     /// Wakes the maintenance thread.
@@ -111,6 +112,7 @@ impl Parts {
             mended: Mutex::default(),
             least_log_age_s: AtomicU64::default(),
             retraced_log_age_s: AtomicU64::default(),
+            bases: Mutex::default(),
             moments: Mutex::new(Moments::new(Duration::ZERO)),
             exports: Exports::default(),
             indexer: Indexer::default(),

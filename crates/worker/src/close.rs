@@ -62,21 +62,47 @@ impl Worker {
         }
     }
 
+    /// A time below which none of this node's shards gives a version any more, as of [`Worker::note_floors`].
+    pub fn lowest_floor(&self) -> u64 {
+        self.shared.lowest_floor.load(Relaxed)
+    }
+
+    /// Brings that up to date.
+    pub async fn note_floors(&self) {
+        let (partitions, shards) = (self.options().partitions, self.options().protocol.shards);
+        let lowest = move |host: &Host| {
+            (0..shards).map(Shard).filter(|&it| host.can_pass(it)).map(|it| host.floor(it)).min()
+        };
+        let ask = |partition| {
+            self.shared.owners.ask(Partition(partition), move |driver| driver.look(|host, _| lowest(host)))
+        };
+        let floors = join_all((0..partitions).map(ask)).await;
+        self.shared.lowest_floor.store(floors.into_iter().flatten().min().unwrap_or(0), Relaxed);
+    }
+
     /// Closes a time that has passed in all of this node's shards, so that a reply can have a recent time without a wait.
-    pub async fn keep_closed(&self, time: u64) {
+    /// A shard whose floor is far behind only stays closed up to that, unless it is being read, and the date `is_trusted`.
+    /// One that has no floor gets its first if the date `may_begin` that.
+    pub async fn keep_closed(&self, time: u64, [may_begin, is_trusted]: [bool; 2]) {
         let close = move |partition| {
             self.shared.owners.call(partition, move |worker| async move {
                 let (options, driver) = (worker.options(), worker.driver(partition));
                 let is_due = |&shard: &Shard| {
                     let floor = driver.look(|host, _| host.floor(shard));
                     let was_read = worker.shared.was_read[usize::from(shard.0)].swap(false, Relaxed);
-                    was_read || floor == 0 || time <= floor.saturating_add(MAX_UNASKED_RISE_MICROS)
+                    (was_read && is_trusted)
+                        || (floor == 0 && may_begin)
+                        || time <= floor.saturating_add(MAX_UNASKED_RISE_MICROS)
                 };
                 let shards = (0..options.protocol.shards)
                     .map(Shard)
                     .filter(|it| it.partition(options.partitions) == partition);
-                let (due, end) = (Vec::from_iter(shards.filter(is_due)), Instant::now() + MAX_IDLE_WAIT);
-                driver.close(&due, time, LOOK_IDLY_EVERY, |_| Instant::now() < end).await;
+                let (due, behind): (Vec<_>, Vec<_>) = shards.partition(is_due);
+                let floor = driver.look(|host, _| behind.iter().map(|&it| host.floor(it)).min().unwrap_or(0));
+                let end = Instant::now() + MAX_IDLE_WAIT;
+                for (shards, time) in [(due, time), (behind, floor)] {
+                    driver.close(&shards, time, LOOK_IDLY_EVERY, |_| Instant::now() < end).await;
+                }
             })
         };
         join_all((0..self.options().partitions).map(Partition).map(close)).await;

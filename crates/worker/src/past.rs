@@ -29,6 +29,7 @@ impl Worker {
             let past = store.view_at(&present, time, &|| is_abandoned() || Instant::now() >= deadline)?;
             Ok(past.map(|past| (past.reaching(Reach::Memory), present.head().applied)))
         });
-        self.or_fail(making.await?)?.ok_or(AttemptError::NoHistory)
+        let past = self.or_fail(making.await?)?;
+        past.ok_or(if Instant::now() >= deadline { AttemptError::Elsewhere } else { AttemptError::NoHistory })
     }
 }

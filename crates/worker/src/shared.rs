@@ -75,6 +75,7 @@ pub struct Shared {
     pub(crate) gatherer: crate::gather::Gatherer,
     /// For each shard, whether it has been read since [`crate::Worker::keep_closed`] last looked.
     pub(crate) was_read: Vec<AtomicBool>,
+    pub(crate) lowest_floor: AtomicU64,
     pub(crate) feeds: crate::watch::Feeds,
     /// The node's replicas take no new work, because it is about to stop.
     pub is_stopping: AtomicBool,

@@ -60,6 +60,7 @@ impl Workers {
             loads: (0..workers).map(|_| Default::default()).collect(),
             failure: Failure::default(),
             gatherer: Default::default(),
+            lowest_floor: 0.into(),
             feeds: Default::default(),
             tabs: Default::default(),
             is_stopping: false.into(),

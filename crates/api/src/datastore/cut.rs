@@ -21,7 +21,7 @@ type Answers = BTreeMap<GroupId, Reply>;
 
 impl Call<'_> {
     pub(super) async fn read_groups(&self, reads: Reads, how: Consistency) -> Result<Message, Status> {
-        let (message, mut answers) = self.read_round(&reads, [how; 2], Answers::new()).await?;
+        let (message, answers) = self.read_round(&reads, [how; 2], None).await?;
         if matches!(how, Consistency::At(_)) {
             return Ok(message);
         }
@@ -33,17 +33,15 @@ impl Call<'_> {
         };
         drop(message);
         let Some(time) = time else { return Box::pin(self.read_until_unchanged(&reads, answers)).await };
-        answers.retain(|_, reply| Period::of([&*reply]).includes(time));
-        let round = self.read_round(&reads, [how, Consistency::At(time)], answers);
+        let round = self.read_round(&reads, [how, Consistency::At(time)], Some(answers));
         Ok(Box::pin(round).await?.0)
     }
 
     /// A transaction that one round shows has locked all its groups before the next begins, so that shows it in all of them.
     async fn read_until_unchanged(&self, reads: &Reads, mut earlier: Answers) -> Result<Message, Status> {
         for _ in 0..MAX_REPEATS {
-            let versions = BTreeMap::from_iter(earlier.into_iter().map(|(group, it)| (group, it.version)));
-            let (message, answers) =
-                self.read_round(reads, [Consistency::Current; 2], Answers::new()).await?;
+            let versions = BTreeMap::from_iter(earlier.iter().map(|(&group, it)| (group, it.version)));
+            let (message, answers) = self.read_round(reads, [Consistency::Current; 2], Some(earlier)).await?;
             if answers.iter().all(|(group, reply)| versions.get(group) == Some(&reply.version)) {
                 return Ok(message);
             }
@@ -55,13 +53,18 @@ impl Call<'_> {
         ))
     }
 
-    /// Reads the groups once, but for those whose answers are `known`. The client has `asked` for one consistency, and `how` is this round's.
+    /// Reads the groups once. The client has `asked` for one consistency, and `how` is this round's.
+    /// What an `earlier` round has deferred stays so, since its versions say nothing of those groups (bug 4822).
     async fn read_round(
         &self,
         reads: &Reads,
         [asked, how]: [Consistency; 2],
-        known: Answers,
+        earlier: Option<Answers>,
     ) -> Result<(Message, Answers), Status> {
+        let is_covered = |(group, _): &(_, Read)| earlier.as_ref().is_none_or(|it| it.contains_key(group));
+        let (reads, left_out): (Reads, Reads) = reads.iter().cloned().partition(is_covered);
+        let mut known = earlier.unwrap_or_default();
+        known.retain(|_, reply| matches!(how, Consistency::At(time) if Period::of([&*reply]).includes(time)));
         let known = RefCell::new(known);
         let explain = |error: Error| if asked == how { error } else { error.of_a_cut() };
         let read_one = async |group, read: Read| {
@@ -73,7 +76,7 @@ impl Call<'_> {
             let answer = self.router.read(request, self.deadline).await;
             Ok(answer.map_err(|error| errors::failed_harmlessly(explain(error)))?.0)
         };
-        let (message, answers) = self.read_groups_by(reads.clone(), asked, true, read_one).await?;
+        let (message, answers) = self.read_groups_by(reads, &left_out, asked, true, read_one).await?;
         Ok((message, answers.into_iter().collect()))
     }
 }

@@ -46,10 +46,11 @@ impl Call<'_> {
     /// Protobuf merges messages that are joined end to end, so the groups' responses make one.
     ///
     /// Each group is read by `read_one`. Unless the lookup `may_defer`, it fails if it cannot answer for all. It also returns the replies
-    /// that it has joined.
+    /// that it has joined. The groups that are `left_out` are deferred in any case.
     pub(super) async fn read_groups_by(
         &self,
         reads: Vec<(GroupId, Read)>,
+        left_out: &[(GroupId, Read)],
         how: Consistency,
         may_defer: bool,
         read_one: impl AsyncFn(GroupId, Read) -> Result<Reply, Status>,
@@ -62,8 +63,10 @@ impl Call<'_> {
             needs: FIRST_GUESS,
         };
         let mut pending: VecDeque<_> = reads.into_iter().map(pending).collect();
+        let left_out = left_out.iter().map(|(_, read)| read);
         // The size of the reply if it were sent now.
-        let mut size: usize = pending.iter().map(|one| one.keys).sum();
+        let mut size: usize =
+            pending.iter().map(|one| one.keys).chain(left_out.clone().map(Read::deferred_size)).sum();
         let (mut bodies, mut work, mut passed_over) = (Vec::new(), 0, 0);
         // A large answer comes with a permit for its memory. The small ones need permits here, once they add up.
         let (mut permits, mut uncounted) = (Vec::new(), 0);
@@ -139,7 +142,7 @@ impl Call<'_> {
         if !may_defer && !pending.is_empty() {
             return Err(errors::lookup_too_large());
         }
-        let deferred = Read::defer_all(pending.iter().map(|one| &one.read));
+        let deferred = Read::defer_all(pending.iter().map(|one| &one.read).chain(left_out));
         let message = join(&bodies, size + read_time::MAX_BYTES, |out| {
             out.extend_from_slice(&deferred);
             read_time::put(self.method, self.time_of(&bodies, how, 0), out, 0);

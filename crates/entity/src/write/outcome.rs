@@ -161,6 +161,17 @@ impl Committed {
         effects.iter().map(|&(place, _)| place).eq(0..effects.len()).then_some(whole)
     }
 
+    /// Whether all its transforms that set the time of the request have set the same. No other transform yields a time.
+    pub fn has_one_request_time(&self) -> bool {
+        let values =
+            self.each_effect().flat_map(|it| it.transformed).flat_map(|it| pb::Value::decode(&it[..]));
+        let mut times = values.filter_map(|value| match value.value_type {
+            Some(pb::value::ValueType::TimestampValue(time)) => Some(time),
+            _ => None,
+        });
+        times.next().is_none_or(|first| times.all(|time| time == first))
+    }
+
     /// The result of each mutation, without its `key`.
     pub fn results(&self) -> Vec<pb::MutationResult> {
         self.each_result().collect()

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use quorate_entity::Period;
-use quorate_route::Vantage;
+use quorate_worker::boot_clock;
 
 use super::Router;
 use crate::Error;
@@ -20,6 +20,10 @@ pub const RECENT_MICROS: u64 = 20_000_000;
 /// The times that are closed in the background are multiples of this, so that one write to each disk serves all regions.
 const STEP_MICROS: u64 = RECENT_MICROS / 4;
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// A date may move floors far only once this node has gone by it for so long (bug 4823).
+const TRUSTED_AFTER: Duration = Duration::from_secs(600);
+/// For a shard's first floor this will do, as will the whole life of a younger cluster.
+const FIRST_TRUSTED_AFTER: Duration = Duration::from_secs(30);
 
 /// What a read of several groups does after its first round.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -45,31 +49,43 @@ impl Router {
 
     /// No commit is sent this long after its stamp, so these closes change no version.
     pub(super) async fn keep_closing(self: Rc<Self>) {
+        let (mut date_of_boot, mut steady_since) = (None, Instant::now());
         loop {
             tokio::time::sleep(LOOK_EVERY).await;
+            self.worker().note_floors().await;
             if let Some(now) = self.clock.wall.surely_passed().filter(|_| self.keeps_times_closed()) {
+                let booted = now.saturating_sub(boot_clock().0);
+                if booted.abs_diff(*date_of_boot.get_or_insert(booted)) > MAX_AHEAD_MICROS {
+                    (date_of_boot, steady_since) = (Some(booted), Instant::now());
+                }
+                let first = FIRST_TRUSTED_AFTER.min(Duration::from_micros(self.clock.wall.running_time()));
                 let time = now.saturating_sub(RECENT_MICROS / 2);
-                self.worker().keep_closed(time - time % STEP_MICROS).await;
+                self.worker()
+                    .keep_closed(
+                        time - time % STEP_MICROS,
+                        [first, TRUSTED_AFTER].map(|it| steady_since.elapsed() >= it),
+                    )
+                    .await;
             }
         }
     }
 
-    /// Whether a version may be closed.
+    /// Whether a version may be closed. Where all shards are ahead already, that does no more harm.
     pub fn may_close(&self, version: u64) -> bool {
         self.closes_times()
-            && self.clock.wall.confirmed().is_some_and(|now| version <= now + MAX_AHEAD_MICROS)
+            && self
+                .clock
+                .wall
+                .confirmed()
+                .is_some_and(|now| version <= now.max(self.worker().lowest_floor()) + MAX_AHEAD_MICROS)
     }
 
     /// The cut for a read whose states share this period.
     pub async fn cut_for(&self, period: Period, deadline: Instant) -> Result<Cut, Error> {
-        let now = self.clock.wall.surely_passed().filter(|_| self.keeps_times_closed()).unwrap_or(0);
-        let is_recent =
-            period.until >= now.saturating_sub(RECENT_MICROS) || self.replicas().lacks_a_majority();
-        if !self.closes_times() || (period.includes(period.from) && is_recent) {
+        if !self.closes_times() || period.includes(period.from) {
             return Ok(Cut::Needless);
         }
         self.clock.confirmed_stamp(deadline).await?;
-        let time = period.from.max(now.saturating_sub(RECENT_MICROS / 2));
-        Ok(if self.may_close(time) { Cut::At(time) } else { Cut::TooFarAhead })
+        Ok(if self.may_close(period.from) { Cut::At(period.from) } else { Cut::TooFarAhead })
     }
 }

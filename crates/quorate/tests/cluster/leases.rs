@@ -9,6 +9,7 @@ use quorate_lab::Region::{UsEast, UsWest};
 use quorate_lab::{DemoOptions, Fault, Region};
 use tempfile::TempDir;
 
+use crate::client::pb;
 use crate::client::pb::read_options::ConsistencyType;
 use crate::client::{key, upsert};
 use crate::load::Load;
@@ -316,9 +317,19 @@ async fn await_stamps(rig: &Rig, region: Region, ahead: i64) {
     let now = || std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() as i64;
     eventually(&format!("stamps are {ahead} s ahead"), async || {
         let (before, new) = (now(), key(&[("Stamp", rand::random_range(1..i64::MAX))]));
-        let reply = rig.client(region).commit(None, vec![upsert(new)]).await;
+        let transform_type = Some(pb::property_transform::TransformType::SetToServerValue(1));
+        let property_transforms = vec![pb::PropertyTransform { property: "stamp".into(), transform_type }];
+        let reply =
+            rig.client(region).commit(None, vec![pb::Mutation { property_transforms, ..upsert(new) }]).await;
         reply.is_ok_and(|it| {
-            (before - 2..=now() + 2).contains(&(it.mutation_results[0].version / 1_000_000 - ahead))
+            let (result, is_now) =
+                (&it.mutation_results[0], |time| (before - 2..=now() + 2).contains(&(time - ahead)));
+            let Some(pb::value::ValueType::TimestampValue(stamp)) = result.transform_results[0].value_type
+            else {
+                panic!("it has no stamp")
+            };
+            // A version is lifted above the times that have been closed.
+            is_now(stamp.seconds) && (ahead < 0 || is_now(result.version / 1_000_000))
         })
     })
     .await;

@@ -352,8 +352,11 @@ async fn a_snapshot_query_without_an_ancestor_does_not_go_backwards() {
         client.query(Some(how()), query.clone()).await.ok().map(|it| it.entity_results.len())
     };
     let neighbour = rig.client(EuWest);
-    eventually("the neighbour shows its copies", async || count(&neighbour).await.is_some_and(|it| it < 20))
-        .await;
+    let lacks = async |tally| crate::spanning::sum(&neighbour, how(), "Tally", [tally]).await.ok() == Some(0);
+    eventually("the neighbour shows its copies", async || {
+        futures_util::future::join_all((1..=20).map(lacks)).await.contains(&true)
+    })
+    .await;
     assert!(count(&client).await.is_none_or(|it| it == 20), "a snapshot read has gone backwards");
     rig.inject(Fault::Heal).await;
     eventually("it is answered again", async || {

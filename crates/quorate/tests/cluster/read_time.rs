@@ -2,6 +2,7 @@
 
 mod clocks;
 mod cuts;
+mod uncut;
 
 use std::time::{Duration, SystemTime};
 

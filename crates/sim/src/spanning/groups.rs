@@ -75,6 +75,8 @@ pub struct Write {
     /// The number of the work that has written it.
     pub by: usize,
     pub version: u64,
+    /// In milliseconds.
+    pub request_time: Option<i64>,
 }
 
 #[derive(Default)]
@@ -103,8 +105,13 @@ pub fn id_of(group: usize) -> GroupId {
 /// The state that a lookup has found, unless the entity is missing.
 pub fn found(reply: &Reply) -> Option<Write> {
     let result = pb::LookupResponse::decode(&reply.body[..]).unwrap().found.pop()?;
-    let ValueType::IntegerValue(by) = result.entity?.properties.remove("n")?.value_type? else { return None };
-    Some(Write { by: by as usize, version: result.version as u64 })
+    let mut properties = result.entity?.properties;
+    let request_time = properties.remove("t").and_then(|it| match it.value_type? {
+        ValueType::TimestampValue(time) => Some(time.seconds * 1000 + i64::from(time.nanos) / 1_000_000),
+        _ => None,
+    });
+    let ValueType::IntegerValue(by) = properties.remove("n")?.value_type? else { return None };
+    Some(Write { by: by as usize, version: result.version as u64, request_time })
 }
 
 /// The last of these states up to a time.

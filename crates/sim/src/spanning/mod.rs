@@ -15,6 +15,7 @@
 //! | `again T U` | U is a second node that runs T's commit |
 //! | `rollback T`, `cancel T b` | T's client rolls it back; a cancellation of T reaches `b` |
 //! | `settle b` | A replica of `b` finishes what it finds there |
+//! | `wait 5` | Five milliseconds pass |
 //! | `forget a` | So much time passes that `a` forgets all outcomes |
 
 mod groups;
@@ -136,6 +137,7 @@ impl World {
             ["deliver", name, sender] => self.start(name, node(name).deliver(group(sender))),
             ["cut", name] => self.start(name, node(name).cut()),
             ["tire", _] => work.unwrap().is_tired.set(true),
+            ["wait", ms] => groups.borrow_mut().wall_clock += 1000 * ms.parse::<u64>().unwrap(),
             ["forget", name] => groups.borrow_mut().forget(group(name)),
             ["run", name, ref but @ ..] => self.deliver(|it| it.sender == name && !it.is(but.get(1..))),
             ["step", name] => {

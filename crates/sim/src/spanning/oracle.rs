@@ -19,6 +19,8 @@ pub fn judge(works: &[Rc<Work>], writes: &[Vec<Write>]) -> Result<(), String> {
         require([0, work.writes.len()].contains(&versions.len()), "has applied in part, or twice")?;
         require(version.is_none() || !work.is_denied.get(), "was denied, and has applied")?;
         require(versions.iter().all(|&it| Some(it) == version), "has several versions")?;
+        let times = writes.iter().flatten().filter(|it| it.by == number).map(|it| it.request_time);
+        require(BTreeSet::from_iter(times).len() <= 1, "has several request times")?;
         require(
             acknowledged.is_none_or(|(_, told)| Some(told) == version),
             "has not applied as it was told",
@@ -50,7 +52,7 @@ pub fn judge(works: &[Rc<Work>], writes: &[Vec<Write>]) -> Result<(), String> {
 
 /// Versions alone must tell the serial order, and the state at a time must never change once it has been read.
 pub fn judge_times(works: &[Rc<Work>], Groups { writes, cuts, .. }: &Groups) -> Result<(), String> {
-    for &Write { by, version } in writes.iter().flatten() {
+    for &Write { by, version, .. } in writes.iter().flatten() {
         if works[by]
             .shown
             .borrow()

@@ -11,7 +11,7 @@ use quorate_txn::spanning::{self, Checked, Claim, Committer, Logs, Plan, States}
 use quorate_txn::{Fate, Reads, Seen};
 
 use super::groups::{Answer, Asked, FENCE, GROUPS, Groups, Lost, Write, ask, found, id_of};
-use crate::transactions::nodes::{COUNTER, lookup, set};
+use crate::transactions::nodes::{COUNTER, lookup, set_with_time};
 
 /// One transaction, and what its client has been told.
 #[derive(Default)]
@@ -125,7 +125,7 @@ impl Node {
         let Some(mut reads) = work.sealed.borrow().clone().filter(|_| !work.writes.is_empty()) else {
             return Ok(());
         };
-        let writes = work.writes.iter().map(|&group| set(group, COUNTER, work.number as i64));
+        let writes = work.writes.iter().map(|&group| set_with_time(group, COUNTER, work.number as i64));
         let mutations = Vec::from_iter(writes.chain(work.letters()));
         let (home, primary) = (Home(self, work), mutations[0].group);
         if work.writes.len() == 1 && reads.groups.iter().all(|seen| seen.group == primary) {

@@ -80,7 +80,15 @@ pub fn set(group: usize, entity: usize, value: i64) -> Mutation {
     upsert(holding(group, entity, value), pb::Mutation::default())
 }
 
-/// Has the `sender` do the same by a message.
+/// It also sets the property `t` to the time of the request.
+pub fn set_with_time(group: usize, entity: usize, value: i64) -> Mutation {
+    let now = pb::property_transform::ServerValue::RequestTime.into();
+    let transform_type = Some(pb::property_transform::TransformType::SetToServerValue(now));
+    let property_transforms = vec![pb::PropertyTransform { property: "t".into(), transform_type }];
+    upsert(holding(group, entity, value), pb::Mutation { property_transforms, ..Default::default() })
+}
+
+/// Has the `sender` set it by a message.
 pub fn send(sender: usize, group: usize, entity: usize, value: i64) -> Mutation {
     let mut outbox = key(sender, 0);
     outbox.path[1].kind = "__outbox__".into();

@@ -264,6 +264,7 @@ impl Maintenance {
         let is_written = std::mem::replace(&mut self.last_position, position) != position;
         parts.engine.pacer.set_slack(Job::Compaction, if is_written { self.slack() } else { 0.0 });
         let is_transferring = parts.exports.age() | install::age(&parts)?;
+        parts.bases.lock().expire(Instant::now());
         parts.moments.lock().expire(Instant::now(), parts.log.segments.start(), self.log_bytes());
         let is_pinned = parts.retired.lock().sweep(&parts);
         let is_busy = self.reclaim()? || is_written || is_transferring || is_pinned || is_trimming;

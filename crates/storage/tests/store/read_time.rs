@@ -58,3 +58,26 @@ fn a_state_whose_entries_have_been_trimmed_is_never_guessed() {
         at().inspect(|view| assert_eq!(entities(view).len(), 2)).is_none()
     });
 }
+
+/// Bug 4605.
+#[test]
+fn a_read_of_the_recent_past_starts_from_the_state_that_an_earlier_one_has_left() {
+    let fixture = Fixture::new();
+    fixture.store.keep_history(Duration::from_secs(3600));
+    let steps_back = |message| {
+        let (time, expected) = (version_of(&fixture.view(1)).unwrap().unwrap(), entities(&fixture.view(1)));
+        fixture.apply(1, delivery(1, message, 100));
+        let steps = std::cell::Cell::new(0);
+        let count = || {
+            steps.update(|it| it + 1);
+            false
+        };
+        assert!(
+            entities(&fixture.store.view_at(&fixture.view(1), time, &count).unwrap().unwrap()) == expected
+        );
+        steps.get()
+    };
+    (1..=40).for_each(|message| fixture.apply(1, delivery(1, message, 50_000)));
+    assert!(steps_back(41) > 0);
+    assert_eq!(steps_back(42), 0);
+}

@@ -198,6 +198,11 @@ impl<C: Committer> Run<'_, C> {
         let parts = locked.iter().map(|(places, results)| (&places[..], results));
         let results =
             Committed::join(version, plan.fingerprint, parts).ok_or(Stop::Refused(Outcome::Cancelled))?;
+        // Each node that runs the commit has its own stamp, and each participant keeps the first Lock that it gets.
+        if !results.has_one_request_time() {
+            let why = "two nodes have run its commit, and given it different request times".into();
+            return Err(Stop::Refused(Outcome::Aborted { why }));
+        }
         if !SpanRule::ResolveAfterTheDecision.holds() {
             super::finish(home, holder, &others, Some(Some(version))).await?;
         }

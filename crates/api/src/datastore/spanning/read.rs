@@ -104,7 +104,7 @@ impl Call<'_> {
             };
             let message = match &reads[..] {
                 [(group, read)] => self.only_reply(read_one(*group, read.clone()).await?, how)?,
-                _ => self.read_groups_by(reads.clone(), how, may_defer, read_one).await?.0,
+                _ => self.read_groups_by(reads.clone(), &[], how, may_defer, read_one).await?.0,
             };
             Ok(((message, kept.into_inner()), seen.into_inner()))
         };

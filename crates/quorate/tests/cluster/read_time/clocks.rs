@@ -1,4 +1,4 @@
-//! What clocks that are a little wrong do to the times of reads.
+//! What clocks that are wrong do to the times of reads.
 
 use std::time::{Duration, SystemTime};
 
@@ -8,9 +8,9 @@ use tokio::time::sleep;
 
 use crate::client::{key, pb};
 use crate::leases::FakeClock;
-use crate::open::{connect, insist, three_regions};
+use crate::open::{all_of, connect, insist, three_regions};
 use crate::recovery::to_nodes;
-use crate::rig::Rig;
+use crate::rig::{Rig, eventually};
 use crate::spanning::{set, sum};
 
 /// Bug 4003.
@@ -64,4 +64,37 @@ async fn two_fast_clocks_of_five_give_no_reply_a_time_in_the_future() {
         let time = insist(async || client.lookup(lookup.clone()).await).await.into_inner().read_time;
         assert!(SystemTime::try_from(time.unwrap()).unwrap() <= SystemTime::now());
     }
+}
+
+pub async fn restart(rig: &Rig, clock: &FakeClock, offset: &str) {
+    to_nodes(rig, &Region::ALL[..3], |node| Fault::Kill { node }).await;
+    clock.set(offset);
+    rig.mend().await;
+}
+
+/// Three regions that have closed the true time in all shards, and were then started with a wrong date.
+pub async fn a_year_ahead() -> (Rig, FakeClock) {
+    let (clock, nodes) = (FakeClock::new(), ["us-east-1", "us-central-1", "us-west-1"]);
+    let rig = three_regions(|options| nodes.iter().for_each(|node| clock.give_to(node, options))).await;
+    eventually("all shards have closed a time", async || {
+        rig.client(UsEast).query(None, all_of("A")).await.is_ok_and(|it| it.read_time.unwrap().seconds > 0)
+    })
+    .await;
+    restart(&rig, &clock, "+1y").await;
+    (rig, clock)
+}
+
+/// Bug 4823.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reads_under_a_wrong_date_move_no_later_version() {
+    let (rig, clock) = a_year_ahead().await;
+    let client = rig.client(UsEast);
+    for _ in 0..3 {
+        insist(async || sum(&client, super::cuts::EVENTUAL, "A", 1..=2).await).await;
+        sleep(Duration::from_secs(1)).await;
+    }
+    restart(&rig, &clock, "+0").await;
+    let written = insist(async || client.commit(None, vec![set("A", 1, 1)]).await).await;
+    let time = SystemTime::try_from(written.mutation_results[0].update_time.unwrap()).unwrap();
+    assert!(time < SystemTime::now() + Duration::from_secs(120));
 }

@@ -11,19 +11,19 @@ use quorate_lab::{Fault, Region};
 use super::lookup;
 use crate::client::{integer, key, pb, put_noise};
 use crate::leases::FakeClock;
-use crate::open::{all_of, connect, ever, insist, three_regions};
+use crate::open::{all_of, connect, insist, three_regions};
 use crate::rig::{Rig, eventually};
 use crate::spanning::{set, sum};
 
-const EVENTUAL: ConsistencyType = ConsistencyType::ReadConsistency(ReadConsistency::Eventual as i32);
+pub const EVENTUAL: ConsistencyType = ConsistencyType::ReadConsistency(ReadConsistency::Eventual as i32);
 const STRONG: ConsistencyType = ConsistencyType::ReadConsistency(ReadConsistency::Strong as i32);
 
-fn counts<'a>(entities: impl IntoIterator<Item = &'a pb::Entity>) -> BTreeSet<i64> {
+pub fn counts<'a>(entities: impl IntoIterator<Item = &'a pb::Entity>) -> BTreeSet<i64> {
     entities.into_iter().map(|it| integer(&it.properties["count"])).collect()
 }
 
 /// The clock of us-east is fast, and that of us-central is slow, by less than the cluster corrects.
-async fn with_clocks_apart() -> (Rig, [FakeClock; 2]) {
+pub async fn with_clocks_apart() -> (Rig, [FakeClock; 2]) {
     let (slow, fast) = (FakeClock::new(), FakeClock::new());
     slow.set("-0.45");
     fast.set("+0.45");
@@ -35,8 +35,15 @@ async fn with_clocks_apart() -> (Rig, [FakeClock; 2]) {
     (rig, [slow, fast])
 }
 
+/// Cuts us-east off from the other two regions.
+pub async fn isolate(rig: &Rig) {
+    for b in [UsCentral, UsWest] {
+        rig.inject(Fault::Cut { a: UsEast, b, one_way: false }).await;
+    }
+}
+
 /// Does `work` while transactions keep giving `Pair/1` to `Pair/8` one new count.
-async fn beside_transactions(rig: &Rig, work: impl Future<Output = ()>) {
+pub async fn beside_transactions(rig: &Rig, work: impl Future<Output = ()>) {
     let client = rig.client(UsEast);
     let all = |count| (1..=8).map(|group| set("Pair", group, count)).collect();
     insist(async || client.commit(None, all(0)).await).await;
@@ -143,6 +150,23 @@ async fn a_write_is_above_a_transaction_that_has_missed_it() {
     assert_eq!(rig.command("export --project test --kind Receipt --via us-central").lines().count(), 3);
 }
 
+/// Bug 4822. The lookup defers its last groups when half of its time is gone, and they are the newest.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_second_round_answers_for_no_group_that_the_first_has_deferred() {
+    let rig = three_regions(|_| {}).await;
+    let (writer, mut reader) = (rig.client(UsEast), connect(&rig.node(UsWest).endpoint));
+    rig.inject(Fault::Slow { region: UsWest, ms: 350 }).await;
+    let keys = Vec::from_iter((1..=1000).map(|group| key(&[("A", group)])));
+    let reply = insist(async || {
+        for group in [1, 1000] {
+            writer.commit(None, vec![set("A", group, 1)]).await?;
+        }
+        reader.lookup(pb::LookupRequest { keys: keys.clone(), ..lookup(None) }).await
+    });
+    let mut missing = reply.await.into_inner().missing.into_iter().flat_map(|it| it.entity?.key);
+    assert!(missing.all(|key| key.path != keys[999].path));
+}
+
 /// Bug 3501.
 #[tokio::test]
 async fn a_snapshot_replys_time_can_be_read() {
@@ -160,41 +184,16 @@ async fn a_snapshot_replys_time_can_be_read() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue 4600:")]
-async fn known_issue_4600_the_batches_of_a_query_show_all_of_a_transaction_or_none() {
+async fn a_lone_node_answers_snapshot_reads_of_several_groups_whose_time_was_closed() {
     let rig = three_regions(|_| {}).await;
     let client = rig.client(UsEast);
-    for group in 1..=6 {
-        insist(async || client.commit(None, vec![put_noise(group, 1, 900_000)]).await).await;
+    for group in 1..=2 {
+        insist(async || client.commit(None, vec![set("A", group, 1)]).await).await;
     }
-    let first = insist(async || client.query(None, pb::Query::default()).await).await;
-    assert_eq!(first.more_results(), pb::query_result_batch::MoreResultsType::NotFinished);
-    insist(async || client.commit(None, vec![set("A", 1, 1), set("z", 1, 1)]).await).await;
-    let (mut shown, mut last) = (first.entity_results.len(), first);
-    while last.more_results() == pb::query_result_batch::MoreResultsType::NotFinished {
-        let rest = pb::Query { start_cursor: last.end_cursor, ..Default::default() };
-        last = insist(async || client.query(None, rest.clone()).await).await;
-        shown += last.entity_results.len();
-    }
-    assert_ne!(shown, 7, "known issue 4600: it shows the last without the first");
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue 4601:")]
-async fn known_issue_4601_a_reply_in_a_transaction_over_several_groups_repeats_at_its_time() {
-    let (rig, _clocks) = with_clocks_apart().await;
-    let (fast, slow) = (rig.client(UsEast), rig.client(UsCentral));
-    let differs = async |kind: &str| {
-        fast.commit(None, vec![set(kind, 1, 1)]).await?;
-        let within = ConsistencyType::Transaction(slow.begin().await?);
-        let first = slow.query(Some(within), all_of(kind)).await?;
-        slow.commit(None, vec![set(kind, 2, 1)]).await?;
-        let again = fast.query(first.read_time.map(ConsistencyType::ReadTime), all_of(kind)).await?;
-        tonic::Result::<_>::Ok(again.entity_results != first.entity_results)
-    };
-    let has_differed = ever(async |round| differs(&format!("K{round}")).await.is_ok_and(|it| it)).await;
-    drop(rig);
-    assert!(!has_differed, "known issue 4601: they differ");
+    insist(async || client.query(None, all_of("A")).await).await;
+    isolate(&rig).await;
+    eventually("it has no majority", async || client.count(1).await.is_err()).await;
+    assert_eq!(insist(async || sum(&client, EVENTUAL, "A", [1, 2]).await).await, 2);
 }
 
 #[tokio::test]
