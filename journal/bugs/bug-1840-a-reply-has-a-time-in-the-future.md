@@ -1,8 +1,5 @@
 # Bug 1840: a reply has a time in the future
 
-**This bug is open.** It is fixed only in part. The case under "What remains" is still there, and no fix for it has been tried yet.
-`known_issue_1840_two_fast_clocks_of_five_give_no_reply_a_time_in_the_future` is expected to fail.
-
 **How it showed.** The check's first run that judged the `read_time` of replies. A node started with a clock that was eleven minutes fast, and reached only one peer, which answered its reads.
 Its replies named a time eleven minutes ahead, so a read at that time was refused, or later showed newer writes. The same clock could refuse a right `read_time` for good.
 
@@ -15,4 +12,5 @@ And a commit without an id keeps one stamp for ten seconds, not for 4.5, so the 
 
 **The test** is `a_clock_that_no_majority_has_confirmed_neither_gives_nor_refuses_a_read_time`. Without the fix, its reply is a year ahead.
 
-**What remains.** A confirmed time can be two minutes off if two of the three clocks in reach are wrong alike. The manual says that a reply's time needs nodes that agree within five seconds.
+**Two wrong clocks.** A confirmed time can be two minutes off if two of the three clocks in reach are wrong alike. So a reply now goes by the time that a majority of all clocks has reached, and from version 13 by a closed time in place of the margin.
+A version that such a node has stamped can still be ahead, and a reply that shows it has that time. The test is `two_fast_clocks_of_five_give_no_reply_a_time_in_the_future`.

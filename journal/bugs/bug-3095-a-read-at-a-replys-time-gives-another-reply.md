@@ -6,8 +6,8 @@
 
 **The cause.** That time is stamped after the query, and commits with earlier stamps may be under way.
 
-**The fix.** **This bug is open.** [Closed times](../protocol/the-review-of-closed-times.md) are designed for it, and not yet built.
+**The fix.** From version 13, a reply's time is one at which all its states are known to hold: a version, or a time that is closed. A single node still relies on its own clock for that. Bug 4601 remains.
 
-**The test.** `known_issue_3095_*`, which is expected to fail.
+**The test.** `every_reply_shows_all_of_a_transaction_or_none_and_repeats_at_its_time`.
 
-**The cost.** None.
+**The cost.** That of bugs 3053 and 3501.

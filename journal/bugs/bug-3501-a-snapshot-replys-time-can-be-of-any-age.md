@@ -6,8 +6,8 @@
 
 **The cause.** The time is the group's version.
 
-**The fix.** **This bug is open.** [Closed times](../protocol/the-review-of-closed-times.md) are designed for it, and not yet built.
+**The fix.** From version 13, replicas keep a time of 10 to 15 s ago closed, and a snapshot reply names that if its copy has applied all that it has heard of. Otherwise it names the group's version, and a read of that group outside a transaction now accepts that at any age.
 
-**The test.** `known_issue_3501_*`, which is expected to fail.
+**The test.** `a_snapshot_replys_time_can_be_read`.
 
-**The cost.** None.
+**The cost.** An idle cluster of several regions stores its floors every 5 s.

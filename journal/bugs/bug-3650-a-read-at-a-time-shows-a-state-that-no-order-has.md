@@ -6,8 +6,8 @@
 
 **The cause.** Nothing keeps a later write to a group that was only read above the reader's version.
 
-**The fix.** **This bug is open.** [Closed times](../protocol/the-review-of-closed-times.md) are designed for it, and not yet built.
+**The fix.** From version 13, a commit closes its version in the groups that it has only read, or in all shards after a query without an ancestor, before its last check. Bugs 4602 and 4603 remain.
 
-**The test.** `known_issue_3650_*`, which is expected to fail.
+**The test.** `a_write_is_above_a_transaction_that_has_missed_it`, and the simulator's `CloseBeforeTheCheck`.
 
-**The cost.** None.
+**The cost.** Such a commit holds its locks for longer, and so can be aborted by a later write. [The entry on cuts](../protocol/cuts-at-closed-times.md) has the figures.

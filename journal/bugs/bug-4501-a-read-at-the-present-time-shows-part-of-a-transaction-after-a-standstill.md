@@ -6,8 +6,8 @@
 
 **The cause.** It was not traced. Stamps lag after a standstill, so this is probably bug 4003.
 
-**The fix.** **This bug is open.** [Closed times](../protocol/the-review-of-closed-times.md) should mend it.
+**The fix.** That of bug 3052, which rests on no clock. The run that showed it cannot be repeated exactly.
 
 **The test.** That of 4003.
 
-**The cost.** None.
+**The cost.** That of 3052.
