@@ -19,7 +19,7 @@ Replicas close the time of 10 to 15 s ago in the background. So groups that have
 | Read at the present time, in one round | An acknowledged write can be above any clock |
 | No closes in the background, as the review advised | A reply of one group is then either old, or slow, or rests on a margin. A single node keeps the margin |
 | Let any read move a floor that is far behind | It was built. Eight seconds of a wrong date then moved all later versions (4823) |
-| Close a commit's version only after its Locks | It was built, and took 365 ms. The close now begins beside the Locks, at their stamp |
+| Close a commit's version only after its Locks | It was built, and still serves after a query without an ancestor, which takes 364 ms. The close now begins beside the Locks, at their stamp |
 
 ## The cost
 
@@ -29,7 +29,7 @@ These are medians of three to five calls, in milliseconds, at us-west of the dem
 |---|---|---|---|
 | A write in one group | 69 | 69 | |
 | A transaction that writes two | 137 | 136 | |
-| A commit that has read another group | 202 | READOTHER | |
+| A commit that has read another group | 202 | 223 | |
 | One that has queried without an ancestor | 207 | 364 | |
 | A current lookup of 2 groups, and of 500 | 70, 294 | 70, 293 | 223, 474 |
 | A snapshot lookup | 1, 18 | 1, 19 | 154, 189 |

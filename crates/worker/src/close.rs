@@ -14,6 +14,8 @@ const LOOK_IDLY_EVERY: Duration = Duration::from_millis(100);
 const MAX_IDLE_WAIT: Duration = Duration::from_secs(3);
 /// Floors never fall. So a jump of the date by more than this moves none, unless its shard is in use.
 const MAX_UNASKED_RISE_MICROS: u64 = 120_000_000;
+/// A read at the version of a group that was never written leaves this floor, which is as good as none.
+const UNWRITTEN: u64 = 1;
 
 impl Driver {
     /// The latest time that all these shards are known to have closed.
@@ -91,7 +93,7 @@ impl Worker {
                     let floor = driver.look(|host, _| host.floor(shard));
                     let was_read = worker.shared.was_read[usize::from(shard.0)].swap(false, Relaxed);
                     (was_read && is_trusted)
-                        || (floor == 0 && may_begin)
+                        || (floor <= UNWRITTEN && may_begin)
                         || time <= floor.saturating_add(MAX_UNASKED_RISE_MICROS)
                 };
                 let shards = (0..options.protocol.shards)
