@@ -49,7 +49,7 @@ impl Tally {
     pub fn reach(&mut self, end: u64) {
         let (before, end) = (self.end(), end.max(self.end()));
         let leaps = &mut self.dating.leaps;
-        leaps.extend((end - before > MIN_LEAP_MICROS).then_some((before, end)));
+        leaps.extend((before > 0 && end - before > MIN_LEAP_MICROS).then_some((before, end)));
         leaps.drain(..leaps.len().saturating_sub(MAX_LEAPS));
         (self.time, self.exceptions.reached) = (self.time.max(end), (end < self.time).then_some(end));
     }
@@ -64,16 +64,16 @@ impl Tally {
         if end < self.end() {
             // The higher time lets this tally prevail over all from before.
             (self.time, self.exceptions.reached) = (self.time + 1, Some(end));
+            self.dating.leaps.retain(|&(begin, _)| begin < end);
+            self.dating.leaps.iter_mut().for_each(|leap| leap.1 = leap.1.min(end));
         }
     }
 
-    /// Notes that the versions are ahead of a right clock, which shows `now`. A restore to that time would lack writes that were
-    /// acknowledged before it. The first such end and all later ones stay restorable.
+    /// Notes that the versions are ahead of the clock, which shows `now`. If the end has leapt over that time, a restore to it would lack
+    /// writes that were acknowledged before it. The times that the end has really passed stay restorable, since this clock may be the wrong one.
     pub fn note_lead(&mut self, now: u64) {
-        if self.dating.undated.last().is_none_or(|&(_, end)| end <= now) {
-            let leap = self.dating.leaps.iter().find(|&&(_, end)| end > now);
-            self.dating.undated.push((leap.map_or(now, |&(begin, _)| begin.min(now)), self.end()));
-        }
+        let leap = self.dating.leaps.iter().copied().find(|&(begin, end)| (begin..end).contains(&now));
+        join(&mut self.dating.undated, leap, self.earliest);
     }
 
     /// All that two tallies of one backup say.

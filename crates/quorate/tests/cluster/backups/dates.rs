@@ -116,3 +116,20 @@ fn a_gap_after_a_wrong_date_ends_at_the_true_time() {
     assert!(desk.latest("--dir older") < micros_now());
     assert_eq!([desk.restored(&url), desk.restored(&format!("{url} --time {time}"))], [all.clone(), all]);
 }
+
+/// Bug 4850. The first slow clock lands in what an earlier, fast one has leapt over.
+#[test]
+fn a_start_with_a_slow_clock_leaves_the_history_restorable() {
+    let mut desk = Desk::after_running_ahead("+2d", "quorate backup wait");
+    let (began, server) = (std::time::Instant::now(), desk.serve(""));
+    desk.run("quorate backup wait && sleep 3 && quorate put User/2");
+    let (time, then) = (now(), desk.run("quorate export"));
+    desk.run("quorate delete User/2 && quorate backup wait");
+    drop(server);
+    for behind in [began.elapsed().as_secs(), 3600] {
+        drop((desk.serve_ahead(&format!("-{behind}")), desk.run("quorate backup wait")));
+    }
+    let _server = desk.serve("");
+    assert!(!desk.run("quorate backup wait").contains("gap"));
+    assert_eq!(desk.restored(&format!("{} --time {time}", desk.url())), then);
+}
