@@ -82,6 +82,7 @@ impl Tally {
         let (older, mut newer) = if self.written <= other.written { (self, other) } else { (other, self) };
         if (older.time, older.end()) > (newer.time, newer.end()) {
             (newer.time, newer.exceptions.reached) = (older.time, older.exceptions.reached);
+            newer.dating.leaps = older.dating.leaps;
         }
         newer.earliest = newer.earliest.max(older.earliest);
         newer.dating.firm = newer.dating.firm.max(older.dating.firm);
