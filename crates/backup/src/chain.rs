@@ -36,6 +36,8 @@ pub struct Chain {
     chapter: Chapter,
     tips: FxHashMap<GroupId, (Slot, Digest)>,
     newest: u64,
+    /// The latest time of the increments that version 12 wrote, whose versions `newest` does not count.
+    uncounted: u64,
     footnote: Footnote,
     /// The cluster's running time, as of the last [`Chain::tidy`].
     running: u64,
@@ -54,8 +56,18 @@ impl Chain {
         let listed = sizes.last_key_value().map_or(0, |(&number, _)| number);
         let end = listed.max(least_end).max(tally.ends[usize::from(shard.0)]);
         let (chapter, tips, footnote) = Default::default();
-        let mut chain =
-            Chain { backup, shard, end, chapter, tips, newest: 0, footnote, running: 0, damage: None };
+        let mut chain = Chain {
+            backup,
+            shard,
+            end,
+            chapter,
+            tips,
+            newest: 0,
+            uncounted: 0,
+            footnote,
+            running: 0,
+            damage: None,
+        };
         match (end > 0).then(|| chain.read_indexes(&sizes)) {
             Some(Ok(())) => {}
             Some(Err(error @ Error::Damaged { .. })) => chain.prepare_break(error, &sizes)?,
@@ -81,8 +93,10 @@ impl Chain {
         let first = afresh.or(bases.last().copied()).map_or(1, |base| base.first);
         Increment::read_each(&self.backup, self.shard, first..=self.end, sizes, |increment| {
             note_tips(&mut self.tips, &increment.index.listings);
-            let guess = if increment.index.listings.is_empty() { 0 } else { increment.index.chapter.time };
-            self.newest = self.newest.max(increment.newest.unwrap_or(guess));
+            match increment.newest {
+                Some(newest) => self.newest = self.newest.max(newest),
+                None => self.uncounted = self.uncounted.max(increment.index.chapter.time),
+            }
             true
         })
     }
@@ -147,7 +161,7 @@ impl Chain {
             .map(|it| it.time)
     }
 
-    /// The highest version that has been saved, which a restore must reach to have all of it. For an increment of version 12, its time stands in.
+    /// The highest version that has been saved, which a restore must reach to have all of it.
     pub fn newest(&self) -> u64 {
         self.newest
     }
@@ -165,6 +179,11 @@ impl Chain {
     /// The groups that it has anything of.
     pub fn groups(&self) -> impl Iterator<Item = GroupId> {
         self.tips.keys().copied()
+    }
+
+    /// Whether version 12 may have saved later versions than this. [`Chain::newest`] counts those once their groups are saved again.
+    pub fn may_hide_versions_after(&self, time: u64) -> bool {
+        self.uncounted > time
     }
 
     /// How far it has the group.

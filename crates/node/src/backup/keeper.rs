@@ -123,7 +123,7 @@ impl Backups {
                     let known = table.lock()[usize::from(shard.0)].clone();
                     let goal = {
                         let table = table.lock();
-                        this.closable(highest_in(&table), &table)
+                        this.needs_closing(this.closable(highest_in(&table), &table), &table)
                     };
                     let progress = this.advance(&settings, shard, known, goal).await;
                     table.lock()[usize::from(shard.0)] = progress.clone();

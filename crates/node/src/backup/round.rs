@@ -342,7 +342,12 @@ impl Round<'_> {
             .extend(unfinished.into_iter().filter(|it| it.shard(self.node.config().cluster.shards) == shard));
         match store.take_moved(shard) {
             Some(moved) => groups.extend(moved),
-            None => groups.extend(differing_groups(self.node, chain, shard)?),
+            None => {
+                groups.extend(differing_groups(self.node, chain, shard)?);
+                if chain.may_hide_versions_after(self.node.stamp()) {
+                    groups.extend(chain.groups());
+                }
+            }
         }
         let groups = Vec::from_iter(groups.into_iter().filter(|&group| !chain.awaits_sweep(group)));
         for groups in groups.chunks(GROUPS_AT_ONCE) {

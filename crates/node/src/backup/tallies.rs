@@ -32,9 +32,17 @@ impl Backups {
     /// As much of `goal` as may be closed now. Closing a version from a wrong date puts all later versions behind it. Several regions
     /// do that only if some round has closed that date already.
     pub(super) fn closable(&self, goal: u64, table: &[Progress]) -> u64 {
-        let follows = self.has_one_clock()
-            || table.iter().map(|it| it.time).max().is_some_and(|time| self.is_ahead(time));
-        if follows { goal } else { goal.min(self.common_time()) }
+        match table.iter().map(|it| it.time).max() {
+            _ if self.has_one_clock() => goal.min(self.common_time()).max(self.needs_closing(goal, table)),
+            Some(time) if self.is_ahead(time) => goal,
+            _ => goal.min(self.common_time()),
+        }
+    }
+
+    /// What rounds must close to reach this goal. The times of bases and gaps come from the clock, so a single node does not close those.
+    pub(super) fn needs_closing(&self, goal: u64, table: &[Progress]) -> u64 {
+        let newest = table.iter().map(|it| it.newest.0).max().filter(|_| self.has_one_clock());
+        newest.map_or(goal, |newest| goal.min(newest + MAX_LEAD_OF_ONE_CLOCK))
     }
 
     pub(super) async fn read_tally(&self, settings: &Settings, file: TallyFile) -> Answer<Tally> {
@@ -46,18 +54,28 @@ impl Backups {
     pub(super) async fn present_tally(&self, settings: &Settings) -> Answer<Tally> {
         let latest = self.read_tally(settings, TallyFile::Latest).await?;
         let mut tally = latest.merged(self.read_tally(settings, TallyFile::Awaited).await?);
-        if self.is_ahead(tally.written) {
+        let is_news = self.why_stranded(&tally).is_some_and(|why| Some(why) != tally.trouble);
+        if is_news || self.is_ahead(tally.written) {
             (tally.written, tally.serial) = (self.node.stamp(), self.next_serial(settings).await?);
             tally.dating.asked = tally.written;
             tally.set_back(tally.written);
             if self.is_ahead(tally.end()) {
                 tally.note_lead(tally.written);
             }
+            tally.trouble = self.why_stranded(&tally);
             for file in TallyFile::BOTH {
                 self.put_tally(settings, file, tally.clone()).await?;
             }
         }
-        Ok(tally)
+        self.why_stranded(&tally).map_or(Ok(tally), Err)
+    }
+
+    /// An end cannot go back behind the first copy, or into a gap. If it is not closed, no round may add commits below it.
+    fn why_stranded(&self, tally: &Tally) -> Option<String> {
+        (self.is_ahead(tally.end()) && tally.end() > tally.dating.firm + MAX_LEAD_OF_ONE_CLOCK).then(|| {
+            let end = show_time(tally.end());
+            format!("it waits until the clock shows {end}. Put the clock right, or if that date was wrong, start a backup at a new URL")
+        })
     }
 
     async fn put_tally(&self, settings: &Settings, file: TallyFile, tally: Tally) -> Answer<()> {
@@ -113,7 +131,7 @@ impl Backups {
 
 pub fn far_version(version: u64) -> String {
     format!(
-        "a wrong date has left the update time {}, and the backup's end waits for that",
+        "a wrong date has left an update time or a gap at {}, and the backup's end waits for that",
         show_time(version)
     )
 }

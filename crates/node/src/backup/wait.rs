@@ -64,6 +64,7 @@ impl Backups {
                 }
                 sleep(Duration::from_micros(ahead).min(RETRY_AFTER)).await;
             }
+            let closed = self.needs_closing(closed, &table);
             let rounds = stream::iter((0..).zip(table)).map(move |shard| complete(shard, goal, closed));
             rounds.buffered(AWAITED_AT_ONCE).try_collect::<Vec<_>>().await
         };

@@ -133,3 +133,18 @@ fn a_start_with_a_slow_clock_leaves_the_history_restorable() {
     desk.run("quorate backup wait");
     assert_eq!(desk.restored(&format!("{} --time {time}", desk.url())), then);
 }
+
+/// Bug 4851.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_that_was_begun_under_a_wrong_date_moves_no_version_there() {
+    let mut desk = Desk::new();
+    let (url, start) = (desk.url(), format!("quorate backup start --to {}", desk.url()));
+    drop((desk.serve(""), desk.run("quorate put User/1")));
+    drop((desk.serve_ahead("+2d"), desk.run(&format!("{start} && quorate backup wait"))));
+    let (_server, client) = (desk.serve(""), desk.client("quorate-data"));
+    desk.refuses("quorate backup wait", "start a backup at a new URL");
+    desk.run(&format!("quorate backup stop && {start}2 && quorate backup wait"));
+    let written = client.commit(None, vec![upsert(key(&[("User", 2)]))]).await.unwrap();
+    assert!(written.mutation_results[0].version as u64 <= micros_now());
+    assert_eq!(desk.restored(&url).lines().count(), 1);
+}
