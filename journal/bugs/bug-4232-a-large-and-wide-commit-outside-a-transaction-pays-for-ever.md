@@ -15,3 +15,4 @@
 **Through a gateway,** the first part that a node admits opens a *tab*, and the commit's other parts there are charged without waiting (`worker/src/tabs.rs`). A tab takes 16 MiB and 500 groups, and a project has one.
 So it overdraws each node by one commit at most. Having the first part pay for all would need a new message, and would charge one node for what others do.
 The test is `large_and_wide_batches_get_through_a_gateway`. In the case that showed it, a batch now takes at most 6.7 s and one refusal.
+A try that is admitted just before its deadline still pays and fails. With a deadline of 3 s and no pause between tries, three batches took 5 and 15 failed tries in two runs.

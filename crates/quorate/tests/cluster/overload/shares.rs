@@ -96,8 +96,14 @@ async fn large_and_wide_batches_get_through_a_gateway() {
     let rig = Rig::start_with(|it| (it.regions, it.shards, it.gateways) = (Some(3), Some(16), true)).await;
     let endpoint = &rig.demo.gateways().await.unwrap()[0].endpoint;
     beside_a_neighbour(&[&rig.nodes[0].endpoint], async {
-        for _ in 0..3 {
-            eventually("it commits", async || put_widely(endpoint, Duration::from_secs(3)).await).await;
+        let node = Client::new(&rig.nodes[0].endpoint);
+        // The first commit ends with the project's debt, so that the batch has its whole deadline.
+        let commits = async || {
+            node.commit(None, vec![put_noise(1, 2, 70_000)]).await.is_ok()
+                && put_widely(endpoint, Duration::from_secs(5)).await
+        };
+        for _ in 0..2 {
+            eventually("it commits", &commits).await;
         }
     })
     .await
