@@ -13,3 +13,5 @@ Such a transaction is still aborted. Only the node that has answered the query h
 **The test.** `global_queries::checks::a_project_with_too_many_guards_loses_only_its_own_and_is_told_of_no_rival`.
 
 **The cost.** None.
+
+**The rest is open,** and no fix for it has been tried. `known_issue_3067_*` is expected to fail.

@@ -353,3 +353,36 @@ async fn no_money_is_lost_and_no_group_stays_locked_when_all_nodes_die_at_once()
         assert_eq!(sum(&clients[0], STRONG, "Account", base..base + 4).await.unwrap(), 0);
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue 3067:")]
+async fn known_issue_3067_a_transaction_that_has_queried_outlasts_the_restart_of_another_node() {
+    let rig =
+        Rig::start_with(|it| (it.regions, it.nodes_per_region, it.shards) = (Some(3), Some(2), Some(8)))
+            .await;
+    let client = Client::new(&rig.nodes.iter().find(|it| it.name == "us-east-1").unwrap().endpoint);
+    let transaction = crate::open::insist(async || {
+        let transaction = client.begin().await?;
+        having(&client, within(&transaction), "A", 1).await.map(|_| transaction)
+    })
+    .await;
+    rig.inject(Fault::Kill { node: "us-east-2".into() }).await;
+    rig.mend().await;
+    client.commit(Some(transaction), vec![set("B", 1, 1)]).await.expect("known issue 3067: it has no rival");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue 3073:")]
+async fn known_issue_3073_every_read_of_an_aborted_transaction_is_told_the_reason() {
+    let rig = crate::open::three_regions(|_| {}).await;
+    let client = rig.client(Region::UsEast);
+    let (first, second) = crate::open::insist(async || {
+        let transaction = client.begin().await?;
+        let read = async |group| sum(&client, within(&transaction), "A", [group]).await;
+        read(1).await?;
+        client.commit(None, vec![set("A", 1, 1)]).await?;
+        Ok((read(2).await.unwrap_err(), read(3).await.unwrap_err()))
+    })
+    .await;
+    assert_eq!(first.message(), second.message(), "known issue 3073: only the first is");
+}
