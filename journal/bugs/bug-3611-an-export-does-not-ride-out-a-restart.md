@@ -11,7 +11,7 @@ Reading the group again would have meant holding each group back until it is who
 
 **The test** is `an_export_keeps_its_state_of_a_group_although_that_is_written_and_its_node_restarts`.
 
-A single node loses its history too. So `delete --recursive` now lists all keys before it deletes the first, in a temporary file once they have 32 MB. Its test is `a_recursive_delete_rides_out_the_restart_of_a_single_node`.
+A single node loses its history too. So `delete --recursive` now lists all keys before it deletes the first, in a temporary file once they have 32 MB. On a busy machine, the median of three such deletes took 0.07 s instead of 0.02 s for 10 entities, and 0.23 s instead of 0.30 s for 20,000. Its test is `a_recursive_delete_rides_out_the_restart_of_a_single_node`.
 
 **What remains.** If others write both to what has been read of a large group and to its rest, a single node's restart still fails the command. It says so, and can be run again.
 The lines that have been printed cannot be taken back. The test is `known_issue_3611_the_export_of_a_group_that_is_written_rides_out_the_restart_of_a_single_node`.

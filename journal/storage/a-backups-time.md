@@ -27,3 +27,10 @@ A group that was written a day ahead keeps such versions, and shares them with o
 
 The last spreads the wrong date to all groups, and times then mean update times. The tally keeps the end's last long steps, so that it can list the true times since the leap as a gap.
 None of the losing options was built.
+
+An independent test found two faults in the first version, bugs 4850 and 4851. It took a slow clock for a right one, and closed times that no version had.
+
+## The cost
+
+`quorate backup wait` on an idle cluster of 16 shards, as the median of five calls on four cores of a busy machine, took 0.57 s instead of 0.42 s in five regions. On a single node it took 0.08 s instead of 0.03 s.
+The cost of the rounds' syncs to writes under load was not measured.
