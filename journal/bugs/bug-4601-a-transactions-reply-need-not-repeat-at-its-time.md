@@ -4,10 +4,11 @@
 
 **How it showed.** A transaction queried without an ancestor. A node with a slow clock then wrote below that reply's `read_time`.
 
-**The cause.** Such a read is checked, and not cut. Its time is its highest version, which may not be closed yet. What the transaction is shown is right.
+**The cause.** Such a read is checked, and not cut. Its time was its highest version, which may not be closed yet.
 
-**The fix.** **This bug is open.** Its check could close that time. But that would lengthen the span in which any write aborts the transaction by a round trip to the farthest region, and worsen bug 2283. It was not built.
+**The fix.** A reply whose states share no known time has no `read_time`. A query without an ancestor, and any new read of a read-only transaction, first closes its highest version and checks once more, and names that time if nothing has changed. The independent check found this too, beside skewed clocks.
+Closing within the transaction's own check would always give a time, but would lengthen the span in which any write aborts it.
 
-**The test.** `known_issue_4601_*`, which is expected to fail.
+**The test.** `a_reply_in_a_transaction_over_several_groups_repeats_at_its_time`.
 
-**The cost.** None.
+**The cost.** After a write in the last 15 s, such a read takes a barrier and a close more. That was not measured.

@@ -103,27 +103,34 @@ impl Call<'_> {
         }
     }
 
-    /// A time at which a read would give these replies again. Their state was current `age` microseconds before the call,
+    /// A time at which a read would give these replies again, if one is known. Their state was current `age` microseconds before the call,
     /// or at some time since its transaction began.
-    pub(super) fn time_of(&self, replies: &[Reply], how: Consistency, age: u64) -> u64 {
+    pub(super) fn time_of(&self, replies: &[Reply], how: Consistency, age: u64) -> Option<u64> {
         // A snapshot read passes over intents of any age.
         let may_be_locked = how == Consistency::Snapshot && replies.iter().any(|it| it.is_unfinished);
         self.time_within(Period::of(replies), how, if may_be_locked { u64::MAX } else { age })
     }
 
     /// The same for states that share this period.
-    pub(super) fn time_within(&self, period: Period, how: Consistency, age: u64) -> u64 {
+    pub(super) fn time_within(&self, period: Period, how: Consistency, age: u64) -> Option<u64> {
         let of_transaction = self.handle.map_or(0, |it| self.node.running_time().saturating_sub(it.begun));
         time_within(self.datastore, period, how, self.began, age.max(of_transaction))
     }
 }
 
 /// [`Call::time_within`], where there is no call.
-pub fn time_within(datastore: &Datastore, period: Period, how: Consistency, began: Instant, age: u64) -> u64 {
+pub fn time_within(
+    datastore: &Datastore,
+    period: Period,
+    how: Consistency,
+    began: Instant,
+    age: u64,
+) -> Option<u64> {
     // The clock is read first, so that a pause of the process only makes the time earlier.
     let (now, router) = (datastore.node.surely_passed().unwrap_or(0), &datastore.router);
-    match how {
+    Some(match how {
         Consistency::At(time) => time,
+        _ if router.keeps_times_closed() && period.is_empty() => return None,
         // It is recent, but not so recent that another node would wait for it. Of old times, only a version can be read.
         _ if router.keeps_times_closed() => Some(period.nearest(now.saturating_sub(RECENT_MICROS / 2)))
             .filter(|&time| now.saturating_sub(time) < MAX_AGE_MICROS / 2)
@@ -133,11 +140,12 @@ pub fn time_within(datastore: &Datastore, period: Period, how: Consistency, bega
             let age = age.saturating_add(began.elapsed().as_micros() as u64 + SETTLED_AFTER_MICROS);
             period.from.max(now.saturating_sub(age))
         }
-    }
+    })
 }
 
 /// Adds a `read_time` to the encoded response of a read, which begins at `start`.
-pub fn put(method: Method, time: u64, out: &mut Vec<u8>, start: usize) {
+pub fn put(method: Method, time: Option<u64>, out: &mut Vec<u8>, start: usize) {
+    let Some(time) = time else { return };
     let (time, end) = (timestamp(time), out.len());
     let number = match method {
         Method::Lookup => return prost::encoding::message::encode(7, &time, out),
@@ -185,7 +193,7 @@ mod tests {
             let mut response =
                 pb::RunQueryResponse { batch: Some(batch), transaction: "t".into(), ..Default::default() };
             let mut encoded = [&b"head"[..], &response.encode_to_vec()].concat();
-            put(Method::RunQuery, 1_800_000_000_123_456, &mut encoded, 4);
+            put(Method::RunQuery, Some(1_800_000_000_123_456), &mut encoded, 4);
             response.batch.as_mut().unwrap().read_time = Some(timestamp(1_800_000_000_123_456));
             assert_eq!(encoded, [&b"head"[..], &response.encode_to_vec()].concat());
         }

@@ -63,7 +63,7 @@ impl Call<'_> {
         let page = page.await.map_err(failed_harmlessly)?;
         let covering = page.version.max(self.node.surely_passed().unwrap_or(0));
         let end = ScanGroupsResponse {
-            covered_by: if self.router.may_close(covering) { covering } else { 0 },
+            covered_by: if self.router.is_near(covering) { covering } else { 0 },
             groups: Vec::new(),
             next: page.next.map(|id| id.0.into()).unwrap_or_default(),
             has_waited,

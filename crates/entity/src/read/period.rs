@@ -31,6 +31,11 @@ impl Period {
         Period { from: self.from.max(other.from), until: self.until.min(other.until) }
     }
 
+    /// Whether it has no time.
+    pub fn is_empty(self) -> bool {
+        self.until < self.from
+    }
+
     /// Whether it has this time.
     pub fn includes(self, time: u64) -> bool {
         (self.from..=self.until).contains(&time)

@@ -70,6 +70,11 @@ impl Router {
         }
     }
 
+    /// Whether a client will soon be let read at this time. Only the clock counts, or clients could raise the floors without end.
+    pub fn is_near(&self, time: u64) -> bool {
+        self.closes_times() && self.clock.wall.confirmed().is_some_and(|now| time <= now + MAX_AHEAD_MICROS)
+    }
+
     /// Whether a version may be closed. Where all shards are ahead already, that does no more harm.
     pub fn may_close(&self, version: u64) -> bool {
         self.closes_times()
@@ -82,7 +87,7 @@ impl Router {
 
     /// The cut for a read whose states share this period.
     pub async fn cut_for(&self, period: Period, deadline: Instant) -> Result<Cut, Error> {
-        if !self.closes_times() || period.includes(period.from) {
+        if !self.closes_times() || !period.is_empty() {
             return Ok(Cut::Needless);
         }
         self.clock.confirmed_stamp(deadline).await?;

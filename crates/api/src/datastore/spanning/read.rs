@@ -1,14 +1,17 @@
 //! The reads of a transaction that spans groups.
 
 use std::cell::{Cell, RefCell};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures_util::future::join_all;
 use quorate_entity::global::GlobalQuery;
-use quorate_entity::{Heed, Read, Reply};
+use quorate_entity::{Heed, Period, Read, Reply};
 use quorate_protocol::{Footprint, GroupId};
 use quorate_txn::spanning::{self, Checked, Claim, Doubt, States};
 use quorate_txn::{Reads, Seen};
 use quorate_worker::{Consistency, ReadRequest, SnapshotId, SnapshotUse, uptime};
+use tokio::time::timeout_at;
 use tonic::Status;
 
 use super::Kept;
@@ -17,8 +20,10 @@ use crate::datastore::{Call, errors, global, read_time};
 use crate::message::{HEADER, Message};
 use crate::transaction::{Handle, Open};
 
-/// A reply, what replicas keep for it, and what it shows.
-type Shown = ((Message, Kept), Reads);
+const MAX_WAIT_FOR_TIME: Duration = Duration::from_secs(1);
+
+/// A reply, the times at which it is known to be true, what replicas keep for it, and what it shows.
+type Shown = ((Message, Period, Kept), Reads);
 
 fn body_of(message: Message) -> Bytes {
     Bytes::from(message.into_framed()).slice(HEADER..)
@@ -102,11 +107,15 @@ impl Call<'_> {
                 }
                 Ok(reply)
             };
-            let message = match &reads[..] {
+            let (message, period) = match &reads[..] {
                 [(group, read)] => self.only_reply(read_one(*group, read.clone()).await?, how)?,
-                _ => self.read_groups_by(reads.clone(), &[], how, may_defer, read_one).await?.0,
+                _ => {
+                    let (message, replies) =
+                        self.read_groups_by(reads.clone(), &[], how, may_defer, read_one).await?;
+                    (message, Period::of(replies.iter().map(|(_, reply)| reply)))
+                }
             };
-            Ok(((message, kept.into_inner()), seen.into_inner()))
+            Ok(((message, period, kept.into_inner()), seen.into_inner()))
         };
         // A transaction that writes nothing may stay at the instant of its last check, if it only reads again what that has covered.
         let stay = async |_: &[Claim]| {
@@ -147,7 +156,7 @@ impl Call<'_> {
             kept.guards.clone_from(&watch.parts);
             reply.check_end()?;
             Ok((
-                (self.global_message(&reply, period, Consistency::Current), kept),
+                (self.global_message(&reply, period, Consistency::Current), period, kept),
                 Reads { watches: vec![watch], ..Reads::default() },
             ))
         };
@@ -161,13 +170,31 @@ impl Call<'_> {
         self.read_and_check(handle, stay, async |_| gather(None).await.map_err(global::failed)).await
     }
 
-    fn only_reply(&self, reply: Reply, how: Consistency) -> Result<Message, Status> {
+    fn only_reply(&self, reply: Reply, how: Consistency) -> Result<(Message, Period), Status> {
         if reply.needs_room.is_some() {
             return Err(errors::lookup_too_large());
         }
         reply.check_end().map_err(errors::invalid)?;
         let (size, replies) = (reply.body.len() + read_time::MAX_BYTES, [reply]);
-        join(&replies, size, |out| read_time::put(self.method, self.time_of(&replies, how, 0), out, HEADER))
+        let time = self.time_of(&replies, how, 0);
+        Ok((
+            join(&replies, size, |out| read_time::put(self.method, time, out, HEADER))?,
+            Period::of(&replies),
+        ))
+    }
+
+    /// Whether these reads are true at this time, which is no earlier than any of their versions. It closes that to find out.
+    async fn hold_at(&self, time: u64, reads: &Reads, handle: Handle) -> bool {
+        let (claims, end) = (reads.claims(), self.caller.end_of_call(self.deadline));
+        // The reply can do without its time, and so must not wait for it to the end.
+        let give_up =
+            Instant::now() + MAX_WAIT_FOR_TIME.min(end.saturating_duration_since(Instant::now()) / 2);
+        let checks =
+            claims.iter().map(|it| self.check_claim(it, Heed::Report(handle.id), Some(time), give_up));
+        let hold = |all: Vec<_>| all.iter().all(|it| matches!(it, Ok(Checked::Holds { .. })));
+        !claims.is_empty()
+            && self.router.may_close(time)
+            && timeout_at(give_up.into(), join_all(checks)).await.is_ok_and(hold)
     }
 
     /// Returns the encoded reply that `make` has read, once it is known to fit all other reads of the transaction. `make` is told whether
@@ -191,16 +218,29 @@ impl Call<'_> {
             table.borrow_mut().touch(key, uptime()).into_iter().for_each(|open| open.reads.renew(group, slot))
         };
         let checker = Checker(self, Cell::default());
-        let shown = match stay(&earlier).await {
+        let stayed = stay(&earlier).await;
+        let is_present = stayed.is_none() && handle.read_time.is_none();
+        let shown = match stayed {
             None => spanning::read(&checker, earlier, renew, async || make(is_provisional).await).await?,
             shown => shown,
         };
-        if let Some(((message, kept), seen)) = shown {
+        if let Some(((message, period, kept), seen)) = shown {
+            let mut body = body_of(message);
+            // A lookup in a transaction that writes goes without a time, since the wait would give its rivals longer to abort it.
+            let wants_time = is_present && (handle.read_only || !seen.watches.is_empty());
+            if wants_time
+                && self.time_within(period, Consistency::Current, 0).is_none()
+                && Box::pin(self.hold_at(period.from, &seen, handle)).await
+            {
+                let mut dated = body.to_vec();
+                read_time::put(self.method, Some(period.from), &mut dated, 0);
+                body = dated.into();
+            }
             let mut table = table.borrow_mut();
             if let Some(open) = table.touch(key, uptime()) {
                 open.held.kept.get_or_insert_with(|| Kept::new(self.router).into()).merge(kept);
                 table.observe(key, seen).map_err(|_| errors::table_full())?.map_err(errors::invalid)?;
-                return Ok(body_of(message));
+                return Ok(body);
             }
         } else {
             return Err(checker.1.get().map_or_else(

@@ -167,6 +167,30 @@ async fn a_second_round_answers_for_no_group_that_the_first_has_deferred() {
     assert!(missing.all(|key| key.path != keys[999].path));
 }
 
+/// Bug 4601.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_reply_in_a_transaction_over_several_groups_repeats_at_its_time() {
+    let (rig, _clocks) = with_clocks_apart().await;
+    let (fast, slow) = (rig.client(UsEast), rig.client(UsCentral));
+    let has_time = async |kind: &str, mode| {
+        let within = ConsistencyType::Transaction(slow.begin_with(pb::TransactionOptions { mode }).await?);
+        fast.commit(None, vec![set(kind, 1, 1)]).await?;
+        let first = slow.query(Some(within), all_of(kind)).await?;
+        slow.commit(None, vec![set(kind, 2, 1)]).await?;
+        let Some(time) = first.read_time else { return Ok(false) };
+        let again = fast.query(Some(ConsistencyType::ReadTime(time)), all_of(kind)).await?;
+        assert_eq!(again.entity_results, first.entity_results);
+        Ok(true)
+    };
+    let mut kinds = (1..).map(|round| format!("K{round}"));
+    let read_only = || Some(pb::transaction_options::Mode::ReadOnly(Default::default()));
+    insist(async || has_time(&kinds.next().unwrap(), None).await).await;
+    eventually("it has a time", async || {
+        insist(async || has_time(&kinds.next().unwrap(), read_only()).await).await
+    })
+    .await;
+}
+
 /// Bug 3501.
 #[tokio::test]
 async fn a_snapshot_replys_time_can_be_read() {

@@ -1,6 +1,5 @@
 //! The known issues that closed times leave.
 
-use pb::read_options::ConsistencyType;
 use quorate_lab::Region::{UsCentral, UsEast};
 
 use super::clocks::{a_year_ahead, restart};
@@ -27,24 +26,6 @@ async fn known_issue_4600_the_batches_of_a_query_show_all_of_a_transaction_or_no
         shown += last.entity_results.len();
     }
     assert_ne!(shown, 7, "known issue 4600: it shows the last without the first");
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue 4601:")]
-async fn known_issue_4601_a_reply_in_a_transaction_over_several_groups_repeats_at_its_time() {
-    let (rig, _clocks) = with_clocks_apart().await;
-    let (fast, slow) = (rig.client(UsEast), rig.client(UsCentral));
-    let differs = async |kind: &str| {
-        fast.commit(None, vec![set(kind, 1, 1)]).await?;
-        let within = ConsistencyType::Transaction(slow.begin().await?);
-        let first = slow.query(Some(within), all_of(kind)).await?;
-        slow.commit(None, vec![set(kind, 2, 1)]).await?;
-        let again = fast.query(first.read_time.map(ConsistencyType::ReadTime), all_of(kind)).await?;
-        tonic::Result::<_>::Ok(again.entity_results != first.entity_results)
-    };
-    let has_differed = ever(async |round| differs(&format!("K{round}")).await.is_ok_and(|it| it)).await;
-    drop(rig);
-    assert!(!has_differed, "known issue 4601: they differ");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
