@@ -18,8 +18,12 @@ use crate::{Incarnation, Instant, Lane, Message, NodeId, RegionId, Seq, ShardMes
 
 /// A region that has left a close unanswered for this long is barred.
 const BAR_AFTER: Duration = Duration::from_millis(500);
-/// A link loses nothing while it is up, but a peer may have been out of good standing.
+/// One that this replica hears, and that is well as far as it can tell, gets this long. The delay may be in its own link.
+const BAR_IN_TOUCH_AFTER: Duration = Duration::from_secs(3);
+/// A peer that has put a bar off is asked again after this long, since the region may have fallen silent.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(300);
+/// A link loses nothing while it is up, so a peer that has yet to answer is asked again only after this long.
+const REPEAT_AFTER: Duration = Duration::from_secs(4);
 
 /// For each region, the least floor that its entries must have for this replica to vote on them. That of the replica's
 /// own region is the floor that it gives its entries, and no other is higher. They only rise.
@@ -64,10 +68,17 @@ pub(super) struct Closing {
     saved: Floors,
     /// The floors that each batch will make durable, in order.
     saving: Vec<(Seq, Floors)>,
-    /// What the peers have been asked for since that time.
-    asked: (Floors, Instant),
+    asked: [Asked; crate::MAX_REGIONS],
     /// The highest time that has been found closed since the replica came into good standing.
     pub closed: u64,
+}
+
+/// What a region has lately been asked for, when last, and in which of the replica's epochs.
+#[derive(Clone, Copy, Debug, Default)]
+struct Asked {
+    floors: Floors,
+    at: Instant,
+    epoch: u64,
 }
 
 impl Closing {
@@ -116,26 +127,52 @@ impl Replica {
         if time <= self.closing.closed {
             return true;
         }
-        let is_overdue = env.now.since(began) > env.patience(BAR_AFTER);
         let lacking = env.quorum().others(env.me.region).filter(|region| closed[region.index()] < time);
-        let barred = lacking.filter(|&region| is_overdue || self.is_absent(env, region));
+        let barred = lacking.filter(|&region| self.is_absent(env, region, env.now.since(began)));
         let wanted = barred.chain([env.me.region]).fold(Floors::default(), |all, it| all.with(it, time));
-        if env.now.since(self.closing.asked.1) > env.patience(ASK_AGAIN_AFTER) {
-            self.closing.asked = (Floors::default(), env.now);
-        }
-        let asked = self.closing.asked.0.union(wanted);
-        if std::mem::replace(&mut self.closing.asked.0, asked) != asked {
-            env.count(Event::CloseAsked);
-            self.take_close(env, env.me.region, wanted);
-            self.peers().for_each(|peer| self.tell(env, peer, ShardMessage::Close(wanted)));
-        }
+        self.ask_to_close(env, wanted);
         false
     }
 
-    /// Whether it is no use waiting for that region. One that is merely unhealthy is waited for until it has been late once.
-    fn is_absent(&self, env: &Env, region: RegionId) -> bool {
-        let peer = self.gapless().find(|&peer| peer.region == region && env.is_reachable(peer));
-        peer.is_none_or(|peer| self.is_below_its_bar(region) && !env.is_healthy(peer))
+    /// All shards may be closing at once, so needless requests would fill a narrow link.
+    /// Script: times/a_close_behind_a_slow_link_costs_no_write
+    fn ask_to_close(&mut self, env: &mut Env, wanted: Floors) {
+        for region in env.quorum().regions() {
+            let (last, told) = (self.closing.asked[region.index()], self.streams[region.index()].floors);
+            let has_answered = region == env.me.region || told.of(region) >= last.floors.highest();
+            let is_done =
+                told.of(region) >= wanted.highest() && told.union(wanted.without(env.me.region)) == told;
+            let is_due = env.now.since(last.at)
+                > env.patience(if has_answered { ASK_AGAIN_AFTER } else { REPEAT_AFTER })
+                || self.has_come_since(region, last.epoch);
+            let earlier = if is_due { Floors::default() } else { last.floors };
+            if is_done || earlier.union(wanted) == earlier {
+                continue;
+            }
+            self.closing.asked[region.index()] =
+                Asked { floors: earlier.union(wanted), at: env.now, epoch: self.epoch };
+            if region == env.me.region {
+                self.take_close(env, region, wanted);
+            } else if let Some(peer) = self.peer(region) {
+                env.count(Event::CloseAsked);
+                self.tell(env, peer, ShardMessage::Close(wanted));
+            }
+        }
+    }
+
+    /// Whether it is no use waiting for that region any longer. One that is merely unhealthy is waited for until it has been
+    /// late once, and one that a majority needs for as long as it can be heard.
+    fn is_absent(&self, env: &Env, region: RegionId, waited: Duration) -> bool {
+        let is_heard = |peer: &NodeId| env.is_reachable(*peer);
+        if !self.gapless().filter(is_heard).any(|peer| peer.region == region) {
+            true
+        } else if self.peers().filter(is_heard).count() <= env.quorum().spare() {
+            false
+        } else if self.is_in_touch(env, region) {
+            waited > env.patience(BAR_IN_TOUCH_AFTER)
+        } else {
+            waited > env.patience(BAR_AFTER) || self.is_below_its_bar(region)
+        }
     }
 
     /// Up to what time that region can hide no proposal from this replica.
