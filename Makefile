@@ -135,6 +135,7 @@ test-check: build checker
 	target/release/quorate-check --length 45s --storm 10s --rate 400
 	target/release/quorate-check --length 25s --storm 8s --rate 400 --direct --secure --hostile "" --calm 0 \
 		--faults full-disk,power-cut,damage,clone,readdress,clock,tokens,cut,standstill
+	target/release/quorate-check --drills 1
 
 # The check must name the promise that a planted bug breaks.
 CATCH = QUORATE_SABOTAGE=$(1) target/release/quorate-check --binary target/sabotage/quorate --dir target/sabotage \

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"quorate/check/demo"
+	"quorate/check/drill"
 	"quorate/check/hostile"
 )
 
@@ -38,6 +39,7 @@ type options struct {
 
 	hostile string
 	calm    time.Duration
+	drills  int
 
 	endpoints, gateways, survivors string
 	judge                          string
@@ -73,6 +75,7 @@ func parseFlags() options {
 	flag.StringVar(&o.gateways, "gateways", "", "with --endpoints, gateways of that cluster, which must keep their commit lists: `REGION=HOST:PORT,...`")
 	flag.StringVar(&o.survivors, "survivors", "", "with --endpoints, the `REGION,...` that must answer the final audit (default all)")
 	flag.StringVar(&o.judge, "judge", "", "only judge the history in this `FILE`")
+	flag.IntVar(&o.drills, "drills", 0, "only play each drill so many times, on a demo of its own")
 	flag.Parse()
 	o.demoFlags = flag.Args()
 	return o
@@ -90,6 +93,8 @@ func main() {
 		err = judgeFile(o.judge)
 	case o.rate <= 0 || o.storm <= 0 || o.partitions <= 0:
 		err = errors.New("--rate, --storm and --partitions must be above zero")
+	case o.drills > 0:
+		err = inFolder(o, func(r run) error { return drill.PlayAll(r.binary, r.folder, r.port, r.drills) })
 	case o.endpoints != "":
 		err = inFolder(o, func(r run) error { return r.examineEndpoints(ctx) })
 	default:

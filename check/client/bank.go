@@ -39,6 +39,7 @@ func (v *View) SumBank() history.Answer {
 		if len(results) != 1 || results[0].AggregateProperties[history.Total] == nil {
 			return malformedf("A sum has the results %v.", results)
 		}
+		v.noteTime(nil)
 		// A second sum must not hide a first one that was wrong.
 		if v.Op.Reads[history.Total] == 0 {
 			saw := history.Cells{}

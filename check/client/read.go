@@ -36,7 +36,6 @@ type View struct {
 	Provisional bool
 	// Transaction is set by Begin, or else by a transaction's first read.
 	Transaction []byte
-	replies     int
 }
 
 func transactionOptions(mode Mode) *pb.TransactionOptions {
@@ -58,9 +57,9 @@ func (v *View) transactionOptions() *pb.TransactionOptions {
 	return options
 }
 
-// noteTime records a reply's read_time, which speaks of that reply alone, and only if that is of one group.
+// noteTime records a reply's read_time, which speaks of that reply alone.
 func (v *View) noteTime(at *timestamppb.Timestamp) {
-	if v.replies++; v.replies == 1 && at != nil && !v.Provisional && !v.Op.Global {
+	if v.Op.Replies++; v.Op.Replies == 1 && at != nil && !v.Provisional {
 		v.Op.ReplyTime = at.AsTime().UnixMicro()
 	} else {
 		v.Op.ReplyTime = 0

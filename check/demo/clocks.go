@@ -42,20 +42,45 @@ func (s *Storms) wrongClock() bool {
 	return true
 }
 
+// skews are how far apart the clocks of all regions may be. Nodes count clocks within two minutes as agreeing.
+var skews = []time.Duration{100 * time.Millisecond, 900 * time.Millisecond, 900 * time.Millisecond, 6 * time.Second, 2 * time.Minute}
+
+// skew makes every target region's clocks a little wrong, and restarts some nodes, which then go by them.
+func (s *Storms) skew() bool {
+	if len(s.clockErrors) > 0 {
+		return false
+	}
+	span := pick(s.random, skews)
+	for _, region := range s.targets {
+		s.moveClocks(region, span/2*time.Duration(s.random.IntN(3)-1))
+	}
+	s.areSkewed = true
+	return s.onNodes(1+s.random.IntN(s.spare()), s.crash)
+}
+
 func (s *Storms) setClocks(region string, offset time.Duration) {
+	s.clockErrors[region] = offset
+	s.moveClocks(region, offset)
+}
+
+func (s *Storms) moveClocks(region string, offset time.Duration) {
 	s.note("set the clocks of %s off by %s", region, offset)
-	s.clockErrors[region], s.stampsInDoubt = offset, true
+	s.stampsInDoubt = true
 	for _, m := range s.members {
 		if m.Region == region {
 			s.control(m, clockOffsetSeconds, int64(offset.Seconds()))
+			s.control(m, clockOffsetNanoseconds, int64(offset%time.Second))
 		}
 	}
 }
 
 func (s *Storms) correctClocks() {
-	for region := range s.clockErrors {
-		s.setClocks(region, 0)
+	for _, region := range s.regions {
+		if _, isWrong := s.clockErrors[region]; isWrong || s.areSkewed {
+			s.moveClocks(region, 0)
+		}
 	}
+	s.areSkewed = false
 	clear(s.clockErrors)
 }
 

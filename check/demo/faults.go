@@ -45,6 +45,7 @@ var faults = []fault{
 	{"full-disk", 4, (*Storms).fillDisks},
 	{"power-cut", 4, (*Storms).powerCut},
 	{"clock", 3, (*Storms).wrongClock},
+	{"skew", 3, (*Storms).skew},
 	{"clone", 3, (*Storms).clone},
 	{"revenant", 2, (*Storms).revenant},
 	{"readdress", 2, (*Storms).readdress},
@@ -57,7 +58,7 @@ var faults = []fault{
 }
 
 // needMachines are the kinds of fault that need the preloaded library.
-var needMachines = []string{"full-disk", "power-cut", "clock", "standstill"}
+var needMachines = []string{"full-disk", "power-cut", "clock", "skew", "standstill"}
 
 // moves is the kind of fault that adds, drains and replaces nodes.
 const moves = "moves"

@@ -35,6 +35,7 @@ const (
 	copyOnWrite
 	refusedWrites
 	lostNanoseconds
+	clockOffsetNanoseconds
 )
 
 // newMachines compiles the shim into the file library, which needs a C compiler.

@@ -43,6 +43,8 @@ type Storms struct {
 	audienceMutex sync.Mutex
 	// clockErrors has the regions whose wall clocks are wrong.
 	clockErrors map[string]time.Duration
+	// areSkewed means that any region's may be a little wrong.
+	areSkewed bool
 	// trims has the beginning and the end of each fault that has emptied logs.
 	trims []period
 	// stampsInDoubt means that a clock has been set since timestamps were last checked.

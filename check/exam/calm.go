@@ -38,6 +38,7 @@ func (e *Exam) calmSpell(ctx context.Context) time.Duration {
 // judgeService holds an ordinary group's record against every calm spell.
 func (e *Exam) judgeService(group *load.Group) {
 	for _, span := range e.calmSpells {
+		e.report(group, judge.Unrivalled(group.Ops(), span))
 		e.report(group, judge.Served(group.Ops(), span, load.LongTimeout))
 	}
 }

@@ -53,12 +53,15 @@ type version map[string]*pb.Entity
 
 type group struct {
 	versions []version
+	// made has the time of each but the first, in microseconds.
+	made []int64
 	// released is the last version that has been acknowledged.
 	released int
 }
 
 type transaction struct {
 	view     version
+	at       int64
 	keys     []string
 	queries  []*pb.Query
 	result   *pb.CommitResponse
@@ -111,33 +114,42 @@ func (g *group) older() version { return g.versions[max(0, len(g.versions)-1-ran
 
 func nameOf(key *pb.Key) string { return key.Path[1].GetName() }
 
-func (s *standIn) begin() []byte {
+func (g *group) at(at int64) version {
+	n, _ := slices.BinarySearch(g.made, at+1)
+	return g.versions[n]
+}
+
+func (s *standIn) begin(options *pb.TransactionOptions) []byte {
 	id := strconv.Itoa(len(s.transactions))
-	s.transactions[id] = &transaction{}
+	s.transactions[id] = &transaction{at: options.GetReadOnly().GetReadTime().AsTime().UnixMicro()}
 	return []byte(id)
 }
 
-func (s *standIn) BeginTransaction(context.Context, *pb.BeginTransactionRequest) (*pb.BeginTransactionResponse, error) {
+func (s *standIn) BeginTransaction(_ context.Context, request *pb.BeginTransactionRequest) (*pb.BeginTransactionResponse, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return &pb.BeginTransactionResponse{Transaction: s.begin()}, nil
+	return &pb.BeginTransactionResponse{Transaction: s.begin(request.TransactionOptions)}, nil
 }
 
 // open returns the read's transaction, or a stand-alone one, and its id if it is new.
 func (s *standIn) open(g *group, options *pb.ReadOptions) (t *transaction, created []byte) {
 	id := options.GetTransaction()
 	if options.GetNewTransaction() != nil {
-		created = s.begin()
+		created = s.begin(options.GetNewTransaction())
 		id = created
 	}
 	if t = s.transactions[string(id)]; t != nil {
-		if t.view == nil || s.bug == movingView {
+		if t.at != 0 {
+			t.view = g.at(t.at)
+		} else if t.view == nil || s.bug == movingView {
 			t.view = g.newest()
 		}
 		return t, created
 	}
 	view := g.newest()
 	switch eventual := options.GetReadConsistency() == pb.ReadOptions_EVENTUAL; {
+	case options.GetReadTime() != nil:
+		view = g.at(options.GetReadTime().AsTime().UnixMicro())
 	case eventual && s.bug == tornSnapshots:
 		view = maps.Clone(view)
 		maps.DeleteFunc(view, func(name string, _ *pb.Entity) bool { return name < "item4" && name != "count" })
@@ -274,7 +286,7 @@ func (s *standIn) commit(g *group, request *pb.CommitRequest) (*pb.CommitRespons
 		reply.MutationResults = append(reply.MutationResults, result)
 	}
 	if !s.sometimes(lostWrites) {
-		g.versions = append(g.versions, next)
+		g.versions, g.made = append(g.versions, next), append(g.made, time.Now().UnixMicro()+1)
 	}
 	t.result = cmp.Or(t.result, reply)
 	return t.result, nil

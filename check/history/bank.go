@@ -49,12 +49,16 @@ func (op *Op) Lists(id int64) bool {
 	return has(op.Log) || slices.ContainsFunc(slices.Collect(maps.Values(op.Logs)), has)
 }
 
+// AsRead returns what a write depends on.
+func (op *Op) AsRead() *Op {
+	return &Op{Group: op.Group, Kind: Read, Call: op.Call, Reads: op.Reads, Scans: op.Scans}
+}
+
 // In returns what a bank's operation is to one branch, as if that were an ordinary logged group, or nil if it is nothing.
 func (op *Op) In(branch string) *Op {
 	part := *op
 	part.Reads, part.Writes, part.Adds = op.Reads.in(branch), op.Writes.in(branch), op.Adds.in(branch)
 	part.Log, part.Logs, part.Scans, part.Answers = op.Logs[branch], nil, nil, slices.Clone(op.Answers)
-	part.ReplyTime = 0 // It speaks only of a reply from one group.
 	for i, answer := range op.Answers {
 		part.Answers[i].Sums = answer.Sums.in(branch)
 	}

@@ -67,8 +67,12 @@ type Op struct {
 	Library string `json:"library,omitempty"`
 	// Global marks a query without an ancestor.
 	Global bool `json:"global,omitempty"`
-	// Loose marks a read of a bank that is in no transaction and has no read_time. Each branch may be of another moment.
-	Loose bool `json:"loose,omitempty"`
+	// Loose marks a read of a bank that is in no transaction and has no read_time. Each branch may be of another
+	// moment, but each of its Replies shows whole transactions.
+	Loose   bool `json:"loose,omitempty"`
+	Replies int  `json:"replies,omitempty"`
+	// Begun is when the transaction of a write made its first call, if that was before Call.
+	Begun int64 `json:"begun,omitempty"`
 	// ReadTime is the read_time of its requests, and ReplyTime that of its only reply. Like versions, they are in microseconds.
 	ReadTime  int64 `json:"read_time,omitempty"`
 	ReplyTime int64 `json:"reply_time,omitempty"`

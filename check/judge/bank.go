@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 
@@ -30,17 +29,29 @@ func judgeBank(ops []*history.Op) *Violation {
 		return violation
 	}
 	for _, op := range ops {
-		if op.Kind == history.Write || op.Success() == nil || op.Loose {
+		if op.Kind == history.Write || op.Success() == nil || op.Loose && op.Replies > 1 {
 			continue
 		}
 		if violation := b.checkBooks(op); violation != nil {
 			return violation
 		}
-		if op.ReadTime != 0 && !b.showsWholeAt(op, op.ReadTime, op.Call) {
+		if at := timeOf(op); at != 0 && !b.showsWholeAt(op, at) {
 			return broken(ReadTimes, "The read shows a transaction in some of its groups, and not in others.", op)
+		} else if op.Loose && !b.showsWholeAt(op, 0) {
+			return broken(Atomic, "One reply shows a transaction in some of its groups, and not in others.", op)
 		}
 	}
-	return b.findOrder(ops)
+	return cmp.Or(b.findOrder(ops), b.checkVersions(ops))
+}
+
+// checkVersions requires that the order of the versions is a serial order, so that each time cuts off a prefix of it.
+func (b *bank) checkVersions(ops []*history.Op) *Violation {
+	for _, op := range ops {
+		if version := op.Version(); version != 0 && !b.showsWholeAt(op.AsRead(), version-1) {
+			return broken(Versions, "What this transaction has read was not the state just before its version.", op)
+		}
+	}
+	return nil
 }
 
 func openBank(ops []*history.Op) (*bank, *Violation) {
@@ -140,13 +151,16 @@ func (b *bank) checkBooks(read *history.Op) *Violation {
 	return nil
 }
 
-// showsWholeAt reports whether a read that has begun then fits states of that time, one for each branch,
+// showsWholeAt reports whether a read fits states of that time, or with 0 of any, one for each branch,
 // that have each transaction in all of its branches or in none. It raises each state only as far as it must.
-func (b *bank) showsWholeAt(read *history.Op, at, begun int64) bool {
+func (b *bank) showsWholeAt(read *history.Op, at int64) bool {
 	least := cut{}
 	for isRaised := true; isRaised; {
 		for branch, run := range b.branches {
-			first, last := run.statesAt(at, begun)
+			first, last := 0, len(run.writes)
+			if at != 0 {
+				first, last = run.statesAt(at)
+			}
 			n, part := max(first, least[branch]), read.In(branch)
 			for n <= last && part != nil && !run.states[n].shows(part) {
 				n++
@@ -175,7 +189,7 @@ func (b *bank) showsWholeAt(read *history.Op, at, begun int64) bool {
 
 func (b *bank) moment(at int64) Moment {
 	return func(read *history.Op) *Violation {
-		if b.showsWholeAt(read, at, math.MaxInt64) {
+		if b.showsWholeAt(read, at) {
 			return nil
 		}
 		return broken(Restores, fmt.Sprintf("The bank does not have exactly the transactions up to the time %d, each of them whole.", at), read)

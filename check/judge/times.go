@@ -1,8 +1,8 @@
 package judge
 
 import (
+	"cmp"
 	"fmt"
-	"math"
 	"slices"
 
 	"quorate/check/history"
@@ -20,31 +20,43 @@ func (run *serial) checkTimes(ops []*history.Op) *Violation {
 		}
 		last = write
 	}
-	for _, read := range ops {
-		// A commit that is under way may be missing at a time that a client has chosen, but not at that of a reply.
-		at, begun := read.ReadTime, read.Call
-		if at == 0 {
-			at, begun = read.ReplyTime, math.MaxInt64
+	timed := slices.DeleteFunc(slices.Clone(ops), func(op *history.Op) bool { return timeOf(op) == 0 })
+	slices.SortStableFunc(timed, func(a, b *history.Op) int { return cmp.Compare(timeOf(a), timeOf(b)) })
+	// A write in doubt has no known version. But all reads of one time show one state, and later times no earlier one.
+	var earlier []*history.Op
+	for least := 0; len(timed) > 0; {
+		at, count := timeOf(timed[0]), 1
+		for count < len(timed) && timeOf(timed[count]) == at {
+			count++
 		}
-		if at == 0 || read.Kind == history.Write || read.Success() == nil {
-			continue
+		first, last := run.statesAt(at)
+		differs := func(read *history.Op) bool { return !run.states[least].shows(read) }
+		for least = max(least, first); least <= last && slices.ContainsFunc(timed[:count], differs); {
+			least++
 		}
-		first, last := run.statesAt(at, begun)
-		if !slices.ContainsFunc(run.states[first:last+1], func(s state) bool { return s.shows(read) }) {
-			why := fmt.Sprintf("At the last read's time, %d, the group had %d to %d writes. It shows the state after %d.",
-				at, first, last, run.lastShowing(read, len(run.writes)))
-			return broken(ReadTimes, why, append(slices.Clone(run.writes[max(0, first-1):min(last+1, len(run.writes))]), read)...)
+		if least > last {
+			why := fmt.Sprintf("At the time %d the group had %d to %d writes. None of those states fits all the reads of that time, after the reads of earlier ones.", at, first, last)
+			return broken(ReadTimes, why, slices.Concat(run.writes[max(0, first-1):min(last+1, len(run.writes))], earlier, timed[:count])...)
 		}
+		earlier, timed = timed[:1], timed[count:]
 	}
 	return nil
 }
 
-// statesAt returns the first and the last state that may be that of a time, for a read that has begun then.
-func (run *serial) statesAt(at, begun int64) (first, last int) {
+// timeOf returns the time whose state a successful read claims to show, or 0.
+func timeOf(op *history.Op) int64 {
+	if op.Kind == history.Write || op.Success() == nil {
+		return 0
+	}
+	return cmp.Or(op.ReadTime, op.ReplyTime)
+}
+
+// statesAt returns the first and the last state that may be that of a time.
+func (run *serial) statesAt(at int64) (first, last int) {
 	for n, write := range run.writes {
 		if version := write.Version(); version > at {
 			return first, n
-		} else if version != 0 && write.Success().At < begun {
+		} else if version != 0 {
 			first = n + 1
 		}
 	}
@@ -66,7 +78,7 @@ func MomentOf(ops []*history.Op, at int64) Moment {
 	if violation != nil {
 		return nil
 	}
-	first, last := run.statesAt(at, math.MaxInt64)
+	first, last := run.statesAt(at)
 	states := slices.Clone(run.states[first : last+1])
 	return func(read *history.Op) *Violation {
 		if slices.ContainsFunc(states, func(s state) bool { return s.shows(read) }) {

@@ -27,7 +27,7 @@ func TestAReadShowsTheStateOfItsTime(t *testing.T) {
 		"at a version":                    {call: 6, asked: 100, saw: 1, legal: true},
 		"just before it":                  {call: 6, asked: 99, saw: 1},
 		"without an acknowledged write":   {call: 6, asked: 200, saw: 1},
-		"without a write under way":       {call: 4, asked: 200, saw: 1, legal: true},
+		"without a write under way":       {call: 4, asked: 200, saw: 1},
 		"a reply's time":                  {call: 4, told: 199, saw: 1, legal: true},
 		"a reply's time that is too late": {call: 4, told: 200, saw: 1},
 		"or too early":                    {call: 6, told: 199, saw: 2},
@@ -40,6 +40,21 @@ func TestAReadShowsTheStateOfItsTime(t *testing.T) {
 	}
 	if violation := Group(twoWrites(100, 100), false); violation == nil || violation.Promise != Versions {
 		t.Errorf("a version that does not rise: got %v", violation)
+	}
+}
+
+func TestReadsAgreeOnTheVersionOfAWriteInDoubt(t *testing.T) {
+	for times, legal := range map[[2]int64]bool{{150, 160}: true, {150, 150}: false, {160, 150}: false} {
+		ops := twoWrites(100, 200)
+		ops[2].Answers = []history.Answer{{At: 5, Code: history.Unavailable}}
+		for i, at := range times {
+			op := read(6, 7, cells{"x": int64(i + 1)})
+			op.Kind, op.ReadTime = history.Snapshot, at
+			ops = append(ops, op)
+		}
+		if violation := Group(ops, false); (violation == nil) != legal {
+			t.Errorf("without it at %d, and with it at %d: got %v", times[0], times[1], violation)
+		}
 	}
 }
 

@@ -62,7 +62,9 @@ type Group struct {
 	// users are the two regions that its users are in: mostly the same one twice.
 	users                    atomic.Pointer[[2]string]
 	writes, inFlight, doubts atomic.Int64
-	actions                  sync.WaitGroup
+	// lastTime is the read_time of its last read of the past.
+	lastTime atomic.Int64
+	actions  sync.WaitGroup
 	// lasting is called at each acknowledged write to a counter, which is never deleted.
 	lasting func()
 

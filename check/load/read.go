@@ -112,12 +112,15 @@ func (a action) read() {
 	}
 }
 
-// viewOfThePast reads at the version of some write, just before that, or at a moment of the last seconds.
+// viewOfThePast reads at the version of some write, just before that, at a moment of the last seconds, or at the last read's time.
 func (a action) viewOfThePast() *client.View {
 	view := a.view(a.node(0.7), pick(a.random, []client.Mode{client.Strong, client.Strong, client.ReadOnly}))
 	view.Op.Kind, view.Op.ReadTime = history.Snapshot, a.group.someVersion(a.random)-a.random.Int64N(2)
 	if view.Op.ReadTime <= 0 || a.chance(0.3) {
 		view.Op.ReadTime = time.Now().UnixMicro() - a.random.Int64N(pick(a.random, []int64{1e5, 1e7}))
+	}
+	if last := a.group.lastTime.Swap(view.Op.ReadTime); last != 0 && a.chance(0.3) {
+		view.Op.ReadTime = last
 	}
 	return view
 }

@@ -101,7 +101,7 @@ func (a action) transaction(node *client.Node) *history.Op {
 // commit ends the view's transaction with a write that depends on all that it has read.
 func (a action) commit(view *client.View, op *history.Op) {
 	op.Reads, op.Scans = view.Op.Reads, view.Op.Scans
-	op.Call = history.Now()
+	op.Begun, op.Call = view.Op.Call, history.Now()
 	sending{a, op, client.NewCommit(op, view.Transaction), view.Transaction, view.Node}.run()
 }
 

@@ -44,6 +44,8 @@ static struct controls {
     _Atomic int64_t refused_writes;
     // How long the monotonic and boot clocks have stood still. It changes only while the node is stopped.
     _Atomic int64_t lost_nanoseconds;
+    // What the wall clock is wrong by, beyond whole seconds.
+    _Atomic int64_t clock_offset_nanoseconds;
 } *controls;
 
 // One write that has not been synced. The bytes that it overwrote follow it.
@@ -221,7 +223,10 @@ int clock_gettime(clockid_t clock, struct timespec *now) {
         failed = REAL(clock_gettime)(clock, now);
     } while (lost != lost_by(clock));
     if (lost) *now = shifted(*now, -lost);
-    if (controls && (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE)) now->tv_sec += controls->clock_offset_seconds;
+    if (controls && (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE)) {
+        *now = shifted(*now, controls->clock_offset_nanoseconds);
+        now->tv_sec += controls->clock_offset_seconds;
+    }
     return failed;
 }
 
