@@ -287,6 +287,7 @@ func longReads(t *Trial) {
 			current = edition(2)
 			if isQuery && t.chance(0.5) {
 				current = t.documents(documentKind, len(old)+1, properties{"edition": integer(2)})
+				copy(current[1:], old[1:])
 				t.write(history.Expensive, "rewrites the first, and adds one", upsert(current[0]), upsert(current[len(old)]))
 			} else {
 				t.write(history.Expensive, "rewrites them all", each(current, upsert)...)
