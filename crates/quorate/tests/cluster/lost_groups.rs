@@ -247,9 +247,15 @@ async fn transactions_commit_while_a_hidden_group_is_stopped() {
     let client = &rig.client(UsEast);
     eventually("the group is stopped during the commits", async || {
         try_to_stop(&rig, hidden).await;
-        join_all((1..=64).map(|id| insist(move || commit_tally(client, id)))).await;
+        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+        let is_stopped = metric(rig.node(UsEast), "quorate_groups_stopped").await > 0;
         let outcomes = join_all((1..=64).map(|id| commit_tally(client, id))).await;
-        outcomes.iter().all(Result::is_ok) && metric(rig.node(UsEast), "quorate_groups_stopped").await > 0
+        assert!(
+            !is_stopped || outcomes.iter().all(Result::is_ok),
+            "{:?}",
+            outcomes.iter().find(|it| it.is_err())
+        );
+        is_stopped
     })
     .await;
 }
