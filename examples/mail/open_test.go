@@ -55,3 +55,22 @@ func TestKnownIssue4584AUserWhoIsMadeAgainTwiceGetsNoUsedUID(t *testing.T) {
 	}
 	knownIssue(t, 4584, makeAgain() >= first+1<<10)
 }
+
+func TestKnownIssue4903AnUndatedFolderRepeatsNoUIDAfterALargeCopy(t *testing.T) {
+	address, c := withNotes(t, 1)
+	a, f := db.account(address), folder{}
+	must(0, db.client.Get(t.Context(), a.inbox(), &f))
+	putBack := func() uint32 {
+		forget(t, address)
+		must(db.client.Put(t.Context(), a.inbox(), &struct{ Validity, NextUID int64 }{f.Validity, 2}))
+		return uint32(must(a.append(a.inbox(), newMessage(time.Now()), []byte(note))).UID)
+	}
+	first := putBack()
+	for range 9 {
+		c.has("NOOP", "t OK")
+		c.has("COPY 1:* INBOX", "t OK")
+	}
+	c.has(`UID STORE 1:* +FLAGS.SILENT (\Deleted)`, "t OK")
+	c.has("EXPUNGE", "t OK")
+	knownIssue(t, 4903, putBack() > first+1000)
+}
