@@ -17,3 +17,5 @@ It then waits until each outbox has no letter as old as the newest that it found
 
 **The cost.** A barrier in every shard, also for one key. In three runs of the demo, exporting one entity took 0.15 s with 16 shards and 5.0 s with 2,048, against 0.02 s without the wait.
 An export of one group now fails beside a shard or a group that cannot be read, unless it is given `--no-wait`. A replica of version 12 cannot answer this scan, so until `quorate cluster upgrade` the command only says that messages may be lacking.
+
+**That case is open.** `known_issue_4103_*` is expected to fail. It looks for that remark, and not for a missing message.

@@ -165,16 +165,20 @@ async fn assert_whole(rig: &Rig, acknowledged: &[pb::EntityResult]) {
     futures_util::future::join_all(checks).await;
 }
 
-/// `assert_the_rest` checks what only this version's fixture has, after each of two starts.
-async fn assert_opens(version: u32, groups: usize, assert_the_rest: impl AsyncFn(&Rig)) {
-    let _turn = take_turn(version).await;
-    let rig = Rig::start_with(|options| {
+async fn start(version: u32) -> Rig {
+    Rig::start_with(|options| {
         unpack(version, &options.dir);
         pass_for_originals(&options.dir);
         options.partitions = None;
         options.settings.push(format!("counter_dir={}", options.dir.join("counters").display()));
     })
-    .await;
+    .await
+}
+
+/// `assert_the_rest` checks what only this version's fixture has, after each of two starts.
+async fn assert_opens(version: u32, groups: usize, assert_the_rest: impl AsyncFn(&Rig)) {
+    let _turn = take_turn(version).await;
+    let rig = start(version).await;
     let acknowledged = read_acknowledged(rig.demo.dir());
     assert_eq!(rig.nodes.len(), 6);
     assert_whole(&rig, &acknowledged).await;
@@ -295,6 +299,15 @@ async fn a_killed_cluster_of_version_12_opens_with_all_that_it_had() {
         }
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue 4103:")]
+async fn known_issue_4103_an_export_waits_for_queued_messages_before_the_upgrade() {
+    let (_turn, rig) = (take_turn(12).await, start(12).await);
+    let said = String::from_utf8(rig.try_command("export User/bob --project mail").stderr).unwrap();
+    drop(rig);
+    assert!(!said.contains("lacks the messages"), "known issue 4103: {said}");
 }
 
 #[test]

@@ -1,11 +1,17 @@
 //! The known issues that closed times leave.
 
-use quorate_lab::Region::{UsCentral, UsEast};
+use std::time::{Duration, SystemTime};
+
+use pb::read_options::ConsistencyType;
+use quorate_lab::Fault;
+use quorate_lab::Region::{EuEast, EuWest, UsCentral, UsEast, UsWest};
+use tokio::time::sleep;
 
 use super::clocks::{a_year_ahead, restart};
 use super::cuts::{EVENTUAL, beside_transactions, counts, isolate, with_clocks_apart};
 use crate::client::{pb, put_noise};
 use crate::open::{all_of, ever, insist, three_regions};
+use crate::rig::Rig;
 use crate::spanning::{set, sum};
 
 #[tokio::test]
@@ -71,4 +77,28 @@ async fn known_issue_4604_a_lone_node_answers_a_snapshot_read_of_groups_that_wer
         sum(&client, EVENTUAL, "A", [1, 2]).await.is_err()
     });
     assert!(!is_refused.await, "known issue 4604: it is refused");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue 4825:")]
+async fn known_issue_4825_a_query_at_a_time_is_answered_beside_three_cut_links() {
+    let rig = Rig::start_with(|options| options.shards = Some(16)).await;
+    for (a, b) in [(UsEast, UsCentral), (UsEast, UsWest), (EuWest, EuEast)] {
+        rig.inject(Fault::Cut { a, b, one_way: false }).await;
+    }
+    sleep(Duration::from_secs(4)).await;
+    let (writer, reader) = (rig.client(UsEast), rig.client(UsCentral));
+    let is_refused = ever(async |group| {
+        let write = async || insist(async || writer.commit(None, vec![set("A", group, 1)]).await).await;
+        write().await;
+        sleep(Duration::from_secs(2)).await;
+        let at = Some(ConsistencyType::ReadTime(SystemTime::now().into()));
+        let first = reader.query(at.clone(), all_of("A")).await;
+        write().await;
+        sleep(Duration::from_millis(500)).await;
+        first.and(reader.query(at, all_of("A")).await).is_err()
+    })
+    .await;
+    drop(rig);
+    assert!(!is_refused, "known issue 4825: it is refused");
 }
