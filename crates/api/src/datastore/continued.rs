@@ -12,7 +12,10 @@ use quorate_protocol::GroupId;
 use quorate_worker::{Consistency, ReadRequest, SnapshotUse};
 use tonic::Status;
 
+use super::read_time::{BATCH_FIELD, find_field};
 use super::{Call, errors};
+
+const END_CURSOR_FIELD: u32 = 4;
 
 /// What is compared of a `RunQueryResponse`.
 #[derive(Message)]
@@ -47,6 +50,18 @@ impl Batch {
     }
 }
 
+/// A response with another `end_cursor`. Protobuf would merge a second batch into the first, but Node's library keeps only the last.
+fn with_cursor(response: &[u8], cursor: &[u8]) -> Option<Bytes> {
+    let replace = |message: &[u8], field, content: &[u8]| {
+        let (length_at, old) = find_field(message, field)?;
+        let mut length = Vec::new();
+        prost::encoding::encode_varint(content.len() as u64, &mut length);
+        Some([&message[..length_at], &length, content, &message[old.end..]].concat())
+    };
+    let batch = replace(&response[find_field(response, BATCH_FIELD)?.1], END_CURSOR_FIELD, cursor)?;
+    replace(response, BATCH_FIELD, &batch).map(Bytes::from)
+}
+
 impl Call<'_> {
     /// Returns a transaction's answer to `read`, if that and the query's earlier batches are all true of one state.
     pub(super) async fn tie_to_earlier_batches(
@@ -73,9 +88,9 @@ impl Call<'_> {
             && let then = Batch::of(&reply.body)?
             && then.shows_the_same_as(&own)
         {
-            // This replaces the cursor, so that the next batch is compared with the same state.
-            let batch = Batch { end_cursor: then.end_cursor, ..Batch::default() };
-            return Ok([&body[..], &Response { batch }.encode_to_vec()].concat().into());
+            // So the next batch is compared with the same state.
+            return with_cursor(&body, &then.end_cursor)
+                .ok_or_else(|| Status::unavailable(errors::BAD_MEMORY));
         }
         let fits = read_at(own.version, read.in_one_state()).await?.is_some_and(|it| !it.is_other_state);
         fits.then_some(body).ok_or_else(errors::query_outlived_its_state)

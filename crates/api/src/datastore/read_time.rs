@@ -25,7 +25,7 @@ const MAX_DOUBT_MICROS: u64 = 120_000_000;
 const SETTLED_AFTER_MICROS: u64 = 20_000_000;
 const GROUPS_AT_ONCE: usize = 128;
 /// The number of `batch` in the responses to both sorts of query.
-const BATCH_FIELD: u32 = 1;
+pub(super) const BATCH_FIELD: u32 = 1;
 
 /// The most that [`put`] adds.
 pub const MAX_BYTES: usize = 20;
@@ -153,7 +153,7 @@ pub fn put(method: Method, time: Option<u64>, out: &mut Vec<u8>, start: usize) {
         _ => 3,
     };
     // Protobuf would merge a second batch into the first, but Node's library keeps only the last.
-    let Some((length_at, batch)) = find_batch(&out[start..]) else { return };
+    let Some((length_at, batch)) = find_field(&out[start..], BATCH_FIELD) else { return };
     let (length_at, batch) = (start + length_at, start + batch.start..start + batch.end);
     encode_key(number, WireType::LengthDelimited, out);
     time.encode_length_delimited(out).expect("a vector grows");
@@ -168,14 +168,14 @@ pub fn put(method: Method, time: Option<u64>, out: &mut Vec<u8>, start: usize) {
     out.splice(length_at..batch.start, length[..length.len() - unused].iter().copied());
 }
 
-/// Where the length of a response's batch is, and where the batch is.
-fn find_batch(response: &[u8]) -> Option<(usize, std::ops::Range<usize>)> {
-    let mut rest = response;
+/// Where the length of a message's field is, and where its content is.
+pub(super) fn find_field(message: &[u8], field: u32) -> Option<(usize, std::ops::Range<usize>)> {
+    let mut rest = message;
     loop {
         let (number, wire_type) = decode_key(&mut rest).ok()?;
-        if number == BATCH_FIELD {
-            let (length_at, length) = (response.len() - rest.len(), decode_varint(&mut rest).ok()? as usize);
-            let start = response.len() - rest.len();
+        if number == field {
+            let (length_at, length) = (message.len() - rest.len(), decode_varint(&mut rest).ok()? as usize);
+            let start = message.len() - rest.len();
             return (length <= rest.len()).then_some((length_at, start..start + length));
         }
         skip_field(wire_type, number, &mut rest, Default::default()).ok()?;

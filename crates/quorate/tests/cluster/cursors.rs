@@ -2,8 +2,10 @@
 
 use tempfile::TempDir;
 
+use crate::build::{Op, filter, value};
 use crate::client::pb::read_options::{ConsistencyType, ReadConsistency};
 use crate::client::{Client, key, pb, upsert, write};
+use crate::open::{all_of, insist};
 use crate::serve::Server;
 
 fn part(number: i64) -> pb::Key {
@@ -65,4 +67,44 @@ async fn a_query_that_goes_on_in_a_transaction_shows_one_state_or_is_aborted() {
         cursor = batch.end_cursor;
     }
     assert_eq!(sizes, [3, 4, 3, 2]);
+}
+
+/// Bug 4900. Node's library does not merge the parts of a batch, as the other tests' client does.
+#[tokio::test]
+async fn a_query_that_goes_on_in_a_transaction_gets_its_batch_in_one_field() {
+    #[derive(prost::Message)]
+    struct Response {
+        #[prost(message, repeated, tag = "1")]
+        batches: Vec<pb::QueryResultBatch>,
+    }
+    let folder = TempDir::new().unwrap();
+    let server = Server::start(folder.path(), &[]);
+    let client = Client::new(&server.address);
+    for number in 1..=11 {
+        insist(async || client.commit(None, vec![large(number)]).await).await;
+    }
+    let channel =
+        tonic::transport::Endpoint::new(format!("http://{}", server.address)).unwrap().connect_lazy();
+    let root = value(pb::value::ValueType::KeyValue(key(&[("Tally", 1)])));
+    let mut query = pb::Query { filter: Some(filter("__key__", Op::HasAncestor, root)), ..all_of("Part") };
+    for size in [3, 4, 4] {
+        let mut response: Response = insist(async || {
+            let within = Some(ConsistencyType::Transaction(client.begin().await?));
+            let request = tonic::Request::new(pb::RunQueryRequest {
+                project_id: "test".into(),
+                read_options: Some(pb::ReadOptions { consistency_type: within }),
+                query_type: Some(pb::run_query_request::QueryType::Query(query.clone())),
+                ..Default::default()
+            });
+            let mut grpc = tonic::client::Grpc::new(channel.clone());
+            grpc.ready().await.unwrap();
+            let path = "/google.datastore.v1.Datastore/RunQuery".try_into().unwrap();
+            grpc.unary(request, path, tonic_prost::ProstCodec::default()).await
+        })
+        .await
+        .into_inner();
+        assert_eq!(Vec::from_iter(response.batches.iter().map(|it| it.entity_results.len())), [size]);
+        query.start_cursor = response.batches.remove(0).end_cursor;
+        insist(async || client.commit(None, vec![upsert(key(&[("Tally", 1)]))]).await).await;
+    }
 }
