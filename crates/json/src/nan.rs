@@ -3,6 +3,8 @@
 //! A value with any other has one more member, as in `{"doubleValue":"NaN","nanBits":"7ff8000000000001"}`. A tool that passes
 //! over unknown members still reads a NaN.
 
+use std::collections::BTreeMap;
+
 use prost::Message;
 use prost_reflect::{DynamicMessage, Value};
 use serde_json::Value as Json;
@@ -22,7 +24,7 @@ impl Form {
         if !has(&out[start..], r#""doubleValue":"NaN""#) {
             return Ok(());
         }
-        let mut json = serde_json::from_slice(&out.split_off(start))?;
+        let mut json = parse(&out.split_off(start))?;
         each_nan(&mut DynamicMessage::decode(self.0.clone(), encoded)?, &mut json, &mut |nan, value| {
             if nan.to_bits() != PLAIN {
                 value[BITS] = format!("{:016x}", nan.to_bits()).into();
@@ -39,8 +41,7 @@ impl Form {
             plain => return plain,
         }
         // A number that is parsed and written again would no longer show that it has been rounded.
-        let mut json: Json =
-            serde_json::from_slice(rounding::quote_rounded(json).as_deref().unwrap_or(json))?;
+        let mut json = parse(rounding::quote_rounded(json).as_deref().unwrap_or(json))?;
         let mut plain = json.clone();
         remove_bits(&mut plain);
         let mut message =
@@ -53,6 +54,25 @@ impl Form {
         })?;
         Ok(message.encode_to_vec())
     }
+}
+
+/// The library's own tree takes a first member that is named `$serde_json::private::RawValue` for an instruction.
+fn parse(json: &[u8]) -> serde_json::Result<Json> {
+    #[derive(serde::Deserialize)]
+    #[serde(untagged)]
+    enum Tree {
+        Object(BTreeMap<String, Tree>),
+        Array(Vec<Tree>),
+        Leaf(Json),
+    }
+    fn convert(tree: Tree) -> Json {
+        match tree {
+            Tree::Object(members) => members.into_iter().map(|(name, it)| (name, convert(it))).collect(),
+            Tree::Array(values) => values.into_iter().map(convert).collect(),
+            Tree::Leaf(leaf) => leaf,
+        }
+    }
+    serde_json::from_slice(json).map(convert)
 }
 
 fn has(json: &[u8], text: &str) -> bool {

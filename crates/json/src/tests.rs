@@ -110,7 +110,7 @@ fn an_integer_is_exact_or_refused_and_a_double_is_the_nearest() {
     }
 }
 
-/// Bug 3054.
+/// Bugs 3054 and 4901.
 #[test]
 fn an_export_keeps_every_bit_of_a_nan() {
     let form = Form::of("Value").unwrap();
@@ -122,8 +122,8 @@ fn an_export_keeps_every_bit_of_a_nan() {
 
         let nan: Value = serde_json::from_slice(&std::mem::take(&mut written)).unwrap();
         let list = json!({"arrayValue": {"values": [{"doubleValue": "NaN"}, nan, value(&mut Rng::with_seed(bits), 3)]}});
-        let nested =
-            json!({"entityValue": {"properties": {"doubleValue": nan, "nanBits": list}}}).to_string();
+        let properties = json!({"$serde_json::private::RawValue": nan, "doubleValue": nan, "nanBits": list});
+        let nested = json!({"entityValue": {"properties": properties}}).to_string();
         form.write_exact_json(&form.to_exact_protobuf(nested.as_bytes()).unwrap(), &mut written).unwrap();
         assert_eq!(String::from_utf8(written).unwrap(), nested);
     }
