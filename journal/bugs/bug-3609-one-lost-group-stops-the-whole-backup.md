@@ -9,6 +9,7 @@
 **The fix.** A lost group takes no writes, and its head can still be read. If the backup has it up to its last write, the round is complete without it. Its shard's next copy of all groups waits at it, so its last image does not expire, and the backup grows meanwhile. That is also the second part of bug 3090.
 
 **What is left.** The end still waits for a stopped or lost group whose last writes the backup lacks, which includes a first copy, or which has a lock or a message. It has not saved those, so it must not say so. It goes on once an operator chooses a copy or [gives the group up](../membership/giving-a-lost-group-up.md).
+`known_issue_3609_a_new_backup_saves_the_sound_groups_beside_a_lost_one` shows the first copy.
 
 **The test** is `a_backup_goes_on_beside_a_lost_group_and_brings_it_back`.
 

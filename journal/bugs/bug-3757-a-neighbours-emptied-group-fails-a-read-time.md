@@ -9,7 +9,7 @@
 **The fix.** The query asks the group's last logged writes whose they were. A node that lacks those could not make the earlier state either, and leaves the query to another region.
 Storing the project with each group would have needed a new format, and would not have helped groups that are empty already.
 
-The query still fails if no region has a write among that group's last 64 logged entries. That is [common on a busy node](bug-4231-an-emptied-group-without-its-log-fails-a-read-time.md).
+A busy node soon loses those writes, so the query now [asks for the group's stored owner](bug-4231-an-emptied-group-without-its-log-fails-a-read-time.md) first.
 
 **The test.** `global_queries::neighbours::a_query_of_the_past_shows_its_own_emptied_group_and_passes_over_a_neighbours`.
 

@@ -1,6 +1,6 @@
 # Bug 4231: an emptied group without its log fails a read at an earlier time
 
-*This is still open.*
+**This bug is fixed in part.**
 
 **Who found it.** An independent test of the fix of [bug 3757](bug-3757-a-neighbours-emptied-group-fails-a-read-time.md). `729cc945` has it too.
 
@@ -8,7 +8,11 @@
 
 **The cause.** Nothing that an empty group stores tells whose it was. The fix of bug 3757 asks the log, which is trimmed by its size.
 
-**What would fix it.** A row with the group's partition, which the commit writes that deletes an entity. That is a new rule for applying. The record of deletions cannot serve, since its paths leave the root out.
-Remembering emptied groups in memory would cost every delete some work, and would not outlast a restart.
+**The fix.** The query first asks for the owner that a checkpoint stores with each group's state. A session may be created and deleted between two checkpoints, so the first write of an entity after each one now notes the owner in memory.
+A row with the group's partition would reach every copy, but is a new rule for applying.
 
-**The test.** `global_queries::neighbours::known_issue_4231_a_query_of_the_past_passes_over_a_neighbours_emptied_group_without_its_log` is expected to fail.
+**What remains.** A store knows no owner of a group in which it has never seen an entity: one that only a delete of a missing key has written, that version 12 has emptied, or that was copied when it was empty. The same can hold if the delete is the group's first write since version 12. Only the log tells whose those are.
+
+**The tests** are `a_query_of_the_past_passes_over_a_neighbours_emptied_group_without_its_log` and, for what remains, `known_issue_4231_a_query_of_the_past_passes_over_a_neighbours_group_that_never_had_an_entity`.
+
+**The cost** is one more hash of a key for each written group and checkpoint, under its partition's lock, and one read of the tables for each emptied group that a query meets. We have not measured either. No format changes.

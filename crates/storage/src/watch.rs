@@ -116,7 +116,7 @@ impl Memory {
     }
 
     /// Whose a group is, if memory shows that: by an entity in its new record, one that is being written, or one in its old record.
-    fn realm_of(
+    pub(crate) fn realm_of(
         &self,
         group: GroupId,
         record: &GroupRecord,

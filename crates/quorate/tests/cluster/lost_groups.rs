@@ -63,8 +63,19 @@ pub async fn lose_a_group(folder: &Path, server: Server) -> Server {
 const GIVE_UP: &str = "diverged give-up Idle/1 --project test";
 
 async fn count(endpoint: &str, project: &str, kind: &str) -> tonic::Result<usize> {
+    count_as(None, endpoint, project, kind).await
+}
+
+async fn count_as(
+    how: Option<pb::read_options::ConsistencyType>,
+    endpoint: &str,
+    project: &str,
+    kind: &str,
+) -> tonic::Result<usize> {
+    let read_options = Some(pb::ReadOptions { consistency_type: how });
     let query_type = Some(pb::run_query_request::QueryType::Query(all_of(kind)));
-    let request = pb::RunQueryRequest { project_id: project.into(), query_type, ..Default::default() };
+    let request =
+        pb::RunQueryRequest { project_id: project.into(), query_type, read_options, ..Default::default() };
     Ok(connect(endpoint).run_query(request).await?.into_inner().batch.unwrap().entity_results.len())
 }
 
@@ -80,6 +91,22 @@ async fn a_lost_group_stops_only_its_own_projects_queries() {
     assert_eq!(insist(async || count(&server.address, "shop", "Order").await).await, 1);
     assert_eq!(quorate(folder.path(), "export --project shop").unwrap().lines().count(), 1);
     assert_eq!(count(&server.address, "test", "Part").await.unwrap_err().code(), tonic::Code::Unavailable);
+}
+
+/// Bug 4853.
+#[tokio::test]
+async fn giving_a_group_up_fails_only_its_own_projects_queries_of_the_past() {
+    let folder = TempDir::new().unwrap();
+    let server = lose_a_group(folder.path(), Server::start(folder.path(), &[])).await;
+    quorate(folder.path(), "put Order/1 paid=true --project shop").unwrap();
+    let client = Client::new(&server.address);
+    let written = insist(async || client.commit(None, vec![set("Sound", 1, 2)]).await).await;
+    let time = quorate_entity::timestamp(written.mutation_results[0].version as u64);
+    let then = Some(pb::read_options::ConsistencyType::ReadTime(time));
+    quorate(folder.path(), &format!("{GIVE_UP} --accept-data-loss")).unwrap();
+    assert_eq!(insist(async || count_as(then.clone(), &server.address, "shop", "Order").await).await, 1);
+    let refusal = count_as(then, &server.address, "test", "Part").await.unwrap_err();
+    assert_eq!(refusal.code(), tonic::Code::FailedPrecondition);
 }
 
 /// Bugs 3071 and 3084.
@@ -184,6 +211,26 @@ async fn a_backup_goes_on_beside_a_lost_group_and_brings_it_back() {
     })
     .await;
     assert_eq!(insist(async || count(&server.address, "test", "Part").await).await, 5);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue 3609:")]
+async fn known_issue_3609_a_new_backup_saves_the_sound_groups_beside_a_lost_one() {
+    let folder = TempDir::new().unwrap();
+    let (folder, url) = (folder.path(), format!("file://{}/backup", folder.path().display()));
+    let _server = lose_a_group(folder, Server::start(folder, &[])).await;
+    quorate(folder, &format!("backup start --to {url}")).unwrap();
+    let mut status = serde_json::Value::Null;
+    eventually("the first copy has ended, or has met the lost group", async || {
+        let mut command = std::process::Command::new(crate::rig::BINARY);
+        let said = command.current_dir(folder).args(["backup", "status", "--json"]).output().unwrap().stdout;
+        status = serde_json::from_slice(&said).unwrap_or_default();
+        status["latest"].is_string() || status["trouble"].as_str().is_some_and(|it| it.contains("group "))
+    })
+    .await;
+    quorate(folder, &format!("{GIVE_UP} --accept-data-loss")).unwrap();
+    eventually("nothing else holds it up", async || quorate(folder, "backup wait").is_ok()).await;
+    assert!(status["latest"].is_string(), "known issue 3609: no time can be restored: {status}");
 }
 
 /// Bug 3050.

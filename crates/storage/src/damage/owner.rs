@@ -1,4 +1,4 @@
-//! Whose a group is, kept apart from its rows, so that other projects' queries can pass over it when those are lost.
+//! Whose a group is, kept apart from its rows, so that other projects' queries can pass over it when those are lost or deleted.
 //!
 //! A checkpoint appends the group's [`Realm`] to its state in the family `groups`, where earlier versions do not look.
 
@@ -12,8 +12,10 @@ use super::remains;
 use crate::engine::layout::{self, Family, State};
 use crate::group::lock::GroupLock;
 use crate::group::record::GroupRecord;
-use crate::group::write::GroupWrite;
+use crate::group::write::{ChangedKeys, GroupWrite};
+use crate::memory::Memory;
 use crate::memory::change_set::GroupChanges;
+use crate::memory::changed_rows::RowEdits;
 use crate::memory::usage::Class;
 use crate::parts::Parts;
 use crate::{Error, Result, Store, View};
@@ -28,7 +30,7 @@ pub fn after(parts: &Parts, group: GroupId, changes: &GroupChanges) -> Option<Re
         let rows = changes.rows.iter().filter_map(|rows| rows.runs().ok()).flatten().flatten();
         Realm::of_entity(group, &rows.filter(|row| is_entity(row.key())).find_map(|row| row.open().ok()?)?)
     };
-    changes.realm.or_else(by_record).or_else(by_rows).or_else(|| stored(parts, group))
+    by_record().or_else(by_rows).or(changes.realm).or_else(|| stored(parts, group))
 }
 
 /// A failure is left for other reads to report, since no bad block may stop a checkpoint.
@@ -41,7 +43,32 @@ pub fn stored(parts: &Parts, group: GroupId) -> Option<Realm> {
     postcard::from_bytes::<(State, Option<Realm>)>(&value).ok()?.1
 }
 
+impl Memory {
+    /// Keeps the realm that a write of entities shows, since they may all be deleted before the next checkpoint.
+    pub(crate) fn note_owner(
+        &mut self,
+        group: GroupId,
+        record: &GroupRecord,
+        changes: Option<(&ChangedKeys, &RowEdits)>,
+    ) {
+        let shard = self.shard_of(group);
+        if changes.is_none_or(|(keys, _)| keys.iter().any(|(key, _)| is_entity(key)))
+            && self.active.touch(shard, group).realm.is_none()
+        {
+            self.active.touch(shard, group).realm = self.realm_of(group, record, changes);
+        }
+    }
+}
+
 impl Store {
+    /// Whose a group is, if this store has seen an entity of it. It reads none of the group's rows.
+    pub fn owner(&self, group: GroupId) -> Option<Realm> {
+        let memory = self.parts.memory_of(group);
+        let noted = memory.change_sets().find_map(|set| set.find(memory.shard_of(group), group).0?.realm);
+        drop(memory);
+        noted.or_else(|| stored(&self.parts, group))
+    }
+
     /// Has the next checkpoint store the realm of a group that has none, since version 12 has last written it.
     pub fn note_owner(&self, view: &View) -> Result<()> {
         let (parts, group) = (&*self.parts, view.group());
@@ -65,8 +92,7 @@ impl Store {
     pub fn unless_foreign<T>(&self, group: GroupId, realm: Realm, read: Result<T>) -> Result<Option<T>> {
         // Version 12 has stored no realms.
         let by_rows = || Realm::of_group(group, &remains::beneath_mark(&self.parts, group).ok()?.0).ok()?;
-        let is_foreign =
-            || stored(&self.parts, group).or_else(by_rows).is_some_and(|own| !own.overlaps(realm));
+        let is_foreign = || self.owner(group).or_else(by_rows).is_some_and(|own| !own.overlaps(realm));
         match read {
             Err(Error::GroupDamaged(_)) if is_foreign() => Ok(None),
             read => read.map(Some),

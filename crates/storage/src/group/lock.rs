@@ -125,6 +125,7 @@ impl<'a> GroupLock<'a> {
             memory.note_unfinished(group, record, changes);
             if !is_beneath_mark {
                 memory.note_watched(group, record, changes);
+                memory.note_owner(group, record, changes);
             }
         }
 

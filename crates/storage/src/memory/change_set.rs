@@ -19,7 +19,7 @@ pub struct GroupChanges {
     pub state: Option<State>,
     /// It is always there if a row of the live generation has changed.
     pub record: Option<GroupRecord>,
-    /// Whose the group is, if no row that has changed shows that.
+    /// Whose the group is, in case no row that has changed still shows that.
     pub realm: Option<Realm>,
     /// For each of the group's two generations.
     pub rows: [ChangedRows; 2],

@@ -193,13 +193,16 @@ impl Run<'_> {
         self.check_time()
     }
 
-    /// Whether a group has no results in any state. An earlier state may have entities even if this one has none, and then only
-    /// the log still tells whose they were.
+    /// Whether a group has no results in any state. An earlier state may have entities even if this one has none, and then the
+    /// group's owner tells whose they were. A group that has none, such as one that version 12 has emptied, is judged by its log.
     fn is_foreign(&self, view: &View) -> Result<bool, Error> {
         let (query, group) = (&self.search.query, view.group());
         let is_past = query.time().is_some() && version_of(view)? > query.time();
         if !is_past || Realm::of_group(group, view)?.is_some() {
             return query.rules_out(view, group);
+        }
+        if let Some(owner) = self.store.owner(group) {
+            return Ok(!owner.overlaps(query.realm()));
         }
         let mut entries = self.store.logged(group, view.head().applied)?.take(ENTRIES_TO_TELL_BY);
         let owner = entries.find_map(|(_, entry)| entry.txns.iter().find_map(|txn| txn.owner()));

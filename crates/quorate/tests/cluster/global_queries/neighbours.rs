@@ -134,22 +134,42 @@ async fn a_query_of_the_past_shows_its_own_emptied_group_and_passes_over_a_neigh
     assert_eq!(mail.as_of(time).keys(&all("Note", Vec::new(), &[])).await, ["Note/1", "Note/2"]);
 }
 
-/// Known issue 4231, which is what remains of bug 3757. Only the log tells whose an emptied group was.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "a neighbour's group has failed the query")]
-async fn known_issue_4231_a_query_of_the_past_passes_over_a_neighbours_emptied_group_without_its_log() {
+/// Queries a time before a neighbour deleted a root entity, once no log has that write.
+async fn query_before_a_forgotten_delete(has_existed: bool) -> tonic::Result<Vec<String>> {
     let (rig, mail, neighbour) = start().await;
     let session = client::key(&[("Session", 1)]);
-    neighbour.commit(None, vec![client::upsert(session.clone())]).await.unwrap();
+    let commit = async |it: pb::Mutation| {
+        crate::open::insist(async || neighbour.commit(None, vec![it.clone()]).await).await
+    };
+    if has_existed {
+        commit(client::upsert(session.clone())).await;
+    }
     let time = mail.write([upsert("Note/1", &[])]).await;
-    neighbour.commit(None, vec![build::mutation(pb::mutation::Operation::Delete(session))]).await.unwrap();
+    commit(build::mutation(pb::mutation::Operation::Delete(session))).await;
     for node in rig.nodes.iter().cycle().take(3 * rig.nodes.len()) {
         rig.inject(Fault::Kill { node: node.name.clone() }).await;
         rig.delete_old_log(node.region);
         rig.mend().await;
     }
-    let answer = Mail::at(&rig.nodes[0].endpoint).as_of(time).results(&all("Note", Vec::new(), &[])).await;
-    assert_eq!(names(&answer.expect("a neighbour's group has failed the query")), ["Note/1"]);
+    let mail = Mail::at(&rig.nodes[0].endpoint).as_of(time);
+    crate::open::insist(async || match mail.results(&all("Note", Vec::new(), &[])).await {
+        Err(refusal) if refusal.code() != tonic::Code::FailedPrecondition => Err(refusal),
+        answer => Ok(answer.map(|results| names(&results))),
+    })
+    .await
+}
+
+/// Bug 4231. No checkpoint has seen the neighbour's entity.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_query_of_the_past_passes_over_a_neighbours_emptied_group_without_its_log() {
+    assert_eq!(query_before_a_forgotten_delete(true).await.unwrap(), ["Note/1"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue 4231:")]
+async fn known_issue_4231_a_query_of_the_past_passes_over_a_neighbours_group_that_never_had_an_entity() {
+    let answer = query_before_a_forgotten_delete(false).await;
+    assert_eq!(answer.expect("known issue 4231: a neighbour's group has failed the query"), ["Note/1"]);
 }
 
 /// Bug 4230. With so small a cache, the log is short.
