@@ -1,7 +1,7 @@
 # Bug 2222: a backup ends within a gap
 
 **This bug is open.** It is fixed only in part. The case under "The price" remains, and no fix for it has been tried yet.
-No test shows what is open. None has been written.
+`known_issue_2222_a_saved_write_from_a_wrong_date_moves_no_other_groups_version_there` shows a single node's form of it: its backup does not wait for such a version, but moves all later ones there.
 
 **How it showed.** By reading, while the argument for queues in backups was written.
 

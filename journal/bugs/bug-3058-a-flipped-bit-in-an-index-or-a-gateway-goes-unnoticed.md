@@ -15,5 +15,6 @@ An index that fails is dropped, another region answers that query, and the next 
 
 **The cost** is 4 bytes an entry, beside about 140, and a second search of the tree for each seek.
 
-**What remains** is of the two kinds in [bug 502](bug-502-a-bit-flips-where-one-node-works-alone.md), whose test stands for it. The lists of groups beside an index, and a gateway's tables, are bookkeeping.
+**What remains** is of the two kinds in [bug 502](bug-502-a-bit-flips-where-one-node-works-alone.md). The lists of groups beside an index, and a gateway's tables, are bookkeeping.
+`known_issue_3058_a_flipped_bit_in_the_roster_hides_no_group` shows that.
 A gateway passes requests and replies on as the client's own bytes, so it lengthens the two windows that no server can close. A checksum there would shorten them for calls that wait, and has not been built.

@@ -8,6 +8,6 @@
 
 **The fix.** **This bug is open,** and no fix has been built. Each heartbeat would have to wait for a peer's answer that was asked for after it fell due. A client that leaves after 20 s of silence, as advised, is safe.
 
-**The test.** That of bug 1400 shows the same blind moment, with a token.
+**The test.** `known_issue_4734_no_heartbeat_lacks_an_old_write_after_a_node_was_paused_with_its_clocks` is expected to fail.
 
 **The cost.** None.

@@ -47,6 +47,11 @@ pub fn derive(transaction: TxnId, place: usize) -> i64 {
     RANDOM + scatter(&[&transaction.0, &(place as u64).to_le_bytes()]) % RANDOM
 }
 
+/// Each cluster starts somewhere else, so that data can be moved from one to another.
+fn origin_of(cluster: u128) -> i64 {
+    scatter(&[&cluster.to_le_bytes()])
+}
+
 fn scatter(parts: &[&[u8]]) -> i64 {
     let (mut hasher, mut bits) = (blake3::Hasher::new(), [0; 8]);
     parts.iter().for_each(|part| _ = hasher.update(part));
@@ -144,8 +149,7 @@ impl Call<'_> {
                 "no ids were allocated: their counter has just been salvaged. Try again.",
             ));
         }
-        // Each cluster starts somewhere else, so that data can be moved from one to another.
-        let mut origin = scatter(&[&self.node.map().creation.cluster.to_le_bytes()]);
+        let mut origin = origin_of(self.node.map().creation.cluster);
         if salted != count {
             // Format 11 began at the id in the nodes' files, as did any cluster that its data may have come from, and it recorded
             // no reservations. So its counter goes on far from there, at a place from which it cannot come round to there again.
@@ -257,5 +261,16 @@ mod tests {
     fn the_counter_of_ids_ends_instead_of_beginning_again() {
         assert_ne!(block(7, None, BLOCKS).unwrap(), block(7, None, 1).unwrap());
         assert_eq!(block(7, None, BLOCKS + 1), None);
+    }
+
+    /// Two clusters that have no trace of each other rely on chance alone, so among very many a pair is unlucky.
+    #[test]
+    #[should_panic(expected = "known issue 3101:")]
+    fn known_issue_3101_no_two_new_clusters_begin_with_the_same_ids() {
+        let mut taken = BTreeMap::new();
+        for cluster in 0..1_000_000 {
+            let other = taken.insert(block(origin_of(cluster), None, 1).unwrap().start, cluster);
+            assert_eq!(other, None, "known issue 3101: cluster {cluster} has another's first block");
+        }
     }
 }

@@ -301,3 +301,43 @@ async fn a_sound_copy_that_cannot_catch_up_is_saved_when_its_group_is_given_up()
     can_be_given_up(&rig).await;
     assert!(fs::read_dir(rig.node(stale).data.join("diverged")).unwrap().count() > 0);
 }
+
+/// The export meets that group first. Its last write is only in the two damaged copies, and in no log.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue 3071:")]
+async fn known_issue_3071_an_export_passes_over_a_lost_group_of_which_an_older_copy_is_left() {
+    let (rig, damaged) = (crate::open::three_regions(|_| {}).await, [UsEast, UsCentral]);
+    let partition_id = Some(pb::PartitionId { project_id: "test".into(), ..Default::default() });
+    let root = |id| pb::Key { partition_id: partition_id.clone(), ..key(&[("Idle", id)]) };
+    let first = (1..=GROUPS).min_by_key(|&id| quorate_entity::group_of(&root(id)).unwrap()).unwrap();
+    preload(&rig, (1..=GROUPS).map(|group| (group, 2, 10))).await;
+    eventually("every region has them", async || rig.verifies()).await;
+    to_nodes(&rig, &[UsWest], |node| Fault::Kill { node }).await;
+    let (client, last) = (rig.client(UsEast), crate::client::put_noise(first, 1, 20_000));
+    insist(async || client.commit(None, vec![last.clone()]).await).await;
+    let read =
+        async |region| rig.client(region).lookup(STRONG, vec![key(&[("Idle", first), ("Part", 1)])]).await;
+    let entity = insist(async || read(UsEast).await).await.remove(0);
+    let Some(pb::value::ValueType::BlobValue(body)) = &entity.properties["body"].value_type else { panic!() };
+    for _ in 0..4 {
+        to_nodes(&rig, &damaged, |node| Fault::Kill { node }).await;
+        damaged.into_iter().for_each(|region| rig.delete_old_log(region));
+        to_nodes(&rig, &damaged, |node| Fault::Start { node }).await;
+        for region in damaged {
+            insist(async || read(region).await).await;
+        }
+        // Applied entries become durable with the next vote.
+        insist(async || rig.client(UsEast).mark(1, 1).await).await;
+    }
+    damaged.into_iter().for_each(|region| flip_in_blob(&rig, region, &body[9000..9016]));
+    to_nodes(&rig, &damaged, |node| Fault::Kill { node }).await;
+    rig.mend().await;
+    eventually("the group is lost", async || read(UsEast).await.is_err()).await;
+    let export = rig.try_command("export --project test --kind Part --no-wait --group-by-group");
+    drop(rig);
+    let (lines, said) = (String::from_utf8_lossy(&export.stdout), String::from_utf8_lossy(&export.stderr));
+    assert!(
+        lines.lines().count() as i64 >= GROUPS - 1,
+        "known issue 3071: sound groups are left out: {said}"
+    );
+}

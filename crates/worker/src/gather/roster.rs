@@ -181,17 +181,38 @@ mod tests {
         group
     }
 
+    fn new_store() -> Store {
+        let options = quorate_storage::Options { shards: 1, partitions: 1, cache_bytes: 16 << 20 };
+        Store::open(quorate_storage::NOWHERE.as_ref(), &options).unwrap().0
+    }
+
+    fn upsert(key: pb::Key) -> Operation {
+        Operation::Upsert(pb::Entity { key: Some(key), ..Default::default() })
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue 3058:")]
+    fn known_issue_3058_a_flipped_bit_in_the_roster_hides_no_group() {
+        let (store, roster) = (&new_store(), &Roster::default());
+        let group = write(store, "tiny", 1, upsert);
+        let inquiry = Inquiry { roster, store, shards: 1, most_unread: None, is_over: &|| false };
+        let realm = Realm::of_project(quorate_entity::tenant_of(b"tiny"));
+        let is_listed =
+            || inquiry.groups(Shard(0), realm, false).ok().map(|(groups, _)| groups.contains(&group));
+        assert_eq!(is_listed(), Some(true));
+        for owners in roster.content.lock().as_mut().unwrap().shards.values_mut() {
+            let (mut flipped, owner) = owners.remove_entry(&group).unwrap();
+            flipped.0[15] ^= 1;
+            owners.insert(flipped, owner);
+        }
+        assert_ne!(is_listed(), Some(false), "known issue 3058: the group is left out without an error");
+    }
+
     /// Bug 3064.
     #[test]
     fn a_project_is_given_none_of_its_neighbours_groups_and_does_not_read_them() {
-        let options = quorate_storage::Options { shards: 1, partitions: 1, cache_bytes: 16 << 20 };
-        let (store, roster) =
-            (&Store::open(quorate_storage::NOWHERE.as_ref(), &options).unwrap().0, &Roster::default());
-        let create = |project, id| {
-            write(store, project, id, |key| {
-                Operation::Upsert(pb::Entity { key: Some(key), ..Default::default() })
-            })
-        };
+        let (store, roster) = (&new_store(), &Roster::default());
+        let create = |project, id| write(store, project, id, upsert);
         let query =
             GlobalQuery::parse_query(Scope::new("tiny", "").unwrap(), None, &[], None, Default::default())
                 .unwrap();

@@ -109,7 +109,8 @@ pub async fn shard(
     let is_left_out =
         |region: &RegionId| part.without.split(',').any(|it| it == name_of(&node, holders[region.index()]));
     let replicas = holders.quorum().regions().filter(|region| !is_left_out(region)).collect();
-    let mut inquiry = Inquiry { node, holders, replicas, verdict: Verdict::default() };
+    let mut inquiry =
+        Inquiry { node, holders, replicas, time_limit: QUESTION_TIMEOUT, verdict: Verdict::default() };
     let from = part.from.as_deref().map(parse_group).transpose()?;
     let (first, last) = Shard(shard).bounds(shards);
     let mut first = from.map_or(first, |from| from.clamp(first, last));
@@ -130,6 +131,8 @@ struct Inquiry {
     holders: PerRegion<NodeId>,
     /// Those that have answered every question so far.
     replicas: RegionSet,
+    /// For each question.
+    time_limit: Duration,
     verdict: Verdict,
 }
 
@@ -182,10 +185,10 @@ impl Inquiry {
     }
 
     async fn ask_all<T: DeserializeOwned>(&mut self, question: &Question) -> Vec<(RegionId, T)> {
-        let asked = self.replicas;
+        let (asked, time_limit) = (self.replicas, self.time_limit);
         let asking = asked.iter().map(|region| {
             let (node, holder, began) = (&self.node, self.holders[region.index()], Instant::now());
-            async move { (ask(node, holder, question, QUESTION_TIMEOUT).await, began.elapsed()) }
+            async move { (ask(node, holder, question, time_limit).await, began.elapsed()) }
         });
         let mut answers = Vec::new();
         for (region, (answer, took)) in asked.iter().zip(join_all(asking).await) {
@@ -194,7 +197,7 @@ impl Inquiry {
                 Err(why) => {
                     self.replicas = self.replicas.without(region);
                     self.verdict.absent.insert(self.name(region), why);
-                    self.verdict.hung.extend((took > QUESTION_TIMEOUT / 2).then_some(self.name(region)));
+                    self.verdict.hung.extend((took > time_limit / 2).then_some(self.name(region)));
                 }
             }
         }
@@ -242,5 +245,54 @@ impl Inquiry {
 
     fn name(&self, region: RegionId) -> String {
         name_of(&self.node, self.holders[region.index()])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quorate_entity::pb::key::{PathElement, path_element::IdType};
+    use quorate_entity::{Commit, Mutation, Scope, pb};
+    use quorate_node::{Config, Waiting};
+    use quorate_protocol::{Entry, Head, Slot, TxnId};
+
+    use super::*;
+
+    /// Both the group and the time limit are scaled down, so that reading the one takes longer than the other.
+    #[tokio::test(flavor = "multi_thread")]
+    #[should_panic(expected = "known issue 3857:")]
+    async fn known_issue_3857_a_replica_that_is_still_reading_a_large_group_is_not_left_out() {
+        let node = Node::start(Config::standalone(None, None), &Waiting::default()).await.unwrap();
+        node.await_welcome().await.unwrap();
+        _ = crate::admin::routes(&node);
+        let upsert = |id| {
+            let path =
+                [1, id].map(|id| PathElement { kind: "K".into(), id_type: Some(IdType::Id(id)) }).into();
+            let entity = pb::Entity { key: Some(pb::Key { partition_id: None, path }), ..Default::default() };
+            let given = pb::Mutation {
+                operation: Some(pb::mutation::Operation::Upsert(entity)),
+                ..Default::default()
+            };
+            Mutation::new(Scope::new("mail", "").unwrap(), given, || 0).unwrap()
+        };
+        let commit =
+            Commit::new(TxnId([1; 16]), 1, 1, Default::default(), (1..=50_000).map(upsert).collect());
+        let (group, entry) =
+            (upsert(1).group, Entry { txns: [commit.into_txn()].into(), ..Entry::default() });
+        node.store().apply(group, &[entry], Head { applied: Slot(1), ..Head::default() }).unwrap();
+        let is_compared = async |time_limit| {
+            let holders = node.map().holders(node.shard_of(group));
+            let (replicas, verdict) = (holders.quorum().regions().collect(), Verdict::default());
+            let mut inquiry = Inquiry { node: node.clone(), holders, replicas, time_limit, verdict };
+            inquiry.compare_some(group, group).await;
+            inquiry.verdict.same == 1 && inquiry.verdict.absent.is_empty()
+        };
+        assert!(is_compared(QUESTION_TIMEOUT).await);
+        // A timer that fires late lets an answer through.
+        let mut is_always_compared = true;
+        for _ in 0..100 {
+            is_always_compared = is_always_compared && is_compared(Duration::from_millis(1)).await;
+        }
+        node.stop(|| false).await;
+        assert!(is_always_compared, "known issue 3857: a replica that was making progress is left out");
     }
 }

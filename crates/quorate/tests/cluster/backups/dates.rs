@@ -148,3 +148,15 @@ async fn a_backup_that_was_begun_under_a_wrong_date_moves_no_version_there() {
     assert!(written.mutation_results[0].version as u64 <= micros_now());
     assert_eq!(desk.restored(&url).lines().count(), 1);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue 2222:")]
+async fn known_issue_2222_a_saved_write_from_a_wrong_date_moves_no_other_groups_version_there() {
+    let desk = Desk::after_running_ahead("+2d", "quorate put User/1 && quorate backup wait");
+    let (server, client) = (desk.serve(""), desk.client("quorate-data"));
+    let written =
+        crate::open::insist(async || client.commit(None, vec![upsert(key(&[("User", 2)]))]).await).await;
+    drop((server, desk));
+    let lead = (written.mutation_results[0].version as u64).saturating_sub(micros_now()) / 1_000_000;
+    assert!(lead == 0, "known issue 2222: a new group's update time is {lead} s ahead");
+}

@@ -3,17 +3,17 @@
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use quorate_lab::Fault;
 use quorate_lab::Region::{UsCentral, UsEast, UsWest};
+use quorate_lab::{Fault, Region};
 use tokio::time::{sleep, timeout};
 
 use crate::client::{key, pb, upsert};
-use crate::open::{all_of, insist, three_regions};
+use crate::open::{all_of, ever, insist, three_regions};
 use crate::recovery::to_nodes;
 
-/// Bug 3092. Only the leader has voted for these commits, and it is away during the query.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_failed_commit_that_a_query_without_an_ancestor_has_missed_never_applies() {
+/// Only the leader has voted for some commits, and it is away during a query. It comes back as these regions go.
+/// Returns how many of the commits apply although the query has missed them.
+async fn late_commits(leaving: &[Region]) -> usize {
     // Five seconds after a cancellation, and three more before a read counts, as `docs/guarantees.md` says.
     const MARGIN: Duration = Duration::from_secs(8);
     let rig = three_regions(|_| {}).await;
@@ -37,7 +37,22 @@ async fn a_failed_commit_that_a_query_without_an_ancestor_has_missed_never_appli
     to_nodes(&rig, &[UsCentral, UsWest], |node| Fault::Start { node }).await;
     sleep(MARGIN).await;
     let before = count().await;
-    rig.mend().await;
+    to_nodes(&rig, leaving, |node| Fault::Kill { node }).await;
+    rig.inject(Fault::Heal).await;
+    rig.inject(Fault::Start { node: rig.name(UsEast) }).await;
     write_all().await;
-    assert_eq!(count().await, before, "failed commits applied after a query had missed them");
+    count().await.abs_diff(before)
+}
+
+/// Bug 3092.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_failed_commit_that_a_query_without_an_ancestor_has_missed_never_applies() {
+    assert_eq!(late_commits(&[]).await, 0, "failed commits applied after a query had missed them");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue 3092:")]
+async fn known_issue_3092_a_commit_that_a_query_has_missed_never_applies_after_a_second_outage() {
+    let applies = ever(async |_| late_commits(&[UsCentral]).await > 0).await;
+    assert!(!applies, "known issue 3092: failed commits applied after a query had missed them");
 }
