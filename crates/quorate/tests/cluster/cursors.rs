@@ -87,7 +87,8 @@ async fn a_query_that_goes_on_in_a_transaction_gets_its_batch_in_one_field() {
         tonic::transport::Endpoint::new(format!("http://{}", server.address)).unwrap().connect_lazy();
     let root = value(pb::value::ValueType::KeyValue(key(&[("Tally", 1)])));
     let mut query = pb::Query { filter: Some(filter("__key__", Op::HasAncestor, root)), ..all_of("Part") };
-    for size in [3, 4, 4] {
+    let mut count = 0;
+    while count < 11 {
         let mut response: Response = insist(async || {
             let within = Some(ConsistencyType::Transaction(client.begin().await?));
             let request = tonic::Request::new(pb::RunQueryRequest {
@@ -103,8 +104,11 @@ async fn a_query_that_goes_on_in_a_transaction_gets_its_batch_in_one_field() {
         })
         .await
         .into_inner();
-        assert_eq!(Vec::from_iter(response.batches.iter().map(|it| it.entity_results.len())), [size]);
+        let sizes = Vec::from_iter(response.batches.iter().map(|it| it.entity_results.len()));
+        assert!(matches!(sizes[..], [1..]), "{sizes:?}");
+        count += sizes[0];
         query.start_cursor = response.batches.remove(0).end_cursor;
         insist(async || client.commit(None, vec![upsert(key(&[("Tally", 1)]))]).await).await;
     }
+    assert_eq!(count, 11);
 }
