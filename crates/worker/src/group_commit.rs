@@ -50,9 +50,12 @@ impl SyncRequests {
         mut counter: Counter,
         report: impl Fn(Result<Vec<(Partition, Stamp)>>, Duration) + Send + 'static,
     ) -> io::Result<()> {
-        let (name, help) = ("quorate_disk_sync_seconds", "Time to write and sync one batch of votes.");
-        let buckets = vec![0.0005, 0.001, 0.002, 0.005, 0.01, 0.025, 0.1, 0.5, 2.5];
-        let syncs = prometheus::register_histogram!(name, help, buckets).map_err(io::Error::other)?;
+        static SYNCS: std::sync::LazyLock<prometheus::Histogram> = std::sync::LazyLock::new(|| {
+            let (name, help) = ("quorate_disk_sync_seconds", "Time to write and sync one batch of votes.");
+            let buckets = vec![0.0005, 0.001, 0.002, 0.005, 0.01, 0.025, 0.1, 0.5, 2.5];
+            prometheus::register_histogram!(name, help, buckets).expect("it is registered once")
+        });
+        let syncs = &*SYNCS;
         let mut began = Instant::now();
         let serve = move || {
             while self.requests.recv().is_ok() {
