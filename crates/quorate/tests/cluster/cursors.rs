@@ -105,7 +105,7 @@ async fn a_query_that_goes_on_in_a_transaction_gets_its_batch_in_one_field() {
         .await
         .into_inner();
         let sizes = Vec::from_iter(response.batches.iter().map(|it| it.entity_results.len()));
-        assert!(matches!(sizes[..], [1..]), "{sizes:?}");
+        assert!(sizes.len() == 1 && sizes[0] > 0, "{sizes:?}");
         count += sizes[0];
         query.start_cursor = response.batches.remove(0).end_cursor;
         insist(async || client.commit(None, vec![upsert(key(&[("Tally", 1)]))]).await).await;
