@@ -115,7 +115,7 @@ pub enum Request<'a> {
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Needs {
     /// A snapshot read must show every slot that was chosen longer ago.
-    pub max_lag: Option<Duration>,
+    pub max_lag: Option<quorate_route::LagLimit>,
     /// A commit of nothing pays for so many groups of a wide commit, whose parts follow one by one.
     pub groups_to_pay_for: usize,
 }

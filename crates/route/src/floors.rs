@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use quorate_protocol::{GroupId, NodeId, Shard, Slot};
 use quorate_transport::uptime;
 
-use crate::{AttemptError, Consistency, ReadRequest, ReadResult, Replicas, Router};
+use crate::{AttemptError, Consistency, Holders, ReadRequest, ReadResult, Replicas, Router, Showings};
 
 type Uptime = quorate_protocol::Instant;
 
@@ -34,6 +34,8 @@ struct State {
     forgotten: LastShown,
     /// The same for queries without an ancestor, which show every group, and name no slots.
     swept: LastShown,
+    /// Whether the replicas that have answered were their shards' holders.
+    holders: Showings<Option<Holders>>,
 }
 
 /// When each replica has last set a floor.
@@ -133,6 +135,18 @@ impl Floors {
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(750);
 
 impl<R: Replicas> Router<R> {
+    /// Notes that this replica has answered a part of a snapshot read.
+    pub fn note_source(&self, shard: Shard, node: NodeId) {
+        let holders = Holders::of(node, shard, self.replicas.directory());
+        self.floors.state.lock().holders.note(holders, uptime());
+    }
+
+    /// The holders that have answered all snapshot reads through this node since then, if no other replica has answered any.
+    pub fn only_source_since(&self, began: Uptime) -> Option<Holders> {
+        let showings = self.floors.state.lock().holders;
+        showings.last.0.filter(|&it| showings.last_without(Some(it)) < began)
+    }
+
     /// One attempt at a read that needs no kept snapshot.
     pub(super) async fn read_once(
         &self,
@@ -163,9 +177,11 @@ impl<R: Replicas> Router<R> {
         deadline: Instant,
     ) -> Result<ReadResult, AttemptError> {
         let group = (self.replicas.shard_of(request.group), request.group);
-        let (floor, request) = match self.floors.get(group, node, uptime()) {
-            (floor, None) => (floor, request),
-            (floor, lag) => (floor, &Arc::new(request.with(|it| it.max_lag = it.max_lag.or(lag).min(lag)))),
+        let (floor, ours) = self.floors.get(group, node, uptime());
+        let gateways = request.lag_limit.as_ref().map(|it| it.at(node, group.0, self.replicas.directory()));
+        let request = match ours.into_iter().chain(gateways).min() {
+            None => request,
+            lag => &Arc::new(request.with(|it| it.max_lag = lag)),
         };
         let mut answer = self.read_at(node, request, is_overflow, deadline).await?;
         if answer.0.slot < floor {

@@ -15,6 +15,7 @@ mod replicas;
 mod request;
 mod router;
 mod search;
+mod showings;
 
 pub use budget::RetryBudget;
 pub use deadline::{WRITE_LIFE, WriteLife};
@@ -27,3 +28,4 @@ pub use request::{
 };
 pub use router::Router;
 pub use search::{ROUTE_TIMEOUT, STOPPED};
+pub use showings::{Holders, LagLimit, Showings};

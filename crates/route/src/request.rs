@@ -67,6 +67,9 @@ pub struct ReadRequest {
     /// A snapshot read with this must show every slot that was chosen longer ago. A replica that cannot tell makes it a
     /// [`Consistency::Newest`] one.
     pub max_lag: Option<Duration>,
+    /// A gateway's limits, from which the router sets that for each attempt.
+    #[serde(skip)]
+    pub lag_limit: Option<Box<crate::LagLimit>>,
     /// Whether its client is in another region than the node that has it. It only guides the placement of the group.
     #[serde(skip)]
     pub is_visiting: bool,
@@ -88,6 +91,7 @@ impl ReadRequest {
             read,
             stamp: None,
             max_lag: None,
+            lag_limit: None,
             is_visiting: false,
             behind: None,
             checksum: 0,

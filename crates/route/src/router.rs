@@ -10,8 +10,8 @@ use quorate_protocol::NodeId;
 use tokio::time::timeout_at;
 
 use crate::{
-    AttemptError, CommitRequest, Error, Floors, ReadRequest, ReadResult, Replicas, SnapshotId, SnapshotUse,
-    Vantage, WriteLife, search,
+    AttemptError, CommitRequest, Consistency, Error, Floors, ReadRequest, ReadResult, Replicas, SnapshotId,
+    SnapshotUse, Vantage, WriteLife, search,
 };
 
 /// One thread's way to every group, wherever its replicas are.
@@ -88,6 +88,11 @@ impl<R: Replicas> Router<R> {
         deadline: Instant,
     ) -> Result<ReadResult, AttemptError> {
         let result = self.replicas.read(node, request, is_overflow, deadline).await?;
+        if matches!(request.consistency, Consistency::Snapshot | Consistency::Newest)
+            || request.read.may_lag()
+        {
+            self.note_source(self.replicas.shard_of(request.group), node);
+        }
         // A bit may have flipped in the request or in the reply while either was waiting, here or at the other node.
         result.0.answers(&request.read).then_some(result).ok_or(AttemptError::Elsewhere)
     }

@@ -115,12 +115,19 @@ pub struct Answer {
     pub result: Result<Message, (i32, String)>,
     /// What has become of the step.
     pub report: Report,
+    /// No other replicas have had a part in it, if it is a snapshot read. Version 12 does not say.
+    #[serde(deserialize_with = "crate::wire::unless_absent")]
+    pub source: Option<quorate_route::Holders>,
 }
 
 impl Answer {
     /// The answer of a node that has done nothing.
     pub fn refusal(status: Status) -> Answer {
-        Answer { result: Err((status.code().into(), status.message().into())), report: Report::default() }
+        Answer {
+            result: Err((status.code().into(), status.message().into())),
+            report: Report::default(),
+            source: None,
+        }
     }
 
     /// Whether it is a failure that another node, or a later try, may not meet.
@@ -180,6 +187,7 @@ impl Datastore {
             }
             false => WriteLife::received(expires).deadline(),
         };
+        let began = uptime();
         let result = self.call(method, caller, request, pass, Priority::Normal, deadline).await;
         let fate = match errand {
             Some(errand) => *errand.fate.lock(),
@@ -191,7 +199,10 @@ impl Datastore {
             None => Fate::Nothing,
         };
         match result {
-            Ok(reply) => Answer { result: Ok(reply), report: Report { fate, ticket } },
+            Ok(reply) => {
+                let source = method.reads().then(|| self.router.only_source_since(began)).flatten();
+                Answer { result: Ok(reply), report: Report { fate, ticket }, source }
+            }
             Err(status) => Answer { report: Report { fate, ticket: None }, ..Answer::refusal(status) },
         }
     }

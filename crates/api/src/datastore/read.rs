@@ -65,9 +65,7 @@ impl Call<'_> {
     /// Gives a read the stamp of whoever has passed its call on, if anybody has, for the node that is asked first.
     /// It also marks a read whose client is in another region, and bounds the lag of a gateway's snapshot read.
     pub(super) fn stamped(&self, mut request: ReadRequest) -> ReadRequest {
-        if let (Consistency::Snapshot, lag @ Some(_)) = (request.consistency, self.caller.needs.max_lag) {
-            request = request.with(|it| it.max_lag = lag);
-        }
+        request.lag_limit = self.caller.needs.max_lag.map(Box::new);
         request.is_visiting = self.origin() != Some(self.node.id().region);
         let Some(stamps) = &self.caller.stamps else { return request };
         let first = self.router.replicas().first_choice(self.node.shard_of(request.group));

@@ -268,7 +268,7 @@ impl<'a> Conversation<'a> {
         charge.succeeded();
         self.send(
             number,
-            Reply::Answer(Answer { result: Ok(reply), report: Report::default() }),
+            Reply::Answer(Answer { result: Ok(reply), report: Report::default(), source: None }),
             Some(charge),
         );
         Some(())

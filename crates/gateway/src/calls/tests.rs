@@ -53,7 +53,7 @@ impl Script {
             ),
         };
         let node = NodeId { region: RegionId::new(0), number: 0 };
-        Ok(Answered { node, answer: quorate_api::Answer { result, report }, has_strays: false })
+        Ok(Answered { node, answer: quorate_api::Answer { result, report, source: None }, has_strays: false })
     }
 }
 

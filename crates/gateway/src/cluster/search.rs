@@ -17,7 +17,7 @@ use bytes::Bytes;
 use quorate_api::wire::{self, Foreign, Needs, Reply, Request};
 use quorate_api::{Answer, Order, failed_harmlessly, project_of};
 use quorate_protocol::{GroupId, Instant, NodeId};
-use quorate_route::{Error, WRITE_LIFE};
+use quorate_route::{Error, Holders, WRITE_LIFE};
 use quorate_transport::uptime;
 use smallvec::SmallVec;
 use tokio::time::timeout;
@@ -125,8 +125,8 @@ impl<'a> Copies<'a> {
         };
         self.is_in_doubt |= answer.is_none();
         let (peer, _, process, sent) = self.running.swap_remove(place);
-        if let (Some(sight), Some(Answer { result: Ok(_), .. })) = (&self.order.sight, &answer) {
-            self.cluster.shown.note(sight, process, sent, uptime());
+        if let (Some(sight), Some(Answer { result: Ok(_), source, .. })) = (&self.order.sight, &answer) {
+            self.cluster.shown.note(sight, (process, *source), sent, uptime());
         }
         let is_unauthenticated = |it: &Answer| {
             it.result.as_ref().is_err_and(|why| why.0 == Code::Unauthenticated as i32)
@@ -344,8 +344,10 @@ impl Cluster {
             .filter_map(|other| Some(stamp(&*self.peer(other)?)))
             .chain([stamp(peer)])
             .collect();
-        let max_lag =
-            order.sight.as_ref().and_then(|it| self.shown.max_lag(it, peer.state.borrow().process, now));
+        let max_lag = order.sight.as_ref().and_then(|sight| {
+            let holders = Holders { region: peer.id.region, map: self.chart().map_or(0, |it| it.version) };
+            self.shown.limit(sight, (peer.state.borrow().process, holders), now)
+        });
         Request::Call {
             needs: Some(Needs { max_lag, ..order.needs }),
             order: Cow::Borrowed(order),

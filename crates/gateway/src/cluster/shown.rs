@@ -2,100 +2,119 @@
 //!
 //! A running node keeps its own answers in order. So the gateway remembers only when each group was last shown by any *other*
 //! process, and asks for a state that has every slot which was chosen before then.
+//!
+//! A node only routes a read of several groups, so different processes often show the same replica. That keeps its answers in order
+//! too. So the gateway also remembers the same by the replicas that have answered, and a read may keep to either limit.
 
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use quorate_api::Sight;
 use quorate_protocol::{GroupId, Instant};
+use quorate_route::{Holders, LagLimit, Showings};
 
-/// Groups share so many records, which take 4 MiB. A neighbour can only make a read ask for a newer state than it must.
+/// Groups share so many records, which take about 4 MiB for each kind of source. A neighbour can only make a read ask for a newer state than it must.
 const RECORDS: usize = 1 << u16::BITS;
 
 /// The random number of a node's process.
 type Process = u64;
 
-/// When some groups have last been shown.
-#[derive(Clone, Copy, Default)]
-struct Showings {
-    last: (Process, Instant),
-    /// The last time that it was by another process than that.
-    by_another: Instant,
+/// What all of a gateway's threads have shown.
+#[derive(Default)]
+pub struct Shown {
+    by_process: ShownBy<Process>,
+    by_holders: ShownBy<Option<Holders>>,
 }
 
-impl Showings {
-    fn note(&mut self, process: Process, now: Instant) {
-        *self = Showings { by_another: self.last_without(process), last: (process, now) };
+impl Shown {
+    /// The most that the answer of this process may lag, which is likely to ask these holders.
+    pub fn limit(
+        &self,
+        sight: &Sight,
+        (process, holders): (Process, Holders),
+        now: Instant,
+    ) -> Option<LagLimit> {
+        let anywhere = self.by_process.max_lag(sight, process, now)?;
+        // A replica's own answers go backwards only across a restart, after which it must have been level once.
+        let theirs = self.by_holders.max_lag(sight, Some(holders), now).unwrap_or(Duration::MAX);
+        Some(LagLimit { anywhere, at_holders: (holders, theirs) })
     }
 
-    fn last_without(&self, process: Process) -> Instant {
-        if self.last.0 == process { self.by_another } else { self.last.1 }
+    /// Notes the answer of this process to a read that was sent no earlier than it `began`.
+    pub fn note(
+        &self,
+        sight: &Sight,
+        (process, holders): (Process, Option<Holders>),
+        began: Instant,
+        now: Instant,
+    ) {
+        self.by_process.note(sight, process, began, now);
+        self.by_holders.note(sight, holders, began, now);
     }
 }
 
 #[derive(Clone, Copy, Default)]
-struct Record {
-    showings: Showings,
-    /// The process that has shown it last has shown this group with all that was shown before this time. So it does so by itself from now on.
+struct Record<Source> {
+    showings: Showings<Source>,
+    /// The source that has shown it last has shown this group with all that was shown before this time. So it does so by itself from now on.
     is_level: Option<(GroupId, Instant)>,
 }
 
-/// What all of a gateway's threads have shown.
-pub struct Shown(Mutex<State>);
+/// What has been shown by sources that each keep their own answers in order.
+struct ShownBy<Source>(Mutex<State<Source>>);
 
-struct State {
-    records: Vec<Record>,
+struct State<Source> {
+    records: Vec<Record<Source>>,
     /// The reads of all groups, and all reads.
-    of_all: Showings,
-    of_any: Showings,
+    of_all: Showings<Source>,
+    of_any: Showings<Source>,
 }
 
 fn place_of(group: GroupId) -> usize {
     u128::from_le_bytes(group.0) as usize % RECORDS
 }
 
-impl Default for Shown {
-    fn default() -> Shown {
+impl<Source: Copy + Default> Default for ShownBy<Source> {
+    fn default() -> Self {
         let (of_all, of_any) = Default::default();
-        Shown(Mutex::new(State { records: vec![Record::default(); RECORDS], of_all, of_any }))
+        ShownBy(Mutex::new(State { records: vec![Record::default(); RECORDS], of_all, of_any }))
     }
 }
 
-impl Shown {
-    /// The most that the answer of this process may lag.
-    pub fn max_lag(&self, sight: &Sight, process: Process, now: Instant) -> Option<Duration> {
+impl<Source: Copy + PartialEq> ShownBy<Source> {
+    /// The most that the answer of this source may lag.
+    fn max_lag(&self, sight: &Sight, source: Source, now: Instant) -> Option<Duration> {
         let state = self.0.lock();
         let of_group = |&group: &GroupId| {
             let Record { showings, is_level } = state.records[place_of(group)];
-            let shown = showings.last_without(process).max(state.of_all.last_without(process));
+            let shown = showings.last_without(source).max(state.of_all.last_without(source));
             let has_it =
-                showings.last.0 == process && is_level.is_some_and(|it| it.0 == group && it.1 > shown);
+                showings.last.0 == source && is_level.is_some_and(|it| it.0 == group && it.1 > shown);
             (!has_it).then_some(shown)
         };
         let shown = match sight {
             Sight::One(group) => of_group(group),
             Sight::Some(groups) => groups.iter().filter_map(of_group).max(),
-            Sight::All => Some(state.of_any.last_without(process)),
+            Sight::All => Some(state.of_any.last_without(source)),
         };
         // The replica's clock may be slower.
         shown.filter(|&at| at != Instant::default()).map(|at| now.since(at) * 9 / 10)
     }
 
-    /// Notes the answer of this process to a read that was sent no earlier than it `began`.
-    pub fn note(&self, sight: &Sight, process: Process, began: Instant, now: Instant) {
+    fn note(&self, sight: &Sight, source: Source, began: Instant, now: Instant) {
         let state = &mut *self.0.lock();
         // Another thread may have read the clock later, and taken the lock sooner.
         let now = now.max(state.of_any.last.1);
-        state.of_any.note(process, now);
+        state.of_any.note(source, now);
         let mut note = |group, level: Option<_>| {
             let Record { showings, is_level } = &mut state.records[place_of(group)];
-            *is_level = level.or(is_level.filter(|_| showings.last.0 == process));
-            showings.note(process, now);
+            *is_level = level.or(is_level.filter(|_| showings.last.0 == source));
+            showings.note(source, now);
         };
         match sight {
             &Sight::One(group) => note(group, Some((group, began))),
             Sight::Some(groups) => groups.iter().for_each(|&group| note(group, None)),
-            Sight::All => state.of_all.note(process, now),
+            Sight::All => state.of_all.note(source, now),
         }
     }
 }
@@ -108,7 +127,7 @@ mod tests {
 
     /// The seconds that processes 1 and 2 may lag, 100 s after the first of these reads. They are 10 s apart.
     fn lags_after(reads: &[(&Sight, Process)], sight: &Sight) -> [Option<u64>; 2] {
-        let (shown, at) = (Shown::default(), |seconds| Instant(1) + Duration::from_secs(seconds));
+        let (shown, at) = (ShownBy::default(), |seconds| Instant(1) + Duration::from_secs(seconds));
         for (&(sight, process), place) in reads.iter().zip(0..) {
             shown.note(sight, process, at(10 * place), at(10 * place));
         }

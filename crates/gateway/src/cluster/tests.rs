@@ -54,7 +54,9 @@ async fn converse(
         let are_links_full = matches!(habit, Habit::HasFullLinks);
         let pong =
             Pong { clock: quorate_transport::uptime(), active_workers: 1, are_links_full, ..Pong::default() };
-        let answer = |result, fate| Reply::Answer(Answer { result, report: Report { fate, ticket: None } });
+        let answer = |result, fate| {
+            Reply::Answer(Answer { result, report: Report { fate, ticket: None }, source: None })
+        };
         let reply = match (request, habit) {
             (Request::Hello(_), _) => {
                 Reply::Welcome(Welcome { cluster: 1, node: me, process: 1, workers: 1, pong, identity: None })

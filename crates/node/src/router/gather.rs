@@ -12,7 +12,7 @@ use quorate_admission::{Class, Request};
 use quorate_entity::global::{Cutoff, GlobalQuery, Part, Unmerged};
 use quorate_entity::{Heed, Period, Reply};
 use quorate_protocol::{NodeId, RegionSet, Shard};
-use quorate_route::{ROUTE_TIMEOUT, Settler, Vantage};
+use quorate_route::{LagLimit, ROUTE_TIMEOUT, Settler, Vantage};
 use quorate_txn::spanning::{Checked, Doubt, Watch, settle};
 use quorate_worker::{AttemptError, Covered, GatherRequest, Gathering, Permit, Shards, uptime};
 use tokio::time::{sleep, timeout_at};
@@ -42,7 +42,7 @@ struct Gather<'a> {
     query: Arc<GlobalQuery>,
     may_lag: bool,
     /// The caller's own limit on that.
-    max_lag: Option<Duration>,
+    max_lag: Option<LagLimit>,
     bytes: usize,
     deadline: Instant,
     missing: BTreeSet<Shard>,
@@ -69,7 +69,7 @@ impl Router {
     pub async fn gather(
         &self,
         query: GlobalQuery,
-        lag: (bool, Option<Duration>),
+        lag: (bool, Option<LagLimit>),
         deadline: Instant,
     ) -> Result<(Reply, Period), Error> {
         let gathering = timeout_at(deadline.into(), self.gather_batch(query, lag, None, deadline));
@@ -95,7 +95,7 @@ impl Router {
     async fn collect(
         &self,
         query: GlobalQuery,
-        (may_lag, max_lag): (bool, Option<Duration>),
+        (may_lag, max_lag): (bool, Option<LagLimit>),
         watch: Option<&Watch>,
         deadline: Instant,
     ) -> Result<Gather<'_>, Error> {
@@ -156,7 +156,7 @@ impl Router {
     async fn gather_batch(
         &self,
         query: GlobalQuery,
-        lag: (bool, Option<Duration>),
+        lag: (bool, Option<LagLimit>),
         watch: Option<&mut Watch>,
         deadline: Instant,
     ) -> Result<(Reply, Period), Error> {
@@ -273,7 +273,7 @@ impl<'a> Gather<'a> {
                 .floors
                 .max_lag_of_all(shards, node, uptime())
                 .into_iter()
-                .chain(self.max_lag)
+                .chain(shards.iter().filter_map(|&it| Some(self.max_lag?.at(node, it, &peers.directory))))
                 .min(),
             _ => None,
         };
@@ -320,6 +320,7 @@ impl<'a> Gather<'a> {
             }
             if self.may_lag {
                 self.router.floors.note_all_shown(shards, node, uptime());
+                shards.iter().for_each(|&shard| self.router.note_source(shard, node));
             }
             self.period = self.period.zip(period).map(|(ours, theirs)| ours.and(theirs));
             self.parts.push(part);

@@ -47,6 +47,31 @@ async fn snapshot_reads_through_one_gateway_never_go_backwards() {
     assert_eq!(insist(async || gateway.count_as(Eventual, 1).await).await, 2);
 }
 
+/// Bug 4880.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn narrow_and_wide_snapshot_reads_of_the_same_replicas_go_on_without_a_majority() {
+    let rig = three_regions(|options| options.nodes_per_region = Some(2)).await;
+    let flags = format!("--nodes {} --region us-east", rig.node(UsEast).endpoint);
+    let (_gateway, endpoint) = start_ready(rig.demo.dir(), &flags).await;
+    let (gateway, node, tallies) = (Client::new(&endpoint), rig.client(UsEast), || 1..=12);
+    for tally in tallies() {
+        insist(async || gateway.commit(None, vec![set("Tally", tally, 1)]).await).await;
+    }
+    let eventual = || ConsistencyType::ReadConsistency(Eventual.into());
+    let keys = || Vec::from_iter(tallies().map(|tally| key(&[("Tally", tally)])));
+    insist(async || node.query(None, all_of("Tally")).await).await;
+    for region in [UsWest, UsCentral] {
+        rig.inject(Fault::Dark { region }).await;
+    }
+    for _ in 0..2 {
+        for tally in tallies() {
+            assert_eq!(insist(async || gateway.count_as(Eventual, tally).await).await, 1);
+        }
+        insist(async || gateway.lookup(eventual(), keys()).await).await;
+        insist(async || gateway.query(Some(eventual()), all_of("Tally")).await).await;
+    }
+}
+
 /// Bug 3107.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_gateway_refuses_an_empty_transaction_in_another_project() {
