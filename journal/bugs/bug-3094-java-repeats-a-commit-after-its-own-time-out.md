@@ -13,6 +13,7 @@ A copy can overtake the hang-up on another worker, so it also asks the kernel ab
 Following each answer until it has been read, as a gateway does, lost. Nodes stand behind balancers, which reset idle connections (bug 4057).
 
 **The tests** are `a_node_refuses_javas_copy_of_a_commit_that_it_had_not_answered`, and the one in `given_up.rs`.
+The first once failed by its own fault: it spent all tries of its last read before a message from another region could have arrived. It now waits for the majority, and asserts the same.
 
 **The cost.** After one Java program has timed out or died in a commit, all Java programs' equal commits outside transactions get `UNKNOWN` at that node for two minutes. Each such commit of Java's is hashed once more.
 

@@ -297,6 +297,12 @@ async fn a_node_refuses_javas_copy_of_a_commit_that_it_had_not_answered() {
     };
     let (copy, ()) = tokio::join!(patiently(async || send().await), resume);
     assert!(matches!(code(copy), Code::Unknown | Code::Ok));
+    // The copy is refused from memory, perhaps before the node has heard its peers again.
+    let resumed = Instant::now();
+    while code(client.get(None, "unread").await) == Code::Unavailable {
+        assert!(resumed.elapsed() < Duration::from_secs(30), "the node has not found its majority again");
+        sleep(Duration::from_millis(100)).await;
+    }
     assert!(patiently(async || client.get(None, "unread").await).await.unwrap() <= before + 1);
 }
 
