@@ -92,17 +92,27 @@ impl Compression {
 
     /// At `most` so many of the bytes that `packed` holds.
     fn read(self, packed: &[u8], most: usize) -> Result<Vec<u8>, Status> {
-        let decoder: Box<dyn Read> = match self {
-            Compression::Gzip => Box::new(MultiGzDecoder::new(packed)),
-            Compression::Deflate => Box::new(ZlibDecoder::new(packed)),
+        let mut request = Vec::new();
+        let mut read = |decoder: &mut dyn Read| decoder.take(most as u64).read_to_end(&mut request);
+        let outcome = match self {
+            Compression::Gzip => read(&mut MultiGzDecoder::new(packed)),
+            Compression::Deflate => {
+                // This decoder takes the end of its input for that of the stream. But it leaves a further byte only after the latter (bug 4881).
+                let mut decoder = ZlibDecoder::new(packed.chain(&[0][..]));
+                read(&mut decoder).and_then(|size| {
+                    match size == most || decoder.total_in() == packed.len() as u64 {
+                        true => Ok(size),
+                        false => Err(std::io::Error::other("the stream does not end where the request does")),
+                    }
+                })
+            }
             Compression::None | Compression::Unknown => {
                 return Err(Status::unimplemented(
                     "a compressed request must name gzip or deflate as its encoding. Nothing was done.",
                 ));
             }
         };
-        let mut request = Vec::new();
-        decoder.take(most as u64).read_to_end(&mut request).map_err(|why| {
+        outcome.map_err(|why| {
             Status::invalid_argument(format!("the request cannot be decompressed: {why}. Nothing was done."))
         })?;
         request.shrink_to_fit();

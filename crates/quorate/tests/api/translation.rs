@@ -2,7 +2,7 @@
 
 use std::io::Read;
 
-use flate2::read::GzEncoder;
+use flate2::read::{GzEncoder, ZlibEncoder};
 use serde_json::{Value, json};
 
 use crate::Running;
@@ -63,23 +63,27 @@ fn use_everything(endpoint: &str, user: &str) {
     let expected = json!({"n": {"integerValue": "1000"}, "bytes": {"integerValue": "7000"}});
     assert_eq!(reply["batch"]["aggregationResults"][0]["aggregateProperties"], expected);
 
-    // Bug 3110.
-    let gzip = |bytes: &[u8]| {
-        let mut packed = Vec::new();
-        GzEncoder::new(bytes, flate2::Compression::best()).read_to_end(&mut packed).unwrap();
-        packed
-    };
-    let padded = |bytes| gzip((sums.to_string() + &" ".repeat(bytes)).as_bytes());
-    for (body, words) in [
-        (padded(0), "7000"),
-        (padded(1 << 20), "7000"),
-        (padded(11 << 20), "too large"),
-        (padded(0)[..40].to_vec(), "cannot be decompressed"),
-    ] {
-        let request = agent().post(format!("http://{endpoint}/v1/projects/demo:runAggregationQuery"));
-        let request = request.header("content-encoding", "gzip").content_type("application/json");
-        let answer = request.send(&body[..]).unwrap().body_mut().read_to_string().unwrap();
-        assert!(answer.contains(words), "{answer}");
+    // Bugs 3110 and 4881.
+    for encoding in ["gzip", "deflate"] {
+        let padded = |bytes| {
+            let (text, mut packed) = (sums.to_string() + &" ".repeat(bytes), Vec::new());
+            let (text, level) = (text.as_bytes(), flate2::Compression::best());
+            match encoding {
+                "gzip" => GzEncoder::new(text, level).read_to_end(&mut packed).unwrap(),
+                _ => ZlibEncoder::new(text, level).read_to_end(&mut packed).unwrap(),
+            };
+            packed
+        };
+        let whole = padded(100);
+        let cut = (1..whole.len()).map(|length| whole[..length].to_vec());
+        let spoilt = cut.chain([[&whole[..], b"more"].concat()]).map(|body| (body, "cannot be decompressed"));
+        let sound = [(padded(0), "7000"), (padded(1 << 20), "7000"), (padded(11 << 20), "too large")];
+        for (body, words) in sound.into_iter().chain(spoilt) {
+            let request = agent().post(format!("http://{endpoint}/v1/projects/demo:runAggregationQuery"));
+            let request = request.header("content-encoding", encoding).content_type("application/json");
+            let answer = request.send(&body[..]).unwrap().body_mut().read_to_string().unwrap();
+            assert!(answer.contains(words), "{encoding}, {} bytes: {answer}", body.len());
+        }
     }
 
     // Bug 3754.
