@@ -19,3 +19,4 @@ Nodes already use such a limit for the floors that they have forgotten. It cover
 
 **The cost.** A gateway takes 4 MiB more, and a call three bytes more. Just after a change of node, a snapshot read may take a round trip to a majority. Without a majority, a node refuses a group that another has shown through that gateway since it was cut off.
 Groups share 65,536 records, so a busy gateway extends that to their neighbours. Nodes of `729cc945` ignore the limit.
+The fix caused bug [4880](bug-4880-a-wide-snapshot-read-makes-a-gateways-others-need-a-majority.md).
