@@ -177,16 +177,17 @@ impl Inbox {
     }
 
     /// [`Inbox::fill`], for a reader that shares its thread. While the socket keeps delivering, it lets the
-    /// thread's other tasks run between reads.
-    pub async fn fill_in_turns(&mut self) -> io::Result<()> {
+    /// thread's other tasks run between reads. It returns how many bytes have come.
+    pub async fn fill_in_turns(&mut self) -> io::Result<usize> {
         if self.unpaused_bytes >= BYTES_PER_TURN {
             self.unpaused_bytes = 0;
             tokio::task::yield_now().await;
         }
         let before = self.buffer.len();
         self.fill().await?;
-        self.unpaused_bytes += self.buffer.len() - before;
-        Ok(())
+        let bytes = self.buffer.len() - before;
+        self.unpaused_bytes += bytes;
+        Ok(bytes)
     }
 
     /// The length that the next frame claims, and as much of it as has arrived. Neither has been checked.

@@ -26,6 +26,8 @@ pub struct Link {
     pub heard: Cell<Instant>,
     /// When it was last given a call.
     pub used: Cell<Instant>,
+    /// How many more bytes it has brought than it has been given, since its last ping.
+    pub surplus: Cell<i64>,
     /// The token that the node judges its requests by.
     pub token: RefCell<Option<String>>,
     must_close: Notify,
@@ -73,7 +75,8 @@ impl Link {
         inbox.trust();
         loop {
             inbox.expect_whole_frame();
-            inbox.fill_in_turns().await?;
+            let bytes = inbox.fill_in_turns().await?;
+            self.surplus.set(self.surplus.get() + bytes as i64);
             self.heard.set(uptime());
             while let Some((number, reply)) = inbox.pop_decoded()? {
                 if let Some(waiting) = self.waiting.borrow_mut().get_mut(&number) {
@@ -116,7 +119,9 @@ impl Link {
                 is_patient: false,
             };
             self.waiting.borrow_mut().insert(number, waiting);
+            let before = self.outbox.backlog();
             self.outbox.send(&(Head { number, project: project.into() }, request));
+            self.surplus.set(self.surplus.get() - self.outbox.backlog().saturating_sub(before) as i64);
         }
         Asked { link: self.clone(), number }
     }

@@ -21,6 +21,8 @@ const CLOGGED_AFTER: Duration = Duration::from_millis(250);
 /// What has been given to a link cannot be taken back. If its queue grew to a call's whole life, it would carry only calls that have
 /// expired, and their retries would keep it so.
 const MAX_QUEUE: Duration = quorate_route::WRITE_LIFE.checked_div(3).expect("it is not zero");
+/// A link with this [surplus](Link::surplus) has a queue of answers, and not of requests. A call still reaches its node at once.
+const SURPLUS_OF_ANSWERS: i64 = 256 << 10;
 
 /// A link for large requests is closed after this long without a sign of life. A node may leave a request unread for as long as
 /// that lives, and the ping behind it too.
@@ -212,9 +214,10 @@ impl State {
         self.lines.iter().any(|line| line.queue() > limit)
     }
 
-    /// Whether this link has so long a queue that it must be given no more calls.
+    /// Whether this link has so long a queue of requests that it must be given no more calls.
     pub fn is_full(&self, link: &Rc<Link>) -> bool {
-        self.lines.iter().any(|line| Rc::ptr_eq(&line.link, link) && line.queue() > MAX_QUEUE)
+        link.surplus.get() < SURPLUS_OF_ANSWERS
+            && self.lines.iter().any(|line| Rc::ptr_eq(&line.link, link) && line.queue() > MAX_QUEUE)
     }
 
     /// How long calls wait at its slowest worker.

@@ -30,6 +30,8 @@ enum Habit {
     HasFullLinks,
     /// Its link brings other calls' answers without end, and no more pongs.
     Clogs,
+    /// The same, with large answers.
+    Floods,
 }
 
 fn node(region: usize) -> NodeId {
@@ -78,7 +80,10 @@ async fn converse(
                 Status::unavailable("").into()
             }
             (Request::Call { .. }, Habit::Freezes) => std::future::pending().await,
-            (Request::Call { .. }, Habit::Clogs) => loop {
+            (Request::Call { .. }, Habit::Clogs | Habit::Floods) => loop {
+                if matches!(habit, Habit::Floods) {
+                    connection.send(&(u64::MAX, Reply::Address("x".repeat(300_000)))).await?;
+                }
                 connection.send(&(u64::MAX, answer(Ok(Default::default()), Fate::Committed))).await?;
                 tokio::time::sleep(Duration::from_millis(5)).await;
             },
@@ -228,6 +233,22 @@ async fn a_call_is_refused_unsent_if_its_link_has_seconds_of_queue() {
         false
     };
     assert!(LocalSet::new().run_until(among([Habit::Clogs; 2], test)).await);
+}
+
+/// Bug 4882.
+#[tokio::test]
+async fn a_call_is_sent_although_large_answers_hold_up_the_pong() {
+    let test = async |cluster: &Rc<Cluster>| {
+        let order = Order::plain(Method::Commit, Library::None, Default::default());
+        for _ in 0..10 {
+            let limit = Limit::Read(Instant::now() + Duration::from_millis(500));
+            let told = cluster.to_group(Some(GroupId([1; 16])), &order, false, limit).await;
+            assert!(
+                !matches!(told, Err(Error::Unavailable { why, .. }) if why.contains("more than its connection"))
+            );
+        }
+    };
+    LocalSet::new().run_until(among([Habit::Floods; 2], test)).await;
 }
 
 #[tokio::test]

@@ -246,6 +246,7 @@ impl Cluster {
             return;
         }
         (line.pinged, line.awaits_pong) = (now, true);
+        line.link.surplus.set(0);
         let (cluster, peer, link) = (self.clone(), peer.clone(), line.link.clone());
         let asking = link.ask("", &Request::Ping);
         spawn_local(async move {
