@@ -6,7 +6,7 @@
 
 **The cause.** Any read let the background close leap to the present date, and a read of several groups closed that date itself.
 
-**The fix.** A second round closes only a version that it has seen. A query that bars an absent region raises a floor that is far behind by one. The background close leaps only in a shard that is read, and only once its node has gone by the same date for ten minutes. For a shard's first floor that is 30 s, or the whole life of a younger cluster. A longer wrong date, or one at a cluster's creation, remains a part of bug 923.
+**The fix.** A second round closes only a version that it has seen. The background close leaps only in a shard that is read, and only once its node has gone by the same date for ten minutes. For a shard's first floor that is 30 s, or the whole life of a younger cluster. A longer wrong date, one at a cluster's creation, and a query without an ancestor that bars an absent region meanwhile, remain a part of bug 923.
 
 **The test.** `reads_under_a_wrong_date_move_no_later_version`.
 

@@ -18,24 +18,6 @@ const MAX_UNASKED_RISE_MICROS: u64 = 120_000_000;
 const UNWRITTEN: u64 = 1;
 
 impl Driver {
-    /// Closes the time `now`, in order to bar absent regions. Where that would be a leap of the date, any rise of the floor will do.
-    pub(crate) async fn bar(
-        &self,
-        shards: Vec<Shard>,
-        now: u64,
-        every: Duration,
-        may_wait: impl Fn(&Host) -> bool,
-    ) -> Vec<Shard> {
-        let floor = |&shard: &Shard| self.look(|host, _| host.floor(shard));
-        let is_far = |shard: &Shard| {
-            (UNWRITTEN + 1..now.saturating_sub(MAX_UNASKED_RISE_MICROS)).contains(&floor(shard))
-        };
-        let (far, near): (Vec<_>, Vec<_>) = shards.into_iter().partition(is_far);
-        let next = far.iter().map(floor).max().unwrap_or(0) + 1;
-        let closing = [self.close(&near, now, every, &may_wait), self.close(&far, next, every, &may_wait)];
-        join_all(closing).await.concat()
-    }
-
     /// The latest time that all these shards are known to have closed.
     pub(crate) fn closed(&self, shards: &[Shard]) -> u64 {
         self.look(|host, _| shards.iter().map(|&shard| host.closed_until(shard)).min().unwrap_or(0))

@@ -132,7 +132,7 @@ impl Worker {
                 held.shards.into_keys().filter(|&it| driver.look(|host, _| is_in_doubt(host, it))),
             );
             match now {
-                Some(now) => unless_any(driver.bar(shards, now, LOOK_EVERY, may_wait()).await),
+                Some(now) => unless_any(driver.close(&shards, now, LOOK_EVERY, may_wait()).await),
                 None => unless_any(shards),
             }
         });

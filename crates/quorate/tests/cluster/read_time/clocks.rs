@@ -93,9 +93,6 @@ async fn reads_under_a_wrong_date_move_no_later_version() {
         insist(async || sum(&client, super::cuts::EVENTUAL, "A", 1..=2).await).await;
         sleep(Duration::from_secs(1)).await;
     }
-    rig.inject(Fault::Dark { region: UsWest }).await;
-    sleep(Duration::from_secs(3)).await;
-    insist(async || client.query(None, all_of("A")).await).await;
     restart(&rig, &clock, "+0").await;
     let written = insist(async || client.commit(None, vec![set("A", 1, 1)]).await).await;
     let time = SystemTime::try_from(written.mutation_results[0].update_time.unwrap()).unwrap();
