@@ -85,18 +85,21 @@ impl Membership {
         }
     }
 
-    /// A node that expects an epoch, has no replica of the map's shard and hears from none assumes so.
+    /// A node that expects an epoch, has no replica of the map's shard and hears from none assumes so. A replica
+    /// that its own map does not give it proves nothing by its ignorance, since a lost disk may have summoned it.
     async fn is_given_up(&self, map: &ClusterMap) -> bool {
         let sets_apart = !self.map().epochs.may_become(&map.epochs, true);
+        let (shard, me) = (self.shard_of(SYSTEM_GROUP), self.node.id);
+        let is_occupant = self.map().occupants(shard, me.region).any(|it| it == me);
         match self.replica_of_the_map().await {
             _ if sets_apart => false,
-            Some(own) => lacking(map, own.salvage).is_some(),
-            None if self.node.peers.expects_an_epoch() => {
-                let last =
-                    self.last_salvage(self.shard_of(SYSTEM_GROUP), Instant::now() + REPLICAS_ANSWER_WITHIN);
+            Some(own) if lacking(map, own.salvage).is_some() => true,
+            Some(_) if is_occupant => false,
+            _ if self.node.peers.expects_an_epoch() => {
+                let last = self.last_salvage(shard, Instant::now() + REPLICAS_ANSWER_WITHIN);
                 last.await.map_or(true, |salvage| lacking(map, salvage).is_some())
             }
-            None => false,
+            _ => false,
         }
     }
 

@@ -135,6 +135,11 @@ async fn a_lost_disks_map_stays_out_from_the_moment_that_a_salvage_has_ended() {
     nodes[0].start();
     start(&mut nodes[4..]);
     tokio::time::sleep(Duration::from_secs(6)).await;
+    // Bug 4597. The spare was told of the salvage, so it may write its map back.
+    nodes[5].kill().await;
+    let map = nodes[5].open_store().local("map").unwrap().unwrap();
+    assert!(map == old_map, "the spare has taken the lost disk's map");
+    nodes[5].start();
     start(&mut nodes[1..4]);
     assert!(!ends_up_saying(&nodes[4], REFUSED).await, "the lost disk has retired a node");
     for node in &nodes[1..] {
