@@ -34,8 +34,10 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [A large group that is behind](protocol/a-large-group-that-is-behind.md). Promises that blocked links, and a bound on what a lagging replica holds.
 - [A penalty that never ended](protocol/a-penalty-that-never-ended.md). A healthy reader that never got its lease back.
 - [A stand-in keeps nothing](protocol/a-stand-in-keeps-nothing.md). A write counts for its client's region, whichever region serves it.
-- [Closed times](protocol/closed-times.md). A design for versions that follow the serial order, and for times that are read only once they are closed. It is not built yet.
+- [Closed times as built](protocol/closed-times-as-built.md). The rule that came of [the design](closed-times.md) and [its review](the-review-of-closed-times.md), and where it differs from both.
+- [Closed times](protocol/closed-times.md). A design for versions that follow the serial order, and for times that are read only once they are closed.
 - [Catching up without hurting clients](protocol/coming-back.md). Catching up millions of groups without hurting clients.
+- [Cuts at closed times](protocol/cuts-at-closed-times.md). How reads, commits and exports use [closed times](closed-times-as-built.md), and what that costs.
 - [A vote forecasts its digest](protocol/forecasts.md). How the votes that choose a slot came to confirm it too, with each entry executed once.
 - [What keeps a hot group from collapsing](protocol/hot-groups.md). What one proposer, batches and many slots in flight are each worth.
 - [A region holds a lease from its first read](protocol/lease-regions-on-the-first-read.md). Learning sooner, forgetting sooner, and not forgetting at an eviction.
@@ -71,6 +73,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [An address is not an identity](membership/an-address-is-not-an-identity.md). Nodes that move, copies of nodes, and retired nodes.
 - [Only an operator creates a cluster](membership/creating-a-cluster.md). Why only an operator creates a cluster, and why a wiped founder cannot vote.
 - [Following a replica back to its votes](membership/following-a-replica-back-to-its-votes.md). A rebuild that went back and forth forgot where the votes were.
+- [Giving a lost group up](membership/giving-a-lost-group-up.md)
 - [The shard map, and moving shards under load](membership/moving-shards.md). The shard map, with no master, and moves under load.
 - [Only an operator writes a disk off](membership/only-an-operator-writes-a-disk-off.md). The automatic rebuild lost writes, and is now a drain; salvage after three lost disks.
 - [Queries while shards move](membership/queries-while-shards-move.md). A query of all shards waits for the slowest, and one was always between two holders.
@@ -99,6 +102,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 
 ## Storage
 
+- [A backup's time](storage/a-backups-time.md). A backup's end is a closed version. It goes back with a clock that is put right, unless writes have used the wrong date.
 - [A bad block costs what it held](storage/a-bad-block-costs-what-it-held.md). Getting a bad block out of RocksDB without bringing back deleted rows, and the scrubber.
 - [A gap is not a crash](storage/a-gap-is-not-a-crash.md). Telling damage from a torn write, with a write-ahead log of our own.
 - [A stall every five seconds](storage/a-stall-every-five-seconds.md). Where a commit's p99 came from.
@@ -127,6 +131,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [A storm of handshakes](network/a-storm-of-handshakes.md). Why a slow node among a thousand never caught up.
 - [`ABORTED` must hold in every group](network/aborted-means-in-every-group.md). A transaction that committed after `ABORTED`, and fair shares of open transactions.
 - [gRPC straight on h2, with calls run in their connection's task](network/client-port.md). gRPC straight on `h2`, and hostile connections.
+- [Closing late newcomers](network/closing-late-newcomers.md). Not kept. Closing connections that have waited too long for their greeting helped in a model, and not at a real node.
 - [Full links](network/full-links.md). Pings measure each link's queue, and commits are refused at their origin to keep it short.
 - [Connections pay for their time with good calls](network/hostile-connections.md). Connections pay for their time with good calls.
 - [JSON and GQL end at the port](network/json-and-gql-end-at-the-port.md). Both are translated before a call is routed, so nodes and gateways share the code and other calls pay nothing.
@@ -194,6 +199,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [A load generator that can be believed](testing/a-load-generator-that-can-be-believed.md). Pacing, checking every answer, and how it misled us.
 - [A quick loop](testing/a-quick-loop.md). Why the tests run under nextest, and why some keep their data in memory.
 - [A review by applications](testing/a-review-by-applications.md). Other libraries' suites found no fault. Random orders of reads, and writers in the background, did.
+- [An independent record of the first fixes](testing/an-independent-record-of-the-first-fixes.md)
 - [An independent record of version 12](testing/an-independent-record-of-version-12.md)
 - [An operator's review: the guides from a fresh clone, and inputs that nobody had tuned to](testing/an-operators-review.md). Damaged files gave no wrong answer. The worst of the nine bugs came from doing two things in a row, such as a backup after a rollback.
 - [Bugs found by reading the glue](testing/bugs-found-by-review.md). What reading found: all of it about sizes.
@@ -203,6 +209,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Checking the rebuilt node and its new store](testing/checking-the-rebuilt-node.md). The check with workers that vary, two faults that it and a review of the tests found, and a wrong guess.
 - [Checking version 12](testing/checking-version-12.md). An independent review of gateways, forecasts, the fence for a shard, queries without an ancestor, `read_time` and backups. It found four bugs, and one is open.
 - [Checking watches, queues and banks](testing/checking-watches-queues-and-banks.md). An independent review of `1b74fad2` to `e377e48b`: 36 runs of the check, of which 14 failed, one with a stale read.
+- [Testing closed times, and the second fixes of version 13](testing/closed-times-and-the-second-fixes.md). What independent tests found in each batch of fixes, and the runs that failed.
 - [Crashing the real store](testing/crashing-the-real-store.md). Images of a power cut before every sync, forty planted bugs, and four real ones.
 - [Do the tests of real processes bite?](testing/do-the-process-tests-bite.md). Planted bugs against the tests of real processes.
 - [Earlier faults, tried again](testing/earlier-faults-tried-again.md). The scripts of earlier faults were run against `b98dc09d`. No fault has returned. The known issues 46 and 261 are still there.
@@ -215,6 +222,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Loose ends of the examination](testing/loose-ends-of-the-examination.md). A verdict on each suspicion and small finding that seven reviews of `ebd6ebc` left without a reproduction.
 - [Making the simulator bite](testing/making-the-simulator-bite.md). Switching off each safety rule, to see if a seed fails.
 - [Measuring without flattering the store](testing/measuring-what-flatters-a-store.md). Full mailboxes beyond memory, two commits under one generator, and a first attempt at a cheap generator.
+- [Memory at ten times the load](testing/memory-at-ten-times-the-load.md). The cases that had exhausted a node's memory stay bounded at ten times their size.
 - [What Quorate promised at `ebd6ebc`](testing/promises-and-verdicts.md). Each promise of that commit, with an independent verdict.
 - [Runs of the check up to `ebd6ebc`](testing/runs-of-the-check.md). Seeds, faults and failures, on one machine and on real ones.
 - [Suspicions about the store](testing/suspicions-about-the-store.md). The verdict on each suspicion about bad blocks and the store, and attempts to break six fixes.

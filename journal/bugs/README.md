@@ -467,6 +467,7 @@ Those that are open are the [known issues](../../docs/known-issues.md). `make jo
 - [Bug 3056: snapshot reads through one gateway go backwards](bug-3056-snapshot-reads-through-one-gateway-go-backwards.md)
 - [Bug 3057: a commit's ids ignore reservations](bug-3057-a-commits-ids-ignore-reservations.md)
 - [Bug 3058: a flipped bit in an index or a gateway goes unnoticed](bug-3058-a-flipped-bit-in-an-index-or-a-gateway-goes-unnoticed.md)
+- [Bug 3059: a commit that is held up undoes a later write](bug-3059-a-commit-that-is-held-up-undoes-a-later-write.md)
 - [Bug 3060: a node's certificate joins without consent](bug-3060-a-nodes-certificate-joins-without-consent.md)
 - [Bug 3064: a small project pays for its neighbour's groups](bug-3064-a-small-project-pays-for-its-neighbours-groups.md)
 - [Bug 3065: a move waits for a lost group](bug-3065-a-move-waits-for-a-lost-group.md)
@@ -483,23 +484,33 @@ Those that are open are the [known issues](../../docs/known-issues.md). `make jo
 - [Bug 3076: a damaged record no longer decodes once it is stored again](bug-3076-a-damaged-record-no-longer-decodes-once-it-is-stored-again.md)
 - [Bug 3083: a small node's memory can be exhausted](bug-3083-a-small-nodes-memory-can-be-exhausted.md)
 - [Bug 3084: nothing saves the readable rows of a lost group or store](bug-3084-nothing-saves-the-readable-rows-of-a-lost-group-or-store.md)
+- [Bug 3085: `serve` opens an older copy of its folder](bug-3085-serve-opens-an-older-copy-of-its-folder.md)
 - [Bug 3086: a durable counter that is restored with the data passes an old disk](bug-3086-a-durable-counter-that-is-restored-with-the-data-passes-an-old-disk.md)
+- [Bug 3087: `vouch` passes a volume that was rolled back](bug-3087-vouch-passes-a-volume-that-was-rolled-back.md)
 - [Bug 3088: an id that format 11 has reserved is allocated](bug-3088-an-id-that-format-11-has-reserved-is-allocated.md)
 - [Bug 3091: an export holds part of a transaction](bug-3091-an-export-holds-part-of-a-transaction.md)
 - [Bug 3092: a failed write applies after a query has missed it](bug-3092-a-failed-write-applies-after-a-query-has-missed-it.md)
 - [Bug 3094: Java repeats a commit after its own time-out](bug-3094-java-repeats-a-commit-after-its-own-time-out.md)
 - [Bug 3095: a read at a reply's time gives another reply](bug-3095-a-read-at-a-replys-time-gives-another-reply.md)
+- [Bug 3096: a provisional read can be wrong](bug-3096-a-provisional-read-can-be-wrong.md)
 - [Bug 3097: a proxy hides the library](bug-3097-a-proxy-hides-the-library.md)
+- [Bug 3100: ndb splits an IN into several reads](bug-3100-ndb-splits-an-in-into-several-reads.md)
 - [Bug 3101: a restored cluster can allocate an old id](bug-3101-a-restored-cluster-can-allocate-an-old-id.md)
+- [Bug 3102: a majority's mistake replaces the right copies](bug-3102-a-majoritys-mistake-replaces-the-right-copies.md)
 - [Bug 3104: a salvage brings a revoked token back](bug-3104-a-salvage-brings-a-revoked-token-back.md)
 - [Bug 3106: a founder keeps the backup's key and credentials](bug-3106-a-founder-keeps-the-backups-key-and-credentials.md)
 - [Bug 3107: a gateway commits an empty transaction in any project](bug-3107-a-gateway-commits-an-empty-transaction-in-any-project.md)
+- [Bug 3108: a long current query is aborted](bug-3108-a-long-current-query-is-aborted.md)
+- [Bug 3109: Python's long query with an end cursor is refused](bug-3109-pythons-long-query-with-an-end-cursor-is-refused.md)
+- [Bug 3110: some unchanged programs are refused](bug-3110-some-unchanged-programs-are-refused.md)
 - [Bug 3113: an idle neighbour holds a project to its shares](bug-3113-an-idle-neighbour-holds-a-project-to-its-shares.md)
 - [Bug 3114: starved cores look like full links](bug-3114-starved-cores-look-like-full-links.md)
 - [Bug 3115: a stopped hidden group fails other groups' transactions](bug-3115-a-stopped-hidden-group-fails-other-groups-transactions.md)
 - [Bug 3116: one wrong replica can stop a group](bug-3116-one-wrong-replica-can-stop-a-group.md)
+- [Bug 3117: volumes with new names need a salvage](bug-3117-volumes-with-new-names-need-a-salvage.md)
 - [Bug 3120: a restore builds each group in memory](bug-3120-a-restore-builds-each-group-in-memory.md)
 - [Bug 3121: Java's commit without a majority gets no retryable error](bug-3121-javas-commit-without-a-majority-gets-no-retryable-error.md)
+- [Bug 3122: a cut-off node refuses tokens](bug-3122-a-cut-off-node-refuses-tokens.md)
 - [Bug 3124: a gateway's wide commits escape their share](bug-3124-a-gateways-wide-commits-escape-their-share.md)
 - [Bug 3126: an interrupted upload or DELETE leaves entities for good](bug-3126-an-interrupted-upload-or-delete-leaves-entities-for-good.md)
 - [Bug 3200: a count and a lookup of one transaction disagree](bug-3200-a-count-and-a-lookup-disagree.md)
@@ -633,7 +644,7 @@ Those that are open are the [known issues](../../docs/known-issues.md). `make jo
 - [Bug 4216: after a fast clock, the latest restore splits transactions](bug-4216-after-a-fast-clock-the-latest-restore-splits-transactions.md)
 - [Bug 4217: a write under a wrong date takes later ones out of restores](bug-4217-a-write-under-a-wrong-date-takes-later-ones-out-of-restores.md)
 - [Bug 4230: a neighbour's writes trim what a check needs](bug-4230-a-neighbours-writes-trim-what-a-check-needs.md)
-- [Bug 4231: an emptied group without its log fails a read at an earlier time](bug-4231-an-emptied-group-without-its-log-fails-a-read-time.md). This is still open.
+- [Bug 4231: an emptied group without its log fails a read at an earlier time](bug-4231-an-emptied-group-without-its-log-fails-a-read-time.md)
 - [Bug 4232: a large and wide commit outside a transaction pays for ever](bug-4232-a-large-and-wide-commit-outside-a-transaction-pays-for-ever.md)
 - [Bug 4233: a query of metadata with a limit of 0 is called too large](bug-4233-a-query-of-metadata-with-a-limit-of-0-is-called-too-large.md)
 - [Bug 4250: an import takes a transaction for each repeated key](bug-4250-an-import-takes-a-transaction-for-each-repeated-key.md)
@@ -651,3 +662,50 @@ Those that are open are the [known issues](../../docs/known-issues.md). `make jo
 - [Bug 4500: the check leaves a region dark](bug-4500-the-check-leaves-a-region-dark.md)
 - [Bug 4501: a read at the present time shows part of a transaction after a standstill](bug-4501-a-read-at-the-present-time-shows-part-of-a-transaction-after-a-standstill.md)
 - [Bug 4560: Java's commit applies twice across a gateway's rollback](bug-4560-javas-commit-applies-twice-across-a-gateways-rollback.md)
+- [Bug 4582: a mailbox that is put back goes unnoticed while versions are ahead](bug-4582-a-mailbox-that-is-put-back-goes-unnoticed-while-versions-are-ahead.md)
+- [Bug 4583: mail that comes back during a repair shows under its old UID](bug-4583-mail-that-comes-back-during-a-repair-shows-under-its-old-uid.md)
+- [Bug 4584: two narrow cases still repeat a UID](bug-4584-two-narrow-cases-still-repeat-a-uid.md)
+- [Bug 4590: a closed time can gain a write when the majority changes](bug-4590-a-closed-time-can-gain-a-write-when-the-majority-changes.md)
+- [Bug 4591: a lost group keeps another from catching up](bug-4591-a-lost-group-keeps-another-from-catching-up.md)
+- [Bug 4592: a close bars its own region](bug-4592-a-close-bars-its-own-region.md)
+- [Bug 4593: a commit that is sent twice at once cancels itself](bug-4593-a-commit-that-is-sent-twice-at-once-cancels-itself.md)
+- [Bug 4594: the check expects an edition that it never wrote](bug-4594-the-check-expects-an-edition-that-it-never-wrote.md)
+- [Bug 4596: closes in the background stop large writes on a narrow link](bug-4596-closes-in-the-background-stop-large-writes-on-a-narrow-link.md)
+- [Bug 4597: A lost disk summons a spare, and gives it its map](bug-4597-a-lost-disk-summons-a-spare-and-gives-it-its-map.md)
+- [Bug 4600: the replies of one read can show part of a transaction](bug-4600-the-replies-of-one-read-can-show-part-of-a-transaction.md)
+- [Bug 4601: a transaction's reply need not repeat at its time](bug-4601-a-transactions-reply-need-not-repeat-at-its-time.md)
+- [Bug 4602: unrelated groups get their versions in the order of clocks](bug-4602-unrelated-groups-get-their-versions-in-the-order-of-clocks.md)
+- [Bug 4603: a version in the future is not closed](bug-4603-a-version-in-the-future-is-not-closed.md)
+- [Bug 4604: a lone node refuses some snapshot reads of several groups](bug-4604-a-lone-node-refuses-some-snapshot-reads-of-several-groups.md)
+- [Bug 4605: each cut executes a busy groups entries since the last checkpoint](bug-4605-each-cut-executes-a-busy-groups-entries-since-the-last-checkpoint.md)
+- [Bug 4680: a background loop fails unseen](bug-4680-a-background-loop-fails-unseen.md)
+- [Bug 4700: a missing entity gets a version that never was](bug-4700-a-missing-entity-gets-a-version-that-never-was.md)
+- [Bug 4701: a dark node refuses late](bug-4701-a-dark-node-refuses-late.md)
+- [Bug 4730: Google's REST client gets a stale page](bug-4730-googles-rest-client-gets-a-stale-page.md)
+- [Bug 4731: a snapshot query from a stored cursor goes backwards](bug-4731-a-snapshot-query-from-a-stored-cursor-goes-backwards.md)
+- [Bug 4732: JSON takes one integer that is too large](bug-4732-json-takes-one-integer-that-is-too-large.md)
+- [Bug 4733: a space without width joins a name in GQL](bug-4733-a-space-without-width-joins-a-name-in-gql.md)
+- [Bug 4734: a heartbeat vouches for stale versions after a standstill](bug-4734-a-heartbeat-vouches-for-stale-versions-after-a-standstill.md)
+- [Bug 4735: a query that goes on in a transaction mixes two states](bug-4735-a-query-that-goes-on-in-a-transaction-mixes-two-states.md)
+- [Bug 4736: one transaction gets two request times](bug-4736-one-transaction-gets-two-request-times.md)
+- [Bug 4760: an import starves beside transactions over two groups](bug-4760-an-import-starves-beside-transactions-over-two-groups.md)
+- [Bug 4761: an import overloads a narrow link by itself](bug-4761-an-import-overloads-a-narrow-link-by-itself.md)
+- [Bug 4762: a gateway is refused for a token that it has replaced](bug-4762-a-gateway-is-refused-for-a-token-that-it-has-replaced.md)
+- [Bug 4763: an import gives an embedded entity's empty key a project](bug-4763-an-import-gives-an-embedded-entitys-empty-key-a-project.md)
+- [Bug 4820: one cut link lets closes starve a healthy region's writes](bug-4820-one-cut-link-lets-closes-starve-a-healthy-regions-writes.md)
+- [Bug 4821: one cut link lets a closed time gain an acknowledged write](bug-4821-one-cut-link-lets-a-closed-time-gain-an-acknowledged-write.md)
+- [Bug 4822: a second round reads groups that the first has deferred](bug-4822-a-second-round-reads-groups-that-the-first-has-deferred.md)
+- [Bug 4823: a wrong date moves floors without a write](bug-4823-a-wrong-date-moves-floors-without-a-write.md)
+- [Bug 4824: beside cut links a close that is passed on is made by nobody](bug-4824-beside-cut-links-a-close-that-is-passed-on-is-made-by-nobody.md)
+- [Bug 4825: beside three cut links queries at a time fail](bug-4825-beside-three-cut-links-queries-at-a-time-fail.md)
+- [Bug 4850: a slow clock bars a backup's history](bug-4850-a-slow-clock-bars-a-backups-history.md)
+- [Bug 4851: a backup moves versions to a date that no write had](bug-4851-a-backup-moves-versions-to-a-date-that-no-write-had.md)
+- [Bug 4852: a message to a lost group fails the whole export](bug-4852-a-message-to-a-lost-group-fails-the-whole-export.md)
+- [Bug 4853: giving a group up fails other projects' read times](bug-4853-giving-a-group-up-fails-other-projects-read-times.md)
+- [Bug 4880: a wide snapshot read makes a gateway's others need a majority](bug-4880-a-wide-snapshot-read-makes-a-gateways-others-need-a-majority.md)
+- [Bug 4881: an unfinished deflate stream is accepted](bug-4881-an-unfinished-deflate-stream-is-accepted.md)
+- [Bug 4882: a burst of reads makes a gateway refuse small commits](bug-4882-a-burst-of-reads-makes-a-gateway-refuse-small-commits.md)
+- [Bug 4900: Node's generated client loses a transaction's batch](bug-4900-nodes-generated-client-loses-a-transactions-batch.md)
+- [Bug 4901: one odd entity with a NaN fails every export](bug-4901-one-odd-entity-with-a-nan-fails-every-export.md)
+- [Bug 4903: an undated folder still repeats UIDs after a large COPY](bug-4903-an-undated-folder-still-repeats-uids-after-a-large-copy.md)
+- [Bug 4920: A floor raised by one bars nobody](bug-4920-a-floor-raised-by-one-bars-nobody.md)

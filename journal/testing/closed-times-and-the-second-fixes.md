@@ -1,0 +1,31 @@
+# Testing closed times, and the second fixes of version 13
+
+*What independent tests found in each batch of fixes, and the runs that failed.*
+
+| Part | New bugs | Of those, caused by a fix of this batch |
+|---|---|---|
+| [A record of `91b13ed6`](an-independent-record-of-the-first-fixes.md) | 4700, 4701 | |
+| Reads and clients of `91b13ed6` | 4730 to 4736 | |
+| Its imports and commands | 4760 to 4763 | |
+| Closed times | 4820 to 4825 | 4820 to 4825 |
+| The fixes of backups and repairs | 4850 to 4853 | 4850 to 4853 |
+| The fixes of gateways and of load | 4880 to 4882 | 4880 to 4882 |
+| The fixes of reads and of mail | 4900 to 4903 | 4900 to 4902 |
+| The upgrade, and the fixes of the bugs above | 4920 | 4920 |
+
+The fixes of 4597, 4880 to 4882 and 4900 to 4902 have had no independent test.
+
+## Runs that failed
+
+| Run | Why |
+|---|---|
+| `quorate-check`, seed 941570317 | The judge's new rule overlooked a rival of an aborted transaction |
+| `quorate-check`, seeds 933572914, 121908675 and 30427185 | Bugs 4593 and 4594 |
+| `quorate-check`, seed 227074995 | Bug 4601 |
+| The simulator, seed 11819 | Bug 4591 |
+| The simulator, 90 of 3,226 seeds, before its oracle excused an entry that is proposed again | Known issue 4590 |
+| A test of narrow links | Bug 4596 |
+| A test of leases under a wrong date | Bug 4823 |
+| `a_node_refuses_javas_copy_of_a_commit_that_it_had_not_answered` | The test did not wait for the majority |
+| Two seeds of the backup's test under faults, together on four cores | Not traced |
+| CI at `c38f9bc2` | The list of stored types lacked a field that is not encoded. A test of salvages met bug 4597 |
