@@ -112,3 +112,35 @@ async fn a_query_that_goes_on_in_a_transaction_gets_its_batch_in_one_field() {
     }
     assert_eq!(count, 11);
 }
+
+/// So much has just been written that the history cannot make the first batch's state again.
+#[tokio::test]
+#[should_panic(expected = "known issue 4902:")]
+async fn known_issue_4902_a_job_rewrites_a_large_new_group_with_a_transaction_for_each_batch() {
+    const PARTS: usize = 80;
+    // A checkpoint at the right moment saves the job.
+    let is_aborted = crate::open::ever(async |_| {
+        let folder = TempDir::new().unwrap();
+        let server = Server::start(folder.path(), &[]);
+        let client = Client::new(&server.address);
+        for number in 1..=PARTS as i64 {
+            insist(async || client.commit(None, vec![large(number)]).await).await;
+        }
+        let (mut cursor, mut count) = (prost::bytes::Bytes::new(), 0);
+        while count < PARTS {
+            let transaction = insist(async || client.begin().await).await;
+            let within = Some(ConsistencyType::Transaction(transaction.clone()));
+            let batch = match client.batch_as(within, 1, cursor).await {
+                Ok(batch) => batch,
+                Err(refusal) => return refusal.code() == tonic::Code::Aborted,
+            };
+            let keys =
+                Vec::from_iter(batch.entity_results.into_iter().map(|it| it.entity.unwrap().key.unwrap()));
+            assert_eq!(keys[0].path, part(count as i64 + 1).path);
+            (cursor, count) = (batch.end_cursor, count + keys.len());
+            _ = client.commit(Some(transaction), keys.into_iter().map(upsert).collect()).await;
+        }
+        false
+    });
+    assert!(!is_aborted.await, "known issue 4902: the job is aborted without a rival");
+}
