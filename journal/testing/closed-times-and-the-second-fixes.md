@@ -13,7 +13,21 @@
 | The fixes of reads and of mail | 4900 to 4903 | 4900 to 4902 |
 | The upgrade, and the fixes of the bugs above | 4920 | 4920 |
 
-The fixes of 4597, 4880 to 4882 and 4900 to 4902 have had no independent test.
+The fix of 4597 has had no independent test, and that of 4920 was only read. Those of 4231, 4850 to 4853, 4880 to 4882, 4900 and 4901 were tried with their own scripts alone.
+
+A cluster of the real `729cc945` was upgraded under a checked load, rolled back, upgraded again and made final, at `06884599` and at `436bbaf1`. Both runs passed.
+
+## Tests that became weaker
+
+An independent review of the changed tests found five.
+
+| Test | What became of it |
+|---|---|
+| `await_stamps` let any version pass under slow clocks | It bounds the version again |
+| That of a failing store after a wrong date checked only the lag | It now mends the store, and compares a restore with an export |
+| `a_snapshot_query_without_an_ancestor_does_not_go_backwards` passes if the neighbour refuses every query | **Still weaker.** The refusal is known issue 4604 |
+| No test requires that a long read beside a spare thread is answered in time (bug 1020) | **Still weaker** |
+| The tests of bug 4216 make one cut that depends on timing, where there were 20 exact ones | **Still weaker** |
 
 ## Runs that failed
 
@@ -28,4 +42,4 @@ The fixes of 4597, 4880 to 4882 and 4900 to 4902 have had no independent test.
 | A test of leases under a wrong date | Bug 4823 |
 | `a_node_refuses_javas_copy_of_a_commit_that_it_had_not_answered` | The test did not wait for the majority |
 | Two seeds of the backup's test under faults, together on four cores | Not traced |
-| CI at `c38f9bc2` | The list of stored types lacked a field that is not encoded. A test of salvages met bug 4597 |
+| CI at `c38f9bc2` | The list of stored types lacked a field that is not encoded. A test of salvages met bug 4597. The definitions for Python lacked three new fields |

@@ -329,7 +329,8 @@ async fn await_stamps(rig: &Rig, region: Region, ahead: i64) {
                 panic!("it has no stamp")
             };
             // A version is lifted above the times that have been closed.
-            is_now(stamp.seconds) && (ahead < 0 || is_now(result.version / 1_000_000))
+            let versions = before - 2 + ahead..=now() + 2 + ahead.max(0);
+            is_now(stamp.seconds) && versions.contains(&(result.version / 1_000_000))
         })
     })
     .await;

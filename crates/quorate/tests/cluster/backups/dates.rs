@@ -97,6 +97,8 @@ async fn writes_after_one_from_a_wrong_date_are_restored_or_their_time_is_refuse
         // An end in the future must not hide that nothing is saved.
         desk.run("mv backup/shards away && touch backup/shards && quorate put User/3");
         eventually("the lag shows", async || desk.status("")["lag_seconds"].as_f64() > Some(13.0)).await;
+        desk.run("rm backup/shards && mv -T away backup/shards && quorate backup wait");
+        assert_eq!(desk.restored(&url), desk.run("quorate export"));
     }
 }
 
