@@ -17,5 +17,7 @@ Handing the log to the successor would have needed a new format of the vote log.
 
 **The test** is `the_entries_that_only_former_holders_have_leave_no_gap`.
 
+**What is left.** `quorate-check --length 45s --storm 10s --rate 400` found a gap of 31 s with seed 524301697, at `d5fa1f96`. Within 12 s, one region began to move shards, every node was killed, and two other regions lost their stores. The gap began 9 s before that. Whether some disk still had the entries was not traced, and no steady test shows it. The check does not excuse it, so it can fail now and then.
+
 **The price.** While a backup runs, a moved shard frees its disk about 12 s later, or ten minutes if the store fails. Beside a silent node, a real gap holds the backup's end back for 30 s.
 Entries can still be lost for the backup if every disk that has them is lost within one round, or is out of reach for those 30 s. The backup lists that gap.
