@@ -15,5 +15,6 @@ The closes in the background would not do, since they lag by over 10 s. Closing 
 
 **The cost.** While a region is absent, a transaction's first read of a group that it has led waits for an empty entry. Queries take one more round trip and a sync every 2 s, and need a confirmed clock. We have not measured that.
 
-**What remains.** The query's part needs version 13, and has the gap of every closed time (bug 4590). It also misses proposals that only a replaced disk has, or whose leader had closed a time ahead of the other clocks.
-`known_issue_3092_a_commit_that_a_query_has_missed_never_applies_after_a_second_outage` shows the gap on real processes.
+**Two later fixes.** The gap of every closed time went with bug 4590, and `a_commit_that_a_query_has_missed_never_applies_after_a_second_outage` tests that. A query now also closes the time until earlier incarnations are void, since a replaced disk may hold a proposal.
+
+**What remains.** The query's part needs version 13. It also misses a proposal whose floor is ahead of the query's clock, because a fast clock has had that time closed. A leader can raise its floor just as it goes dark, so no closer can know how high a bar must be.

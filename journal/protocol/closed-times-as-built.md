@@ -21,5 +21,4 @@ A third of its seeds close times at random, at any node, with any clock. The ora
 Of 30,000 seeds, 9,440 closed 246,285 times. No read of a group saw its time gain a write. One seed failed for bug 4591, in which closes play no part.
 Each of the eight rules has a script that breaks the promise without it.
 
-For a whole shard, the oracle excuses an entry that a campaign has proposed again. Without that, 90 of 3,226 runs with closes failed. That is [bug 4590](../bugs/bug-4590-a-closed-time-can-gain-a-write-when-the-majority-changes.md), whose entry has the fixes that lost.
-The scripts have no such excuse.
+For a whole shard, the oracle excused an entry that a campaign has proposed again. Without that, 90 of 3,226 runs with closes failed. That is [bug 4590](../bugs/bug-4590-a-closed-time-can-gain-a-write-when-the-majority-changes.md). [A census](a-census-closes-a-shard.md) has since replaced the choice among majorities, and that excuse.

@@ -119,6 +119,12 @@ pub enum ShardMessage {
     Close(crate::Floors),
     /// The sender's durable floors. They answer `Close`, greet a new peer, and go ahead of `Recorded`.
     Floors(crate::Floors),
+    /// Asks the listener to take a census of that time.
+    AskCensus { time: u64 },
+    /// The sender has saved a census of that time, and has just named the slots that it leaves open.
+    CensusTaken { time: u64 },
+    /// All the sender's censuses together. It goes ahead of `Recorded`.
+    Census(Box<crate::Census>),
 }
 
 /// What a node says about its own replica of one shard.
@@ -269,7 +275,7 @@ pub enum GroupMessage {
     AskHorizon { token: u64 },
     /// Answers `AskHorizon`. The sender has promised no higher ballot than `leader`, and has no vote after `last` that was chosen.
     Horizon { token: u64, leader: Ballot, last: Slot },
-    /// The sender has proposed in that slot, and its disk is holding the proposal back.
+    /// That slot may have a proposal that the listener has not been sent, such as one that the sender's disk is holding back.
     Unsynced { slot: Slot },
     /// Asks for the entry of a vote that the listener's promise named without it.
     AskEntry { slot: Slot, ballot: Ballot },
@@ -346,6 +352,19 @@ pub enum GroupMessage {
     Barred { slot: Slot, ballot: Ballot, floor: u64 },
     /// Answers `Barred`: a campaign has found that the entry may have been chosen. `decided` is as in `Accept`.
     Insist { slot: Slot, ballot: Ballot, decided: Slot },
+    /// The same as `Prepare`, and the listener is first to make that slot known, as a vote in it would.
+    PrepareNoting { ballot: Ballot, released: Slot, slot: Slot },
+    /// The same as `Promise`, from a replica that has something to say about closed times.
+    PromiseNoting { ballot: Ballot, released: Slot, head: Head, votes: Vec<PromisedVote>, notes: Box<Notes> },
+}
+
+/// What a promise says about closed times.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Notes {
+    /// The slot that the Prepare has had made known, or 0.
+    pub noted: Slot,
+    /// The sender's census of this group.
+    pub census: crate::Census,
 }
 
 /// An entry that changes no lease regions, and has only the transaction of one `Forward`.
@@ -406,7 +425,7 @@ impl GroupMessage {
             GroupMessage::Accept { entry, .. } | GroupMessage::Entry(crate::Vote { entry, .. }) => {
                 entry.size()
             }
-            GroupMessage::Promise { votes, .. } => {
+            GroupMessage::Promise { votes, .. } | GroupMessage::PromiseNoting { votes, .. } => {
                 votes.iter().flat_map(|vote| &vote.entry).map(Entry::size).sum()
             }
             GroupMessage::Forward { txn, .. } => txn.body.len(),
@@ -418,7 +437,9 @@ impl GroupMessage {
     /// The ballot that the message shows its sender to have promised, if every read must know of it.
     pub(crate) fn announced_promise(&self) -> Option<Ballot> {
         match *self {
-            GroupMessage::Prepare { ballot, .. } | GroupMessage::Promised { ballot } => Some(ballot),
+            GroupMessage::Prepare { ballot, .. }
+            | GroupMessage::PrepareNoting { ballot, .. }
+            | GroupMessage::Promised { ballot } => Some(ballot),
             _ => None,
         }
     }
@@ -439,6 +460,7 @@ impl GroupMessage {
         matches!(
             self,
             Prepare { .. }
+                | GroupMessage::PrepareNoting { .. }
                 | Vote { entry: Some(_), .. }
                 | Accept { .. }
                 | GroupMessage::AcceptForwarded { .. }

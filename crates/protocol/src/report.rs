@@ -207,6 +207,8 @@ events! {
     BarPutOff "bar_put_off",
     VoteBarred "vote_barred",
     VoteInsisted "vote_insisted",
+    CensusTaken "census_taken",
+    SlotNoted "slot_noted",
     LowVoteDropped "low_vote_dropped",
     Loaded "group_loaded",
     EntriesFetched "entries_fetched",

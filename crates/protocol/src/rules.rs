@@ -232,10 +232,16 @@ rules! {
     RecoveryCopiesFloors,
     /// A replica casts no vote for a barred region's entry below the bar.
     AbsentRegionsAreBarred,
-    /// A campaign does without a vote for an entry below its floor, if a majority lacks that.
-    CampaignAvoidsLowVotes,
-    /// It waits for the promises that could make such a majority.
-    CampaignWaitsForAll,
+    /// A time is closed in a whole shard only once every proposer has told of its floor, or a majority has taken a census.
+    ShardsCloseByCensus,
+    /// A census says nothing of the slots that its replica has heard of, and not applied.
+    CensusLeavesSlotsOpen,
+    /// A recovery takes its peers' censuses.
+    RecoveryCopiesCensus,
+    /// A campaign leaves out a vote that a census shows not to be chosen.
+    CampaignHeedsCensus,
+    /// It proposes no other entry a second time until a majority has made the slot known.
+    SlotIsNotedFirst,
     /// A read at a closed time fences the proposers that have not told of that floor themselves.
     ClosedReadsFence,
     /// A bar goes ahead of a promise to the barred region.

@@ -27,8 +27,6 @@ pub struct Closed {
     pub node: Node,
     pub time: u64,
     pub last: Slot,
-    /// Whether a read of the group itself has said so.
-    pub is_fenced: bool,
 }
 
 /// A group's log, as the first replica to apply each slot had it.
@@ -94,10 +92,6 @@ pub struct Oracle {
     refused_copies: FxHashSet<u64>,
     /// When each write was first acknowledged.
     acknowledged: FxHashMap<u32, Micros>,
-    /// Whether a campaign may be unable to leave out a write below a closed time (known issue 4590).
-    pub has_doubtful_campaigns: bool,
-    /// The slots in which a campaign has proposed an earlier leader's entry again.
-    finished: FxHashSet<(GroupId, Slot)>,
 }
 
 impl Oracle {
@@ -113,7 +107,6 @@ impl Oracle {
 
     pub fn voted(&mut self, node: Node, group: GroupId, vote: &Vote) {
         let Vote { slot, ballot, entry } = vote;
-        self.finished.extend(entry.origin.filter(|it| it.ballot != *ballot).map(|_| (group, *slot)));
         let first = self.proposals.entry((group, *slot, *ballot)).or_insert_with(|| entry.clone());
         assert!(
             first == entry,
@@ -184,9 +177,7 @@ impl Oracle {
         let Some(log) = self.logs.get(&group).filter(|log| !log.was_cut) else { return };
         for &(slot, write) in log.rows.0.iter().rev().take_while(|(slot, _)| *slot > after) {
             let entry = &log.entries[slot.0 as usize - 1].0;
-            let is_known = self.has_doubtful_campaigns && self.finished.contains(&(group, slot));
-            let is_broken =
-                |it: &&Closed| it.last < slot && entry.is_below(it.time) && (it.is_fenced || !is_known);
+            let is_broken = |it: &&Closed| it.last < slot && entry.is_below(it.time);
             if let Some(Closed { node, time, .. }) = log.closed.iter().find(is_broken) {
                 panic!(
                     "closed time: {write} applies in {slot:?}, although {node} has closed {time} without it"

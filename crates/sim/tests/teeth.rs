@@ -125,11 +125,13 @@ fn witness(rule: Rule) -> (&'static str, Option<&'static str>) {
         MoveKeepsTheLastCopy => ("damage/a_move_keeps_the_last_readable_copy", None),
         EntriesCarryTheFloor => ("times/a_closed_time_gains_no_write", REOPENED),
         FloorIsSyncedFirst => ("times/a_floor_outlasts_a_crash", REOPENED),
-        RecoveryCopiesFloors => ("times/a_floor_outlasts_a_lost_disk", REOPENED),
+        RecoveryCopiesFloors => ("times/a_leader_that_has_lost_its_disk_keeps_its_floor", REOPENED),
         AbsentRegionsAreBarred => ("times/a_barred_leader_gets_no_vote", REOPENED),
-        CampaignAvoidsLowVotes | CampaignWaitsForAll => {
-            ("times/a_campaign_leaves_out_a_write_below_a_closed_time", REOPENED)
-        }
+        ShardsCloseByCensus => ("times/a_closed_time_gains_no_write_when_the_majority_changes", REOPENED),
+        CensusLeavesSlotsOpen => ("times/a_census_leaves_open_what_it_has_not_applied", Some("agreement")),
+        RecoveryCopiesCensus => ("times/a_census_outlasts_a_lost_disk", REOPENED),
+        CampaignHeedsCensus => ("times/a_campaign_leaves_out_a_write_below_a_closed_time", REOPENED),
+        SlotIsNotedFirst => ("times/a_campaign_beside_a_close_makes_its_slot_known", REOPENED),
         ClosedReadsFence => ("times/a_read_at_a_closed_time_fences_an_absent_leader", REOPENED),
         CandidatesLearnOfTheirBars => ("times/a_candidate_learns_of_its_bar", REOPENED),
         StopWhenSuperseded => ("recovery/a_zombie_stops", STALE),

@@ -34,6 +34,18 @@ impl Driver {
         self.await_shards(begun, every, may_wait, is_closed).await
     }
 
+    /// The same for [one group](Host::close_to_fence) of a shard. It returns whether the time is closed.
+    pub(crate) async fn close_to_fence(
+        &self,
+        shard: Shard,
+        time: u64,
+        every: Duration,
+        may_wait: impl Fn(&Host) -> bool,
+    ) -> bool {
+        let is_closed = |shard, began| self.act(|host, now| host.close_to_fence(now, shard, time, began));
+        self.await_shards(vec![(shard, crate::boot_clock())], every, may_wait, is_closed).await.is_empty()
+    }
+
     async fn await_shards<T: Copy>(
         &self,
         mut waiting: Vec<(Shard, T)>,

@@ -30,7 +30,7 @@ impl Worker {
         self.shared.directory.map().cluster_version >= 13
     }
 
-    /// Closes a time in the shard of a group of this worker's.
+    /// Closes a time for a read of a group of this worker's, which must then have [`Freshness::Closed`].
     pub(crate) async fn close_for(
         &self,
         group: GroupId,
@@ -39,11 +39,11 @@ impl Worker {
     ) -> Result<(), AttemptError> {
         let (options, may_wait) =
             (self.options(), |host: &Host| Instant::now() < deadline && host.cut_off_from().is_none());
-        let shards = [group.shard(options.protocol.shards)];
-        let failed =
-            self.driver(options.partition_of(group)).close(&shards, time, LOOK_EVERY, may_wait).await;
+        let (shard, driver) =
+            (group.shard(options.protocol.shards), self.driver(options.partition_of(group)));
+        let is_closed = driver.close_to_fence(shard, time, LOOK_EVERY, may_wait).await;
         self.check_majority(group)?;
-        failed.is_empty().then_some(()).ok_or(AttemptError::Elsewhere)
+        is_closed.then_some(()).ok_or(AttemptError::Elsewhere)
     }
 
     /// The same, and it waits until the group has all writes up to that time which bear on these `reads`.
@@ -121,7 +121,8 @@ impl Worker {
         self.driver(options.partition_of(group)).look(|host, _| {
             let catches_up = freshness.is_some_and(|it| it != Freshness::Provisional);
             let is_level = catches_up || !host.still_lags(group, &Footprint::Everything, &mut Lag::Loading);
-            if is_level { host.closed_until(shard) } else { 0 }
+            let asked = if let Some(Freshness::Closed(time)) = freshness { time } else { 0 };
+            if is_level { host.closed_until(shard).max(asked) } else { 0 }
         })
     }
 }

@@ -68,6 +68,7 @@ pub(crate) struct Meters {
     vigour: Vigour,
     lag: Duration,
     is_saturated: bool,
+    closes_times: bool,
 }
 
 impl Worker {
@@ -115,10 +116,11 @@ impl Worker {
             vigour: Vigour::HasRoom,
             lag: Duration::ZERO,
             is_saturated: false,
+            closes_times: false,
         };
         let (meters, lines) = (RefCell::new(meters), Default::default());
         let worker = Rc::new(Worker { index, shared, workers, drivers, admission, snapshots, meters, lines });
-        worker.set_windows();
+        worker.configure_hosts();
         spawn_local(worker.clone().run(end_of_turn));
         spawn_local(worker.clone().admit_in_turns());
         spawn_local(crate::attention::keep_watch());
@@ -199,7 +201,7 @@ impl Worker {
             host.set_link_state(link_state);
             host.set_vigour(vigour);
         });
-        self.set_windows();
+        self.configure_hosts();
         self.start_vigil(driver);
         // The number may have changed again while the partition was on its way.
         self.hand_over();
@@ -404,10 +406,14 @@ impl Worker {
             is_catching_up: self.drivers().any(|driver| driver.look(|host, _| host.is_catching_up())),
         };
         *self.shared.loads[self.index].lock() = load;
+        if !meters.closes_times && self.closes_times() {
+            meters.closes_times = true;
+            self.configure_hosts();
+        }
         let before = self.admission.own.look(|controller| controller.catch_up_windows());
         self.admission.own.act(|controller, now| controller.adjust(now, &load));
         if self.admission.own.look(|controller| controller.catch_up_windows()) != before {
-            self.set_windows();
+            self.configure_hosts();
         }
         let state = self.admission.own.look(|controller| controller.link_state());
         if std::mem::replace(&mut meters.link_state, state) != state {
@@ -451,10 +457,12 @@ impl Worker {
         }
     }
 
-    fn set_windows(&self) {
+    fn configure_hosts(&self) {
         let CatchUpWindows { catch_up, demand } = self.admission.own.look(|it| it.catch_up_windows());
         let [catch_up, demand] = [catch_up, demand].map(|window| self.options().share(window));
         self.drivers().for_each(|driver| driver.act(|host, _| host.set_windows(catch_up, demand)));
+        let closes_times = self.closes_times();
+        self.drivers().for_each(|driver| driver.act(|host, _| host.set_closes_times(closes_times)));
     }
 }
 

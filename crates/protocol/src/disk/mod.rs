@@ -5,6 +5,7 @@
 //! atomic, and a crash may lose only a suffix of them, in the order in which they became visible.
 
 mod batch;
+mod census;
 mod execution;
 mod group;
 mod replica;
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Entry, GroupId, History, Slot};
 pub use batch::*;
+pub use census::Census;
 pub use execution::*;
 pub use group::*;
 pub use replica::*;

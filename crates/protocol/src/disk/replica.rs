@@ -133,6 +133,9 @@ pub struct ReplicaRecord {
     /// What it has promised in closes. Version 12 had no such field, so that is kept beside the others too.
     #[serde(skip)]
     pub floors: crate::Floors,
+    /// It is true only together with the heads of this very disk, and is kept as the floors are.
+    #[serde(skip)]
+    pub census: crate::Census,
 }
 
 impl ReplicaRecord {
@@ -166,6 +169,7 @@ impl ReplicaRecord {
             cursors: quorum.each(|_| None),
             void: Default::default(),
             floors: Default::default(),
+            census: Default::default(),
         }
     }
 }

@@ -9,14 +9,21 @@ use crate::report::Event;
 use crate::rules::Rule;
 use crate::writer::{AfterSync, OwnVote};
 use crate::{
-    Ballot, GroupMessage, Lane, Message, NodeId, PromisedVote, Record, RegionSet, Slot, Stored, Vote,
+    Ballot, GroupMessage, Lane, Message, NodeId, Notes, PromisedVote, Record, RegionSet, Slot, Stored, Vote,
 };
 
 /// A disk this far behind is given no more votes, which would only pile up in memory.
 const STALLED_DISK: Duration = Duration::from_secs(2);
 
 impl Group {
-    pub(super) fn on_prepare(&mut self, cx: &mut Cx, peer: NodeId, ballot: Ballot, released: Slot) {
+    pub(super) fn on_prepare(
+        &mut self,
+        cx: &mut Cx,
+        peer: NodeId,
+        ballot: Ballot,
+        released: Slot,
+        noted: Slot,
+    ) {
         self.hear_ballot(cx, ballot);
         if ballot < self.state.acceptor.promise {
             return self.refuse(cx, peer);
@@ -25,6 +32,7 @@ impl Group {
         // a sync makes those durable.
         self.promise_openly(cx, ballot);
         cx.replica.tell_of_bar(cx.env, peer);
+        self.note_slot(cx, noted);
         // The reply leaves out the slots that the candidate has released.
         // Script: basics/a_promise_leaves_out_what_the_candidate_has_released
         let mut votes = self.learner.own_votes();
@@ -38,7 +46,12 @@ impl Group {
             PromisedVote { slot, ballot, entry: (bytes <= cx.env.settings.large_entry).then_some(entry) }
         };
         let votes = votes.into_iter().map(report).collect();
-        let reply = GroupMessage::Promise { ballot, released, head: self.decided(), votes };
+        let (head, notes) = (self.decided(), Notes { noted, census: cx.replica.census.of_group(self.id) });
+        let reply = if notes == Notes::default() {
+            GroupMessage::Promise { ballot, released, head, votes }
+        } else {
+            GroupMessage::PromiseNoting { ballot, released, head, votes, notes: Box::new(notes) }
+        };
         cx.env.writer.after_sync(AfterSync::Send(Lane::Stream, peer, Message::Group(self.id, reply)));
     }
 
@@ -185,7 +198,7 @@ impl Group {
         }
     }
 
-    fn record_vote(&mut self, cx: &mut Cx, vote: Vote) {
+    pub(super) fn record_vote(&mut self, cx: &mut Cx, vote: Vote) {
         self.state.acceptor.highest = self.state.acceptor.highest.max(vote.slot);
         self.touch(cx);
         self.learner.hold_own(&vote);

@@ -32,7 +32,7 @@ use give_way::GivenWay;
 use learner::Learner;
 use placement::Usage;
 pub(crate) use placement::{Applications, Habits};
-use proposer::Proposer;
+use proposer::{Promised, Proposer};
 use queue::{Queue, Requester};
 use reads::Reads;
 use route::Route;
@@ -410,9 +410,20 @@ impl Group {
 
     fn on_message(&mut self, cx: &mut Cx, peer: NodeId, message: GroupMessage) {
         match message {
-            GroupMessage::Prepare { ballot, released } => self.on_prepare(cx, peer, ballot, released),
-            GroupMessage::Promise { ballot, released, head, votes } => {
-                self.on_promise(cx, peer, ballot, released, head, votes)
+            GroupMessage::Prepare { ballot, released } => {
+                self.on_prepare(cx, peer, ballot, released, Slot(0))
+            }
+            GroupMessage::PrepareNoting { ballot, released, slot } => {
+                self.on_prepare(cx, peer, ballot, released, slot)
+            }
+            GroupMessage::Promise { ballot, released, head, votes } => self.on_promise(
+                cx,
+                ballot,
+                released,
+                Promised { from: peer, head, votes, notes: Default::default() },
+            ),
+            GroupMessage::PromiseNoting { ballot, released, head, votes, notes } => {
+                self.on_promise(cx, ballot, released, Promised { from: peer, head, votes, notes: *notes })
             }
             GroupMessage::Promised { ballot } => self.adopt_promise(cx, ballot),
             GroupMessage::AskProposals { leader, sent } => {

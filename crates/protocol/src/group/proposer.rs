@@ -1,17 +1,16 @@
 //! Prepare, and then one accept round for each slot, with several slots in flight.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Group;
-use super::barred::{Holdings, Sifted, sift};
+use super::barred::Findings;
 use super::learner::Learner;
 use crate::context::Cx;
 use crate::report::Event;
 use crate::rules::Rule;
 use crate::{
-    Ballot, Entry, GroupMessage, Head, Instant, Lineage, NodeId, Origin, PerRegion, PromisedVote, RegionId,
-    RegionSet, Settings, Slot, Vote,
+    Ballot, Entry, GroupMessage, Head, Instant, Lineage, NodeId, Notes, Origin, PerRegion, PromisedVote,
+    RegionId, RegionSet, Settings, Slot, Vote,
 };
 
 /// A request is repeated after this long. A link loses nothing while it is up, but a peer may have declined
@@ -20,8 +19,6 @@ const SEND_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// While a large entry is still on its way to some replicas, the others are asked only after this long.
 const SEND_AGAIN_IN_TRANSIT_AFTER: Duration = Duration::from_millis(2750);
 const CHOOSE_WITHIN: Duration = Duration::from_millis(500);
-/// A campaign waits this long for the promises that would let it leave out an entry below its floor.
-const SIFT_WITHIN: Duration = Duration::from_millis(1500);
 const FIRST_BACKOFF: Duration = Duration::from_millis(50);
 /// With this many slots in flight, the next waits `SPACING` for more transactions to share it.
 const CROWDED: u64 = 8;
@@ -59,6 +56,8 @@ struct Campaign {
     promises: PerRegion<Option<Promised>>,
     /// Promises that name entries which this replica lacks. They count only once it has those.
     incomplete: PerRegion<Option<Promised>>,
+    /// A promise counts only if it has made this slot known (`barred.rs`).
+    noting: Slot,
     began: Instant,
     sent: Option<Sent>,
     /// The group has stalled, perhaps because a peer reports a slot as applied and cannot send it. See
@@ -93,14 +92,15 @@ impl Campaign {
 }
 
 #[derive(Clone, Debug)]
-struct Promised {
-    from: NodeId,
-    head: Head,
-    votes: Vec<PromisedVote>,
+pub(super) struct Promised {
+    pub from: NodeId,
+    pub head: Head,
+    pub votes: Vec<PromisedVote>,
+    pub notes: Notes,
 }
 
 impl Promised {
-    fn votes(&self) -> impl Iterator<Item = Vote> {
+    pub fn votes(&self) -> impl Iterator<Item = Vote> {
         let vote =
             |it: &PromisedVote| Some(Vote { slot: it.slot, ballot: it.ballot, entry: it.entry.clone()? });
         self.votes.iter().filter_map(vote)
@@ -145,7 +145,7 @@ fn due(sent: Option<Sent>, cx: &Cx) -> RegionSet {
     cx.replica.peers().filter(is_due).map(|peer| peer.region).collect()
 }
 
-fn furthest(one: Head, other: Head) -> Head {
+pub(super) fn furthest(one: Head, other: Head) -> Head {
     if other.applied > one.applied { other } else { one }
 }
 
@@ -221,6 +221,7 @@ impl Group {
             ballot,
             promises: cx.quorum().each(|_| None),
             incomplete: cx.quorum().each(|_| None),
+            noting: Slot(0),
             began: cx.now(),
             sent: None,
             prefers_laggards,
@@ -228,15 +229,7 @@ impl Group {
         self.advance_campaign(cx, true);
     }
 
-    pub(super) fn on_promise(
-        &mut self,
-        cx: &mut Cx,
-        peer: NodeId,
-        ballot: Ballot,
-        released: Slot,
-        head: Head,
-        votes: Vec<PromisedVote>,
-    ) {
+    pub(super) fn on_promise(&mut self, cx: &mut Cx, ballot: Ballot, released: Slot, mut promised: Promised) {
         // After a crash a replica may use a ballot again, and may have released less than it told its peers
         // the first time. A promise to that earlier campaign then leaves out votes that this one needs.
         // Script: basics/a_promise_to_a_forgotten_campaign_is_ignored
@@ -244,9 +237,9 @@ impl Group {
             return;
         }
         let campaign = self.proposer.campaign.as_mut();
-        let Some(campaign) = campaign.filter(|campaign| campaign.ballot == ballot) else { return };
+        let is_answer = |it: &&mut Box<Campaign>| it.ballot == ballot && it.noting <= promised.notes.noted;
+        let (Some(campaign), peer) = (campaign.filter(is_answer), promised.from) else { return };
         // A peer answers every Prepare that is repeated. Entries that have already come must not be asked for again.
-        let mut promised = Promised { from: peer, head, votes };
         let earlier = campaign.incomplete[peer.region.index()].take().map(|promised| promised.votes);
         for known in earlier.into_iter().flatten().filter(|vote| vote.entry.is_some()) {
             let is_same = |vote: &&mut PromisedVote| (vote.slot, vote.ballot) == (known.slot, known.ballot);
@@ -270,20 +263,20 @@ impl Group {
                 *promise = Some(promised);
             }
         }
-        let sifted = self.sift_promises(cx, &campaign);
-        let waits = sifted.is_worth_waiting
-            && cx.now().since(campaign.began) < SIFT_WITHIN
-            && !Rule::CampaignWaitsForAll.is_off();
-        if !waits && campaign.is_won(cx) {
-            return self.begin_leading(cx, *campaign, sifted);
+        if let Some(findings) = self.conclude(cx, &mut campaign) {
+            return self.begin_leading(cx, *campaign, findings);
         }
         let due = due(campaign.sent, cx);
         if due != RegionSet::NONE {
             campaign.sent = Sent::now(cx);
             for region in due.iter().filter(|region| campaign.promises[region.index()].is_none()) {
                 if let Some(peer) = cx.replica.peer(region) {
-                    let released = self.learner.released.applied;
-                    cx.tell(peer, self.id, GroupMessage::Prepare { ballot: campaign.ballot, released });
+                    let (ballot, released) = (campaign.ballot, self.learner.released.applied);
+                    let prepare = match campaign.noting {
+                        Slot(0) => GroupMessage::Prepare { ballot, released },
+                        slot => GroupMessage::PrepareNoting { ballot, released, slot },
+                    };
+                    cx.tell(peer, self.id, prepare);
                 }
             }
         }
@@ -292,20 +285,15 @@ impl Group {
         }
     }
 
-    fn sift_promises(&self, cx: &Cx, campaign: &Campaign) -> Sifted {
-        let promises = campaign.promises.iter().flatten();
-        if promises.clone().count() + 1 < cx.quorum().majority() || cx.replica.floor(cx.region()) == 0 {
-            return Sifted::default();
-        }
-        let holdings = |region, decided, votes: Vec<Vote>| Holdings {
-            region,
-            decided,
-            votes: votes.into_iter().map(|vote| (vote.slot, vote)).collect(),
-        };
-        let decided = furthest(self.learner.released, self.decided()).applied;
-        let own = holdings(cx.region(), decided, self.learner.own_votes());
-        let theirs = promises.map(|it| holdings(it.from.region, it.head.applied, it.votes().collect()));
-        sift(cx, &Vec::from_iter(theirs.chain([own])))
+    /// What the campaign has found, if it can end. Otherwise it may have to ask for its promises again.
+    fn conclude(&self, cx: &mut Cx, campaign: &mut Campaign) -> Option<Findings> {
+        campaign.is_won(cx).then_some(())?;
+        let findings = self.sift(cx, &Vec::from_iter(campaign.promises.iter().flatten()));
+        let Some(slot) = findings.to_note else { return Some(findings) };
+        cx.env.count(Event::SlotNoted);
+        campaign.promises.iter_mut().chain(&mut campaign.incomplete).for_each(|it| *it = None);
+        (campaign.noting, campaign.sent) = (slot, None);
+        None
     }
 
     /// Ends a campaign. One write makes the replica the leader, and records its votes on every slot that may
@@ -314,23 +302,14 @@ impl Group {
     /// Those slots may go further beyond the decided ones than anybody may propose. The replica then
     /// proposes in the first of them, as Paxos allows for any, but does not lead. The next campaign goes on from
     /// there. Script: basics/a_vote_far_beyond_the_log_is_reached_in_steps
-    fn begin_leading(&mut self, cx: &mut Cx, campaign: Campaign, sifted: Sifted) {
-        let mut inherited = furthest(self.learner.released, self.decided());
-        let mut votes = self.learner.own_votes();
+    fn begin_leading(&mut self, cx: &mut Cx, campaign: Campaign, findings: Findings) {
+        let Findings { inherited, mut likeliest, dropped, .. } = findings;
         for promised in campaign.promises.into_iter().flatten() {
-            inherited = furthest(inherited, promised.head);
             self.hear_decided(promised.from, promised.head.applied);
-            votes.extend(promised.votes());
         }
+        (0..dropped).for_each(|_| cx.env.count(Event::LowVoteDropped));
         self.proposer.inherited = inherited;
         let decided = inherited.applied;
-        votes.sort_by_key(|vote| vote.ballot);
-        let mut likeliest: BTreeMap<Slot, Entry> =
-            votes.into_iter().map(|vote| (vote.slot, super::heir::entry_to_finish(cx, vote))).collect();
-        for (slot, instead) in sifted.instead {
-            cx.env.count(Event::LowVoteDropped);
-            likeliest.entry(slot).and_modify(|entry| *entry = instead);
-        }
         self.proposer.floor_of_campaign = cx.replica.floor(cx.region());
         let mut last = self.forget_what_is_out_of_reach(cx, decided, &mut likeliest);
         let (acceptor, Settings { reach, pipeline, .. }) = (&mut self.state.acceptor, &cx.env.settings);

@@ -134,7 +134,7 @@ impl Group {
             && !cx.has_majority()
             && !Rule::ProvisionalNeedsMajority.is_off();
         let time = if let Freshness::Closed(time) = freshness { Some(time) } else { None };
-        let is_open = time > Some(cx.replica.closed_until());
+        let is_open = time > Some(cx.replica.closed_to_fence_until());
         if !cx.replica.has_peers_for_a_majority() || !self.may_answer(cx) || is_alone || is_open {
             cx.env.count(Event::Elsewhere);
             return cx.env.answer(ticket, Answer::Elsewhere);

@@ -123,6 +123,7 @@ impl Host {
     pub fn may_miss_proposals(&self, now: Instant, shard: Shard, age: Duration) -> bool {
         self.replicas
             .get(shard)
+            .filter(|it| it.common_void().leaves_only(&it.table))
             .and_then(|it| it.proposals_known_until(&self.env))
             .is_none_or(|it| now.since(it) > age)
     }

@@ -1,6 +1,8 @@
 //! Closing a time in a whole shard, for whatever cuts its groups at one version. See `replica/floors.rs`.
 
 use super::Host;
+use crate::context::Env;
+use crate::replica::Replica;
 use crate::{Instant, Shard};
 
 impl Host {
@@ -10,11 +12,45 @@ impl Host {
     /// Once it is, this replica has heard of every slot that can give a version of at most `time`, other than by an intent.
     /// It is no barrier, since it says nothing of later versions. No time may be closed below version 13.
     pub fn close(&mut self, now: Instant, shard: Shard, time: u64, began: Instant) -> Option<bool> {
+        self.pursue_close(now, shard, |replica, env| replica.close(env, time, began))
+    }
+
+    /// The same for a read of one group with [`Freshness::Closed`](crate::Freshness::Closed). That can fence it, and so
+    /// needs no census.
+    pub fn close_to_fence(&mut self, now: Instant, shard: Shard, time: u64, began: Instant) -> Option<bool> {
+        self.pursue_close(now, shard, |replica, env| replica.close_to_fence(env, time, began))
+    }
+
+    fn pursue_close(
+        &mut self,
+        now: Instant,
+        shard: Shard,
+        step: impl FnOnce(&mut Replica, &mut Env) -> bool,
+    ) -> Option<bool> {
         self.begin(now);
         self.can_pass(shard).then_some(())?;
-        let is_closed = self.replicas.get_mut(shard)?.close(&mut self.env, time, began);
+        let replica = self.replicas.get_mut(shard)?;
+        let is_closed = step(replica, &mut self.env);
+        self.taking_census.extend(replica.is_taking_census().then_some(shard));
         self.finish();
         Some(is_closed)
+    }
+
+    pub(super) fn advance_censuses(&mut self) {
+        let Host { env, replicas, groups, taking_census, .. } = self;
+        let shards = env.settings.shards;
+        taking_census.retain(|&shard| {
+            let Some(replica) = replicas.get_mut(shard) else { return false };
+            let in_memory =
+                groups.heard().map(|(group, _)| group).filter(|group| group.shard(shards) == shard);
+            replica.advance_census(env, in_memory, |group| groups.progress(group));
+            replica.is_taking_census()
+        });
+    }
+
+    /// Sets [`Settings::closes_times`](crate::Settings::closes_times).
+    pub fn set_closes_times(&mut self, closes_times: bool) {
+        self.env.settings.closes_times = closes_times;
     }
 
     /// The highest time that [`Host::close`] has found closed, since the replica came into good standing.

@@ -11,6 +11,7 @@ use crate::cache::Cache;
 use crate::context::{Cx, Env, UnappliedShares};
 use crate::group::{Group, IdleGroup, Input};
 use crate::job::{Change, Work, Written};
+use crate::replica::Progress;
 use crate::report::Event;
 use crate::writer::OwnVote;
 use crate::{
@@ -155,6 +156,14 @@ impl Groups {
     /// those.
     pub fn has_applied(&self, id: GroupId, slot: Slot) -> bool {
         !self.loading.contains_key(&id) && self.busy.get(&id).is_none_or(|busy| busy.group.applied() >= slot)
+    }
+
+    pub fn progress(&self, id: GroupId) -> Progress {
+        match self.busy(id) {
+            Some(group) => Progress::Busy { applied: group.applied(), heard: group.heard() },
+            None if self.loading.contains_key(&id) => Progress::Loading,
+            None => Progress::Idle,
+        }
     }
 
     pub fn get_busy(&self, id: GroupId) -> Option<&Group> {

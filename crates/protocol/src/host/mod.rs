@@ -58,6 +58,7 @@ pub struct Host {
     at_barrier: BTreeSet<Shard>,
     /// The shards in which a peer waits for this node, which has no replica of them.
     summoned: BTreeSet<Shard>,
+    taking_census: BTreeSet<Shard>,
     groups_due: Instant,
     replicas_due: Instant,
     housekeeping_due: Instant,
@@ -110,6 +111,7 @@ impl Host {
             unfinished: BTreeSet::new(),
             at_barrier: BTreeSet::new(),
             summoned: BTreeSet::new(),
+            taking_census: BTreeSet::new(),
             groups_due: now,
             replicas_due: now,
             housekeeping_due: now + HOUSEKEEPING_EVERY,
@@ -122,6 +124,10 @@ impl Host {
             record.end_stream(me, saved.stamp.seq);
             // A store without a life has been put together by hand, and may lack votes.
             record.farewell.take_if(|_| saved.stamp.life == 0);
+            if saved.stamp.life == 0 || record.has_lost_writes {
+                // It would rule out a chosen entry in any slot that the store has lost.
+                record.census = Default::default();
+            }
             record.farewell.iter_mut().for_each(|farewell| farewell.is_fresh &= is_fresh);
             if is_lone {
                 // It goes on without what a restored store has lost, and uses those slots again. That is a salvage.
@@ -206,10 +212,17 @@ impl Host {
                 self.note_summons(shard, &claim)
             }
             // These usually leave the replica nothing to poll for, and a shard that is always polled counts as behind.
-            Message::Shard(shard, message @ (ShardMessage::Close(_) | ShardMessage::Floors(_))) => {
+            Message::Shard(
+                shard,
+                message @ (ShardMessage::Close(_)
+                | ShardMessage::Floors(_)
+                | ShardMessage::AskCensus { .. }
+                | ShardMessage::CensusTaken { .. }),
+            ) => {
                 if let Some(replica) = self.replicas.get_mut(shard) {
                     replica.receive(&mut self.env, peer, message);
                     self.unfinished.extend(replica.has_bars_to_set().then_some(shard));
+                    self.taking_census.extend(replica.is_taking_census().then_some(shard));
                 }
             }
             Message::Shard(shard, message) => {
@@ -466,8 +479,8 @@ impl Host {
     /// When [`Host::tick`] is next due.
     pub fn deadline(&self) -> Instant {
         let groups = self.groups.has_busy().then_some(self.groups_due);
-        let replicas =
-            (!self.unfinished.is_empty() || self.env.backlog.has_queued()).then_some(self.replicas_due);
+        let has_shards = !self.unfinished.is_empty() || !self.taking_census.is_empty();
+        let replicas = (has_shards || self.env.backlog.has_queued()).then_some(self.replicas_due);
         [groups, replicas, Some(self.env.links.next_ping())]
             .into_iter()
             .flatten()
@@ -502,6 +515,7 @@ impl Host {
         if self.replicas_due <= now {
             self.replicas_due = now + POLL_REPLICAS_EVERY;
             self.poll_replicas();
+            self.advance_censuses();
         }
         if self.housekeeping_due <= now {
             self.housekeeping_due = now + HOUSEKEEPING_EVERY;

@@ -69,8 +69,10 @@ pub(super) struct Closing {
     /// The floors that each batch will make durable, in order.
     saving: Vec<(Seq, Floors)>,
     asked: [Asked; crate::MAX_REGIONS],
-    /// The highest time that has been found closed since the replica came into good standing.
+    /// The highest time that has been found closed in all groups since the replica came into good standing.
     pub closed: u64,
+    /// The same for a read that fences its group. Only a campaign can add a lower entry in a slot that has not been heard of.
+    pub closed_to_fence: u64,
 }
 
 /// What a region has lately been asked for, when last, and in which of the replica's epochs.
@@ -102,6 +104,22 @@ impl Replica {
         self.closing.closed
     }
 
+    pub fn closed_to_fence_until(&self) -> u64 {
+        self.closing.closed_to_fence
+    }
+
+    /// Up to what time all that can have proposed have told of their floors themselves, so that no vote is hidden.
+    pub(super) fn told_by_all(&mut self, env: &Env) -> u64 {
+        self.closing.note_synced(env.writer.synced());
+        let told = env.quorum().regions().map(|region| self.floors_told_by(env, region).of(region));
+        told.min().filter(|_| self.common_void().leaves_only(&self.table)).unwrap_or(0)
+    }
+
+    /// Whether this replica has asked for a bar at that time.
+    pub(super) fn is_barring(&self, env: &Env, time: u64) -> bool {
+        self.closing.asked[env.me.region.index()].floors.without(env.me.region).highest() >= time
+    }
+
     /// This replica has heard of every proposal with a lower floor that the region makes under that incarnation.
     pub fn floor_told_by(&self, env: &Env, region: RegionId, incarnation: Incarnation) -> Option<u64> {
         (incarnation == self.incarnation(region)).then(|| self.floors_told_by(env, region).of(region))
@@ -116,15 +134,16 @@ impl Replica {
         }
     }
 
-    /// Does what is due to close `time` for somebody who has waited since `began`, and returns whether it is closed.
-    pub fn close(&mut self, env: &mut Env, time: u64, began: Instant) -> bool {
-        if time <= self.closing.closed {
+    /// The first step of [`Replica::close`], which is all that a read needs if it fences its group.
+    pub fn close_to_fence(&mut self, env: &mut Env, time: u64, began: Instant) -> bool {
+        if time <= self.closing.closed_to_fence {
             return true;
         }
         self.closing.note_synced(env.writer.synced());
         let closed = env.quorum().each(|region| self.closed_to(env, region));
-        self.closing.closed = self.closing.closed.max(closed.iter().copied().fold(u64::MAX, u64::min));
-        if time <= self.closing.closed {
+        let least = closed.iter().copied().fold(u64::MAX, u64::min);
+        self.closing.closed_to_fence = self.closing.closed_to_fence.max(least);
+        if time <= least {
             return true;
         }
         let lacking = env.quorum().others(env.me.region).filter(|region| closed[region.index()] < time);

@@ -39,6 +39,10 @@ impl Marks {
         self.runs.values().next().map(|run| run[0].0)
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = (GroupId, Slot)> {
+        self.runs.values().flatten().copied()
+    }
+
     /// The marked groups from this one on, in order.
     pub fn starting_at(&self, first: GroupId) -> impl Iterator<Item = GroupId> {
         let from = self.runs.range(..=first).next_back().map_or(first, |(&key, _)| key);

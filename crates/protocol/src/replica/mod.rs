@@ -1,6 +1,7 @@
 //! One node's replica of one shard: its status, and which nodes count as its four peers.
 
 mod bars;
+mod census;
 mod farewell;
 mod floors;
 mod handover;
@@ -18,6 +19,7 @@ mod void;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+pub(crate) use census::Progress;
 use floors::Closing;
 pub use floors::Floors;
 pub use mandate::Mandate;
@@ -113,6 +115,9 @@ pub(crate) struct Replica {
     succession: Succession,
     closing: Closing,
     owed: bars::OwedBars,
+    /// As in [`ReplicaRecord::census`].
+    pub census: crate::Census,
+    counting: census::Counting,
     /// The regions whose replica has a new holder, so that groups must forget what they heard from the old
     /// one.
     pub replaced: RegionSet,
@@ -163,6 +168,8 @@ impl Replica {
             succession: Succession::resuming(record.void),
             closing: Closing::resuming(record.floors),
             owed: Default::default(),
+            census: record.census,
+            counting: Default::default(),
             replaced: RegionSet::NONE,
         };
         if let ReplicaStatus::Recovering { .. } = record.status {
@@ -296,6 +303,9 @@ impl Replica {
             ShardMessage::Listing { token, items, next } => self.on_listing(env, token, items, next),
             ShardMessage::Close(floors) => self.on_close(env, peer, floors),
             ShardMessage::Floors(floors) => self.on_floors(env, peer, floors),
+            ShardMessage::AskCensus { time } => self.on_ask_census(env, peer, time),
+            ShardMessage::CensusTaken { time } => self.on_census_taken(peer, time),
+            ShardMessage::Census(census) => self.on_census(peer, &census),
         }
     }
 
@@ -304,6 +314,7 @@ impl Replica {
         let recorded = Message::Shard(self.shard, ShardMessage::Recorded { token, grants });
         env.writer.flush(env.now);
         self.tell_floors(env, peer);
+        self.bequeath_census(env, peer);
         env.writer.after_sync(AfterSync::Send(Lane::Stream, peer, recorded));
     }
 
@@ -436,7 +447,7 @@ impl Replica {
             self.drop_goals(env);
         }
         self.status = status;
-        self.closing.closed = 0;
+        (self.closing.closed, self.closing.closed_to_fence, self.counting) = Default::default();
         self.unused.take_if(|_| status == ReplicaStatus::Good && !Rule::VacancyEndsBeforeVotes.is_off());
         self.succession.begin_again();
         self.witnessed = env.quorum().each(|_| None);
@@ -518,6 +529,7 @@ impl Replica {
         let mut record = ReplicaRecord { table, served, salvage, enlisted, cursors, ..blank };
         (record.is_new_holder, record.borne_out) = (self.is_new_holder, self.borne_out);
         (record.void, record.floors) = (*self.void(), self.closing.floors);
+        record.census = self.census.clone();
         if let Some(recovery) = &self.recovery
             && let Some((holder, status)) = recovery.ends_as()
         {

@@ -16,7 +16,7 @@ use crate::report::Event;
 use crate::rules::Rule;
 use crate::writer::AfterSync;
 use crate::{
-    Claim, Consent, Grants, Holder, Incarnation, Instant, LONGEST_LEASE, NodeId, PerRegion, RegionId,
+    Census, Claim, Consent, Grants, Holder, Incarnation, Instant, LONGEST_LEASE, NodeId, PerRegion, RegionId,
     RegionSet, ReplicaStatus, Scope, Seq, ShardMessage, Table,
 };
 
@@ -49,6 +49,8 @@ pub(super) struct Recovery {
     drawn: Option<Holder>,
     step: Step,
     pub inventories: Vec<Pull>,
+    /// The censuses that the counted peers had before their inventories were begun.
+    census: Census,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -91,6 +93,7 @@ impl Recovery {
             drawn: None,
             step: Step::Gathering,
             inventories: Vec::new(),
+            census: Census::default(),
         }
     }
 
@@ -225,6 +228,12 @@ impl Replica {
         }
     }
 
+    pub(super) fn on_census(&mut self, peer: NodeId, census: &Census) {
+        let is_copied =
+            |it: &&mut Recovery| it.step == Step::Recording && it.counted.iter().any(|it| it.node == peer);
+        self.recovery.iter_mut().filter(is_copied).for_each(|it| it.census = it.census.union(census));
+    }
+
     /// When the leases that depend on the old incarnation have run out.
     ///
     /// Two leases can outlast the record: the old incarnation's own, and one that a replica which has not
@@ -321,6 +330,7 @@ impl Replica {
                     && until.min(self.old_leases_end(env, recovery)) <= env.now
                     && self.counts_only_holders(recovery) =>
             {
+                self.inherit_census(env, &recovery.census);
                 self.is_new_holder |= !self.was_last_to_serve(env.me);
                 recovery.step =
                     if self.is_new_to_peers(env, recovery) { Step::Settling } else { Step::Ending };

@@ -22,6 +22,8 @@ pub(super) struct Stream {
     known_earlier: Option<(Incarnation, Instant)>,
     /// The floors that this source has last told of.
     pub floors: crate::Floors,
+    /// The time of the last census that it has told of.
+    pub census: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,7 +73,7 @@ impl Stream {
     fn switch(&mut self, env: &Env, source: Option<Source>) {
         self.advance_cursor(env);
         self.known_earlier = self.votes_known_until(env);
-        (self.source, self.floors) = (source, Default::default());
+        (self.source, self.floors, self.census) = (source, Default::default(), 0);
         self.gap = source.map(|source| {
             let usable = |cursor: &Cursor| {
                 cursor.incarnation == source.incarnation || Rule::NewStreamFromTheStart.is_off()

@@ -34,7 +34,6 @@ impl Plan {
     /// Runs the plan from start to end. A broken promise is caught, and returned in the outcome.
     pub fn run(&self, trace: bool) -> Outcome {
         let mut world = World::new(self.setup.clone(), trace);
-        world.oracle.has_doubtful_campaigns = true;
         let result = panic::catch_unwind(AssertUnwindSafe(|| {
             let mut users = Users::new(self);
             Storm { world: &mut world, waiting: self.episodes.clone(), due: self.flaws() }

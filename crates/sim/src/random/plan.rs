@@ -73,7 +73,7 @@ impl Plan {
         };
         let length = random.u64(2 * SECOND..12 * SECOND);
         if matches!(seed % 31, 2 | 4..=8 | 20..=23) {
-            setup.closes_until = length;
+            (setup.closes_until, setup.settings.closes_times) = (length, true);
         }
         let (groups, heal_majority_first) = (random.one_of(&[1, 1, 1, 2, 2, 3, 6]), random.percent(40));
         Plan {
@@ -93,6 +93,7 @@ pub(crate) fn settings(random: &mut Rng) -> Settings {
     let (lease, ping_every) =
         random.one_of(&[(500, 50), (500, 100), (500, 100), (300, 100), (100, 50), (1000, 150)]);
     Settings {
+        closes_times: false,
         quorum: usual.quorum,
         shards: random.one_of(&[1, 1, 1, 2, 3]),
         lease_policy: random.one_of(&[Adaptive, Adaptive, Adaptive, All, All, None]),

@@ -83,6 +83,8 @@ pub enum Command {
     Close(Node, u64),
     /// The same, but it does not wait.
     BeginClose(Node, u64),
+    /// Closes it only for reads of single groups, and waits for that.
+    CloseToFence(Node, u64),
     /// Reads all keys at a time that the node has closed, and waits for the answer.
     ReadAt(Node, u64),
     /// Lets milliseconds pass.
@@ -191,6 +193,7 @@ fn setup(options: &[(String, String)], base: Option<Settings>) -> Result<Setup, 
             ("readers", "all") => settings.lease_policy = LeasePolicy::All,
             ("readers", "none") => settings.lease_policy = LeasePolicy::None,
             ("trusts_own_clock", _) => settings.trusts_own_clock = value.parse()?,
+            ("closes_times", _) => settings.closes_times = value.parse()?,
             ("forecasts", "none") => forecasters = Nodes::default(),
             ("regions", _) => settings.quorum = value.parse::<usize>()?.try_into()?,
             ("shards", _) => settings.shards = value.parse()?,
@@ -303,6 +306,14 @@ impl Stage {
             }
             Command::BeginClose(node, time) => {
                 self.world.begin_close(node, self.world.shard_of(self.group), time)
+            }
+            Command::CloseToFence(node, time) => {
+                let (shard, began) = (self.world.shard_of(self.group), self.world.now());
+                while !self.world.close_to_fence(node, shard, time, self.world.now() - began)
+                    && self.world.now() < began + 5 * SECOND
+                {
+                    self.pass(5 * MILLIS);
+                }
             }
             Command::ReadAt(node, time) => {
                 self.request(node, Ask::Read(Keys::ALL, Freshness::Closed(time)), true)?

@@ -44,8 +44,8 @@ impl goldenscript::Runner for Shaken {
         if let Command::Cluster(options) = command {
             let mut setup = setup(options, random.bool().then(|| plan::settings(random)))?;
             (setup.pace.outliers, setup.seed) = (Some(random.one_of(&[0, 5])), random.u64(..));
-            self.stage.insert(Stage::new(setup, 5 * SECOND, false)).world.oracle.has_doubtful_campaigns =
-                true;
+            setup.settings.closes_times = true;
+            self.stage = Some(Stage::new(setup, 5 * SECOND, false));
         } else if let Some(stage) = &mut self.stage {
             let _ = stage.run(command);
             while random.percent(self.percent) {

@@ -166,7 +166,7 @@ impl World {
         let if_alone = match ask {
             Ask::Glance(_) => IfAlone::Tell,
             Ask::Read(_, Freshness::Closed(time)) => {
-                self.oracle.closed(group, Closed { node, time, last: slot, is_fenced: true });
+                self.oracle.closed(group, Closed { node, time, last: slot });
                 IfAlone::Wait
             }
             Ask::Read(keys, freshness) if freshness != Freshness::Provisional => {

@@ -1,8 +1,8 @@
 //! Closes times, and checks that a closed time gains no write.
 
-use quorate_protocol::{Footprint, Freshness, Instant, Lag, Shard, Slot};
+use quorate_protocol::{Footprint, Freshness, Instant, Lag, Shard};
 
-use super::{Ask, Local, MILLIS, Request, SECOND, World};
+use super::{Ask, Local, MILLIS, Micros, Request, SECOND, World};
 use crate::names::{self, Node};
 use crate::oracle::Closed;
 use crate::rows::Keys;
@@ -16,6 +16,8 @@ pub(super) struct Close {
     shard: Shard,
     time: u64,
     began: Instant,
+    /// Whether single groups can be read at that time already.
+    is_readable: bool,
 }
 
 impl World {
@@ -23,8 +25,16 @@ impl World {
     pub fn begin_close(&mut self, node: Node, shard: Shard, time: u64) {
         if self.is_awake(node) {
             let began = self.call(node, |_, now| now);
-            self.pursue_close(node, Close { shard, time, began });
+            self.pursue_close(node, Close { shard, time, began, is_readable: false });
         }
+    }
+
+    /// Takes one step of a close that needs no census, for somebody who has `waited`. Returns whether it is done.
+    pub fn close_to_fence(&mut self, node: Node, shard: Shard, time: u64, waited: Micros) -> bool {
+        self.is_awake(node)
+            && self.call(node, |host, now| {
+                host.close_to_fence(now, shard, time, now - std::time::Duration::from_micros(waited))
+            }) == Some(true)
     }
 
     pub(super) fn close_at_random(&mut self) {
@@ -38,8 +48,14 @@ impl World {
         }
     }
 
-    pub(super) fn pursue_close(&mut self, node: Node, close: Close) {
-        let Close { shard, time, began } = close;
+    pub(super) fn pursue_close(&mut self, node: Node, mut close: Close) {
+        let Close { shard, time, began, is_readable } = close;
+        if !is_readable
+            && self.call(node, |host, now| host.close_to_fence(now, shard, time, began)) == Some(true)
+        {
+            close.is_readable = true;
+            self.read_some_at(node, shard, time);
+        }
         match self.call(node, |host, now| (host.close(now, shard, time, began), now.since(began))) {
             (Some(true), _) => self.note_closed(node, shard, time),
             (Some(false), waited) if waited.as_secs() < 5 => {
@@ -63,9 +79,15 @@ impl World {
                 Some(&Lag::Until(slot)) => slot,
                 Some(_) => continue,
             };
-            self.oracle.closed(group, Closed { node, time, last, is_fenced: false });
+            self.oracle.closed(group, Closed { node, time, last });
+        }
+    }
+
+    fn read_some_at(&mut self, node: Node, shard: Shard, time: u64) {
+        let shards = self.setup.settings.shards;
+        for group in (0..GROUPS).map(names::group).filter(|it| it.shard(shards) == shard) {
             if self.now() < self.setup.closes_until
-                && (last > Slot(0) || group == names::group(0))
+                && (self.oracle.leaders.contains_key(&group) || group == names::group(0))
                 && self.random.u8(..4) == 0
             {
                 let ask = Ask::Read(Keys::ALL, Freshness::Closed(time));

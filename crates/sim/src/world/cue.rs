@@ -39,8 +39,12 @@ impl Cue {
     pub(super) fn of_sending(message: &Message) -> Option<Cue> {
         Some(match message {
             Message::Group(_, GroupMessage::Vote { .. }) => Cue::Votes,
-            Message::Group(_, GroupMessage::Prepare { .. }) => Cue::Prepares,
-            Message::Group(_, GroupMessage::Promise { .. }) => Cue::Promises,
+            Message::Group(_, GroupMessage::Prepare { .. } | GroupMessage::PrepareNoting { .. }) => {
+                Cue::Prepares
+            }
+            Message::Group(_, GroupMessage::Promise { .. } | GroupMessage::PromiseNoting { .. }) => {
+                Cue::Promises
+            }
             Message::Group(_, GroupMessage::Forward { .. }) => Cue::Forwards,
             Message::Group(_, GroupMessage::Invite { .. }) => Cue::Invites,
             Message::Fetch { .. } => Cue::Fetches,

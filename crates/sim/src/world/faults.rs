@@ -258,6 +258,8 @@ impl World {
                 image
                     .groups
                     .extend(backup.and_then(|it| it.groups.get(&group)).map(|it| (group, it.clone())));
+                // A real store that has been put together like this has no life, and so loses its censuses.
+                image.replicas.values_mut().for_each(|it| it.census = Default::default());
                 self.swap_disk(node, Some(image));
                 self.power_off(node);
                 self.start(node);

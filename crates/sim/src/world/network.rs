@@ -51,9 +51,10 @@ impl Network {
 /// The size of the entries that a message about one group carries.
 fn entry_bytes(message: &Message) -> usize {
     match message {
-        Message::Group(_, GroupMessage::Promise { votes, .. }) => {
-            votes.iter().flat_map(|vote| &vote.entry).map(Entry::size).sum()
-        }
+        Message::Group(
+            _,
+            GroupMessage::Promise { votes, .. } | GroupMessage::PromiseNoting { votes, .. },
+        ) => votes.iter().flat_map(|vote| &vote.entry).map(Entry::size).sum(),
         Message::Group(
             _,
             GroupMessage::Vote { entry: Some(entry), .. }

@@ -115,7 +115,8 @@ impl World {
             Message::Group(group, GroupMessage::Vote { slot, ballot, .. }) => has_vote(group, *slot, *ballot),
             Message::Group(
                 group,
-                GroupMessage::Promise { ballot, head: Head { applied, .. }, votes, .. },
+                GroupMessage::Promise { ballot, head: Head { applied, .. }, votes, .. }
+                | GroupMessage::PromiseNoting { ballot, head: Head { applied, .. }, votes, .. },
             ) => {
                 let promise = durable.groups.get(group).map(|group| group.acceptor.promise);
                 promise >= Some(*ballot)

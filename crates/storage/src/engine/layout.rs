@@ -10,6 +10,7 @@
 //! | `meta`    | `cut`                      | `Cut`: where in the vote log this checkpoint was taken |
 //! | `meta`    | `stamp/`, partition        | `Stamp`                                                |
 //! | `meta`    | `replica/`, shard          | `ReplicaRecord`                                        |
+//! | `meta`    | `taken/`, shard            | `Census`, once one has been taken                      |
 //! | `meta`    | `times/`, shard            | `Floors`, once a time has been closed                  |
 //! | `meta`    | `void/`, shard             | `Void`: the field that `ReplicaRecord` does not encode |
 //! | `meta`    | `vote/`, group, slot       | `LoggedVote`, if the slot was undecided at the cut     |
@@ -47,6 +48,8 @@ pub const SWEEP: &[u8] = b"node/sweep";
 pub const SCRUBBED: &[u8] = b"node/scrubbed";
 pub const REPLICA: &[u8] = b"replica/";
 pub const FLOORS: &[u8] = b"times/";
+/// It sorts after [`REPLICA`] too.
+pub const CENSUS: &[u8] = b"taken/";
 pub const VOID: &[u8] = b"void/";
 pub const VOTE: &[u8] = b"vote/";
 pub const STAGED: &[u8] = b"staged/";
@@ -183,6 +186,10 @@ pub fn group_span(first: GroupId, last: GroupId) -> Range<Vec<u8>> {
 
 pub fn replica_key(shard: Shard) -> Vec<u8> {
     [REPLICA, &shard.0.to_be_bytes()].concat()
+}
+
+pub fn census_key(shard: Shard) -> Vec<u8> {
+    [CENSUS, &shard.0.to_be_bytes()].concat()
 }
 
 pub fn floors_key(shard: Shard) -> Vec<u8> {

@@ -46,6 +46,10 @@ pub fn append(parts: &Parts, partition: Partition, batch: Batch) {
             }
             Record::Unvote(..) => continue,
             Record::Replica(shard, replica) => match (replica.void, replica.floors) {
+                (void, floors) if !replica.census.is_unused() => {
+                    let census = replica.census.clone();
+                    Logged::ReplicaWithCensus(shard, Box::new((*replica, void, floors, census)))
+                }
                 (void, floors) if floors.are_unused() => {
                     Logged::ReplicaWithVoid(shard, Box::new((*replica, void)))
                 }
@@ -105,6 +109,12 @@ impl Memory {
             Logged::ReplicaWithFloors(shard, all) => {
                 let replica = quorate_protocol::ReplicaRecord { void: all.1, floors: all.2, ..all.0.clone() };
                 self.metadata.replicas.insert(*shard, replica);
+            }
+            Logged::ReplicaWithCensus(shard, all) => {
+                let (replica, void, floors, census) = (**all).clone();
+                self.metadata
+                    .replicas
+                    .insert(*shard, quorate_protocol::ReplicaRecord { void, floors, census, ..replica });
             }
             Logged::Stop(group, Some(stop)) => drop(self.metadata.stopped.insert(*group, *stop)),
             Logged::Stop(group, None) => drop(self.metadata.stopped.remove(group)),

@@ -130,6 +130,11 @@ impl SavedMetadata {
                 if let Some(replica) = all[of_shard(shard)].replicas.get_mut(&shard) {
                     replica.floors = postcard::from_bytes(value)?;
                 }
+            } else if let Some(rest) = key.strip_prefix(layout::CENSUS) {
+                let shard = Shard(u16::from_be_bytes(layout::field(rest, 0)?));
+                if let Some(replica) = all[of_shard(shard)].replicas.get_mut(&shard) {
+                    replica.census = postcard::from_bytes(value)?;
+                }
             } else if let Some(rest) = key.strip_prefix(layout::VOTE) {
                 let ((partition, group), logged): (_, LoggedVote) =
                     (of_group(rest)?, postcard::from_bytes(value)?);
@@ -191,6 +196,9 @@ impl SavedMetadata {
                 .for_each(|(&id, it)| save(layout::void_key(id), &layout::encode(&it.void)));
             for (&id, it) in metadata.replicas.iter().filter(|(_, it)| !it.floors.are_unused()) {
                 save(layout::floors_key(id), &layout::encode(&it.floors));
+            }
+            for (&id, it) in metadata.replicas.iter().filter(|(_, it)| !it.census.is_unused()) {
+                save(layout::census_key(id), &layout::encode(&it.census));
             }
             metadata.stopped.iter().for_each(|(&id, it)| save(layout::stopped_key(id), &layout::encode(it)));
             for (&group, staging) in &metadata.staged {

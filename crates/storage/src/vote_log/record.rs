@@ -84,6 +84,11 @@ pub enum Logged {
     ReplicaWithVoid(Shard, Box<(ReplicaRecord, quorate_protocol::Void)>),
     /// The same once a time has been closed, from version 13.
     ReplicaWithFloors(Shard, Box<(ReplicaRecord, quorate_protocol::Void, quorate_protocol::Floors)>),
+    /// The same once it has a census.
+    ReplicaWithCensus(
+        Shard,
+        Box<(ReplicaRecord, quorate_protocol::Void, quorate_protocol::Floors, quorate_protocol::Census)>,
+    ),
 }
 
 impl Logged {

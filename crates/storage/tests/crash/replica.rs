@@ -112,6 +112,7 @@ impl<'a> Replica<'a> {
             record.cursors[0] = Some(Cursor { incarnation: Incarnation::default(), seq: records.stamp.seq });
             record.void = postcard::from_bytes(&[records.stamp.seq.0 as u8 % 128; 14]).unwrap();
             record.floors = postcard::from_bytes(&[records.stamp.seq.0 as u8 % 3; 7]).unwrap();
+            record.census = postcard::from_bytes(&[records.stamp.seq.0 as u8 % 4, 0]).unwrap();
             records.replicas.insert(shard, crate::state::split(&record));
             vec![Record::Replica(shard, record.into())]
         });

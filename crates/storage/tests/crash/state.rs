@@ -7,8 +7,8 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use quorate_entity::{Catalog, MemoryRows, Rows};
 use quorate_protocol::{
-    AcceptorState, Ballot, Disk, Floors, GroupId, Head, ReplicaRecord, Saved, Shard, Slot, Stamp, Stop,
-    Stored, Void,
+    AcceptorState, Ballot, Census, Disk, Floors, GroupId, Head, ReplicaRecord, Saved, Shard, Slot, Stamp,
+    Stop, Stored, Void,
 };
 use quorate_storage::{Reach, Store, View};
 use serde::{Deserialize, Serialize};
@@ -38,9 +38,14 @@ pub struct Acceptor {
 }
 
 /// A record, and apart from it the fields that its encoding leaves out.
-pub fn split(record: &ReplicaRecord) -> (ReplicaRecord, Void, Floors) {
-    let (void, floors) = Default::default();
-    (ReplicaRecord { void, floors, ..record.clone() }, record.void, record.floors)
+pub fn split(record: &ReplicaRecord) -> (ReplicaRecord, Void, Floors, Census) {
+    let (void, floors, census) = Default::default();
+    (
+        ReplicaRecord { void, floors, census, ..record.clone() },
+        record.void,
+        record.floors,
+        record.census.clone(),
+    )
 }
 
 /// What the batches of one partition have written.
@@ -48,7 +53,7 @@ pub fn split(record: &ReplicaRecord) -> (ReplicaRecord, Void, Floors) {
 pub struct Records {
     pub stamp: Stamp,
     /// As [`split`] gives them.
-    pub replicas: BTreeMap<Shard, (ReplicaRecord, Void, Floors)>,
+    pub replicas: BTreeMap<Shard, (ReplicaRecord, Void, Floors, Census)>,
     /// It has an item for each of the partition's groups.
     pub acceptors: BTreeMap<User, Acceptor>,
     /// The copies that have been kept aside.

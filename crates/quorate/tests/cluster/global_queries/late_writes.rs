@@ -8,7 +8,7 @@ use quorate_lab::{Fault, Region};
 use tokio::time::{sleep, timeout};
 
 use crate::client::{key, pb, upsert};
-use crate::open::{all_of, ever, insist, three_regions};
+use crate::open::{all_of, insist, three_regions};
 use crate::recovery::to_nodes;
 
 /// Only the leader has voted for some commits, and it is away during a query. It comes back as these regions go.
@@ -51,8 +51,6 @@ async fn a_failed_commit_that_a_query_without_an_ancestor_has_missed_never_appli
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue 3092:")]
-async fn known_issue_3092_a_commit_that_a_query_has_missed_never_applies_after_a_second_outage() {
-    let applies = ever(async |_| late_commits(&[UsCentral]).await > 0).await;
-    assert!(!applies, "known issue 3092: failed commits applied after a query had missed them");
+async fn a_commit_that_a_query_has_missed_never_applies_after_a_second_outage() {
+    assert_eq!(late_commits(&[UsCentral]).await, 0, "failed commits applied after a query had missed them");
 }
