@@ -113,8 +113,8 @@ impl Origin {
                 true
             })?;
         } else if verdicts.contains(&Verdict::Presumed) {
-            // The counter must not vouch for a copy. Its original's machine may have one in memory that version 12 wrote,
-            // which knows of no durable one, so only a recovery keeps the original out.
+            // The counter must not vouch for a copy. Its original's machine may still run version 12, which goes by
+            // the counter in memory alone, so only a recovery keeps the original out.
             demote(store, saved, |_, _| true)?;
         }
         Ok(Origin::settle(store, config, self.has_served && is_proved)?.has_served)

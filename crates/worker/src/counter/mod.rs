@@ -31,8 +31,8 @@ pub struct Counter {
     in_memory: CounterFile,
     durable: Option<CounterFile>,
     name: String,
-    /// Whether the place in memory was last written together with a durable one. Version 12 did not record that.
-    was_paired: Option<bool>,
+    /// Whether the place in memory was last written together with a durable one. Version 12 did not record that, so it may have been.
+    was_paired: bool,
 }
 
 /// One place of the counter.
@@ -58,7 +58,7 @@ impl Counter {
         let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
         let (name, partitions) = (format!("quorate-{cluster}-{node}"), usize::from(partitions));
         let mut in_memory = CounterFile::lock(&dir.join(format!("{name}.counter")), &boot, partitions)?;
-        let mut was_paired = None;
+        let mut was_paired = true;
         if let Ok(found) = in_memory.read(partitions) {
             (in_memory.trails, was_paired) = found;
         }
@@ -92,7 +92,7 @@ impl Counter {
     pub fn unsaved(partitions: u16) -> io::Result<Counter> {
         let file = rustix::fs::memfd_create("counter", rustix::fs::MemfdFlags::CLOEXEC)?.into();
         let in_memory = CounterFile { file, setting: 0, trails: vec![Trail::default(); partitions.into()] };
-        Ok(Counter { in_memory, durable: None, name: String::new(), was_paired: None })
+        Ok(Counter { in_memory, durable: None, name: String::new(), was_paired: false })
     }
 
     /// Forgets all that the counter knows of the partition.
@@ -145,8 +145,8 @@ impl CounterFile {
         self.trails.iter_mut().for_each(Trail::break_off);
     }
 
-    /// The trails, and whether they were written in two places; or why the file does not count.
-    fn read(&self, partitions: usize) -> Result<(Vec<Trail>, Option<bool>), &'static str> {
+    /// The trails, and whether they may have been written in two places; or why the file does not count.
+    fn read(&self, partitions: usize) -> Result<(Vec<Trail>, bool), &'static str> {
         match self.decode() {
             Some((FORMAT, setting, ..)) if setting != self.setting => Err(
                 "the file is a copy, or the node has another peer address. Give `advertise` a name that stays",
@@ -157,7 +157,7 @@ impl CounterFile {
         }
     }
 
-    fn decode(&self) -> Option<(u8, u64, Vec<Trail>, Option<bool>)> {
+    fn decode(&self) -> Option<(u8, u64, Vec<Trail>, bool)> {
         let mut bytes = vec![0; self.file.metadata().ok()?.len() as usize];
         self.file.read_exact_at(&mut bytes, 0).ok()?;
         let (checksum, rest) = bytes.split_first_chunk()?;
@@ -165,7 +165,7 @@ impl CounterFile {
         let body = rest.get(..u64::from_le_bytes(*length) as usize)?;
         (*checksum == xxh3_64(body).to_le_bytes()).then_some(())?;
         let ((format, setting, trails), rest) = postcard::take_from_bytes(body).ok()?;
-        Some((format, setting, trails, postcard::from_bytes(rest).ok()))
+        Some((format, setting, trails, postcard::from_bytes(rest).unwrap_or(true)))
     }
 
     /// Version 12 ignores what follows the trails.
@@ -259,11 +259,13 @@ mod tests {
     }
 
     #[test]
-    fn neither_an_upgrade_nor_a_rollback_nor_adding_the_second_place_costs_a_recovery() {
+    fn the_place_in_memory_suffices_only_if_it_is_known_to_have_been_alone() {
         let dir = tempfile::tempdir().unwrap();
         let alone = || Counter::lock(dir.path(), "c", "n", 1).unwrap();
         let paired = || alone().keep_durably(dir.path(), "here", "").unwrap();
         write_as_released(&alone().in_memory);
+        assert_eq!([verdict(alone()), verdict(paired())], [Verdict::Doubtful; 2], "bug 4195");
+        alone().raise(&[(Partition(0), STAMP)]).unwrap();
         assert_eq!([verdict(alone()), verdict(paired()), verdict(paired())], [Verdict::Fresh; 3]);
         assert_eq!(verdict(alone()), Verdict::Doubtful, "the second place may have gone on elsewhere");
 

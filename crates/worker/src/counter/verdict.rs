@@ -24,7 +24,7 @@ pub enum Verdict {
 impl Counter {
     /// Judges what each partition has saved, and fills in [`Saved::counter`] and [`Saved::is_old`] to match.
     pub fn judge(&mut self, saved: &mut [Saved]) -> io::Result<Vec<Verdict>> {
-        let was_paired = self.was_paired.unwrap_or(self.durable.is_some());
+        let was_paired = self.was_paired;
         if was_paired && self.durable.is_none() {
             self.in_memory.trails.iter_mut().for_each(Trail::break_off);
         }

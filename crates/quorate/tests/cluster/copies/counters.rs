@@ -171,9 +171,9 @@ fn leave_counter_as_version_12(node: &Machine) {
     fs::write(path, [header.as_flattened(), body].concat()).unwrap();
 }
 
+/// Bug 4195.
 #[tokio::test]
-#[should_panic(expected = "known issue 4195:")]
-async fn known_issue_4195_a_counter_of_version_12_passes_no_old_disk_without_its_durable_partner() {
+async fn a_counter_of_version_12_passes_no_old_disk_without_its_durable_partner() {
     let mut nodes = cluster_with_durable_counters().await;
     let leave = async |node: &mut Machine| {
         leave_counter_as_version_12(node);
@@ -185,5 +185,5 @@ async fn known_issue_4195_a_counter_of_version_12_passes_no_old_disk_without_its
     fs::create_dir(nodes[0].memory()).unwrap();
     swap(&mut nodes[0], Machine::memory).await;
     nodes[0].settings.clear();
-    assert!(!votes_beside_the_last_two(&mut nodes).await, "known issue 4195: an old disk votes");
+    assert!(!votes_beside_the_last_two(&mut nodes).await, "an old disk votes");
 }
